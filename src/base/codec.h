@@ -4,6 +4,10 @@
 // their own width; a bool is one byte. A string, Buffer or vector is a 32-bit count and then its
 // elements. An optional is a bool and then, if true, its value. A struct lists its fields with
 // FIRN_FIELDS. An enumeration starts at 0 and has an overload of get_last_enumerator.
+//
+// A message gains fields between releases through FIRN_ADDED_FIELDS. They follow the other fields
+// as a 32-bit size and their encodings. A receiver skips those that it does not know, and keeps the
+// default values of those that the sender did not know. Disk formats have no added fields.
 #pragma once
 
 #include <bit>
@@ -25,12 +29,25 @@
     return std::tie(__VA_ARGS__); \
   }
 
+// Append only. A struct that is nested in another needs this macro, even if empty, from its first
+// release on. A request or reply may acquire it later.
+#define FIRN_ADDED_FIELDS(...)    \
+  auto get_added_fields() {       \
+    return std::tie(__VA_ARGS__); \
+  }                               \
+  auto get_added_fields() const { \
+    return std::tie(__VA_ARGS__); \
+  }
+
 namespace firn {
 
 static_assert(std::endian::native == std::endian::little);
 
 template <typename T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;
+
+template <typename T>
+concept Extensible = requires(T value) { value.get_added_fields(); };
 
 // Writes to `output`, or only counts bytes if `output` is null.
 class Encoder {
@@ -43,8 +60,13 @@ class Encoder {
     if constexpr (Scalar<T>) {
       append_bytes(&value, sizeof(value));
     } else if constexpr (requires { value.get_fields(); }) {
-      std::apply([this](const auto&... fields) { (encode_field(fields), ...); },
-                 value.get_fields());
+      encode_fields(value.get_fields());
+      if constexpr (Extensible<T>) {
+        Encoder counter(nullptr);
+        counter.encode_fields(value.get_added_fields());
+        encode_field(static_cast<uint32_t>(counter.get_size()));
+        encode_fields(value.get_added_fields());
+      }
     } else if constexpr (requires { value.has_value(); }) {
       encode_field(value.has_value());
       if (value) {
@@ -63,6 +85,11 @@ class Encoder {
   }
 
  private:
+  template <typename Tuple>
+  void encode_fields(const Tuple& tuple) {
+    std::apply([&](const auto&... fields) { (encode_field(fields), ...); }, tuple);
+  }
+
   void append_bytes(const void* bytes, size_t size) {
     if (output_ != nullptr && size != 0) {
       std::memcpy(output_ + size_, bytes, size);
@@ -82,7 +109,7 @@ class Decoder {
   size_t get_remaining_size() const { return input_.size(); }
 
   template <typename T>
-  void decode_field(T& value) {
+  void decode_field(T& value, bool is_outermost = false) {
     if constexpr (std::is_same_v<T, bool>) {
       const auto byte = decode_scalar<uint8_t>();
       failed_ |= byte > 1;
@@ -95,6 +122,11 @@ class Decoder {
       value = decode_scalar<T>();
     } else if constexpr (requires { value.get_fields(); }) {
       std::apply([this](auto&... fields) { (decode_field(fields), ...); }, value.get_fields());
+      if constexpr (Extensible<T>) {
+        if (!is_outermost || !input_.empty()) {
+          decode_added_fields(value);
+        }
+      }
     } else if constexpr (requires { value.has_value(); }) {
       bool present = false;
       decode_field(present);
@@ -114,6 +146,17 @@ class Decoder {
   }
 
  private:
+  template <typename T>
+  void decode_added_fields(T& value) {
+    Decoder added(consume_bytes(decode_scalar<uint32_t>()));
+    std::apply(
+        [&](auto&... fields) {
+          ((added.input_.empty() ? void() : added.decode_field(fields)), ...);
+        },
+        value.get_added_fields());
+    failed_ |= added.failed_;
+  }
+
   ByteSpan consume_bytes(size_t size) {
     if (size > input_.size()) {
       failed_ = true;
@@ -157,12 +200,12 @@ Buffer encode_value(const T& value) {
   return buffer;
 }
 
-// Ignores bytes after the value, so that a later release can append fields to a message.
+// Ignores bytes after the value, so that a later release can give a message added fields.
 template <typename T>
 Result<T> decode_value(ByteSpan input) {
   Decoder decoder(input);
   T value{};
-  decoder.decode_field(value);
+  decoder.decode_field(value, /*is_outermost=*/true);
   if (decoder.has_failed()) {
     return make_error(ErrorCode::Corrupt, "truncated or invalid encoding: size={}", input.size());
   }

@@ -22,6 +22,8 @@ class RecordCache {
   bool is_loaded() const { return loaded_; }
   // By name. References are invalid after the caller's next suspension.
   const std::map<std::string, Record>& get_records() const { return records_; }
+  // The records are as of this revision of the store.
+  Revision get_revision() const { return revision_; }
   // Notified after every load and change.
   Condition& get_change_condition() { return changed_; }
 
@@ -45,7 +47,7 @@ class RecordCache {
       if (!revision) {
         records_.clear();
       }
-      revision = changes->revision;
+      revision = revision_ = changes->revision;
       for (const KeyValue& entry : changes->entries) {
         apply_change(entry);
       }
@@ -69,6 +71,7 @@ class RecordCache {
   Clock& clock_;
   MetadataStore& store_;
   std::map<std::string, Record> records_;
+  Revision revision_ = 0;
   bool loaded_ = false;
   Condition changed_;
   TaskScope tasks_;

@@ -42,6 +42,14 @@ struct Hexadecimal {
 template <typename Integer>
 Hexadecimal(Integer&) -> Hexadecimal<Integer>;
 
+// Marks a field that earlier releases do not write. It keeps its default value if it is missing.
+template <typename T>
+struct Added {
+  T& added_value;
+};
+template <typename T>
+Added(T&) -> Added<T>;
+
 // Calls `visit(key, field)` for each field. Encoder and decoder share these lists.
 template <typename T, typename Visitor>
 void visit_fields(T& record, Visitor visit) {
@@ -87,6 +95,8 @@ void visit_fields(T& record, Visitor visit) {
     visit("capacity_bytes", record.capacity_bytes);
     visit("extent_blocks", record.extent_blocks);
     visit("state", record.state);
+    visit("draining", Added{record.draining});
+    visit("in_maintenance", Added{record.in_maintenance});
   } else if constexpr (std::is_same_v<Record, AgentRecord>) {
     visit("name", record.name);
     visit("shard_addresses", record.shard_addresses);
@@ -111,6 +121,8 @@ Json encode_json(const T& value) {
     return value;
   } else if constexpr (std::is_same_v<T, Hexadecimal<const uint64_t>>) {
     return format_id(value.value);
+  } else if constexpr (requires { value.added_value; }) {
+    return encode_json(value.added_value);
   } else if constexpr (requires { value.has_value(); }) {
     return value ? encode_json(*value) : Json();
   } else if constexpr (requires { value.begin(); }) {
@@ -150,6 +162,8 @@ bool decode_json(const Json& json, T& value, std::string& error_path) {
     const Result<uint64_t> id = parse_id(json.is_string() ? json.get<std::string>() : "");
     value.value = id.value_or(0);
     return id.has_value();
+  } else if constexpr (requires { value.added_value; }) {
+    return decode_json(json, value.added_value, error_path);
   } else if constexpr (requires { value.has_value(); }) {
     return json.is_null() || decode_json(json, value.emplace(), error_path);
   } else if constexpr (requires { value.begin(); }) {
@@ -160,7 +174,8 @@ bool decode_json(const Json& json, T& value, std::string& error_path) {
     bool valid = true;
     visit_fields(value, [&](const char* key, auto&& field) {
       const auto member = json.find(key);
-      if (valid && (member == json.end() || !decode_json(*member, field, error_path))) {
+      const bool is_added = requires { field.added_value; };
+      if (valid && (member == json.end() ? !is_added : !decode_json(*member, field, error_path))) {
         error_path.insert(0, fmt::format(".{}", key));
         valid = false;
       }
@@ -175,12 +190,17 @@ template <typename Record>
 std::string encode_record(const Record& record) {
   Json json = encode_json(record);
   json["format"] = kRecordFormatVersion;
+  if constexpr (requires { record.unknown_fields; }) {
+    if (!record.unknown_fields.empty()) {
+      json.update(Json::parse(record.unknown_fields));
+    }
+  }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
 template <typename Record>
 Result<Record> decode_record(std::string_view value) {
-  const Json json = Json::parse(value, nullptr, false);
+  Json json = Json::parse(value, nullptr, false);
   const auto version = json.find("format");
   if (version == json.end() || !version->is_number_unsigned()) {
     return make_error(ErrorCode::Corrupt,
@@ -198,6 +218,11 @@ Result<Record> decode_record(std::string_view value) {
     return make_error(ErrorCode::Corrupt,
                       "metadata record under {}: field {} is missing or invalid", Record::kPrefix,
                       error_path);
+  }
+  if constexpr (requires { record.unknown_fields; }) {
+    json.erase("format");
+    visit_fields(record, [&](const char* key, const auto& /*field*/) { json.erase(key); });
+    record.unknown_fields = json.empty() ? "" : json.dump();
   }
   return record;
 }

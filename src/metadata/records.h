@@ -1,4 +1,7 @@
 // The records in the metadata store. Values are JSON objects with a format version.
+//
+// `unknown_fields` holds, as JSON text, the top-level keys that a later release wrote. They are
+// written back unchanged, so an older process does not erase them during a rolling upgrade.
 #pragma once
 
 #include <optional>
@@ -54,6 +57,7 @@ struct VolumeRecord {
   // As of the last clean detach.
   uint64_t live_bytes = 0;
   uint64_t stored_bytes = 0;
+  std::string unknown_fields;
   bool operator==(const VolumeRecord&) const = default;
 
   // A lost attachment does not count.
@@ -78,7 +82,12 @@ struct DiskRecord {
   uint64_t capacity_bytes = 0;
   uint32_t extent_blocks = 0;
   DiskState state = DiskState::Up;
+  bool draining = false;        // Its columns move to other disks.
+  bool in_maintenance = false;  // It is not replaced while it is missing.
+  std::string unknown_fields;
   bool operator==(const DiskRecord&) const = default;
+
+  bool accepts_new_columns() const { return !draining && !in_maintenance; }
 };
 
 struct AgentRecord {

@@ -91,6 +91,7 @@ struct VolumeStatus {
               appended_bytes, cleaned_bytes, checkpoint_count, redirect_count, hedged_read_count,
               checkpoint_running, cleaner_running, compacted_bytes, durability_lag_buckets,
               durability_lag_max_seconds, relayed_bytes)
+  FIRN_ADDED_FIELDS()
 };
 
 // Like the following agent requests, fails with ErrorCode::NotFound if the agent does not have the

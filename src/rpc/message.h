@@ -36,6 +36,9 @@ enum class RpcMethod : uint16_t {
   ListColumns,
   CopyColumn,
   ScrubColumn,
+  PutLabel,
+  ListLabels,
+  AddDisk,
   // Storage server, for other storage servers.
   ListReplica = 48,
   ForwardPayload,
@@ -51,6 +54,9 @@ enum class RpcMethod : uint16_t {
   CreateVolume = 96,
   DeleteVolume,
   ProbeController,
+  GetMoveProgress = 100,
+  // Every daemon.
+  GetVersion = 110,
   // Development cluster only.
   InjectFault = 128,
 };

@@ -80,6 +80,7 @@ struct ReplicaStatus {
   SpaceState space_state = SpaceState::Normal;
   SpaceGrant space_grant;
   FIRN_FIELDS(newer_state, space_state, space_grant)
+  FIRN_ADDED_FIELDS()
 };
 
 struct ReplicaReply {
@@ -112,6 +113,7 @@ struct DiskStatus {
   FIRN_FIELDS(capacity_bytes, used_bytes, space_state, failure, incarnation, column_count,
               catching_up_column_count, appended_bytes, read_bytes, copied_bytes,
               repaired_block_count, damaged_ranges)
+  FIRN_ADDED_FIELDS()
 };
 
 // Performs no disk I/O. Any request for a disk that the server does not have fails with
@@ -258,6 +260,21 @@ struct RepairExtentRequest {
   FIRN_FIELDS(disk_id, column_id, extent)
 };
 
+// A copy of a volume's metadata record, from which the metadata can be rebuilt.
+struct VolumeLabel {
+  static constexpr size_t kBytesMax = 64 * kKiB;
+
+  Generation generation = 0;  // Labels of a volume are ordered by (generation, revision).
+  int64_t revision = 0;       // Of the metadata store.
+  uint32_t column_count = 0;
+  std::string record;  // Without columns. Opaque to the disk; at most kBytesMax.
+  FIRN_FIELDS(generation, revision, column_count, record)
+
+  bool is_newer_than(const VolumeLabel& other) const {
+    return std::tie(generation, revision) > std::tie(other.generation, other.revision);
+  }
+};
+
 // Creates the column record if it is missing, and installs the state. Sent only to the members of
 // a volume that is being created, with the first root, and to joining members, without a root.
 struct CreateColumnRequest {
@@ -266,7 +283,8 @@ struct CreateColumnRequest {
   ReplicaTarget target;
   uint64_t reserve_bytes = 0;  // This column's share of the volume's undurable limit.
   std::optional<StampedRoot> root;
-  FIRN_FIELDS(target, reserve_bytes, root)
+  std::optional<VolumeLabel> label;
+  FIRN_FIELDS(target, reserve_bytes, root, label)
 };
 
 // Deletes the column record and its extents. The state in `target` is one in which the disk is not
@@ -284,6 +302,7 @@ struct ColumnSummary {
   uint64_t used_bytes = 0;
   bool catching_up = false;
   FIRN_FIELDS(column_id, state, used_bytes, catching_up)
+  FIRN_ADDED_FIELDS()
 };
 
 // Performs no disk I/O.

@@ -32,7 +32,9 @@ constexpr MessageType describe_type() {
   return {[](ByteSpan input) {
             const Result<T> value = decode_value<T>(input);
             if (value) {
-              check_round_trip(*value, input);
+              // The input may lack added fields, or have unknown ones.
+              const Buffer encoded = encode_value(*value);
+              check_round_trip(decode_value<T>(encoded.get_span()).value(), encoded.get_span());
             }
             return value.has_value();
           },

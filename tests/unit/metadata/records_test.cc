@@ -88,6 +88,25 @@ TEST(RecordsTest, NamesAnInvalidField) {
   }
 }
 
+TEST(RecordsTest, RewritePreservesFieldsOfALaterRelease) {
+  const std::string later =
+      R"({"later_field":{"limit":5},)" + encode_record(make_volume()).substr(1);
+  VolumeRecord record = decode_record<VolumeRecord>(later).value();
+  ++record.generation;
+  EXPECT_THAT(encode_record(record), HasSubstr(R"("later_field":{"limit":5})"));
+  EXPECT_EQ(decode_record<VolumeRecord>(encode_record(record)).value(), record);
+}
+
+TEST(RecordsTest, AddedFieldMayBeMissingButNotInvalid) {
+  const std::string valid = encode_record(DiskRecord{.id = 1, .draining = true});
+  const auto replace_field = [&](const char* replacement) {
+    return decode_record<DiskRecord>(
+        absl::StrReplaceAll(valid, {{R"("draining":true,)", replacement}}));
+  };
+  EXPECT_EQ(replace_field("").value(), DiskRecord{.id = 1});
+  EXPECT_TRUE(has_error_code(replace_field(R"("draining":1,)"), ErrorCode::Corrupt));
+}
+
 TEST(RecordsTest, ValidatesNames) {
   for (const std::string& name : std::vector<std::string>{"a", "_A.b-9", std::string(63, 'x')}) {
     EXPECT_TRUE(validate_name("volume", name)) << name;
