@@ -44,3 +44,21 @@ timeout: it reverted up to 16,384 blocks one after another, each with a read and
 128 at a time. `dev fault corrupt` was serial too, and now uses 32 threads. Moving all clusters to
 `/dev/shm` made the suite pass, but a model-labelled review rejected that: it shortens the time for which
 writes are in flight. The suite is back on the file system, with three clusters at a time instead of eight.
+
+## At 30,000 writes/s
+
+The wrapper read the old content into a fresh buffer, compared each block with zeros and copied it to the
+log on the event loop, and turned every durable write into a write and a sync: two more passes over the
+data and two more hand-offs to a kernel worker than without it.
+
+Now the disk reads directly into the mapped log, which allocates runs of blocks, lowest first. A durable
+write stays one operation and removes its own records when it returns. That is stricter than before, when its sync
+also saved the other writes. It still syncs if it overlaps an unsynced write, whose reversion would undo it.
+Jittered sends keep their zero-copy path.
+
+Dropping the read altogether was rejected. A write that is issued late or in random pieces can be torn by a
+kill, but cannot be read after a restart and lost afterwards.
+
+Server CPU per write of 38 kB on 128 tmpfs disks, in µs, alternating on a loaded machine: 290, 321 and 274 before
+against 288, 262 and 273 after; then 207, 217 and 213 after against 192, 188 and 175 without the wrapper. In the second
+series the write rate was the same with and without it.

@@ -1,6 +1,7 @@
 #include "runtime/fault/fault_network.h"
 
 #include <deque>
+#include <functional>
 
 namespace firn {
 namespace {
@@ -31,29 +32,9 @@ class FaultNetwork::FaultStream final : public Stream {
     co_return result;
   }
 
+  void send(Buffer bytes) override { send_or_hold(&Stream::send, std::move(bytes)); }
   void send_by_reference(Buffer bytes) override {
-    if (is_unimpaired()) {
-      base_->send_by_reference(std::move(bytes));
-    } else {
-      send(std::move(bytes));
-    }
-  }
-
-  void send(Buffer bytes) override {
-    if (is_unimpaired()) {
-      base_->send(std::move(bytes));
-      return;
-    }
-    const Duration jitter_max = network_.control_.get_jitter_max();
-    TimePoint release_time = network_.base_.get_time();
-    if (jitter_max > 0ns) {
-      release_time += Duration(network_.base_.generate_random() % jitter_max.count());
-    }
-    held_bytes_ += bytes.size();
-    held_sends_.push_back({release_time, std::move(bytes)});
-    if (tasks_.empty()) {
-      tasks_.spawn(release_held_sends());
-    }
+    send_or_hold(&Stream::send_by_reference, std::move(bytes));
   }
 
   size_t get_queued_bytes() const override { return held_bytes_ + base_->get_queued_bytes(); }
@@ -71,10 +52,29 @@ class FaultNetwork::FaultStream final : public Stream {
   }
 
  private:
+  using SendMethod = void (Stream::*)(Buffer);
   struct HeldSend {
     TimePoint release_time;
+    SendMethod method;
     Buffer bytes;
   };
+
+  void send_or_hold(SendMethod method, Buffer bytes) {
+    if (is_unimpaired()) {
+      std::invoke(method, *base_, std::move(bytes));
+      return;
+    }
+    const Duration jitter_max = network_.control_.get_jitter_max();
+    TimePoint release_time = network_.base_.get_time();
+    if (jitter_max > 0ns) {
+      release_time += Duration(network_.base_.generate_random() % jitter_max.count());
+    }
+    held_bytes_ += bytes.size();
+    held_sends_.push_back({release_time, method, std::move(bytes)});
+    if (tasks_.empty()) {
+      tasks_.spawn(release_held_sends());
+    }
+  }
 
   bool is_unimpaired() const {
     return held_sends_.empty() && network_.control_.get_jitter_max() <= 0ns &&
@@ -88,7 +88,7 @@ class FaultNetwork::FaultStream final : public Stream {
       }
       co_await network_.wait_until_healed();
       held_bytes_ -= held_sends_.front().bytes.size();
-      base_->send(std::move(held_sends_.front().bytes));
+      std::invoke(held_sends_.front().method, *base_, std::move(held_sends_.front().bytes));
       held_sends_.pop_front();
       send_released_.notify_all();
     }

@@ -54,26 +54,28 @@ Task<Result<void>> revert_block(DiskFile& disk, uint64_t disk_offset,
 }
 
 // Going from the newest write to the oldest leaves each sector in a state that it once had.
-Task<Result<PowerLossSummary>> revert_writes(DiskFile& disk, const UndoLog& log, uint64_t seed) {
+Task<Result<PowerLossSummary>> revert_writes(DiskFile& disk, UndoLog& log, uint64_t seed) {
   SeededRandom random(seed);
   PowerLossSummary summary;
   uint64_t write_sequence = 0;
   Outcome write_outcome = Outcome::Kept;
   std::map<uint64_t, std::vector<Reversion>> blocks;  // By disk offset.
-  const std::vector<uint32_t> indexes = log.list_records();
-  for (size_t count = indexes.size(); count > 0; --count) {
-    const uint32_t index = indexes[count - 1];
-    const UndoLog::Record& record = log.get_record(index);
+  const std::vector<UndoLog::Record> records = log.load_records();
+  for (size_t count = records.size(); count > 0; --count) {
+    const UndoLog::Record& record = records[count - 1];
     if (std::exchange(write_sequence, record.write_sequence) != record.write_sequence) {
       write_outcome = draw_outcome(random);
     }
-    const uint64_t lost_sectors = draw_lost_sectors(write_outcome, random);
-    if (lost_sectors == 0) {
-      ++summary.kept_block_count;
-      continue;
+    for (size_t offset = 0; offset < record.old_content.size(); offset += UndoLog::kBlockBytes) {
+      const uint64_t lost_sectors = draw_lost_sectors(write_outcome, random);
+      if (lost_sectors == 0) {
+        ++summary.kept_block_count;
+        continue;
+      }
+      ++(lost_sectors == kAllSectors ? summary.dropped_block_count : summary.torn_block_count);
+      blocks[record.disk_offset + offset].push_back(
+          {record.old_content.get_span().subspan(offset, UndoLog::kBlockBytes), lost_sectors});
     }
-    ++(lost_sectors == kAllSectors ? summary.dropped_block_count : summary.torn_block_count);
-    blocks[record.disk_offset].push_back({log.get_old_content(index), lost_sectors});
   }
   auto next_block = blocks.begin();
   const auto revert_next_block = [&](size_t /*index*/) {
@@ -100,7 +102,7 @@ Task<Result<PowerLossSummary>> apply_power_loss(Runtime& runtime, std::string di
     co_return PowerLossSummary{};
   }
   FIRN_CO_RETURN_IF_ERROR(disk);
-  const Result<UndoLog> log = UndoLog::open(runtime, log_path, /*create=*/false);
+  Result<UndoLog> log = UndoLog::open(runtime, log_path, /*create=*/false);
   if (has_error_code(log, ErrorCode::NotFound)) {
     co_return PowerLossSummary{};
   }

@@ -4,7 +4,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,34 +14,36 @@ namespace firn {
 class UndoLog {
  public:
   static constexpr size_t kBlockBytes = 4096;
-  static constexpr uint32_t kRecordCountMax = 16384;
+  static constexpr uint32_t kBlockCountMax = 16384;
 
+  // `old_content` is consecutive blocks of the log file, which stay reserved while a Buffer refers
+  // to them. Keep it from add_record to remove_record. It may outlive the log.
   struct Record {
-    uint64_t write_sequence = 0;  // Shared by the blocks of one write; 0 in a free record.
+    uint64_t write_sequence = 0;  // Shared by the records of one write.
     uint64_t disk_offset = 0;
-    uint64_t was_zero = 0;  // If nonzero, no content is stored.
+    Buffer old_content;
   };
 
   // Without `create`, a missing log fails with ErrorCode::NotFound.
   static Result<UndoLog> open(Runtime& runtime, const std::string& path, bool create);
 
-  // Records `old_content`, as far as there is room, and returns the indexes of the new records.
-  std::vector<uint32_t> add_write(uint64_t disk_offset, ByteSpan old_content);
-  void remove_record(uint32_t index);
+  // Returns the records that the file had when it was opened, oldest write first. Call it once,
+  // before any other method.
+  std::vector<Record> load_records();
 
-  // Returns the indexes of all records, oldest write first.
-  std::vector<uint32_t> list_records() const;
-  const Record& get_record(uint32_t index) const { return records_[index]; }
-  ByteSpan get_old_content(uint32_t index) const;
+  uint64_t allocate_write_sequence() { return next_write_sequence_++; }
+  // Returns aligned space for up to `size` bytes of old content; empty if the log is full.
+  Buffer reserve_blocks(size_t size);
+  // `record.old_content` is a result of reserve_blocks that the caller has filled.
+  void add_record(const Record& record);
+  void remove_record(const Record& record);
 
  private:
+  struct File;
+  class Reservation;
   explicit UndoLog(std::unique_ptr<SharedMemory> memory);
-  std::optional<uint32_t> allocate_record();
 
-  std::unique_ptr<SharedMemory> memory_;
-  std::span<Record> records_;
-  std::vector<uint32_t> free_indexes_;  // The last is reused first, which keeps few pages dirty.
-  uint32_t allocated_block_count_ = 0;
+  std::shared_ptr<File> file_;
   uint64_t next_write_sequence_ = 1;
 };
 

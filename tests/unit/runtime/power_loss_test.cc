@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kBlockBytes = 4096;
 constexpr size_t kBlockCount = 64;
 constexpr size_t kDiskBytes = kBlockCount * kBlockBytes;
+constexpr Duration kUnlockTimeout = 60s;
 
 class PowerLossTest : public UringTest {
  protected:
@@ -127,6 +128,50 @@ TEST_F(PowerLossTest, FailedSyncCoversNothing) {
   EXPECT_THAT(read_values(), ElementsAre(0, 1));
 }
 
+TEST_F(PowerLossTest, DurableWriteCoversOnlyItself) {
+  constexpr size_t kHalfBytes = kDiskBytes / 2;
+  for (size_t offset = 0; offset < kHalfBytes; offset += kBlockBytes) {
+    ASSERT_TRUE(runtime->run(disk->write(offset, make_filled_buffer(kBlockBytes, 1))));
+  }
+  for (size_t offset = kHalfBytes; offset < kDiskBytes; offset += kBlockBytes) {
+    ASSERT_TRUE(runtime->run(disk->write_durably(offset, make_filled_buffer(kBlockBytes, 2))));
+  }
+  lose_power(1);
+  EXPECT_THAT(read_values(0, kHalfBytes), ElementsAre(0, 1));
+  EXPECT_THAT(read_values(kHalfBytes, kHalfBytes), ElementsAre(2));
+}
+
+TEST_F(PowerLossTest, DurableWriteOverUnsyncedWritesIsKept) {
+  write_all_blocks(1);
+  ASSERT_TRUE(runtime->run(disk->write_durably(0, make_filled_buffer(kDiskBytes, 2))));
+  lose_power(1);
+  EXPECT_THAT(read_values(), ElementsAre(2));
+}
+
+TEST_F(PowerLossTest, FailedDurableWriteStaysUnsynced) {
+  control.fail_disk(path, /*fail_writes=*/false, /*fail_syncs=*/true);
+  for (size_t offset = 0; offset < kDiskBytes; offset += kBlockBytes) {
+    ASSERT_FALSE(runtime->run(disk->write_durably(offset, make_filled_buffer(kBlockBytes, 1))));
+  }
+  lose_power(1);
+  EXPECT_THAT(read_values(), ElementsAre(0, 1));
+}
+
+TEST_F(PowerLossTest, UndoLogUsesAllFreeBlocksWhenFragmented) {
+  UndoLog log = UndoLog::open(*runtime, get_path("log"), /*create=*/true).value();
+  std::vector<Buffer> reservations;
+  for (size_t count = 0; count < 4; ++count) {
+    reservations.push_back(log.reserve_blocks(UndoLog::kBlockCountMax / 4 * kBlockBytes));
+  }
+  const size_t reservation_bytes = reservations[0].size();
+  reservations[0] = reservations[2] = {};
+  const Buffer first = log.reserve_blocks(2 * reservation_bytes);
+  const Buffer second = log.reserve_blocks(2 * reservation_bytes);
+  EXPECT_EQ(first.size(), reservation_bytes);
+  EXPECT_EQ(second.data(), reservations[1].data() + reservation_bytes);
+  EXPECT_TRUE(log.reserve_blocks(kBlockBytes).empty());
+}
+
 TEST_F(PowerLossTest, WipedDiskDoesNotInheritUndoLog) {
   write_all_blocks(1);
   write_all_blocks(2);
@@ -143,7 +188,7 @@ TEST_F(PowerLossTest, RefusesOpenDisk) {
 
 TEST_F(PowerLossTest, WritesSucceedWhileUndoLogIsFull) {
   const Buffer bytes = make_filled_buffer(kDiskBytes, 1);
-  for (size_t count = 0; count < UndoLog::kRecordCountMax; count += kBlockCount) {
+  for (size_t count = 0; count < UndoLog::kBlockCountMax; count += kBlockCount) {
     ASSERT_TRUE(runtime->run(disk->write(0, bytes)));
   }
   write_all_blocks(2);
@@ -189,7 +234,14 @@ Task<Result<void>> write_versions(DiskFile& disk, WriterProgress& progress, size
 // The kernel closes the files of an io_uring some time after its process has exited.
 void wait_until_unlocked(const std::string& path) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  EXPECT_EQ(flock(descriptor, LOCK_EX), 0) << path;
+  const auto deadline = std::chrono::steady_clock::now() + kUnlockTimeout;
+  while (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK || std::chrono::steady_clock::now() >= deadline) {
+      ADD_FAILURE() << "cannot lock " << path << ": errno=" << errno;
+      break;
+    }
+    std::this_thread::sleep_for(1ms);
+  }
   close(descriptor);
 }
 
