@@ -24,6 +24,21 @@ Task<Result<VolumeRecord>> update_volume(MetadataStore& store, std::string name,
   co_return std::move(**record);
 }
 
+// The retired record is written before the original one is removed.
+Task<Result<VolumeRecord>> get_volume_by_id(MetadataStore& store, std::string name,
+                                            VolumeId volume_id) {
+  auto record = co_await find_record<VolumeRecord>(store, name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (!*record || (*record)->id != volume_id) {
+    record = co_await find_record<VolumeRecord>(store, get_retired_name(volume_id));
+    FIRN_CO_RETURN_IF_ERROR(record);
+  }
+  if (!*record) {
+    co_return make_missing_volume_error(name);
+  }
+  co_return std::move(**record);
+}
+
 Task<Result<VolumeRecord>> get_volume(MetadataStore& store, std::string name) {
   auto record = co_await find_record<VolumeRecord>(store, name);
   FIRN_CO_RETURN_IF_ERROR(record);

@@ -70,6 +70,18 @@ void visit_fields(T& record, Visitor visit) {
   } else if constexpr (std::is_same_v<Record, EndedAttachment>) {
     visit("id", Hexadecimal{record.id});
     visit("saved_epoch", record.saved_epoch);
+  } else if constexpr (std::is_same_v<Record, CloneOrigin>) {
+    visit("volume_id", Hexadecimal{record.volume_id});
+    visit("volume_name", record.volume_name);
+    visit("snapshot_id", Hexadecimal{record.snapshot_id});
+    visit("snapshot_name", record.snapshot_name);
+  } else if constexpr (std::is_same_v<Record, SnapshotAttachmentRecord>) {
+    visit("id", Hexadecimal{record.id});
+    visit("agent_name", record.agent_name);
+    visit("snapshot_id", Hexadecimal{record.snapshot_id});
+    visit("snapshot_name", record.snapshot_name);
+    visit("base_snapshot_id", Hexadecimal{record.base_snapshot_id});
+    visit("max_connections", record.max_connections);
   } else if constexpr (std::is_same_v<Record, VolumeRecord>) {
     visit("name", record.name);
     visit("id", Hexadecimal{record.id});
@@ -86,6 +98,10 @@ void visit_fields(T& record, Visitor visit) {
     visit("columns", record.columns);
     visit("live_bytes", record.live_bytes);
     visit("stored_bytes", record.stored_bytes);
+    visit("origin", record.origin);
+    visit("has_had_clones", record.has_had_clones);
+    visit("reclaim_request_count", record.reclaim_request_count);
+    visit("snapshot_attachments", record.snapshot_attachments);
   } else if constexpr (std::is_same_v<Record, DiskRecord>) {
     visit("id", Hexadecimal{record.id});
     visit("name", record.name);
@@ -259,6 +275,10 @@ std::string_view format_disk_state(DiskState state) {
 
 std::string_view format_member_state(MemberState state) {
   return get_enumerator_names(state).at(std::to_underlying(state));
+}
+
+std::string get_retired_name(VolumeId volume_id) {
+  return ".deleted-" + format_id(volume_id);
 }
 
 std::string get_tombstone_key(VolumeId volume_id) {

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clone_origin.h"
 #include "base/ids.h"
 
 namespace firn {
@@ -38,6 +39,21 @@ struct EndedAttachment {
 
 inline constexpr size_t kEndedAttachmentCountMax = 16;
 
+// A read-only export of a snapshot. It fences nothing.
+struct SnapshotAttachmentRecord {
+  AttachmentId id = 0;
+  std::string agent_name;
+  SnapshotId snapshot_id = 0;
+  std::string snapshot_name;
+  SnapshotId base_snapshot_id = 0;  // Against which the export reports changes, or 0.
+  uint32_t max_connections = 1;
+  bool operator==(const SnapshotAttachmentRecord&) const = default;
+};
+
+// The name under which a deleted volume remains while clones read its extents. No user can choose
+// it.
+std::string get_retired_name(VolumeId volume_id);
+
 // Generation and membership share one key, so that every read and change covers both.
 struct VolumeRecord {
   static constexpr std::string_view kPrefix = "volumes/";
@@ -58,8 +74,14 @@ struct VolumeRecord {
   uint64_t live_bytes = 0;
   uint64_t stored_bytes = 0;
   std::string unknown_fields;
+  std::optional<CloneOrigin> origin;  // Set while the parent's extents are needed.
+  bool has_had_clones = false;
+  // Nonzero while the controller must see to it that space is freed. Each request increments it.
+  uint64_t reclaim_request_count = 0;
+  std::vector<SnapshotAttachmentRecord> snapshot_attachments;
   bool operator==(const VolumeRecord&) const = default;
 
+  bool is_retired() const { return name == get_retired_name(id); }
   // A lost attachment does not count.
   bool is_attached() const { return attachment && !attachment->lost; }
   // Returns no value unless `attachment_id` is in `ended_attachments`.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clone_origin.h"
 #include "base/ids.h"
 #include "rpc/message.h"
 
@@ -158,7 +159,8 @@ struct CreateVolumeRequest {
   uint64_t size_bytes = 0;
   uint32_t stripe_width = 0;  // 0 selects the default.
   FlushMode flush_mode = FlushMode::Fast;
-  FIRN_FIELDS(name, size_bytes, stripe_width, flush_mode)
+  std::optional<CloneOrigin> origin;  // Makes a clone, at least as large as the snapshot.
+  FIRN_FIELDS(name, size_bytes, stripe_width, flush_mode, origin)
 };
 
 struct DeleteVolumeRequest {

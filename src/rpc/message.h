@@ -50,6 +50,11 @@ enum class RpcMethod : uint16_t {
   WaitForEpoch,
   ReloadVolume,
   SalvageVolume,
+  ChangeSnapshots = 80,  // Also for the controller.
+  ListSnapshots,
+  ListChangedRanges,
+  AttachSnapshot,
+  DetachSnapshot,
   // Controller.
   CreateVolume = 96,
   DeleteVolume,

@@ -1,0 +1,148 @@
+// Requests about snapshots and clones. All are safe to repeat and to interrupt.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clone_origin.h"
+#include "rpc/control_messages.h"
+
+namespace firn {
+
+struct SnapshotInfo {
+  SnapshotId id = 0;
+  std::string name;
+  uint64_t size_bytes = 0;
+  uint64_t created_unix_seconds = 0;
+  uint32_t clone_count = 0;
+  FIRN_FIELDS(id, name, size_bytes, created_unix_seconds, clone_count)
+};
+
+inline std::unexpected<Error> make_missing_snapshot_error(std::string_view volume_name,
+                                                          std::string_view snapshot_name) {
+  return make_error(
+      ErrorCode::NotFound,
+      "snapshot '{0}@{1}' does not exist; `firn snapshot list {0}` shows the snapshots",
+      volume_name, snapshot_name);
+}
+
+enum class SnapshotAction : uint8_t {
+  GetState,  // Changes nothing.
+  Create,
+  Delete,    // Succeeds if `snapshot_id` does not exist.
+  Rollback,  // Only for a detached volume.
+  Flatten,   // Starts copying the inherited data.
+  // The controller alone uses the following.
+  AddClone,       // Keeps the snapshot's data in place for the one element of `clone_ids`.
+  ReleaseClones,  // Undoes AddClone for `clone_ids`.
+};
+constexpr SnapshotAction get_last_enumerator(SnapshotAction /*tag*/) {
+  return SnapshotAction::ReleaseClones;
+}
+
+struct SnapshotChange {
+  SnapshotAction action = SnapshotAction::GetState;
+  SnapshotId snapshot_id = 0;  // For Delete, Rollback and AddClone.
+  std::string snapshot_name;   // For Create and for error messages.
+  // Create succeeds on an existing name only if that snapshot has the same `request_id`.
+  uint64_t request_id = 0;
+  uint64_t created_unix_seconds = 0;
+  std::vector<VolumeId> clone_ids;
+  FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids)
+};
+
+// As of a committed checkpoint.
+struct SnapshotState {
+  std::optional<SnapshotInfo> snapshot;  // After Create and AddClone.
+  Buffer clone_root;                     // After AddClone: the clone's first root.
+  std::vector<VolumeId> clone_ids;
+  bool has_ancestors = false;  // The volume, or a clone of it, may read its parent's extents.
+  bool flattening = false;
+  bool reclaiming = false;       // Space is still being freed, or data is still being flattened.
+  uint64_t inherited_bytes = 0;  // The live bytes in the extents of ancestors.
+  std::string sweep_error;       // Why the latest sweep failed.
+  FIRN_FIELDS(snapshot, clone_root, clone_ids, has_ancestors, flattening, reclaiming,
+              inherited_bytes, sweep_error)
+};
+
+// Sent to the controller, which forwards it to the agent that has the volume attached, or else
+// applies it in a generation of its own. Replies when the change is saved.
+struct ChangeSnapshotsRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::ChangeSnapshots;
+  using Reply = SnapshotState;
+  std::string volume_name;
+  VolumeId volume_id = 0;
+  SnapshotChange change;
+  Generation generation_min = 0;  // An agent with an older writer refuses the request.
+  FIRN_FIELDS(volume_name, volume_id, change, generation_min)
+};
+
+struct SnapshotUsage {
+  uint64_t referenced_bytes = 0;  // The snapshot's allocated sectors.
+  uint64_t used_bytes = 0;        // Those that no older snapshot and no ancestor holds.
+  FIRN_FIELDS(referenced_bytes, used_bytes)
+};
+
+// Any agent answers the following requests from the disks, without the volume's writer.
+
+struct ListSnapshotsRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::ListSnapshots;
+  struct Reply {
+    std::vector<SnapshotInfo> snapshots;  // Oldest first.
+    std::vector<SnapshotUsage> usages;    // In the same order, if requested.
+    FIRN_FIELDS(snapshots, usages)
+  };
+  std::string volume_name;
+  bool measure_usage = false;  // Reads the maps of all snapshots.
+  FIRN_FIELDS(volume_name, measure_usage)
+};
+
+struct ChangedRange {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  bool allocated = false;  // False for a discarded or zeroed range.
+  FIRN_FIELDS(offset, size, allocated)
+  bool operator==(const ChangedRange&) const = default;
+};
+
+// Lists where `snapshot_name` holds other writes than `base_snapshot_name`, from `offset` on.
+struct ListChangedRangesRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::ListChangedRanges;
+  struct Reply {
+    SnapshotInfo snapshot;
+    SnapshotInfo base;
+    std::vector<ChangedRange> ranges;     // Ascending. Adjacent ranges differ in `allocated`.
+    std::optional<uint64_t> next_offset;  // If set, the listing continues there.
+    FIRN_FIELDS(snapshot, base, ranges, next_offset)
+  };
+  std::string volume_name;
+  std::string snapshot_name;
+  std::string base_snapshot_name;
+  uint64_t offset = 0;
+  FIRN_FIELDS(volume_name, snapshot_name, base_snapshot_name, offset)
+};
+
+// Serves a snapshot read-only, also after a restart of the agent. An agent has at most one
+// attachment per snapshot and base.
+struct AttachSnapshotRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::AttachSnapshot;
+  using Reply = AttachVolumeRequest::Reply;
+  std::string volume_name;
+  std::string snapshot_name;
+  std::string base_snapshot_name;  // If not empty, the export also reports the changes since it.
+  uint32_t max_connections = 1;
+  FIRN_FIELDS(volume_name, snapshot_name, base_snapshot_name, max_connections)
+};
+
+// Succeeds if the attachment does not exist. `force` disconnects clients.
+struct DetachSnapshotRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::DetachSnapshot;
+  using Reply = EmptyReply;
+  std::string volume_name;
+  AttachmentId attachment_id = 0;
+  bool force = false;
+  FIRN_FIELDS(volume_name, attachment_id, force)
+};
+
+}  // namespace firn
