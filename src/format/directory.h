@@ -37,7 +37,8 @@ struct Directory {
 
   std::vector<DirectoryExtent> extents;  // By ascending index.
   std::vector<DirectoryChunk> chunks;    // By ascending page, and in order within a page.
-  FIRN_FIELDS(extents, chunks)
+  uint64_t live_bytes = 0;               // An estimate of the mapped bytes.
+  FIRN_FIELDS(extents, chunks, live_bytes)
 };
 
 // Lists the parts of a directory, or of a lower index, that does not fit in one record.

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "format/block.h"
+
 namespace firn {
 
 void encode_page_chunk(uint32_t page_index, std::span<const Fragment> fragments,
@@ -22,13 +24,14 @@ Result<PageChunk> decode_page_chunk(ByteSpan bytes) {
   const ByteSpan fragment_bytes = body->subspan(sizeof(uint32_t));
   chunk.fragments.resize(fragment_bytes.size() / sizeof(Fragment));
   std::memcpy(chunk.fragments.data(), fragment_bytes.data(), fragment_bytes.size());
-  uint32_t previous_end = 0;
   for (const Fragment fragment : chunk.fragments) {
-    if (fragment.get_start() < previous_end || fragment.get_end() > kPageSectors) {
+    const uint32_t end_offset =
+        fragment.get_location().skip_sectors(fragment.get_sector_count()).offset;
+    if (fragment.get_sector_count() == 0 || fragment.get_end() > kPageSectors ||
+        (!fragment.is_hole() && end_offset > kExtentBlocksMax * kBlockDataBytes)) {
       return make_error(ErrorCode::Corrupt, "invalid fragment: page_index={} start={} end={}",
                         chunk.page_index, fragment.get_start(), fragment.get_end());
     }
-    previous_end = fragment.get_end();
   }
   return chunk;
 }

@@ -67,7 +67,7 @@ struct VolumeStatus {
   uint64_t live_bytes = 0;
   uint64_t stored_bytes = 0;
   // Why writes wait: empty, or "undurable_limit", "lease_expired", "cluster_full", "buffer_full",
-  // "reserve_limit", "checkpoint_backlog" or "cleaner_backlog".
+  // "reserve_limit", "memory_limit", "checkpoint_backlog" or "cleaner_backlog".
   std::string backpressure_reason;
   uint32_t connection_count = 0;
   uint32_t whole_column_count = 0;
@@ -86,12 +86,17 @@ struct VolumeStatus {
   double durability_lag_max_seconds = 0;
   bool checkpoint_running = false;
   bool cleaner_running = false;
+  uint64_t map_memory_bytes = 0;
+  uint64_t buffer_memory_bytes = 0;
+  uint64_t map_load_count = 0;
+  bool map_counting = false;  // Until it is false, `live_bytes` is an estimate.
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes,
               appended_bytes, cleaned_bytes, checkpoint_count, redirect_count, hedged_read_count,
               checkpoint_running, cleaner_running, compacted_bytes, durability_lag_buckets,
-              durability_lag_max_seconds, relayed_bytes)
+              durability_lag_max_seconds, relayed_bytes, map_memory_bytes, buffer_memory_bytes,
+              map_load_count, map_counting)
   FIRN_ADDED_FIELDS()
 };
 

@@ -1,15 +1,14 @@
 // Reads a checkpoint into an empty VolumeStore.
 #pragma once
 
-#include <vector>
-
 #include "volume/volume_store.h"
 
 namespace firn {
 
-// Fills the extent table and the block map from `root`. If `unreadable_pages` is not null, pages
-// without a valid copy are listed there instead of failing the load.
-Task<Result<void>> load_checkpoint(VolumeStore& store, const Root& root,
-                                   std::vector<uint32_t>* unreadable_pages);
+// Reads the directory that `root` refers to. Requires `root.directory`.
+Task<Result<Directory>> read_directory(VolumeStore& store, const Root& root);
+
+// Fills the extent table from `root`, and gives the block map its pages without loading them.
+Task<Result<void>> load_checkpoint(VolumeStore& store, const Root& root);
 
 }  // namespace firn

@@ -1,8 +1,6 @@
 #include "volume/checkpoint_writer.h"
 
 #include <algorithm>
-#include <deque>
-#include <map>
 
 #include "base/checksum.h"
 
@@ -10,16 +8,10 @@ namespace firn {
 namespace {
 
 constexpr size_t kRecordsInFlightMax = 8;
-// Sending a record to three disks takes about as long as a slice of background work should.
-constexpr uint32_t kRecordBytesMax = 64 * kKiB;
 constexpr Duration kRowCost = 30ns;
-constexpr Duration kPageCost = 100ns;
-constexpr Duration kFragmentCost = 2ns;
 constexpr size_t kRowsPerChecksumMax = 256;
-
-uint32_t get_record_bytes_max(const VolumeStore& store) {
-  return std::min(store.writer.get_payload_bytes_max(), kRecordBytesMax);
-}
+// After this wait for pages, the rest of the checkpoint extends images instead of replacing them.
+constexpr Duration kLoadTimeout = 1s;
 
 // Encodes `rows` as Encoder does, at `output`. Advances `output` and extends `checksum`.
 template <typename Row>
@@ -53,123 +45,52 @@ Task<Buffer> encode_directory(const Directory& directory, WorkPacer& pacer) {
   uint32_t checksum = 0;
   co_await encode_rows<DirectoryExtent>(directory.extents, output, checksum, pacer);
   co_await encode_rows<DirectoryChunk>(directory.chunks, output, checksum, pacer);
+  encode_into(directory.live_bytes, output);
+  checksum = extend_checksum(checksum, ByteSpan(output, sizeof(directory.live_bytes)));
   write_envelope_header(Directory::kFormat, envelope.get_span(), checksum);
   co_return envelope;
 }
 
-// Packs page chunks into records, and reports each page to the map when all its chunks are stored.
-class PageWriter {
- public:
-  PageWriter(VolumeStore& store, WorkPacer& pacer) : store_(store), pacer_(pacer) {}
-
-  Task<> write_pages(const PageSet& pages) {
-    for (size_t index = pages.find_first(); index != PageSet::npos;
-         index = pages.find_next(index)) {
-      encode_page(index);
-      if (pacer_.add_cost(kPageCost +
-                          (std::ssize(store_.map.find_page(index)->fragments) * kFragmentCost))) {
-        co_await pacer_.wait_for_slice();
-      }
-      while (batches_.size() > 1) {
-        co_await send_first_batch();
-      }
-    }
-    if (!batches_.empty()) {
-      co_await send_first_batch();
-    }
-    co_await writes_.join();
-  }
-
- private:
-  struct BatchedChunk {
-    uint32_t page_index = 0;
-    uint32_t index_in_page = 0;
-    uint32_t offset = 0;
-    uint32_t size = 0;
-  };
-  struct Batch {
-    Buffer bytes;
-    uint32_t used_bytes = 0;
-    std::vector<BatchedChunk> chunks;
-  };
-  struct UnfinishedPage {
-    ChunkLocations chunks;
-    std::vector<ExtentTable::Pin> pins;
-  };
-
-  void encode_page(uint32_t page_index) {
-    const uint32_t record_bytes = get_record_bytes_max(store_);
-    const size_t chunk_fragments_max = (record_bytes - PageChunk::kHeaderBytes) / sizeof(Fragment);
-    std::span<const Fragment> fragments = store_.map.begin_page_write(page_index);
-    if (fragments.empty()) {
-      store_.map.finish_page_write(page_index, {});
-    }
-    while (!fragments.empty()) {
-      const auto part = fragments.first(std::min(fragments.size(), chunk_fragments_max));
-      fragments = fragments.subspan(part.size());
-      const uint32_t size = PageChunk::kHeaderBytes + part.size_bytes();
-      if (batches_.empty() || batches_.back().used_bytes + size > record_bytes) {
-        batches_.push_back({Buffer::allocate(record_bytes)});
-      }
-      Batch& batch = batches_.back();
-      encode_page_chunk(page_index, part, batch.bytes.get_span().subspan(batch.used_bytes, size));
-      ChunkLocations& chunks = unfinished_pages_[page_index].chunks;
-      batch.chunks.push_back(
-          {page_index, static_cast<uint32_t>(chunks.size()), batch.used_bytes, size});
-      chunks.emplace_back();
-      batch.used_bytes += size;
-    }
-  }
-
-  Task<> send_first_batch() {
-    Semaphore::Permit permit = co_await permits_.acquire();
-    const Duration cost = RecordWriter::estimate_cost(batches_.front().used_bytes);
-    writes_.spawn(write_batch(std::move(batches_.front()), std::move(permit)));
-    batches_.pop_front();
-    if (pacer_.add_cost(cost)) {
-      co_await pacer_.wait_for_slice();
-    }
-  }
-
-  Task<> write_batch(Batch batch, Semaphore::Permit /*permit*/) {
-    const StoredRecord stored =
-        co_await store_.writer.write_bytes(ExtentKind::Map, batch.bytes.slice(0, batch.used_bytes));
-    const uint32_t extent_index = stored.location.extent_index;
-    for (const BatchedChunk& chunk : batch.chunks) {
-      UnfinishedPage& page = unfinished_pages_.at(chunk.page_index);
-      page.chunks[chunk.index_in_page] = {{extent_index, stored.location.offset + chunk.offset},
-                                          chunk.size};
-      page.pins.emplace_back(store_.extents, extent_index);
-      if (page.pins.size() == page.chunks.size()) {
-        store_.map.finish_page_write(chunk.page_index, std::move(page.chunks));
-        unfinished_pages_.erase(chunk.page_index);
-      }
-    }
-  }
-
-  VolumeStore& store_;
-  WorkPacer& pacer_;
-  std::deque<Batch> batches_;
-  std::map<uint32_t, UnfinishedPage> unfinished_pages_;
-  Semaphore permits_{kRecordsInFlightMax};
-  TaskScope writes_;
-};
-
 }  // namespace
 
 Task<> write_map_pages(VolumeStore& store, const PageSet& pages, WorkPacer& pacer) {
-  PageWriter writer(store, pacer);
-  co_await writer.write_pages(pages);
+  BlockMap& map = store.map;
+  PageWriter writer(store.extents, store.writer, pacer,
+                    [&map](uint32_t page_index, const PageImage& chunks) {
+                      map.finish_page_update(page_index, chunks);
+                    });
+  bool may_load = true;
+  for (size_t next_index = pages.find_first(); next_index != PageSet::npos;) {
+    const MapPager::PagePins batch = store.pager.pin_batch(pages, next_index);
+    std::vector<uint32_t> rewritten_pages;
+    for (const uint32_t page_index : batch.get_page_indexes()) {
+      if (may_load && !map.find_page(page_index)->resident &&
+          map.get_page_update(page_index, /*is_final=*/false).rewrite_due) {
+        rewritten_pages.push_back(page_index);
+      }
+    }
+    if (!rewritten_pages.empty()) {
+      store.pager.start_loads(rewritten_pages);
+      const Result<void> loaded = co_await store.pager.wait_for_loads(
+          rewritten_pages, store.environment.runtime.get_time() + kLoadTimeout);
+      may_load = !has_error_code(loaded, ErrorCode::Timeout);
+    }
+    for (const uint32_t page_index : batch.get_page_indexes()) {
+      co_await writer.add_page(page_index,
+                               map.get_page_update(page_index, /*is_final=*/true).changes);
+    }
+  }
+  co_await writer.finish();
 }
 
 Task<Directory> build_directory(VolumeStore& store, const std::vector<uint32_t>& deleted_extents,
                                 WorkPacer& pacer) {
   // Only checkpoints change page images or remove extents, so yielding here is safe.
-  Directory directory;
+  Directory directory{.live_bytes = store.map.get_live_bytes()};
   // No stored page refers to an extent that is added from here on.
   const uint32_t extent_count = store.extents.get_extents().size();
   directory.extents.reserve(extent_count);
-  directory.chunks.reserve(store.map.get_page_count());
+  directory.chunks.reserve(store.map.get_chunk_count());
   auto next_deleted = deleted_extents.begin();
   for (uint32_t index = 0; index < extent_count; ++index) {
     if (next_deleted != deleted_extents.end() && *next_deleted == index) {
@@ -185,8 +106,9 @@ Task<Directory> build_directory(VolumeStore& store, const std::vector<uint32_t>&
   }
   for (uint32_t index = 0; index < store.map.get_page_count(); ++index) {
     if (const MapPage* page = store.map.find_page(index)) {
-      for (const ChunkLocation& chunk : page->chunks) {
+      for (const ChunkLocation& chunk : page->image) {
         directory.chunks.push_back({index, chunk});
+        pacer.add_cost(kRowCost);
       }
     }
     if (pacer.add_cost(kRowCost)) {
@@ -198,7 +120,7 @@ Task<Directory> build_directory(VolumeStore& store, const std::vector<uint32_t>&
 
 Task<std::vector<ChunkLocation>> write_directory(VolumeStore& store, const Directory& directory,
                                                  Root& root, WorkPacer& pacer) {
-  const size_t record_bytes = get_record_bytes_max(store);
+  const size_t record_bytes = get_map_record_bytes_max(store.writer);
   std::vector<ChunkLocation> records;
   Buffer bytes = co_await encode_directory(directory, pacer);
   for (root.directory_depth = 0;; ++root.directory_depth) {

@@ -8,7 +8,7 @@
 
 namespace firn {
 
-// Stores an image of each page, taken at some time during the call.
+// Stores the pages of BlockMap::take_dirty_pages(), as they were at that call.
 Task<> write_map_pages(VolumeStore& store, const PageSet& pages, WorkPacer& pacer);
 
 // Lists all extents except `deleted_extents` (ascending), and the latest image of every page.

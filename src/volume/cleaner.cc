@@ -16,6 +16,8 @@ constexpr Duration kDemandPollInterval = 1ms;
 // Bounds the duration of a pass, during which its victims cannot be deleted.
 constexpr int kDemandPollCountMax = 20;
 constexpr Duration kSortCostPerRange = 50ns;
+// Bounds the memory of a pass over small fragments.
+constexpr size_t kRangeCountMax = size_t{1} << 20;
 
 }  // namespace
 
@@ -61,7 +63,15 @@ Task<Result<bool>> Cleaner::run_pass(uint64_t excess_bytes, CleaningPolicy polic
   }
   running_ = true;
   const absl::Cleanup end_pass = [this] { running_ = false; };
-  co_await find_live_ranges(store_.map, victims, pacer_);
+  const PageSet all_pages = PageSet(store_.map.get_page_count()).set();
+  const Result<void> scanned =
+      co_await find_live_ranges(store_, all_pages, victims, kRangeCountMax, pacer_);
+  for (const SourceExtent& victim : victims) {
+    // Otherwise extents that only an unreadable page refers to would fill every pass.
+    if (has_error_code(scanned, ErrorCode::DataLoss) && victim.ranges.empty()) {
+      store_.extents.modify(victim.index, [](Extent& extent) { extent.cleanable = false; });
+    }
+  }
 
   Relocator relocator(store_, pacer_, relocated_bytes_);
   if (!was_full) {
@@ -85,6 +95,7 @@ Task<Result<bool>> Cleaner::run_pass(uint64_t excess_bytes, CleaningPolicy polic
   co_await copies.join();
   const Result<void> result = co_await relocator.finish();
   FIRN_CO_RETURN_IF_ERROR(result);
+  FIRN_CO_RETURN_IF_ERROR(scanned);
   co_return true;
 }
 

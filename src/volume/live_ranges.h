@@ -17,8 +17,11 @@ struct SourceExtent {
   std::vector<MappedRange> ranges;
 };
 
-// Fills the ranges of `sources` in address order, and marks the selected map pages dirty. A range
-// may be overwritten before the call returns.
-Task<> find_live_ranges(BlockMap& map, std::span<SourceExtent> sources, WorkPacer& pacer);
+// Fills the ranges of `sources` in address order from `pages`, and requests a rewrite of the
+// selected map pages. Ends after the page that reaches `range_count_max`. A range may be
+// overwritten before the call returns. After an error, only the ranges of loadable pages are there.
+Task<Result<void>> find_live_ranges(VolumeStore& store, PageSet pages,
+                                    std::span<SourceExtent> sources, size_t range_count_max,
+                                    WorkPacer& pacer);
 
 }  // namespace firn

@@ -63,6 +63,7 @@ class LogReplay {
  public:
   LogReplay(VolumeStore& store, const Root& root)
       : store_(store), root_(root), saved_sequence_(root.end_sequence), outcome_{root.start} {
+    outcome_.unreplicated_pages.resize(store.map.get_page_count());
     for (uint32_t index = 0; index < store.extents.get_extents().size(); ++index) {
       if (const Extent& extent = store.extents.get(index);
           extent.exists && extent.id.generation == root.stamp.generation) {
@@ -165,6 +166,12 @@ class LogReplay {
         FIRN_RETURN_IF_ERROR(apply_piece(piece, location));
       }
       location.offset += piece.get_payload_bytes();
+      if (!entry.replicated && piece.kind == OperationKind::Write) {
+        BlockMap::visit_page_ranges(piece.sector, piece.sector_count,
+                                    [&](uint32_t page_index, uint32_t /*start*/, uint32_t /*end*/) {
+                                      outcome_.unreplicated_pages.set(page_index);
+                                    });
+      }
     }
     return {};
   }

@@ -14,6 +14,7 @@ struct ReplayOutcome {
   Result<void> completeness;
   // Selects the fragments that not every remaining member listed. They must be rewritten.
   RelocationOffsets unreplicated_offsets;
+  PageSet unreplicated_pages;  // The pages that may hold them.
 };
 
 // `store` holds the checkpoint of `root`.

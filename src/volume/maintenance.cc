@@ -55,14 +55,16 @@ bool Maintenance::has_tail_reached(uint64_t divisor) const {
   const LogPosition& start = checkpointer_.get_committed_position();
   const LogPosition& end = log_.get_appended_position();
   return (end.byte_count - start.byte_count) * divisor >= options_.tail_bytes_max ||
-         (end.entry_index - start.entry_index) * divisor >= options_.tail_entries_max;
+         (end.entry_index - start.entry_index) * divisor >= options_.tail_entries_max ||
+         store_.map.get_change_bytes() * divisor >= options_.map_change_bytes_max;
 }
 
 bool Maintenance::is_checkpoint_due() const {
   const uint64_t tail_bytes =
       log_.get_durable_position().byte_count - checkpointer_.get_committed_position().byte_count;
   const uint64_t dead_bytes = store_.extents.get_dead_bytes();
-  if ((tail_bytes > 0 && has_tail_reached(2)) ||
+  if (((tail_bytes > 0 || store_.map.get_change_bytes() > 0) && has_tail_reached(2)) ||
+      (store_.map.has_rewrite_requests() && (is_idle() || monitor_.is_low_on_space())) ||
       (dead_bytes > 0 && (monitor_.is_low_on_space() || is_space_exceeded()))) {
     return true;
   }

@@ -13,9 +13,7 @@ Task<Result<RecoveredState>> recover_store(VolumeStore& store, RecoveryMode mode
   Condition listed;
   TaskScope listing;
   listing.spawn(store_result(list_tails(store, mode, *root), tails, listed));
-  std::vector<uint32_t>* unreadable_pages =
-      mode == RecoveryMode::Salvage ? &state.unreadable_pages : nullptr;
-  const Result<void> loaded = co_await load_checkpoint(store, *root, unreadable_pages);
+  const Result<void> loaded = co_await load_checkpoint(store, *root);
   FIRN_CO_RETURN_IF_ERROR(loaded);
   co_await listing.join();
   FIRN_CO_RETURN_IF_ERROR(*tails);
@@ -23,6 +21,18 @@ Task<Result<RecoveredState>> recover_store(VolumeStore& store, RecoveryMode mode
   Result<ReplayOutcome> replay = co_await replay_log(store, *root, std::move(**tails));
   FIRN_CO_RETURN_IF_ERROR(replay);
   state.replay = std::move(*replay);
+
+  if (mode == RecoveryMode::Exact &&
+      store.map.get_memory_usage().full_bytes <= store.environment.options.eager_map_bytes_max) {
+    WorkPacer pacer(store.environment.runtime, store.environment.options.maintenance_slice,
+                    [] { return WorkPace::Unpaced; });
+    const Result<void> settled =
+        co_await store.pager.load_pages(store.map.get_unsettled_pages(), pacer);
+    // A slow disk only defers the load.
+    if (!has_error_code(settled, ErrorCode::Timeout)) {
+      FIRN_CO_RETURN_IF_ERROR(settled);
+    }
+  }
   co_return state;
 }
 

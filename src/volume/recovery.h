@@ -1,8 +1,6 @@
 // Rebuilds the block map of a volume as an exact prefix of its previous writer's history.
 #pragma once
 
-#include <vector>
-
 #include "volume/log_replay.h"
 
 namespace firn {
@@ -11,7 +9,6 @@ struct RecoveredState {
   AttachmentId attachment_id = 0;  // Whose history was recovered; 0 for a new volume.
   TimePoint fence_time;            // No earlier writer can renew its lease after this.
   ReplayOutcome replay;
-  std::vector<uint32_t> unreadable_pages;  // Only in RecoveryMode::Salvage.
 };
 
 // Fences earlier writers and fills the empty `store`. Writes nothing to it: the prefix is final

@@ -16,10 +16,7 @@ constexpr Duration kReadCost = 5us;
 Task<> remap_ranges(VolumeStore& store, std::span<const MappedRange> ranges, Location location,
                     WorkPacer& pacer) {
   for (const MappedRange& range : ranges) {
-    // Sectors that were overwritten during the copy are garbage from the start.
-    if (store.map.remap(range, location) < range.sector_count) {
-      store.extents.modify(location.extent_index, [](Extent& extent) { extent.cleanable = true; });
-    }
+    store.map.remap(range, location);
     location = location.skip_sectors(range.sector_count);
     if (pacer.add_cost(kRemapCost)) {
       co_await pacer.wait_for_slice();
@@ -57,7 +54,13 @@ Task<Result<void>> Relocator::finish() {
   for (const auto& [index, pin] : damaged_extents_) {
     store_.extents.modify(index, [](Extent& extent) { extent.cleanable = false; });
   }
-  co_return first_failure_;
+  PageSet deferred_pages = store_.map.get_unsettled_pages();
+  for (size_t index = deferred_pages.find_first(); index != PageSet::npos;
+       index = deferred_pages.find_next(index)) {
+    deferred_pages[index] = !store_.map.find_page(index)->remaps.empty();
+  }
+  const Result<void> remapped = co_await store_.pager.load_pages(deferred_pages, pacer_);
+  co_return first_failure_ ? remapped : first_failure_;
 }
 
 Task<> Relocator::start_batch(Batch batch) {
@@ -126,7 +129,7 @@ Task<> Relocator::copy_batch(Batch batch, Semaphore::Permit /*permit*/) {
 }
 
 Task<Result<void>> relocate_fragments(VolumeStore& store, RelocationOffsets offsets,
-                                      uint64_t& copied_bytes) {
+                                      PageSet pages) {
   std::vector<SourceExtent> sources;
   for (uint32_t index = 0; index < offsets.size(); ++index) {
     if (offsets[index] != kRelocateNothing) {
@@ -135,7 +138,10 @@ Task<Result<void>> relocate_fragments(VolumeStore& store, RelocationOffsets offs
   }
   WorkPacer pacer(store.environment.runtime, store.environment.options.maintenance_slice,
                   [] { return WorkPace::Unpaced; });
-  co_await find_live_ranges(store.map, sources, pacer);
+  const Result<void> scanned = co_await find_live_ranges(store, std::move(pages), sources,
+                                                         std::numeric_limits<size_t>::max(), pacer);
+  FIRN_CO_RETURN_IF_ERROR(scanned);
+  uint64_t copied_bytes = 0;
   Relocator relocator(store, pacer, copied_bytes);
   for (const SourceExtent& source : sources) {
     co_await relocator.add_ranges(source.ranges, ColdTier::Young);

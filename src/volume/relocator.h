@@ -24,7 +24,7 @@ class Relocator {
 
   // Returns when the ranges are queued. The caller pins their extents until then.
   Task<> add_ranges(std::span<const MappedRange> ranges, ColdTier tier);
-  // Returns when all ranges are copied, with the first read error.
+  // Returns when all ranges are copied and all deferred remaps are applied, with the first error.
   Task<Result<void>> finish();
   // From now on, ranges stay where they are while the columns are full.
   void stop_when_full() { stop_when_full_ = true; }
@@ -61,8 +61,7 @@ class Relocator {
 using RelocationOffsets = std::vector<uint32_t>;
 inline constexpr uint32_t kRelocateNothing = std::numeric_limits<uint32_t>::max();
 
-// Copies the selected fragments of closed extents with a Relocator.
-Task<Result<void>> relocate_fragments(VolumeStore& store, RelocationOffsets offsets,
-                                      uint64_t& copied_bytes);
+// Copies the selected fragments of closed extents in `pages` with a Relocator.
+Task<Result<void>> relocate_fragments(VolumeStore& store, RelocationOffsets offsets, PageSet pages);
 
 }  // namespace firn

@@ -15,10 +15,19 @@ class Salvage {
   Salvage(VolumeStore& store, BlockDevice& destination)
       : store_(store), destination_(destination) {}
 
-  Task<Result<void>> copy_page(uint32_t page_index, bool page_unreadable) {
+  Task<Result<void>> copy_page(uint32_t page_index) {
     const uint64_t first_sector = uint64_t{page_index} * kPageSectors;
     const uint64_t end_sector =
         std::min(first_sector + kPageSectors, store_.size_bytes / kSectorBytes);
+    const Result<MapPager::PagePins> pins =
+        co_await store_.pager.load_range(first_sector, end_sector - first_sector);
+    const bool page_unreadable = has_error_code(pins, ErrorCode::DataLoss);
+    if (page_unreadable) {
+      store_.map.begin_load(page_index);
+      FIRN_CO_RETURN_IF_ERROR(store_.map.finish_load(page_index, std::vector<Fragment>()));
+    } else {
+      FIRN_CO_RETURN_IF_ERROR(pins);
+    }
     std::vector<MappedRange> ranges;
     store_.map.visit_range(first_sector, end_sector - first_sector,
                            [&](const MappedRange& range) { ranges.push_back(range); });
@@ -31,6 +40,8 @@ class Salvage {
       }
       add_missing_sectors(sector, end_sector - sector);
     }
+    // Each page is needed once.
+    store_.map.set_memory_limit(0);
     const auto copy_one = [&](size_t index) { return copy_range(ranges[index]); };
     co_return co_await run_in_parallel(ranges.size(), kCopiesInFlightMax, copy_one);
   }
@@ -107,8 +118,7 @@ Task<Result<SalvageVolumeRequest::Reply>> salvage_volume(VolumeEnvironment envir
   FIRN_CO_RETURN_IF_ERROR(state);
   Salvage salvage(store, destination);
   for (uint32_t page_index = 0; page_index < store.map.get_page_count(); ++page_index) {
-    const bool page_unreadable = std::ranges::count(state->unreadable_pages, page_index) != 0;
-    const Result<void> copied = co_await salvage.copy_page(page_index, page_unreadable);
+    const Result<void> copied = co_await salvage.copy_page(page_index);
     FIRN_CO_RETURN_IF_ERROR(copied);
   }
   co_return salvage.build_reply(!state->replay.completeness);

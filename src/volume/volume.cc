@@ -53,9 +53,8 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery) {
 
   monitor_.emplace(store_.environment, store_.columns);
   if (!state->replay.unreplicated_offsets.empty()) {
-    uint64_t copied_bytes = 0;
     const Result<void> rewritten = co_await relocate_fragments(
-        store_, std::move(state->replay.unreplicated_offsets), copied_bytes);
+        store_, state->replay.unreplicated_offsets, state->replay.unreplicated_pages);
     if (!rewritten) {
       // Such an entry was never durable, so the next attempt may cut before it.
       co_return make_error(ErrorCode::Unavailable, "cannot rewrite the log tail of volume {}: {}",
@@ -75,6 +74,7 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery) {
     }
   }
   maintenance_.emplace(store_, *log_, *buffer_, *checkpointer_, *monitor_);
+  memory_.emplace(store_, *log_, *buffer_, *monitor_);
   tasks_.spawn(forward_notifications(store_.columns.get_lease_condition()));
   tasks_.spawn(forward_notifications(maintenance_->get_progress_condition()));
   co_return Result<void>{};
@@ -89,7 +89,16 @@ Task<> Volume::forward_notifications(Condition& source) {
 }
 
 Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size) {
-  Result<Buffer> content = co_await read_volume(store_, log_->get_pending_index(), offset, size);
+  Result<MapPager::PagePins> pages;
+  if (!store_.map.access_range(offset / kSectorBytes, size / kSectorBytes)) {
+    pages = co_await store_.pager.load_range(offset / kSectorBytes, size / kSectorBytes);
+  }
+  Result<Buffer> content;
+  if (pages) {
+    content = co_await read_volume(store_, log_->get_pending_index(), offset, size);
+  } else {
+    content = forward_error(pages);
+  }
   const Result<void> lease = co_await wait_for_lease();
   FIRN_CO_RETURN_IF_ERROR(lease);
   if (!content) {
@@ -101,6 +110,9 @@ Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size) {
 }
 
 Task<Result<std::vector<AllocationRun>>> Volume::get_allocation(uint64_t offset, uint64_t size) {
+  const Result<MapPager::PagePins> pages = co_await store_.pager.load_range(
+      offset / kSectorBytes, std::min(size, kAllocationQueryBytesMax) / kSectorBytes);
+  FIRN_CO_RETURN_IF_ERROR(pages);
   std::vector<AllocationRun> runs =
       get_allocation_runs(store_.map, log_->get_pending_index(), offset, size);
   const Result<void> lease = co_await wait_for_lease();
@@ -166,6 +178,9 @@ const char* Volume::check_admission(OperationKind kind, uint64_t payload_bytes, 
                       buffer_->get_committed_sequence() - buffer_->get_durable_sequence() >=
                           options.undurable_operations_max)) {
     return store_.columns.is_log_blocked(now) ? "cluster_full" : "undurable_limit";
+  }
+  if (kind == OperationKind::Write && !memory_->admit_write(payload_bytes, now)) {
+    return store_.columns.is_log_blocked(now) ? "cluster_full" : "memory_limit";
   }
   if (maintenance_->is_tail_full()) {
     return "checkpoint_backlog";
@@ -318,7 +333,11 @@ VolumeStatus Volume::get_status() const {
       .durability_lag_buckets = log_->get_lag_histogram().list_buckets(),
       .durability_lag_max_seconds = to_seconds(log_->get_lag_histogram().get_maximum()),
       .checkpoint_running = checkpointer_->is_running(),
-      .cleaner_running = maintenance_->get_cleaner().is_running()};
+      .cleaner_running = maintenance_->get_cleaner().is_running(),
+      .map_memory_bytes = store_.map.get_memory_usage().used_bytes,
+      .buffer_memory_bytes = buffer_->get_allocated_bytes(),
+      .map_load_count = store_.pager.get_load_count(),
+      .map_counting = store_.map.has_uncounted_pages()};
   if (backpressure_reason_ != nullptr && admission_queue_.is_held()) {
     status.backpressure_reason = backpressure_reason_;
   } else if (store_.columns.is_log_blocked(now)) {

@@ -8,6 +8,7 @@
 #include "frontend/block_device.h"
 #include "rpc/control_messages.h"
 #include "volume/maintenance.h"
+#include "volume/volume_memory.h"
 
 namespace firn {
 
@@ -79,6 +80,7 @@ class Volume final : public BlockDevice {
   std::optional<LogWriter> log_;
   std::optional<Checkpointer> checkpointer_;
   std::optional<Maintenance> maintenance_;
+  std::optional<VolumeMemory> memory_;
   TaskScope tasks_;
 };
 

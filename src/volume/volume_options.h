@@ -2,7 +2,11 @@
 // varies them so that short runs reach every limit.
 #pragma once
 
+#include <limits>
+#include <memory>
+
 #include "base/units.h"
+#include "volume/memory_budget.h"
 
 namespace firn {
 
@@ -78,6 +82,14 @@ struct VolumeOptions {
   CleaningPolicy cleaning_policy = CleaningPolicy::CostBenefit;
   // The estimated time for which cleaning or a checkpoint runs before it yields the thread.
   Duration maintenance_slice = 25us;
+
+  // Shared by all volumes of an agent.
+  std::shared_ptr<MemoryBudget> memory_budget =
+      std::make_shared<MemoryBudget>(std::numeric_limits<int64_t>::max());
+  // Bounds the changes to the block map that no checkpoint has stored, at 8 bytes each.
+  uint64_t map_change_bytes_max = 16 * kMiB;
+  // Recovery loads a block map of up to this size. A larger one is loaded while the volume serves.
+  uint64_t eager_map_bytes_max = 4 * kMiB;
 
   // How long recovery waits for the last members of a column before marking them absent.
   Duration recovery_grace_period = 500ms;

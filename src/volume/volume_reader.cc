@@ -8,8 +8,6 @@ namespace {
 constexpr size_t kReadsInFlightMax = 128;
 constexpr uint64_t kSmallReadBytesMax = 128 * kKiB;
 constexpr size_t kPartCostBytesMin = 16 * kKiB;
-// Bounds the time that one allocation query occupies the thread.
-constexpr uint64_t kAllocationQueryBytesMax = 512 * kMiB;
 
 // Splits the range into buffered, stored and zero parts, and visits them in ascending order.
 template <typename BufferedVisitor, typename StoredVisitor, typename ZeroVisitor>
@@ -83,7 +81,7 @@ Task<Result<Buffer>> read_volume(VolumeStore& store, const PendingIndex& pending
   co_return content;
 }
 
-std::vector<AllocationRun> get_allocation_runs(const BlockMap& map, const PendingIndex& pending,
+std::vector<AllocationRun> get_allocation_runs(BlockMap& map, const PendingIndex& pending,
                                                uint64_t offset, uint64_t size) {
   std::vector<AllocationRun> runs;
   const auto add_run = [&](uint64_t run_size, bool allocated) {
@@ -102,7 +100,9 @@ std::vector<AllocationRun> get_allocation_runs(const BlockMap& map, const Pendin
         [&](uint64_t part_size) { add_run(part_size, false); });
     offset += slice_size;
     size -= slice_size;
-  } while (size > 0 && runs.size() == 1 && !runs[0].allocated);
+  } while (size > 0 && runs.size() == 1 && !runs[0].allocated &&
+           map.access_range(offset / kSectorBytes,
+                            std::min(size, kAllocationQueryBytesMax) / kSectorBytes));
   return runs;
 }
 

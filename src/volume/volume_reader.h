@@ -9,12 +9,16 @@
 
 namespace firn {
 
-// Returns the content of the range as of the start of the task.
+// Bounds the time that one allocation query occupies the thread.
+inline constexpr uint64_t kAllocationQueryBytesMax = 512 * kMiB;
+
+// Returns the content of the range as of the start of the task. Its pages must be resident.
 Task<Result<Buffer>> read_volume(VolumeStore& store, const PendingIndex& pending, uint64_t offset,
                                  uint64_t size);
 
-// Returns runs that cover a non-empty prefix of the range.
-std::vector<AllocationRun> get_allocation_runs(const BlockMap& map, const PendingIndex& pending,
+// Returns runs that cover a non-empty prefix of the range. The pages of its first
+// kAllocationQueryBytesMax bytes must be resident.
+std::vector<AllocationRun> get_allocation_runs(BlockMap& map, const PendingIndex& pending,
                                                uint64_t offset, uint64_t size);
 
 }  // namespace firn

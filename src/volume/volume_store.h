@@ -5,6 +5,7 @@
 #include "volume/column_set.h"
 #include "volume/extent_reader.h"
 #include "volume/extent_table.h"
+#include "volume/map_pager.h"
 #include "volume/record_writer.h"
 
 namespace firn {
@@ -20,7 +21,8 @@ struct VolumeStore {
         extents(columns.size(), record.extent_blocks),
         map(extents, size_bytes),
         writer(environment, columns, extents, record.layout_seed),
-        reader(environment, columns) {}
+        reader(environment, columns),
+        pager(environment.runtime, extents, reader, map) {}
 
   VolumeEnvironment environment;
   std::string name;
@@ -31,6 +33,7 @@ struct VolumeStore {
   BlockMap map;
   RecordWriter writer;
   ExtentReader reader;
+  MapPager pager;
   // In bytes. Keeps a scan from filling the queues that writes and small reads share with it.
   Semaphore large_read_permits{3 * kMiB};
 };

@@ -39,6 +39,9 @@ class WriteBuffer {
   AttachmentId get_attachment_id() const { return header_.attachment_id; }
   uint64_t get_committed_sequence() const { return committed_sequence_; }
   uint64_t get_durable_sequence() const { return durable_sequence_; }
+  uint64_t get_allocated_bytes() const {
+    return (header_.segment_count - unallocated_segments_.size()) * header_.segment_bytes;
+  }
   // Returns the pieces that open() found after the durable sequence, in order.
   std::vector<BufferedPiece> take_recovered_pieces() {
     return std::exchange(recovered_pieces_, {});

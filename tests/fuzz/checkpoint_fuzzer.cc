@@ -3,6 +3,7 @@
 #include "format/directory.h"
 #include "fuzz/support/fuzzer.h"
 #include "fuzz/support/inputs.h"
+#include "volume/fragment_merge.h"
 
 namespace firn::fuzz {
 namespace {
@@ -12,8 +13,13 @@ bool decode_page(ByteSpan envelope) {
   if (!chunk) {
     return false;
   }
-  FIRN_CHECK(!chunk->fragments.empty() && chunk->fragments.back().get_end() <= kPageSectors);
-  FIRN_CHECK(std::ranges::is_sorted(chunk->fragments, {}, &Fragment::get_end));
+  FIRN_CHECK(!chunk->fragments.empty());
+  uint32_t end = 0;
+  for (const Fragment fragment : merge_changes(chunk->fragments)) {
+    FIRN_CHECK(!fragment.is_hole() && fragment.get_start() >= end);
+    end = fragment.get_end();
+  }
+  FIRN_CHECK(end <= kPageSectors);
   const Buffer encoded =
       Buffer::allocate(PageChunk::kHeaderBytes + (chunk->fragments.size() * sizeof(Fragment)));
   encode_page_chunk(chunk->page_index, chunk->fragments, encoded.get_span());
@@ -32,7 +38,8 @@ bool run_input(ByteSpan input) {
 }
 
 std::vector<Buffer> generate_seeds() {
-  const std::array fragments{Fragment(0, 8, {0, 32}), Fragment(16, 512, {1, 0})};
+  const std::array fragments{Fragment(0, 8, {0, 32}), Fragment(16, 512, {1, 0}),
+                             Fragment::create_hole(4, 20)};
   const Buffer page = Buffer::allocate(PageChunk::kHeaderBytes + sizeof(fragments));
   encode_page_chunk(3, fragments, page.get_span());
   const StoredRange range{.extent_id = {1, 1}, .size = 100};

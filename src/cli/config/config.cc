@@ -261,6 +261,14 @@ uint32_t get_agent_thread_count(const Config& config) {
   return std::clamp<uint32_t>(get_processor_count() / 2, 1, kDefaultAgentThreadCountMax);
 }
 
+uint64_t get_agent_memory_limit(const Config& config) {
+  // The guests need the rest.
+  constexpr uint64_t kHostMemoryDivisor = 8;
+  return config.memory_limit != 0
+             ? config.memory_limit
+             : sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / kHostMemoryDivisor;
+}
+
 UringOptions get_agent_loop_options(const Config& config) {
   return {.send_thread_count = config.send_thread_count.value_or(has_spare_processors() ? 4 : 0),
           .poll_duration = config.poll_duration.value_or(has_spare_processors() ? 200us : 0us)};

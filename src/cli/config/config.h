@@ -43,6 +43,7 @@ struct Config {
   std::string buffer_directory = "/dev/shm/firn";
   std::string socket_directory = "/run/firn";
   Duration stop_timeout = 30s;
+  uint64_t memory_limit = 0;  // 0 selects the default.
   // The defaults of these two depend on the number of processors.
   std::optional<uint32_t> send_thread_count;
   std::optional<Duration> poll_duration;
@@ -72,6 +73,7 @@ Result<std::string> edit_config(std::string_view text, const Path& path,
 
 uint32_t get_server_thread_count(const Config& config, size_t disk_count);
 uint32_t get_agent_thread_count(const Config& config);
+uint64_t get_agent_memory_limit(const Config& config);
 UringOptions get_agent_loop_options(const Config& config);
 
 }  // namespace firn

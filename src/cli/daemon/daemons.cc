@@ -142,6 +142,8 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
     record.shard_addresses.push_back(config.agent.get_advertised_address(index));
   }
   FIRN_RETURN_IF_ERROR(write_file(get_local_agent_path(config), encode_record(record)));
+  VolumeOptions volume_options = config.volume;
+  volume_options.memory_budget = std::make_shared<MemoryBudget>(get_agent_memory_limit(config));
   return run_shards(
       config, development, shard_count, get_agent_loop_options(config),
       [&](const ShardContext& context) {
@@ -152,7 +154,7 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
                              .listen_address = config.agent.get_listen_address(context.index),
                              .buffer_directory = config.buffer_directory,
                              .socket_directory = config.socket_directory,
-                             .volume = config.volume};
+                             .volume = volume_options};
         return std::make_unique<AgentShard>(context, std::move(options), config.stop_timeout);
       });
 }

@@ -69,6 +69,10 @@ Json describe_status(const VolumeStatus& status) {
       {"hedged_read_count", status.hedged_read_count},
       {"checkpoint_running", status.checkpoint_running},
       {"cleaner_running", status.cleaner_running},
+      {"map_memory_bytes", status.map_memory_bytes},
+      {"buffer_memory_bytes", status.buffer_memory_bytes},
+      {"map_load_count", status.map_load_count},
+      {"map_counting", status.map_counting},
   };
 }
 

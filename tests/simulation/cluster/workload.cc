@@ -104,6 +104,7 @@ void Workload::check_status(const VolumeStatus& status) {
   count_increase("agent.relay", &VolumeStatus::relayed_bytes);
   count_increase("agent.redirect", &VolumeStatus::redirect_count);
   count_increase("agent.hedged_read", &VolumeStatus::hedged_read_count);
+  count_increase("agent.map_load", &VolumeStatus::map_load_count);
   count_increase("agent.checkpoint", &VolumeStatus::checkpoint_count);
   count_increase("agent.cleaned_bytes", &VolumeStatus::cleaned_bytes);
   count_increase("agent.compacted_bytes", &VolumeStatus::compacted_bytes);

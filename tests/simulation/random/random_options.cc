@@ -52,6 +52,11 @@ VolumeOptions draw_volume_options(World& world, uint64_t write_bytes_max) {
   options.cleaning_policy =
       draw_choice(world, {CleaningPolicy::CostBenefit, CleaningPolicy::Greedy});
   options.maintenance_slice = draw_choice(world, {10ns, 500ns, 25000ns});
+  if (world.draw_boolean(0.5)) {
+    options.memory_budget = std::make_shared<MemoryBudget>(draw_choice(world, {0, 0, 256}) * kKiB);
+  }
+  options.map_change_bytes_max = draw_choice(world, {1, 16 * 1024}) * kKiB;
+  options.eager_map_bytes_max = draw_choice(world, {0, 0, 4}) * kMiB;
   options.recovery_grace_period = draw_choice(world, {5ms, 100ms, 500ms});
   options.recovery_timeout = draw_choice(world, {3s, 20s});
   return options;

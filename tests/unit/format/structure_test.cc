@@ -50,12 +50,16 @@ TEST(MapPageTest, FragmentHoldsLargestValues) {
   EXPECT_EQ(fragment.get_location(), location);
 }
 
-TEST(MapPageTest, RejectsOverlappingFragments) {
+TEST(MapPageTest, RejectsFragmentsBeyondPageOrExtent) {
   std::vector<uint8_t> bytes(PageChunk::kHeaderBytes + (2 * sizeof(Fragment)));
   encode_page_chunk(3, std::vector{Fragment(0, 8, {}), Fragment(8, 8, {})}, bytes);
   EXPECT_EQ(decode_page_chunk(bytes)->page_index, 3);
-  encode_page_chunk(3, std::vector{Fragment(0, 9, {}), Fragment(8, 8, {})}, bytes);
-  EXPECT_FALSE(decode_page_chunk(bytes));
+  for (const Fragment invalid :
+       {Fragment(kPageSectors - 7, 8, {}), Fragment(0, 8, {0, kExtentBlocksMax * kBlockDataBytes}),
+        Fragment::create_hole(1, kPageSectors), Fragment::create_hole(1, 0)}) {
+    encode_page_chunk(3, std::vector{Fragment(0, 8, {}), invalid}, bytes);
+    EXPECT_FALSE(decode_page_chunk(bytes));
+  }
 }
 
 TEST(LayoutTest, EachRoundIsAnotherPermutation) {

@@ -76,22 +76,27 @@ TEST_F(BlockMapTest, RemapSkipsOverwrittenAndDiscardedSectors) {
   EXPECT_TRUE(extents_.get(0).is_dead());
 }
 
-TEST_F(BlockMapTest, PageImageIsLiveOnlyWhilePageIsClean) {
-  map_.assign(0, 1, Location{0, 0});
+TEST_F(BlockMapTest, CheckpointStoresMapAsOfItsStart) {
+  for (uint32_t index = 0; index < 4; ++index) {
+    map_.assign(2 * index, 1, Location{0, index * 512});
+  }
   ASSERT_EQ(map_.take_dirty_pages(), PageSet(map_.get_page_count()).set(0));
-  map_.begin_page_write(0);
-  map_.finish_page_write(0, {{{3, 0}, 28}});
-  EXPECT_EQ(extents_.get(3).live_bytes, 28);
-  map_.assign(5, 1, Location{0, 512});
-  EXPECT_EQ(extents_.get(3).live_bytes, 0);
+  map_.assign(20, 1, Location{1, 0});
+  EXPECT_EQ(map_.get_page_update(0, true).changes.size(), 4);
+  map_.finish_page_update(0, {{{3, 0}, PageChunk::kHeaderBytes + 32}});
 
-  // A change during the write leaves the page dirty for the next checkpoint.
   ASSERT_EQ(map_.take_dirty_pages(), PageSet(map_.get_page_count()).set(0));
-  map_.begin_page_write(0);
-  map_.assign(9, 1, Location{0, 1024});
-  map_.finish_page_write(0, {{{4, 0}, 36}});
-  EXPECT_EQ(extents_.get(4).live_bytes, 0);
-  EXPECT_EQ(map_.take_dirty_pages(), PageSet(map_.get_page_count()).set(0));
+  EXPECT_EQ(map_.get_page_update(0, true).changes, std::vector{Fragment(20, 1, {1, 0})});
+  map_.finish_page_update(0, {{{4, 0}, PageChunk::kHeaderBytes + 8}});
+  EXPECT_EQ(map_.find_page(0)->image.size(), 2);
+  EXPECT_FALSE(extents_.get(3).is_dead());
+
+  map_.request_rewrite(0);
+  map_.take_dirty_pages();
+  EXPECT_EQ(map_.get_page_update(0, true).changes.size(), 5);
+  map_.finish_page_update(0, {{{2, 0}, PageChunk::kHeaderBytes + 40}});
+  EXPECT_TRUE(extents_.get(3).is_dead());
+  EXPECT_TRUE(extents_.get(4).is_dead());
 }
 
 }  // namespace

@@ -1,0 +1,27 @@
+// Applies changes to the fragment list of one map page.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <span>
+#include <vector>
+
+#include "format/map_page.h"
+
+namespace firn {
+
+// Receives each mapped part of a fragment that a later one replaces.
+using ReplacementVisitor = absl::FunctionRef<void(Fragment)>;
+
+// Returns the index of the first of the ascending, disjoint `fragments` that ends after `start`.
+size_t find_first_overlap(std::span<const Fragment> fragments, uint32_t start);
+
+// Applies one change to the ascending, disjoint `fragments`, which contain no hole.
+void apply_change(std::vector<Fragment>& fragments, Fragment change, ReplacementVisitor visit);
+
+// Returns the ascending, disjoint fragments that result from applying `changes` in order to an
+// empty page.
+std::vector<Fragment> merge_changes(
+    std::span<const Fragment> changes, ReplacementVisitor visit = [](Fragment /*replaced*/) {});
+
+}  // namespace firn

@@ -1,0 +1,110 @@
+#include "volume/volume_memory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr Duration kBusyUpdateInterval = 100ms;
+constexpr Duration kIdleUpdateInterval = 1s;
+constexpr Duration kRequestInterval = 5ms;
+constexpr Duration kRetryInterval = 10s;
+// More than a map grows between two updates. An idle volume with less than this is not polled.
+constexpr uint64_t kMapHeadroomBytes = 4 * kMiB;
+// Replaced data that still counts as live is limited to this fraction of the live bytes.
+constexpr uint64_t kBlindBytesDivisor = 16;
+
+}  // namespace
+
+VolumeMemory::VolumeMemory(VolumeStore& store, LogWriter& log, WriteBuffer& buffer,
+                           const ColumnMonitor& monitor)
+    : store_(store),
+      log_(log),
+      buffer_(buffer),
+      monitor_(monitor),
+      map_account_(*store.environment.options.memory_budget),
+      buffer_account_(*store.environment.options.memory_budget),
+      pacer_(store.environment.runtime, store.environment.options.maintenance_slice,
+             [&log] { return log.is_busy() ? WorkPace::Paced : WorkPace::Unpaced; }) {
+  update_map_allowance();
+  tasks_.spawn(run_settling());
+  tasks_.spawn(run_updates());
+}
+
+bool VolumeMemory::admit_write(uint64_t payload_bytes, TimePoint now) {
+  const uint64_t required_bytes = log_.get_undurable_bytes() + payload_bytes;
+  required_buffer_bytes_ = std::max(required_buffer_bytes_, required_bytes);
+  if (required_bytes > buffer_allowance_bytes_ && now >= next_request_time_) {
+    update_buffer_allowance();
+    next_request_time_ = required_bytes > buffer_allowance_bytes_ ? now + kRequestInterval : now;
+  }
+  // One write at a time proceeds with any share, and so does what fits the permanent segment.
+  return required_bytes <= std::max({buffer_allowance_bytes_, payload_bytes,
+                                     store_.environment.options.buffer_segment_bytes});
+}
+
+void VolumeMemory::update_buffer_allowance() {
+  const uint64_t allocated_bytes = buffer_.get_allocated_bytes();
+  buffer_allowance_bytes_ = buffer_account_.update(
+      allocated_bytes, std::max(allocated_bytes, 2 * required_buffer_bytes_));
+  if (allocated_bytes > buffer_allowance_bytes_) {
+    buffer_.release_free_segments();
+  }
+}
+
+void VolumeMemory::update_map_allowance() {
+  const BlockMap::MemoryUsage usage = store_.map.get_memory_usage();
+  store_.map.set_memory_limit(map_account_.update(
+      usage.used_bytes, usage.full_bytes + (usage.full_bytes / 4) + kMapHeadroomBytes));
+}
+
+bool VolumeMemory::is_settling_due() const {
+  const BlockMap& map = store_.map;
+  const Duration idle_duration =
+      store_.environment.runtime.get_time() - log_.get_last_append_time();
+  return map.get_unsettled_pages().any() &&
+         (map.has_uncounted_pages() || monitor_.is_low_on_space() ||
+          idle_duration >= store_.environment.options.idle_delay ||
+          map.get_blind_bytes() > map.get_live_bytes() / kBlindBytesDivisor);
+}
+
+Task<> VolumeMemory::run_updates() {
+  Runtime& runtime = store_.environment.runtime;
+  const VolumeOptions& options = store_.environment.options;
+  while (true) {
+    update_map_allowance();
+    update_buffer_allowance();
+    required_buffer_bytes_ = 0;
+    if (is_settling_due()) {
+      settling_due_.notify_all();
+    }
+    if (runtime.get_time() - log_.get_last_append_time() < options.idle_delay) {
+      co_await runtime.sleep_for(kBusyUpdateInterval);
+    } else if (store_.map.get_memory_usage().full_bytes > kMapHeadroomBytes ||
+               store_.map.get_unsettled_pages().any() ||
+               buffer_.get_allocated_bytes() > 2 * options.buffer_segment_bytes) {
+      co_await runtime.wait_for(log_.get_durable_condition(), kIdleUpdateInterval);
+    } else {
+      co_await log_.get_durable_condition().wait();
+    }
+  }
+}
+
+Task<> VolumeMemory::run_settling() {
+  while (true) {
+    co_await settling_due_.wait();
+    store_.map.reset_blind_bytes();
+    const Result<void> result =
+        co_await store_.pager.load_pages(store_.map.get_unsettled_pages(), pacer_);
+    // The cleaner and the checkpointer may have work now.
+    log_.get_durable_condition().notify_all();
+    if (!result && store_.columns.get_failure()) {
+      spdlog::error("volume {}: space is not reclaimed: {}", store_.name, result.error().message);
+      co_await store_.environment.runtime.sleep_for(kRetryInterval);
+    }
+  }
+}
+
+}  // namespace firn

@@ -1,0 +1,40 @@
+// Keeps a volume's block map and write buffer within their shares of the agent's memory, and loads
+// the map pages on which the live counts depend.
+#pragma once
+
+#include "volume/column_monitor.h"
+#include "volume/log_writer.h"
+#include "volume/memory_budget.h"
+
+namespace firn {
+
+class VolumeMemory {
+ public:
+  VolumeMemory(VolumeStore& store, LogWriter& log, WriteBuffer& buffer,
+               const ColumnMonitor& monitor);
+
+  // Returns whether the buffer's share has room for `payload_bytes` beside the undurable bytes.
+  bool admit_write(uint64_t payload_bytes, TimePoint now);
+
+ private:
+  void update_buffer_allowance();
+  void update_map_allowance();
+  bool is_settling_due() const;
+  Task<> run_updates();
+  Task<> run_settling();
+
+  VolumeStore& store_;
+  LogWriter& log_;
+  WriteBuffer& buffer_;
+  const ColumnMonitor& monitor_;
+  MemoryBudget::Account map_account_;
+  MemoryBudget::Account buffer_account_;
+  uint64_t required_buffer_bytes_ = 0;  // The most since the last periodic update.
+  uint64_t buffer_allowance_bytes_ = 0;
+  TimePoint next_request_time_;
+  WorkPacer pacer_;
+  Condition settling_due_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn
