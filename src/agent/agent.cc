@@ -36,12 +36,27 @@ struct Agent::State {
     co_return EmptyReply{};
   }
 
+  Task<Result<OpenIncomingRequest::Reply>> handle_request(OpenIncomingRequest request) {
+    return attachments.open_incoming(std::move(request));
+  }
+
+  Task<Result<EmptyReply>> handle_request(HandOverRequest request) {
+    const Result<void> result = co_await attachments.hand_over(std::move(request));
+    FIRN_CO_RETURN_IF_ERROR(result);
+    co_return EmptyReply{};
+  }
+
+  Task<Result<Message<EmptyReply>>> handle_request(ForwardReadRequest request) const {
+    Result<Buffer> content = co_await attachments.read_for_destination(std::move(request));
+    FIRN_CO_RETURN_IF_ERROR(content);
+    Message<EmptyReply> reply{.payload = std::move(*content)};
+    co_return reply;
+  }
+
   Task<Result<VolumeStatus>> handle_request(GetVolumeStatusRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, std::nullopt);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    VolumeStatus status = (*attachment)->get_volume().get_status();
-    status.connection_count = (*attachment)->get_connection_count();
-    co_return status;
+    co_return (*attachment)->get_status();
   }
 
   Task<Result<DurableEpochReply>> handle_request(SyncVolumeRequest request) const {
@@ -65,7 +80,7 @@ struct Agent::State {
     FIRN_CO_RETURN_IF_ERROR(attachment);
     const Result<VolumeRecord> record = co_await get_volume(environment.metadata, request.name);
     FIRN_CO_RETURN_IF_ERROR(record);
-    FIRN_CO_RETURN_IF_ERROR((*attachment)->get_volume().apply_settings(*record));
+    FIRN_CO_RETURN_IF_ERROR((*attachment)->apply_settings(*record));
     co_return EmptyReply{};
   }
 
@@ -113,6 +128,12 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
     : state_(std::make_unique<State>(runtime, metadata, std::move(options))) {
   state_->add_handler<AttachVolumeRequest>();
   state_->add_handler<DetachVolumeRequest>();
+  state_->add_handler<OpenIncomingRequest>();
+  state_->add_handler<HandOverRequest>();
+  state_->server.add_payload_handler<ForwardReadRequest>(
+      [this](ForwardReadRequest request, const Buffer& /*payload*/) {
+        return state_->handle_request(std::move(request));
+      });
   state_->add_handler<GetVolumeStatusRequest>();
   state_->add_handler<SyncVolumeRequest>();
   state_->add_handler<WaitForEpochRequest>();

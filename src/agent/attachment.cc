@@ -7,19 +7,14 @@
 namespace firn {
 
 Attachment::Attachment(VolumeEnvironment environment, VolumeRecord record,
-                       std::unique_ptr<WriteBuffer> buffer, const std::string& socket_directory)
+                       std::unique_ptr<WriteBuffer> buffer)
     : environment_(environment),
       claimed_record_(std::move(record)),
       attachment_(*claimed_record_.attachment),
-      // With the attachment id in the export name, a guest that outlives a lost attachment can
-      // never reconnect to a rolled-back volume.
-      reply_{.socket_path = fmt::format("{}/{}.sock", socket_directory, format_id(attachment_.id)),
-             .export_name = fmt::format("{}-{}", claimed_record_.name, format_id(attachment_.id)),
-             .attachment_id = attachment_.id,
-             .generation = claimed_record_.generation},
+      reply_{.attachment_id = attachment_.id, .generation = claimed_record_.generation},
       volume_(environment, claimed_record_, std::move(buffer)) {}
 
-Task<Result<void>> Attachment::start() {
+Task<Result<void>> Attachment::recover() {
   Runtime& runtime = environment_.runtime;
   const TimePoint start_time = runtime.get_time();
   const Result<Volume::Recovery> recovery = co_await volume_.recover();
@@ -35,14 +30,36 @@ Task<Result<void>> Attachment::start() {
       reply_.recovered_attachment_id = recovery->attachment_id;
     }
   }
-  FIRN_CO_RETURN_IF_ERROR(volume_.get_failure());
-  NbdExportOptions options{reply_.socket_path, reply_.export_name, attachment_.max_connections};
-  FIRN_CO_RETURN_IF_ERROR(server_.emplace(runtime, volume_, std::move(options)).listen());
   reply_.recovery_seconds = to_seconds(runtime.get_time() - start_time);
+  co_return volume_.get_failure();
+}
+
+void Attachment::serve(std::unique_ptr<Endpoint> endpoint) {
+  endpoint_ = std::move(endpoint);
+  endpoint_->apply_settings(claimed_record_);
+  endpoint_->serve_device(volume_);
+  reply_.socket_path = endpoint_->get_socket_path();
+  reply_.export_name = endpoint_->get_export_name();
   spdlog::info("volume {}: serving attachment {} in generation {} after {:.3f} s",
                claimed_record_.name, format_id(attachment_.id), reply_.generation,
                reply_.recovery_seconds);
-  co_return Result<void>{};
+}
+
+Result<void> Attachment::apply_settings(const VolumeRecord& record) {
+  FIRN_RETURN_IF_ERROR(volume_.apply_settings(record));
+  if (endpoint_) {
+    endpoint_->apply_settings(record);
+  }
+  return {};
+}
+
+VolumeStatus Attachment::get_status() const {
+  VolumeStatus status = volume_.get_status();
+  if (endpoint_) {
+    status.connection_count = endpoint_->get_connection_count();
+    status.throttled_seconds = to_seconds(endpoint_->get_throttled_time());
+  }
+  return status;
 }
 
 }  // namespace firn

@@ -2,10 +2,9 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
-#include "frontend/nbd_server.h"
+#include "agent/endpoint.h"
 #include "volume/volume.h"
 
 namespace firn {
@@ -14,18 +13,27 @@ class Attachment {
  public:
   // `record` carries this attachment and a generation that it has just claimed.
   Attachment(VolumeEnvironment environment, VolumeRecord record,
-             std::unique_ptr<WriteBuffer> buffer, const std::string& socket_directory);
+             std::unique_ptr<WriteBuffer> buffer);
 
-  // Recovers the volume, waits until earlier writers have stopped, and opens the endpoint.
-  Task<Result<void>> start();
+  // Recovers the volume, and waits until earlier writers have stopped.
+  Task<Result<void>> recover();
+  // Requires a successful recover(), and an endpoint that listens.
+  void serve(std::unique_ptr<Endpoint> endpoint);
+  // Fails unless `record` has this attachment's generation.
+  Result<void> apply_settings(const VolumeRecord& record);
+  // Returns null if the attachment does not serve.
+  std::unique_ptr<Endpoint> take_endpoint() { return std::move(endpoint_); }
   // Disconnects all clients and closes the endpoint.
-  void stop_serving() { server_.reset(); }
+  void stop_serving() { endpoint_.reset(); }
 
   Volume& get_volume() { return volume_; }
   const AttachmentRecord& get_record() const { return attachment_; }
   const AttachVolumeRequest::Reply& get_attach_reply() const { return reply_; }
-  bool is_serving() const { return server_.has_value(); }
-  uint32_t get_connection_count() const { return server_ ? server_->get_connection_count() : 0; }
+  bool is_serving() const { return endpoint_ != nullptr; }
+  VolumeStatus get_status() const;
+  uint32_t get_connection_count() const {
+    return endpoint_ ? endpoint_->get_connection_count() : 0;
+  }
 
  private:
   VolumeEnvironment environment_;
@@ -33,7 +41,7 @@ class Attachment {
   AttachmentRecord attachment_;
   AttachVolumeRequest::Reply reply_;
   Volume volume_;
-  std::optional<NbdServer> server_;
+  std::unique_ptr<Endpoint> endpoint_;
 };
 
 }  // namespace firn

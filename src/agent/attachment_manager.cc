@@ -28,30 +28,61 @@ bool is_permanent(const Error& error) {
 
 }  // namespace
 
-// Creates a slot on demand, and erases it when it is empty and unused.
-class AttachmentManager::SlotReference {
- public:
-  SlotReference(AttachmentManager& manager, const std::string& name)
-      : slots_(manager.slots_), entry_(slots_.try_emplace(name).first) {
-    ++entry_->second.user_count;
-  }
-  SlotReference(const SlotReference&) = delete;
-  SlotReference& operator=(const SlotReference&) = delete;
-  ~SlotReference() {
-    if (--entry_->second.user_count == 0 && !entry_->second.attachment) {
-      slots_.erase(entry_);
-    }
-  }
-  Slot& operator*() const { return entry_->second; }
-  Slot* operator->() const { return &entry_->second; }
-
- private:
-  std::map<std::string, Slot>& slots_;
-  std::map<std::string, Slot>::iterator entry_;
-};
-
 bool AttachmentManager::is_owner(const VolumeRecord& record) const {
   return record.is_attached() && record.attachment->agent_name == options_.name;
+}
+
+bool AttachmentManager::is_destination(const VolumeRecord& record) const {
+  return record.is_attached() && record.incoming && record.incoming->agent_name == options_.name;
+}
+
+Result<void> AttachmentManager::validate_max_connections(uint32_t max_connections) {
+  if (max_connections == 0 || max_connections > kConnectionCountMax) {
+    return make_error(ErrorCode::InvalidArgument, "max_connections={} is not between 1 and {}",
+                      max_connections, kConnectionCountMax);
+  }
+  return {};
+}
+
+Task<> AttachmentManager::wait_until_listed() const {
+  const TimePoint deadline = environment_.runtime.get_time() + kStartTimeout;
+  while (!listed_ && environment_.runtime.get_time() < deadline) {
+    co_await environment_.runtime.sleep_for(kStartPollInterval);
+  }
+}
+
+Result<void> AttachmentManager::check_running() const {
+  if (!listed_ || stopping_) {
+    return make_error(ErrorCode::Unavailable, "agent {} is {}", options_.name,
+                      stopping_ ? "stopping" : "starting");
+  }
+  return {};
+}
+
+AttachmentRecord AttachmentManager::make_attachment_record(uint32_t max_connections) const {
+  return {.id = std::max<uint64_t>(environment_.runtime.generate_random(), 1),
+          .agent_name = options_.name,
+          .max_connections = max_connections,
+          .buffer_location = buffers_.get_location()};
+}
+
+Result<std::unique_ptr<WriteBuffer>> AttachmentManager::create_buffer(const VolumeRecord& record,
+                                                                      AttachmentId attachment_id) {
+  const BufferDirectory::File file{record.name, attachment_id};
+  auto buffer = WriteBuffer::create(environment_.runtime, buffers_.get_path(file), record.id,
+                                    attachment_id, environment_.options);
+  if (!buffer) {
+    buffers_.remove_file(file);
+  }
+  return buffer;
+}
+
+std::unique_ptr<Endpoint> AttachmentManager::make_endpoint(const VolumeRecord& record,
+                                                           const AttachmentRecord& attachment) {
+  auto endpoint = std::make_unique<Endpoint>(environment_.runtime, thread_usage_, record.name,
+                                             attachment, options_.socket_directory);
+  endpoint->apply_settings(record);
+  return endpoint;
 }
 
 Task<> AttachmentManager::begin_resume() {
@@ -65,8 +96,8 @@ Task<> AttachmentManager::begin_resume() {
   }
   std::set<AttachmentId> owned_ids;
   for (const VolumeRecord& record : *records) {
-    if (is_owner(record) && buffers_.is_in_shard(record.name)) {
-      owned_ids.insert(record.attachment->id);
+    if ((is_owner(record) || is_destination(record)) && buffers_.is_in_shard(record.name)) {
+      owned_ids.insert(is_owner(record) ? record.attachment->id : record.incoming->id);
       tasks_.spawn(resume_until_settled(record.name));
     }
   }
@@ -82,6 +113,9 @@ Task<Result<void>> AttachmentManager::stop() {
   stopping_ = true;
   if (!listed_) {
     co_return check_buffers_saved();
+  }
+  for (auto& [name, slot] : slots_) {
+    close_incoming(slot);
   }
   const NamedAttachments attachments = list_attachments();
   for (const auto& [name, attachment] : attachments) {
@@ -137,20 +171,11 @@ AttachmentManager::NamedAttachments AttachmentManager::list_attachments() const 
 }
 
 Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeRequest request) {
-  if (request.max_connections == 0 || request.max_connections > kConnectionCountMax) {
-    co_return make_error(ErrorCode::InvalidArgument, "max_connections={} is not between 1 and {}",
-                         request.max_connections, kConnectionCountMax);
-  }
-  const TimePoint deadline = environment_.runtime.get_time() + kStartTimeout;
-  while (!listed_ && environment_.runtime.get_time() < deadline) {
-    co_await environment_.runtime.sleep_for(kStartPollInterval);
-  }
+  FIRN_CO_RETURN_IF_ERROR(validate_max_connections(request.max_connections));
+  co_await wait_until_listed();
   const SlotReference slot(*this, request.name);
   const Semaphore::Permit permit = co_await slot->mutex.acquire();
-  if (!listed_ || stopping_) {
-    co_return make_error(ErrorCode::Unavailable, "agent {} is {}", options_.name,
-                         stopping_ ? "stopping" : "starting");
-  }
+  FIRN_CO_RETURN_IF_ERROR(check_running());
   Result<VolumeRecord> record = co_await reconcile_slot(request.name, *slot);
   if (request.force && !record && is_permanent(record.error())) {
     record = co_await get_volume(environment_.metadata, request.name);
@@ -181,21 +206,27 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   const SlotReference slot(*this, request.name);
   Semaphore::Permit permit = co_await slot->mutex.acquire();
   if (!slot->attachment && listed_) {
-    const Result<VolumeRecord> record = co_await reconcile_slot(request.name, *slot);
+    Result<VolumeRecord> record = co_await reconcile_slot(request.name, *slot);
     FIRN_CO_RETURN_IF_ERROR(record);
+    if (slot->incoming && request.attachment_id == slot->incoming->record.id) {
+      const Result<void> disconnected = co_await wait_for_disconnect(*slot, request);
+      FIRN_CO_RETURN_IF_ERROR(disconnected);
+      const Result<void> cancelled =
+          co_await cancel_incoming(environment_.metadata, request.name, *request.attachment_id);
+      FIRN_CO_RETURN_IF_ERROR(cancelled);
+      // It may have become the owner first.
+      record = co_await reconcile_slot(request.name, *slot);
+      FIRN_CO_RETURN_IF_ERROR(record);
+      if (!slot->attachment) {
+        co_return Result<void>{};
+      }
+    }
   }
   const auto found = find_attachment(request.name, request.attachment_id);
   FIRN_CO_RETURN_IF_ERROR(found);
   Attachment& attachment = **found;
-  for (const TimePoint deadline = runtime.get_time() + kDisconnectTimeout;
-       !request.force && attachment.get_connection_count() > 0;) {
-    if (runtime.get_time() >= deadline) {
-      co_return make_error(ErrorCode::Conflict,
-                           "volume {} has {} connected client(s); disconnect them or use --force",
-                           request.name, attachment.get_connection_count());
-    }
-    co_await runtime.sleep_for(kDisconnectTimeout / 30);
-  }
+  const Result<void> disconnected = co_await wait_for_disconnect(*slot, request);
+  FIRN_CO_RETURN_IF_ERROR(disconnected);
 
   attachment.stop_serving();
   Volume& volume = attachment.get_volume();
@@ -224,6 +255,27 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   co_return Result<void>{};
 }
 
+Task<Result<void>> AttachmentManager::wait_for_disconnect(const Slot& slot,
+                                                          DetachVolumeRequest request) const {
+  Runtime& runtime = environment_.runtime;
+  const auto count_connections = [&]() -> uint32_t {
+    if (slot.incoming) {
+      return slot.incoming->endpoint->get_connection_count();
+    }
+    return slot.attachment ? slot.attachment->get_connection_count() : 0;
+  };
+  for (const TimePoint deadline = runtime.get_time() + kDisconnectTimeout;
+       !request.force && count_connections() > 0;) {
+    if (runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::Conflict,
+                           "volume {} has {} connected client(s); disconnect them or use --force",
+                           request.name, count_connections());
+    }
+    co_await runtime.sleep_for(kDisconnectTimeout / 30);
+  }
+  co_return Result<void>{};
+}
+
 Result<std::shared_ptr<Attachment>> AttachmentManager::find_attachment(
     const std::string& name, std::optional<AttachmentId> attachment_id) const {
   const auto entry = slots_.find(name);
@@ -239,7 +291,7 @@ Result<std::shared_ptr<Attachment>> AttachmentManager::find_attachment(
     return make_error(ErrorCode::Unavailable, "agent {} is resuming volume {}: {}", options_.name,
                       name, entry->second.resume_error->message);
   }
-  if (!listed_ || (entry != slots_.end() && entry->second.starting)) {
+  if (!listed_ || (entry != slots_.end() && (entry->second.starting || entry->second.incoming))) {
     return make_error(ErrorCode::Unavailable, "agent {} is recovering volume {}", options_.name,
                       name);
   }
@@ -276,6 +328,8 @@ Task<Result<VolumeRecord>> AttachmentManager::reconcile_slot(std::string name, S
     remove_attachment(name, slot,
                       {ErrorCode::Fenced, fmt::format("volume {} was attached elsewhere", name)});
   }
+  const Result<void> reconciled = co_await reconcile_incoming(*record, slot);
+  FIRN_CO_RETURN_IF_ERROR(reconciled);
   if (slot.attachment || !is_owner(*record)) {
     co_return record;
   }
@@ -324,18 +378,25 @@ Task<Result<void>> AttachmentManager::resume(VolumeRecord record, Slot& slot) {
 Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
                                                        std::unique_ptr<WriteBuffer> buffer,
                                                        Slot& slot) {
-  const std::string name = record.name;
-  const auto attachment = std::make_shared<Attachment>(
-      environment_, std::move(record), std::move(buffer), options_.socket_directory);
+  const auto attachment = std::make_shared<Attachment>(environment_, record, std::move(buffer));
   slot.starting = true;
-  const Result<void> started = co_await attachment->start();
+  const Result<void> recovered = co_await attachment->recover();
   slot.starting = false;
-  FIRN_CO_RETURN_IF_ERROR(started);
+  FIRN_CO_RETURN_IF_ERROR(recovered);
+  std::unique_ptr<Endpoint> endpoint;
+  if (slot.incoming && slot.incoming->record.id == record.attachment->id) {
+    endpoint = std::move(slot.incoming->endpoint);
+  } else {
+    endpoint = make_endpoint(record, *record.attachment);
+    FIRN_CO_RETURN_IF_ERROR(endpoint->listen());
+  }
+  close_incoming(slot);
+  attachment->serve(std::move(endpoint));
   if (stopping_) {
     attachment->stop_serving();
   }
   slot.attachment = attachment;
-  tasks_.spawn(remove_after_failure(name, attachment));
+  tasks_.spawn(remove_after_failure(record.name, attachment));
   co_return Result<void>{};
 }
 
@@ -344,16 +405,9 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
   Runtime& runtime = environment_.runtime;
   FIRN_CO_RETURN_IF_ERROR(check_attachable(record, request.force));
   // The buffer comes first, so that an attachment in the metadata store always has one.
-  const AttachmentRecord attachment{.id = std::max<uint64_t>(runtime.generate_random(), 1),
-                                    .agent_name = options_.name,
-                                    .max_connections = request.max_connections,
-                                    .buffer_location = buffers_.get_location()};
-  const std::string path = buffers_.get_path({record.name, attachment.id});
-  auto buffer = WriteBuffer::create(runtime, path, record.id, attachment.id, environment_.options);
-  if (!buffer) {
-    runtime.remove_shared_memory(path);
-    co_return forward_error(buffer);
-  }
+  const AttachmentRecord attachment = make_attachment_record(request.max_connections);
+  auto buffer = create_buffer(record, attachment.id);
+  FIRN_CO_RETURN_IF_ERROR(buffer);
   if (record.is_attached() && !is_owner(record)) {
     co_await run_with_timeout(runtime, kCleanDetachTimeout, request_clean_detach(record));
   }
@@ -361,6 +415,10 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
       co_await claim_volume(environment_.metadata, record, attachment, request.force);
   Result<void> result;
   if (claim) {
+    if (slot.incoming) {
+      buffers_.remove_file({record.name, slot.incoming->record.id});
+      close_incoming(slot);
+    }
     if (claim->replaced_attachment) {
       buffers_.remove_file({record.name, claim->replaced_attachment->id});
     }
@@ -373,24 +431,28 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
     result = forward_error(claim);
   }
   // If the metadata store still names this attachment, it is marked lost for lack of a buffer.
-  runtime.remove_shared_memory(path);
-  if (!slot.resume_error) {
-    tasks_.spawn(resume_until_settled(record.name));
-  }
+  buffers_.remove_file({record.name, attachment.id});
+  reconcile_later(record.name, slot);
   co_return result;
 }
 
-Task<Result<void>> AttachmentManager::request_clean_detach(VolumeRecord record) {
-  const auto owner =
-      co_await find_record<AgentRecord>(environment_.metadata, record.attachment->agent_name);
-  FIRN_CO_RETURN_IF_ERROR(owner);
-  if (*owner && !(*owner)->shard_addresses.empty()) {
-    const std::vector<std::string>& addresses = (*owner)->shard_addresses;
-    const DetachVolumeRequest request{record.name, true, record.attachment->id};
-    const auto reply =
-        co_await rpc_.call(addresses[get_shard_index(record.name, addresses.size())], request);
-    FIRN_CO_RETURN_IF_ERROR(reply);
+void AttachmentManager::reconcile_later(const std::string& name, const Slot& slot) {
+  if (!slot.resume_error) {
+    tasks_.spawn(resume_until_settled(name));
   }
+}
+
+Task<Result<void>> AttachmentManager::request_clean_detach(VolumeRecord record) const {
+  // Otherwise the detach would pass the volume to the incoming attachment.
+  if (record.incoming) {
+    const Result<void> cancelled =
+        co_await cancel_incoming(environment_.metadata, record.name, record.incoming->id);
+    FIRN_CO_RETURN_IF_ERROR(cancelled);
+  }
+  OwnerClient owner(environment_.metadata, rpc_, record);
+  const DetachVolumeRequest request{record.name, true, record.attachment->id};
+  const auto reply = co_await owner.call(request);
+  FIRN_CO_RETURN_IF_ERROR(reply);
   co_return Result<void>{};
 }
 

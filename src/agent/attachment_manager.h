@@ -28,14 +28,28 @@ class AttachmentManager {
 
   Task<Result<AttachVolumeRequest::Reply>> attach(AttachVolumeRequest request);
   Task<Result<void>> detach(DetachVolumeRequest request);
+
+  // In attachment_manager_migration.cc.
+  Task<Result<AttachVolumeRequest::Reply>> open_incoming(OpenIncomingRequest request);
+  Task<Result<Buffer>> read_for_destination(ForwardReadRequest request) const;
+  Task<Result<void>> hand_over(HandOverRequest request);
+
   // Fails unless the volume is attached here, with `attachment_id` if that is set.
   Result<std::shared_ptr<Attachment>> find_attachment(
       const std::string& name, std::optional<AttachmentId> attachment_id) const;
 
  private:
+  // An attachment that is open, but does not serve the volume itself yet.
+  struct Incoming {
+    AttachmentRecord record;
+    std::shared_ptr<OwnerClient> source;
+    Condition changed;  // A write waits, or the slot no longer has this attachment.
+    std::unique_ptr<Endpoint> endpoint;  // Set while the slot has this attachment.
+  };
   struct Slot {
     Semaphore mutex{1};  // Held while the attachment starts or ends.
     std::shared_ptr<Attachment> attachment;
+    std::shared_ptr<Incoming> incoming;
     std::optional<Error> resume_error;  // Set while the attachment is still to be resumed.
     bool starting = false;
     size_t user_count = 0;
@@ -46,14 +60,29 @@ class AttachmentManager {
   NamedAttachments list_attachments() const;
   Result<void> check_buffers_saved() const;
   bool is_owner(const VolumeRecord& record) const;
+  bool is_destination(const VolumeRecord& record) const;
+  static Result<void> validate_max_connections(uint32_t max_connections);
+  Task<> wait_until_listed() const;
+  Result<void> check_running() const;
+  AttachmentRecord make_attachment_record(uint32_t max_connections) const;
+  Result<std::unique_ptr<WriteBuffer>> create_buffer(const VolumeRecord& record,
+                                                     AttachmentId attachment_id);
+  std::unique_ptr<Endpoint> make_endpoint(const VolumeRecord& record,
+                                          const AttachmentRecord& attachment);
+  Task<Result<void>> wait_for_disconnect(const Slot& slot, DetachVolumeRequest request) const;
+  void reconcile_later(const std::string& name, const Slot& slot);
   Task<> resume_until_settled(std::string name);
   // Makes `slot` agree with the metadata store by resuming or dropping its attachment.
   Task<Result<VolumeRecord>> reconcile_slot(std::string name, Slot& slot);
+  // Opens, closes or cancels the incoming attachment, as `record` requires.
+  Task<Result<void>> reconcile_incoming(VolumeRecord record, Slot& slot);
+  static void close_incoming(Slot& slot);
+  Task<> follow_source(std::string name, std::shared_ptr<Incoming> incoming);
   Task<Result<void>> resume(VolumeRecord record, Slot& slot);
   Task<Result<void>> start_attachment(VolumeRecord record, std::unique_ptr<WriteBuffer> buffer,
                                       Slot& slot);
   Task<Result<void>> claim_and_start(AttachVolumeRequest request, VolumeRecord record, Slot& slot);
-  Task<Result<void>> request_clean_detach(VolumeRecord record);
+  Task<Result<void>> request_clean_detach(VolumeRecord record) const;
   Task<> remove_after_failure(std::string name, std::shared_ptr<Attachment> attachment);
   void remove_attachment(const std::string& name, Slot& slot, Error reason);
 
@@ -61,10 +90,34 @@ class AttachmentManager {
   RpcClient& rpc_;
   const AgentOptions& options_;
   BufferDirectory buffers_;
+  ThreadUsage thread_usage_;
   bool listed_ = false;
   bool stopping_ = false;
   std::map<std::string, Slot> slots_;
   TaskScope tasks_;
+};
+
+// Creates a slot on demand, and erases it when it is empty and unused.
+class AttachmentManager::SlotReference {
+ public:
+  SlotReference(AttachmentManager& manager, const std::string& name)
+      : slots_(manager.slots_), entry_(slots_.try_emplace(name).first) {
+    ++entry_->second.user_count;
+  }
+  SlotReference(const SlotReference&) = delete;
+  SlotReference& operator=(const SlotReference&) = delete;
+  ~SlotReference() {
+    if (--entry_->second.user_count == 0 && !entry_->second.attachment &&
+        !entry_->second.incoming) {
+      slots_.erase(entry_);
+    }
+  }
+  Slot& operator*() const { return entry_->second; }
+  Slot* operator->() const { return &entry_->second; }
+
+ private:
+  std::map<std::string, Slot>& slots_;
+  std::map<std::string, Slot>::iterator entry_;
 };
 
 }  // namespace firn

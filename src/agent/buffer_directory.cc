@@ -39,6 +39,11 @@ std::vector<BufferDirectory::File> BufferDirectory::list_files() const {
   return files;
 }
 
+bool BufferDirectory::has_file(const File& file) const {
+  return std::ranges::count(runtime_.list_shared_memory(options_.buffer_directory),
+                            get_path(file)) != 0;
+}
+
 Task<> BufferDirectory::remove_file_if_ended(File file) {
   Result<bool> has_ended = co_await has_attachment_ended(file);
   while (!has_ended) {
@@ -81,7 +86,8 @@ Task<Result<bool>> BufferDirectory::has_attachment_ended(File file) {
   }
   if (record && record->id == summary->volume_id) {
     // The claim never took effect, or the record no longer lists the attachment.
-    co_return !summary->has_undurable_writes && !has_live_attachment(*record, file.attachment_id);
+    co_return !summary->has_undurable_writes && !has_live_attachment(*record, file.attachment_id) &&
+        !has_incoming_attachment(*record, file.attachment_id);
   }
   const Result<KeyValue> tombstone = co_await metadata_.get(get_tombstone_key(summary->volume_id));
   FIRN_CO_RETURN_IF_ERROR(tombstone);

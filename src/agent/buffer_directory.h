@@ -24,6 +24,7 @@ class BufferDirectory {
   // Identifies the directory among those of all agents.
   std::string get_location() const;
   std::vector<File> list_files() const;
+  bool has_file(const File& file) const;
   void remove_file(const File& file) { runtime_.remove_shared_memory(get_path(file)); }
   // Removes `file`, which this process no longer uses, if the metadata store proves that its
   // attachment has ended. A missing record is no proof: the store may be wiped, outdated or that of

@@ -27,12 +27,26 @@ void record_saved_state(VolumeRecord& record, const VolumeStatus& status) {
 
 void record_attachment_end(VolumeRecord& record) {
   record.add_ended_attachment(record.attachment->id, record.attachment->stopped_epoch.value_or(0));
+  // Its guest remembers every write that the ending attachment acknowledged.
+  record.incoming.reset();
+}
+
+// For an attachment that has saved everything and answers no request, so no lease wait is due.
+void record_clean_end(VolumeRecord& record) {
+  std::optional<AttachmentRecord> successor = record.incoming;
+  record_attachment_end(record);
+  record.attachment = std::move(successor);
+  record.generation += record.attachment ? 1 : 0;
 }
 
 }  // namespace
 
 bool has_live_attachment(const VolumeRecord& record, AttachmentId attachment_id) {
   return record.is_attached() && record.attachment->id == attachment_id;
+}
+
+bool has_incoming_attachment(const VolumeRecord& record, AttachmentId attachment_id) {
+  return record.is_attached() && record.incoming && record.incoming->id == attachment_id;
 }
 
 Result<void> check_attachable(const VolumeRecord& record, bool force) {
@@ -137,11 +151,11 @@ Task<Result<void>> abandon_claim(MetadataStore& store, Claim claim) {
 Task<Result<void>> end_unbuffered_attachment(MetadataStore& store, std::string name,
                                              AttachmentId attachment_id) {
   return update_if_attached(store, std::move(name), attachment_id, [](VolumeRecord& record) {
-    record_attachment_end(record);
-    // No lease wait is due, because a resumed writer clears `stopped_epoch` before it serves.
+    // A resumed writer clears `stopped_epoch` before it serves.
     if (record.attachment->stopped_epoch) {
-      record.attachment.reset();
+      record_clean_end(record);
     } else {
+      record_attachment_end(record);
       record.attachment->lost = true;
       record.lease_wait_pending = true;
     }
@@ -162,9 +176,78 @@ Task<Result<void>> release_volume(MetadataStore& store, std::string name, Volume
   return update_if_attached(store, std::move(name), status.attachment_id,
                             [status](VolumeRecord& record) {
                               record_saved_state(record, status);
-                              record_attachment_end(record);
-                              record.attachment.reset();
+                              record_clean_end(record);
                             });
+}
+
+Task<Result<bool>> transfer_volume(MetadataStore& store, std::string name, VolumeStatus status,
+                                   AttachmentId incoming_id) {
+  const auto transfer = [&](VolumeRecord& record) -> Result<void> {
+    if (has_live_attachment(record, status.attachment_id) &&
+        has_incoming_attachment(record, incoming_id)) {
+      record_saved_state(record, status);
+      record_clean_end(record);
+    }
+    return {};
+  };
+  const Result<VolumeRecord> record = co_await update_volume(store, name, transfer);
+  if (!record && record.error().code != ErrorCode::NotFound) {
+    co_return forward_error(record);
+  }
+  co_return !record || !has_live_attachment(*record, status.attachment_id);
+}
+
+Result<void> check_migratable(const VolumeRecord& record, AttachmentId source_id,
+                              const std::string& agent_name) {
+  if (!has_live_attachment(record, source_id)) {
+    return make_error(ErrorCode::Conflict,
+                      "attachment {} of volume {} has ended or never existed (current attachment: "
+                      "{}); a guest of an ended attachment cannot migrate, and must be restarted",
+                      format_id(source_id), record.name,
+                      record.is_attached() ? format_id(record.attachment->id) : "none");
+  }
+  if (record.attachment->agent_name == agent_name) {
+    return make_error(
+        ErrorCode::Conflict,
+        "volume {} is already attached to agent {}; name the destination with --agent", record.name,
+        agent_name);
+  }
+  if (record.incoming && record.incoming->agent_name != agent_name) {
+    return make_error(ErrorCode::Conflict,
+                      "volume {0} is migrating to agent {1}; if that migration has failed, run "
+                      "`firn volume detach {0} --attachment {2}`",
+                      record.name, record.incoming->agent_name, format_id(record.incoming->id));
+  }
+  return {};
+}
+
+Task<Result<void>> add_incoming(MetadataStore& store, std::string name, AttachmentId source_id,
+                                AttachmentRecord incoming) {
+  const auto add = [&](VolumeRecord& record) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_migratable(record, source_id, incoming.agent_name));
+    record.incoming = record.incoming.value_or(incoming);
+    return {};
+  };
+  const Result<VolumeRecord> record = co_await update_volume(store, name, add);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (!has_incoming_attachment(*record, incoming.id)) {
+    co_return make_error(ErrorCode::Unavailable, "an earlier request opened volume {} on agent {}",
+                         name, incoming.agent_name);
+  }
+  co_return Result<void>{};
+}
+
+Task<Result<void>> cancel_incoming(MetadataStore& store, std::string name,
+                                   AttachmentId incoming_id) {
+  const auto cancel = [&](VolumeRecord& record) -> Result<void> {
+    if (has_incoming_attachment(record, incoming_id)) {
+      record.incoming.reset();
+    }
+    return {};
+  };
+  const Result<VolumeRecord> record = co_await update_volume(store, name, cancel);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  co_return Result<void>{};
 }
 
 }  // namespace firn

@@ -45,9 +45,27 @@ Task<Result<void>> end_unbuffered_attachment(MetadataStore& store, std::string n
 // Records that the writer of `status` has stopped serving and has saved everything.
 Task<Result<void>> mark_attachment_stopped(MetadataStore& store, std::string name,
                                            VolumeStatus status);
-// Ends an attachment that has stopped serving and has saved everything.
+// Ends an attachment that has stopped serving and has saved everything. The incoming attachment, if
+// any, becomes the owner.
 Task<Result<void>> release_volume(MetadataStore& store, std::string name, VolumeStatus status);
 
+// Like release_volume(), but only while `incoming_id` is the incoming attachment. Returns whether
+// the attachment of `status` has ended. If not, no earlier call can still take effect.
+Task<Result<bool>> transfer_volume(MetadataStore& store, std::string name, VolumeStatus status,
+                                   AttachmentId incoming_id);
+
+// Fails with ErrorCode::Conflict unless `source_id` is the live attachment, on another agent than
+// `agent_name`, and no third agent has an incoming attachment.
+Result<void> check_migratable(const VolumeRecord& record, AttachmentId source_id,
+                              const std::string& agent_name);
+// Makes `incoming` the destination of a migration from `source_id`.
+Task<Result<void>> add_incoming(MetadataStore& store, std::string name, AttachmentId source_id,
+                                AttachmentRecord incoming);
+// Does nothing unless `incoming_id` is still the incoming attachment.
+Task<Result<void>> cancel_incoming(MetadataStore& store, std::string name,
+                                   AttachmentId incoming_id);
+
 bool has_live_attachment(const VolumeRecord& record, AttachmentId attachment_id);
+bool has_incoming_attachment(const VolumeRecord& record, AttachmentId attachment_id);
 
 }  // namespace firn

@@ -12,6 +12,7 @@ constexpr size_t kConcurrentRequestCountMax = 256;
 
 Result<void> validate_request(const CreateVolumeRequest& request) {
   FIRN_RETURN_IF_ERROR(validate_name("volume", request.name));
+  FIRN_RETURN_IF_ERROR(validate_rate_limits(request.rate_limits));
   return validate_volume_size(request.size_bytes);
 }
 
@@ -29,6 +30,12 @@ Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolum
                       volume.name, volume.size_bytes, volume.stripe_width,
                       volume.flush_mode == FlushMode::Fast ? "fast" : "durable");
   }
+  if (volume.rate_limits != request.rate_limits) {
+    return make_error(
+        ErrorCode::AlreadyExists,
+        "volume '{}' already exists with other rate limits; change them with `firn volume set`",
+        volume.name);
+  }
   return {};
 }
 
@@ -44,7 +51,8 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, const Topo
       .stripe_width = request.stripe_width != 0 ? request.stripe_width : default_width,
       .layout_seed = runtime.generate_random(),
       .extent_blocks = UINT32_MAX,
-      .flush_mode = request.flush_mode};
+      .flush_mode = request.flush_mode,
+      .rate_limits = request.rate_limits};
   const auto columns = place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id);
   FIRN_RETURN_IF_ERROR(columns);
   for (const Copyset& copyset : *columns) {

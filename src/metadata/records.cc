@@ -67,6 +67,12 @@ void visit_fields(T& record, Visitor visit) {
     visit("lost", record.lost);
     visit("buffer_location", record.buffer_location);
     visit("stopped_epoch", record.stopped_epoch);
+  } else if constexpr (std::is_same_v<Record, RateLimits>) {
+    visit("iops", record.requests.sustained_rate);
+    visit("iops_burst", record.requests.burst_rate);
+    visit("bandwidth", record.bytes.sustained_rate);
+    visit("bandwidth_burst", record.bytes.burst_rate);
+    visit("burst_seconds", record.burst_seconds);
   } else if constexpr (std::is_same_v<Record, EndedAttachment>) {
     visit("id", Hexadecimal{record.id});
     visit("saved_epoch", record.saved_epoch);
@@ -91,9 +97,11 @@ void visit_fields(T& record, Visitor visit) {
     visit("layout_seed", Hexadecimal{record.layout_seed});
     visit("extent_blocks", record.extent_blocks);
     visit("flush_mode", record.flush_mode);
+    visit("rate_limits", record.rate_limits);
     visit("generation", record.generation);
     visit("lease_wait_pending", record.lease_wait_pending);
     visit("attachment", record.attachment);
+    visit("incoming", record.incoming);
     visit("ended_attachments", record.ended_attachments);
     visit("columns", record.columns);
     visit("live_bytes", record.live_bytes);

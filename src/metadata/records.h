@@ -11,6 +11,7 @@
 
 #include "base/clone_origin.h"
 #include "base/ids.h"
+#include "base/rate_limits.h"
 
 namespace firn {
 
@@ -65,9 +66,13 @@ struct VolumeRecord {
   uint64_t layout_seed = 0;
   uint32_t extent_blocks = 0;  // The capacity of an extent slot on every member disk.
   FlushMode flush_mode = FlushMode::Fast;
+  RateLimits rate_limits;
   Generation generation = 0;
   bool lease_wait_pending = false;
   std::optional<AttachmentRecord> attachment;
+  // The destination of a live migration. Replaces `attachment` if that ends with everything saved,
+  // and otherwise ends with it.
+  std::optional<AttachmentRecord> incoming;
   std::vector<EndedAttachment> ended_attachments;  // The most recent ones, oldest first.
   std::vector<ColumnMembership> columns;
   // As of the last clean detach.

@@ -7,6 +7,7 @@
 
 #include "base/clone_origin.h"
 #include "base/ids.h"
+#include "base/rate_limits.h"
 #include "rpc/message.h"
 
 namespace firn {
@@ -39,7 +40,8 @@ struct AttachVolumeRequest {
   FIRN_FIELDS(name, force, max_connections)
 };
 
-// Saves every acknowledged write, then ends the attachment. `force` disconnects clients.
+// Saves every acknowledged write, then ends the attachment. `force` disconnects clients. An
+// incoming attachment then owns the volume. If `attachment_id` is the incoming one, cancels it.
 struct DetachVolumeRequest {
   static constexpr RpcMethod kMethod = RpcMethod::DetachVolume;
   using Reply = EmptyReply;
@@ -70,6 +72,7 @@ struct VolumeStatus {
   // "reserve_limit", "memory_limit", "checkpoint_backlog" or "cleaner_backlog".
   std::string backpressure_reason;
   uint32_t connection_count = 0;
+  double throttled_seconds = 0;  // For which a rate limit has held requests back.
   uint32_t whole_column_count = 0;
   std::vector<ByteRange> unreadable_ranges;  // Reads that found no valid copy.
   // Counters since the agent attached or resumed the volume. Bytes are per replica.
@@ -96,7 +99,7 @@ struct VolumeStatus {
               appended_bytes, cleaned_bytes, checkpoint_count, redirect_count, hedged_read_count,
               checkpoint_running, cleaner_running, compacted_bytes, durability_lag_buckets,
               durability_lag_max_seconds, relayed_bytes, map_memory_bytes, buffer_memory_bytes,
-              map_load_count, map_counting)
+              map_load_count, map_counting, throttled_seconds)
   FIRN_ADDED_FIELDS()
 };
 
@@ -133,7 +136,7 @@ struct WaitForEpochRequest {
   FIRN_FIELDS(name, attachment_id, epoch)
 };
 
-// Applies the flush mode and size in the volume's metadata record to the attachment.
+// Applies the flush mode, rate limits and size in the volume's metadata record to the attachment.
 struct ReloadVolumeRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ReloadVolume;
   using Reply = EmptyReply;
@@ -165,7 +168,8 @@ struct CreateVolumeRequest {
   uint32_t stripe_width = 0;  // 0 selects the default.
   FlushMode flush_mode = FlushMode::Fast;
   std::optional<CloneOrigin> origin;  // Makes a clone, at least as large as the snapshot.
-  FIRN_FIELDS(name, size_bytes, stripe_width, flush_mode, origin)
+  RateLimits rate_limits;
+  FIRN_FIELDS(name, size_bytes, stripe_width, flush_mode, origin, rate_limits)
 };
 
 struct DeleteVolumeRequest {

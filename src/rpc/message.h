@@ -55,6 +55,11 @@ enum class RpcMethod : uint16_t {
   ListChangedRanges,
   AttachSnapshot,
   DetachSnapshot,
+  // Agent, for live migration.
+  OpenIncoming = 72,
+  ForwardRead,
+  HandOver,
+  PrepareHandOver,
   // Controller.
   CreateVolume = 96,
   DeleteVolume,

@@ -89,6 +89,7 @@ Task<> Volume::forward_notifications(Condition& source) {
 }
 
 Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size) {
+  ActiveRequest request(*this);
   Result<MapPager::PagePins> pages;
   if (!store_.map.access_range(offset / kSectorBytes, size / kSectorBytes)) {
     pages = co_await store_.pager.load_range(offset / kSectorBytes, size / kSectorBytes);
@@ -110,6 +111,7 @@ Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size) {
 }
 
 Task<Result<std::vector<AllocationRun>>> Volume::get_allocation(uint64_t offset, uint64_t size) {
+  ActiveRequest request(*this);
   const Result<MapPager::PagePins> pages = co_await store_.pager.load_range(
       offset / kSectorBytes, std::min(size, kAllocationQueryBytesMax) / kSectorBytes);
   FIRN_CO_RETURN_IF_ERROR(pages);
@@ -135,6 +137,7 @@ Task<Result<void>> Volume::flush() {
 
 Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t size,
                                   Buffer payload, bool flush) {
+  ActiveRequest request(*this);
   bool must_drain = flush && flush_mode_ == FlushMode::Durable;
   {
     const Semaphore::Permit permit = co_await admission_queue_.acquire();
@@ -168,6 +171,9 @@ Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t 
 
 const char* Volume::check_admission(OperationKind kind, uint64_t payload_bytes, TimePoint now) {
   const VolumeOptions& options = store_.environment.options;
+  if (paused_) {
+    return "migration";
+  }
   if (now >= store_.columns.get_lease_expiry()) {
     return "lease_expired";
   }
@@ -259,20 +265,32 @@ Task<Result<void>> Volume::drain() {
 }
 
 Task<> Volume::write_final_checkpoint(Duration timeout) {
+  maintenance_->stop_cleaning();
   // A checkpoint must not be cancelled, so it runs on after the timeout.
-  tasks_.spawn(run_final_checkpoint());
+  tasks_.spawn(run_final_checkpoint(true));
   co_await runtime_.wait_for(final_checkpoint_written_, timeout);
 }
 
-Task<> Volume::run_final_checkpoint() {
-  maintenance_->stop_cleaning();
+Task<> Volume::write_handover_checkpoint(Duration timeout) {
+  tasks_.spawn(run_final_checkpoint(false));
+  co_await runtime_.wait_for(final_checkpoint_written_, timeout);
+}
+
+void Volume::set_paused(bool paused) {
+  paused_ = paused;
+  store_.columns.get_lease_condition().notify_all();
+}
+
+Task<> Volume::run_final_checkpoint(bool waits_for_manifests) {
   for (uint32_t index = 0; index < store_.extents.get_extents().size(); ++index) {
     if (store_.extents.get(index).open) {
       store_.extents.close(index);
     }
   }
   co_await checkpointer_->write_checkpoint();
-  co_await checkpointer_->wait_for_manifests();
+  if (waits_for_manifests) {
+    co_await checkpointer_->wait_for_manifests();
+  }
   final_checkpoint_written_.notify_all();
 }
 
@@ -297,7 +315,7 @@ Task<> Volume::wait_for_failure() {
 }
 
 Task<Result<void>> Volume::wait_for_lease() {
-  while (get_failure() && runtime_.get_time() >= store_.columns.get_lease_expiry()) {
+  while (get_failure() && (paused_ || runtime_.get_time() >= store_.columns.get_lease_expiry())) {
     co_await store_.columns.get_lease_condition().wait();
   }
   co_return get_failure();

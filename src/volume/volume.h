@@ -43,6 +43,12 @@ class Volume final : public BlockDevice {
   Task<Result<void>> drain();
   // Tries to write a checkpoint that leaves no tail. Call it after drain(), before destruction.
   Task<> write_final_checkpoint(Duration timeout);
+  // Likewise, but the volume remains usable, and the next writer deletes the dead extents.
+  Task<> write_handover_checkpoint(Duration timeout);
+  // While it is paused, the volume admits no operation and answers no request.
+  void set_paused(bool paused);
+  // Whether a BlockDevice request is in progress.
+  bool has_requests() const { return !requests_.empty(); }
 
   // Makes all waiting and later operations fail with `error`.
   void fail(Error error) { store_.columns.fail(std::move(error)); }
@@ -54,6 +60,10 @@ class Volume final : public BlockDevice {
   VolumeStatus get_status() const;
 
  private:
+  struct ActiveRequest : ListHook {
+    explicit ActiveRequest(Volume& volume) { volume.requests_.push_back(*this); }
+  };
+
   Task<Result<void>> run_recovery(Recovery& recovery);
   Task<Result<void>> submit(OperationKind kind, uint64_t offset, uint64_t size, Buffer payload,
                             bool flush);
@@ -61,7 +71,7 @@ class Volume final : public BlockDevice {
   const char* check_admission(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   const char* check_space(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   void append_operation(OperationPiece operation, ByteSpan payload, TimePoint now);
-  Task<> run_final_checkpoint();
+  Task<> run_final_checkpoint(bool waits_for_manifests);
   Task<Result<void>> wait_for_lease();
   Task<> forward_notifications(Condition& source);
   void record_unreadable_range(ByteRange range);
@@ -72,6 +82,8 @@ class Volume final : public BlockDevice {
   FlushMode flush_mode_;
   Semaphore admission_queue_{1};
   const char* backpressure_reason_ = nullptr;
+  bool paused_ = false;
+  IntrusiveList<ActiveRequest> requests_;
   uint64_t written_bytes_ = 0;
   std::vector<ByteRange> unreadable_ranges_;
   Condition final_checkpoint_written_;

@@ -4,6 +4,7 @@
 #include "fuzz/support/inputs.h"
 #include "rpc/compaction_messages.h"
 #include "rpc/control_messages.h"
+#include "rpc/migration_messages.h"
 #include "rpc/peer_messages.h"
 #include "rpc/relay_messages.h"
 
@@ -50,14 +51,16 @@ constexpr auto describe_methods() {
   return std::array{describe_type<Requests>()..., describe_type<typename Requests::Reply>()...};
 }
 
-constexpr auto kMessageTypes = describe_methods<
-    ProbeDiskRequest, HeartbeatRequest, FenceRequest, ListTailRequest, AppendRequest,
-    ReadBlocksRequest, WriteRootRequest, PutManifestRequest, RepairExtentRequest,
-    CreateColumnRequest, DropColumnRequest, ListColumnsRequest, CopyColumnRequest,
-    ScrubColumnRequest, ListReplicaRequest, CompactRequest, RelayAppendRequest,
-    ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest, GetVolumeStatusRequest,
-    SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest,
-    CreateVolumeRequest, DeleteVolumeRequest, ProbeControllerRequest, InjectFaultRequest>();
+constexpr auto kMessageTypes =
+    describe_methods<ProbeDiskRequest, HeartbeatRequest, FenceRequest, ListTailRequest,
+                     AppendRequest, ReadBlocksRequest, WriteRootRequest, PutManifestRequest,
+                     RepairExtentRequest, CreateColumnRequest, DropColumnRequest,
+                     ListColumnsRequest, CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest,
+                     CompactRequest, RelayAppendRequest, ForwardPayloadRequest, AttachVolumeRequest,
+                     DetachVolumeRequest, OpenIncomingRequest, ForwardReadRequest, HandOverRequest,
+                     GetVolumeStatusRequest, SyncVolumeRequest, WaitForEpochRequest,
+                     ReloadVolumeRequest, SalvageVolumeRequest, CreateVolumeRequest,
+                     DeleteVolumeRequest, ProbeControllerRequest, InjectFaultRequest>();
 
 }  // namespace
 

@@ -3,9 +3,11 @@
 
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/commands/rate_limit_options.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/reports.h"
 #include "controller/volume_size.h"
+#include "rpc/migration_messages.h"
 
 namespace firn {
 namespace {
@@ -19,7 +21,9 @@ struct VolumeArguments {
   std::string destination_name;
   std::string size;
   uint32_t stripe_width = 0;
-  std::string flush_mode = "fast";
+  std::optional<std::string> flush_mode;
+  RateLimitOptions rate_limits;
+  std::optional<std::string> source_id;
   std::string agent_name;
   uint32_t max_connections = 1;
   std::optional<std::string> attachment_id;
@@ -36,11 +40,18 @@ CommandOutput make_field_output(const Json& document) {
 }
 
 FlushMode get_flush_mode(const VolumeArguments& arguments) {
-  return arguments.flush_mode == "fast" ? FlushMode::Fast : FlushMode::Durable;
+  return arguments.flush_mode == "durable" ? FlushMode::Durable : FlushMode::Fast;
 }
 
 std::string get_agent_name(const ClusterClient& client, const VolumeArguments& arguments) {
   return arguments.agent_name.empty() ? get_local_agent_name(client.config) : arguments.agent_name;
+}
+
+Result<std::optional<AttachmentId>> parse_optional_id(const std::optional<std::string>& text) {
+  if (!text) {
+    return std::nullopt;
+  }
+  return parse_id(*text);
 }
 
 Result<void> check_not_attached(const VolumeRecord& record) {
@@ -55,8 +66,11 @@ Result<void> check_not_attached(const VolumeRecord& record) {
 CommandTask run_create(ClusterClient& client, const VolumeArguments& arguments) {
   const auto size_bytes = parse_size(arguments.size);
   FIRN_CO_RETURN_IF_ERROR(size_bytes);
-  const CreateVolumeRequest request{arguments.name, *size_bytes, arguments.stripe_width,
-                                    get_flush_mode(arguments)};
+  const auto rate_limits = apply_rate_limit_options(arguments.rate_limits, {});
+  FIRN_CO_RETURN_IF_ERROR(rate_limits);
+  const CreateVolumeRequest request{arguments.name,         *size_bytes,
+                                    arguments.stripe_width, get_flush_mode(arguments),
+                                    std::nullopt,           *rate_limits};
   const auto reply = co_await call_controller(client, request);
   FIRN_CO_RETURN_IF_ERROR(reply);
   const auto record = co_await get_volume(*client.metadata, arguments.name);
@@ -67,7 +81,14 @@ CommandTask run_create(ClusterClient& client, const VolumeArguments& arguments) 
 CommandTask run_attach(ClusterClient& client, const VolumeArguments& arguments) {
   const std::string agent_name = get_agent_name(client, arguments);
   const AttachVolumeRequest request{arguments.name, arguments.force, arguments.max_connections};
-  const auto attempt = [&] { return call_agent(client, agent_name, request.name, request); };
+  const auto source_id = parse_optional_id(arguments.source_id);
+  FIRN_CO_RETURN_IF_ERROR(source_id);
+  const OpenIncomingRequest incoming_request{arguments.name, source_id->value_or(0),
+                                             arguments.max_connections};
+  const auto attempt = [&] {
+    return *source_id ? call_agent(client, agent_name, request.name, incoming_request)
+                      : call_agent(client, agent_name, request.name, request);
+  };
   const auto reply = co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
   if (!reply && is_transient(reply.error())) {
     co_return make_error(reply.error().code,
@@ -92,7 +113,10 @@ CommandTask run_attach(ClusterClient& client, const VolumeArguments& arguments) 
 }
 
 CommandTask run_detach(ClusterClient& client, const VolumeArguments& arguments) {
-  const auto attachment = co_await detach_volume(client, arguments.name, arguments.force);
+  const auto attachment_id = parse_optional_id(arguments.attachment_id);
+  FIRN_CO_RETURN_IF_ERROR(attachment_id);
+  const auto attachment =
+      co_await detach_volume(client, arguments.name, arguments.force, *attachment_id);
   FIRN_CO_RETURN_IF_ERROR(attachment);
   CommandOutput output{{{"name", arguments.name}, {"state", "detached"}, {"was_lost", false}},
                        fmt::format("Volume '{}' was not attached.\n", arguments.name)};
@@ -102,6 +126,17 @@ CommandTask run_detach(ClusterClient& client, const VolumeArguments& arguments) 
         fmt::format("Detached volume '{}'. {}\n", arguments.name,
                     (*attachment)->lost ? "Its attachment was lost, with any undurable writes."
                                         : "Every acknowledged write is saved.");
+  }
+  if (*attachment_id) {
+    const auto record = co_await get_volume(*client.metadata, arguments.name);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    if (record->attachment) {
+      output.json["state"] = record->is_attached() ? "attached" : "lost";
+      output.text =
+          fmt::format("Attachment {} has ended. Volume '{}' has attachment {} on agent '{}'.\n",
+                      format_id(**attachment_id), arguments.name, format_id(record->attachment->id),
+                      record->attachment->agent_name);
+    }
   }
   co_return output;
 }
@@ -134,19 +169,15 @@ CommandTask run_list(ClusterClient& client, const VolumeArguments& /*arguments*/
 
 // Serves both `sync` and `wait`.
 CommandTask run_wait(ClusterClient& client, const VolumeArguments& arguments) {
-  std::optional<AttachmentId> attachment_id;
-  if (arguments.attachment_id) {
-    const auto parsed_id = parse_id(*arguments.attachment_id);
-    FIRN_CO_RETURN_IF_ERROR(parsed_id);
-    attachment_id = *parsed_id;
-  }
+  const auto attachment_id = parse_optional_id(arguments.attachment_id);
+  FIRN_CO_RETURN_IF_ERROR(attachment_id);
   std::optional<uint64_t> epoch;
   if (arguments.epoch) {
     const auto parsed_epoch = parse_integer(*arguments.epoch, 0, INT64_MAX);
     FIRN_CO_RETURN_IF_ERROR(parsed_epoch);
     epoch = *parsed_epoch;
   }
-  auto task = wait_until_durable(client, arguments.name, attachment_id, epoch);
+  auto task = wait_until_durable(client, arguments.name, *attachment_id, epoch);
   if (arguments.timeout) {
     const auto timeout = parse_duration(*arguments.timeout);
     FIRN_CO_RETURN_IF_ERROR(timeout);
@@ -195,13 +226,20 @@ CommandTask run_resize(ClusterClient& client, const VolumeArguments& arguments) 
 }
 
 CommandTask run_set(ClusterClient& client, const VolumeArguments& arguments) {
-  const auto set_flush_mode = [&](VolumeRecord& record) -> Result<void> {
-    record.flush_mode = get_flush_mode(arguments);
+  if (!arguments.flush_mode && arguments.rate_limits == RateLimitOptions()) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "no setting was given; `firn volume set --help` lists them");
+  }
+  const auto change_settings = [&](VolumeRecord& record) -> Result<void> {
+    const auto rate_limits = apply_rate_limit_options(arguments.rate_limits, record.rate_limits);
+    FIRN_RETURN_IF_ERROR(rate_limits);
+    record.rate_limits = *rate_limits;
+    record.flush_mode = arguments.flush_mode ? get_flush_mode(arguments) : record.flush_mode;
     return {};
   };
-  const auto record = co_await update_volume(*client.metadata, arguments.name, set_flush_mode);
+  const auto record = co_await update_volume(*client.metadata, arguments.name, change_settings);
   FIRN_CO_RETURN_IF_ERROR(record);
-  const std::string setting = "flush_mode=" + arguments.flush_mode;
+  const std::string setting = "the setting";
   co_return co_await reload_attachment(client, *record, setting);
 }
 
@@ -285,11 +323,12 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
     set_cluster_action(*command, context, arguments, action);
     return command;
   };
-  const auto add_flush_mode = [&](CLI::App* command) {
-    return command
+  const auto add_settings = [&](CLI::App* command) {
+    command
         ->add_option("--flush-mode", arguments->flush_mode,
                      "fast: a flush orders writes (default); durable: it also waits for the disks")
         ->check(CLI::IsMember({"fast", "durable"}));
+    add_rate_limit_options(*command, arguments->rate_limits);
   };
   const auto add_agent = [&](CLI::App* command) {
     command->add_option("--agent", arguments->agent_name, "Default: the agent of this host");
@@ -304,17 +343,23 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   command->add_option("--size", arguments->size, "Such as 500G or 500GB")->required();
   command->add_option("--stripe-width", arguments->stripe_width, "Disks (default: up to 128)")
       ->check(positive);
-  add_flush_mode(command);
+  add_settings(command);
 
   command = add_command("attach", "Recover a volume and serve it over NBD", run_attach);
   add_agent(command);
   command->add_flag("--force", arguments->force,
                     "Fence the current attachment; its undurable writes may be lost");
+  command
+      ->add_option("--migrate-from", arguments->source_id,
+                   "Open the volume for a guest that migrates from the attachment with this id")
+      ->excludes("--force");
   command->add_option("--max-connections", arguments->max_connections, "NBD clients (default: 1)")
       ->check(positive);
 
-  add_command("detach", "Save every acknowledged write and stop serving", run_detach)
-      ->add_flag("--force", arguments->force, "Disconnect clients");
+  command = add_command("detach", "Save every acknowledged write and stop serving", run_detach);
+  command->add_flag("--force", arguments->force, "Disconnect clients");
+  command->add_option("--attachment", arguments->attachment_id,
+                      "End only the attachment with this id, if it has not ended");
   add_command("status", "Show the attachment, durability and space of a volume", run_status);
   set_cluster_action(*group.add_subcommand("list", "List all volumes"), context, arguments,
                      run_list);
@@ -324,7 +369,7 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   add_wait_options(command)->required();
   command->add_option("--epoch", arguments->epoch, "An epoch of that attachment")->required();
 
-  add_flush_mode(add_command("set", "Change the settings of a volume", run_set))->required();
+  add_settings(add_command("set", "Change the settings of a volume", run_set));
   add_command("resize", "Grow a volume; the added range reads as zeros", run_resize)
       ->add_option("--size", arguments->size, "The new size, such as 1T")
       ->required();

@@ -1,5 +1,6 @@
 #include "cli/operations/attachment.h"
 
+#include "agent/ownership.h"
 #include "cli/support/output.h"
 
 namespace firn {
@@ -130,6 +131,32 @@ Task<Result<void>> clear_lost_attachment(ClusterClient& client, std::string name
   co_return Result<void>();
 }
 
+Task<Result<void>> detach_incoming(ClusterClient& client, std::string name, bool force,
+                                   AttachmentRecord incoming) {
+  const DetachVolumeRequest request{name, force, incoming.id};
+  const auto reply = co_await call_agent(client, incoming.agent_name, name, request);
+  if (reply) {
+    co_return Result<void>();
+  }
+  if (!may_be_restarting(reply.error())) {
+    co_return forward_error(reply);
+  }
+  // An incoming attachment has no writes to save, so it can end without its agent.
+  if (force) {
+    const Result<void> cancelled = co_await cancel_incoming(*client.metadata, name, incoming.id);
+    FIRN_CO_RETURN_IF_ERROR(cancelled);
+  }
+  const auto record = co_await get_volume(*client.metadata, name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (has_incoming_attachment(*record, incoming.id) || has_live_attachment(*record, incoming.id)) {
+    co_return make_error(
+        reply.error().code,
+        "{}; repeat the command when the agent responds, or with --force if its guest has ended",
+        reply.error().message);
+  }
+  co_return Result<void>();
+}
+
 }  // namespace
 
 Task<Result<VolumeStatus>> get_volume_status(ClusterClient& client, std::string address,
@@ -193,11 +220,30 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
   }
 }
 
-Task<Result<std::optional<AttachmentRecord>>> detach_volume(ClusterClient& client, std::string name,
-                                                            bool force) {
+Task<Result<std::optional<AttachmentRecord>>> detach_volume(
+    ClusterClient& client, std::string name, bool force,
+    std::optional<AttachmentId> attachment_id) {
   const auto location = co_await locate_in_metadata(client, name);
   FIRN_CO_RETURN_IF_ERROR(location);
   std::optional<AttachmentRecord> attachment = location->attachment;
+  if (const std::optional<AttachmentRecord>& incoming = location->record->incoming) {
+    if (!attachment_id) {
+      co_return make_error(
+          ErrorCode::Conflict,
+          "volume '{}' is migrating from agent '{}' to agent '{}'; add `--attachment {}` to "
+          "complete the migration, or `--attachment {}` to cancel it",
+          name, attachment->agent_name, incoming->agent_name, format_id(attachment->id),
+          format_id(incoming->id));
+    }
+    if (attachment_id == incoming->id) {
+      const Result<void> detached = co_await detach_incoming(client, name, force, *incoming);
+      FIRN_CO_RETURN_IF_ERROR(detached);
+      co_return incoming;
+    }
+  }
+  if (attachment && attachment->id != attachment_id.value_or(attachment->id)) {
+    co_return std::nullopt;
+  }
   if (attachment && !attachment->lost) {
     const DetachVolumeRequest request{name, force, attachment->id};
     const auto attempt = [&] { return client.rpc->call(location->address, request); };
@@ -211,6 +257,9 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(ClusterClient& clien
     // The agent may have ended the attachment, or found it lost, in the meantime.
     const auto record = co_await get_volume(*client.metadata, name);
     FIRN_CO_RETURN_IF_ERROR(record);
+    if (attachment_id && record->is_attached() && record->attachment->id != *attachment_id) {
+      co_return attachment;
+    }
     if (record->is_attached()) {
       co_return make_error(
           reply.error().code,

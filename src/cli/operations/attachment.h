@@ -31,8 +31,9 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
                                                    std::optional<uint64_t> epoch);
 
 // Ends a live attachment after saving its writes, or clears a lost one. Returns the attachment that
-// the volume had, if any.
-Task<Result<std::optional<AttachmentRecord>>> detach_volume(ClusterClient& client, std::string name,
-                                                            bool force);
+// the volume had, if any. With `attachment_id`, ends only that one, which may be incoming.
+Task<Result<std::optional<AttachmentRecord>>> detach_volume(
+    ClusterClient& client, std::string name, bool force,
+    std::optional<AttachmentId> attachment_id = {});
 
 }  // namespace firn

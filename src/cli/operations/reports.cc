@@ -56,6 +56,7 @@ Json describe_status(const VolumeStatus& status) {
       {"live_bytes", status.live_bytes},
       {"stored_bytes", status.stored_bytes},
       {"backpressure_reason", status.backpressure_reason},
+      {"throttled_seconds", status.throttled_seconds},
       {"connection_count", status.connection_count},
       {"whole_column_count", status.whole_column_count},
       {"unreadable_ranges", describe_ranges(status.unreadable_ranges)},
@@ -88,6 +89,9 @@ Json describe_volume(const VolumeReport& volume, bool has_metadata) {
   };
   if (has_metadata) {
     document.update(describe_volume_settings(volume.record));
+    const std::optional<AttachmentRecord>& incoming = volume.record.incoming;
+    document["incoming_attachment_id"] = incoming ? Json(format_id(incoming->id)) : Json();
+    document["incoming_agent"] = incoming ? Json(incoming->agent_name) : Json();
   }
   const VolumeStatus detached_status{.live_bytes = volume.record.live_bytes,
                                      .stored_bytes = volume.record.stored_bytes};
@@ -231,6 +235,11 @@ Json describe_volume_settings(const VolumeRecord& record) {
       {"stripe_width", record.stripe_width},
       {"column_count", record.columns.size()},
       {"flush_mode", format_flush_mode(record.flush_mode)},
+      {"iops_limit", record.rate_limits.requests.sustained_rate},
+      {"iops_burst", record.rate_limits.requests.burst_rate},
+      {"bandwidth_limit", record.rate_limits.bytes.sustained_rate},
+      {"bandwidth_burst", record.rate_limits.bytes.burst_rate},
+      {"burst_seconds", record.rate_limits.burst_seconds},
   };
 }
 

@@ -28,6 +28,27 @@ AttachmentHistory& VolumeHistory::add_attachment(AttachmentId id, Generation gen
   return added->second;
 }
 
+AttachmentHistory& VolumeHistory::add_incoming(AttachmentId id, const AttachmentHistory& source) {
+  const auto source_entry = std::ranges::find_if(
+      attachments_, [&](const auto& entry) { return &entry.second == &source; });
+  AttachmentHistory& incoming =
+      incoming_attachments_
+          .emplace(source_entry->first + 1, AttachmentHistory(report_, limits_, id))
+          ->second;
+  incoming.set_base_image(source.get_applied_image());
+  return incoming;
+}
+
+Generation VolumeHistory::record_handover(AttachmentHistory& source, AttachmentHistory& incoming) {
+  const auto entry = std::ranges::find_if(
+      incoming_attachments_, [&](const auto& other) { return &other.second == &incoming; });
+  const auto added = attachments_.insert(incoming_attachments_.extract(entry));
+  FIRN_CHECK(added.inserted);
+  source.record_successor_start(report_.get_time());
+  source.check_recovery(incoming.get_base_image());
+  return added.position->first;
+}
+
 void VolumeHistory::check_image(AttachmentHistory& attachment, const SectorImage& image) {
   if (!attachment.get_base_image().empty()) {
     attachment.check_reconnection(image);

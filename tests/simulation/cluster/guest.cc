@@ -81,6 +81,14 @@ Task<> Guest::use_connection() {
   changed_.notify_all();
 }
 
+void Guest::stop() {
+  tasks_.cancel();
+  connection_.reset();
+  pending_requests_.clear();
+  is_ready_ = false;
+  allow_end();
+}
+
 void Guest::reconnect() {
   is_closing_ = true;
   is_ready_ = false;
@@ -116,7 +124,8 @@ void Guest::submit_request(const GuestRequest& request) {
     if (tag != 0) {
       payload = encode_sectors(tag, request.first_sector, request.sector_count);
     }
-    const bool closes_epoch = request.force_unit_access || request.command == nbd::Command::Flush;
+    const bool closes_epoch =
+        request.force_unit_access || (request.command == nbd::Command::Flush && !is_incoming_);
     pending.operation_index =
         history_.record_request({request.first_sector, request.sector_count, tag, closes_epoch});
     spdlog::trace("attachment={:x} operation={} sectors={}+{} tag={} closes_epoch={}",
@@ -175,6 +184,7 @@ void Guest::handle_reply(const PendingRequest& pending, const NbdReply& reply) {
     spdlog::trace("attachment={:x} acknowledged operation={}", history_.get_id(),
                   pending.operation_index);
     history_.record_acknowledgement(pending.operation_index);
+    is_incoming_ &= pending.request.command == nbd::Command::Flush;
   }
 }
 

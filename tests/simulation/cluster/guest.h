@@ -32,7 +32,16 @@ class Guest {
     export_bytes_min_ = std::max(export_bytes_min_, size_bytes);
   }
   // True if the guest is connected and has verified the volume's content on this connection.
-  bool is_ready() const { return is_ready_; }
+  bool is_ready() const { return is_ready_ && !is_suspended_; }
+  // A suspended guest keeps its connection, but is not ready.
+  void set_suspended(bool is_suspended) {
+    is_suspended_ = is_suspended;
+    changed_.notify_all();
+  }
+  // Until its first write, the flushes of a migrated guest close no epoch.
+  void mark_incoming() { is_incoming_ = true; }
+  // Disconnects for good.
+  void stop();
   size_t get_pending_count() const { return pending_requests_.size(); }
   // Notified after every reply and every change of is_ready().
   Condition& get_change_condition() { return changed_; }
@@ -86,6 +95,8 @@ class Guest {
   bool may_end_ = false;
   bool is_ready_ = false;
   bool is_closing_ = false;
+  bool is_suspended_ = false;
+  bool is_incoming_ = false;
   Duration latency_max_{};
   std::unique_ptr<NbdConnection> connection_;
   uint64_t next_cookie_ = 0;

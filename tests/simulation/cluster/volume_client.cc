@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/volume_size.h"
+#include "metadata/record_store.h"
 
 namespace firn::sim {
 namespace {
@@ -78,6 +79,7 @@ Task<Result<Guest*>> VolumeClient::attach_volume(Node& agent, bool force) {
   spdlog::info("attached {} to {}: attachment={:x} generation={}", volume_.name, agent.get_name(),
                reply->attachment_id, reply->generation);
   unresolved_attach_count_ -= force ? 1 : 0;
+  adopt_handover();
   for (Guest& guest : guests_) {
     if (guest.get_history().get_id() == reply->attachment_id) {
       co_return &guest;
@@ -111,13 +113,57 @@ Guest& VolumeClient::add_guest(Node& agent, const AttachVolumeRequest::Reply& re
     current_guest_ = &guest;
     current_generation_ = reply.generation;
   }
+  add_workload(guest);
+  return guest;
+}
+
+void VolumeClient::add_workload(Guest& guest) {
   if (workload_options_) {
     workloads_.emplace_back(cluster_, guest, *workload_options_);
   }
   if (workloads_.size() > kWorkloadCountMax) {
     workloads_.pop_front();
   }
+}
+
+VolumeRecord VolumeClient::read_record() const {
+  const KeyValue entry = cluster_.get_world().get_metadata_service().get_value(
+      get_record_key<VolumeRecord>(volume_.name));
+  return decode_record<VolumeRecord>(entry.value.value()).value();
+}
+
+Guest& VolumeClient::draw_guest() {
+  Guest& guest = guests_[cluster_.get_world().draw_integer(0, guests_.size() - 1)];
+  return history_.find_attachment(guest.get_history().get_id()) == &guest.get_history()
+             ? guest
+             : *current_guest_;
+}
+
+Guest& VolumeClient::add_incoming_guest(Guest& source, Node& agent,
+                                        const AttachVolumeRequest::Reply& reply) {
+  AttachmentHistory& history = history_.add_incoming(reply.attachment_id, source.get_history());
+  Guest& guest = guests_.emplace_back(cluster_, agent, volume_, history_, history, reply);
+  guest.mark_incoming();
+  if (source.may_have_ended()) {
+    guest.allow_end();
+  }
+  migration_source_ = &source;
+  incoming_guest_ = &guest;
+  add_workload(guest);
   return guest;
+}
+
+void VolumeClient::adopt_handover() {
+  if (incoming_guest_ == nullptr ||
+      !has_owned_volume(read_record(), incoming_guest_->get_history().get_id())) {
+    return;
+  }
+  current_guest_ = std::exchange(incoming_guest_, nullptr);
+  spdlog::info("attachment={:x} owns {}", current_guest_->get_history().get_id(), volume_.name);
+  current_generation_ =
+      history_.record_handover(migration_source_->get_history(), current_guest_->get_history());
+  migration_source_->allow_end();
+  migration_source_->get_change_condition().notify_all();
 }
 
 void VolumeClient::check_recovered_epoch(const AttachVolumeRequest::Reply& reply) {

@@ -10,6 +10,11 @@ namespace firn::sim {
 // Hosts' clock rates lie within 1 +- kClockDriftMax.
 inline constexpr double kClockDriftMax = 0.045;
 
+// Whether the attachment is or recently was the owner.
+inline bool has_owned_volume(const VolumeRecord& record, AttachmentId id) {
+  return (record.attachment && record.attachment->id == id) || record.find_saved_epoch(id);
+}
+
 class VolumeClient {
  public:
   VolumeClient(Cluster& cluster, CreateVolumeRequest volume);
@@ -29,6 +34,16 @@ class VolumeClient {
   // Detaches the attachment of get_guest() by force.
   Task<Result<void>> detach_volume();
 
+  // Reads the metadata service directly.
+  VolumeRecord read_record() const;
+  // Returns one of the guests that have owned the volume.
+  Guest& draw_guest();
+  Semaphore& get_migration_mutex() { return migration_mutex_; }
+  // Starts the guest that continues `source` on the destination of a migration.
+  Guest& add_incoming_guest(Guest& source, Node& agent, const AttachVolumeRequest::Reply& reply);
+  // Makes that guest get_guest() if its attachment has become the owner.
+  void adopt_handover();
+
   // Runs a workload on get_guest() and on the guest of every later attachment.
   void start_workloads(const WorkloadOptions& options);
   void stop_workloads();
@@ -37,6 +52,7 @@ class VolumeClient {
 
  private:
   Guest& add_guest(Node& agent, const AttachVolumeRequest::Reply& reply);
+  void add_workload(Guest& guest);
   void check_recovered_epoch(const AttachVolumeRequest::Reply& reply);
 
   Cluster& cluster_;
@@ -45,6 +61,9 @@ class VolumeClient {
   std::deque<Guest> guests_;
   Guest* current_guest_ = nullptr;
   Generation current_generation_ = 0;
+  Semaphore migration_mutex_{1};
+  Guest* migration_source_ = nullptr;
+  Guest* incoming_guest_ = nullptr;
   uint64_t stored_size_bytes_ = 0;  // Of the latest confirmed resize.
   // Forced attach requests that are in flight or failed, and so may still take effect.
   size_t unresolved_attach_count_ = 0;

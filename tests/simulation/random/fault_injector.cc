@@ -47,6 +47,9 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       FIRN_FAULT_TYPE(attach_twice),
       FIRN_FAULT_TYPE(detach_and_attach),
       FIRN_FAULT_TYPE(reconnect_guest),
+      FIRN_FAULT_TYPE(migrate_guest),
+      FIRN_FAULT_TYPE(migrate_guest_during_fault),
+      FIRN_FAULT_TYPE(change_rate_limits),
       FIRN_FAULT_TYPE(disturb_repair_source),
   };
 #undef FIRN_FAULT_TYPE

@@ -75,6 +75,9 @@ class FaultInjector {
   Task<> attach_twice();
   Task<> detach_and_attach();
   Task<> reconnect_guest();
+  Task<> migrate_guest();
+  Task<> migrate_guest_during_fault();
+  Task<> change_rate_limits();
   Task<> disturb_repair_source();
 
   Cluster& cluster_;

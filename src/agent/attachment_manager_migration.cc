@@ -1,0 +1,234 @@
+// The two sides of a live migration. docs/migration.md describes the protocol.
+#include <spdlog/spdlog.h>
+
+#include "agent/attachment_manager.h"
+#include "agent/ownership.h"
+
+namespace firn {
+namespace {
+
+// How soon an incoming attachment without a waiting write notices that its source has ended.
+constexpr Duration kIncomingPollInterval = 200ms;
+constexpr Duration kHandOverRetryInterval = 20ms;
+constexpr Duration kHandOverTimeout = 5s;
+// After this time the source serves again, in case the migration was cancelled.
+constexpr Duration kDrainTimeout = 1s;
+// Without the checkpoint, the destination replays the log.
+constexpr Duration kCheckpointTimeout = 2s;
+constexpr Duration kRetiredPollInterval = 50ms;
+
+// Keeps `endpoint` open until its clients have disconnected.
+Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
+                       std::unique_ptr<Endpoint> owned_endpoint) {
+  // A local variable is destroyed before the parameter whose volume its requests use.
+  const std::unique_ptr<Endpoint> endpoint = std::move(owned_endpoint);
+  endpoint->serve_flushes();
+  do {
+    co_await clock.sleep_for(kRetiredPollInterval);
+    if (attachment && !attachment->get_volume().has_requests()) {
+      attachment.reset();
+    }
+  } while (endpoint->get_connection_count() > 0);
+}
+
+}  // namespace
+
+Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
+    OpenIncomingRequest request) {
+  FIRN_CO_RETURN_IF_ERROR(validate_max_connections(request.max_connections));
+  co_await wait_until_listed();
+  const SlotReference slot(*this, request.name);
+  const Semaphore::Permit permit = co_await slot->mutex.acquire();
+  FIRN_CO_RETURN_IF_ERROR(check_running());
+  Result<VolumeRecord> record = co_await reconcile_slot(request.name, *slot);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  FIRN_CO_RETURN_IF_ERROR(check_migratable(*record, request.source_id, options_.name));
+  if (!record->incoming) {
+    const AttachmentRecord incoming = make_attachment_record(request.max_connections);
+    FIRN_CO_RETURN_IF_ERROR(create_buffer(*record, incoming.id));
+    const Result<void> added =
+        co_await add_incoming(environment_.metadata, request.name, request.source_id, incoming);
+    if (!added) {
+      // If the metadata store names this attachment, it is cancelled for lack of a buffer.
+      buffers_.remove_file({request.name, incoming.id});
+      reconcile_later(request.name, *slot);
+      co_return forward_error(added);
+    }
+    record = co_await reconcile_slot(request.name, *slot);
+    if (!record) {
+      reconcile_later(request.name, *slot);
+      co_return forward_error(record);
+    }
+    FIRN_CO_RETURN_IF_ERROR(check_migratable(*record, request.source_id, options_.name));
+  }
+  if (!slot->incoming || slot->incoming->record.max_connections != request.max_connections) {
+    co_return make_error(ErrorCode::Conflict,
+                         "volume {} has an incoming attachment with other options, or it was "
+                         "cancelled; see `firn volume status`",
+                         request.name);
+  }
+  const Endpoint& endpoint = *slot->incoming->endpoint;
+  co_return AttachVolumeRequest::Reply{.socket_path = endpoint.get_socket_path(),
+                                       .export_name = endpoint.get_export_name(),
+                                       .attachment_id = slot->incoming->record.id,
+                                       .generation = record->generation};
+}
+
+Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Slot& slot) {
+  if (slot.incoming && !has_incoming_attachment(record, slot.incoming->record.id) &&
+      !has_live_attachment(record, slot.incoming->record.id)) {
+    spdlog::info("volume {}: incoming attachment {} has ended", record.name,
+                 format_id(slot.incoming->record.id));
+    tasks_.spawn(buffers_.remove_file_if_ended({record.name, slot.incoming->record.id}));
+    close_incoming(slot);
+  }
+  if (slot.incoming) {
+    slot.incoming->endpoint->apply_settings(record);
+  }
+  if (slot.incoming || stopping_ || !is_destination(record)) {
+    co_return Result<void>{};
+  }
+  if (!buffers_.has_file({record.name, record.incoming->id})) {
+    if (record.incoming->buffer_location != buffers_.get_location()) {
+      co_return Result<void>{};
+    }
+    co_return co_await cancel_incoming(environment_.metadata, record.name, record.incoming->id);
+  }
+  const auto incoming = std::make_shared<Incoming>();
+  incoming->record = *record.incoming;
+  incoming->source = std::make_shared<OwnerClient>(environment_.metadata, rpc_, record);
+  incoming->endpoint = make_endpoint(record, incoming->record);
+  incoming->endpoint->serve_incoming(incoming->source, incoming->changed);
+  FIRN_CO_RETURN_IF_ERROR(incoming->endpoint->listen());
+  spdlog::info("volume {}: incoming attachment {} continues attachment {}", record.name,
+               format_id(incoming->record.id), format_id(record.attachment->id));
+  slot.incoming = incoming;
+  tasks_.spawn(follow_source(record.name, incoming));
+  co_return Result<void>{};
+}
+
+void AttachmentManager::close_incoming(Slot& slot) {
+  if (const std::shared_ptr<Incoming> incoming = std::exchange(slot.incoming, nullptr)) {
+    incoming->endpoint.reset();
+    incoming->changed.notify_all();
+  }
+}
+
+// Runs until the incoming attachment owns the volume or has ended.
+Task<> AttachmentManager::follow_source(std::string name, std::shared_ptr<Incoming> incoming) {
+  Runtime& runtime = environment_.runtime;
+  const SlotReference slot(*this, name);
+  const HandOverRequest request{name, incoming->source->get_attachment_id(), incoming->record.id};
+  const auto needs_ownership = [&] {
+    return slot->incoming == incoming && incoming->endpoint->needs_ownership();
+  };
+  std::string logged_message;
+  const auto log_error = [&](const Error& error) {
+    if (std::exchange(logged_message, error.message) != error.message) {
+      spdlog::warn("volume {}: the migration waits: {}", name, error.message);
+    }
+  };
+  while (slot->incoming == incoming) {
+    if (!needs_ownership()) {
+      co_await runtime.wait_for(incoming->changed, kIncomingPollInterval);
+    }
+    const bool requests_ownership = needs_ownership();
+    if (requests_ownership) {
+      const auto reply =
+          co_await run_with_timeout(runtime, kHandOverTimeout, incoming->source->call(request));
+      if (!reply) {
+        log_error(reply.error());
+      }
+    }
+    Semaphore::Permit permit = co_await slot->mutex.acquire();
+    if (slot->incoming != incoming) {
+      break;
+    }
+    const Result<VolumeRecord> record = co_await reconcile_slot(name, *slot);
+    permit = {};
+    if (has_error_code(record, ErrorCode::NotFound) && slot->incoming == incoming) {
+      tasks_.spawn(buffers_.remove_file_if_ended({name, incoming->record.id}));
+      close_incoming(*slot);
+    } else if (!record) {
+      log_error(record.error());
+    }
+    if (requests_ownership) {
+      co_await runtime.sleep_for(record ? kHandOverRetryInterval : kIncomingPollInterval);
+    }
+  }
+}
+
+Task<Result<Buffer>> AttachmentManager::read_for_destination(ForwardReadRequest request) const {
+  const auto [offset, size] = request.range;
+  if (offset % kSectorBytes != 0 || size % kSectorBytes != 0 || size == 0 ||
+      size > kForwardedReadBytesMax) {
+    co_return make_error(ErrorCode::InvalidArgument, "invalid forwarded read: offset={} size={}",
+                         offset, size);
+  }
+  const auto attachment = find_attachment(request.name, request.source_id);
+  FIRN_CO_RETURN_IF_ERROR(attachment);
+  Volume& volume = (*attachment)->get_volume();
+  if (offset >= volume.get_size()) {
+    co_return Buffer();
+  }
+  co_return co_await volume.read(offset, std::min(size, volume.get_size() - offset));
+}
+
+Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
+  Runtime& runtime = environment_.runtime;
+  const SlotReference slot(*this, request.name);
+  // A destination repeats its request, so none needs to queue.
+  if (slot->mutex.is_held()) {
+    co_return make_error(ErrorCode::Busy, "attachment {} of volume {} is starting or ending",
+                         format_id(request.source_id), request.name);
+  }
+  const Semaphore::Permit permit = co_await slot->mutex.acquire();
+  const auto found = find_attachment(request.name, request.source_id);
+  FIRN_CO_RETURN_IF_ERROR(found);
+  // A source does not pause for a cancelled migration, nor while the metadata store is down.
+  const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, request.name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (!has_incoming_attachment(*record, request.incoming_id)) {
+    co_return make_error(ErrorCode::Conflict, "volume {} has no incoming attachment {}",
+                         request.name, format_id(request.incoming_id));
+  }
+
+  const TimePoint start_time = runtime.get_time();
+  Volume& volume = (*found)->get_volume();
+  volume.set_paused(true);
+  const Result<void> drained = co_await run_with_timeout(runtime, kDrainTimeout, volume.drain());
+  if (!drained) {
+    volume.set_paused(false);
+    co_return make_error(drained.error().code, "attachment {} cannot save its writes: {}",
+                         format_id(request.source_id), drained.error().message);
+  }
+  co_await volume.write_handover_checkpoint(kCheckpointTimeout);
+  // After an unknown outcome the destination may already serve, so the volume stays paused.
+  const auto transfer = [&] {
+    return transfer_volume(environment_.metadata, request.name, volume.get_status(),
+                           request.incoming_id);
+  };
+  Result<bool> has_ended = co_await transfer();
+  while (!has_ended) {
+    spdlog::warn("volume {}: cannot record the handover: {}", request.name,
+                 has_ended.error().message);
+    co_await runtime.sleep_for(kIncomingPollInterval);
+    has_ended = co_await transfer();
+  }
+  if (!*has_ended) {
+    volume.set_paused(false);
+    co_return make_error(ErrorCode::Conflict, "incoming attachment {} of volume {} was cancelled",
+                         format_id(request.incoming_id), request.name);
+  }
+  spdlog::info("volume {}: handed over to attachment {} after {:.3f} s", request.name,
+               format_id(request.incoming_id), to_seconds(runtime.get_time() - start_time));
+  if (std::unique_ptr<Endpoint> endpoint = (*found)->take_endpoint()) {
+    tasks_.spawn(retire_endpoint(runtime, *found, std::move(endpoint)));
+  }
+  remove_attachment(
+      request.name, *slot,
+      {ErrorCode::Closed, fmt::format("volume {} has migrated to another agent", request.name)});
+  co_return Result<void>{};
+}
+
+}  // namespace firn

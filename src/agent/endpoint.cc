@@ -1,0 +1,142 @@
+#include "agent/endpoint.h"
+
+#include <absl/cleanup/cleanup.h>
+
+namespace firn {
+namespace {
+
+constexpr Duration kForwardRetryInterval = 50ms;
+
+}  // namespace
+
+Endpoint::Endpoint(Runtime& runtime, ThreadUsage& thread, const std::string& volume_name,
+                   const AttachmentRecord& attachment, const std::string& socket_directory)
+    : runtime_(runtime),
+      // With the attachment id in the export name, a guest that outlives a lost attachment can
+      // never reconnect to a rolled-back volume.
+      options_{.socket_path = fmt::format("{}/{}.sock", socket_directory, format_id(attachment.id)),
+               .export_name = fmt::format("{}-{}", volume_name, format_id(attachment.id)),
+               .max_connections = attachment.max_connections},
+      gate_(runtime, thread),
+      server_(runtime, *this, options_) {}
+
+void Endpoint::serve_incoming(std::shared_ptr<OwnerClient> source, Condition& write_arrived) {
+  source_ = std::move(source);
+  write_arrived_ = &write_arrived;
+}
+
+void Endpoint::serve_device(BlockDevice& device) {
+  source_.reset();
+  device_ = &device;
+  device_assigned_.notify_all();
+}
+
+void Endpoint::serve_flushes() {
+  size_bytes_ = get_size();
+  device_ = nullptr;
+}
+
+void Endpoint::apply_settings(const VolumeRecord& record) {
+  size_bytes_ = std::max(size_bytes_, record.size_bytes);
+  gate_.set_limits(record.rate_limits);
+}
+
+uint64_t Endpoint::get_size() const {
+  return device_ != nullptr ? device_->get_size() : size_bytes_;
+}
+
+Task<Result<Buffer>> Endpoint::read(uint64_t offset, uint64_t size) {
+  return can_start(size) ? device_->read(offset, size) : read_in_turn(offset, size);
+}
+
+Task<Result<void>> Endpoint::write(uint64_t offset, Buffer payload, bool flush) {
+  if (can_start(payload.size())) {
+    return device_->write(offset, std::move(payload), flush);
+  }
+  return write_in_turn(offset, std::move(payload), flush);
+}
+
+Task<Result<void>> Endpoint::write_zeroes(uint64_t offset, uint64_t size, bool flush) {
+  return can_start(0) ? device_->write_zeroes(offset, size, flush)
+                      : write_zeroes_in_turn(offset, size, flush);
+}
+
+Task<Result<void>> Endpoint::flush() {
+  return can_start(std::nullopt) ? device_->flush() : flush_in_turn();
+}
+
+Task<Result<std::vector<AllocationRun>>> Endpoint::get_allocation(uint64_t offset, uint64_t size) {
+  co_await wait_for_turn(0, false);
+  if (source_) {
+    // Any range may be reported as data.
+    co_return std::vector<AllocationRun>(1, {size, true});
+  }
+  if (device_ == nullptr) {
+    co_return refuse_request();
+  }
+  co_return co_await device_->get_allocation(offset, size);
+}
+
+Task<> Endpoint::wait_for_turn(RequestGate::Cost cost, bool modifies_data) {
+  const Semaphore::Permit permit = co_await queue_.acquire();
+  if (source_ && modifies_data) {
+    needs_ownership_ = true;
+    const absl::Cleanup clear_flag = [this] { needs_ownership_ = false; };
+    write_arrived_->notify_all();
+    co_await device_assigned_.wait();
+  }
+  co_await gate_.admit(cost);
+}
+
+std::unexpected<Error> Endpoint::refuse_request() {
+  has_refused_ = true;
+  return make_error(ErrorCode::Closed, "export {} has migrated to another agent",
+                    options_.export_name);
+}
+
+Task<Result<Buffer>> Endpoint::read_in_turn(uint64_t offset, uint64_t size) {
+  co_await wait_for_turn(size, false);
+  while (const std::shared_ptr<OwnerClient> source = source_) {
+    Result<Buffer> content = co_await source->read(offset, size);
+    if (content || (source_ && content.error().code == ErrorCode::DataLoss)) {
+      co_return content;
+    }
+    if (source_) {
+      co_await runtime_.wait_for(device_assigned_, kForwardRetryInterval);
+    }
+  }
+  if (device_ == nullptr) {
+    co_return refuse_request();
+  }
+  co_return co_await device_->read(offset, size);
+}
+
+Task<Result<void>> Endpoint::write_in_turn(uint64_t offset, Buffer payload, bool flush) {
+  co_await wait_for_turn(payload.size(), true);
+  if (device_ == nullptr) {
+    co_return refuse_request();
+  }
+  co_return co_await device_->write(offset, std::move(payload), flush);
+}
+
+Task<Result<void>> Endpoint::write_zeroes_in_turn(uint64_t offset, uint64_t size, bool flush) {
+  co_await wait_for_turn(0, true);
+  if (device_ == nullptr) {
+    co_return refuse_request();
+  }
+  co_return co_await device_->write_zeroes(offset, size, flush);
+}
+
+Task<Result<void>> Endpoint::flush_in_turn() {
+  co_await wait_for_turn(std::nullopt, false);
+  if (device_ != nullptr) {
+    co_return co_await device_->flush();
+  }
+  if (has_refused_) {
+    co_return refuse_request();
+  }
+  // The attachment has acknowledged no write yet, or has saved them all.
+  co_return Result<void>{};
+}
+
+}  // namespace firn

@@ -1,0 +1,74 @@
+// The NBD export of one attachment. In a migration it exists before the attachment owns the volume,
+// and after it has passed the volume on.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "agent/owner_client.h"
+#include "agent/request_gate.h"
+#include "frontend/nbd_server.h"
+
+namespace firn {
+
+// Destroying it disconnects all clients. Call one of the three serve functions before listen().
+class Endpoint final : public BlockDevice {
+ public:
+  Endpoint(Runtime& runtime, ThreadUsage& thread, const std::string& volume_name,
+           const AttachmentRecord& attachment, const std::string& socket_directory);
+
+  // Reads come from `source`, and writes wait for serve_device(). Notifies `write_arrived`, which
+  // must stay valid until then.
+  void serve_incoming(std::shared_ptr<OwnerClient> source, Condition& write_arrived);
+  // `device` must outlive the requests that have started on it.
+  void serve_device(BlockDevice& device);
+  // For an attachment that has saved everything and ended. Refuses reads and writes. QEMU flushes
+  // when it exits, and would wait for a reconnection if the socket were closed.
+  void serve_flushes();
+  Result<void> listen() { return server_.listen(); }
+  // Adopts the rate limits, and the size for the time without a device.
+  void apply_settings(const VolumeRecord& record);
+
+  const std::string& get_socket_path() const { return options_.socket_path; }
+  const std::string& get_export_name() const { return options_.export_name; }
+  uint32_t get_connection_count() const { return server_.get_connection_count(); }
+  Duration get_throttled_time() const { return gate_.get_throttled_time(); }
+  // Whether a write waits for serve_device().
+  bool needs_ownership() const { return needs_ownership_; }
+
+  uint64_t get_size() const override;
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override;
+  Task<Result<void>> write(uint64_t offset, Buffer payload, bool flush) override;
+  Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush) override;
+  Task<Result<void>> flush() override;
+  Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t size) override;
+
+ private:
+  bool can_start(RequestGate::Cost cost) {
+    return device_ != nullptr && !queue_.is_held() && !queue_.has_waiters() &&
+           gate_.try_admit(cost);
+  }
+  // Returns in arrival order. The caller must start the request without suspending.
+  Task<> wait_for_turn(RequestGate::Cost cost, bool modifies_data);
+  std::unexpected<Error> refuse_request();
+  Task<Result<Buffer>> read_in_turn(uint64_t offset, uint64_t size);
+  Task<Result<void>> write_in_turn(uint64_t offset, Buffer payload, bool flush);
+  Task<Result<void>> write_zeroes_in_turn(uint64_t offset, uint64_t size, bool flush);
+  Task<Result<void>> flush_in_turn();
+
+  Runtime& runtime_;
+  NbdExportOptions options_;
+  RequestGate gate_;
+  Semaphore queue_{1};
+  uint64_t size_bytes_ = 0;
+  // At most one of these two is set.
+  std::shared_ptr<OwnerClient> source_;
+  BlockDevice* device_ = nullptr;
+  Condition* write_arrived_ = nullptr;
+  Condition device_assigned_;
+  bool needs_ownership_ = false;
+  bool has_refused_ = false;
+  NbdServer server_;
+};
+
+}  // namespace firn

@@ -1,0 +1,37 @@
+#include "agent/owner_client.h"
+
+#include <algorithm>
+
+namespace firn {
+
+Task<Result<void>> OwnerClient::find_address() {
+  const auto agent = co_await find_record<AgentRecord>(metadata_, agent_name_);
+  FIRN_CO_RETURN_IF_ERROR(agent);
+  if (!*agent || (*agent)->shard_addresses.empty()) {
+    co_return make_error(ErrorCode::Unavailable, "agent {} is not registered", agent_name_);
+  }
+  const std::vector<std::string>& addresses = (*agent)->shard_addresses;
+  address_ = addresses[get_shard_index(volume_name_, addresses.size())];
+  co_return Result<void>{};
+}
+
+Task<Result<Buffer>> OwnerClient::read(uint64_t offset, uint64_t size) {
+  Buffer content = Buffer::allocate(size);
+  for (uint64_t position = 0; position < size; position += kForwardedReadBytesMax) {
+    const std::span<uint8_t> part =
+        content.get_span().subspan(position, std::min(size - position, kForwardedReadBytesMax));
+    const ForwardReadRequest request{
+        volume_name_, attachment_id_, {offset + position, part.size()}};
+    const auto reply = co_await call(request);
+    FIRN_CO_RETURN_IF_ERROR(reply);
+    if (reply->payload.size() > part.size()) {
+      co_return make_error(ErrorCode::Corrupt, "agent {} returned {} bytes for a read of {}",
+                           agent_name_, reply->payload.size(), part.size());
+    }
+    // What a resize has added reads as zeros until the owner adopts the size.
+    std::fill(std::ranges::copy(reply->payload.get_span(), part.begin()).out, part.end(), 0);
+  }
+  co_return content;
+}
+
+}  // namespace firn

@@ -1,0 +1,54 @@
+// Sends requests to the agent of another attachment.
+#pragma once
+
+#include <string>
+
+#include "metadata/record_store.h"
+#include "rpc/migration_messages.h"
+#include "rpc/rpc_client.h"
+
+namespace firn {
+
+class OwnerClient {
+ public:
+  // `record` has the attachment.
+  OwnerClient(MetadataStore& metadata, RpcClient& rpc, const VolumeRecord& record)
+      : metadata_(metadata),
+        rpc_(rpc),
+        volume_name_(record.name),
+        attachment_id_(record.attachment->id),
+        agent_name_(record.attachment->agent_name) {}
+
+  AttachmentId get_attachment_id() const { return attachment_id_; }
+
+  // Reads the agent's address from the metadata store at first, and after it was unreachable.
+  template <typename Request>
+  Task<Result<Message<typename Request::Reply>>> call(Request request) {
+    if (address_.empty()) {
+      const Result<void> found = co_await find_address();
+      FIRN_CO_RETURN_IF_ERROR(found);
+    }
+    const BufferChain payload;
+    auto reply = co_await rpc_.call_with_payload(address_, std::move(request), payload);
+    if (has_error_code(reply, ErrorCode::Unavailable) ||
+        has_error_code(reply, ErrorCode::NotFound)) {
+      address_.clear();
+    }
+    co_return reply;
+  }
+
+  // Reads the volume as the attachment's own client would.
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t size);
+
+ private:
+  Task<Result<void>> find_address();
+
+  MetadataStore& metadata_;
+  RpcClient& rpc_;
+  std::string volume_name_;
+  AttachmentId attachment_id_;
+  std::string agent_name_;
+  std::string address_;
+};
+
+}  // namespace firn

@@ -1,0 +1,43 @@
+// Requests that move an attachment between agents. All are safe to repeat and to interrupt.
+#pragma once
+
+#include "rpc/control_messages.h"
+
+namespace firn {
+
+// Opens an incoming attachment: an endpoint that continues the live attachment `source_id` of
+// another agent, and owns the volume from its first write on.
+struct OpenIncomingRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::OpenIncoming;
+  using Reply = AttachVolumeRequest::Reply;
+  std::string name;
+  AttachmentId source_id = 0;
+  uint32_t max_connections = 1;
+  FIRN_FIELDS(name, source_id, max_connections)
+};
+
+inline constexpr uint64_t kForwardedReadBytesMax = 4 * kMiB;
+
+// Reads from the live attachment `source_id`. The reply's payload is the data. It omits the part of
+// the range that lies beyond the size known to that attachment.
+struct ForwardReadRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::ForwardRead;
+  using Reply = EmptyReply;
+  std::string name;
+  AttachmentId source_id = 0;
+  ByteRange range;
+  FIRN_FIELDS(name, source_id, range)
+};
+
+// Makes `source_id` stop answering, save every acknowledged write, and pass the volume to
+// `incoming_id`. Only the metadata store tells the outcome.
+struct HandOverRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::HandOver;
+  using Reply = EmptyReply;
+  std::string name;
+  AttachmentId source_id = 0;
+  AttachmentId incoming_id = 0;
+  FIRN_FIELDS(name, source_id, incoming_id)
+};
+
+}  // namespace firn

@@ -1,0 +1,135 @@
+// Live migration: each step, and a failure of either side.
+#include "simulation/cluster/migration.h"
+
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+class MigrationTest : public testing::Test, protected Scenario {
+ protected:
+  MigrationTest() : Scenario(get_default_options(4)) {}
+
+  void SetUp() override {
+    ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+    ASSERT_TRUE(is_success(world.run(migration.open_destination())));
+    ASSERT_TRUE(is_success(world.run(migration.probe_destination())));
+  }
+
+  // Returns the guest on the destination, which has only read.
+  Guest& switch_over() {
+    Guest& successor = *world.run(migration.switch_over()).value();
+    EXPECT_TRUE(is_success(world.run(successor.wait_until_idle(1s))));
+    EXPECT_TRUE(migration.is_pending());
+    return successor;
+  }
+
+  testing::AssertionResult write_and_verify(Guest& writer) {
+    if (const Result<void> idle = world.run(writer.wait_until_idle(20s)); !idle) {
+      return is_success(idle);
+    }
+    writer.submit_request({nbd::Command::Write, 8, 8});
+    return verify_and_sync(writer);
+  }
+
+  void block_servers(Node& agent) {
+    for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
+      world.get_network().block_link(agent.get_host(), get_server(index).get_host());
+    }
+  }
+
+  size_t count_buffers(size_t agent_index) {
+    return get_agent(agent_index).get_host().get_shared_memory().list_files("/dev/shm/firn").size();
+  }
+
+  Migration migration{cluster, volume, guest, get_agent(1)};
+};
+
+TEST_F(MigrationTest, FirstWriteMovesOwnershipWithoutLeaseWait) {
+  Guest& successor = switch_over();
+  successor.take_latency_max();
+  EXPECT_TRUE(write_and_verify(successor));
+  EXPECT_LT(successor.take_latency_max(), 200ms);
+  migration.finish();
+  EXPECT_EQ(volume.get_guest(), &successor);
+  world.run_for(1s);
+  EXPECT_EQ(cluster.get_report().get_counters().at("guest.request_refused"), 2);
+  EXPECT_EQ(count_buffers(0), 0);
+
+  Migration return_migration(cluster, volume, successor, get_agent(0));
+  ASSERT_TRUE(is_success(world.run(return_migration.open_destination())));
+  EXPECT_TRUE(write_and_verify(*world.run(return_migration.switch_over()).value()));
+  return_migration.finish();
+  EXPECT_EQ(volume.read_record().attachment->agent_name, get_agent(0).get_name());
+}
+
+TEST_F(MigrationTest, DetachOfSourceMovesOwnership) {
+  Guest& successor = switch_over();
+  ASSERT_TRUE(is_success(world.run(migration.detach_source())));
+  migration.finish();
+  Cluster::cut_power(get_agent(0));
+  world.run_for(1s);
+  EXPECT_TRUE(verify_and_sync(successor));
+}
+
+TEST_F(MigrationTest, SourceContinuesAfterCancellation) {
+  switch_over();
+  ASSERT_TRUE(is_success(world.run(migration.detach_destination())));
+  migration.finish();
+  EXPECT_TRUE(write_and_verify(guest));
+  EXPECT_EQ(count_buffers(1), 0);
+}
+
+TEST_F(MigrationTest, RebootOfDestinationCancels) {
+  switch_over();
+  Cluster::cut_power(get_agent(1));
+  cluster.start_node(get_agent(1));
+  world.run_for(5s);
+  migration.finish();
+  EXPECT_TRUE(write_and_verify(guest));
+}
+
+TEST_F(MigrationTest, ContinuesAfterCrashOfBothAgents) {
+  block_servers(get_agent(0));
+  guest.submit_request({nbd::Command::Write, 0, 64});
+  Guest& successor = *world.run(migration.switch_over()).value();
+  for (const size_t index : {0, 1}) {
+    Cluster::kill_node(get_agent(index));
+    cluster.start_node(get_agent(index));
+  }
+  world.get_network().heal_partitions();
+  EXPECT_TRUE(write_and_verify(successor));
+  migration.finish();
+  EXPECT_EQ(volume.get_guest(), &successor);
+}
+
+TEST_F(MigrationTest, DestinationNeverServesAfterSourceLostWrites) {
+  block_servers(get_agent(0));
+  guest.submit_request({nbd::Command::Write, 0, 64});
+  Guest& successor = *world.run(migration.switch_over()).value();
+  Cluster::cut_power(get_agent(0));
+  world.get_network().heal_partitions();
+  cluster.start_node(get_agent(0));
+  world.run_for(5s);
+  migration.finish();
+  const Result<Guest*> restarted = world.run(volume.attach_volume(get_agent(0), false));
+  ASSERT_TRUE(is_success(restarted));
+  EXPECT_TRUE(verify_and_sync(**restarted));
+  EXPECT_EQ(cluster.get_report().get_counters().at("recovery.lost_unsaved_writes"), 1);
+  EXPECT_FALSE(world.run(successor.wait_until_idle(10s)));
+  EXPECT_TRUE(has_error_code(world.run(migration.open_destination()), ErrorCode::Conflict));
+  EXPECT_EQ(count_buffers(1), 0);
+}
+
+TEST_F(MigrationTest, SourceThatCannotSaveKeepsOwnership) {
+  block_servers(get_agent(0));
+  guest.submit_request({nbd::Command::Write, 0, 64});
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(1s))));
+  EXPECT_FALSE(world.run(migration.force_handover()));
+  EXPECT_TRUE(migration.is_pending());
+  world.get_network().heal_partitions();
+  EXPECT_TRUE(write_and_verify(guest));
+}
+
+}  // namespace
+}  // namespace firn::sim
