@@ -22,7 +22,8 @@ Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
                        std::unique_ptr<Endpoint> owned_endpoint) {
   // A local variable is destroyed before the parameter whose volume its requests use.
   const std::unique_ptr<Endpoint> endpoint = std::move(owned_endpoint);
-  endpoint->serve_flushes();
+  // The requests that have waited for the pause to end are about to fail.
+  endpoint->serve_flushes(attachment->get_volume().has_requests());
   do {
     co_await clock.sleep_for(kRetiredPollInterval);
     if (attachment && !attachment->get_volume().has_requests()) {

@@ -31,7 +31,8 @@ void Endpoint::serve_device(BlockDevice& device) {
   device_assigned_.notify_all();
 }
 
-void Endpoint::serve_flushes() {
+void Endpoint::serve_flushes(bool has_refused) {
+  has_refused_ = has_refused;
   size_bytes_ = get_size();
   device_ = nullptr;
 }

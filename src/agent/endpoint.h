@@ -23,8 +23,9 @@ class Endpoint final : public BlockDevice {
   // `device` must outlive the requests that have started on it.
   void serve_device(BlockDevice& device);
   // For an attachment that has saved everything and ended. Refuses reads and writes. QEMU flushes
-  // when it exits, and would wait for a reconnection if the socket were closed.
-  void serve_flushes();
+  // when it exits, and would wait for a reconnection if the socket were closed. With `has_refused`,
+  // or after a refusal, it refuses flushes too.
+  void serve_flushes(bool has_refused);
   Result<void> listen() { return server_.listen(); }
   // Adopts the rate limits, and the size for the time without a device.
   void apply_settings(const VolumeRecord& record);

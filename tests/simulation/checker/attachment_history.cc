@@ -12,11 +12,17 @@ size_t AttachmentHistory::record_request(const Operation& operation) {
 void AttachmentHistory::record_acknowledgement(size_t index) {
   Record& record = records_[index];
   record.acknowledged_time = report_.get_time();
-  check_answer_time(record.sent_time);
+
   if (first_refused_index_ && index >= *first_refused_index_) {
     report_.add_violation("P5: attachment={:x} acknowledged operation={} after refusing {}", id_,
                           index, *first_refused_index_);
   }
+  if (record.sector_count == 0 && is_migration_source_ &&
+      is_sent_after_successor(record.sent_time)) {
+    record_clean_end();
+    return;
+  }
+  check_answer_time(record.sent_time);
   advance_applied_count(index + 1);
   if (has_ended_cleanly_ || (record.closes_epoch && limits_.flush_mode == FlushMode::Durable)) {
     record_saved_count(index + 1);
@@ -63,7 +69,7 @@ void AttachmentHistory::check_read(const PendingRead& read,
 }
 
 void AttachmentHistory::check_answer_time(Duration sent_time) {
-  if (successor_start_time_ && sent_time >= *successor_start_time_) {
+  if (is_sent_after_successor(sent_time)) {
     report_.add_violation(
         "P6: attachment={:x} answered a request sent {:g} s after its successor started", id_,
         to_seconds(sent_time - *successor_start_time_));

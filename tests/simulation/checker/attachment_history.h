@@ -68,6 +68,8 @@ class AttachmentHistory {
   void record_durable_epoch(uint64_t epoch);
   uint64_t get_durable_epoch() const { return durable_epoch_; }
   void record_successor_start(Duration time);
+  // After a handover the source still acknowledges flushes, which reports everything as saved.
+  void mark_migration_source() { is_migration_source_ = true; }
   std::optional<Duration> get_successor_start_time() const { return successor_start_time_; }
 
   // A new connection of this attachment read `image`. Forgets the operations that it lacks.
@@ -83,6 +85,9 @@ class AttachmentHistory {
     uint64_t epoch_max = std::numeric_limits<uint64_t>::max();
   };
 
+  bool is_sent_after_successor(Duration sent_time) const {
+    return successor_start_time_ && sent_time >= *successor_start_time_;
+  }
   void advance_applied_count(size_t count);
   std::optional<size_t> find_longest_prefix(const SectorImage& image);
   void check_saved_count();
@@ -97,6 +102,7 @@ class AttachmentHistory {
   size_t applied_count_ = 0;
   size_t saved_count_ = 0;
   bool has_ended_cleanly_ = false;
+  bool is_migration_source_ = false;
   uint64_t durable_epoch_ = 0;
   std::optional<size_t> first_refused_index_;
   std::optional<size_t> recovered_count_;

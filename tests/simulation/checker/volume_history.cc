@@ -45,6 +45,7 @@ Generation VolumeHistory::record_handover(AttachmentHistory& source, AttachmentH
   const auto added = attachments_.insert(incoming_attachments_.extract(entry));
   FIRN_CHECK(added.inserted);
   source.record_successor_start(report_.get_time());
+  source.record_clean_end();
   source.check_recovery(incoming.get_base_image());
   return added.position->first;
 }

@@ -190,7 +190,9 @@ void Guest::handle_reply(const PendingRequest& pending, const NbdReply& reply) {
 
 void Guest::handle_error(const PendingRequest& pending, const NbdReply& reply) {
   report_.increment_counter("guest.request_refused");
-  if (!may_have_ended()) {
+  // A suspended guest that reconnects may find the volume handed over. It retries if it continues.
+  const bool is_suspended_reconnect = is_suspended_ && !is_ready_;
+  if (!may_have_ended() && !is_suspended_reconnect) {
     report_.add_violation("P5: live attachment={:x} refused command={} with status={}: {}",
                           history_.get_id(), std::to_underlying(pending.request.command),
                           std::to_underlying(reply.status), reply.error_message);

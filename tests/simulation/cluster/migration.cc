@@ -55,6 +55,7 @@ Task<Result<void>> Migration::open_destination() {
     cluster_.get_report().add_violation("P1: the guest of ended attachment={:x} may migrate",
                                         source_id);
   }
+  source_.get_history().mark_migration_source();
   incoming_ = *reply;
   co_return Result<void>();
 }
@@ -171,6 +172,12 @@ Task<> migrate_randomly(Cluster& cluster, VolumeClient& volume) {
   } else if (!is_cancelled) {
     const Result<Guest*> guest = co_await migration.switch_over();
     is_cancelled = !guest || world.draw_boolean(0.2);
+    // An idle guest leaves the ownership with the source.
+    if (guest && world.draw_boolean(0.5)) {
+      (*guest)->set_suspended(true);
+      co_await cluster.get_client().sleep_for(world.draw_delay({0s, 2s}));
+      (*guest)->set_suspended(false);
+    }
   }
   while (migration.is_pending()) {
     co_await sleep_randomly(cluster);

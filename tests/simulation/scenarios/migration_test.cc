@@ -77,6 +77,7 @@ TEST_F(MigrationTest, SourceContinuesAfterCancellation) {
   ASSERT_TRUE(is_success(world.run(migration.detach_destination())));
   migration.finish();
   EXPECT_TRUE(write_and_verify(guest));
+  world.run_for(1s);
   EXPECT_EQ(count_buffers(1), 0);
 }
 
@@ -112,13 +113,13 @@ TEST_F(MigrationTest, DestinationNeverServesAfterSourceLostWrites) {
   cluster.start_node(get_agent(0));
   world.run_for(5s);
   migration.finish();
-  const Result<Guest*> restarted = world.run(volume.attach_volume(get_agent(0), false));
+  EXPECT_EQ(count_buffers(1), 0);
+  const Result<Guest*> restarted = world.run(volume.attach_volume(get_agent(1), false));
   ASSERT_TRUE(is_success(restarted));
   EXPECT_TRUE(verify_and_sync(**restarted));
   EXPECT_EQ(cluster.get_report().get_counters().at("recovery.lost_unsaved_writes"), 1);
   EXPECT_FALSE(world.run(successor.wait_until_idle(10s)));
   EXPECT_TRUE(has_error_code(world.run(migration.open_destination()), ErrorCode::Conflict));
-  EXPECT_EQ(count_buffers(1), 0);
 }
 
 TEST_F(MigrationTest, SourceThatCannotSaveKeepsOwnership) {
