@@ -7,7 +7,7 @@ packages=(
   cmake g++ ninja-build pkg-config
   libabsl-dev libboost-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgmock-dev libgtest-dev
   libisal-dev libjemalloc-dev libnbd-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev
-  nlohmann-json3-dev
+  dpkg-dev file libsystemd-dev nlohmann-json3-dev
   etcd-server jq qemu-utils
 )
 test_packages=(

@@ -1,1 +1,1 @@
-firn_add_library(rpc firn_runtime OpenSSL::Crypto)
+firn_add_library(rpc firn_runtime OpenSSL::SSL)

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "rpc/connection_limits.h"
-#include "rpc/handshake.h"
 
 namespace firn {
 namespace {
@@ -46,6 +45,9 @@ Result<void> ClientConnection::start_call(Call& call, RpcMethod method, Buffer b
   }
   if (std::exchange(idle_, false)) {
     state_changed_.notify_all();
+  }
+  if (session_) {
+    session_->send_changed_proofs(*stream_);
   }
   call.connection_ = this;
   call.id_ = next_call_id_++;
@@ -123,9 +125,9 @@ Task<Result<void>> ClientConnection::connect() {
   Result<std::unique_ptr<Stream>> stream = co_await runtime_.connect(address_);
   FIRN_CO_RETURN_IF_ERROR(stream);
   stream_.emplace(runtime_, std::move(*stream));
-  const Result<void> authenticated =
-      co_await authenticate_to_server(runtime_, *stream_, credentials_);
-  FIRN_CO_RETURN_IF_ERROR(authenticated);
+  Result<RpcSession> session = co_await authenticate_to_server(runtime_, *stream_, credentials_);
+  FIRN_CO_RETURN_IF_ERROR(session);
+  session_ = std::move(*session);
   authenticated_ = true;
   for (QueuedRequest& request : std::exchange(queued_requests_, {})) {
     stream_->send_frame(request.header, std::move(request.body), std::move(request.payload));

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "rpc/frame_stream.h"
+#include "rpc/handshake.h"
 
 namespace firn {
 
@@ -66,6 +66,7 @@ class ClientConnection {
   const RpcCredentials& credentials_;
   std::string address_;
   std::optional<FrameStream> stream_;
+  std::optional<RpcSession> session_;
   bool authenticated_ = false;
   std::vector<QueuedRequest> queued_requests_;  // Until authenticated.
   size_t queued_request_bytes_ = 0;

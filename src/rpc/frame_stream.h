@@ -28,6 +28,17 @@ class FrameStream {
     receive_callback_ = std::move(callback);
   }
 
+  // Replaces the stream with `wrap(stream)`, and returns the wrapper.
+  template <typename Wrap>
+  auto& wrap_stream(Wrap wrap) {
+    auto wrapper = wrap(std::move(stream_));
+    auto& result = *wrapper;
+    stream_ = std::move(wrapper);
+    return result;
+  }
+
+  // The bytes that were received but not yet returned in a frame.
+  size_t get_buffered_size() const { return end_ - begin_; }
   Stream& get_stream() { return *stream_; }
   // When a byte last arrived, even if its frame is incomplete.
   TimePoint get_last_receive_time() const { return last_receive_time_; }
@@ -35,7 +46,6 @@ class FrameStream {
   uint64_t get_sent_bytes() const { return total_queued_bytes_ - stream_->get_queued_bytes(); }
 
  private:
-  size_t get_buffered_size() const { return end_ - begin_; }
   void move_buffered_bytes(Buffer destination);
   void reserve_buffer(size_t size);
   Task<Result<void>> fill_buffer(size_t size, size_t end_max);

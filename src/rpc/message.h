@@ -10,6 +10,7 @@
 #include "base/buffer.h"
 #include "base/codec.h"
 #include "base/units.h"
+#include "rpc/key_ring.h"
 
 namespace firn {
 
@@ -69,16 +70,21 @@ enum class RpcMethod : uint16_t {
   GetVersion = 110,
   // Development cluster only.
   InjectFault = 128,
+  // Every daemon.
+  ListKeys = 136,
 };
 
 struct EmptyReply {
   FIRN_FIELDS()
 };
 
-// Peers authenticate each other by proving knowledge of `key` for the same `cluster_id`.
+// Peers authenticate each other by proving knowledge of one of `keys` for the same `cluster_id`.
 struct RpcCredentials {
   uint64_t cluster_id = 0;
-  std::string key;
+  KeyRing keys;
+  // A connection is encrypted if either side sets this. It protects data on an untrusted network,
+  // and is off by default because of its CPU cost; see journal/tls-and-key-rotation.md.
+  bool requires_tls = false;
 };
 
 template <typename Fields>

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "rpc/connection_limits.h"
 #include "rpc/handshake.h"
+#include "rpc/key_messages.h"
 #include "rpc/server_connection.h"
 #include "runtime/concurrency.h"
 
@@ -51,19 +52,19 @@ struct RpcServer::State {
   }
 
   Task<> run_connection(std::unique_ptr<FrameStream> stream) {
-    const Result<void> authenticated = co_await run_handshake(*stream);
+    Result<RpcSession> authenticated = co_await run_handshake(*stream);
     if (authenticated) {
-      Task<> task = serve_connection(runtime, table, std::move(stream));
+      Task<> task = serve_connection(runtime, table, std::move(stream), std::move(*authenticated));
       co_await task;
     } else if (authenticated.error().code != ErrorCode::Closed) {
       log_warning("refused an RPC connection: " + quote_text(authenticated.error().message));
     }
   }
 
-  Task<Result<void>> run_handshake(FrameStream& stream) {
+  Task<Result<RpcSession>> run_handshake(FrameStream& stream) {
     const auto handshake = handshakes.emplace(handshakes.end());
     handshake->start_time = runtime.get_time();
-    std::optional<Result<void>> result;
+    std::optional<Result<RpcSession>> result;
     TaskScope scope;
     scope.spawn(
         store_result(authenticate_client(runtime, stream, credentials), result, handshake->ended));
@@ -79,6 +80,12 @@ struct RpcServer::State {
       co_return make_error(ErrorCode::Timeout, "the client did not authenticate in time");
     }
     co_return *result;
+  }
+
+  Task<Result<ListKeysRequest::Reply>> list_keys() const {
+    ListKeysRequest::Reply reply{compute_key_ids(credentials.keys.get_keys()),
+                                 credentials.requires_tls};
+    co_return reply;
   }
 
   // Unauthenticated peers must not be able to fill the log.
@@ -100,7 +107,9 @@ struct RpcServer::State {
 };
 
 RpcServer::RpcServer(Runtime& runtime, RpcCredentials credentials)
-    : state_(new State{runtime, std::move(credentials)}) {}
+    : state_(new State{runtime, std::move(credentials)}) {
+  add_handler<ListKeysRequest>([this](ListKeysRequest) { return state_->list_keys(); });
+}
 
 RpcServer::~RpcServer() = default;
 

@@ -10,8 +10,9 @@ namespace {
 // Shared with its running handlers.
 class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  public:
-  ServerConnection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream)
-      : clock_(clock), table_(table), stream_(std::move(stream)) {
+  ServerConnection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream,
+                   RpcSession session)
+      : clock_(clock), table_(table), stream_(std::move(stream)), session_(std::move(session)) {
     stream_->set_receive_callback([this] { send_pong_if_silent(); });
   }
 
@@ -58,7 +59,10 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       FIRN_CO_RETURN_IF_ERROR(frame);
       const FrameType type = frame->header.type;
       if (type == FrameType::Request) {
+        FIRN_CO_RETURN_IF_ERROR(session_.verify_client());
         dispatch_request(std::move(*frame));
+      } else if (type == FrameType::ClientProof) {
+        session_.set_client_proofs(frame->message.fields);
       } else if (type == FrameType::Ping) {
         send_pong();
       } else {
@@ -157,6 +161,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Clock& clock_;
   HandlerTable& table_;
   std::unique_ptr<FrameStream> stream_;  // Null once the connection is closed.
+  RpcSession session_;
   size_t running_handler_count_ = 0;
   size_t running_request_bytes_ = 0;
   // When the first bytes arrived since a frame was last sent.
@@ -168,8 +173,10 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
 }  // namespace
 
-Task<> serve_connection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream) {
-  const auto connection = std::make_shared<ServerConnection>(clock, table, std::move(stream));
+Task<> serve_connection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream,
+                        RpcSession session) {
+  const auto connection =
+      std::make_shared<ServerConnection>(clock, table, std::move(stream), std::move(session));
   co_await connection->run();
 }
 

@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "rpc/frame_stream.h"
+#include "rpc/handshake.h"
 #include "rpc/rpc_server.h"
 
 namespace firn {
@@ -18,6 +18,7 @@ struct HandlerTable {
 };
 
 // Serves requests until the connection fails or its client has vanished, then closes it.
-Task<> serve_connection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream);
+Task<> serve_connection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream,
+                        RpcSession session);
 
 }  // namespace firn

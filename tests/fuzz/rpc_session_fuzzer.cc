@@ -53,7 +53,7 @@ Task<> run_peer(Runtime& runtime, Task<Result<std::unique_ptr<Stream>>> connect,
     const RpcCredentials credentials = make_credentials();
     const auto authenticate =
         session.is_peer_a_client ? authenticate_to_server : authenticate_client;
-    const Result<void> authenticated = co_await authenticate(runtime, stream, credentials);
+    const Result<RpcSession> authenticated = co_await authenticate(runtime, stream, credentials);
     FIRN_CHECK(authenticated.has_value());
     co_await runtime.sleep_for(10ms);  // Until a client has sent its request.
   }
@@ -118,6 +118,7 @@ std::vector<Buffer> generate_seeds() {
   const Session requests{.frames = {{.call_id = 1, .body = body, .payload_bytes = 512},
                                     {.type = FrameType::Ping},
                                     {.call_id = 2, .payload_bytes = 40'000},
+                                    {.type = FrameType::ClientProof, .body = body},
                                     {.type = FrameType::Hello, .body = body}}};
   const Session replies{
       .is_peer_a_client = false,

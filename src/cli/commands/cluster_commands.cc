@@ -5,8 +5,6 @@
 #include <variant>
 
 #include "cli/commands/cluster_action.h"
-#include "cli/commands/config_flags.h"
-#include "cli/config/cluster_key.h"
 #include "cli/operations/reports.h"
 #include "controller/disk_administration.h"
 
@@ -79,18 +77,6 @@ CommandTask run_declare_lost(ClusterClient& client, const DiskArguments& argumen
       fmt::format("Disk {} is lost. `firn status` shows the repair.\n", lost->name)};
 }
 
-Result<CommandOutput> run_init(const Path& config_path, const ConfigFlags& flags) {
-  auto overrides = flags.get_overrides();
-  FIRN_RETURN_IF_ERROR(overrides);
-  const auto config = initialize_cluster(config_path, std::move(*overrides));
-  FIRN_RETURN_IF_ERROR(config);
-  const Json document = {{"cluster_id", format_id(config->cluster_id)},
-                         {"config_file", make_absolute(config_path).string()},
-                         {"key_file", config->key_file}};
-  return CommandOutput{
-      document, format_fields(document) + "Copy both files to every host. Keep the key secret.\n"};
-}
-
 }  // namespace
 
 void add_cluster_commands(CLI::App& app, CommandContext& context) {
@@ -108,11 +94,9 @@ void add_cluster_commands(CLI::App& app, CommandContext& context) {
                    "Proceed even if the disk holds the last replica of a column");
   set_cluster_action(declare, context, arguments, run_declare_lost);
 
-  CLI::App& init = *add_command_group(app, "cluster", "Set up a cluster")
-                        .add_subcommand("init", "Write a new configuration (--config) and key");
-  const auto flags = std::make_shared<ConfigFlags>(init);
-  flags->add_list_flag("--etcd", "etcd.endpoints", "URL of an etcd member");
-  set_action(init, context, [&context, flags] { return run_init(context.config_path, *flags); });
+  CLI::App& cluster = add_command_group(app, "cluster", "Set up a cluster and manage its keys");
+  add_setup_commands(cluster, context);
+  add_key_commands(cluster, context);
 }
 
 }  // namespace firn

@@ -36,6 +36,8 @@ void report_error(CommandContext& context, const Error& error);
 // Prints `consequence`. Unless `assume_yes` is set, fails without the answer "yes" on a terminal.
 Result<void> confirm_action(const std::string& consequence, bool assume_yes);
 
+void add_key_commands(CLI::App& cluster, CommandContext& context);
+void add_setup_commands(CLI::App& cluster, CommandContext& context);
 void add_cluster_commands(CLI::App& app, CommandContext& context);
 void add_daemon_commands(CLI::App& app, CommandContext& context);
 void add_dev_commands(CLI::App& app, CommandContext& context);

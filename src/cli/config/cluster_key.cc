@@ -1,19 +1,23 @@
 #include "cli/config/cluster_key.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <openssl/rand.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/ids.h"
+#include "cli/config/etcd_setup.h"
 #include "cli/support/output.h"
 
 namespace firn {
 namespace {
 
 constexpr size_t kKeyCharacterCountMin = 32;
+constexpr size_t kKeyCharacterCountMax = 1024;
 
 std::string generate_hexadecimal(size_t byte_count) {
   std::vector<uint8_t> bytes(byte_count);
@@ -31,46 +35,109 @@ Result<void> check_absent(const Path& path) {
   return {};
 }
 
-}  // namespace
-
-Result<RpcCredentials> load_credentials(const Config& config) {
-  auto key = read_file(config.key_file);
-  if (!key) {
+Result<std::string> read_private_file(std::string_view key, const Path& path) {
+  auto content = read_file(path);
+  if (!content) {
     return make_error(ErrorCode::InvalidArgument,
-                      "cluster.key_file: {}; copy the key from a host of the cluster, and run as "
-                      "its owner",
-                      key.error().message);
+                      "{}: {}; copy the file from a host of the cluster, make the daemons' user "
+                      "its owner (`chown firn`), and run commands as that user or as root",
+                      key, content.error().message);
   }
   struct stat status{};
-  if (::stat(config.key_file.c_str(), &status) != 0) {
-    return make_file_error("inspect", config.key_file, errno);
+  if (::stat(path.c_str(), &status) != 0) {
+    return make_file_error("inspect", path, errno);
   }
   if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
     return make_error(ErrorCode::InvalidArgument,
-                      "other users can access the key file (mode {:o}); run `chmod 600 {}`",
-                      status.st_mode & 0777, quote_shell_word(config.key_file));
+                      "{}: other users can access the file (mode {:o}); run `chmod 600 {}`", key,
+                      status.st_mode & 0777, quote_shell_word(path.string()));
   }
-  absl::StripAsciiWhitespace(&*key);
-  if (key->size() < kKeyCharacterCountMin) {
-    return make_error(ErrorCode::InvalidArgument,
-                      "the key in '{}' has {} characters, expected at least {}; copy the key from "
-                      "a host of the cluster",
-                      config.key_file, key->size(), kKeyCharacterCountMin);
-  }
-  return RpcCredentials{config.cluster_id, *key};
+  return content;
 }
 
-Result<Config> initialize_cluster(const Path& config_path, std::vector<ConfigOverride> overrides) {
+}  // namespace
+
+Result<std::vector<std::string>> read_cluster_keys(const Path& path) {
+  const auto content = read_private_file("cluster.key_file", path);
+  FIRN_RETURN_IF_ERROR(content);
+  std::vector<std::string> keys;
+  std::vector<std::string> lines = absl::StrSplit(*content, '\n');
+  for (size_t index = 0; index < lines.size(); ++index) {
+    std::string& key = lines[index];
+    absl::StripAsciiWhitespace(&key);
+    if (key.empty()) {
+      continue;
+    }
+    // A comment must never become a key.
+    if (key.size() < kKeyCharacterCountMin || key.size() > kKeyCharacterCountMax ||
+        key.starts_with('#') || !std::ranges::all_of(key, absl::ascii_isgraph)) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "{}:{}: invalid key of {} characters: expected {} to {} ASCII characters, "
+                        "without spaces or comments; copy the file from a host of the cluster",
+                        path.string(), index + 1, key.size(), kKeyCharacterCountMin,
+                        kKeyCharacterCountMax);
+    }
+    keys.push_back(std::move(key));
+  }
+  if (keys.empty() || keys.size() > kClusterKeyCountMax) {
+    return make_error(
+        ErrorCode::InvalidArgument,
+        "'{}' has {} keys, expected 1 to {}; copy the file from a host of the cluster",
+        path.string(), keys.size(), kClusterKeyCountMax);
+  }
+  return keys;
+}
+
+Result<void> replace_cluster_keys(const Path& path, const std::vector<std::string>& keys) {
+  std::error_code error;
+  const Path target = std::filesystem::canonical(path, error);
+  if (error) {
+    return make_file_error("resolve", path, error.value());
+  }
+  return write_private_file(target, fmt::format("{}\n", fmt::join(keys, "\n")));
+}
+
+std::string generate_cluster_key() {
+  return generate_hexadecimal(32);
+}
+
+Result<RpcCredentials> load_credentials(const Config& config) {
+  const auto keys = read_cluster_keys(config.key_file);
+  FIRN_RETURN_IF_ERROR(keys);
+  if (!config.etcd.key_file.empty()) {
+    FIRN_RETURN_IF_ERROR(read_private_file("etcd.key_file", config.etcd.key_file));
+  }
+  RpcCredentials credentials{.cluster_id = config.cluster_id, .requires_tls = config.requires_tls};
+  credentials.keys.set_keys(*keys);
+  return credentials;
+}
+
+Result<Config> initialize_cluster(const Path& config_path, std::vector<ConfigOverride> overrides,
+                                  const Path& etcd_directory) {
   FIRN_RETURN_IF_ERROR(check_absent(config_path));
   overrides.insert(overrides.begin(), {{"cluster.id", {generate_hexadecimal(sizeof(uint64_t))}},
                                        {"cluster.key_file", {"cluster.key"}}});
+  if (!etcd_directory.empty()) {
+    overrides.insert(overrides.begin(), {{"etcd.ca_file", {"etcd-ca.pem"}},
+                                         {"etcd.certificate_file", {"etcd-client.pem"}},
+                                         {"etcd.key_file", {"etcd-client.key"}}});
+  }
   const auto text = edit_config("", config_path, overrides);
   FIRN_RETURN_IF_ERROR(text);
   auto config = parse_config(*text, config_path);
   FIRN_RETURN_IF_ERROR(config);
   FIRN_RETURN_IF_ERROR(check_absent(config->key_file));
   FIRN_RETURN_IF_ERROR(ensure_directory(make_absolute(config_path).parent_path()));
-  FIRN_RETURN_IF_ERROR(write_file(config->key_file, generate_hexadecimal(32) + "\n", 0600));
+  if (!etcd_directory.empty()) {
+    const EtcdOptions& etcd = config->etcd;
+    for (const Path& path :
+         std::vector<Path>{etcd_directory, etcd.ca_file, etcd.certificate_file, etcd.key_file}) {
+      FIRN_RETURN_IF_ERROR(check_absent(path));
+    }
+    FIRN_RETURN_IF_ERROR(create_etcd_authority(*config, etcd_directory));
+    FIRN_RETURN_IF_ERROR(issue_etcd_certificates(*config, etcd_directory));
+  }
+  FIRN_RETURN_IF_ERROR(write_private_file(config->key_file, generate_cluster_key() + "\n"));
   FIRN_RETURN_IF_ERROR(write_file(config_path, *text));
   return config;
 }

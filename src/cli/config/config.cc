@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/ids.h"
+#include "base/text.h"
 #include "cli/config/settings.h"
 
 namespace firn {
@@ -20,6 +21,10 @@ namespace {
 
 using Settings = std::map<std::string, Setting>;
 
+// Where each key was set: "FILE:LINE" or "command line".
+using Locations = std::map<std::string, std::string>;
+
+constexpr size_t kValueBytesMax = 4096;
 constexpr size_t kDisksPerServerThread = 4;
 constexpr uint32_t kDefaultAgentThreadCountMax = 4;
 
@@ -65,6 +70,9 @@ Result<std::string> get_scalar_text(const toml::node& node) {
   if (const auto* number = node.as_floating_point()) {
     return fmt::to_string(number->get());
   }
+  if (const auto* flag = node.as_boolean()) {
+    return flag->get() ? "true" : "false";
+  }
   return make_error(ErrorCode::InvalidArgument, "expected a string or a number");
 }
 
@@ -73,6 +81,10 @@ Result<void> assign_values(const Setting& setting, const std::vector<std::string
     setting.clear_list();
   }
   for (const std::string& value : values) {
+    if (value.size() > kValueBytesMax) {
+      return make_error(ErrorCode::InvalidArgument, "the value has {} bytes, expected at most {}",
+                        value.size(), kValueBytesMax);
+    }
     FIRN_RETURN_IF_ERROR(setting.assign(value));
   }
   return {};
@@ -81,6 +93,9 @@ Result<void> assign_values(const Setting& setting, const std::vector<std::string
 Result<void> apply_node(const Settings& settings, const std::string& key, const toml::node& node) {
   const auto setting = find_setting(settings, key);
   FIRN_RETURN_IF_ERROR(setting);
+  if ((*setting)->is_identifier && !node.is_string()) {
+    return make_error(ErrorCode::InvalidArgument, "expected a string; put the value in quotes");
+  }
   const bool is_list = (*setting)->clear_list && node.is_array();
   std::vector<std::string> values;
   for (size_t index = 0; index < (is_list ? node.as_array()->size() : 1); ++index) {
@@ -91,11 +106,20 @@ Result<void> apply_node(const Settings& settings, const std::string& key, const 
   return assign_values(**setting, values);
 }
 
-Result<void> apply_document(Config& config, const toml::table& document, const Path& path) {
+Result<void> apply_document(Config& config, const toml::table& document, const Path& path,
+                            Locations& locations) {
   const Settings settings = bind_settings(config, path.parent_path());
   std::vector<std::pair<std::string, const toml::node*>> entries;
   for (const auto& [section_name, section] : document) {
-    if (!section.is_table()) {
+    const std::string prefix = fmt::format("{}.", section_name.str());
+    const auto first_setting = settings.lower_bound(prefix);
+    const bool is_known =
+        first_setting != settings.end() && first_setting->first.starts_with(prefix);
+    if (is_known && !section.is_table()) {
+      return make_error(ErrorCode::InvalidArgument, "{0}:{1}: {2}: expected one section [{2}]",
+                        path.string(), section.source().begin.line, section_name.str());
+    }
+    if (!section.is_table() || (!is_known && section.as_table()->empty())) {
       entries.emplace_back(section_name.str(), &section);
       continue;
     }
@@ -104,29 +128,32 @@ Result<void> apply_document(Config& config, const toml::table& document, const P
     }
   }
   for (const auto& [key, node] : entries) {
+    locations[key] = fmt::format("{}:{}", path.string(), node->source().begin.line);
     if (const auto applied = apply_node(settings, key, *node); !applied) {
-      return add_location(applied.error(),
-                          fmt::format("{}:{}", path.string(), node->source().begin.line), key);
+      return add_location(applied.error(), locations[key], key);
     }
   }
   return {};
 }
 
-Result<void> apply_overrides(Config& config, const std::vector<ConfigOverride>& overrides) {
+Result<void> apply_overrides(Config& config, const std::vector<ConfigOverride>& overrides,
+                             Locations& locations) {
   const Settings settings = bind_settings(config, {});
   for (const auto& [key, values] : overrides) {
     const auto setting = find_setting(settings, key);
     const auto applied = setting ? assign_values(**setting, values) : forward_error(setting);
+    locations[key] = "command line";
     if (!applied) {
-      return add_location(applied.error(), "command line", key);
+      return add_location(applied.error(), locations[key], key);
     }
   }
   return {};
 }
 
-Result<void> validate_config(const Config& config, const Path& path) {
-  const auto reject_key = [&path](std::string_view key, std::string message) {
-    return add_location({.message = std::move(message)}, path.string(), key);
+Result<void> validate_config(const Config& config, const Path& path, const Locations& locations) {
+  const auto reject_key = [&](const std::string& key, std::string message) {
+    return add_location({.message = std::move(message)},
+                        locations.contains(key) ? locations.at(key) : path.string(), key);
   };
   if (config.cluster_id == 0 || config.key_file.empty()) {
     return reject_key(config.cluster_id == 0 ? "cluster.id" : "cluster.key_file",
@@ -135,9 +162,21 @@ Result<void> validate_config(const Config& config, const Path& path) {
   if (config.etcd.endpoints.empty()) {
     return reject_key("etcd.endpoints", "expected at least one endpoint");
   }
+  const EtcdOptions& etcd = config.etcd;
+  if (etcd.certificate_file.empty() != etcd.key_file.empty()) {
+    return reject_key(etcd.key_file.empty() ? "etcd.certificate_file" : "etcd.key_file",
+                      "etcd.certificate_file and etcd.key_file must be set together");
+  }
+  for (const std::string& endpoint : etcd.endpoints) {
+    if (!endpoint.starts_with("https://") && !(etcd.ca_file + etcd.certificate_file).empty()) {
+      return reject_key("etcd.endpoints",
+                        fmt::format("'{}' must use https, because TLS files are set", endpoint));
+    }
+  }
   if (config.volume.idle_space_ratio > config.volume.busy_space_ratio) {
-    return reject_key("agent.idle_space_ratio",
-                      fmt::format("{} exceeds agent.busy_space_ratio={}",
+    return reject_key(locations.contains("agent.idle_space_ratio") ? "agent.idle_space_ratio"
+                                                                   : "agent.busy_space_ratio",
+                      fmt::format("agent.idle_space_ratio={} exceeds agent.busy_space_ratio={}",
                                   config.volume.idle_space_ratio, config.volume.busy_space_ratio));
   }
   std::set<std::string> disk_names;
@@ -154,8 +193,11 @@ Result<toml::table> parse_document(std::string_view text, const Path& path) {
   try {
     return toml::parse(text, path.string());
   } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::InvalidArgument, "{}:{}: invalid TOML in UTF-8: {}", path.string(),
-                      error.source().begin.line, error.description());
+    const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+    const size_t line_number = std::clamp<size_t>(error.source().begin.line, 1, lines.size());
+    return make_error(ErrorCode::InvalidArgument, "{}:{}: invalid TOML in UTF-8 at {}: {}",
+                      path.string(), line_number, quote_text(lines[line_number - 1]),
+                      error.description());
   }
 }
 
@@ -207,9 +249,10 @@ Result<Config> parse_config(std::string_view text, const Path& path,
   Config config;
   config.etcd.endpoints = {"http://127.0.0.1:2379"};
   config.server.name = config.agent.name = config.controller.name = get_host_name();
-  FIRN_RETURN_IF_ERROR(apply_document(config, *document, path));
-  FIRN_RETURN_IF_ERROR(apply_overrides(config, overrides));
-  FIRN_RETURN_IF_ERROR(validate_config(config, path));
+  Locations locations;
+  FIRN_RETURN_IF_ERROR(apply_document(config, *document, path, locations));
+  FIRN_RETURN_IF_ERROR(apply_overrides(config, overrides, locations));
+  FIRN_RETURN_IF_ERROR(validate_config(config, path, locations));
   config.etcd.key_prefix = fmt::format("/firn/{}/", format_id(config.cluster_id));
   return config;
 }

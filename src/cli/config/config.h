@@ -32,6 +32,7 @@ struct DaemonConfig {
 struct Config {
   uint64_t cluster_id = 0;
   std::string key_file;
+  bool requires_tls = false;
   std::string log_level = "info";
   EtcdOptions etcd;
 

@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "base/quantities.h"
+#include "base/text.h"
 #include "metadata/records.h"
 
 namespace firn {
@@ -18,6 +19,7 @@ using Settings = std::map<std::string, Setting>;
 
 constexpr uint64_t kUnlimited = std::numeric_limits<int64_t>::max();
 constexpr Duration kDurationMax = 3650 * 24h;
+constexpr size_t kHostLengthMax = 253;
 constexpr uint64_t kRequestBytesMax = 32 * kMiB;
 
 template <typename Field, typename Parser>
@@ -36,6 +38,11 @@ Setting bind_list(std::vector<Element>& list, Parser parse) {
             return bind_value(list.emplace_back(), parse).assign(text);
           },
           [&list] { list.clear(); }};
+}
+
+Setting mark_as_identifier(Setting setting) {
+  setting.is_identifier = true;
+  return setting;
 }
 
 template <typename Integer>
@@ -107,11 +114,13 @@ Result<std::string> parse_name(std::string_view kind, const std::string& text) {
 
 Result<std::string> parse_host(const std::string& text) {
   const bool is_bracketed = text.starts_with('[') && text.ends_with(']');
-  if (text.empty() || text.find_first_of(is_bracketed ? " /" : " /:") != std::string::npos) {
+  // The resolver would take a bare port for an IPv4 address.
+  if (text.find_first_not_of("0123456789") == std::string::npos || text.size() > kHostLengthMax ||
+      text.find_first_of(is_bracketed ? " /" : " /:") != std::string::npos) {
     return make_error(ErrorCode::InvalidArgument,
-                      "invalid host '{}': expected a host name, an IPv4 address or an IPv6 address "
-                      "in brackets",
-                      text);
+                      "invalid host {}: expected a host name of at most {} characters, an IPv4 "
+                      "address or an IPv6 address in brackets",
+                      quote_text(text), kHostLengthMax);
   }
   return text;
 }
@@ -175,7 +184,8 @@ Result<StorageDiskOptions> parse_disk(const Path& base_directory, const std::str
 
 Settings bind_cluster_settings(Config& config, const Path& base_directory) {
   return {
-      {"id", bind_value(config.cluster_id, parse_id)},
+      {"id", mark_as_identifier(bind_value(config.cluster_id, parse_id))},
+      {"tls", bind_choice(config.requires_tls, {{"false", false}, {"true", true}})},
       {"key_file", bind_path(config.key_file, base_directory)},
       {"log_level", bind_value(config.log_level, parse_log_level)},
   };
@@ -192,8 +202,8 @@ Settings bind_etcd_settings(EtcdOptions& etcd, const Path& base_directory) {
 
 Settings bind_daemon_settings(DaemonConfig& daemon) {
   return {
-      {"name", bind_value(daemon.name, std::bind_front(parse_name, "daemon"))},
-      {"listen", {std::bind_front(assign_listen_address, std::ref(daemon))}},
+      {"name", mark_as_identifier(bind_value(daemon.name, std::bind_front(parse_name, "daemon")))},
+      {"listen", mark_as_identifier({std::bind_front(assign_listen_address, std::ref(daemon))})},
       {"advertise_host", bind_value(daemon.advertise_host, parse_host)},
   };
 }
@@ -201,7 +211,7 @@ Settings bind_daemon_settings(DaemonConfig& daemon) {
 Settings bind_server_settings(Config& config, const Path& base_directory) {
   StorageServerOptions& storage = config.storage;
   return {
-      {"rack", bind_value(storage.rack, std::bind_front(parse_name, "rack"))},
+      {"rack", mark_as_identifier(bind_value(storage.rack, std::bind_front(parse_name, "rack")))},
       {"threads", bind_integer(config.server.thread_count, 1, kThreadCountMax)},
       {"disks", bind_list(storage.disks, std::bind_front(parse_disk, base_directory))},
       {"disk_size", bind_size(config.disk_create_size, kMiB)},

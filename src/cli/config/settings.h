@@ -14,6 +14,8 @@ struct Setting {
   std::function<Result<void>(const std::string& value)> assign;
   // Set only for a list.
   std::function<void()> clear_list;
+  // The value is an identifier, which TOML's number syntax could change, as in 1.10 or 0x1f.
+  bool is_identifier = false;
 };
 
 // Returns the settings by "section.key". They write to `config`, which must outlive them, and

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -23,6 +24,22 @@ void raise_descriptor_limit() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// An invalid key file, such as one that is being copied, leaves the keys as they are.
+void reload_keys_until_signal(const Path& key_file, KeyRing ring, const sigset_t& signals) {
+  constexpr timespec kReloadInterval{.tv_sec = 1};
+  std::string previous_error;
+  while (::sigtimedwait(&signals, nullptr, &kReloadInterval) < 0) {
+    const auto keys = read_cluster_keys(key_file);
+    if (keys && *keys != ring.get_keys()) {
+      ring.set_keys(*keys);
+      spdlog::info("the cluster keys are now {}", fmt::join(compute_key_ids(*keys), ", "));
+    } else if (!keys && keys.error().message != previous_error) {
+      spdlog::error("keeping the current cluster keys: {}", keys.error().message);
+    }
+    previous_error = keys ? "" : keys.error().message;
+  }
 }
 
 // The state that the threads of a daemon share.
@@ -121,6 +138,7 @@ class ShardGroup {
       return;
     }
     spdlog::info("ready");
+    ::sd_notify(0, "READY=1");
     ready_line_ += '\n';
     const Descriptor ready_pipe(development_.ready_descriptor);
     if (ready_pipe.get() >= 0 &&
@@ -165,8 +183,8 @@ Result<void> run_shards(const Config& config, const DevelopmentOptions& developm
       threads.emplace_back(
           [&group, index](const std::stop_token& token) { group.run_thread(token, index); });
     }
-    int signal_number = 0;
-    ::sigwait(&stop_signals, &signal_number);
+    reload_keys_until_signal(config.key_file, credentials->keys, stop_signals);
+    ::sd_notify(0, "STOPPING=1");
     spdlog::info("stopping");
     for (std::jthread& thread : threads) {
       thread.request_stop();

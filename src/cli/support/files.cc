@@ -22,6 +22,20 @@ Path get_temporary_path(const Path& path) {
   return Path(path).concat(kTemporaryExtension);
 }
 
+Result<Descriptor> write_temporary_file(const Path& path, std::string_view content, mode_t mode) {
+  FIRN_RETURN_IF_ERROR(remove_path(get_temporary_path(path)));
+  auto file = open_file(get_temporary_path(path), O_WRONLY | O_CREAT | O_EXCL, mode);
+  FIRN_RETURN_IF_ERROR(file);
+  while (!content.empty()) {
+    const ssize_t size = ::write(file->get(), content.data(), content.size());
+    if (size < 0) {
+      return make_file_error("write", path, errno);
+    }
+    content.remove_prefix(size);
+  }
+  return file;
+}
+
 Result<void> commit_temporary_file(const Descriptor& file, const Path& path, SyncMode sync_mode) {
   if ((sync_mode == SyncMode::Synced && ::fsync(file.get()) != 0) ||
       ::rename(get_temporary_path(path).c_str(), path.c_str()) != 0) {
@@ -103,17 +117,21 @@ Result<std::string> read_file(const Path& path) {
 
 Result<void> write_file(const Path& path, std::string_view content, mode_t mode,
                         SyncMode sync_mode) {
-  FIRN_RETURN_IF_ERROR(remove_path(get_temporary_path(path)));
-  const auto file = open_file(get_temporary_path(path), O_WRONLY | O_CREAT | O_EXCL, mode);
+  const auto file = write_temporary_file(path, content, mode);
   FIRN_RETURN_IF_ERROR(file);
-  while (!content.empty()) {
-    const ssize_t size = ::write(file->get(), content.data(), content.size());
-    if (size < 0) {
-      return make_file_error("write", path, errno);
-    }
-    content.remove_prefix(size);
-  }
   return commit_temporary_file(*file, path, sync_mode);
+}
+
+Result<void> write_private_file(const Path& path, std::string_view content) {
+  const auto file = write_temporary_file(path, content, 0600);
+  FIRN_RETURN_IF_ERROR(file);
+  const Path reference = path_exists(path) ? path : make_absolute(path).parent_path();
+  struct stat status{};
+  if (::geteuid() == 0 && (::stat(reference.c_str(), &status) != 0 ||
+                           ::fchown(file->get(), status.st_uid, status.st_gid) != 0)) {
+    return make_file_error("set the owner of", path, errno);
+  }
+  return commit_temporary_file(*file, path, SyncMode::Synced);
 }
 
 bool path_exists(const Path& path) {

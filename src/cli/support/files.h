@@ -41,6 +41,9 @@ enum class SyncMode : uint8_t { Synced, Unsynced };
 // Replaces `path` atomically.
 Result<void> write_file(const Path& path, std::string_view content, mode_t mode = 0644,
                         SyncMode sync_mode = SyncMode::Synced);
+// Like write_file with mode 0600. For root, the file gets the owner of the file that it replaces,
+// or else of its directory, so that an unprivileged daemon can read it.
+Result<void> write_private_file(const Path& path, std::string_view content);
 bool path_exists(const Path& path);
 Path make_absolute(const Path& path);
 // Creates missing parents too. `mode` applies only to a newly created last component.

@@ -19,6 +19,13 @@ std::optional<ino_t> find_socket_file(const std::string& path) {
   return status.st_ino;
 }
 
+// A setgid directory gives its group to new files, and is how an operator shares the sockets.
+mode_t get_socket_mode(const std::string& path) {
+  struct stat directory{};
+  ::stat(path.substr(0, path.rfind('/') + 1).c_str(), &directory);
+  return (directory.st_mode & S_ISGID) != 0 ? 0660 : 0600;
+}
+
 FileDescriptor create_nonblocking_socket(int family) {
   return FileDescriptor(::socket(family, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
 }
@@ -54,7 +61,7 @@ class SocketListener final : public Listener {
       FIRN_RETURN_IF_ERROR(create_parent_directories(address));
       remove_stale_socket_file(address, socket_address);
       // bind() gives the file the mode of the socket.
-      if (::fchmod(socket_.get(), S_IRUSR | S_IWUSR) != 0) {
+      if (::fchmod(socket_.get(), get_socket_mode(address)) != 0) {
         return make_system_error(errno, "set the mode of", address);
       }
     } else {
@@ -66,6 +73,7 @@ class SocketListener final : public Listener {
       return make_system_error(errno, "listen on", address);
     }
     if (family_ == AF_UNIX) {
+      ::chmod(address.c_str(), get_socket_mode(address));  // bind() has applied the umask.
       address_ = address;
       socket_file_inode_ = find_socket_file(address);
     } else {

@@ -5,8 +5,9 @@
 namespace firn::sim {
 namespace {
 
-RpcCredentials get_credentials() {
-  return {.cluster_id = 0xf124, .key = std::string(32, 'k')};
+RpcCredentials make_credentials(const ClusterOptions& options, size_t node_index) {
+  return {0xf124, std::string(32, 'k'),
+          options.tls_node_interval != 0 && node_index % options.tls_node_interval == 0};
 }
 
 std::string get_disk_path(size_t disk_index) {
@@ -21,7 +22,8 @@ Cluster::Cluster(World& world, ClusterOptions options)
       file_system_{.capacity_bytes = options_.file_system_bytes},
       report_(world),
       client_(world.add_process("client")),
-      rpc_(client_, get_credentials()) {
+      credentials_(make_credentials(options_, 0)),
+      rpc_(client_, credentials_) {
   for (size_t index = 0; index < options_.server_count; ++index) {
     Node& node = add_node(Role::Server, "server", index);
     for (size_t disk_index = 0; disk_index < options_.disks_per_server; ++disk_index) {
@@ -52,6 +54,7 @@ Cluster::~Cluster() {
 
 Node& Cluster::add_node(Role role, std::string_view role_name, size_t index) {
   nodes_.push_back({role, index, world_.add_process(fmt::format("{}{}", role_name, index))});
+  nodes_.back().credentials = make_credentials(options_, nodes_.size());
   return nodes_.back();
 }
 
@@ -120,7 +123,7 @@ Task<> Cluster::run_server(Node& node) {
   if (options_.rack_count != 0) {
     options.rack = fmt::format("rack{}", node.index % options_.rack_count);
   }
-  options.credentials = get_credentials();
+  options.credentials = node.credentials;
   options.listen_address = node.get_address();
   for (size_t index = 0; index < node.disks.size(); ++index) {
     options.disks.push_back({.name = fmt::format("disk{}", index), .path = get_disk_path(index)});
@@ -139,7 +142,7 @@ Task<> Cluster::run_server(Node& node) {
 Task<> Cluster::run_controller(Node& node) {
   ControllerOptions options = options_.controller;
   options.name = node.get_name();
-  options.credentials = get_credentials();
+  options.credentials = node.credentials;
   options.listen_address = node.get_address();
   options.undurable_bytes_max = options_.volume.undurable_bytes_max;
   auto& controller = node.process.create_object<Controller>(
@@ -152,7 +155,7 @@ Task<> Cluster::run_controller(Node& node) {
 
 AgentOptions Cluster::get_agent_options(const Node& node) const {
   return {.name = node.get_name(),
-          .credentials = get_credentials(),
+          .credentials = node.credentials,
           .shard_addresses = {node.get_address()},
           .listen_address = node.get_address(),
           .buffer_directory = "/dev/shm/firn",

@@ -26,6 +26,7 @@ struct ClusterOptions {
   uint64_t disk_bytes_step =
       0;  // Each server's disks are this much larger than the previous one's.
   uint64_t file_system_bytes = 0;  // If nonzero, all disks are sparse files in one file system.
+  size_t tls_node_interval = 0;    // If nonzero, every Nth node requires TLS.
   // Names, addresses, paths and credentials are filled in for each node.
   StorageServerOptions server;
   ControllerOptions controller;
@@ -47,6 +48,7 @@ struct Node {
   std::optional<Result<void>> start_result;  // Empty while the daemon starts.
   std::vector<DiskId> disk_ids;              // As of the last successful start; 0 if skipped.
   Agent* agent = nullptr;                    // Valid while `is_running`.
+  RpcCredentials credentials;  // Its keys are shared with the daemon, and survive a restart.
 
   Host& get_host() const { return process.get_host(); }
   const std::string& get_name() const { return process.get_name(); }
@@ -65,6 +67,7 @@ class Cluster {
   // The process of the operator. It has an exact clock and suffers no faults.
   Process& get_client() const { return client_; }
   FileSystem& get_file_system() { return file_system_; }
+  RpcCredentials& get_client_credentials() { return credentials_; }
   RpcClient& get_rpc() { return rpc_; }
   std::deque<Node>& get_nodes() { return nodes_; }
   Node& get_node(Role role, size_t index);
@@ -125,6 +128,7 @@ class Cluster {
   FileSystem file_system_;
   Report report_;
   Process& client_;
+  RpcCredentials credentials_;
   RpcClient rpc_;
   std::deque<Node> nodes_;
   Duration lease_expiry_time_{};

@@ -30,6 +30,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       FIRN_FAULT_TYPE(partition_links),
       FIRN_FAULT_TYPE(partition_node),
       FIRN_FAULT_TYPE(delay_node),
+      FIRN_FAULT_TYPE(rotate_key),
       FIRN_FAULT_TYPE(reset_connections),
       FIRN_FAULT_TYPE(stall_disk),
       FIRN_FAULT_TYPE(slow_disk),

@@ -68,6 +68,7 @@ class FaultInjector {
   Task<> fill_buffer_file_system();
   Task<> fill_cluster();
   Task<> resize_volume();
+  Task<> rotate_key();
   Task<> advance_clock();
   Task<> stop_metadata_service();
   Task<> lose_metadata_replies();
@@ -88,6 +89,7 @@ class FaultInjector {
   DelayRange fault_interval_;
   double long_fault_probability_;
   double follow_up_probability_;
+  bool is_rotating_key_ = false;
   bool is_stopped_ = false;
   std::optional<VolumeClient> filler_volume_;
   TaskScope requests_;

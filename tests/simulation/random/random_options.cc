@@ -133,6 +133,7 @@ RandomOptions draw_options(World& world) {
   options.network.latency = {20us, draw_choice(world, {100us, 500us, 3000us})};
   options.network.socket_buffer_bytes = draw_choice(world, {8, 64, 1024}) * kKiB;
   options.network.short_receive_probability = draw_choice(world, {0.0, 0.2});
+  cluster.tls_node_interval = draw_choice(world, {0, 0, 0, 0, 0, 0, 1, 3});
   options.fault_duration = world.draw_delay({2s, draw_choice(world, {8s, 8s, 16s, 30s})});
   return options;
 }

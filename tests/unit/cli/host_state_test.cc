@@ -31,21 +31,21 @@ class HostStateTest : public testing::Test {
 TEST_F(HostStateTest, InitializationNeverReplacesAKey) {
   const Config config = initialize_cluster(directory / "firn.toml", {}).value();
   const RpcCredentials credentials = load_credentials(config).value();
-  EXPECT_EQ(credentials.key.size(), 64);
+  EXPECT_EQ(credentials.keys.get_keys().at(0).size(), 64);
   EXPECT_EQ(credentials.cluster_id, load_config(directory / "firn.toml")->cluster_id);
   for (const char* name : {"firn.toml", "other.toml"}) {
     EXPECT_TRUE(has_error_code(initialize_cluster(directory / name, {}), ErrorCode::AlreadyExists));
   }
-  EXPECT_EQ(load_credentials(config)->key, credentials.key);
+  EXPECT_EQ(load_credentials(config)->keys.get_keys(), credentials.keys.get_keys());
   const Config other_config = initialize_cluster(directory / "other/firn.toml", {}).value();
-  EXPECT_NE(load_credentials(other_config)->key, credentials.key);
+  EXPECT_NE(load_credentials(other_config)->keys.get_keys(), credentials.keys.get_keys());
 }
 
 TEST_F(HostStateTest, RefusesKeyThatIsShortOrAccessibleToOthers) {
   const Config config{.key_file = directory / "key"};
   const std::string key(64, 'a');
   ASSERT_TRUE(write_file(config.key_file, key + "\r\n", 0600));
-  EXPECT_EQ(load_credentials(config).value().key, key);
+  EXPECT_EQ(load_credentials(config).value().keys.get_keys(), std::vector{key});
   ASSERT_EQ(::chmod(config.key_file.c_str(), 0640), 0);
   EXPECT_THAT(load_credentials(config).error().message, HasSubstr("chmod 600"));
   ASSERT_TRUE(write_file(config.key_file, "secret", 0600));

@@ -63,7 +63,7 @@ TEST_F(HandshakeTest, RefusesWrongKeyAndWrongClusterByName) {
   const std::pair<RpcCredentials, std::string> cases[] = {
       {{credentials.cluster_id, "wrong key"}, "keys differ"},
       {{credentials.cluster_id, ""}, "keys differ"},
-      {{43, credentials.key}, "cluster id mismatch"}};
+      {{43, credentials.keys}, "cluster id mismatch"}};
   for (const auto& [wrong_credentials, expected_message] : cases) {
     RpcClient other_client(client_process, wrong_credentials);
     const auto reply = world.run(other_client.call(address, EchoRequest{}));

@@ -1,0 +1,280 @@
+#include "rpc/tls_stream.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <algorithm>
+#include <deque>
+
+namespace firn {
+namespace {
+
+constexpr size_t kRecordBytesMax = SSL3_RT_MAX_PLAIN_LENGTH;
+// Covers the headers and tags of the records of one batch.
+constexpr size_t kBatchOverheadBytes = 512;
+constexpr size_t kBatchBytesMax = 256 * kKiB;
+// Bounds the ciphertext that is held in addition to the caller's buffers.
+constexpr size_t kQueuedCiphertextBytesMax = 512 * kKiB;
+constexpr size_t kReceiveBufferBytes = 128 * kKiB;
+constexpr std::string_view kKeyIdentity = "firn";
+
+SSL_CTX* get_context() {
+  static SSL_CTX* const context = [] {
+    SSL_CTX* created = SSL_CTX_new(TLS_method());
+    FIRN_CHECK(created != nullptr && SSL_CTX_set_min_proto_version(created, TLS1_3_VERSION) == 1 &&
+               SSL_CTX_set_ciphersuites(created, "TLS_AES_128_GCM_SHA256") == 1 &&
+               SSL_CTX_set1_groups_list(created, "X25519") == 1);
+    SSL_CTX_set_num_tickets(created, 0);
+    SSL_CTX_set_session_cache_mode(created, SSL_SESS_CACHE_OFF);
+    // No authority is trusted, so a peer that offers a certificate instead of the key fails.
+    SSL_CTX_set_verify(created, SSL_VERIFY_PEER, nullptr);
+    return created;
+  }();
+  return context;
+}
+
+class OpensslStream final : public TlsStream {
+ public:
+  OpensslStream(std::unique_ptr<Stream> base, TlsOptions options)
+      : base_(std::move(base)), options_(std::move(options)) {
+    BIO* const bio = BIO_new(get_bio_method());
+    FIRN_CHECK(ssl_ != nullptr && bio != nullptr);
+    BIO_set_data(bio, this);
+    BIO_set_init(bio, 1);
+    SSL_set_bio(ssl_.get(), bio, bio);
+    SSL_set_psk_use_session_callback(ssl_.get(), offer_key);
+    SSL_set_psk_find_session_callback(ssl_.get(), find_key);
+    (options_.role == TlsRole::Client ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+    tasks_.spawn(encrypt_queued_bytes());
+  }
+
+  Task<Result<void>> run_handshake() override {
+    while (true) {
+      ERR_clear_error();
+      const int result = SSL_do_handshake(ssl_.get());
+      flush_ciphertext();
+      if (result == 1) {
+        co_return Result<void>{};
+      }
+      const Result<void> received = co_await receive_ciphertext(result);
+      FIRN_CO_RETURN_IF_ERROR(received);
+    }
+  }
+
+  Task<Result<size_t>> receive(Buffer destination) override {
+    while (!failure_) {
+      ERR_clear_error();
+      size_t total_size = 0;
+      size_t size = 0;
+      while (total_size < destination.size() &&
+             SSL_read_ex(ssl_.get(), destination.data() + total_size,
+                         destination.size() - total_size, &size) == 1) {
+        total_size += size;
+      }
+      if (total_size != 0 && ERR_peek_error() == 0) {
+        co_return total_size;
+      }
+      const Result<void> received = co_await receive_ciphertext(0);
+      FIRN_CO_RETURN_IF_ERROR(received);
+    }
+    co_return std::unexpected(*failure_);
+  }
+
+  void send(Buffer bytes) override {
+    if (!failure_ && !bytes.empty()) {
+      plaintext_bytes_ += bytes.size();
+      plaintext_.push_back(std::move(bytes));
+      plaintext_added_.notify_all();
+    }
+  }
+
+  size_t get_queued_bytes() const override { return plaintext_bytes_ + base_->get_queued_bytes(); }
+
+  Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {
+    while (plaintext_bytes_ != 0 && get_queued_bytes() > queued_bytes_max) {
+      co_await plaintext_removed_.wait();
+    }
+    if (failure_) {
+      co_return std::unexpected(*failure_);
+    }
+    co_return co_await base_->wait_until_sent(queued_bytes_max);
+  }
+
+ private:
+  static OpensslStream& get_stream(BIO* bio) {
+    return *static_cast<OpensslStream*>(BIO_get_data(bio));
+  }
+
+  // A memory BIO would copy every byte once more in each direction.
+  static const BIO_METHOD* get_bio_method() {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "firn stream");
+      BIO_meth_set_read_ex(created, read_ciphertext);
+      BIO_meth_set_write_ex(created, write_ciphertext);
+      // NOLINTNEXTLINE(google-runtime-int): OpenSSL's signature.
+      BIO_meth_set_ctrl(created, [](BIO*, int command, long, void*) -> long {
+        return command == BIO_CTRL_FLUSH ? 1 : 0;
+      });
+      return created;
+    }();
+    return method;
+  }
+
+  static int read_ciphertext(BIO* bio, char* destination, size_t size, size_t* read_size) {
+    ByteSpan& input = get_stream(bio).input_;
+    BIO_clear_retry_flags(bio);
+    if (input.empty()) {
+      BIO_set_retry_read(bio);
+      return 0;
+    }
+    *read_size = std::min(size, input.size());
+    copy_bytes(input.first(*read_size), reinterpret_cast<uint8_t*>(destination));
+    input = input.subspan(*read_size);
+    return 1;
+  }
+
+  static int write_ciphertext(BIO* bio, const char* source, size_t size, size_t* written_size) {
+    OpensslStream& stream = get_stream(bio);
+    if (stream.output_.size() - stream.output_size_ < size) {
+      stream.flush_ciphertext();
+      stream.output_ = Buffer::allocate(size);
+    }
+    copy_bytes(as_byte_span({source, size}), stream.output_.data() + stream.output_size_);
+    stream.output_size_ += size;
+    *written_size = size;
+    return 1;
+  }
+
+  static SSL_SESSION* create_session(SSL* ssl) {
+    const Buffer& key = get_stream(SSL_get_rbio(ssl)).options_.shared_key;
+    SSL_SESSION* const session = SSL_SESSION_new();
+    FIRN_CHECK(session != nullptr &&
+               SSL_SESSION_set1_master_key(session, key.data(), key.size()) == 1 &&
+               SSL_SESSION_set_cipher(session, sk_SSL_CIPHER_value(SSL_get_ciphers(ssl), 0)) == 1 &&
+               SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1);
+    return session;
+  }
+
+  static int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
+                       size_t* identity_size, SSL_SESSION** session) {
+    *identity = as_byte_span(kKeyIdentity).data();
+    *identity_size = kKeyIdentity.size();
+    *session = create_session(ssl);
+    return 1;
+  }
+
+  static int find_key(SSL* ssl, const unsigned char* /*identity*/, size_t /*identity_size*/,
+                      SSL_SESSION** session) {
+    *session = create_session(ssl);
+    return 1;
+  }
+
+  static Error get_openssl_error() {
+    const char* const reason = ERR_reason_error_string(ERR_get_error());
+    return {ErrorCode::Corrupt,
+            fmt::format("TLS failed: {}", reason != nullptr ? reason : "closed by the peer")};
+  }
+
+  // Follows an OpenSSL call that returned `result` and did not complete.
+  Task<Result<void>> receive_ciphertext(int result) {
+    if (SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) {
+      record_failure(get_openssl_error());
+      co_return std::unexpected(*failure_);
+    }
+    const Result<size_t> size = co_await base_->receive(receive_buffer_);
+    FIRN_CO_RETURN_IF_ERROR(size);
+    input_ = receive_buffer_.get_span().first(*size);
+    co_return Result<void>{};
+  }
+
+  void flush_ciphertext() {
+    if (output_size_ != 0) {
+      base_->send(output_.slice(0, std::exchange(output_size_, 0)));
+    }
+    output_ = {};
+  }
+
+  void record_failure(const Error& error) {
+    failure_ = failure_.value_or(error);
+    plaintext_.clear();
+    plaintext_bytes_ = 0;
+    plaintext_removed_.notify_all();
+  }
+
+  // Runs after the task that queued the bytes has suspended, so that small messages share records.
+  Task<> encrypt_queued_bytes() {
+    while (!failure_) {
+      if (plaintext_.empty()) {
+        co_await plaintext_added_.wait();
+        continue;
+      }
+      const Result<void> sent = co_await base_->wait_until_sent(kQueuedCiphertextBytesMax);
+      if (!sent) {
+        record_failure(sent.error());
+        break;
+      }
+      encrypt_batch();
+      plaintext_removed_.notify_all();
+    }
+  }
+
+  void encrypt_batch() {
+    size_t remaining_size = std::min(plaintext_bytes_, kBatchBytesMax);
+    flush_ciphertext();
+    output_ = Buffer::allocate(remaining_size + kBatchOverheadBytes);
+    ERR_clear_error();
+    while (remaining_size != 0) {
+      const Buffer record = take_plaintext(std::min(remaining_size, kRecordBytesMax));
+      remaining_size -= record.size();
+      size_t written_size = 0;
+      if ((++record_count_ % options_.records_per_key_max == 0 &&
+           SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) ||
+          SSL_write_ex(ssl_.get(), record.data(), record.size(), &written_size) != 1) {
+        record_failure(get_openssl_error());
+        break;
+      }
+    }
+    flush_ciphertext();
+  }
+
+  // Copies only if the bytes span several buffers.
+  Buffer take_plaintext(size_t size) {
+    plaintext_bytes_ -= size;
+    BufferChain pieces;
+    while (size != 0) {
+      Buffer& first = plaintext_.front();
+      pieces.push_back(first.slice(0, std::min(size, first.size())));
+      size -= pieces.back().size();
+      first = first.slice(pieces.back().size());
+      if (first.empty()) {
+        plaintext_.pop_front();
+      }
+    }
+    return pieces.size() == 1 ? pieces.front() : concatenate_buffers(pieces);
+  }
+
+  std::unique_ptr<Stream> base_;
+  TlsOptions options_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{SSL_new(get_context()), SSL_free};
+  std::optional<Error> failure_;
+
+  Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferBytes);
+  ByteSpan input_;  // The part of `receive_buffer_` that OpenSSL has not read.
+
+  std::deque<Buffer> plaintext_;
+  size_t plaintext_bytes_ = 0;
+  uint64_t record_count_ = 0;
+  Buffer output_;  // Its first `output_size_` bytes are ciphertext that `base_` does not have yet.
+  size_t output_size_ = 0;
+  Condition plaintext_added_;
+  Condition plaintext_removed_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<TlsStream> TlsStream::create(std::unique_ptr<Stream> base, TlsOptions options) {
+  return std::make_unique<OpensslStream>(std::move(base), std::move(options));
+}
+
+}  // namespace firn

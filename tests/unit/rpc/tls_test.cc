@@ -1,0 +1,166 @@
+#include "rpc/tls_stream.h"
+#include "runtime/stream_reader.h"
+#include "unit/rpc/rpc_fixture.h"
+
+namespace firn {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr std::string_view kSecret = "the tenant's secret data";
+
+// A proxy between the client and a server records and alters the traffic.
+class TlsTest : public RpcTest {
+ protected:
+  using Alteration = std::function<void(std::string& bytes, size_t offset)>;
+
+  Task<> forward_bytes(Stream& source, Stream& destination, std::string& record,
+                       const Alteration& alter) {
+    const Buffer buffer = Buffer::allocate(kMiB);
+    while (true) {
+      const Result<size_t> size = co_await source.receive(buffer);
+      if (!size) {
+        co_return;
+      }
+      std::string bytes(as_string_view(buffer.get_span().first(*size)));
+      alter(bytes, record.size());
+      record += bytes;
+      destination.send(Buffer::copy_from(as_byte_span(bytes)));
+    }
+  }
+
+  Result<void> call_through_proxy(bool client_requires_tls, bool server_requires_tls) {
+    EchoService server(server_process, {42, credentials.keys, server_requires_tls});
+    EXPECT_TRUE(server.get_server().listen("server:7002"));
+    RpcClient caller(client_process, {42, credentials.keys, client_requires_tls});
+    BackgroundTask call(caller.call_with_payload("server:7001", EchoRequest{},
+                                                 {Buffer::copy_from(as_byte_span(kSecret))}));
+    const auto client_side = world.run(listener->accept()).value();
+    const auto server_side = world.run(client_process.connect("server:7002")).value();
+    sent_bytes = received_bytes = "";
+    TaskScope proxy;
+    proxy.spawn(forward_bytes(*client_side, *server_side, sent_bytes, alter_sent));
+    proxy.spawn(forward_bytes(*server_side, *client_side, received_bytes, alter_received));
+    const auto reply = world.run(call.take_result());
+    handled_count = server.started_values.size();
+    FIRN_RETURN_IF_ERROR(reply);
+    EXPECT_EQ(as_string_view(reply->payload.get_span()), kSecret);
+    return {};
+  }
+
+  // Returns the result of the client's handshake.
+  Result<void> connect_streams(const std::string& client_key, const std::string& server_key) {
+    auto client_base = world.run(client_process.connect("server:7001")).value();
+    client_stream = TlsStream::create(
+        std::move(client_base), {TlsRole::Client, Buffer::copy_from(as_byte_span(client_key)), 5});
+    server_stream =
+        TlsStream::create(world.run(listener->accept()).value(),
+                          {TlsRole::Server, Buffer::copy_from(as_byte_span(server_key))});
+    BackgroundTask server_handshake(server_stream->run_handshake());
+    Result<void> result = world.run(client_stream->run_handshake());
+    EXPECT_EQ(world.run(server_handshake.take_result()).has_value(), result.has_value());
+    return result;
+  }
+
+  const std::string key = std::string(32, 'a');
+  std::unique_ptr<Listener> listener = server_process.listen("server:7001").value();
+  Alteration alter_sent = [](std::string&, size_t) {};
+  Alteration alter_received = alter_sent;
+  std::string sent_bytes;
+  std::string received_bytes;
+  size_t handled_count = 0;
+  std::unique_ptr<TlsStream> client_stream;
+  std::unique_ptr<TlsStream> server_stream;
+};
+
+TEST_F(TlsTest, EncryptsIfEitherSideRequiresIt) {
+  for (const bool client_requires_tls : {false, true}) {
+    for (const bool server_requires_tls : {false, true}) {
+      ASSERT_TRUE(call_through_proxy(client_requires_tls, server_requires_tls));
+      const bool is_plaintext = !client_requires_tls && !server_requires_tls;
+      EXPECT_EQ(sent_bytes.contains(kSecret), is_plaintext);
+      EXPECT_EQ(received_bytes.contains(kSecret), is_plaintext);
+    }
+  }
+}
+
+TEST_F(TlsTest, NoAlteredByteYieldsAWrongAnswerOrPlaintext) {
+  ASSERT_TRUE(call_through_proxy(true, false));
+  const size_t total_size = sent_bytes.size();
+  size_t accepted_count = 0;
+  for (size_t position = 0; position < total_size; ++position) {
+    alter_sent = [position](std::string& bytes, size_t offset) {
+      if (position >= offset && position - offset < bytes.size()) {
+        bytes[position - offset] ^= 1;
+      }
+    };
+    accepted_count += call_through_proxy(true, false) ? 1 : 0;
+    EXPECT_THAT(sent_bytes + received_bytes, Not(HasSubstr(kSecret)));
+  }
+  // TLS 1.3 ignores the two version bytes of an unencrypted record, of which the client sends two.
+  EXPECT_LE(accepted_count, 4);
+}
+
+TEST_F(TlsTest, ClearedRequirementFailsAuthentication) {
+  alter_sent = [](std::string& bytes, size_t offset) {
+    if (offset == 0) {
+      const Frame hello = decode_frame(Buffer::copy_from(as_byte_span(bytes))).value();
+      hello.message.fields.get_span().back() = 0;
+      bytes = as_string_view(
+          encode_frame_header(hello.header, hello.message.fields.get_span()).get_span());
+      bytes += as_string_view(hello.message.fields.get_span());
+    }
+  };
+  EXPECT_TRUE(has_error_code(call_through_proxy(true, false), ErrorCode::Unauthenticated));
+}
+
+TEST_F(TlsTest, RefusesFrameInsertedBeforeEncryptionStarts) {
+  alter_sent = [frame_count = 0](std::string& bytes, size_t /*offset*/) mutable {
+    if (++frame_count == 2) {
+      const Buffer body = encode_value(EchoRequest{});
+      const FrameHeader header{.type = FrameType::Request,
+                               .method = std::to_underlying(EchoRequest::kMethod)};
+      bytes += as_string_view(encode_frame_header(header, body.get_span()).get_span());
+      bytes += as_string_view(body.get_span());
+    }
+  };
+  EXPECT_FALSE(call_through_proxy(true, true));
+  EXPECT_EQ(handled_count, 0);
+}
+
+TEST_F(TlsTest, HandshakeFailsWithAnotherKey) {
+  EXPECT_FALSE(connect_streams(key, std::string(32, 'b')));
+}
+
+TEST_F(TlsTest, DeliversBuffersOfAllSizesAcrossKeyUpdates) {
+  world.get_network().get_conditions().short_receive_probability = 0.5;
+  ASSERT_TRUE(connect_streams(key, key));
+  std::string expected;
+  for (int index = 0; index < 200; ++index) {
+    std::string piece(world.draw_integer(0, index % 10 == 0 ? 600'000 : 300), '\0');
+    std::ranges::generate(piece, [&] { return static_cast<char>(world.draw_integer(0, 255)); });
+    client_stream->send(Buffer::copy_from(as_byte_span(piece)));
+    expected += piece;
+  }
+  EXPECT_GE(client_stream->get_queued_bytes(), expected.size());
+  BackgroundTask sent(client_stream->wait_until_sent(0));
+  world.run_for(1s);
+  EXPECT_FALSE(sent.is_finished());
+  StreamReader reader(*server_stream, 1000);
+  EXPECT_TRUE(as_string_view(world.run(reader.read(expected.size())).value().get_span()) ==
+              expected);
+  EXPECT_TRUE(world.run(sent.take_result()));
+  EXPECT_EQ(client_stream->get_queued_bytes(), 0);
+}
+
+TEST_F(TlsTest, SendFailsAfterThePeerCloses) {
+  ASSERT_TRUE(connect_streams(key, key));
+  server_stream.reset();
+  client_stream->send(Buffer::allocate_zeroed(64 * kMiB));
+  EXPECT_FALSE(world.run(client_stream->wait_until_sent(0)));
+  EXPECT_FALSE(world.run(client_stream->receive(Buffer::allocate(1))));
+}
+
+}  // namespace
+}  // namespace firn
