@@ -1,0 +1,27 @@
+# Installation and the Debian package. systemd and udev also search below /usr/local.
+install(FILES systemd/firn-agent.service systemd/firn-controller.service systemd/firn-server.service
+        DESTINATION lib/systemd/system)
+foreach(role agent controller server)
+  install(FILES systemd/common.conf DESTINATION lib/systemd/system/firn-${role}.service.d)
+endforeach()
+install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME firn.conf)
+install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME firn.conf)
+install(FILES 90-firn.rules DESTINATION lib/udev/rules.d)
+install(FILES firn.8 DESTINATION share/man/man8)
+install(FILES firn.toml DESTINATION share/doc/firn/examples)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/firn)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "Firn")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "striped, replicated virtual block device")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "Firn stripes each volume over many disks, keeps three copies and serves it\nto virtual machines over NBD.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION admin)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS systemd)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "python3, udev")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, qemu-utils")
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA debian/*)
+set(CPACK_STRIP_FILES ON)
+include(CPack)
