@@ -21,6 +21,10 @@ KeyRing::KeyRing(std::string key) : state_(std::make_shared<State>()) {
   set_keys({std::move(key)});
 }
 
+KeyRing::KeyRing(const KeyRing& other) = default;
+KeyRing& KeyRing::operator=(const KeyRing& other) = default;
+KeyRing::~KeyRing() = default;
+
 std::vector<std::string> KeyRing::get_keys() const {
   const std::scoped_lock lock(state_->mutex);
   return state_->keys;

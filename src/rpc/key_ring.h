@@ -18,6 +18,10 @@ class KeyRing {
   KeyRing(const char* key) : KeyRing(std::string(key)) {}
   KeyRing(std::string key);
   // NOLINTEND(google-explicit-constructor)
+  // There is no move, so no ring is ever empty.
+  KeyRing(const KeyRing& other);
+  KeyRing& operator=(const KeyRing& other);
+  ~KeyRing();
 
   // Oldest first.
   std::vector<std::string> get_keys() const;

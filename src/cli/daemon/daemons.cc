@@ -9,12 +9,17 @@
 #include <cerrno>
 
 #include "agent/agent.h"
+#include "base/quantities.h"
 #include "cli/operations/cluster_client.h"
 #include "controller/controller.h"
 #include "storage/storage_server.h"
 
 namespace firn {
 namespace {
+
+// Holds the largest write.
+constexpr uint64_t kBufferFileSystemBytesMin = 64'000'000;
+constexpr uint64_t kBufferBytesMax = 512 * kMiB;
 
 class ServerShard : public Shard {
  public:
@@ -43,11 +48,22 @@ class AgentShard : public Shard {
 class ControllerShard : public Shard {
  public:
   ControllerShard(const ShardContext& context, ControllerOptions options)
-      : controller_(context.runtime, context.metadata, std::move(options)) {}
+      : controller_(context.runtime, context.metadata, std::move(options)) {
+    tasks_.spawn(warn_if_unavailable(context.metadata));
+  }
   Task<Result<void>> start() override { return controller_.start(); }
 
  private:
+  // A controller waits for the store in the background.
+  static Task<> warn_if_unavailable(MetadataStore& metadata) {
+    const Result<KeyValue> entry = co_await metadata.get(std::string(ControllerRecord::kPrefix));
+    if (!entry) {
+      spdlog::warn("{}", entry.error().message);
+    }
+  }
+
   Controller controller_;
+  TaskScope tasks_;
 };
 
 Result<void> begin_daemon(const Config& config, std::string_view role, const DaemonConfig& daemon,
@@ -91,6 +107,20 @@ Result<void> check_memory_file_system(const Path& path) {
                       "agent.buffer_directory '{}' is not on tmpfs; use a directory below /dev/shm",
                       path.string());
   }
+  // Only the size is required: a restarted agent must be able to drain a full file system.
+  const uint64_t size_bytes = status.f_blocks * status.f_bsize;
+  const uint64_t free_bytes = status.f_bavail * status.f_bsize;
+  const std::string message = fmt::format(
+      "agent.buffer_directory '{}' has {} free of {}, and each busy volume needs up to {}; enlarge "
+      "that tmpfs with `mount -o remount,size=SIZE`, or a container's with --shm-size",
+      path.string(), format_size(free_bytes), format_size(size_bytes),
+      format_size(kBufferBytesMax));
+  if (size_bytes != 0 && size_bytes < kBufferFileSystemBytesMin) {
+    return make_error(ErrorCode::NoSpace, "{}", message);
+  }
+  if (size_bytes != 0 && free_bytes < kBufferBytesMax) {
+    spdlog::warn("{}", message);
+  }
   return {};
 }
 
@@ -107,6 +137,12 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
       return make_error(ErrorCode::NotFound,
                         "disk '{}' does not exist; correct the path, remove it from the disk list, "
                         "or pass --disk-size to create a file",
+                        disk.path);
+    }
+    if (::access(disk.path.c_str(), R_OK | W_OK) != 0 && errno == EACCES) {
+      return make_error(ErrorCode::InvalidArgument,
+                        "the server's user may not write disk '{}'; make it the owner, which the "
+                        "package's udev rule does for a GPT partition named firn-*",
                         disk.path);
     }
   }

@@ -22,8 +22,10 @@ class MappedFile final : public SharedMemory {
 
   Result<void> allocate(uint64_t offset, uint64_t size) override {
     if (const int error_number = change_allocation(0, offset, size); error_number != 0) {
-      return make_error(ErrorCode::NoSpace, "cannot allocate {} bytes in {}: {}", size, path_,
-                        describe_errno(error_number));
+      return make_error(ErrorCode::NoSpace,
+                        "cannot allocate {} bytes in {}: {}; enlarge that tmpfs with `mount -o "
+                        "remount,size=SIZE`",
+                        size, path_, describe_errno(error_number));
     }
     // One call replaces a page fault per 4 KiB. If it fails, the faults map the pages.
     ::madvise(bytes_.data() + offset, size, MADV_POPULATE_WRITE);

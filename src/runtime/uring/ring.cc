@@ -56,10 +56,11 @@ Result<std::unique_ptr<Ring>> Ring::create(const UringOptions& options) {
   if (const int result =
           io_uring_queue_init_params(options.submission_queue_entries, &ring, &parameters);
       result < 0) {
-    return make_error(ErrorCode::Io, "cannot create an io_uring instance: {}; {}",
-                      describe_errno(-result),
-                      result == -ENOMEM ? "raise the memlock limit (ulimit -l)"
-                                        : "Linux 6.1 or later with io_uring enabled is required");
+    return make_error(
+        ErrorCode::Io, "cannot create an io_uring instance: {}; {}", describe_errno(-result),
+        result == -ENOMEM ? "raise the memlock limit with `ulimit -l` or systemd's LimitMEMLOCK="
+                          : "use Linux 6.1 or later, set the sysctl kernel.io_uring_disabled to 0, "
+                            "and allow io_uring in a container's seccomp profile");
   }
   return std::unique_ptr<Ring>(new Ring(ring, options));
 }

@@ -80,6 +80,15 @@ TEST(ConfigTest, ErrorsNameFileLineAndKey) {
       {"[agent]\nlisten = 'host:65535'", "agent.listen: invalid value '65535'"},
       {"[server]\nname = 'a/b'", "server.name: invalid"},
       {"[etcd]\nendpoints = ['host:2379']", "etcd.endpoints: invalid endpoint"},
+      {"[agent]\nlisten = '7510'", "agent.listen: invalid host"},
+      {"[agent]\n[agents]", "agents: unknown key"},
+      {"[agent]\n[[server]]", "server: expected one section [server]"},
+      {"[server]\nrack = 1.10", "server.rack: expected a string"},
+      {"[server]\ndisks = ['/a/d', '/b/d']", "server.disks: two disks"},
+      {"[agent]\nbusy_space_ratio = 1.1", "agent.busy_space_ratio: agent.idle_space_ratio=1.2"},
+      {"[etcd]\nkey_file = 'key'", "etcd.key_file: etcd.certificate_file and"},
+      {"\ntls = 'yes'", "cluster.tls: invalid value 'yes'"},
+      {"[server]\nrack = r1", R"(invalid TOML in UTF-8 at "rack = r1")"},
       {"[agent]\nthreads = ", "invalid TOML"}};
   for (const auto& [text, expected_message] : cases) {
     EXPECT_THAT(get_error_message(text),

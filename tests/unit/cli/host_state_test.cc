@@ -52,6 +52,18 @@ TEST_F(HostStateTest, RefusesKeyThatIsShortOrAccessibleToOthers) {
   EXPECT_THAT(load_credentials(config).error().message, HasSubstr("6 characters"));
 }
 
+TEST_F(HostStateTest, KeyFileHasOneToFourKeysAndNoComment) {
+  const Path path = directory / "key";
+  const std::string key(64, 'a');
+  ASSERT_TRUE(write_private_file(path, fmt::format("\n{0} \r\n\r\n{0}b", key)));
+  EXPECT_EQ(read_cluster_keys(path).value(), (std::vector{key, key + "b"}));
+  for (const std::string& content : {std::string("\n"), fmt::format("{0}\n#{0}", key),
+                                     fmt::format("{0}\n{0}\n{0}\n{0}\n{0}", key)}) {
+    ASSERT_TRUE(write_private_file(path, content));
+    EXPECT_FALSE(read_cluster_keys(path)) << content;
+  }
+}
+
 TEST_F(HostStateTest, MovesFileWithItsHoles) {
   ASSERT_TRUE(ensure_directory(directory / "source"));
   std::string expected_content(8 * kMiB, '\0');
