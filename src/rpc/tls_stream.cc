@@ -26,8 +26,6 @@ SSL_CTX* get_context() {
                SSL_CTX_set1_groups_list(created, "X25519") == 1);
     SSL_CTX_set_num_tickets(created, 0);
     SSL_CTX_set_session_cache_mode(created, SSL_SESS_CACHE_OFF);
-    // No authority is trusted, so a peer that offers a certificate instead of the key fails.
-    SSL_CTX_set_verify(created, SSL_VERIFY_PEER, nullptr);
     return created;
   }();
   return context;
@@ -44,7 +42,13 @@ class OpensslStream final : public TlsStream {
     SSL_set_bio(ssl_.get(), bio, bio);
     SSL_set_psk_use_session_callback(ssl_.get(), offer_key);
     SSL_set_psk_find_session_callback(ssl_.get(), find_key);
-    (options_.role == TlsRole::Client ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+    if (options_.role == TlsRole::Client) {
+      // No authority is trusted, so a server that offers a certificate instead of the key fails.
+      SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+      SSL_set_connect_state(ssl_.get());
+    } else {
+      SSL_set_accept_state(ssl_.get());
+    }
     tasks_.spawn(encrypt_queued_bytes());
   }
 

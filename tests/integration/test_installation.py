@@ -4,7 +4,6 @@ import ctypes
 import errno
 import http.client
 import os
-import resource
 import shutil
 import ssl
 import struct
@@ -126,12 +125,12 @@ def test_keys_written_by_root_belong_to_the_daemon_user(host):
     assert len(host.run_command("cluster", "check-config")["key_ids"]) == 2
 
 
-def disable_io_uring():
-    """Makes io_uring_setup fail with EPERM, as the sysctl kernel.io_uring_disabled does."""
+def fail_io_uring_setup(error_number):
+    """Installs a seccomp filter: kernel.io_uring_disabled gives EPERM, and memlock ENOMEM."""
     load_number, jump_if_equal, return_value, io_uring_setup = 0x20, 0x15, 0x06, 425
     instructions = [
         (load_number, 0, 0, 0), (jump_if_equal, 0, 1, io_uring_setup),
-        (return_value, 0, 0, 0x50000 | errno.EPERM), (return_value, 0, 0, 0x7FFF0000),
+        (return_value, 0, 0, 0x50000 | error_number), (return_value, 0, 0, 0x7FFF0000),
     ]
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *i) for i in instructions))
     program = struct.pack("HP", len(instructions), ctypes.addressof(code))
@@ -148,9 +147,8 @@ def test_missing_prerequisites_name_the_remedy(host):
 
     assert_refusal("firn cluster init", "agent")
     initialize_without_etcd(host)
-    assert_refusal("kernel.io_uring_disabled", "agent", preexec_fn=disable_io_uring)
-    assert_refusal("LimitMEMLOCK", "agent",
-                   preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_MEMLOCK, (0, 0)))
+    assert_refusal("sysctl", "agent", preexec_fn=lambda: fail_io_uring_setup(errno.EPERM))
+    assert_refusal("LimitMEMLOCK", "agent", preexec_fn=lambda: fail_io_uring_setup(errno.ENOMEM))
     assert_refusal("check that a majority of", "volume", "list")
     disk_path = host.directory / "disk.img"
     disk_path.touch(0)

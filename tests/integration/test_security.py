@@ -6,7 +6,6 @@ import os
 import resource
 import socket
 import threading
-import urllib.parse
 from pathlib import Path
 
 from support import rpc_frames
@@ -43,10 +42,6 @@ def list_listening_ports(pid):
 
 def connect_to_port(port):
     return socket.create_connection(("127.0.0.1", port), TIMEOUT_SECONDS)
-
-
-def get_socket_path(attachment):
-    return Path(urllib.parse.unquote(attachment["uri"].partition("socket=")[2]))
 
 
 def is_on_any_disk(cluster, data):
@@ -104,13 +99,13 @@ def test_unauthenticated_connections_use_bounded_descriptors_and_memory(start_cl
 
 
 def test_files_and_sockets_are_private(cluster):
-    socket_path = get_socket_path(cluster.attach_new_volume("volume", "16M"))
+    socket_path = Path(cluster.attach_new_volume("volume", "16M")["socket_path"])
     buffer_directory = cluster.get_local_buffer_directory()
     paths = [socket_path, cluster.directory / "cluster.key", next(buffer_directory.iterdir()),
              cluster.get_disk_path("server0/disk0"), buffer_directory]
     assert [path.stat().st_mode & 0o777 for path in paths] == [0o600] * 4 + [0o700]
     socket_path.parent.chmod(0o2710)
-    shared_path = get_socket_path(cluster.attach_new_volume("shared", "16M"))
+    shared_path = Path(cluster.attach_new_volume("shared", "16M")["socket_path"])
     assert shared_path.stat().st_mode & 0o777 == 0o660
 
 
@@ -205,24 +200,26 @@ def test_new_volume_never_shows_data_of_a_deleted_one(start_cluster):
 
 def test_luks_volume_keeps_plaintext_off_the_disks(start_cluster, tmp_path):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="512M", agent_count=1)
-    uri = cluster.attach_new_volume("volume", "32M")["uri"]
+    attachment = cluster.attach_new_volume("volume", "32M")
     plaintext = SECRET * (8 * MIB // len(SECRET))
     (tmp_path / "input").write_bytes(plaintext)
     (tmp_path / "passphrase").write_text("correct passphrase")
     secret = ("--object", f"secret,id=key,file={tmp_path}/passphrase")
 
-    def format_image_options(uri):
-        return f"driver=luks,key-secret=key,file.driver=nbd,file.filename={uri}"
+    def format_image_options():
+        return (f"driver=luks,key-secret=key,file.driver=nbd,file.server.type=unix,"
+                f"file.server.path={attachment['socket_path']},"
+                f"file.export={attachment['export_name']}")
 
     run_tool("qemu-img", "create", *secret, "-f", "luks", "-o", "key-secret=key,iter-time=10",
-             uri, "8M")
+             attachment["uri"], "8M")
     run_tool("qemu-img", "convert", *secret, "-n", "-f", "raw", tmp_path / "input",
-             "--target-image-opts", format_image_options(uri))
+             "--target-image-opts", format_image_options())
     cluster.run_command("volume", "sync", "volume")
     cluster.cut_all_power()
     assert is_on_any_disk(cluster, b"LUKS\xba\xbe") and not is_on_any_disk(cluster, SECRET)
     cluster.start()
-    uri = cluster.run_command("volume", "attach", "volume")["uri"]
-    run_tool("qemu-img", "convert", *secret, "--image-opts", format_image_options(uri), "-O", "raw",
+    attachment = cluster.run_command("volume", "attach", "volume")
+    run_tool("qemu-img", "convert", *secret, "--image-opts", format_image_options(), "-O", "raw",
              tmp_path / "output")
     assert (tmp_path / "output").read_bytes()[:len(plaintext)] == plaintext
