@@ -32,6 +32,6 @@ enable_testing()
 foreach(directory
     src/base src/runtime src/format src/rpc src/metadata src/client src/frontend src/volume
     src/storage src/controller src/agent src/bench src/cli
-    tests/simulation tests/unit tests/fuzz packaging)
+    bench/synthetic_map tests/simulation tests/unit tests/fuzz packaging)
   add_subdirectory(${directory})
 endforeach()

@@ -106,6 +106,17 @@ MUTATIONS = (
         (Substitution(CHECKPOINTER, "&& extent.death_number <= death_count", ""),),
     ),
     Mutation(
+        "pin_uncounted_extents",
+        "No recovered extent is deleted before every map page has been counted.",
+        (
+            Substitution(
+                "src/volume/block_map_checkpoint.cc",
+                "uncounted_extents_.emplace_back(extents_, index);",
+                "",
+            ),
+        ),
+    ),
+    Mutation(
         "compact_on_every_member",
         "A compaction counts only if every member has appended the record.",
         (
