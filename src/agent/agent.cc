@@ -5,6 +5,7 @@
 #include "agent/attachment_manager.h"
 #include "agent/ownership.h"
 #include "agent/registration.h"
+#include "agent/transfer_service.h"
 #include "rpc/rpc_server.h"
 #include "volume/salvage.h"
 
@@ -81,6 +82,9 @@ struct Agent::State {
     const Result<VolumeRecord> record = co_await get_volume(environment.metadata, request.name);
     FIRN_CO_RETURN_IF_ERROR(record);
     FIRN_CO_RETURN_IF_ERROR((*attachment)->apply_settings(*record));
+    if (request.disconnect_clients) {
+      (*attachment)->disconnect_clients();
+    }
     co_return EmptyReply{};
   }
 
@@ -139,6 +143,7 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
   state_->add_handler<WaitForEpochRequest>();
   state_->add_handler<ReloadVolumeRequest>();
   state_->add_handler<SalvageVolumeRequest>();
+  add_transfer_handlers(state_->server, state_->attachments);
 }
 
 Agent::~Agent() = default;

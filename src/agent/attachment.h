@@ -25,6 +25,12 @@ class Attachment {
   std::unique_ptr<Endpoint> take_endpoint() { return std::move(endpoint_); }
   // Disconnects all clients and closes the endpoint.
   void stop_serving() { endpoint_.reset(); }
+  // Keeps the endpoint open.
+  void disconnect_clients() {
+    if (endpoint_) {
+      endpoint_->disconnect_clients();
+    }
+  }
 
   Volume& get_volume() { return volume_; }
   const AttachmentRecord& get_record() const { return attachment_; }

@@ -26,6 +26,24 @@ bool is_permanent(const Error& error) {
          error.code == ErrorCode::UnsupportedVersion;
 }
 
+// A repeated attach must have the options of the first.
+Result<void> check_same_options(const AttachmentRecord& current,
+                                const AttachVolumeRequest& request) {
+  if (current.transfer_id != request.transfer_id) {
+    return make_error(ErrorCode::Conflict,
+                      "volume {} is already attached{}; `firn volume detach` ends that attachment",
+                      request.name, current.transfer_id != 0 ? " for an import or export" : "");
+  }
+  if (current.max_connections != request.max_connections ||
+      current.export_alias != request.export_alias) {
+    return make_error(ErrorCode::Conflict,
+                      "volume {} is already attached with max_connections={} and "
+                      "export_alias='{}'; detach it to change that",
+                      request.name, current.max_connections, current.export_alias);
+  }
+  return {};
+}
+
 }  // namespace
 
 bool AttachmentManager::is_owner(const VolumeRecord& record) const {
@@ -172,6 +190,9 @@ AttachmentManager::NamedAttachments AttachmentManager::list_attachments() const 
 
 Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeRequest request) {
   FIRN_CO_RETURN_IF_ERROR(validate_max_connections(request.max_connections));
+  if (!request.export_alias.empty()) {
+    FIRN_CO_RETURN_IF_ERROR(validate_name("export", request.export_alias));
+  }
   co_await wait_until_listed();
   const SlotReference slot(*this, request.name);
   const Semaphore::Permit permit = co_await slot->mutex.acquire();
@@ -191,13 +212,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeR
                          "progress, or it was fenced",
                          request.name, options_.name);
   }
-  if (const uint32_t current = slot->attachment->get_record().max_connections;
-      current != request.max_connections) {
-    co_return make_error(
-        ErrorCode::Conflict,
-        "volume {} is already attached with max_connections={}; detach it to change that",
-        request.name, current);
-  }
+  FIRN_CO_RETURN_IF_ERROR(check_same_options(slot->attachment->get_record(), request));
   co_return slot->attachment->get_attach_reply();
 }
 
@@ -403,9 +418,14 @@ Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
 Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest request,
                                                       VolumeRecord record, Slot& slot) {
   Runtime& runtime = environment_.runtime;
-  FIRN_CO_RETURN_IF_ERROR(check_attachable(record, request.force));
+  if (request.replaced_attachment_id) {
+    request.force &= has_live_attachment(record, *request.replaced_attachment_id);
+  }
+  FIRN_CO_RETURN_IF_ERROR(check_attachable(record, request.force, request.transfer_id));
   // The buffer comes first, so that an attachment in the metadata store always has one.
-  const AttachmentRecord attachment = make_attachment_record(request.max_connections);
+  AttachmentRecord attachment = make_attachment_record(request.max_connections);
+  attachment.export_alias = request.export_alias;
+  attachment.transfer_id = request.transfer_id;
   auto buffer = create_buffer(record, attachment.id);
   FIRN_CO_RETURN_IF_ERROR(buffer);
   if (record.is_attached() && !is_owner(record)) {

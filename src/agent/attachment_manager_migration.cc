@@ -45,7 +45,8 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
   FIRN_CO_RETURN_IF_ERROR(record);
   FIRN_CO_RETURN_IF_ERROR(check_migratable(*record, request.source_id, options_.name));
   if (!record->incoming) {
-    const AttachmentRecord incoming = make_attachment_record(request.max_connections);
+    AttachmentRecord incoming = make_attachment_record(request.max_connections);
+    incoming.export_alias = record->attachment.value_or(AttachmentRecord()).export_alias;
     FIRN_CO_RETURN_IF_ERROR(create_buffer(*record, incoming.id));
     const Result<void> added =
         co_await add_incoming(environment_.metadata, request.name, request.source_id, incoming);

@@ -16,7 +16,9 @@ Endpoint::Endpoint(Runtime& runtime, ThreadUsage& thread, const std::string& vol
       // never reconnect to a rolled-back volume.
       options_{.socket_path = fmt::format("{}/{}.sock", socket_directory, format_id(attachment.id)),
                .export_name = fmt::format("{}-{}", volume_name, format_id(attachment.id)),
-               .max_connections = attachment.max_connections},
+               .max_connections = attachment.max_connections,
+               .export_alias = attachment.export_alias},
+      is_transfer_(attachment.transfer_id != 0),
       gate_(runtime, thread),
       server_(runtime, *this, options_) {}
 

@@ -26,7 +26,9 @@ class Endpoint final : public BlockDevice {
   // when it exits, and would wait for a reconnection if the socket were closed. With `has_refused`,
   // or after a refusal, it refuses flushes too.
   void serve_flushes(bool has_refused);
-  Result<void> listen() { return server_.listen(); }
+  // The attachment of a transfer has no socket.
+  Result<void> listen() { return is_transfer_ ? Result<void>() : server_.listen(); }
+  void disconnect_clients() { server_.disconnect_clients(); }
   // Adopts the rate limits, and the size for the time without a device.
   void apply_settings(const VolumeRecord& record);
 
@@ -59,6 +61,7 @@ class Endpoint final : public BlockDevice {
 
   Runtime& runtime_;
   NbdExportOptions options_;
+  bool is_transfer_;
   RequestGate gate_;
   Semaphore queue_{1};
   uint64_t size_bytes_ = 0;

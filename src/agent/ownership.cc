@@ -39,6 +39,13 @@ void record_clean_end(VolumeRecord& record) {
   record.generation += record.attachment ? 1 : 0;
 }
 
+// For a writer of `generation` that has ended without changing the content.
+void record_unchanged_generation(VolumeRecord& record, Generation generation) {
+  if (record.import && record.import->writer_generation == generation) {
+    record.import->writer_generation.reset();
+  }
+}
+
 }  // namespace
 
 bool has_live_attachment(const VolumeRecord& record, AttachmentId attachment_id) {
@@ -49,10 +56,16 @@ bool has_incoming_attachment(const VolumeRecord& record, AttachmentId attachment
   return record.is_attached() && record.incoming && record.incoming->id == attachment_id;
 }
 
-Result<void> check_attachable(const VolumeRecord& record, bool force) {
+Result<void> check_attachable(const VolumeRecord& record, bool force, uint64_t transfer_id) {
   if (record.lifecycle != VolumeLifecycle::Ready) {
     return make_error(ErrorCode::Conflict, "volume {} is being {}", record.name,
                       record.lifecycle == VolumeLifecycle::Creating ? "created" : "deleted");
+  }
+  if (record.is_importing() && (transfer_id == 0 || transfer_id != record.import->transfer_id)) {
+    return make_error(ErrorCode::Conflict,
+                      "volume {} has an incomplete import; wait for `firn volume import`, repeat "
+                      "it if it was interrupted, or delete the volume",
+                      record.name);
   }
   if (record.is_attached() && !force) {
     return make_error(
@@ -75,7 +88,7 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
     if (has_live_attachment(record, attachment.id)) {
       return {};
     }
-    FIRN_RETURN_IF_ERROR(check_attachable(record, force));
+    FIRN_RETURN_IF_ERROR(check_attachable(record, force, attachment.transfer_id));
     // Only the expected attachment was asked for a clean detach.
     if (record.is_attached() &&
         (!expected.attachment || expected.attachment->id != record.attachment->id)) {
@@ -89,6 +102,9 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
     }
     claim.replaced_attachment = std::exchange(record.attachment, attachment);
     ++record.generation;
+    if (record.import && !record.import->writer_generation && attachment.transfer_id == 0) {
+      record.import->writer_generation = record.generation;
+    }
     return {};
   };
   Result<VolumeRecord> record = co_await update_volume(store, expected.name, take_ownership);
@@ -142,7 +158,9 @@ Task<Result<void>> abandon_claim(MetadataStore& store, Claim claim) {
     claim.replaced_attachment->lost = true;
   }
   return update_if_attached(store, claim.record.name, claim.record.attachment->id,
-                            [replaced = claim.replaced_attachment](VolumeRecord& record) {
+                            [replaced = claim.replaced_attachment,
+                             generation = claim.record.generation](VolumeRecord& record) {
+                              record_unchanged_generation(record, generation);
                               record_attachment_end(record);
                               record.attachment = replaced;
                             });
@@ -173,11 +191,14 @@ Task<Result<void>> mark_attachment_stopped(MetadataStore& store, std::string nam
 }
 
 Task<Result<void>> release_volume(MetadataStore& store, std::string name, VolumeStatus status) {
-  return update_if_attached(store, std::move(name), status.attachment_id,
-                            [status](VolumeRecord& record) {
-                              record_saved_state(record, status);
-                              record_clean_end(record);
-                            });
+  return update_if_attached(
+      store, std::move(name), status.attachment_id, [status](VolumeRecord& record) {
+        record_saved_state(record, status);
+        if (status.written_bytes == 0 && status.zeroed_bytes == 0 && !record.incoming) {
+          record_unchanged_generation(record, status.generation);
+        }
+        record_clean_end(record);
+      });
 }
 
 Task<Result<bool>> transfer_volume(MetadataStore& store, std::string name, VolumeStatus status,

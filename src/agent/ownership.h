@@ -11,8 +11,8 @@
 namespace firn {
 
 // Fails with ErrorCode::Conflict unless `record` is ready and, without `force`, has no live
-// attachment.
-Result<void> check_attachable(const VolumeRecord& record, bool force);
+// attachment. An incomplete import admits only its own `transfer_id`.
+Result<void> check_attachable(const VolumeRecord& record, bool force, uint64_t transfer_id = 0);
 
 struct Claim {
   VolumeRecord record;

@@ -53,6 +53,9 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, const Topo
       .extent_blocks = UINT32_MAX,
       .flush_mode = request.flush_mode,
       .rate_limits = request.rate_limits};
+  if (request.importing) {
+    volume.import.emplace();
+  }
   const auto columns = place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id);
   FIRN_RETURN_IF_ERROR(columns);
   for (const Copyset& copyset : *columns) {

@@ -87,7 +87,7 @@ class Handshake {
 
   // This option has no error reply.
   Task<Result<void>> handle_export_name(std::string_view export_name) {
-    if (export_name != options_.export_name) {
+    if (!is_known_export(export_name)) {
       co_return make_error(ErrorCode::NotFound, "{}", kUnknownExportMessage);
     }
     const Result<void> admitted = co_await options_.admit_connection();
@@ -103,7 +103,7 @@ class Handshake {
     if (!export_name) {
       co_return send_error(OptionReply::ErrorInvalid, export_name.error().message);
     }
-    if (*export_name != options_.export_name) {
+    if (!is_known_export(*export_name)) {
       co_return send_error(OptionReply::ErrorUnknownExport, kUnknownExportMessage);
     }
     if (option_ == Option::Go) {
@@ -143,7 +143,7 @@ class Handshake {
       send_error(OptionReply::ErrorInvalid, "negotiate structured replies first");
       return;
     }
-    if (request->export_name != options_.export_name) {
+    if (!is_known_export(request->export_name)) {
       send_error(OptionReply::ErrorUnknownExport, kUnknownExportMessage);
       return;
     }
@@ -158,6 +158,10 @@ class Handshake {
                  encode_meta_context_reply(context_id, kAllocationContextName).get_span());
     }
     send_reply(OptionReply::Ack);
+  }
+
+  bool is_known_export(std::string_view name) const {
+    return name == options_.export_name || (!name.empty() && name == options_.export_alias);
   }
 
   ExportInfo get_export_info() const {

@@ -14,6 +14,7 @@ inline constexpr uint32_t kOptionDataBytesMax = 64 * kKiB;
 
 struct HandshakeOptions {
   std::string export_name;
+  std::string export_alias;  // If not empty, also accepted.
   bool multiple_connections = false;
   std::function<uint64_t()> get_export_size;
   // Called when the client selects the export. On success the transmission phase begins; the

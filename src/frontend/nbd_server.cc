@@ -98,6 +98,7 @@ struct NbdServer::State {
 
   nbd::HandshakeOptions make_handshake_options() {
     return {.export_name = options.export_name,
+            .export_alias = options.export_alias,
             .multiple_connections = options.max_connections > 1,
             .get_export_size = [this] { return device.get_size(); },
             .admit_connection = [this] { return admit_connection(); }};
@@ -173,6 +174,12 @@ Result<void> NbdServer::listen() {
   state_->listener = std::move(*listener);
   state_->tasks.spawn(state_->accept_connections());
   return {};
+}
+
+void NbdServer::disconnect_clients() {
+  for (Connection& connection : state_->connections) {
+    connection.ended.notify_all();
+  }
 }
 
 uint32_t NbdServer::get_connection_count() const {

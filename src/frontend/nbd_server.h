@@ -13,6 +13,7 @@ struct NbdExportOptions {
   std::string socket_path;
   std::string export_name;
   uint32_t max_connections = 1;
+  std::string export_alias;  // If not empty, a second name of the export.
 };
 
 // Destroying the server closes all connections and cancels their requests.
@@ -22,6 +23,8 @@ class NbdServer {
   ~NbdServer();
 
   Result<void> listen();
+  // Closes the connections in the transmission phase, and cancels their requests.
+  void disconnect_clients();
   // Counts the connections in the transmission phase.
   uint32_t get_connection_count() const;
 

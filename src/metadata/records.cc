@@ -67,6 +67,14 @@ void visit_fields(T& record, Visitor visit) {
     visit("lost", record.lost);
     visit("buffer_location", record.buffer_location);
     visit("stopped_epoch", record.stopped_epoch);
+    visit("export_alias", record.export_alias);
+    visit("transfer_id", Hexadecimal{record.transfer_id});
+  } else if constexpr (std::is_same_v<Record, ImportRecord>) {
+    visit("transfer_id", Hexadecimal{record.transfer_id});
+    visit("base_snapshot_id", Hexadecimal{record.base_snapshot_id});
+    visit("snapshot_id", Hexadecimal{record.snapshot_id});
+    visit("complete", record.complete);
+    visit("writer_generation", record.writer_generation);
   } else if constexpr (std::is_same_v<Record, RateLimits>) {
     visit("iops", record.requests.sustained_rate);
     visit("iops_burst", record.requests.burst_rate);
@@ -110,6 +118,7 @@ void visit_fields(T& record, Visitor visit) {
     visit("has_had_clones", record.has_had_clones);
     visit("reclaim_request_count", record.reclaim_request_count);
     visit("snapshot_attachments", record.snapshot_attachments);
+    visit("import", record.import);
   } else if constexpr (std::is_same_v<Record, DiskRecord>) {
     visit("id", Hexadecimal{record.id});
     visit("name", record.name);

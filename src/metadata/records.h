@@ -28,6 +28,9 @@ struct AttachmentRecord {
   std::string buffer_location;
   // Set while the agent has stopped serving and has saved everything, up to this epoch.
   std::optional<uint64_t> stopped_epoch;
+  std::string export_alias;  // If not empty, a second NBD export name.
+  // Nonzero for the attachment of an import, export or evacuation, which has no NBD endpoint.
+  uint64_t transfer_id = 0;
   bool operator==(const AttachmentRecord&) const = default;
 };
 
@@ -54,6 +57,17 @@ struct SnapshotAttachmentRecord {
 // The name under which a deleted volume remains while clones read its extents. No user can choose
 // it.
 std::string get_retired_name(VolumeId volume_id);
+
+// The latest import into a volume. Snapshot ids are those of the source, and 0 means none.
+struct ImportRecord {
+  uint64_t transfer_id = 0;  // Until it is complete, only this transfer may attach the volume.
+  uint64_t base_snapshot_id = 0;
+  uint64_t snapshot_id = 0;
+  bool complete = false;  // All of its data is saved.
+  // Of the first attachment that may have changed the content since then.
+  std::optional<Generation> writer_generation;
+  bool operator==(const ImportRecord&) const = default;
+};
 
 // Generation and membership share one key, so that every read and change covers both.
 struct VolumeRecord {
@@ -84,9 +98,12 @@ struct VolumeRecord {
   // Nonzero while the controller must see to it that space is freed. Each request increments it.
   uint64_t reclaim_request_count = 0;
   std::vector<SnapshotAttachmentRecord> snapshot_attachments;
+  std::optional<ImportRecord> import;
   bool operator==(const VolumeRecord&) const = default;
 
   bool is_retired() const { return name == get_retired_name(id); }
+  // The content is then incomplete.
+  bool is_importing() const { return import && !import->complete; }
   // A lost attachment does not count.
   bool is_attached() const { return attachment && !attachment->lost; }
   // Returns no value unless `attachment_id` is in `ended_attachments`.

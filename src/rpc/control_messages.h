@@ -37,7 +37,11 @@ struct AttachVolumeRequest {
   std::string name;
   bool force = false;
   uint32_t max_connections = 1;
-  FIRN_FIELDS(name, force, max_connections)
+  std::string export_alias;  // See AttachmentRecord.
+  uint64_t transfer_id = 0;  // Likewise.
+  // If set, `force` replaces no other attachment.
+  std::optional<AttachmentId> replaced_attachment_id;
+  FIRN_FIELDS(name, force, max_connections, export_alias, transfer_id, replaced_attachment_id)
 };
 
 // Saves every acknowledged write, then ends the attachment. `force` disconnects clients. An
@@ -77,6 +81,7 @@ struct VolumeStatus {
   std::vector<ByteRange> unreadable_ranges;  // Reads that found no valid copy.
   // Counters since the agent attached or resumed the volume. Bytes are per replica.
   uint64_t written_bytes = 0;
+  uint64_t zeroed_bytes = 0;
   uint64_t appended_bytes = 0;
   uint64_t relayed_bytes = 0;
   uint64_t cleaned_bytes = 0;
@@ -95,7 +100,7 @@ struct VolumeStatus {
   bool map_counting = false;  // Until it is false, `live_bytes` is an estimate.
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
-              connection_count, whole_column_count, unreadable_ranges, written_bytes,
+              connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
               appended_bytes, cleaned_bytes, checkpoint_count, redirect_count, hedged_read_count,
               checkpoint_running, cleaner_running, compacted_bytes, durability_lag_buckets,
               durability_lag_max_seconds, relayed_bytes, map_memory_bytes, buffer_memory_bytes,
@@ -141,7 +146,8 @@ struct ReloadVolumeRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ReloadVolume;
   using Reply = EmptyReply;
   std::string name;
-  FIRN_FIELDS(name)
+  bool disconnect_clients = false;  // NBD states the size only in the handshake.
+  FIRN_FIELDS(name, disconnect_clients)
 };
 
 // Copies what is readable of `name`, which must not have a live attachment, to the existing, empty
@@ -169,7 +175,8 @@ struct CreateVolumeRequest {
   FlushMode flush_mode = FlushMode::Fast;
   std::optional<CloneOrigin> origin;  // Makes a clone, at least as large as the snapshot.
   RateLimits rate_limits;
-  FIRN_FIELDS(name, size_bytes, stripe_width, flush_mode, origin, rate_limits)
+  bool importing = false;  // The new volume has VolumeRecord::is_importing().
+  FIRN_FIELDS(name, size_bytes, stripe_width, flush_mode, origin, rate_limits, importing)
 };
 
 struct DeleteVolumeRequest {

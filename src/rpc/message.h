@@ -56,6 +56,9 @@ enum class RpcMethod : uint16_t {
   ListChangedRanges,
   AttachSnapshot,
   DetachSnapshot,
+  ListVolumeRanges = 92,
+  ReadVolumeChunk,
+  WriteVolumeChunk,
   // Agent, for live migration.
   OpenIncoming = 72,
   ForwardRead,

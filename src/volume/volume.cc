@@ -232,6 +232,7 @@ void Volume::append_operation(OperationPiece operation, ByteSpan payload, TimePo
     log_->append(std::move(buffered), now);
   }
   written_bytes_ += payload.size();
+  zeroed_bytes_ += operation.sector_count * kSectorBytes - payload.size();
 }
 
 Task<Result<void>> Volume::sync() {
@@ -341,6 +342,7 @@ VolumeStatus Volume::get_status() const {
       .stored_bytes = store_.extents.get_stored_bytes(),
       .unreadable_ranges = unreadable_ranges_,
       .written_bytes = written_bytes_,
+      .zeroed_bytes = zeroed_bytes_,
       .appended_bytes = store_.writer.get_appended_bytes(),
       .relayed_bytes = store_.writer.get_relayed_bytes(),
       .cleaned_bytes = maintenance_->get_cleaner().get_cleaned_bytes(),

@@ -1,23 +1,26 @@
 """A Linux guest under QEMU whose disk is an NBD export."""
 
 import contextlib
+import fcntl
 import re
 import shutil
 import subprocess
 import tempfile
 import urllib.parse
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Sequence
 
 from support.block_io import run_tool
 from support.command_line import REPOSITORY_DIRECTORY
 
-_CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/test-guest"
+KERNEL_ARGUMENTS = "console=ttyS0 loglevel=1 panic=-1 mitigations=off"
+_MODULE_NAMES = ["virtio_pci", "virtio_blk", "crc32c_generic", "ext4"]
+_CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/test-guest" / "-".join(_MODULE_NAMES)
 _RECONNECT_SECONDS = 20
 
 
 def _download_kernel(directory: Path) -> None:
-    """Extracts Debian's kernel image and its virtio modules to `directory`."""
+    """Extracts Debian's kernel image and _MODULE_NAMES to `directory`."""
     dependencies = run_tool("apt-cache", "depends", "linux-image-amd64")
     package = re.findall(r"Depends: (linux-image\S+)", dependencies)[0]
     with tempfile.TemporaryDirectory() as temporary_name:
@@ -27,8 +30,7 @@ def _download_kernel(directory: Path) -> None:
         version = next((root / "lib/modules").iterdir()).name
         run_tool("/sbin/depmod", "-b", root, version)
         listing = run_tool(
-            "/sbin/modprobe", "-d", root, "-S", version, "--show-depends", "-a", "virtio_pci",
-            "virtio_blk",
+            "/sbin/modprobe", "-d", root, "-S", version, "--show-depends", "-a", *_MODULE_NAMES
         )
         paths = [Path(path) for path in dict.fromkeys(re.findall(r"insmod (\S+)", listing))]
         (directory / "modules").mkdir(parents=True, exist_ok=True)
@@ -38,42 +40,67 @@ def _download_kernel(directory: Path) -> None:
         shutil.copy(root / f"boot/vmlinuz-{version}", directory / "vmlinuz")
 
 
-def _build_initrd(directory: Path) -> Path:
+def build_boot_files(
+    directory: Path, job_name: str, program_names: Sequence[str] = ()
+) -> tuple[Path, Path]:
+    """Returns a kernel and an initrd in `directory` that run the script `job_name`.
+
+    The guest has BusyBox and the host's programs `program_names`.
+    """
+    _CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with (_CACHE_DIRECTORY / "lock").open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not (_CACHE_DIRECTORY / "vmlinuz").exists():
+            _download_kernel(_CACHE_DIRECTORY)
     root = directory / "initrd"
     shutil.copytree(_CACHE_DIRECTORY / "modules", root / "modules")
-    (root / "dev").mkdir()
     (root / "bin").mkdir()
     shutil.copy("/bin/busybox", root / "bin")
+    for program in (f"/usr/bin/{name}" for name in program_names):
+        for path in [program, *re.findall(r"(/\S+) \(0x", run_tool("ldd", program))]:
+            (root / path[1:]).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(path, root / path[1:])
+    shutil.copy(Path(__file__).with_name(job_name), root / "job")
     shutil.copy(Path(__file__).with_name("guest_init.sh"), root / "init")
     (root / "init").chmod(0o755)
     names = "".join(f"{path.relative_to(root)}\n" for path in sorted(root.rglob("*")))
     with (directory / "initrd.cpio").open("wb") as archive:
         command = ["cpio", "--create", "--format=newc", "--quiet"]
         subprocess.run(command, cwd=root, input=names.encode(), stdout=archive, check=True)
-    return directory / "initrd.cpio"
+    shutil.rmtree(root)
+    return Path(shutil.copy(_CACHE_DIRECTORY / "vmlinuz", directory)), directory / "initrd.cpio"
 
 
 @contextlib.contextmanager
-def run_guest(uri: str, directory: Path) -> Iterator[Path]:
-    """Runs guest_init.sh. Yields the path of the console output."""
-    if not (_CACHE_DIRECTORY / "vmlinuz").exists():
-        _download_kernel(_CACHE_DIRECTORY)
-    parts = urllib.parse.urlsplit(uri)
-    socket_path = urllib.parse.parse_qs(parts.query)["socket"][0]
-    export_name = urllib.parse.unquote(parts.path[1:])
-    console_path = directory / "console.log"
+def run_qemu(
+    boot_files: tuple[Path, Path], console_path: Path, arguments: Sequence[str]
+) -> Iterator[None]:
+    """Ends with SIGKILL, which is a power loss of the guest."""
     console_path.touch()
     command = [
         "qemu-system-x86_64", "-accel", "tcg", "-m", "256M", "-nodefaults", "-nic", "none",
         "-display", "none", "-no-reboot", "-serial", f"file:{console_path}",
-        "-kernel", str(_CACHE_DIRECTORY / "vmlinuz"), "-initrd", str(_build_initrd(directory)),
-        "-append", "console=ttyS0 loglevel=1 panic=-1 mitigations=off",
+        "-kernel", str(boot_files[0]), "-initrd", str(boot_files[1]), "-append", KERNEL_ARGUMENTS,
+        *arguments,
+    ]
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL) as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+@contextlib.contextmanager
+def run_guest(uri: str, directory: Path) -> Iterator[Path]:
+    """Runs guest_blocks.sh, which sees I/O errors. Yields the path of the console output."""
+    parts = urllib.parse.urlsplit(uri)
+    socket_path = urllib.parse.parse_qs(parts.query)["socket"][0]
+    export_name = urllib.parse.unquote(parts.path[1:])
+    arguments = [
         "-blockdev", f"driver=nbd,node-name=disk,server.type=unix,server.path={socket_path},"
         f"export={export_name},reconnect-delay={_RECONNECT_SECONDS}",
         "-device", "virtio-blk-pci,drive=disk,werror=report,rerror=report",
     ]
-    with subprocess.Popen(command, stdin=subprocess.DEVNULL) as process:
-        try:
-            yield console_path
-        finally:
-            process.kill()
+    console_path = directory / "console.log"
+    with run_qemu(build_boot_files(directory, "guest_blocks.sh"), console_path, arguments):
+        yield console_path

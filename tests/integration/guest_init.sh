@@ -1,23 +1,10 @@
 #!/bin/busybox sh
 # shellcheck shell=dash
-# The init process of the test guest. Appends numbered blocks to /dev/vda, and after each one reads
-# back all that it wrote. Prints one line for each attempt.
+# The init process of the test guest. Runs /job once /dev/vda exists.
 /bin/busybox --install -s /bin
+export PATH=/bin:/usr/bin
+mkdir -p /dev /mnt /tmp
 mount -t devtmpfs devtmpfs /dev
-while read -r module; do insmod "/modules/$module"; done < /modules/order
+while read -r module; do insmod "/modules/$module" 2> /dev/null; done < /modules/order
 while [ ! -b /dev/vda ]; do sleep 0.1; done
-
-block_count=0
-while true; do
-  printf '%4095d\n' "$block_count" > /block
-  if dd if=/block of=/dev/vda bs=4096 seek="$block_count" oflag=direct conv=fsync 2> /dev/null &&
-    dd if=/dev/vda of=/actual bs=$((4096 * (block_count + 1))) count=1 iflag=direct 2> /dev/null
-  then
-    cat /block >> /expected
-    block_count=$((block_count + 1))
-    if cmp -s /expected /actual; then echo "VERIFIED $block_count"; else echo "MISMATCH"; fi
-  else
-    echo "IO_ERROR"
-    sleep 0.5
-  fi
-done
+exec sh /job

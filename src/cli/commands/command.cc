@@ -50,7 +50,10 @@ const char* format_error_code(ErrorCode code) {
 
 void set_action(CLI::App& command, CommandContext& context,
                 std::function<Result<CommandOutput>()> action) {
-  command.callback([&context, action = std::move(action)] {
+  command.callback([&command, &context, action = std::move(action)] {
+    if (!command.get_subcommands().empty()) {
+      return;
+    }
     const Result<CommandOutput> output = action();
     if (!output) {
       report_error(context, output.error());

@@ -22,7 +22,8 @@ struct CommandOutput {
   int exit_status = 0;
 };
 
-// Runs `action` when `command` is selected, prints its result and sets the exit status.
+// Runs `action` when `command` is selected without a subcommand, prints its result and sets the
+// exit status.
 void set_action(CLI::App& command, CommandContext& context,
                 std::function<Result<CommandOutput>()> action);
 
@@ -41,6 +42,9 @@ void add_setup_commands(CLI::App& cluster, CommandContext& context);
 void add_cluster_commands(CLI::App& app, CommandContext& context);
 void add_daemon_commands(CLI::App& app, CommandContext& context);
 void add_dev_commands(CLI::App& app, CommandContext& context);
+// Extends the `agent` command of add_daemon_commands.
+void add_evacuate_command(CLI::App& app, CommandContext& context);
+void add_transfer_commands(CLI::App& volume_group, CommandContext& context);
 void add_volume_commands(CLI::App& app, CommandContext& context);
 
 }  // namespace firn

@@ -6,14 +6,12 @@
 #include "cli/commands/rate_limit_options.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/reports.h"
+#include "cli/support/guest_config.h"
 #include "controller/volume_size.h"
 #include "rpc/migration_messages.h"
 
 namespace firn {
 namespace {
-
-// How long an attach is repeated while the agent starts.
-constexpr Duration kAgentStartTimeout = 3s;
 
 // Each subcommand uses some of these.
 struct VolumeArguments {
@@ -26,10 +24,14 @@ struct VolumeArguments {
   std::optional<std::string> source_id;
   std::string agent_name;
   uint32_t max_connections = 1;
+  std::string export_alias;
+  std::string output_format = "text";
+  std::string disk_target = "vda";
   std::optional<std::string> attachment_id;
   std::optional<std::string> epoch;
   std::optional<std::string> timeout;
   bool force = false;
+  bool disconnect_clients = false;
   bool assume_yes = false;
 };
 
@@ -80,22 +82,15 @@ CommandTask run_create(ClusterClient& client, const VolumeArguments& arguments) 
 
 CommandTask run_attach(ClusterClient& client, const VolumeArguments& arguments) {
   const std::string agent_name = get_agent_name(client, arguments);
-  const AttachVolumeRequest request{arguments.name, arguments.force, arguments.max_connections};
+  const AttachVolumeRequest request{arguments.name, arguments.force, arguments.max_connections,
+                                    arguments.export_alias};
   const auto source_id = parse_optional_id(arguments.source_id);
   FIRN_CO_RETURN_IF_ERROR(source_id);
   const OpenIncomingRequest incoming_request{arguments.name, source_id->value_or(0),
                                              arguments.max_connections};
-  const auto attempt = [&] {
-    return *source_id ? call_agent(client, agent_name, request.name, incoming_request)
-                      : call_agent(client, agent_name, request.name, request);
-  };
-  const auto reply = co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
-  if (!reply && is_transient(reply.error())) {
-    co_return make_error(reply.error().code,
-                         "{}; check that the agent runs and what `firn status` reports, then "
-                         "repeat the command",
-                         reply.error().message);
-  }
+  auto task = *source_id ? attach_volume(client, agent_name, incoming_request)
+                         : attach_volume(client, agent_name, request);
+  const auto reply = co_await task;
   FIRN_CO_RETURN_IF_ERROR(reply);
   Json document = {{"uri", format_nbd_uri(reply->export_name, reply->socket_path)},
                    {"agent", agent_name},
@@ -109,7 +104,24 @@ CommandTask run_attach(ClusterClient& client, const VolumeArguments& arguments) 
   CommandOutput output = make_field_output(document);
   output.json["socket_path"] = reply->socket_path;
   output.json["export_name"] = reply->export_name;
+  const GuestDisk disk{reply->export_name, reply->socket_path};
+  const auto qemu_arguments =
+      format_qemu_arguments(disk, "firn-" + format_id(reply->attachment_id));
+  output.json["qemu_arguments"] = qemu_arguments;
+  output.json["libvirt_xml"] = format_libvirt_disk(disk, arguments.disk_target);
+  if (arguments.output_format == "qemu") {
+    output.text = format_shell_words(qemu_arguments) + "\n";
+  } else if (arguments.output_format == "libvirt") {
+    output.text = output.json["libvirt_xml"];
+  }
   co_return output;
+}
+
+CommandTask run_libvirt_xml(ClusterClient& client, const VolumeArguments& arguments) {
+  const auto record = co_await get_volume(*client.metadata, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  const std::string xml = format_libvirt_disk(get_hook_disk(record->name), arguments.disk_target);
+  co_return CommandOutput{{{"name", record->name}, {"libvirt_xml", xml}}, xml};
 }
 
 CommandTask run_detach(ClusterClient& client, const VolumeArguments& arguments) {
@@ -120,6 +132,10 @@ CommandTask run_detach(ClusterClient& client, const VolumeArguments& arguments) 
   FIRN_CO_RETURN_IF_ERROR(attachment);
   CommandOutput output{{{"name", arguments.name}, {"state", "detached"}, {"was_lost", false}},
                        fmt::format("Volume '{}' was not attached.\n", arguments.name)};
+  if (!*attachment && *attachment_id) {
+    output.text = fmt::format("Attachment {} of volume '{}' had already ended.\n",
+                              format_id(**attachment_id), arguments.name);
+  }
   if (*attachment) {
     output.json["was_lost"] = (*attachment)->lost;
     output.text =
@@ -152,13 +168,22 @@ CommandTask run_status(ClusterClient& client, const VolumeArguments& arguments) 
   co_return CommandOutput{*document, format_fields(fields)};
 }
 
-CommandTask run_list(ClusterClient& client, const VolumeArguments& /*arguments*/) {
-  const auto volumes = co_await report_volumes(client);
+CommandTask run_list(ClusterClient& client, const VolumeArguments& arguments) {
+  if (!arguments.agent_name.empty()) {
+    const auto address = co_await find_agent_address(client, arguments.agent_name, "");
+    FIRN_CO_RETURN_IF_ERROR(address);
+  }
+  auto volumes = co_await report_volumes(client);
   FIRN_CO_RETURN_IF_ERROR(volumes);
+  std::erase_if(volumes->get_ref<Json::array_t&>(), [&](const Json& volume) {
+    return !arguments.agent_name.empty() && volume["agent"] != arguments.agent_name;
+  });
   Json rows = *volumes;
   for (Json& row : rows) {
     if (row["lifecycle"] != "ready") {
       row["state"] = row["lifecycle"];
+    } else if (row["importing"] == true) {
+      row["state"] = "importing";
     } else if (!row["status_error"].is_null()) {
       row["state"] = "attached (no status from the agent)";
     }
@@ -199,9 +224,10 @@ CommandTask run_wait(ClusterClient& client, const VolumeArguments& arguments) {
 }
 
 // Makes the attachment of `record`, if any, adopt the stored `setting`.
-CommandTask reload_attachment(ClusterClient& client, VolumeRecord record, std::string setting) {
+CommandTask reload_attachment(ClusterClient& client, VolumeRecord record, std::string setting,
+                              bool disconnect_clients = false) {
   if (record.is_attached()) {
-    const ReloadVolumeRequest request{record.name};
+    const ReloadVolumeRequest request{record.name, disconnect_clients};
     const auto attempt = [&] {
       return call_agent(client, record.attachment->agent_name, request.name, request);
     };
@@ -222,7 +248,7 @@ CommandTask run_resize(ClusterClient& client, const VolumeArguments& arguments) 
   const auto record = co_await resize_volume(*client.metadata, arguments.name, *size_bytes);
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::string setting = fmt::format("size_bytes={}", *size_bytes);
-  co_return co_await reload_attachment(client, *record, setting);
+  co_return co_await reload_attachment(client, *record, setting, arguments.disconnect_clients);
 }
 
 CommandTask run_set(ClusterClient& client, const VolumeArguments& arguments) {
@@ -337,6 +363,9 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
     command->add_option("--timeout", arguments->timeout, "Fail after this time, such as 10s");
     return command->add_option("--attachment", arguments->attachment_id, "The attachment's id");
   };
+  const auto add_disk_target = [&](CLI::App* command) {
+    command->add_option("--target", arguments->disk_target, "Device in the XML (default: vda)");
+  };
   const auto positive = CLI::Range(1, 65535);
 
   CLI::App* command = add_command("create", "Create a thin volume", run_create);
@@ -355,14 +384,22 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       ->excludes("--force");
   command->add_option("--max-connections", arguments->max_connections, "NBD clients (default: 1)")
       ->check(positive);
+  command->add_option("--export-alias", arguments->export_alias, "A second NBD export name")
+      ->excludes("--migrate-from");
+  command->add_option("--format", arguments->output_format, "Print QEMU arguments or disk XML")
+      ->check(CLI::IsMember({"text", "qemu", "libvirt"}));
+  add_disk_target(command);
+  add_disk_target(
+      add_command("libvirt-xml", "Print disk XML for the libvirt hook", run_libvirt_xml));
 
   command = add_command("detach", "Save every acknowledged write and stop serving", run_detach);
   command->add_flag("--force", arguments->force, "Disconnect clients");
   command->add_option("--attachment", arguments->attachment_id,
                       "End only the attachment with this id, if it has not ended");
   add_command("status", "Show the attachment, durability and space of a volume", run_status);
-  set_cluster_action(*group.add_subcommand("list", "List all volumes"), context, arguments,
-                     run_list);
+  command = group.add_subcommand("list", "List volumes");
+  command->add_option("--agent", arguments->agent_name, "Only those attached to this agent");
+  set_cluster_action(*command, context, arguments, run_list);
   add_wait_options(add_command("sync", "Wait until every acknowledged write is saved", run_wait));
 
   command = add_command("wait", "Wait until an epoch is durable", run_wait);
@@ -370,11 +407,14 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
   command->add_option("--epoch", arguments->epoch, "An epoch of that attachment")->required();
 
   add_settings(add_command("set", "Change the settings of a volume", run_set));
-  add_command("resize", "Grow a volume; the added range reads as zeros", run_resize)
-      ->add_option("--size", arguments->size, "The new size, such as 1T")
-      ->required();
+  command = add_command("resize", "Grow a volume; the added range reads as zeros", run_resize);
+  command->add_option("--size", arguments->size, "The new size, such as 1T")->required();
+  command->add_flag("--reconnect", arguments->disconnect_clients,
+                    "Close NBD connections, so that QEMU reconnects and sees the new size");
   add_command("delete", "Destroy a detached volume", run_delete)
       ->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+
+  add_transfer_commands(group, context);
 
   command = add_command("salvage", "Copy what is readable to a new volume", run_salvage);
   command->add_option("NEW", arguments->destination_name, "Name of the new volume")->required();

@@ -9,6 +9,9 @@
 
 namespace firn {
 
+// How long a request is repeated while the agent starts.
+inline constexpr Duration kAgentStartTimeout = 3s;
+
 struct VolumeLocation {
   std::optional<VolumeRecord> record;  // Empty if only the local agent answered.
   std::optional<AttachmentRecord> attachment;
@@ -35,5 +38,18 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
 Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     ClusterClient& client, std::string name, bool force,
     std::optional<AttachmentId> attachment_id = {});
+
+// Sends `request` to `agent_name`, and repeats it while that agent starts.
+template <typename Request>
+Task<Result<AttachVolumeRequest::Reply>> attach_volume(ClusterClient& client,
+                                                       std::string agent_name, Request request) {
+  const auto attempt = [&] { return call_agent(client, agent_name, request.name, request); };
+  auto reply = co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
+  if (!reply && is_transient(reply.error())) {
+    reply.error().message +=
+        "; check that the agent runs and what `firn status` reports, then repeat the command";
+  }
+  co_return reply;
+}
 
 }  // namespace firn

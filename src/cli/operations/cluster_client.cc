@@ -1,6 +1,7 @@
 #include "cli/operations/cluster_client.h"
 
 #include "cli/config/cluster_key.h"
+#include "metadata/agent_address.h"
 
 namespace firn {
 
@@ -18,23 +19,9 @@ Result<ClusterClient> ClusterClient::create(const Path& config_path) {
                        std::move(rpc)};
 }
 
-bool is_transient(const Error& error) {
-  return error.code == ErrorCode::Unavailable || error.code == ErrorCode::Timeout ||
-         error.code == ErrorCode::Busy;
-}
-
 Task<Result<std::string>> find_agent_address(ClusterClient& client, std::string agent_name,
                                              std::string volume_name) {
-  const auto agent = co_await find_record<AgentRecord>(*client.metadata, agent_name);
-  FIRN_CO_RETURN_IF_ERROR(agent);
-  if (!*agent || (*agent)->shard_addresses.empty()) {
-    co_return make_error(ErrorCode::NotFound,
-                         "no agent named '{}' is registered; start `firn agent`, or select an "
-                         "agent with --agent",
-                         agent_name);
-  }
-  const std::vector<std::string>& addresses = (*agent)->shard_addresses;
-  co_return addresses[get_shard_index(volume_name, addresses.size())];
+  return find_agent_address(*client.metadata, std::move(agent_name), std::move(volume_name));
 }
 
 Task<Result<std::string>> find_controller_address(ClusterClient& client) {

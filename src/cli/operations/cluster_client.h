@@ -8,6 +8,7 @@
 #include "cli/config/config.h"
 #include "metadata/record_store.h"
 #include "rpc/rpc_client.h"
+#include "rpc/transient_error.h"
 #include "runtime/uring/uring_runtime.h"
 
 namespace firn {
@@ -26,9 +27,6 @@ struct ClusterClient {
   std::unique_ptr<MetadataStore> metadata;
   std::unique_ptr<RpcClient> rpc;
 };
-
-// Returns true if repeating the request may succeed without any action by the user.
-bool is_transient(const Error& error);
 
 // Repeats `attempt`, which returns Task<Result<T>>, after each transient error within `timeout`.
 template <typename Attempt>

@@ -231,6 +231,7 @@ Json describe_volume_settings(const VolumeRecord& record) {
       {"name", record.name},
       {"id", format_id(record.id)},
       {"lifecycle", format_lifecycle(record.lifecycle)},
+      {"importing", record.is_importing()},
       {"size_bytes", record.size_bytes},
       {"stripe_width", record.stripe_width},
       {"column_count", record.columns.size()},

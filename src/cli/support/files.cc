@@ -36,22 +36,6 @@ Result<Descriptor> write_temporary_file(const Path& path, std::string_view conte
   return file;
 }
 
-Result<void> commit_temporary_file(const Descriptor& file, const Path& path, SyncMode sync_mode) {
-  if ((sync_mode == SyncMode::Synced && ::fsync(file.get()) != 0) ||
-      ::rename(get_temporary_path(path).c_str(), path.c_str()) != 0) {
-    return make_file_error("write", path, errno);
-  }
-  if (sync_mode == SyncMode::Unsynced) {
-    return {};
-  }
-  const auto directory = open_file(make_absolute(path).parent_path(), O_RDONLY | O_DIRECTORY);
-  FIRN_RETURN_IF_ERROR(directory);
-  if (::fsync(directory->get()) != 0) {
-    return make_file_error("sync the directory of", path, errno);
-  }
-  return {};
-}
-
 Result<void> copy_sparse_file(const Path& source_path, const Path& destination_path) {
   const auto source = open_file(source_path, O_RDONLY);
   FIRN_RETURN_IF_ERROR(source);
@@ -71,7 +55,7 @@ Result<void> copy_sparse_file(const Path& source_path, const Path& destination_p
   if (errno != ENXIO) {
     return make_file_error("read", source_path, errno);
   }
-  return commit_temporary_file(*destination, destination_path, SyncMode::Synced);
+  return commit_file(*destination, get_temporary_path(destination_path), destination_path);
 }
 
 }  // namespace
@@ -119,7 +103,24 @@ Result<void> write_file(const Path& path, std::string_view content, mode_t mode,
                         SyncMode sync_mode) {
   const auto file = write_temporary_file(path, content, mode);
   FIRN_RETURN_IF_ERROR(file);
-  return commit_temporary_file(*file, path, sync_mode);
+  return commit_file(*file, get_temporary_path(path), path, sync_mode);
+}
+
+Result<void> commit_file(const Descriptor& file, const Path& temporary_path, const Path& path,
+                         SyncMode sync_mode) {
+  if ((sync_mode == SyncMode::Synced && ::fsync(file.get()) != 0) ||
+      ::rename(temporary_path.c_str(), path.c_str()) != 0) {
+    return make_file_error("write", path, errno);
+  }
+  if (sync_mode == SyncMode::Unsynced) {
+    return {};
+  }
+  const auto directory = open_file(make_absolute(path).parent_path(), O_RDONLY | O_DIRECTORY);
+  FIRN_RETURN_IF_ERROR(directory);
+  if (::fsync(directory->get()) != 0) {
+    return make_file_error("sync the directory of", path, errno);
+  }
+  return {};
 }
 
 Result<void> write_private_file(const Path& path, std::string_view content) {
@@ -131,7 +132,7 @@ Result<void> write_private_file(const Path& path, std::string_view content) {
                            ::fchown(file->get(), status.st_uid, status.st_gid) != 0)) {
     return make_file_error("set the owner of", path, errno);
   }
-  return commit_temporary_file(*file, path, SyncMode::Synced);
+  return commit_file(*file, get_temporary_path(path), path);
 }
 
 bool path_exists(const Path& path) {

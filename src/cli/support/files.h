@@ -44,6 +44,9 @@ Result<void> write_file(const Path& path, std::string_view content, mode_t mode 
 // Like write_file with mode 0600. For root, the file gets the owner of the file that it replaces,
 // or else of its directory, so that an unprivileged daemon can read it.
 Result<void> write_private_file(const Path& path, std::string_view content);
+// Renames `temporary_path`, which is open as `file`, to `path`.
+Result<void> commit_file(const Descriptor& file, const Path& temporary_path, const Path& path,
+                         SyncMode sync_mode = SyncMode::Synced);
 bool path_exists(const Path& path);
 Path make_absolute(const Path& path);
 // Creates missing parents too. `mode` applies only to a newly created last component.

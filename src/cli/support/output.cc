@@ -96,7 +96,10 @@ std::string format_nbd_uri(std::string_view export_name, std::string_view socket
 }
 
 std::string quote_shell_word(std::string_view text) {
-  if (!text.empty() && std::ranges::all_of(text, is_unreserved_or_slash)) {
+  const auto is_literal = [](char character) {
+    return is_unreserved_or_slash(character) || character == ',' || character == '=';
+  };
+  if (!text.empty() && std::ranges::all_of(text, is_literal)) {
     return std::string(text);
   }
   return "'" + absl::StrReplaceAll(std::string(text), {{"'", "'\\''"}}) + "'";

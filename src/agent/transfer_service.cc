@@ -1,0 +1,151 @@
+#include "agent/transfer_service.h"
+
+#include "base/checksum.h"
+#include "rpc/transfer_messages.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kOperationsInFlightMax = 32;
+// Per range listing and per zeroing.
+constexpr uint64_t kOperationBytesMax = 4 * kGiB - kMiB;
+constexpr size_t kListingQueryCountMax = 64;
+
+// Returns the volume of a transfer's attachment, and keeps that attachment alive.
+Result<std::shared_ptr<BlockDevice>> find_transfer_volume(const AttachmentManager& attachments,
+                                                          const std::string& name,
+                                                          AttachmentId attachment_id) {
+  const auto attachment = attachments.find_attachment(name, attachment_id);
+  FIRN_RETURN_IF_ERROR(attachment);
+  if ((*attachment)->get_record().transfer_id == 0) {
+    return make_error(ErrorCode::Conflict, "attachment {} of volume {} belongs to no transfer",
+                      format_id(attachment_id), name);
+  }
+  if (!(*attachment)->is_serving()) {
+    return make_error(ErrorCode::Unavailable, "volume {} has stopped serving", name);
+  }
+  return std::shared_ptr<BlockDevice>(*attachment, &(*attachment)->get_volume());
+}
+
+// Returns the part of `data` that belongs to each of `ranges`.
+std::vector<Buffer> split_data(const std::vector<ChangedRange>& ranges, Buffer data) {
+  std::vector<Buffer> parts;
+  for (const ChangedRange& range : ranges) {
+    parts.push_back(data.slice(0, range.allocated ? range.size : 0));
+    data = data.slice(parts.back().size());
+  }
+  return parts;
+}
+
+Task<Result<ListVolumeRangesRequest::Reply>> list_allocated_ranges(BlockDevice& device,
+                                                                   uint64_t offset) {
+  ListVolumeRangesRequest::Reply reply;
+  for (size_t query_count = 0; query_count < kListingQueryCountMax && offset < device.get_size() &&
+                               reply.ranges.size() < kChunkRangeCountMax;
+       ++query_count) {
+    const auto runs = co_await device.get_allocation(
+        offset, std::min(device.get_size() - offset, kOperationBytesMax));
+    FIRN_CO_RETURN_IF_ERROR(runs);
+    for (const AllocationRun& run : *runs) {
+      if (run.allocated) {
+        reply.ranges.push_back({offset, run.size, true});
+      }
+      offset += run.size;
+    }
+  }
+  reply.end_offset = offset;
+  co_return reply;
+}
+
+Task<Result<void>> write_range(BlockDevice& device, ChangedRange range, Buffer data) {
+  if (range.allocated) {
+    co_return co_await device.write(range.offset, std::move(data), false);
+  }
+  for (uint64_t position = 0; position < range.size; position += kOperationBytesMax) {
+    const Result<void> zeroed = co_await device.write_zeroes(
+        range.offset + position, std::min(range.size - position, kOperationBytesMax), false);
+    FIRN_CO_RETURN_IF_ERROR(zeroed);
+  }
+  co_return Result<void>();
+}
+
+struct TransferService {
+  Task<Result<std::shared_ptr<BlockDevice>>> open_source(ExportSource source) const {
+    co_return find_transfer_volume(attachments, source.volume_name, source.attachment_id);
+  }
+
+  Task<Result<ListVolumeRangesRequest::Reply>> list_ranges(ListVolumeRangesRequest request) const {
+    const auto device = co_await open_source(request.source);
+    FIRN_CO_RETURN_IF_ERROR(device);
+    if (request.offset >= (*device)->get_size() || request.offset % kSectorBytes != 0) {
+      co_return make_error(ErrorCode::InvalidArgument, "offset={} is no sector of volume {}",
+                           request.offset, request.source.volume_name);
+    }
+    co_return co_await list_allocated_ranges(**device, request.offset);
+  }
+
+  Task<Result<Message<ReadVolumeChunkRequest::Reply>>> read_chunk(
+      ReadVolumeChunkRequest request) const {
+    const auto device = co_await open_source(request.source);
+    FIRN_CO_RETURN_IF_ERROR(device);
+    const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
+    FIRN_CO_RETURN_IF_ERROR(data_bytes);
+    std::erase_if(request.ranges, [](const ChangedRange& range) { return !range.allocated; });
+    BufferChain parts(request.ranges.size());
+    const auto read_range = [&](size_t index) -> Task<Result<void>> {
+      const ChangedRange& range = request.ranges[index];
+      Result<Buffer> content = co_await (*device)->read(range.offset, range.size);
+      FIRN_CO_RETURN_IF_ERROR(content);
+      parts[index] = std::move(*content);
+      co_return Result<void>();
+    };
+    const Result<void> result =
+        co_await run_in_parallel(parts.size(), kOperationsInFlightMax, read_range);
+    FIRN_CO_RETURN_IF_ERROR(result);
+    const Buffer data = parts.size() == 1 ? parts[0] : concatenate_buffers(parts);
+    Message<ReadVolumeChunkRequest::Reply> reply{{compute_checksum(data.get_span())}, data};
+    co_return reply;
+  }
+
+  Task<Result<Message<EmptyReply>>> write_chunk(WriteVolumeChunkRequest request,
+                                                Buffer data) const {
+    const auto device =
+        find_transfer_volume(attachments, request.volume_name, request.attachment_id);
+    FIRN_CO_RETURN_IF_ERROR(device);
+    const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
+    FIRN_CO_RETURN_IF_ERROR(data_bytes);
+    if (*data_bytes != data.size() || compute_checksum(data.get_span()) != request.data_checksum) {
+      co_return make_error(ErrorCode::Corrupt, "a chunk of {} bytes was damaged in transit",
+                           *data_bytes);
+    }
+    const std::vector<Buffer> parts = split_data(request.ranges, data);
+    const auto write_part = [&](size_t index) {
+      return write_range(**device, request.ranges[index], parts[index]);
+    };
+    const Result<void> result =
+        co_await run_in_parallel(parts.size(), kOperationsInFlightMax, write_part);
+    FIRN_CO_RETURN_IF_ERROR(result);
+    co_return Message<EmptyReply>();
+  }
+
+  AttachmentManager& attachments;
+};
+
+}  // namespace
+
+void add_transfer_handlers(RpcServer& server, AttachmentManager& attachments) {
+  const auto service = std::make_shared<TransferService>(attachments);
+  server.add_handler<ListVolumeRangesRequest>([service](ListVolumeRangesRequest request) {
+    return service->list_ranges(std::move(request));
+  });
+  server.add_payload_handler<ReadVolumeChunkRequest>(
+      [service](ReadVolumeChunkRequest request, const Buffer& /*payload*/) {
+        return service->read_chunk(std::move(request));
+      });
+  server.add_payload_handler<WriteVolumeChunkRequest>(
+      [service](WriteVolumeChunkRequest request, Buffer payload) {
+        return service->write_chunk(std::move(request), std::move(payload));
+      });
+}
+
+}  // namespace firn

@@ -1,0 +1,166 @@
+// `firn agent evacuate`: takes every volume from the agent of a dead hypervisor.
+#include <CLI/CLI.hpp>
+#include <algorithm>
+
+#include "cli/commands/cluster_action.h"
+#include "cli/operations/attachment.h"
+
+namespace firn {
+namespace {
+
+// A recovery mostly waits for the lease, so many can overlap.
+constexpr size_t kRecoveriesPerAgentMax = 64;
+
+struct EvacuateArguments {
+  std::string agent_name;
+  std::vector<std::string> destination_names;
+  bool force = false;
+  bool assume_yes = false;
+};
+
+// Returns those of `agent_names` that answer a request.
+Task<std::vector<std::string>> find_responding_agents(ClusterClient& client,
+                                                      std::vector<std::string> agent_names) {
+  const auto probe = [&](size_t index) -> Task<Result<void>> {
+    const auto address = co_await find_agent_address(client, agent_names[index], "");
+    bool has_responded = false;
+    if (address) {
+      const auto status = co_await get_volume_status(client, *address, "");
+      has_responded = has_error_code(status, ErrorCode::NotFound);
+    }
+    if (!has_responded) {
+      agent_names[index].clear();
+    }
+    co_return Result<void>();
+  };
+  co_await run_in_parallel(agent_names.size(), agent_names.size(), probe);
+  std::erase(agent_names, "");
+  co_return agent_names;
+}
+
+// Returns the agents that recover the volumes.
+Task<Result<std::vector<std::string>>> select_destinations(ClusterClient& client,
+                                                           const EvacuateArguments& arguments) {
+  std::vector<std::string> names = arguments.destination_names;
+  if (names.empty()) {
+    const auto agents = co_await list_records<AgentRecord>(*client.metadata);
+    FIRN_CO_RETURN_IF_ERROR(agents);
+    std::ranges::transform(*agents, std::back_inserter(names), &AgentRecord::name);
+  }
+  names.push_back(arguments.agent_name);
+  std::vector<std::string> responding = co_await find_responding_agents(client, names);
+  if (std::erase(responding, arguments.agent_name) != 0 && !arguments.force) {
+    co_return make_error(ErrorCode::Conflict,
+                         "agent '{}' responds, so its guests may be running; migrate or stop them, "
+                         "or pass --force to take their disks",
+                         arguments.agent_name);
+  }
+  for (const std::string& name : arguments.destination_names) {
+    if (std::ranges::count(responding, name) == 0) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "--to {}: expected another agent that is registered and responds", name);
+    }
+  }
+  if (responding.empty()) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "no other agent responds; start `firn agent` on any host of the cluster");
+  }
+  co_return responding;
+}
+
+// Adds the outcome to `row`. Leaves a volume alone that was attached elsewhere in the meantime.
+Task<Result<void>> evacuate_volume(ClusterClient& client, const VolumeRecord& volume,
+                                   std::string destination_name, bool keep_attached, Json& row) {
+  const AttachmentRecord& previous = *volume.attachment;
+  keep_attached = keep_attached && previous.transfer_id == 0;
+  AttachVolumeRequest request{.name = volume.name,
+                              .force = true,
+                              .max_connections = previous.max_connections,
+                              .export_alias = previous.export_alias,
+                              .replaced_attachment_id = previous.id};
+  if (!keep_attached) {
+    request.transfer_id = volume.is_importing() ? volume.import->transfer_id : previous.id;
+  }
+  const auto reply = co_await attach_volume(client, destination_name, request);
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  if (reply->recovered_epoch) {
+    row["recovered_epoch"] = *reply->recovered_epoch;
+    row["recovered_attachment_id"] = format_id(reply->recovered_attachment_id);
+  }
+  if (keep_attached) {
+    row["agent"] = destination_name;
+    row["attachment_id"] = format_id(reply->attachment_id);
+    row["uri"] = format_nbd_uri(reply->export_name, reply->socket_path);
+  } else {
+    const auto detached = co_await detach_volume(client, volume.name, true, reply->attachment_id);
+    FIRN_CO_RETURN_IF_ERROR(detached);
+  }
+  row["state"] = keep_attached ? "attached" : "detached";
+  co_return Result<void>();
+}
+
+Task<Result<CommandOutput>> run_evacuate(ClusterClient& client,
+                                         const EvacuateArguments& arguments) {
+  const auto agent = co_await find_record<AgentRecord>(*client.metadata, arguments.agent_name);
+  FIRN_CO_RETURN_IF_ERROR(agent);
+  if (!*agent) {
+    co_return make_error(ErrorCode::NotFound,
+                         "no agent named '{}' is registered; `firn volume list` shows the agents",
+                         arguments.agent_name);
+  }
+  auto volumes = co_await list_records<VolumeRecord>(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  std::erase_if(*volumes, [&](const VolumeRecord& volume) {
+    return !volume.attachment || volume.attachment->agent_name != arguments.agent_name;
+  });
+  CommandOutput output{{{"agent", arguments.agent_name}, {"volumes", Json::array()}},
+                       fmt::format("Agent '{}' has no volumes.\n", arguments.agent_name)};
+  if (volumes->empty()) {
+    co_return output;
+  }
+  const auto destinations = co_await select_destinations(client, arguments);
+  FIRN_CO_RETURN_IF_ERROR(destinations);
+  FIRN_CO_RETURN_IF_ERROR(confirm_action(
+      fmt::format("This fences the {} volume(s) of agent '{}' and destroys the writes that it has "
+                  "not saved. Its guests lose their disks.",
+                  volumes->size(), arguments.agent_name),
+      arguments.assume_yes));
+
+  Json rows(volumes->size(), Json::object());
+  const auto evacuate = [&](size_t index) -> Task<Result<void>> {
+    rows[index] = {{"name", (*volumes)[index].name}, {"state", "failed"}};
+    const Result<void> result = co_await evacuate_volume(
+        client, (*volumes)[index], (*destinations)[index % destinations->size()],
+        !arguments.destination_names.empty(), rows[index]);
+    if (!result) {
+      rows[index]["error"] = result.error().message;
+      fmt::print(stderr, "firn: volume '{}': {}\n", (*volumes)[index].name, result.error().message);
+      output.exit_status = 1;
+    }
+    co_return Result<void>();
+  };
+  co_await run_in_parallel(volumes->size(), kRecoveriesPerAgentMax * destinations->size(),
+                           evacuate);
+  output.json["volumes"] = rows;
+  output.text = format_table(rows, {"name", "state", "recovered_epoch", "agent", "uri"});
+  co_return output;
+}
+
+}  // namespace
+
+void add_evacuate_command(CLI::App& app, CommandContext& context) {
+  const auto arguments = std::make_shared<EvacuateArguments>();
+  CLI::App& command = *app.get_subcommand("agent")->add_subcommand(
+      "evacuate", "Recover and detach all volumes of a dead hypervisor");
+  command.add_option("AGENT", arguments->agent_name, "The agent of that hypervisor")->required();
+  command
+      .add_option("--to", arguments->destination_names,
+                  "Leave the volumes attached to these agents")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_flag("--force", arguments->force, "Proceed although the agent responds");
+  command.add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+  set_cluster_action(command, context, arguments, run_evacuate);
+}
+
+}  // namespace firn

@@ -1,0 +1,278 @@
+// `firn volume import` and `firn volume export`.
+#include <CLI/CLI.hpp>
+
+#include "base/quantities.h"
+#include "cli/commands/cluster_action.h"
+#include "cli/support/image_input.h"
+#include "cli/support/image_output.h"
+#include "cli/support/interruption.h"
+#include "cli/support/progress_bar.h"
+#include "controller/volume_size.h"
+#include "transfer/backup_stream.h"
+#include "transfer/volume_export.h"
+#include "transfer/volume_import.h"
+
+namespace firn {
+namespace {
+
+constexpr std::string_view kQcowMagic = "QFI\xfb";
+
+struct TransferArguments {
+  const CommandContext* context = nullptr;
+  std::string name;
+  std::string path;
+  std::string agent_name;
+  std::string format;
+  std::optional<std::string> size;
+  std::optional<std::string> base_snapshot_name;
+  uint32_t stripe_width = 0;
+  std::string flush_mode = "fast";
+  bool apply = false;
+  bool assume_base = false;
+  bool assume_yes = false;
+};
+
+using CommandTask = Task<Result<CommandOutput>>;
+
+TransferEnvironment make_environment(ClusterClient& client, const TransferArguments& arguments,
+                                     ProgressBar& progress_bar) {
+  catch_interruptions();
+  return {*client.runtime, *client.metadata, *client.rpc,
+          arguments.agent_name.empty() ? get_local_agent_name(client.config) : arguments.agent_name,
+          [&progress_bar](const TransferProgress& progress) {
+            progress_bar.update(progress.offset, progress.data_bytes);
+            return check_not_interrupted();
+          }};
+}
+
+CommandOutput describe_transfer(const TransferArguments& arguments, const ImageDescription& image,
+                                const TransferProgress& progress, double seconds) {
+  const auto describe_id = [](SnapshotId id) { return id == 0 ? Json() : Json(format_id(id)); };
+  const Json document = {{"name", arguments.name},
+                         {"size_bytes", image.size_bytes},
+                         {"data_bytes", progress.data_bytes},
+                         {"zeroed_bytes", progress.zeroed_bytes},
+                         {"snapshot_id", describe_id(image.snapshot_id)},
+                         {"base_snapshot_id", describe_id(image.base_snapshot_id)},
+                         {"seconds", seconds}};
+  return {document, format_fields(document)};
+}
+
+// A raw image is tenant data, so its first bytes never select another format.
+Result<ImageDescription> describe_raw_input(const ImageInput& input,
+                                            const TransferArguments& arguments) {
+  const bool is_backup = input.get_prefix() == BackupHeader::kFormat.magic;
+  if (arguments.format.empty() && (is_backup || input.get_prefix() == kQcowMagic)) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "'{}' looks like {}; if it is a raw image, pass --format raw", arguments.path,
+                      is_backup ? "a backup stream, which needs --apply"
+                                : "a qcow2 image, which needs `qemu-img convert -O raw`");
+  }
+  if (!arguments.size && !input.get_size()) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "the size of '{}' is unknown; pass its exact size as --size", arguments.path);
+  }
+  const uint64_t input_bytes = input.get_size().value_or(0);
+  const Result<uint64_t> size_bytes =
+      arguments.size ? parse_size(*arguments.size) : round_up(input_bytes, kSectorBytes);
+  FIRN_RETURN_IF_ERROR(size_bytes);
+  FIRN_RETURN_IF_ERROR(validate_volume_size(*size_bytes));
+  if (*size_bytes < input_bytes) {
+    return make_error(ErrorCode::InvalidArgument, "--size is {} bytes, but '{}' has {} bytes",
+                      *size_bytes, arguments.path, input_bytes);
+  }
+  return ImageDescription{.size_bytes = *size_bytes};
+}
+
+Result<BackupReader> open_backup(ImageInput& input, const TransferArguments& arguments) {
+  auto reader =
+      BackupReader::open([&input](std::span<uint8_t> bytes) { return input.read(bytes); });
+  if (!reader) {
+    return make_error(reader.error().code, "'{}' is not a valid backup stream: {}", arguments.path,
+                      reader.error().message);
+  }
+  return reader;
+}
+
+// Reads the rest of a seekable backup with a copy of its reader, and keeps the position of `input`.
+Result<void> verify_backup(BackupReader reader, ImageInput& input,
+                           const TransferArguments& arguments) {
+  const uint64_t input_offset = input.get_offset();
+  ProgressBar progress_bar("verify", reader.get_image().size_bytes);
+  for (uint64_t data_bytes = 0; !reader.has_ended();) {
+    const Result<Chunk> chunk = reader.read_chunk();
+    if (!chunk) {
+      return make_error(chunk.error().code, "'{}': {}; nothing was changed", arguments.path,
+                        chunk.error().message);
+    }
+    progress_bar.update(chunk->end_offset, data_bytes += chunk->data.size());
+  }
+  input.set_offset(input_offset);
+  return {};
+}
+
+// Reads `reader` if it has a value, and otherwise the raw `image` in `input`.
+CommandTask import_image(ClusterClient& client, const TransferArguments& arguments,
+                         ImageDescription image, ImageInput& input,
+                         std::optional<BackupReader> reader) {
+  const auto create_volume = [&](CreateVolumeRequest request) {
+    request.stripe_width = arguments.stripe_width;
+    request.flush_mode = arguments.flush_mode == "fast" ? FlushMode::Fast : FlushMode::Durable;
+    return call_controller(client, std::move(request));
+  };
+  const ImportOptions options{arguments.name, image, arguments.assume_base, create_volume};
+  const auto existing = co_await find_record<VolumeRecord>(*client.metadata, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(existing);
+  if (*existing && holds_snapshot(**existing, image.snapshot_id)) {
+    fmt::print(stderr, "Volume '{}' already holds snapshot '{}@{}'.\n", arguments.name,
+               image.volume_name, image.snapshot_name);
+    co_return describe_transfer(arguments, image, {}, 0);
+  }
+  if (*existing) {
+    FIRN_CO_RETURN_IF_ERROR(check_importable(**existing, options));
+  }
+  if (*existing && arguments.assume_base) {
+    FIRN_CO_RETURN_IF_ERROR(confirm_action(
+        fmt::format("This overwrites ranges of volume '{}', and corrupts it unless it equals "
+                    "snapshot '{}@{}'.",
+                    arguments.name, image.volume_name, image.base_snapshot_name),
+        arguments.assume_yes));
+  }
+  // Damage that is found halfway would cost the base too.
+  if (*existing && image.base_snapshot_id != 0 && input.get_size()) {
+    FIRN_CO_RETURN_IF_ERROR(verify_backup(*reader, input, arguments));
+  }
+  const ChunkSource source = [&] {
+    return reader ? reader->read_chunk() : input.read_raw_chunk(image.size_bytes);
+  };
+  ProgressBar progress_bar("import", image.size_bytes);
+  const TransferEnvironment environment = make_environment(client, arguments, progress_bar);
+  const auto progress = co_await import_volume(environment, options, source);
+  FIRN_CO_RETURN_IF_ERROR(progress);
+  progress_bar.update(progress->offset, progress->data_bytes);
+  co_return describe_transfer(arguments, image, *progress, progress_bar.get_elapsed_seconds());
+}
+
+CommandTask run_import(ClusterClient& client, const TransferArguments& arguments) {
+  Result<ImageInput> input = ImageInput::open(arguments.path);
+  FIRN_CO_RETURN_IF_ERROR(input);
+  FIRN_CO_RETURN_IF_ERROR(validate_name("volume", arguments.name));
+  if (arguments.apply) {
+    const Result<BackupReader> reader = open_backup(*input, arguments);
+    FIRN_CO_RETURN_IF_ERROR(reader);
+    auto task = import_image(client, arguments, reader->get_image(), *input, *reader);
+    co_return co_await task;
+  }
+  const Result<ImageDescription> image = describe_raw_input(*input, arguments);
+  FIRN_CO_RETURN_IF_ERROR(image);
+  auto task = import_image(client, arguments, *image, *input, std::nullopt);
+  co_return co_await task;
+}
+
+Task<Result<ImageDescription>> describe_export(ClusterClient& client,
+                                               const TransferArguments& arguments) {
+  if (arguments.base_snapshot_name) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "--since needs a snapshot as the source: VOLUME@SNAPSHOT");
+  }
+  const auto volume = co_await get_volume(*client.metadata, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  if (volume->is_attached() && !volume->is_importing()) {
+    co_return make_error(ErrorCode::Conflict,
+                         "volume '{0}' is attached to agent '{1}'{2}; detach it, or run `firn "
+                         "snapshot create {0}@NAME` and export that snapshot",
+                         volume->name, volume->attachment->agent_name,
+                         volume->attachment->transfer_id != 0 ? " for another export" : "");
+  }
+  co_return ImageDescription{.size_bytes = volume->size_bytes, .volume_name = volume->name};
+}
+
+Result<void> check_export_arguments(const TransferArguments& arguments) {
+  if (arguments.base_snapshot_name && arguments.format == "raw") {
+    return make_error(ErrorCode::InvalidArgument,
+                      "--since writes a backup stream; omit --format raw");
+  }
+  if (arguments.path == "-" && arguments.context->json_output) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "stdout cannot carry both the image and --json; name a file");
+  }
+  std::error_code error;
+  const auto status = std::filesystem::status(arguments.path, error);
+  if (arguments.path != "-" && (is_regular_file(status) || is_block_file(status))) {
+    return confirm_action(fmt::format("This replaces the content of '{}'.", arguments.path),
+                          arguments.assume_yes);
+  }
+  return {};
+}
+
+CommandTask run_export(ClusterClient& client, const TransferArguments& arguments) {
+  const Result<ImageDescription> image = co_await describe_export(client, arguments);
+  FIRN_CO_RETURN_IF_ERROR(image);
+  FIRN_CO_RETURN_IF_ERROR(check_export_arguments(arguments));
+  const bool is_stream = arguments.format == "stream" || arguments.base_snapshot_name;
+  ImageOutput output(arguments.path);
+  FIRN_CO_RETURN_IF_ERROR(output.open(is_stream ? 0 : image->size_bytes));
+  const BackupHeader header{client.runtime->generate_random(), *image};
+  if (is_stream) {
+    FIRN_CO_RETURN_IF_ERROR(output.write(encode_envelope(header).get_span()));
+  }
+  const ChunkSink sink = [&](const Chunk& chunk) -> Result<void> {
+    if (!is_stream) {
+      return output.write_raw_chunk(chunk);
+    }
+    FIRN_RETURN_IF_ERROR(output.write(encode_chunk_header(header.stream_id, chunk).get_span()));
+    return output.write(chunk.data.get_span());
+  };
+  ProgressBar progress_bar("export", image->size_bytes);
+  const TransferEnvironment environment = make_environment(client, arguments, progress_bar);
+  const auto progress = co_await export_volume(environment, *image, sink);
+  FIRN_CO_RETURN_IF_ERROR(progress);
+  FIRN_CO_RETURN_IF_ERROR(output.commit());
+  progress_bar.update(progress->offset, progress->data_bytes);
+  CommandOutput result =
+      describe_transfer(arguments, *image, *progress, progress_bar.get_elapsed_seconds());
+  if (arguments.path == "-") {
+    result.text.clear();
+  }
+  co_return result;
+}
+
+}  // namespace
+
+void add_transfer_commands(CLI::App& volume_group, CommandContext& context) {
+  const auto arguments = std::make_shared<TransferArguments>();
+  arguments->context = &context;
+  const auto add_command = [&](const char* name, const char* description, auto action) {
+    CLI::App* command = volume_group.add_subcommand(name, description);
+    command->add_option("--agent", arguments->agent_name, "Default: the agent of this host");
+    command->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+    set_cluster_action(*command, context, arguments, action);
+    return command;
+  };
+
+  CLI::App* command = add_command("import", "Copy a raw image or a backup to a volume", run_import);
+  command->add_option("FILE", arguments->path, "File or block device; - for stdin")->required();
+  command->add_option("NAME", arguments->name, "Name of the volume")->required();
+  CLI::Option* apply =
+      command->add_flag("--apply", arguments->apply, "FILE is a full or incremental backup stream");
+  command->add_flag("--assume-base", arguments->assume_base, "Skip the check of the base snapshot")
+      ->needs(apply);
+  command->add_option("--format", arguments->format, "raw: whatever FILE looks like")
+      ->check(CLI::IsMember({"raw"}))
+      ->excludes(apply);
+  command->add_option("--size", arguments->size, "Default: the size of FILE")->excludes(apply);
+  command->add_option("--stripe-width", arguments->stripe_width, "As for `volume create`")
+      ->check(CLI::Range(1, 65535));
+  command->add_option("--flush-mode", arguments->flush_mode, "As for `volume create`")
+      ->check(CLI::IsMember({"fast", "durable"}));
+
+  command = add_command("export", "Copy a detached volume or a snapshot to a file", run_export);
+  command->add_option("NAME", arguments->name, "VOLUME or VOLUME@SNAPSHOT")->required();
+  command->add_option("FILE", arguments->path, "File or block device; - for stdout")->required();
+  command->add_option("--format", arguments->format, "raw (default), or stream for a backup")
+      ->check(CLI::IsMember({"raw", "stream"}));
+  command->add_option("--since", arguments->base_snapshot_name,
+                      "Write a stream of the changes since this snapshot");
+}
+
+}  // namespace firn

@@ -1,0 +1,26 @@
+// The QEMU and libvirt settings of a disk. A guest with them waits for an agent that restarts, and
+// pauses instead of receiving an I/O error.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace firn {
+
+struct GuestDisk {
+  std::string export_name;
+  std::string socket_path;
+};
+
+// Returns the endpoint that the libvirt hook provides while the domain runs.
+GuestDisk get_hook_disk(const std::string& volume_name);
+
+std::vector<std::string> format_qemu_arguments(const GuestDisk& disk, std::string_view node_name);
+// Returns a <disk> element. `target` is a device name such as "vda".
+std::string format_libvirt_disk(const GuestDisk& disk, std::string_view target);
+
+// Returns `words` as part of a POSIX shell command.
+std::string format_shell_words(const std::vector<std::string>& words);
+
+}  // namespace firn

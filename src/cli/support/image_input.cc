@@ -1,0 +1,138 @@
+#include "cli/support/image_input.h"
+
+#include <fcntl.h>
+#include <isa-l/mem_routines.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "base/checksum.h"
+#include "cli/support/interruption.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kPrefixBytes = 4;
+constexpr uint64_t kZeroBlockBytes = 4 * kKiB;
+
+// Lists the blocks of `chunk.data`, which starts at `offset`, that are not zero, and keeps only
+// them.
+void remove_zero_blocks(Chunk& chunk, uint64_t offset) {
+  size_t kept_bytes = 0;
+  for (size_t position = 0; position < chunk.data.size(); position += kZeroBlockBytes) {
+    const size_t size = std::min(kZeroBlockBytes, chunk.data.size() - position);
+    if (::isal_zero_detect(chunk.data.data() + position, size) == 0) {
+      continue;
+    }
+    if (chunk.ranges.empty() ||
+        chunk.ranges.back().offset + chunk.ranges.back().size != offset + position) {
+      chunk.ranges.push_back({offset + position, 0, true});
+    }
+    chunk.ranges.back().size += size;
+    if (kept_bytes != position) {
+      std::memmove(chunk.data.data() + kept_bytes, chunk.data.data() + position, size);
+    }
+    kept_bytes += size;
+  }
+  chunk.data = chunk.data.slice(0, kept_bytes);
+}
+
+}  // namespace
+
+Result<ImageInput> ImageInput::open(const Path& path) {
+  Result<Descriptor> file = path == "-" ? Descriptor(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))
+                                        : open_file(path, O_RDONLY);
+  FIRN_RETURN_IF_ERROR(file);
+  struct stat status{};
+  if (::fstat(file->get(), &status) != 0) {
+    return make_file_error("inspect", path, errno);
+  }
+  if (::isatty(file->get()) == 1) {
+    return make_error(ErrorCode::InvalidArgument, "'{}' is a terminal; name or redirect a file",
+                      path.string());
+  }
+  ImageInput input(path, std::move(*file));
+  if (S_ISREG(status.st_mode) || S_ISBLK(status.st_mode)) {
+    input.size_ = std::max<off_t>(::lseek(input.file_.get(), 0, SEEK_END), 0);
+  }
+  std::array<uint8_t, kPrefixBytes> prefix{};
+  const Result<size_t> prefix_size = input.read(prefix);
+  FIRN_RETURN_IF_ERROR(prefix_size);
+  input.prefix_ = as_string_view(std::span(prefix).first(*prefix_size));
+  input.offset_ = 0;
+  return input;
+}
+
+Result<size_t> ImageInput::read(std::span<uint8_t> destination) {
+  size_t filled_size = 0;
+  while (filled_size < destination.size() && offset_ < prefix_.size()) {
+    destination[filled_size++] = prefix_[offset_++];
+  }
+  while (filled_size < destination.size()) {
+    FIRN_RETURN_IF_ERROR(check_not_interrupted());
+    const std::span<uint8_t> rest = destination.subspan(filled_size);
+    const ssize_t size =
+        size_ ? ::pread(file_.get(), rest.data(), rest.size(), static_cast<off_t>(offset_))
+              : ::read(file_.get(), rest.data(), rest.size());
+    if (size < 0) {
+      return make_file_error("read", path_, errno);
+    }
+    if (size == 0) {
+      break;
+    }
+    filled_size += size;
+    offset_ += size;
+  }
+  return filled_size;
+}
+
+Result<void> ImageInput::skip_hole() {
+  const off_t data_offset = ::lseek(file_.get(), static_cast<off_t>(offset_), SEEK_DATA);
+  if (data_offset >= 0) {
+    offset_ = std::max(offset_, data_offset / kZeroBlockBytes * kZeroBlockBytes);
+  } else if (errno == ENXIO) {
+    // The read that follows finds the end, and so detects a file that has become shorter.
+    offset_ = std::max(
+        offset_, (*size_ - std::min(*size_, uint64_t{1})) / kZeroBlockBytes * kZeroBlockBytes);
+  } else if (errno != EINVAL) {  // A block device has no holes.
+    return make_file_error("read", path_, errno);
+  }
+  return {};
+}
+
+Result<Chunk> ImageInput::read_raw_chunk(uint64_t image_bytes) {
+  Chunk chunk{.offset = offset_};
+  const uint64_t input_bytes = size_.value_or(image_bytes);
+  if (size_) {
+    FIRN_RETURN_IF_ERROR(skip_hole());
+  }
+  const uint64_t data_offset = offset_ = std::min(offset_, input_bytes);
+  const uint64_t expected_size = std::min(kChunkDataBytesMax, input_bytes - offset_);
+  chunk.data = Buffer::allocate(round_up(expected_size, kSectorBytes));
+  std::ranges::fill(chunk.data.get_span().subspan(expected_size), 0);
+  const Result<size_t> filled_size = read(chunk.data.get_span().first(expected_size));
+  FIRN_RETURN_IF_ERROR(filled_size);
+  if (*filled_size < expected_size) {
+    return make_error(ErrorCode::InvalidArgument, "'{}' ends after {} of {} bytes", path_.string(),
+                      offset_, input_bytes);
+  }
+  chunk.end_offset = offset_;
+  if (offset_ == input_bytes) {
+    std::array<uint8_t, 1> byte{};
+    const Result<size_t> excess_size = read(byte);
+    FIRN_RETURN_IF_ERROR(excess_size);
+    if (*excess_size != 0) {
+      return make_error(ErrorCode::InvalidArgument, "'{}' has more than {} bytes", path_.string(),
+                        input_bytes);
+    }
+    chunk.end_offset = image_bytes;
+  }
+  remove_zero_blocks(chunk, data_offset);
+  chunk.data_checksum = compute_checksum(chunk.data.get_span());
+  return chunk;
+}
+
+}  // namespace firn

@@ -1,0 +1,42 @@
+// The file, block device or pipe that an import reads. All calls block.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "cli/support/files.h"
+#include "transfer/chunk.h"
+
+namespace firn {
+
+class ImageInput {
+ public:
+  // The path "-" means stdin.
+  static Result<ImageInput> open(const Path& path);
+
+  // Empty for a pipe.
+  std::optional<uint64_t> get_size() const { return size_; }
+  // The first bytes of the input, which identify its format.
+  std::string_view get_prefix() const { return prefix_; }
+  // Fills `destination` and returns the size filled, which is smaller only at the end.
+  Result<size_t> read(std::span<uint8_t> destination);
+  uint64_t get_offset() const { return offset_; }
+  // Requires get_size().
+  void set_offset(uint64_t offset) { offset_ = offset; }
+
+  // A ChunkSource for a raw image of `image_bytes`, which leaves out holes and blocks of zeros. A
+  // shorter file is padded with zeros, and a pipe must deliver exactly that size.
+  Result<Chunk> read_raw_chunk(uint64_t image_bytes);
+
+ private:
+  ImageInput(Path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {}
+  Result<void> skip_hole();
+
+  Path path_;
+  Descriptor file_;
+  std::optional<uint64_t> size_;
+  std::string prefix_;
+  uint64_t offset_ = 0;
+};
+
+}  // namespace firn

@@ -1,0 +1,125 @@
+#include "cli/support/image_output.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+#include "cli/support/interruption.h"
+
+namespace firn {
+
+ImageOutput::~ImageOutput() {
+  if (!partial_path_.empty()) {
+    ::unlink(partial_path_.c_str());
+  }
+}
+
+Result<void> ImageOutput::open(uint64_t device_bytes_min) {
+  struct stat status{};
+  if (path_ != "-" && (::stat(path_.c_str(), &status) != 0 || S_ISREG(status.st_mode))) {
+    return open_partial_file();
+  }
+  // O_EXCL refuses a block device that is mounted.
+  Result<Descriptor> file =
+      path_ == "-" ? Descriptor(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0))
+                   : open_file(path_, O_WRONLY | (S_ISBLK(status.st_mode) ? O_EXCL : 0));
+  FIRN_RETURN_IF_ERROR(file);
+  file_ = std::move(*file);
+  if (::isatty(file_.get()) == 1) {
+    return make_error(ErrorCode::InvalidArgument, "'{}' is a terminal; name or redirect a file",
+                      path_.string());
+  }
+  if (S_ISBLK(status.st_mode)) {
+    const off_t size = ::lseek(file_.get(), 0, SEEK_END);
+    if (std::cmp_less(size, device_bytes_min) || ::lseek(file_.get(), 0, SEEK_SET) != 0) {
+      return make_error(ErrorCode::NoSpace, "device '{}' has {} bytes, but the image has {}",
+                        path_.string(), size, device_bytes_min);
+    }
+  }
+  return {};
+}
+
+Result<void> ImageOutput::open_partial_file() {
+  std::error_code error;
+  if (const Path target = std::filesystem::canonical(path_, error); !error) {
+    path_ = target;
+  }
+  const Path partial_path = Path(path_).concat(".partial");
+  Result<Descriptor> file = open_file(partial_path, O_WRONLY | O_CREAT | O_NOFOLLOW, 0600);
+  FIRN_RETURN_IF_ERROR(file);
+  // Another export may have renamed the file before it released the lock.
+  struct stat opened{};
+  struct stat named{};
+  if (::flock(file->get(), LOCK_EX | LOCK_NB) != 0 || ::fstat(file->get(), &opened) != 0 ||
+      ::stat(partial_path.c_str(), &named) != 0 || opened.st_ino != named.st_ino) {
+    return make_error(ErrorCode::Conflict, "cannot lock '{}'; another export may be writing it",
+                      partial_path.string());
+  }
+  file_ = std::move(*file);
+  partial_path_ = partial_path;
+  if (::ftruncate(file_.get(), 0) != 0) {
+    return make_file_error("truncate", partial_path_, errno);
+  }
+  return {};
+}
+
+Result<void> ImageOutput::write(ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const ssize_t size = ::write(file_.get(), bytes.data(), bytes.size());
+    const int error_number = errno;
+    FIRN_RETURN_IF_ERROR(check_not_interrupted());
+    if (size < 0) {
+      return make_file_error("write", path_, error_number);
+    }
+    bytes = bytes.subspan(size);
+    offset_ += size;
+  }
+  return {};
+}
+
+Result<void> ImageOutput::write_zeros(uint64_t end_offset) {
+  if (!partial_path_.empty() && offset_ < end_offset) {
+    offset_ = end_offset;
+    if (::lseek(file_.get(), static_cast<off_t>(offset_), SEEK_SET) < 0) {
+      return make_file_error("extend", path_, errno);
+    }
+  }
+  const Buffer zeros = Buffer::allocate_zeroed(std::min(kMiB, end_offset - offset_));
+  while (offset_ < end_offset) {
+    FIRN_RETURN_IF_ERROR(write(zeros.get_span().first(std::min(kMiB, end_offset - offset_))));
+  }
+  return {};
+}
+
+Result<void> ImageOutput::write_raw_chunk(const Chunk& chunk) {
+  ByteSpan data = chunk.data.get_span();
+  for (const ChangedRange& range : chunk.ranges) {
+    if (range.allocated) {
+      FIRN_RETURN_IF_ERROR(write_zeros(range.offset));
+      FIRN_RETURN_IF_ERROR(write(data.first(range.size)));
+      data = data.subspan(range.size);
+    }
+  }
+  return write_zeros(chunk.end_offset);
+}
+
+Result<void> ImageOutput::commit() {
+  if (partial_path_.empty()) {
+    // A pipe or a character device cannot be synced.
+    if (::fsync(file_.get()) != 0 && errno != EINVAL) {
+      return make_file_error("write", path_, errno);
+    }
+    return {};
+  }
+  if (::ftruncate(file_.get(), static_cast<off_t>(offset_)) != 0) {
+    return make_file_error("extend", path_, errno);
+  }
+  FIRN_RETURN_IF_ERROR(commit_file(file_, partial_path_, path_));
+  partial_path_.clear();
+  return {};
+}
+
+}  // namespace firn

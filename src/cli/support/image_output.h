@@ -1,0 +1,36 @@
+// The file, block device or pipe that an export writes. All calls block.
+#pragma once
+
+#include "cli/support/files.h"
+#include "transfer/chunk.h"
+
+namespace firn {
+
+// A regular file appears under its name only when it is complete. Until then it is PATH.partial,
+// which the destructor removes.
+class ImageOutput {
+ public:
+  explicit ImageOutput(Path path) : path_(std::move(path)) {}
+  ImageOutput(const ImageOutput&) = delete;
+  ImageOutput& operator=(const ImageOutput&) = delete;
+  ~ImageOutput();
+
+  // The path "-" means stdout. A block device must have `device_bytes_min`.
+  Result<void> open(uint64_t device_bytes_min);
+  Result<void> write(ByteSpan bytes);
+  // A ChunkSink for a full raw image. Leaves holes in a regular file.
+  Result<void> write_raw_chunk(const Chunk& chunk);
+  // On return a file or device is durable.
+  Result<void> commit();
+
+ private:
+  Result<void> open_partial_file();
+  Result<void> write_zeros(uint64_t end_offset);
+
+  Path path_;
+  Path partial_path_;  // Empty unless a regular file is being written.
+  Descriptor file_;
+  uint64_t offset_ = 0;
+};
+
+}  // namespace firn

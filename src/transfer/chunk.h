@@ -1,0 +1,40 @@
+// The unit in which imports and exports move data.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "rpc/transfer_messages.h"
+
+namespace firn {
+
+// What a sequence of chunks holds. Snapshot ids are 0 for none.
+struct ImageDescription {
+  uint64_t size_bytes = 0;
+  SnapshotId snapshot_id = 0;
+  SnapshotId base_snapshot_id = 0;  // Nonzero for an incremental image.
+  // For messages only.
+  std::string volume_name;
+  std::string snapshot_name;
+  std::string base_snapshot_name;
+  FIRN_FIELDS(size_bytes, snapshot_id, base_snapshot_id, volume_name, snapshot_name,
+              base_snapshot_name)
+};
+
+// The bytes [offset, end_offset) of an image. Each chunk starts where the previous one ended. What
+// `ranges` leave out is unchanged in an incremental image, and otherwise zero.
+struct Chunk {
+  uint64_t offset = 0;
+  uint64_t end_offset = 0;
+  std::vector<ChangedRange> ranges;  // They satisfy validate_chunk_ranges().
+  uint32_t data_checksum = 0;
+  Buffer data;  // Of the allocated ranges, concatenated.
+};
+
+// Returns the next chunk. Not called again after an error or after the end of the image.
+using ChunkSource = std::function<Result<Chunk>()>;
+// Receives the chunks of an image in order.
+using ChunkSink = std::function<Result<void>(const Chunk&)>;
+
+}  // namespace firn

@@ -1,0 +1,83 @@
+#include "transfer/transfer.h"
+
+#include "metadata/agent_address.h"
+#include "runtime/concurrency.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kProgressInterval = 100ms;
+constexpr Duration kDetachTimeout = 30s;
+
+}  // namespace
+
+Transfer::Transfer(TransferEnvironment environment, std::string volume_name)
+    : environment_(std::move(environment)),
+      volume_name_(std::move(volume_name)),
+      id_(std::max<uint64_t>(environment_.runtime.generate_random(), 1)) {}
+
+void Transfer::add_progress(const Chunk& chunk) {
+  progress_.offset = chunk.end_offset;
+  for (const ChangedRange& range : chunk.ranges) {
+    (range.allocated ? progress_.data_bytes : progress_.zeroed_bytes) += range.size;
+  }
+}
+
+Task<Result<void>> Transfer::find_agent() {
+  const Result<std::string> address =
+      co_await find_agent_address(environment_.metadata, environment_.agent_name, volume_name_);
+  FIRN_CO_RETURN_IF_ERROR(address);
+  address_ = *address;
+  co_return Result<void>();
+}
+
+Task<Result<AttachmentId>> Transfer::attach_volume(std::optional<AttachmentRecord> replaced) {
+  AttachVolumeRequest request{.name = volume_name_, .transfer_id = id_};
+  if (replaced) {
+    request.force = true;
+    request.replaced_attachment_id = replaced->id;
+    // A forced attach does not replace an attachment of the same agent.
+    if (replaced->agent_name == environment_.agent_name) {
+      const DetachVolumeRequest detach_request{volume_name_, true, replaced->id};
+      co_await call_agent(detach_request);
+    }
+  }
+  const auto reply = co_await call_agent(request);
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  co_return reply->fields.attachment_id;
+}
+
+Task<Result<void>> Transfer::detach_volume() {
+  const auto attempt = [this] { return request_detach(); };
+  co_return co_await run_with_timeout(environment_.runtime, kDetachTimeout, retry(attempt));
+}
+
+// The record decides, because the agent may have ended the attachment on an earlier request.
+Task<Result<void>> Transfer::request_detach() {
+  const auto record = co_await find_record<VolumeRecord>(environment_.metadata, volume_name_);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (!*record || !(*record)->is_attached() || (*record)->attachment->transfer_id != id_) {
+    co_return Result<void>();
+  }
+  const DetachVolumeRequest request{volume_name_, true, (*record)->attachment->id};
+  const Result<EmptyReply> reply = co_await environment_.rpc.call(address_, request);
+  if (!reply) {
+    co_return make_error(ErrorCode::Unavailable, "agent '{}' did not detach volume '{}': {}",
+                         environment_.agent_name, volume_name_, reply.error().message);
+  }
+  co_return Result<void>();
+}
+
+Task<Result<void>> Transfer::run_with_progress(Task<Result<void>> task) {
+  std::optional<Result<void>> result;
+  Condition finished;
+  TaskScope scope;
+  scope.spawn(store_result(std::move(task), result, finished));
+  while (!result) {
+    FIRN_CO_RETURN_IF_ERROR(environment_.report_progress(progress_));
+    co_await environment_.runtime.wait_for(finished, kProgressInterval);
+  }
+  co_return *result;
+}
+
+}  // namespace firn

@@ -1,0 +1,13 @@
+// Reads a detached volume, a snapshot, or the changes between two snapshots.
+#pragma once
+
+#include "transfer/transfer.h"
+
+namespace firn {
+
+// Passes the chunks of `image` to `sink`. Without a snapshot id, the volume is attached meanwhile,
+// so that nothing can change it; that fails if it is attached already or has another size.
+Task<Result<TransferProgress>> export_volume(TransferEnvironment environment,
+                                             ImageDescription image, ChunkSink sink);
+
+}  // namespace firn

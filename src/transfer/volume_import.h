@@ -1,0 +1,29 @@
+// Writes a full image to a new volume, or an incremental image to a volume that holds its base.
+#pragma once
+
+#include "transfer/transfer.h"
+
+namespace firn {
+
+struct ImportOptions {
+  std::string volume_name;
+  ImageDescription image;
+  // Skips the check that the volume holds the base of an incremental image.
+  bool assume_base = false;
+  // Sends the request to the controller. May add the stripe width and the flush mode.
+  std::function<Task<Result<EmptyReply>>(CreateVolumeRequest)> create_volume;
+};
+
+// Returns true if `volume` is known to have the content of the source's snapshot `snapshot_id`.
+bool holds_snapshot(const VolumeRecord& volume, SnapshotId snapshot_id);
+
+// Fails if the state of the existing `volume` forbids the import.
+Result<void> check_importable(const VolumeRecord& volume, const ImportOptions& options);
+
+// On success the image is saved and the volume is detached. From before the first write until then,
+// the volume has VolumeRecord::is_importing(), also after a failure or a crash. Another call with
+// the same image completes the import, and makes a call that still runs fail.
+Task<Result<TransferProgress>> import_volume(TransferEnvironment environment, ImportOptions options,
+                                             ChunkSource source);
+
+}  // namespace firn

@@ -1,0 +1,117 @@
+"""A private libvirtd with the Firn hook. It runs as root, and its QEMU processes do not."""
+
+import contextlib
+import grp
+import os
+import shlex
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Iterator
+
+from integration.guest import KERNEL_ARGUMENTS
+from support.block_io import run_tool
+from support.command_line import REPOSITORY_DIRECTORY, CommandLine, get_binary_path
+from support.polling import TIMEOUT_SECONDS, wait_until
+
+QEMU_USER, QEMU_GROUP = "nobody", "nogroup"
+_HOOK_PATH = REPOSITORY_DIRECTORY / "packaging/libvirt/firn_libvirt.py"
+_QEMU_CONFIG = f"""
+user = "{QEMU_USER}"
+group = "{QEMU_GROUP}"
+security_driver = "none"
+stdio_handler = "file"
+cgroup_controllers = []
+namespaces = []
+remember_owner = 0
+"""
+# libvirt has fixed paths, so the mount namespace replaces them. The PID namespace ends all guests.
+_START_SCRIPT = """
+set -e
+mount --bind etc /etc/libvirt
+mount --bind run /run
+for path in /var/lib /var/log /var/cache /sys/fs/cgroup; do
+  mount -t tmpfs -o mode=755 none $path
+done
+"$0" resume-guests &
+exec /usr/sbin/libvirtd
+"""
+
+
+def admit_qemu_group(socket_directory: Path) -> None:
+    """Gives a directory of a development cluster the mode that the package gives /run/firn."""
+    os.chown(socket_directory, -1, grp.getgrnam(QEMU_GROUP).gr_gid)
+    socket_directory.chmod(0o2710)
+    for parent in socket_directory.parents[:-3]:
+        parent.chmod(0o711)
+
+
+class LibvirtHost:
+    def __init__(self, directory: Path):
+        self.directory = directory  # QEMU can read the files in it.
+        self._command = [
+            "virsh", "--connect", f"qemu+unix:///system?socket={directory}/run/libvirt/libvirt-sock"
+        ]
+
+    def try_virsh(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            [*self._command, *map(str, arguments)], capture_output=True, text=True,
+            timeout=TIMEOUT_SECONDS, env={**os.environ, "LC_ALL": "C"},
+        )
+
+    def run_virsh(self, *arguments: object) -> str:
+        return run_tool("env", "LC_ALL=C", *self._command, *arguments).strip()
+
+    def define_domain(self, name: str, boot_files: tuple[Path, Path], disk_xml: str) -> Path:
+        """Returns the path of the console output of all boots."""
+        console_path = self.directory / f"{name}.log"
+        console_path.touch()
+        (self.directory / "domain.xml").write_text(f"""
+            <domain type='qemu'>
+              <name>{name}</name>
+              <memory unit='MiB'>256</memory>
+              <os>
+                <type arch='x86_64'>hvm</type>
+                <kernel>{boot_files[0]}</kernel>
+                <initrd>{boot_files[1]}</initrd>
+                <cmdline>{KERNEL_ARGUMENTS}</cmdline>
+              </os>
+              <features><acpi/></features>
+              <devices>
+                {disk_xml}
+                <serial type='file'><source path='{console_path}' append='on'/></serial>
+                <controller type='usb' model='none'/>
+                <memballoon model='none'/>
+              </devices>
+            </domain>""")
+        self.run_virsh("define", self.directory / "domain.xml")
+        return console_path
+
+
+@contextlib.contextmanager
+def run_libvirt(cluster: CommandLine) -> Iterator[LibvirtHost]:
+    with tempfile.TemporaryDirectory(prefix="firn-libvirt-") as name:
+        directory = Path(name)
+        directory.chmod(0o755)
+        (directory / "run").mkdir()
+        (directory / "etc/hooks/qemu.d").mkdir(parents=True)
+        (directory / "etc/qemu.conf").write_text(_QEMU_CONFIG)
+        (directory / "etc/libvirtd.conf").write_text('auth_unix_rw = "none"')
+        hook_path = directory / "etc/hooks/qemu.d/firn"
+        command = shlex.join([
+            "env", f"FIRN_CONFIG={cluster.config_path}",
+            f"PATH={get_binary_path().parent}:/usr/bin", str(_HOOK_PATH),
+        ])
+        hook_path.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
+        hook_path.chmod(0o755)
+        with subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", "unshare", "--mount", "--pid", "--kill-child",
+             "--mount-proc", "sh", "-c", _START_SCRIPT, hook_path],
+            cwd=directory, stdin=subprocess.DEVNULL,
+        ) as process:
+            try:
+                host = LibvirtHost(directory)
+                wait_until(lambda: host.try_virsh("list").returncode == 0, "libvirtd answers")
+                yield host
+            finally:
+                process.kill()
