@@ -53,7 +53,7 @@ class Workspace:
         self.build_directory = directory / "build"
         self.baseline_program = directory / "firn_simulate_baseline"
         self.job_count = job_count
-        for name in ("src", "tests", "cmake"):
+        for name in ("src", "tests", "cmake", "bench", "packaging"):
             shutil.copytree(
                 REPOSITORY / name,
                 self.source_directory / name,
