@@ -41,6 +41,15 @@ struct Agent::State {
     return attachments.open_incoming(std::move(request));
   }
 
+  Task<Result<GetCheckpointRootRequest::Reply>> handle_request(
+      GetCheckpointRootRequest request) const {
+    const auto attachment = attachments.find_attachment(request.name, request.source_id);
+    FIRN_CO_RETURN_IF_ERROR(attachment);
+    GetCheckpointRootRequest::Reply reply{
+        encode_envelope((*attachment)->get_volume().get_committed_root())};
+    co_return reply;
+  }
+
   Task<Result<EmptyReply>> handle_request(HandOverRequest request) {
     const Result<void> result = co_await attachments.hand_over(std::move(request));
     FIRN_CO_RETURN_IF_ERROR(result);
@@ -133,6 +142,7 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
   state_->add_handler<AttachVolumeRequest>();
   state_->add_handler<DetachVolumeRequest>();
   state_->add_handler<OpenIncomingRequest>();
+  state_->add_handler<GetCheckpointRootRequest>();
   state_->add_handler<HandOverRequest>();
   state_->server.add_payload_handler<ForwardReadRequest>(
       [this](ForwardReadRequest request, const Buffer& /*payload*/) {

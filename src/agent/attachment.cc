@@ -5,19 +5,30 @@
 #include "agent/ownership.h"
 
 namespace firn {
+namespace {
+
+constexpr Duration kShortGracePeriod = 30ms;
+
+}  // namespace
 
 Attachment::Attachment(VolumeEnvironment environment, VolumeRecord record,
                        std::unique_ptr<WriteBuffer> buffer)
-    : environment_(environment),
+    : options_(environment.options),
+      environment_{environment.runtime, environment.metadata, environment.disks, options_},
       claimed_record_(std::move(record)),
       attachment_(*claimed_record_.attachment),
       reply_{.attachment_id = attachment_.id, .generation = claimed_record_.generation},
-      volume_(environment, claimed_record_, std::move(buffer)) {}
+      volume_(environment_, claimed_record_, std::move(buffer)) {}
 
-Task<Result<void>> Attachment::recover() {
+Task<Result<void>> Attachment::recover(RecoveryHints hints) {
+  if (hints.has_silent_disks) {
+    // They have had their grace period, and a guest waits.
+    options_.recovery_grace_period = std::min(options_.recovery_grace_period, kShortGracePeriod);
+  }
   Runtime& runtime = environment_.runtime;
   const TimePoint start_time = runtime.get_time();
-  const Result<Volume::Recovery> recovery = co_await volume_.recover();
+  const Result<Volume::Recovery> recovery =
+      co_await volume_.recover(std::move(hints.preloaded_map));
   FIRN_CO_RETURN_IF_ERROR(recovery);
   if (claimed_record_.lease_wait_pending) {
     co_await runtime.sleep_until(recovery->fence_time + kLeaseDuration + kLeaseMargin);

@@ -9,6 +9,12 @@
 
 namespace firn {
 
+// What the destination of a migration has learned before it recovers the volume.
+struct RecoveryHints {
+  std::shared_ptr<ChunkCache> preloaded_map;
+  bool has_silent_disks = false;
+};
+
 class Attachment {
  public:
   // `record` carries this attachment and a generation that it has just claimed.
@@ -16,7 +22,7 @@ class Attachment {
              std::unique_ptr<WriteBuffer> buffer);
 
   // Recovers the volume, and waits until earlier writers have stopped.
-  Task<Result<void>> recover();
+  Task<Result<void>> recover(RecoveryHints hints);
   // Requires a successful recover(), and an endpoint that listens.
   void serve(std::unique_ptr<Endpoint> endpoint);
   // Fails unless `record` has this attachment's generation.
@@ -42,7 +48,8 @@ class Attachment {
   }
 
  private:
-  VolumeEnvironment environment_;
+  VolumeOptions options_;
+  VolumeEnvironment environment_;  // Refers to `options_`.
   VolumeRecord claimed_record_;
   AttachmentRecord attachment_;
   AttachVolumeRequest::Reply reply_;

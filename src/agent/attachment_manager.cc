@@ -395,7 +395,12 @@ Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
                                                        Slot& slot) {
   const auto attachment = std::make_shared<Attachment>(environment_, record, std::move(buffer));
   slot.starting = true;
-  const Result<void> recovered = co_await attachment->recover();
+  RecoveryHints hints;
+  if (slot.incoming) {
+    slot.incoming->preparation.cancel();
+    hints = slot.incoming->hints;
+  }
+  const Result<void> recovered = co_await attachment->recover(std::move(hints));
   slot.starting = false;
   FIRN_CO_RETURN_IF_ERROR(recovered);
   std::unique_ptr<Endpoint> endpoint;

@@ -42,9 +42,12 @@ class AttachmentManager {
   // An attachment that is open, but does not serve the volume itself yet.
   struct Incoming {
     AttachmentRecord record;
+    VolumeRecord volume;  // As last read.
     std::shared_ptr<OwnerClient> source;
     Condition changed;  // A write waits, or the slot no longer has this attachment.
     std::unique_ptr<Endpoint> endpoint;  // Set while the slot has this attachment.
+    RecoveryHints hints;
+    TaskScope preparation;  // Keeps `hints` current.
   };
   struct Slot {
     Semaphore mutex{1};  // Held while the attachment starts or ends.
@@ -77,6 +80,8 @@ class AttachmentManager {
   // Opens, closes or cancels the incoming attachment, as `record` requires.
   Task<Result<void>> reconcile_incoming(VolumeRecord record, Slot& slot);
   static void close_incoming(Slot& slot);
+  Task<> preload_periodically(Incoming& incoming);
+  Task<> probe_periodically(Incoming& incoming);
   Task<> follow_source(std::string name, std::shared_ptr<Incoming> incoming);
   Task<Result<void>> resume(VolumeRecord record, Slot& slot);
   Task<Result<void>> start_attachment(VolumeRecord record, std::unique_ptr<WriteBuffer> buffer,

@@ -3,6 +3,7 @@
 
 #include "agent/attachment_manager.h"
 #include "agent/ownership.h"
+#include "volume/map_preloader.h"
 
 namespace firn {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kDrainTimeout = 1s;
 // Without the checkpoint, the destination replays the log.
 constexpr Duration kCheckpointTimeout = 2s;
 constexpr Duration kRetiredPollInterval = 50ms;
+constexpr Duration kPreloadInterval = 2s;
+constexpr Duration kProbeInterval = 1s;
 
 // Keeps `endpoint` open until its clients have disconnected.
 Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
@@ -85,6 +88,7 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
     close_incoming(slot);
   }
   if (slot.incoming) {
+    slot.incoming->volume = record;
     slot.incoming->endpoint->apply_settings(record);
   }
   if (slot.incoming || stopping_ || !is_destination(record)) {
@@ -98,6 +102,8 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
   }
   const auto incoming = std::make_shared<Incoming>();
   incoming->record = *record.incoming;
+  incoming->volume = record;
+  incoming->hints.preloaded_map = std::make_shared<ChunkCache>(*environment_.options.memory_budget);
   incoming->source = std::make_shared<OwnerClient>(environment_.metadata, rpc_, record);
   incoming->endpoint = make_endpoint(record, incoming->record);
   incoming->endpoint->serve_incoming(incoming->source, incoming->changed);
@@ -105,14 +111,49 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
   spdlog::info("volume {}: incoming attachment {} continues attachment {}", record.name,
                format_id(incoming->record.id), format_id(record.attachment->id));
   slot.incoming = incoming;
+  incoming->preparation.spawn(preload_periodically(*incoming));
+  incoming->preparation.spawn(probe_periodically(*incoming));
   tasks_.spawn(follow_source(record.name, incoming));
   co_return Result<void>{};
 }
 
 void AttachmentManager::close_incoming(Slot& slot) {
   if (const std::shared_ptr<Incoming> incoming = std::exchange(slot.incoming, nullptr)) {
+    incoming->preparation.cancel();
+    incoming->hints = {};
     incoming->endpoint.reset();
     incoming->changed.notify_all();
+  }
+}
+
+// A failure only leaves more for the recovery to read.
+Task<> AttachmentManager::preload_periodically(Incoming& incoming) {
+  const GetCheckpointRootRequest request{incoming.volume.name,
+                                         incoming.source->get_attachment_id()};
+  GenerationStamp loaded_stamp;
+  while (true) {
+    const auto reply = co_await incoming.source->call(request);
+    const Result<Root> root =
+        reply ? decode_envelope<Root>(reply->fields.root.get_span()) : forward_error(reply);
+    if (root && root->stamp != loaded_stamp) {
+      const Result<void> loaded =
+          co_await preload_map(environment_, incoming.volume, *root, *incoming.hints.preloaded_map);
+      if (loaded) {
+        spdlog::log(loaded_stamp == GenerationStamp() ? spdlog::level::info : spdlog::level::debug,
+                    "volume {}: preloaded the map of checkpoint {}.{}", request.name,
+                    root->stamp.generation, root->stamp.counter);
+        loaded_stamp = root->stamp;
+      }
+    }
+    co_await environment_.runtime.sleep_for(kPreloadInterval);
+  }
+}
+
+Task<> AttachmentManager::probe_periodically(Incoming& incoming) {
+  while (true) {
+    const bool have_all_responded = co_await probe_disks(environment_, incoming.volume);
+    incoming.hints.has_silent_disks = !have_all_responded;
+    co_await environment_.runtime.sleep_for(kProbeInterval);
   }
 }
 

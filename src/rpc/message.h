@@ -63,7 +63,7 @@ enum class RpcMethod : uint16_t {
   OpenIncoming = 72,
   ForwardRead,
   HandOver,
-  PrepareHandOver,
+  GetCheckpointRoot,
   // Controller.
   CreateVolume = 96,
   DeleteVolume,

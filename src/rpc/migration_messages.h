@@ -29,6 +29,18 @@ struct ForwardReadRequest {
   FIRN_FIELDS(name, source_id, range)
 };
 
+// Returns the encoded root of the latest checkpoint of the live attachment `source_id`.
+struct GetCheckpointRootRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::GetCheckpointRoot;
+  struct Reply {
+    Buffer root;
+    FIRN_FIELDS(root)
+  };
+  std::string name;
+  AttachmentId source_id = 0;
+  FIRN_FIELDS(name, source_id)
+};
+
 // Makes `source_id` stop answering, save every acknowledged write, and pass the volume to
 // `incoming_id`. Only the metadata store tells the outcome.
 struct HandOverRequest {

@@ -148,6 +148,8 @@ class BlockMap {
   Result<void> load_directory(const Directory& directory);
   // Makes the next checkpoint replace the page's image, which releases its chunks.
   void request_rewrite(uint32_t page_index);
+  // While set, checkpoints store only the changes of pages, unless a rewrite was requested.
+  void set_rewrites_deferred(bool deferred) { rewrites_deferred_ = deferred; }
   bool has_rewrite_requests() const { return has_rewrite_requests_; }
   // An estimate of what the next checkpoint stores for the dirty pages.
   uint64_t get_dirty_bytes() const { return dirty_bytes_; }
@@ -207,6 +209,7 @@ class BlockMap {
   uint64_t dirty_bytes_ = 0;
   uint64_t change_bytes_ = 0;
   bool has_rewrite_requests_ = false;
+  bool rewrites_deferred_ = false;
 
   PageSet unsettled_pages_;
   uint32_t uncounted_page_count_ = 0;

@@ -82,7 +82,7 @@ void BlockMap::freeze_page(uint32_t page_index) {
     return;
   }
   MapPage& page = *pages_[page_index];
-  const bool rewrite_due = is_rewrite_due(page_index);
+  const bool rewrite_due = rewrites_deferred_ ? page.rewrite_requested : is_rewrite_due(page_index);
   page.rewrite_requested = false;
   page.update = std::make_unique<PageUpdate>(std::exchange(page.changes, {}));
   if (!page.resident) {

@@ -55,6 +55,7 @@ Task<> Checkpointer::write_checkpoint() {
   const Directory directory = co_await build_directory(store_, deleted_extents, pacer_);
   directory_records_ = co_await write_directory(store_, directory, root, pacer_);
   co_await commit_root(root);
+  committed_root_ = root;
 
   for (const uint32_t index : deleted_extents) {
     store_.extents.remove(index);

@@ -20,6 +20,7 @@ class Checkpointer {
 
   // The log position from which recovery would replay.
   const LogPosition& get_committed_position() const { return committed_position_; }
+  const Root& get_committed_root() const { return committed_root_; }
   // An estimate of the bytes that a checkpoint would write now.
   uint64_t estimate_checkpoint_bytes() const;
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
@@ -37,6 +38,7 @@ class Checkpointer {
   LogWriter& log_;
   AttachmentId attachment_id_;
   LogPosition committed_position_;
+  Root committed_root_;
   LogPosition start_position_;  // Of the latest checkpoint.
   std::vector<ChunkLocation> directory_records_;
   uint32_t checkpoint_count_ = 0;

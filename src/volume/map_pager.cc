@@ -145,7 +145,11 @@ Task<Result<void>> MapPager::wait_for_loads(std::span<const uint32_t> page_index
 }
 
 Task<> MapPager::load_batch(std::vector<PageRead> pages) {
-  co_await read_page_changes(extents_, reader_, pages);
+  if (cache_) {
+    // A load from the cache would otherwise finish inside start_loads().
+    co_await clock_.yield();
+  }
+  co_await read_page_changes(extents_, reader_, pages, cache_.get());
   size_t change_count = 0;
   for (PageRead& page : pages) {
     if (change_count >= kChangesPerSlice) {
@@ -159,6 +163,11 @@ Task<> MapPager::load_batch(std::vector<PageRead> pages) {
       last_failure_ = make_error(loaded.error().code, "cannot load block map page {}: {}",
                                  page.page_index, loaded.error().message);
     }
+  }
+  if (!map_.has_uncounted_pages()) {
+    cache_.reset();
+  } else if (cache_) {
+    cache_->reserve(0);
   }
   batch_finished_.notify_all();
 }

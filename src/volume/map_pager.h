@@ -53,6 +53,8 @@ class MapPager {
   // Returns when none of the pages is loading, or at `deadline`. Fails unless all are resident.
   Task<Result<void>> wait_for_loads(std::span<const uint32_t> page_indexes, TimePoint deadline);
 
+  // The pager keeps `cache` until it has loaded every page of the recovered map.
+  void set_cache(std::shared_ptr<ChunkCache> cache) { cache_ = std::move(cache); }
   uint64_t get_load_count() const { return load_count_; }
 
  private:
@@ -62,6 +64,7 @@ class MapPager {
   const ExtentTable& extents_;
   ExtentReader& reader_;
   BlockMap& map_;
+  std::shared_ptr<ChunkCache> cache_;
   uint64_t load_count_ = 0;
   Result<void> last_failure_;
   Condition batch_finished_;

@@ -65,11 +65,12 @@ std::vector<std::span<ChunkRead*>> group_reads(std::span<ChunkRead*> reads) {
   return groups;
 }
 
-Result<std::vector<Fragment>> decode_chunks(uint32_t page_index, std::span<const ChunkRead> reads) {
+Result<std::vector<Fragment>> decode_chunks(uint32_t page_index,
+                                            std::span<const Result<Buffer>> contents) {
   std::vector<Fragment> changes;
-  for (const ChunkRead& read : reads) {
-    FIRN_RETURN_IF_ERROR(read.bytes);
-    const Result<PageChunk> chunk = decode_page_chunk(read.bytes->get_span());
+  for (const Result<Buffer>& bytes : contents) {
+    FIRN_RETURN_IF_ERROR(bytes);
+    const Result<PageChunk> chunk = decode_page_chunk(bytes->get_span());
     FIRN_RETURN_IF_ERROR(chunk);
     if (chunk->page_index != page_index) {
       return make_error(ErrorCode::Corrupt, "page_index mismatch: expected={} actual={}",
@@ -82,23 +83,41 @@ Result<std::vector<Fragment>> decode_chunks(uint32_t page_index, std::span<const
 
 }  // namespace
 
-Task<> read_page_changes(const ExtentTable& extents, ExtentReader& reader,
-                         std::span<PageRead> pages) {
-  std::vector<ChunkRead> reads;
-  for (const PageRead& page : pages) {
-    for (const ChunkLocation& chunk : page.image) {
-      reads.push_back({chunk});
+Task<std::vector<Result<Buffer>>> read_chunks(const ExtentTable& extents, ExtentReader& reader,
+                                              std::span<const ChunkLocation> chunks,
+                                              ChunkCache* cache) {
+  std::vector<ChunkRead> reads(chunks.size());
+  std::vector<ChunkRead*> sorted_reads;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    const ChunkLocation& chunk = chunks[index];
+    std::optional<Buffer> cached;
+    if (cache != nullptr) {
+      cached = cache->take(extents.get_range(chunk.location, chunk.size));
     }
+    if (!cached) {
+      sorted_reads.push_back(&reads[index]);
+    }
+    reads[index] = {chunk, std::move(cached).value_or(Buffer())};
   }
-  std::vector<ChunkRead*> sorted_reads(reads.size());
-  std::ranges::transform(reads, sorted_reads.begin(), [](ChunkRead& read) { return &read; });
   const std::vector<std::span<ChunkRead*>> groups = group_reads(sorted_reads);
   const auto read_group = [&](size_t index) {
     return read_joined_chunks(extents, reader, groups[index]);
   };
   co_await run_in_parallel(groups.size(), kReadsInFlightMax, read_group);
+  std::vector<Result<Buffer>> contents(reads.size());
+  std::ranges::transform(reads, contents.begin(),
+                         [](ChunkRead& read) { return std::move(read.bytes); });
+  co_return contents;
+}
 
-  std::span<const ChunkRead> remainder = reads;
+Task<> read_page_changes(const ExtentTable& extents, ExtentReader& reader,
+                         std::span<PageRead> pages, ChunkCache* cache) {
+  std::vector<ChunkLocation> chunks;
+  for (const PageRead& page : pages) {
+    chunks.insert(chunks.end(), page.image.begin(), page.image.end());
+  }
+  const std::vector<Result<Buffer>> contents = co_await read_chunks(extents, reader, chunks, cache);
+  std::span<const Result<Buffer>> remainder = contents;
   for (PageRead& page : pages) {
     page.changes = decode_chunks(page.page_index, remainder.first(page.image.size()));
     remainder = remainder.subspan(page.image.size());

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "volume/block_map.h"
+#include "volume/chunk_cache.h"
 #include "volume/extent_reader.h"
 #include "volume/record_writer.h"
 #include "volume/work_pacer.h"
@@ -19,10 +20,15 @@ struct PageRead {
   Result<std::vector<Fragment>> changes;  // The result: the changes of all chunks, in order.
 };
 
-// Reads the images of `pages`, joining chunks that were stored together. The caller keeps their
-// extents from being deleted.
+// Returns the bytes of `chunks`. Takes them from `cache`, if it is not null, before it suspends,
+// and joins the reads of chunks that were stored together.
+Task<std::vector<Result<Buffer>>> read_chunks(const ExtentTable& extents, ExtentReader& reader,
+                                              std::span<const ChunkLocation> chunks,
+                                              ChunkCache* cache = nullptr);
+
+// Reads the images of `pages`. The caller keeps their extents from being deleted.
 Task<> read_page_changes(const ExtentTable& extents, ExtentReader& reader,
-                         std::span<PageRead> pages);
+                         std::span<PageRead> pages, ChunkCache* cache = nullptr);
 
 // Returns the ascending, disjoint fragments of one image.
 Task<Result<std::vector<Fragment>>> read_page_image(const ExtentTable& extents,

@@ -25,10 +25,14 @@ Volume::Volume(VolumeEnvironment environment, const VolumeRecord& record,
   store_.writer.get_replicator().set_flush_mode(flush_mode_);
 }
 
-Task<Result<Volume::Recovery>> Volume::recover() {
+Task<Result<Volume::Recovery>> Volume::recover(std::shared_ptr<ChunkCache> preloaded_map) {
+  store_.pager.set_cache(std::move(preloaded_map));
   Recovery recovery;
   const Result<void> result = co_await run_recovery_step(store_, run_recovery(recovery));
   FIRN_CO_RETURN_IF_ERROR(result);
+  if (!store_.map.has_uncounted_pages()) {
+    store_.pager.set_cache(nullptr);
+  }
   co_return recovery;
 }
 
@@ -279,6 +283,8 @@ Task<> Volume::write_handover_checkpoint(Duration timeout) {
 
 void Volume::set_paused(bool paused) {
   paused_ = paused;
+  // A checkpoint now lengthens the pause.
+  store_.map.set_rewrites_deferred(paused);
   store_.columns.get_lease_condition().notify_all();
 }
 

@@ -27,7 +27,7 @@ class Volume final : public BlockDevice {
 
   // Recovers, commits a root of this generation, and logs the buffered operations after the cut
   // again. The other operations require its success. The caller observes the lease wait.
-  Task<Result<Recovery>> recover();
+  Task<Result<Recovery>> recover(std::shared_ptr<ChunkCache> preloaded_map = nullptr);
 
   uint64_t get_size() const override { return store_.size_bytes; }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override;
@@ -58,6 +58,7 @@ class Volume final : public BlockDevice {
   // Adopts the flush mode and a larger size. Fails unless `record` has this writer's generation.
   Result<void> apply_settings(const VolumeRecord& record);
   VolumeStatus get_status() const;
+  const Root& get_committed_root() const { return checkpointer_->get_committed_root(); }
 
  private:
   struct ActiveRequest : ListHook {

@@ -51,16 +51,15 @@ constexpr auto describe_methods() {
   return std::array{describe_type<Requests>()..., describe_type<typename Requests::Reply>()...};
 }
 
-constexpr auto kMessageTypes =
-    describe_methods<ProbeDiskRequest, HeartbeatRequest, FenceRequest, ListTailRequest,
-                     AppendRequest, ReadBlocksRequest, WriteRootRequest, PutManifestRequest,
-                     RepairExtentRequest, CreateColumnRequest, DropColumnRequest,
-                     ListColumnsRequest, CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest,
-                     CompactRequest, RelayAppendRequest, ForwardPayloadRequest, AttachVolumeRequest,
-                     DetachVolumeRequest, OpenIncomingRequest, ForwardReadRequest, HandOverRequest,
-                     GetVolumeStatusRequest, SyncVolumeRequest, WaitForEpochRequest,
-                     ReloadVolumeRequest, SalvageVolumeRequest, CreateVolumeRequest,
-                     DeleteVolumeRequest, ProbeControllerRequest, InjectFaultRequest>();
+constexpr auto kMessageTypes = describe_methods<
+    ProbeDiskRequest, HeartbeatRequest, FenceRequest, ListTailRequest, AppendRequest,
+    ReadBlocksRequest, WriteRootRequest, PutManifestRequest, RepairExtentRequest,
+    CreateColumnRequest, DropColumnRequest, ListColumnsRequest, CopyColumnRequest,
+    ScrubColumnRequest, ListReplicaRequest, CompactRequest, RelayAppendRequest,
+    ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest, OpenIncomingRequest,
+    ForwardReadRequest, GetCheckpointRootRequest, HandOverRequest, GetVolumeStatusRequest,
+    SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest,
+    CreateVolumeRequest, DeleteVolumeRequest, ProbeControllerRequest, InjectFaultRequest>();
 
 }  // namespace
 

@@ -1,7 +1,10 @@
 // Live migration: each step, and a failure of either side.
 #include "simulation/cluster/migration.h"
 
+#include "rpc/migration_messages.h"
 #include "simulation/scenarios/scenario.h"
+#include "volume/checkpoint_loader.h"
+#include "volume/map_preloader.h"
 
 namespace firn::sim {
 namespace {
@@ -61,6 +64,42 @@ TEST_F(MigrationTest, FirstWriteMovesOwnershipWithoutLeaseWait) {
   EXPECT_TRUE(write_and_verify(*world.run(return_migration.switch_over()).value()));
   return_migration.finish();
   EXPECT_EQ(volume.read_record().attachment->agent_name, get_agent(0).get_name());
+}
+
+TEST_F(MigrationTest, SilentServerCostsNoGracePeriod) {
+  get_server(1).process.pause();
+  world.run_for(2s);
+  Guest& successor = switch_over();
+  successor.take_latency_max();
+  successor.submit_request({nbd::Command::Write, 8, 8});
+  ASSERT_TRUE(is_success(world.run(successor.wait_until_idle(5s))));
+  EXPECT_LT(successor.take_latency_max(), 200ms);
+  EXPECT_TRUE(verify_and_sync(successor));
+}
+
+TEST_F(MigrationTest, PreloadedMapLoadsWithoutDisks) {
+  ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+  world.run_for(20s);
+  const GetCheckpointRootRequest request{"volume", guest.get_history().get_id()};
+  const Root root =
+      decode_envelope<Root>(world.run(cluster.call(get_agent(0), request)).value().root.get_span())
+          .value();
+  Process& client = cluster.get_client();
+  DiskClient disks(client, client.get_metadata_store(), cluster.get_rpc());
+  const VolumeEnvironment environment{client, client.get_metadata_store(), disks,
+                                      cluster.get_options().volume};
+  const auto cache = std::make_shared<ChunkCache>(*environment.options.memory_budget);
+  ASSERT_TRUE(is_success(world.run(preload_map(environment, volume.read_record(), root, *cache))));
+  VolumeStore store(environment, volume.read_record());
+  ASSERT_TRUE(is_success(world.run(load_checkpoint(store, root))));
+  ASSERT_TRUE(store.map.has_uncounted_pages());
+
+  world.get_network().isolate_host(client.get_host());
+  store.pager.set_cache(cache);
+  EXPECT_TRUE(is_success(world.run(
+      run_with_timeout(client, 1s, store.pager.load_range(0, guest.get_sector_count())))));
+  EXPECT_EQ(store.map.get_live_bytes(), 4 * kMiB);
+  EXPECT_EQ(cache.use_count(), 1);
 }
 
 TEST_F(MigrationTest, DetachOfSourceMovesOwnership) {
