@@ -29,7 +29,8 @@ struct ForwardReadRequest {
   FIRN_FIELDS(name, source_id, range)
 };
 
-// Returns the encoded root of the latest checkpoint of the live attachment `source_id`.
+// Returns the encoded root of the latest checkpoint of the live attachment `source_id`, which then
+// expects a handover.
 struct GetCheckpointRootRequest {
   static constexpr RpcMethod kMethod = RpcMethod::GetCheckpointRoot;
   struct Reply {

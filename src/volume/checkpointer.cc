@@ -55,7 +55,6 @@ Task<> Checkpointer::write_checkpoint() {
   const Directory directory = co_await build_directory(store_, deleted_extents, pacer_);
   directory_records_ = co_await write_directory(store_, directory, root, pacer_);
   co_await commit_root(root);
-  committed_root_ = root;
 
   for (const uint32_t index : deleted_extents) {
     store_.extents.remove(index);
@@ -67,6 +66,19 @@ Task<> Checkpointer::write_checkpoint() {
   committed_position_ = start;
   ++checkpoint_count_;
   running_ = false;
+}
+
+Task<> Checkpointer::commit_recovered_directory(Root previous) {
+  FIRN_CHECK(checkpoint_count_ == 0);
+  committed_position_ = log_.get_durable_position();
+  Root root = std::move(previous);
+  root.stamp = {store_.columns.get_generation(), ++checkpoint_count_};
+  root.attachment_id = attachment_id_;
+  root.start = committed_position_.watermark;
+  root.end_sequence = root.start.sequence;
+  root.first_entry_index = committed_position_.entry_index;
+  root.tail_extent_counters.clear();
+  co_await commit_root(root);
 }
 
 uint64_t Checkpointer::estimate_checkpoint_bytes() const {
@@ -146,6 +158,8 @@ Task<> Checkpointer::commit_root(const Root& root) {
     }
     co_await runtime.wait_for(write_succeeded, columns.get_deadline());
   }
+  committed_root_ = root;
+  root_committed_.notify_all();
 }
 
 }  // namespace firn

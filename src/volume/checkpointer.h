@@ -16,6 +16,10 @@ class Checkpointer {
   // Returns when a checkpoint that started after the call is committed. Waits indefinitely while no
   // column is usable. After cancelling it, write no further checkpoint.
   Task<> write_checkpoint();
+  // Commits the directory of the recovered root `previous` under this generation, as its first
+  // root. Requires that the recovery changed nothing. Deletes no extent.
+  Task<> commit_recovered_directory(Root previous);
+  Condition& get_commit_condition() { return root_committed_; }
   Task<> wait_for_manifests() { return manifests_.wait_until_sent(); }
 
   // The log position from which recovery would replay.
@@ -39,6 +43,7 @@ class Checkpointer {
   AttachmentId attachment_id_;
   LogPosition committed_position_;
   Root committed_root_;
+  Condition root_committed_;
   LogPosition start_position_;  // Of the latest checkpoint.
   std::vector<ChunkLocation> directory_records_;
   uint32_t checkpoint_count_ = 0;

@@ -68,6 +68,9 @@ bool Maintenance::is_checkpoint_due() const {
       (dead_bytes > 0 && (monitor_.is_low_on_space() || is_space_exceeded()))) {
     return true;
   }
+  if (!is_idle() && store_.environment.runtime.get_time() < postponement_end_time_) {
+    return false;
+  }
   const uint64_t cost = checkpointer_.estimate_checkpoint_bytes();
   const uint64_t threshold =
       is_idle() ? cost : std::max(options_.checkpoint_bytes_min, kCheckpointCostDivisor * cost);

@@ -19,6 +19,8 @@ class Maintenance {
   bool is_space_exceeded() const;
   // Ends cleaning. Checkpoints continue.
   void stop_cleaning();
+  // Until `end_time`, only the tail bound or a lack of space starts a checkpoint of a busy volume.
+  void postpone_checkpoints(TimePoint end_time) { postponement_end_time_ = end_time; }
 
   const Cleaner& get_cleaner() const { return cleaner_; }
   // Notified after each checkpoint and cleaning pass.
@@ -40,6 +42,7 @@ class Maintenance {
   Checkpointer& checkpointer_;
   const ColumnMonitor& monitor_;
   Cleaner cleaner_;
+  TimePoint postponement_end_time_ = TimePoint::min();
   Condition progressed_;
   TaskScope checkpoint_task_;
   TaskScope cleaner_task_;

@@ -21,6 +21,7 @@ Task<Result<RecoveredState>> recover_store(VolumeStore& store, RecoveryMode mode
   Result<ReplayOutcome> replay = co_await replay_log(store, *root, std::move(**tails));
   FIRN_CO_RETURN_IF_ERROR(replay);
   state.replay = std::move(*replay);
+  state.root = *root;
 
   if (mode == RecoveryMode::Exact &&
       store.map.get_memory_usage().full_bytes <= store.environment.options.eager_map_bytes_max) {

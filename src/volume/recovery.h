@@ -9,6 +9,7 @@ struct RecoveredState {
   AttachmentId attachment_id = 0;  // Whose history was recovered; 0 for a new volume.
   TimePoint fence_time;            // No earlier writer can renew its lease after this.
   ReplayOutcome replay;
+  Root root;  // From which the log was replayed.
 };
 
 // Fences earlier writers and fills the empty `store`. Writes nothing to it: the prefix is final

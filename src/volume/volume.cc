@@ -13,6 +13,8 @@ namespace {
 // Free space on disks and in the buffer's file system appears without a notification.
 constexpr Duration kAdmissionPollInterval = 20ms;
 constexpr size_t kUnreadableRangeCountMax = 64;
+// Longer than the interval at which the destination of a migration asks for the root.
+constexpr Duration kHandoverExpectationDuration = 10s;
 
 }  // namespace
 
@@ -26,9 +28,11 @@ Volume::Volume(VolumeEnvironment environment, const VolumeRecord& record,
 }
 
 Task<Result<Volume::Recovery>> Volume::recover(std::shared_ptr<ChunkCache> preloaded_map) {
+  const bool is_handover = preloaded_map != nullptr;
   store_.pager.set_cache(std::move(preloaded_map));
   Recovery recovery;
-  const Result<void> result = co_await run_recovery_step(store_, run_recovery(recovery));
+  const Result<void> result =
+      co_await run_recovery_step(store_, run_recovery(recovery, is_handover));
   FIRN_CO_RETURN_IF_ERROR(result);
   if (!store_.map.has_uncounted_pages()) {
     store_.pager.set_cache(nullptr);
@@ -36,7 +40,7 @@ Task<Result<Volume::Recovery>> Volume::recover(std::shared_ptr<ChunkCache> prelo
   co_return recovery;
 }
 
-Task<Result<void>> Volume::run_recovery(Recovery& recovery) {
+Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   Result<RecoveredState> state = co_await recover_store(store_, RecoveryMode::Exact);
   FIRN_CO_RETURN_IF_ERROR(state);
   FIRN_CO_RETURN_IF_ERROR(state->replay.completeness);
@@ -67,7 +71,14 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery) {
   }
   log_.emplace(store_, *buffer_, watermark);
   checkpointer_.emplace(store_, *log_, buffer_->get_attachment_id());
-  co_await checkpointer_->write_checkpoint();
+  // A guest waits for a handover, and writing a directory is the longest step of its recovery.
+  if (is_handover && state->replay.cut.sequence == state->root.start.sequence &&
+      state->replay.unreplicated_offsets.empty()) {
+    co_await checkpointer_->commit_recovered_directory(state->root);
+    tasks_.spawn(checkpointer_->write_checkpoint());
+  } else {
+    co_await checkpointer_->write_checkpoint();
+  }
 
   buffer_->set_durable_sequence(watermark.sequence);
   // Their age is unknown, so nothing is acknowledged until they are durable.
@@ -272,13 +283,24 @@ Task<Result<void>> Volume::drain() {
 Task<> Volume::write_final_checkpoint(Duration timeout) {
   maintenance_->stop_cleaning();
   // A checkpoint must not be cancelled, so it runs on after the timeout.
-  tasks_.spawn(run_final_checkpoint(true));
+  tasks_.spawn(run_final_checkpoint());
   co_await runtime_.wait_for(final_checkpoint_written_, timeout);
 }
 
 Task<> Volume::write_handover_checkpoint(Duration timeout) {
-  tasks_.spawn(run_final_checkpoint(false));
-  co_await runtime_.wait_for(final_checkpoint_written_, timeout);
+  const TimePoint deadline = runtime_.get_time() + timeout;
+  const GenerationStamp previous_stamp = get_committed_root().stamp;
+  const uint64_t sequence = log_->get_durable_position().watermark.sequence;
+  tasks_.spawn(run_final_checkpoint());
+  while ((get_committed_root().stamp == previous_stamp ||
+          get_committed_root().start.sequence < sequence) &&
+         runtime_.get_time() < deadline) {
+    co_await runtime_.wait_until(checkpointer_->get_commit_condition(), deadline);
+  }
+}
+
+void Volume::expect_handover() {
+  maintenance_->postpone_checkpoints(runtime_.get_time() + kHandoverExpectationDuration);
 }
 
 void Volume::set_paused(bool paused) {
@@ -288,16 +310,14 @@ void Volume::set_paused(bool paused) {
   store_.columns.get_lease_condition().notify_all();
 }
 
-Task<> Volume::run_final_checkpoint(bool waits_for_manifests) {
+Task<> Volume::run_final_checkpoint() {
   for (uint32_t index = 0; index < store_.extents.get_extents().size(); ++index) {
     if (store_.extents.get(index).open) {
       store_.extents.close(index);
     }
   }
   co_await checkpointer_->write_checkpoint();
-  if (waits_for_manifests) {
-    co_await checkpointer_->wait_for_manifests();
-  }
+  co_await checkpointer_->wait_for_manifests();
   final_checkpoint_written_.notify_all();
 }
 

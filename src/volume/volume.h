@@ -27,6 +27,7 @@ class Volume final : public BlockDevice {
 
   // Recovers, commits a root of this generation, and logs the buffered operations after the cut
   // again. The other operations require its success. The caller observes the lease wait.
+  // `preloaded_map` is set for a handover.
   Task<Result<Recovery>> recover(std::shared_ptr<ChunkCache> preloaded_map = nullptr);
 
   uint64_t get_size() const override { return store_.size_bytes; }
@@ -43,8 +44,10 @@ class Volume final : public BlockDevice {
   Task<Result<void>> drain();
   // Tries to write a checkpoint that leaves no tail. Call it after drain(), before destruction.
   Task<> write_final_checkpoint(Duration timeout);
-  // Likewise, but the volume remains usable, and the next writer deletes the dead extents.
+  // Likewise, but returns as soon as the root is committed, and the volume remains usable.
   Task<> write_handover_checkpoint(Duration timeout);
+  // For a few seconds, avoids checkpoints for which a handover would have to wait.
+  void expect_handover();
   // While it is paused, the volume admits no operation and answers no request.
   void set_paused(bool paused);
   // Whether a BlockDevice request is in progress.
@@ -65,14 +68,14 @@ class Volume final : public BlockDevice {
     explicit ActiveRequest(Volume& volume) { volume.requests_.push_back(*this); }
   };
 
-  Task<Result<void>> run_recovery(Recovery& recovery);
+  Task<Result<void>> run_recovery(Recovery& recovery, bool is_handover);
   Task<Result<void>> submit(OperationKind kind, uint64_t offset, uint64_t size, Buffer payload,
                             bool flush);
   // Returns why the operation cannot be acknowledged now, or null. Reserves its buffer space.
   const char* check_admission(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   const char* check_space(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   void append_operation(OperationPiece operation, ByteSpan payload, TimePoint now);
-  Task<> run_final_checkpoint(bool waits_for_manifests);
+  Task<> run_final_checkpoint();
   Task<Result<void>> wait_for_lease();
   Task<> forward_notifications(Condition& source);
   void record_unreadable_range(ByteRange range);
