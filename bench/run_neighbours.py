@@ -80,7 +80,7 @@ def main() -> None:
         cluster = stack.enter_context(run_firn_cluster(arguments.firn, setup, directory / "firn",
                                                        volume_bytes, directory))
         # With two threads, only the second of these names hashes to the busy volume's thread.
-        name = "OTHER" if arguments.other_thread else "SAME"
+        name = "quiet" if arguments.other_thread else "quiet0"
         cluster.run_firn("volume", "create", name, f"--size={QUIET_BYTES}")
         quiet_uri = cluster.run_firn("volume", "attach", name)["uri"]
         for uri in (cluster.uri, quiet_uri):

@@ -51,9 +51,12 @@ class RecordedVolume:
     def start_load(self, agent: Optional[str] = None, force: bool = False) -> SessionRecorder:
         """Opens a session, and returns once its load is being acknowledged."""
         recorder = self.open_session(agent, force)
-        recorder.start_load(self._workload, self._seed + len(self._recorders))
+        self.start_requests(recorder)
         recorder.wait_for_writes(50)
         return recorder
+
+    def start_requests(self, recorder: SessionRecorder) -> None:
+        recorder.start_load(self._workload, self._seed + len(self._recorders))
 
     def get_status(self) -> dict:
         return self._cluster.get_volume_status(self.name)

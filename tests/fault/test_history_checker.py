@@ -221,3 +221,18 @@ def test_recorded_history_of_reference_server(nbdkit_uri, tmp_path):
     handle.shutdown()
     record_session(nbdkit_uri, tmp_path, 4, 0)
     assert_violation("P1", *load_sessions([tmp_path]))
+
+
+def test_migration_must_continue_from_every_acknowledged_write():
+    writes = [make_write(1, 0), make_write(2, 8)]
+    source = make_session(writes)
+
+    def make_destination(visible_writes, **values):
+        return Session(attach_time=10, attachment_id=2, generation=2, source_id=1,
+                       image=make_image(visible_writes), **values)
+
+    assert check_history([source, make_destination(writes)]).migration_count == 1
+    assert_violation("P4", source, make_destination(writes[:1]))
+    assert_violation("P4", source, make_destination(writes[:1], has_owned=False))
+    write = make_write(3, 0, issue_time=11, reply_time=12)
+    assert_violation("P6", source, make_destination(writes, has_owned=False, requests=[write]))

@@ -25,6 +25,8 @@ class Mutation:
 DISK_SERVICE = "src/storage/disk_service.cc"
 REPAIRER = "src/storage/repairer.cc"
 CHECKPOINTER = "src/volume/checkpointer.cc"
+MIGRATION = "src/agent/attachment_manager_migration.cc"
+OWNERSHIP = "src/agent/ownership.cc"
 LOG_REPLAY = "src/volume/log_replay.cc"
 
 MUTATIONS = (
@@ -227,8 +229,64 @@ MUTATIONS = (
         (
             Substitution(
                 "src/volume/volume.cc",
-                "buffer_->get_attachment_id()); co_await checkpointer_->write_checkpoint();",
-                "buffer_->get_attachment_id());",
+                "} else { co_await checkpointer_->write_checkpoint(); }",
+                "}",
+            ),
+        ),
+    ),
+    Mutation(
+        "handover_pause",
+        "The source of a migration admits and answers nothing while it hands over.",
+        (Substitution(MIGRATION, "volume.set_paused(true);", ""),),
+    ),
+    Mutation(
+        "handover_pause_until_outcome",
+        "The source stays paused until it knows the outcome of the transfer.",
+        (
+            Substitution(
+                MIGRATION,
+                "while (!has_ended) {",
+                "while (!has_ended) { volume.set_paused(false);",
+            ),
+        ),
+    ),
+    Mutation(
+        "handover_drain",
+        "The source saves every acknowledged write before the transfer.",
+        (
+            Substitution(
+                MIGRATION,
+                "co_await run_with_timeout(runtime, kDrainTimeout, volume.drain());",
+                "{};",
+            ),
+        ),
+    ),
+    Mutation(
+        "handover_root",
+        "The destination commits a root of its generation before it serves.",
+        (
+            Substitution(
+                "src/volume/volume.cc",
+                "co_await checkpointer_->commit_recovered_directory(state->root);",
+                "",
+            ),
+        ),
+    ),
+    Mutation(
+        "incoming_ends_with_source",
+        "An incoming attachment ends if its source ends without saving everything.",
+        (Substitution(OWNERSHIP, "acknowledged. record.incoming.reset();", "\n"),
+         Substitution(OWNERSHIP, "successor = record.incoming;",
+                      "successor = std::exchange(record.incoming, std::nullopt);")),
+    ),
+    Mutation(
+        "migration_names_source",
+        "Only the guest of the live attachment can migrate.",
+        (
+            Substitution(
+                OWNERSHIP,
+                "if (!has_live_attachment(record, source_id)) {",
+                "if (!record.is_attached()) {",
             ),
         ),
     ),

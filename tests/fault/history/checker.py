@@ -32,6 +32,8 @@ class Report:
     unclean_recovery_count: int = 0
     recovered_epoch_check_count: int = 0
     reconnect_count: int = 0
+    migration_count: int = 0
+    failed_migration_count: int = 0
     acknowledged_write_count: int = 0
     acknowledged_bytes: int = 0
     checked_read_count: int = 0
@@ -50,6 +52,10 @@ def check_history(sessions: list[Session], clock_skew_seconds: float = 0.0) -> R
     timeline: Optional[Timeline] = None
     attempts: list[Session] = []  # To attach after `timeline`, whether or not they succeeded.
     for session in sessions:
+        if session.source_id is not None and session.image is not None:
+            _check_migration(timeline, session, report)
+        if not session.has_owned:
+            continue
         if timeline is None or session.attachment_id != timeline.session.attachment_id:
             attempts.append(session)
         if session.image is None:
@@ -102,6 +108,27 @@ def _check_reconnect(timeline: Timeline, session: Session) -> int:
             f"acknowledged position {timeline.get_acknowledged_position()}",
         )
     return position
+
+
+def _check_migration(timeline: Optional[Timeline], session: Session, report: Report) -> None:
+    """P4: the destination serves all that the source acknowledged. P6: only an owner writes."""
+    if timeline is None or timeline.session.attachment_id != session.source_id:
+        raise Violation("P1", session, f"it serves after the end of source {session.source_id}")
+    position = _find_prefixes(timeline, session)[-1]
+    acknowledged_position = timeline.get_acknowledged_position(session.attach_time)
+    if position < acknowledged_position:
+        raise Violation(
+            "P4", session,
+            f"the migration continues at position {position}, but the source acknowledged "
+            f"position {acknowledged_position}",
+        )
+    if session.has_owned:
+        report.migration_count += 1
+        return
+    report.failed_migration_count += 1
+    if writes := _select_writes(session.requests, math.inf):
+        raise Violation("P6", session, f"{writes[0]} succeeded without ownership")
+    _check_reads(Timeline(session), report)
 
 
 def _check_recovery(timeline: Timeline, attempts: list[Session], report: Report) -> None:
@@ -266,7 +293,7 @@ def _check_fencing(sessions: list[Session], clock_skew_seconds: float, report: R
     for session in sessions:
         successor_times = [
             other.attach_time for other in sessions
-            if other.generation > session.generation
+            if other.has_owned and other.generation > session.generation
             and other.attachment_id != session.attachment_id
         ]
         fence_time = min(successor_times, default=math.inf) + clock_skew_seconds

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any, Optional
 
 from fault.history.connection import RecordingConnection, get_time
-from fault.history.session import SessionLog
+from fault.history.session import Request, SessionLog
 from fault.history.workload import RequestGenerator, Workload
 from support.command_line import Command, CommandError, CommandLine
 from support.polling import TIMEOUT_SECONDS, wait_until
@@ -43,10 +43,19 @@ class SessionRecorder:
         assert self._connection, "the session is not connected"
         return self._connection
 
-    def attach(self, agent: Optional[str] = None, force: bool = False) -> None:
+    def attach(
+        self, agent: Optional[str] = None, force: bool = False, source_id: Optional[str] = None
+    ) -> None:
         """Raises CommandError if `firn volume attach` fails."""
         options = (["--agent", agent] if agent else []) + (["--force"] if force else [])
+        options += ["--migrate-from", source_id] if source_id else []
         self.attachment = self._run_volume_command("attach", *options)
+        if source_id:
+            self._log.append_event(
+                "session", attachment_id=self.attachment["attachment_id"], source_id=source_id,
+                generation=self.attachment["generation"] + 1, has_owned=False,
+            )
+            return
         self._log.append_event(
             "session",
             attach_time=get_time(),
@@ -57,12 +66,28 @@ class SessionRecorder:
         )
 
     def connect(self) -> None:
+        """In a migration this is the switchover: the source must have no request in flight."""
+        connect_time = get_time()
         self._connection = RecordingConnection(self.attachment["uri"], self._log)
         image = self._connection.read_image()
+        if self.session.source_id:
+            self._log.append_event("session", image=image, attach_time=connect_time)
+            return
         status = self._run_volume_command("status")
         if not self._describes_attachment(status):
             raise ConnectionError(f"attachment {self.session.attachment_id} has ended: {status}")
         self._log.append_event("session", image=image, initial_epoch=status["acknowledged_epoch"])
+
+    def record_migration_outcome(self) -> bool:
+        """Returns whether this attachment has owned the volume. The migration must have ended."""
+        command = self._firn.start_command(
+            "volume", "wait", self._volume_name, "--attachment", self.session.attachment_id,
+            "--epoch", 0,
+        )
+        exit_status, _, stderr = command.wait_for_output()
+        assert exit_status == 0 or "has ended or never existed" in stderr, stderr
+        self._log.append_event("session", has_owned=exit_status == 0)
+        return exit_status == 0
 
     def start_load(self, workload: Workload, seed: int) -> None:
         self._futures = [
@@ -105,10 +130,13 @@ class SessionRecorder:
         for command in list(self._commands):
             command.kill()
 
-    def stop(self, wait_for_replies: bool = False) -> None:
-        """Ends the load and closes the connection. Raises any exception of the load threads."""
+    def stop_load(self) -> None:
         self.cancel_commands()
         self._executor.shutdown()
+
+    def stop(self, wait_for_replies: bool = False) -> None:
+        """Ends the load and closes the connection. Raises any exception of the load threads."""
+        self.stop_load()
         try:
             if self._connection and wait_for_replies:
                 self._connection.wait_for_replies()
@@ -142,6 +170,9 @@ class SessionRecorder:
         """Returns why the load ended."""
         connection = self.connection
         generator = RequestGenerator(workload, connection.sector_count, seed)
+        if self.session.source_id:
+            # A flush before the first write of a migration's destination would close no epoch.
+            connection.issue_request(Request("write", 0, 1))
         next_issue_time = last_issue_time = get_time()
         while not self._stop_event.is_set():
             if not connection.is_open():

@@ -91,6 +91,8 @@ class Session:
     generation: int = 0
     recovered_epoch: Optional[int] = None
     recovered_attachment_id: Any = None
+    source_id: Any = None  # The attachment that this one continues in a migration.
+    has_owned: bool = True  # False if that migration failed.
     image: Optional[Runs] = None
     initial_epoch: int = 0  # The last closed epoch when `image` was read.
     requests: list[Request] = field(default_factory=list)
