@@ -34,7 +34,8 @@ for path in /var/lib /var/log /var/cache /sys/fs/cgroup; do
   mount -t tmpfs -o mode=755 none $path
 done
 "$0" resume-guests &
-exec /usr/sbin/libvirtd
+/usr/sbin/libvirtd &
+wait
 """
 
 
