@@ -5,7 +5,6 @@ firn_add_library(cli firn_agent firn_bench firn_controller firn_storage firn_tra
                  tomlplusplus::tomlplusplus PkgConfig::systemd)
 
 add_executable(firn main.cc)
-target_compile_definitions(firn PRIVATE FIRN_VERSION="${PROJECT_VERSION}")
 target_link_libraries(firn PRIVATE firn_cli)
 if(NOT FIRN_SANITIZERS)
   pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)

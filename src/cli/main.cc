@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <span>
 
+#include "base/version.h"
 #include "bench/bench_command.h"
+#include "cli/commands/admin_commands.h"
 #include "cli/commands/command.h"
 
 namespace firn {
@@ -26,7 +28,7 @@ int run_firn(std::span<char*> arguments) {
   CLI::App app("Firn: a striped, replicated virtual block device", "firn");
   app.fallthrough()->require_subcommand(0, 1);
   app.footer("Every command takes --config FILE and --json.");
-  app.set_version_flag("--version", "firn " FIRN_VERSION);
+  app.set_version_flag("--version", "firn " + get_build_version());
   app.add_option("--config", context.config_path, "Configuration file")
       ->type_name("FILE")
       ->envname("FIRN_CONFIG")
@@ -37,6 +39,7 @@ int run_firn(std::span<char*> arguments) {
   add_cluster_commands(app, context);
   add_daemon_commands(app, context);
   add_evacuate_command(app, context);
+  add_admin_commands(app, context);
   add_dev_commands(app, context);
   add_bench_command(app, context.json_output, context.exit_status);
   app.require_subcommand(1);

@@ -15,6 +15,14 @@ const VolumeRecord* ClusterContext::find_volume(const std::string& name, VolumeI
                                                                                  : &volume->second;
 }
 
+std::vector<DiskRecord> ClusterContext::list_disks() const {
+  std::vector<DiskRecord> records;
+  for (const auto& [key, record] : disks.get_records()) {
+    records.push_back(record);
+  }
+  return records;
+}
+
 std::string ClusterContext::describe_disk(DiskId disk_id) const {
   const DiskRecord* disk = find_disk(disk_id);
   return disk == nullptr ? format_id(disk_id)

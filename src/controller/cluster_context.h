@@ -24,6 +24,8 @@ struct ClusterContext {
   const DiskRecord* find_disk(DiskId disk_id) const;
   const VolumeRecord* find_volume(const std::string& name, VolumeId volume_id) const;
 
+  std::vector<DiskRecord> list_disks() const;
+
   // Returns "<name> (<id>)", or the id alone for an unregistered disk.
   std::string describe_disk(DiskId disk_id) const;
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 
+#include "controller/metadata_rebuild.h"
 #include "metadata/record_store.h"
 #include "runtime/concurrency.h"
 
@@ -54,11 +55,12 @@ struct Prober {
     }
   }
 
-  Task<> probe_controller(ControllerRecord leader, std::optional<std::string>& name) {
-    const ProbeControllerRequest request;
-    const Result<EmptyReply> reply = co_await call_address(leader.address, request);
+  Task<> probe_controller(ControllerRecord leader, ClusterHealth& cluster) {
+    const GetControllerProgressRequest request;
+    const Result<ControllerProgress> reply = co_await call_address(leader.address, request);
     if (reply) {
-      name = leader.name;
+      cluster.controller_name = leader.name;
+      cluster.progress = *reply;
     }
   }
 
@@ -95,9 +97,11 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   const std::string leader_name(ControllerRecord::kLeaderName);
   const auto leader = co_await find_record<ControllerRecord>(metadata, leader_name);
   FIRN_CO_RETURN_IF_ERROR(leader);
+  const Result<bool> is_rebuilding = co_await is_rebuild_incomplete(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_rebuilding);
 
   std::map<DiskId, std::set<ColumnId>> active_columns = list_active_columns(*volumes);
-  ClusterHealth cluster;
+  ClusterHealth cluster{.is_rebuild_incomplete = *is_rebuilding};
   for (DiskRecord& disk : *disks) {
     cluster.disks.emplace_back().record = std::move(disk);
   }
@@ -117,7 +121,7 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
     }
   }
   if (*leader) {
-    probes.spawn(prober.probe_controller(**leader, cluster.controller_name));
+    probes.spawn(prober.probe_controller(**leader, cluster));
   }
   co_await probes.join();
   evaluate_health(cluster);

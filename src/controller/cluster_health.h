@@ -9,6 +9,7 @@
 
 #include "metadata/metadata_store.h"
 #include "metadata/records.h"
+#include "rpc/admin_messages.h"
 #include "rpc/control_messages.h"
 #include "rpc/rpc_client.h"
 #include "rpc/storage_messages.h"
@@ -34,6 +35,10 @@ struct DiskReport {
   DiskRecord record;
   std::optional<DiskStatus> status;    // Empty if the disk is lost or did not respond.
   std::set<ColumnId> missing_columns;  // The disk is an active member, but has no record of them.
+
+  bool has_working_replica(ColumnId column_id) const {
+    return status && status->failure.empty() && !missing_columns.contains(column_id);
+  }
 };
 
 struct VolumeReport {
@@ -44,14 +49,19 @@ struct VolumeReport {
 
 struct ClusterHealth {
   Health health = Health::Ok;
-  // Columns of ready volumes with fewer than three members, or with a member that is not active or
-  // does not respond.
+  // Columns of ready volumes with fewer than three active members that respond.
   uint64_t degraded_column_count = 0;
   uint64_t column_count = 0;
   std::vector<ClusterProblem> problems;        // Errors first.
   std::optional<std::string> controller_name;  // Set if the leader responded.
   std::vector<DiskReport> disks;               // In id order.
   std::vector<VolumeReport> volumes;           // In name order.
+  ControllerProgress progress;                 // Zero without a controller.
+  bool is_rebuild_incomplete = false;
+  // Derived like the first four fields. The sizes assume that a volume's columns are equally large.
+  uint64_t degraded_bytes = 0;
+  uint64_t moving_column_count = 0;  // They have three working copies and a joining member.
+  uint64_t moving_bytes = 0;
 };
 
 // Reads the records, then queries all disks, agents and the controller in parallel, each for at
@@ -59,7 +69,7 @@ struct ClusterHealth {
 Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& metadata,
                                                RpcClient& rpc, Duration probe_timeout = 1s);
 
-// Derives the first four fields of `cluster` from the others.
+// Derives the health, the problems and the column counts of `cluster` from its reports.
 void evaluate_health(ClusterHealth& cluster);
 
 }  // namespace firn

@@ -4,6 +4,8 @@
 #include "controller/column_auditor.h"
 #include "controller/disk_monitor.h"
 #include "controller/election.h"
+#include "controller/label_publisher.h"
+#include "controller/move_scheduler.h"
 #include "controller/repair_scheduler.h"
 #include "controller/scrub_scheduler.h"
 #include "controller/volume_manager.h"
@@ -20,12 +22,16 @@ struct Leader {
         repair(context, monitor),
         auditor(context, monitor, repair),
         scrub(context, monitor),
+        moves(context, monitor, repair),
+        labels(context, monitor),
         volumes(context, monitor, auditor) {}
 
   DiskMonitor monitor;
   RepairScheduler repair;
   ColumnAuditor auditor;
   ScrubScheduler scrub;
+  MoveScheduler moves;
+  LabelPublisher labels;
   VolumeManager volumes;
   TaskScope requests;
 };
@@ -93,6 +99,15 @@ struct Controller::State {
     co_return EmptyReply();
   }
 
+  Task<Result<ControllerProgress>> get_progress() const {
+    if (!leader) {
+      co_return make_not_leader_error();
+    }
+    ControllerProgress progress = leader->moves.get_progress();
+    progress.outdated_label_count = leader->labels.count_outdated_labels();
+    co_return progress;
+  }
+
   ClusterContext context;
   Condition request_finished;
   uint64_t term_number = 0;
@@ -116,6 +131,8 @@ Task<Result<void>> Controller::start() {
   });
   state->server.add_handler<ProbeControllerRequest>(
       [state](ProbeControllerRequest request) { return state->handle_probe(std::move(request)); });
+  state->server.add_handler<GetControllerProgressRequest>(
+      [state](GetControllerProgressRequest /*request*/) { return state->get_progress(); });
   const ControllerOptions& options = state->context.options;
   const Result<std::string> address = state->server.listen(options.listen_address);
   FIRN_CO_RETURN_IF_ERROR(address);

@@ -44,6 +44,9 @@ struct ControllerOptions {
   // Each column is scrubbed once per interval.
   Duration scrub_interval = 7 * 24h;
 
+  // The fill of the disks is compared at this interval. 0 turns rebalancing off.
+  Duration rebalance_interval = 1min;
+
   // Limits on concurrent column copies: to one disk, from one disk, and in the cluster.
   uint32_t copies_per_target_max = 2;
   uint32_t copies_per_source_max = 4;

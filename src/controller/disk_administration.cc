@@ -5,10 +5,17 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/copysets.h"
 #include "metadata/record_store.h"
 
 namespace firn {
 namespace {
+
+bool has_any_member(const ColumnMembership& column, const std::set<DiskId>& disk_ids) {
+  return std::ranges::any_of(column.members, [&](const ColumnMember& member) {
+    return disk_ids.contains(member.disk_id);
+  });
+}
 
 bool is_last_active_member(const ColumnMembership& column, DiskId disk_id,
                            const std::set<DiskId>& lost_ids) {
@@ -49,6 +56,22 @@ Task<Result<void>> check_other_copies(MetadataStore& metadata, DiskId disk_id) {
   co_return {};
 }
 
+Task<Result<DiskRecord>> update_disk(MetadataStore& metadata, DiskId disk_id,
+                                     std::function<void(DiskRecord&)> change) {
+  const RecordMutation<DiskRecord> mutate = [&](std::optional<DiskRecord>& record) -> Result<void> {
+    if (!record) {
+      return make_error(ErrorCode::NotFound,
+                        "disk {} does not exist; `firn disk list` shows the disk ids",
+                        format_id(disk_id));
+    }
+    change(*record);
+    return {};
+  };
+  auto record = co_await update_record<DiskRecord>(metadata, format_id(disk_id), mutate);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  co_return std::move(**record);
+}
+
 }  // namespace
 
 Task<Result<DiskRecord>> declare_disk_lost(MetadataStore& metadata, DiskId disk_id,
@@ -57,18 +80,36 @@ Task<Result<DiskRecord>> declare_disk_lost(MetadataStore& metadata, DiskId disk_
     const Result<void> checked = co_await check_other_copies(metadata, disk_id);
     FIRN_CO_RETURN_IF_ERROR(checked);
   }
-  const RecordMutation<DiskRecord> mutate = [&](std::optional<DiskRecord>& record) -> Result<void> {
-    if (!record) {
-      return make_error(ErrorCode::NotFound,
-                        "disk {} does not exist; `firn disk list` shows the disk ids",
-                        format_id(disk_id));
-    }
-    record->state = DiskState::Lost;
-    return {};
+  const std::function<void(DiskRecord&)> change = [](DiskRecord& disk) {
+    disk.state = DiskState::Lost;
   };
-  auto record = co_await update_record<DiskRecord>(metadata, format_id(disk_id), mutate);
-  FIRN_CO_RETURN_IF_ERROR(record);
-  co_return std::move(**record);
+  co_return co_await update_disk(metadata, disk_id, change);
+}
+
+Task<Result<DiskRecord>> set_disk_draining(MetadataStore& metadata, DiskId disk_id, bool draining) {
+  return update_disk(metadata, disk_id, [draining](DiskRecord& disk) { disk.draining = draining; });
+}
+
+Task<Result<DiskRecord>> set_disk_maintenance(MetadataStore& metadata, DiskId disk_id,
+                                              bool in_maintenance) {
+  return update_disk(metadata, disk_id,
+                     [in_maintenance](DiskRecord& disk) { disk.in_maintenance = in_maintenance; });
+}
+
+std::set<ColumnId> list_member_columns(const VolumeRecord& volume,
+                                       const std::set<DiskId>& disk_ids) {
+  std::set<ColumnId> column_ids;
+  for (uint32_t index = 0; index < volume.columns.size(); ++index) {
+    if (has_any_member(volume.columns[index], disk_ids)) {
+      column_ids.insert({volume.id, index});
+    }
+  }
+  return column_ids;
+}
+
+bool is_complete_without(const ColumnMembership& column, const std::set<DiskId>& disk_ids) {
+  return column.count_members(MemberState::Active) >= kReplicaCount &&
+         !has_any_member(column, disk_ids);
 }
 
 }  // namespace firn

@@ -1,6 +1,8 @@
 // Operator actions on disks. They need the metadata store, but no controller.
 #pragma once
 
+#include <set>
+
 #include "metadata/metadata_store.h"
 #include "metadata/records.h"
 
@@ -11,5 +13,16 @@ namespace firn {
 // ErrorCode::Conflict if the disk is the last active member of a column.
 Task<Result<DiskRecord>> declare_disk_lost(MetadataStore& metadata, DiskId disk_id,
                                            bool allow_data_loss = false);
+
+// Both fail with ErrorCode::NotFound for an unknown id. The flags survive restarts of the server.
+Task<Result<DiskRecord>> set_disk_draining(MetadataStore& metadata, DiskId disk_id, bool draining);
+Task<Result<DiskRecord>> set_disk_maintenance(MetadataStore& metadata, DiskId disk_id,
+                                              bool in_maintenance);
+
+// Returns the columns that name one of `disk_ids` as a member, in any state.
+std::set<ColumnId> list_member_columns(const VolumeRecord& volume,
+                                       const std::set<DiskId>& disk_ids);
+// True if the column has three active members and does not name one of `disk_ids`.
+bool is_complete_without(const ColumnMembership& column, const std::set<DiskId>& disk_ids);
 
 }  // namespace firn

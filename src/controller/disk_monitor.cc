@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "controller/metadata_rebuild.h"
+
 namespace firn {
 namespace {
 
@@ -76,11 +78,7 @@ Topology DiskMonitor::build_topology(const std::vector<DiskRecord>& disks) const
 }
 
 Topology DiskMonitor::build_topology() const {
-  std::vector<DiskRecord> disks;
-  for (const auto& [key, record] : context_.disks.get_records()) {
-    disks.push_back(record);
-  }
-  return build_topology(disks);
+  return build_topology(context_.list_disks());
 }
 
 Task<> DiskMonitor::run_probes(DiskId disk_id, MonitoredDisk& disk) {
@@ -167,21 +165,23 @@ void DiskMonitor::evaluate_disks() {
     if (!record.rack.empty() && rack.all.size() > 1 && rack.responding.empty()) {
       disk.rack_outage_time = now;
     }
-    if (isolated_) {
+    if (isolated_ || record.in_maintenance) {
       disk.isolation_time = now;
     }
     const TimePoint start_time = std::max(*disk.outage_time, disk.isolation_time);
     const bool has_failed = disk.status.has_value();
     const bool is_down = !isolated_ && (has_failed || is_missing(disk));
     disk.grace_period_ended =
-        is_down &&
+        is_down && !record.in_maintenance &&
         (now - std::max(start_time, disk.rack_outage_time) >= context_.options.lost_grace_period ||
          now - start_time >= context_.options.rack_lost_grace_period);
     if (!is_down) {
       disk.condition = DiskCondition::Unknown;
     } else {
-      disk.condition = has_failed || disk.grace_period_ended ? DiskCondition::Replaceable
-                                                             : DiskCondition::Missing;
+      const bool is_given_up = record.draining && !record.in_maintenance;
+      disk.condition = has_failed || disk.grace_period_ended || is_given_up
+                           ? DiskCondition::Replaceable
+                           : DiskCondition::Missing;
     }
   }
 }
@@ -259,7 +259,9 @@ Task<> DiskMonitor::declare_unused_disks_lost() {
     co_return;
   }
   const auto volumes = co_await list_records<VolumeRecord>(context_.metadata);
-  if (!volumes) {
+  // While the metadata is missing or being rebuilt, a disk may be in columns that no record names.
+  const Result<bool> is_rebuilding = co_await is_rebuild_incomplete(context_.metadata);
+  if (!volumes || volumes->empty() || is_rebuilding.value_or(true)) {
     co_return;
   }
   for (const VolumeRecord& volume : *volumes) {

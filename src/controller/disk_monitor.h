@@ -35,7 +35,7 @@ class DiskMonitor {
     uint32_t failure_count = 0;  // Consecutive probes without a reply.
     // Since when probes have failed or reported a failed disk.
     std::optional<TimePoint> outage_time;
-    TimePoint isolation_time;    // When the controller last seemed cut off.
+    TimePoint isolation_time;  // When the controller last seemed cut off, or maintenance last held.
     TimePoint rack_outage_time;  // When the disk's whole rack was last down.
     DiskCondition condition = DiskCondition::Unknown;
     bool grace_period_ended = false;

@@ -62,6 +62,18 @@ constexpr ProblemType kAttachmentLost{
 constexpr ProblemType kVolumeCreating{
     Health::Degraded, "volume_creating",
     "volume creation has not finished; it needs a controller and all of the volume's disks"};
+constexpr ProblemType kServerInMaintenance{
+    Health::Degraded, "server_in_maintenance",
+    "disks in maintenance are not replaced while they are missing; end it with `firn server "
+    "maintenance exit SERVER`"};
+constexpr ProblemType kDrainBlocked{
+    Health::Degraded, "drain_blocked",
+    "no disk in a suitable failure domain has room for a column of a draining disk; add one, or "
+    "run `firn disk drain ID --cancel`"};
+constexpr ProblemType kMetadataIncomplete{
+    Health::Error, "metadata_incomplete",
+    "the disks hold volumes that have no record; repeat `firn metadata restore` or `rebuild`, "
+    "which names them"};
 
 class HealthEvaluator {
  public:
@@ -75,7 +87,8 @@ class HealthEvaluator {
   }
 
   void evaluate_cluster() {
-    cluster_.column_count = cluster_.degraded_column_count = 0;
+    cluster_.column_count = cluster_.degraded_column_count = cluster_.moving_column_count = 0;
+    cluster_.degraded_bytes = cluster_.moving_bytes = 0;
     for (const VolumeReport& volume : cluster_.volumes) {
       evaluate_volume(volume);
     }
@@ -84,6 +97,12 @@ class HealthEvaluator {
     }
     if (!cluster_.controller_name) {
       add_problem(kNoController, {}, {});
+    }
+    if (cluster_.is_rebuild_incomplete) {
+      add_problem(kMetadataIncomplete, {}, {});
+    }
+    if (!cluster_.progress.blocked_disk_ids.empty()) {
+      add_problem(kDrainBlocked, cluster_.progress.blocked_disk_ids, {});
     }
     cluster_.problems.clear();
     for (const auto& [key, subjects] : problems_) {
@@ -132,7 +151,10 @@ class HealthEvaluator {
       return;
     }
     for (uint32_t index = 0; index < record.columns.size(); ++index) {
-      evaluate_column({record.id, index}, record.columns[index], record.name);
+      const uint64_t stored_bytes =
+          volume.status ? volume.status->stored_bytes : record.stored_bytes;
+      evaluate_column({record.id, index}, record.columns[index], record.name,
+                      stored_bytes / record.columns.size());
     }
     if (record.attachment && record.attachment->lost) {
       add_problem(kAttachmentLost, {}, {record.name});
@@ -148,7 +170,7 @@ class HealthEvaluator {
   }
 
   void evaluate_column(ColumnId column_id, const ColumnMembership& column,
-                       const std::string& volume_name) {
+                       const std::string& volume_name, uint64_t column_bytes) {
     size_t active_count = 0;  // Without lost disks.
     size_t working_count = 0;
     bool is_repairing = false;
@@ -157,8 +179,7 @@ class HealthEvaluator {
     for (const ColumnMember& member : column.members) {
       const DiskReport* disk = find_disk(member.disk_id);
       const bool is_lost = disk != nullptr && disk->record.state == DiskState::Lost;
-      const bool works = disk != nullptr && disk->status && disk->status->failure.empty() &&
-                         !disk->missing_columns.contains(column_id);
+      const bool works = disk != nullptr && disk->has_working_replica(column_id);
       const bool is_active = member.state == MemberState::Active;
       disk_volumes_[member.disk_id].insert(volume_name);
       active_count += static_cast<size_t>(is_active && !is_lost);
@@ -172,10 +193,13 @@ class HealthEvaluator {
       }
     }
     ++cluster_.column_count;
-    if (affected_ids.empty() && column.members.size() >= kReplicaCount) {
+    if (working_count >= kReplicaCount) {
+      cluster_.moving_column_count += is_repairing ? 1 : 0;
+      cluster_.moving_bytes += is_repairing ? column_bytes : 0;
       return;
     }
     ++cluster_.degraded_column_count;
+    cluster_.degraded_bytes += column_bytes;
     if (active_count == 0) {
       add_problem(kColumnLost, affected_ids, {volume_name});
     } else if (!has_enough_sources(working_count, active_count)) {
@@ -210,6 +234,9 @@ class HealthEvaluator {
   void evaluate_disk(const DiskReport& disk) {
     const std::vector<DiskId> disk_ids{disk.record.id};
     const std::set<std::string>& volume_names = disk_volumes_[disk.record.id];
+    if (disk.record.in_maintenance && disk.record.state != DiskState::Lost) {
+      add_problem(kServerInMaintenance, disk_ids, {});
+    }
     if (!disk.status) {
       if (disk.record.state != DiskState::Lost) {
         add_problem(kDiskMissing, disk_ids, volume_names);

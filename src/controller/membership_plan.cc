@@ -1,6 +1,7 @@
 #include "controller/membership_plan.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "controller/copysets.h"
 
@@ -20,6 +21,7 @@ class MembershipPlanner {
       return current_;  // Only lost disks hold the data; the record keeps naming them.
     }
     demote_members();
+    abort_conflicting_moves();
     const size_t source_count = count_members(MemberState::Active, &MembershipPlanner::is_source);
     if (has_enough_sources(source_count, next_.count_members(MemberState::Active))) {
       rejoin_absent_members();
@@ -75,11 +77,50 @@ class MembershipPlanner {
     return previous != nullptr && previous->state == state;
   }
 
+  bool is_active_in_domain(const ColumnMember& member, const ColumnMember& joining) const {
+    return member.state == MemberState::Active &&
+           environment_.is_same_domain(member.disk_id, joining.disk_id);
+  }
+
+  bool has_domain_conflict(const ColumnMember& joining) const {
+    return std::ranges::any_of(next_.members, [&](const ColumnMember& member) {
+      return is_active_in_domain(member, joining);
+    });
+  }
+
+  // Makes room for `joining` among three active members. Fails if no other would work then.
+  bool remove_moved_member(const ColumnMember& joining) {
+    ColumnMember& moved = *std::ranges::max_element(next_.members, {}, [&](const auto& member) {
+      const MemberObservation observation = environment_.observe_member(member.disk_id);
+      return std::tuple(member.state == MemberState::Active, is_active_in_domain(member, joining),
+                        std::max(observation.condition, DiskCondition::Unknown),
+                        observation.lacks_column, observation.removal_priority);
+    });
+    moved.state = MemberState::Absent;
+    if (count_members(MemberState::Active, &MembershipPlanner::is_source) == 0) {
+      moved.state = MemberState::Active;
+    }
+    return moved.state == MemberState::Absent;
+  }
+
   void promote_copied_members() {
     for (ColumnMember& member : next_.members) {
       if (member.state == MemberState::Joining &&
-          environment_.observe_member(member.disk_id).copied && is_source(member)) {
+          environment_.observe_member(member.disk_id).copied && is_source(member) &&
+          (next_.count_members(MemberState::Active) >= kReplicaCount
+               ? remove_moved_member(member)
+               : !has_domain_conflict(member))) {
         member.state = MemberState::Active;
+      }
+    }
+  }
+
+  // A column that has lost a member needs a copy in another domain, not a second one in the same.
+  void abort_conflicting_moves() {
+    for (ColumnMember& member : next_.members) {
+      if (member.state == MemberState::Joining &&
+          next_.count_members(MemberState::Active) < kReplicaCount && has_domain_conflict(member)) {
+        member.state = MemberState::Absent;
       }
     }
   }

@@ -6,6 +6,8 @@
 // - A lost member is removed, unless no other active member would remain.
 // - The write set keeps at least two members.
 // - A replaced member stays in the record, and so keeps its data, until three others are active.
+// - A joining member beside three active ones is a move. It may share a failure domain with one of
+//   them, and its promotion removes one of them, so active members never share a domain.
 #pragma once
 
 #include <functional>
@@ -30,9 +32,10 @@ enum class DiskCondition : uint8_t {
 
 struct MemberObservation {
   DiskCondition condition = DiskCondition::Unknown;
-  bool lacks_column = false;  // It answered ErrorCode::UnknownColumn.
-  bool may_rejoin = false;    // An absent member has shown that it completes disk writes.
-  bool copied = false;        // CopyColumn succeeded at the current version.
+  bool lacks_column = false;    // It answered ErrorCode::UnknownColumn.
+  bool may_rejoin = false;      // An absent member has shown that it completes disk writes.
+  bool copied = false;          // CopyColumn succeeded at the current version.
+  double removal_priority = 0;  // Among working members, a move removes the one with the highest.
 
   bool is_copy_source() const { return condition == DiskCondition::Healthy && !lacks_column; }
 };

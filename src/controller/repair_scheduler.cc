@@ -7,6 +7,9 @@ namespace {
 
 // Scans that events request are at least `reconcile_interval` divided by this value apart.
 constexpr int kScanRateFactor = 20;
+// Removal priorities. That of any other member is its fill, from 0 to 1.
+constexpr double kDrainingPriority = 2;
+constexpr double kMoveSourcePriority = 3;
 
 std::string describe_membership(const ClusterContext& context, const ColumnMembership& membership) {
   std::string text;
@@ -49,6 +52,7 @@ Task<> RepairScheduler::run_scans() {
     if (now >= topology_expiry_time_) {
       scan_topology_.reset();
       update_topology_.reset();
+      domain_topology_.reset();
       topology_expiry_time_ = now + interval;
     }
     scan_requested_ = false;
@@ -61,6 +65,7 @@ Task<> RepairScheduler::run_scans() {
       }
     }
     start_copies(scan);
+    joining_count_ = scan.joining_count;
     std::erase_if(columns_, [&](const auto& entry) {
       return entry.second.scan_number != scan_number_ || entry.second.expiry_time < now;
     });
@@ -171,6 +176,11 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
   // A promotion changes the version and so voids a second copy: one copy per column at a time.
   bool is_blocked = !has_enough_sources(candidate.source_ids.size(),
                                         membership.count_members(MemberState::Active));
+  scan.joining_count += static_cast<size_t>(
+      !is_blocked && std::ranges::any_of(membership.members, [this](const ColumnMember& member) {
+        return member.state == MemberState::Joining &&
+               monitor_.get_condition(member.disk_id) == DiskCondition::Healthy;
+      }));
   for (const auto& [disk_id, replica] : column.replicas) {
     if (replica.is_copying) {
       ++scan.copy_count;
@@ -219,6 +229,17 @@ void RepairScheduler::start_copies(Scan& scan) {
 MemberObservation RepairScheduler::observe_member(ColumnId column_id, uint32_t version,
                                                   DiskId disk_id) const {
   MemberObservation observation{monitor_.get_condition(disk_id)};
+  const DiskRecord* disk = context_.find_disk(disk_id);
+  const auto source = move_sources_.find(column_id);
+  if (source != move_sources_.end() && source->second == disk_id) {
+    observation.removal_priority = kMoveSourcePriority;
+  } else if (disk != nullptr && disk->draining) {
+    observation.removal_priority = kDrainingPriority;
+  } else if (const DiskStatus* status = monitor_.find_status(disk_id)) {
+    observation.removal_priority =
+        static_cast<double>(status->used_bytes) /
+        static_cast<double>(std::max<uint64_t>(status->capacity_bytes, 1));
+  }
   const auto column = columns_.find(column_id);
   if (column == columns_.end() || !column->second.replicas.contains(disk_id)) {
     return observation;
@@ -235,6 +256,14 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id, uint32_t v
   return observation;
 }
 
+bool RepairScheduler::is_same_domain(DiskId first_id, DiskId second_id) const {
+  if (!domain_topology_ || !domain_topology_->has_disk(first_id) ||
+      !domain_topology_->has_disk(second_id)) {
+    domain_topology_.emplace(context_.list_disks());
+  }
+  return domain_topology_->is_same_domain(first_id, second_id);
+}
+
 ColumnMembership RepairScheduler::plan_column(const VolumeRecord& volume, uint32_t column_index,
                                               std::optional<Topology>& topology) const {
   const ColumnMembership& membership = volume.columns[column_index];
@@ -245,9 +274,7 @@ ColumnMembership RepairScheduler::plan_column(const VolumeRecord& volume, uint32
       [&](DiskId disk_id) {
         return observe_member({volume.id, column_index}, membership.version, disk_id);
       },
-      [&](DiskId first_id, DiskId second_id) {
-        return get_topology().is_same_domain(first_id, second_id);
-      },
+      [&](DiskId first_id, DiskId second_id) { return is_same_domain(first_id, second_id); },
       [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids) {
         return get_topology().assign_replacement(volume, next, partner_ids);
       }};

@@ -19,6 +19,15 @@ class RepairScheduler {
   void verify_replica(ColumnId column_id, DiskId disk_id);
   // Returns the disks that have been removed from a column since the last call.
   std::vector<DiskId> take_removed_members() { return std::exchange(removed_members_, {}); }
+  void request_scan();
+
+  // Names the member that the column's move is to remove. Without it, a move removes a draining
+  // member, or else the fullest.
+  void set_move_source(ColumnId column_id, DiskId disk_id) { move_sources_[column_id] = disk_id; }
+  void clear_move_source(ColumnId column_id) { move_sources_.erase(column_id); }
+  // The number of columns whose joining member could be copied to in the latest scan.
+  size_t get_joining_count() const { return joining_count_; }
+  bool is_same_domain(DiskId first_id, DiskId second_id) const;
 
  private:
   // What this leader has learned about one member. Losing it only repeats requests.
@@ -56,6 +65,7 @@ class RepairScheduler {
     std::map<DiskId, uint32_t> target_counts;
     std::map<DiskId, uint32_t> source_counts;
     uint32_t copy_count = 0;
+    size_t joining_count = 0;
   };
 
   Task<> run_scans();
@@ -76,7 +86,6 @@ class RepairScheduler {
   Task<> send_copy(Replica& replica, ReplicaTarget target);
   void handle_failure(Replica& replica, const ReplicaTarget& target, const Error& error);
   Duration increase_delay(Duration delay) const;
-  void request_scan();
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;
@@ -87,7 +96,10 @@ class RepairScheduler {
   // Scans have their own, because their plans are not committed and must add no load.
   std::optional<Topology> scan_topology_;
   std::optional<Topology> update_topology_;
+  mutable std::optional<Topology> domain_topology_;  // Without loads.
   TimePoint topology_expiry_time_;
+  std::map<ColumnId, DiskId> move_sources_;
+  size_t joining_count_ = 0;
   std::vector<DiskId> removed_members_;
   std::map<ColumnId, Column> columns_;  // Only columns that need, or recently needed, work.
   Semaphore update_permits_;

@@ -22,11 +22,16 @@ Topology::Topology(const std::vector<DiskRecord>& disks) {
   }
 }
 
+PlacementDisk Topology::describe_disk(const DiskRecord& disk) const {
+  const Location& location = locations_.at(disk.id);
+  return {disk.id, location.domain, location.server, disk.capacity_bytes, 0, disk.extent_blocks};
+}
+
 void Topology::add_usable_disk(const DiskRecord& disk, uint64_t used_bytes) {
-  Location& location = locations_.at(disk.id);
-  location.usable_index = usable_disks_.size();
-  usable_disks_.push_back({disk.id, location.domain, location.server, disk.capacity_bytes,
-                           used_bytes, disk.extent_blocks});
+  if (disk.accepts_new_columns()) {
+    locations_.at(disk.id).usable_index = usable_disks_.size();
+    usable_disks_.emplace_back(describe_disk(disk)).load_bytes = used_bytes;
+  }
 }
 
 void Topology::add_volume_load(const VolumeRecord& volume) {

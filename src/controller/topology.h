@@ -17,11 +17,15 @@ class Topology {
   // otherwise servers. A server without a label is a domain of its own. No disk is usable yet.
   explicit Topology(const std::vector<DiskRecord>& disks);
 
+  // Returns the disk with its failure domain and no load.
+  PlacementDisk describe_disk(const DiskRecord& disk) const;
+  // Ignores a disk that drains or is in maintenance.
   void add_usable_disk(const DiskRecord& disk, uint64_t used_bytes);
   // Adds the provisioned bytes of `volume` to the load of its usable members.
   void add_volume_load(const VolumeRecord& volume);
 
   std::span<const PlacementDisk> get_usable_disks() const { return usable_disks_; }
+  bool has_disk(DiskId disk_id) const { return locations_.contains(disk_id); }
   bool is_same_domain(DiskId first_id, DiskId second_id) const;
 
   // Returns a usable disk that is not in `membership`, outside the failure domains of

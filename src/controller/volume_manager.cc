@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/label_publisher.h"
 #include "controller/volume_size.h"
 #include "format/root.h"
 
@@ -249,6 +250,9 @@ Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, Rep
   root.volume_id = volume.id;
   CreateColumnRequest request{target, context_.get_reserve_bytes(volume)};
   request.root.emplace().bytes = encode_envelope(root);
+  if (target.column_id.index < kLabeledColumnCount) {
+    request.label = make_volume_label(volume, 0);
+  }
   const Result<void> result =
       co_await context_.call_replica(request, context_.options.request_timeout);
   if (!result) {

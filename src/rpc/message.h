@@ -68,7 +68,7 @@ enum class RpcMethod : uint16_t {
   CreateVolume = 96,
   DeleteVolume,
   ProbeController,
-  GetMoveProgress = 100,
+  GetControllerProgress = 100,
   // Every daemon.
   GetVersion = 110,
   // Development cluster only.

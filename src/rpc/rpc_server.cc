@@ -5,10 +5,12 @@
 #include <list>
 
 #include "base/text.h"
+#include "base/version.h"
 #include "rpc/connection_limits.h"
 #include "rpc/handshake.h"
 #include "rpc/key_messages.h"
 #include "rpc/server_connection.h"
+#include "rpc/version_message.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
@@ -22,6 +24,11 @@ struct PendingHandshake {
   bool evicted = false;
   Condition ended;
 };
+
+Task<Result<GetVersionRequest::Reply>> report_version(GetVersionRequest /*request*/) {
+  const GetVersionRequest::Reply reply{get_build_version()};
+  co_return reply;
+}
 
 }  // namespace
 
@@ -109,6 +116,7 @@ struct RpcServer::State {
 RpcServer::RpcServer(Runtime& runtime, RpcCredentials credentials)
     : state_(new State{runtime, std::move(credentials)}) {
   add_handler<ListKeysRequest>([this](ListKeysRequest) { return state_->list_keys(); });
+  add_handler<GetVersionRequest>(report_version);
 }
 
 RpcServer::~RpcServer() = default;

@@ -70,6 +70,9 @@ void Column::append_snapshot_records(std::vector<uint8_t>& output) const {
   if (root) {
     append_journal_record(RootRecord{id, *root}, output);
   }
+  if (label) {
+    append_journal_record(LabelRecord{id, *label}, output);
+  }
   if (manifest) {
     append_journal_record(ManifestRecord{id, *manifest}, output);
   }

@@ -78,6 +78,7 @@ struct Column {
   uint32_t used_reserve_slot_count = 0;  // Since the disk became full. Not in the journal.
   std::optional<StampedRoot> root;
   std::optional<Manifest> manifest;
+  std::optional<VolumeLabel> label;
   absl::btree_map<ExtentId, std::shared_ptr<Extent>> extents;
   bool dropped = false;
 

@@ -154,9 +154,13 @@ void Disk::drop_column(Column& column) {
 
 void Disk::install_state(Column& column, const ColumnState& state) {
   if (check_writable(column) && is_newer_state(state, column.state)) {
-    column.state = state;
+    column.state.generation = state.generation;
+    // Only a metadata store that was lost or rolled back can yield a lower version.
+    if (state.membership.version >= column.state.membership.version) {
+      column.state.membership = state.membership;
+    }
     column.state_sequence =
-        journal_.add_record(ColumnStateRecord{column.id, state, column.reserve_bytes});
+        journal_.add_record(ColumnStateRecord{column.id, column.state, column.reserve_bytes});
   }
 }
 
@@ -167,6 +171,27 @@ Result<void> Disk::put_root(Column& column, const StampedRoot& root) {
     column.root = root;
     journal_.add_record(RootRecord{column.id, root});
   }
+  return {};
+}
+
+Result<void> Disk::put_label(Column& column, const VolumeLabel& label) {
+  FIRN_RETURN_IF_ERROR(check_writable(column));
+  if (column.label && !label.is_newer_than(*column.label)) {
+    return {};
+  }
+  uint64_t total_bytes = get_encoded_size(label);
+  for (const auto& [column_id, other] : columns_) {
+    total_bytes += other->label && other.get() != &column ? get_encoded_size(*other->label) : 0;
+  }
+  if (label.record.size() > VolumeLabel::kBytesMax ||
+      total_bytes > superblock_.get_label_bytes_max()) {
+    return make_error(ErrorCode::NoSpace,
+                      "disk {} has no room for a label: size={} (limit {}) total={} (limit {})",
+                      format_id(get_id()), label.record.size(), VolumeLabel::kBytesMax, total_bytes,
+                      superblock_.get_label_bytes_max());
+  }
+  column.label = label;
+  journal_.add_record(LabelRecord{column.id, label});
   return {};
 }
 

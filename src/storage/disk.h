@@ -47,9 +47,11 @@ class Disk {
   Result<std::shared_ptr<Column>> create_column(ColumnId column_id, const ColumnState& state,
                                                 uint64_t reserve_bytes);
   void drop_column(Column& column);
-  // These three change nothing unless the argument is newer than what the column has.
+  // These four change nothing unless the argument is newer than what the column has. A state with
+  // a higher generation and a lower version raises only the generation.
   void install_state(Column& column, const ColumnState& state);
   Result<void> put_root(Column& column, const StampedRoot& root);
+  Result<void> put_label(Column& column, const VolumeLabel& label);
   Result<void> put_manifest(Column& column, Manifest manifest);
   // Fails with ErrorCode::Conflict for a deleted extent or a different nonce or kind.
   Result<std::shared_ptr<Extent>> find_or_create_extent(Column& column, ExtentIdentity identity,

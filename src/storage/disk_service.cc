@@ -212,6 +212,9 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column,
   if (request.root) {
     FIRN_CO_RETURN_IF_ERROR(disk_->put_root(*column, *request.root));
   }
+  if (request.label) {
+    FIRN_CO_RETURN_IF_ERROR(disk_->put_label(*column, *request.label));
+  }
   co_return co_await commit_column(*column);
 }
 

@@ -7,6 +7,7 @@
 
 #include <memory>
 
+#include "rpc/admin_messages.h"
 #include "rpc/compaction_messages.h"
 #include "storage/repairer.h"
 
@@ -29,6 +30,8 @@ class DiskService {
   Task<Result<DiskStatus>> handle_request(ProbeDiskRequest request);
   Task<Result<ListColumnsRequest::Reply>> handle_request(ListColumnsRequest request);
   Task<Result<EmptyReply>> handle_request(RepairExtentRequest request);
+  Task<Result<EmptyReply>> handle_request(PutLabelRequest request);
+  Task<Result<ListLabelsRequest::Reply>> handle_request(ListLabelsRequest request);
   Task<Result<CompactRequest::Reply>> handle_request(CompactRequest request);
 
   // Handles every other request, all of which have a ReplicaTarget.

@@ -43,9 +43,15 @@ struct DropColumnRecord {
   FIRN_FIELDS(column_id)
 };
 
+struct LabelRecord {
+  ColumnId column_id;
+  VolumeLabel label;
+  FIRN_FIELDS(column_id, label)
+};
+
 // A record replaces the previous one of its type and id. The alternative's index is its type byte.
-using JournalRecord =
-    std::variant<ColumnStateRecord, RootRecord, ManifestRecord, ExtentRecord, DropColumnRecord>;
+using JournalRecord = std::variant<ColumnStateRecord, RootRecord, ManifestRecord, ExtentRecord,
+                                   DropColumnRecord, LabelRecord>;
 
 // A journal segment is any number of Snapshot batches, one SnapshotEnd batch, then Update batches.
 enum class BatchKind : uint8_t { Snapshot, SnapshotEnd, Update };

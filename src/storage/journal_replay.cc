@@ -8,6 +8,7 @@ struct ReplayedColumn {
   std::optional<ColumnStateRecord> state_record;
   std::optional<StampedRoot> root;
   std::optional<Manifest> manifest;
+  std::optional<VolumeLabel> label;
   absl::btree_map<ExtentId, ExtentRecord> extents;
 };
 
@@ -25,6 +26,7 @@ struct RecordApplier {
     ExtentRecord& entry = columns[record.column_id].extents[record.extent.extent_id];
     entry = std::move(record);
   }
+  void operator()(LabelRecord& record) { columns[record.column_id].label = record.label; }
   void operator()(DropColumnRecord& record) { columns.erase(record.column_id); }
 
   std::map<ColumnId, ReplayedColumn> columns;
@@ -71,6 +73,7 @@ Result<ColumnMap> replay_journal(std::span<const Buffer> batches, uint32_t exten
     column->state = std::move(replayed.state_record->state);
     column->reserve_bytes = replayed.state_record->reserve_bytes;
     column->root = std::move(replayed.root);
+    column->label = std::move(replayed.label);
     column->manifest = std::move(replayed.manifest);
     for (auto& [extent_id, record] : replayed.extents) {
       Result<std::shared_ptr<Extent>> extent = build_extent(record, extent_blocks, slots);

@@ -1,6 +1,7 @@
 // Configuration of one storage server thread.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ struct StorageServerOptions {
   std::string listen_address;
   std::string advertised_address;  // Empty selects the bound address.
   std::vector<StorageDiskOptions> disks;
+  // Makes later starts open a disk of an AddDiskRequest. That request fails if this is empty.
+  std::function<Result<void>(const StorageDiskOptions&)> record_added_disk;
   uint32_t extent_blocks = 2048;  // Applies when a disk is formatted.
   // Per disk. 0 means unlimited.
   uint64_t repair_bytes_per_second = 200 * kMiB;

@@ -124,6 +124,36 @@ struct StorageServer::State {
     add_handler<CopyColumnRequest>();
     add_handler<ScrubColumnRequest>();
     add_handler<ListReplicaRequest>();
+    add_handler<PutLabelRequest>();
+    add_handler<ListLabelsRequest>();
+    rpc_server.add_handler<AddDiskRequest>(
+        [this](AddDiskRequest request) { return open_added_disk(std::move(request)); });
+  }
+
+  Task<Result<AddDiskRequest::Reply>> open_added_disk(AddDiskRequest request) {
+    FIRN_CO_RETURN_IF_ERROR(validate_name("disk", request.name));
+    if (!options.record_added_disk || !request.path.starts_with('/') ||
+        request.path.contains('\0')) {
+      co_return make_error(ErrorCode::InvalidArgument,
+                           "server '{}' cannot add this disk; give an absolute path",
+                           options.server_name);
+    }
+    StorageServerOptions added = options;
+    added.disks.assign(1, StorageDiskOptions{request.name, request.path, request.create_size});
+    auto disks = co_await storage::open_disks(runtime, added, buffers);
+    FIRN_CO_RETURN_IF_ERROR(disks);
+    const AddDiskRequest::Reply reply{disks->front()->get_id()};
+    const auto known = co_await find_record<DiskRecord>(metadata, format_id(reply.disk_id));
+    FIRN_CO_RETURN_IF_ERROR(known);
+    if (services.contains(reply.disk_id) || (*known && (*known)->state != DiskState::Missing)) {
+      co_return make_error(ErrorCode::Conflict,
+                           "{} holds disk {}, which is in use or lost; to add it as an empty disk, "
+                           "write zeros to its first and last MiB",
+                           request.path, format_id(reply.disk_id));
+    }
+    FIRN_CO_RETURN_IF_ERROR(options.record_added_disk(added.disks.front()));
+    add_disk(request.name, std::move(disks->front()));
+    co_return reply;
   }
 
   void add_disk(const std::string& name, std::unique_ptr<Disk> disk) {
@@ -141,6 +171,11 @@ struct StorageServer::State {
 
   Task<> register_disk(DiskRecord record) {
     const RecordMutation<DiskRecord> mutate = [&](std::optional<DiskRecord>& stored) {
+      if (stored) {
+        record.draining = stored->draining;
+        record.in_maintenance = stored->in_maintenance;
+        record.unknown_fields = stored->unknown_fields;
+      }
       if (!stored || stored->state != DiskState::Lost) {
         stored = record;
       }

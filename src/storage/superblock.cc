@@ -46,7 +46,8 @@ Result<Superblock> plan_disk_layout(uint64_t device_bytes, uint32_t extent_block
       std::clamp(device_bytes / kDeviceBytesPerColumn, kColumnCapacityMin, kColumnCapacityMax);
   layout.journal_area_blocks =
       layout.column_count_max +
-      divide_rounding_up(slot_count_max * kJournalBytesPerSlot, kBlockBytes);
+      divide_rounding_up((slot_count_max * kJournalBytesPerSlot) + layout.get_label_bytes_max(),
+                         kBlockBytes);
   if (device_bytes < layout.get_slot_offset(kSlotCountMin)) {
     return make_error(ErrorCode::InvalidArgument,
                       "the device is too small: size={} minimum={} for extent_blocks={}",

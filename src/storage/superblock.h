@@ -40,6 +40,8 @@ struct Superblock {
     return get_journal_offset(0, kJournalMirrorCount) + slot * get_slot_bytes();
   }
   uint64_t get_capacity_bytes() const { return slot_count * get_slot_bytes(); }
+  // The size of the labels of all columns for which the journal has space.
+  uint64_t get_label_bytes_max() const { return uint64_t{column_count_max} * kKiB; }
   // The number of extents in the manifests of all columns for which the journal has space.
   uint64_t get_manifest_extent_count_max() const {
     return uint64_t{slot_count} * 4 + uint64_t{column_count_max} * 3;

@@ -158,7 +158,7 @@ Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t 
     const Semaphore::Permit permit = co_await admission_queue_.acquire();
     TimePoint now;
     while (true) {
-      FIRN_CO_RETURN_IF_ERROR(get_failure());
+      FIRN_CO_RETURN_IF_ERROR(record_refusal(get_failure()));
       now = runtime_.get_time();
       backpressure_reason_ = check_admission(kind, payload.size(), now);
       if (backpressure_reason_ == nullptr) {
@@ -179,9 +179,18 @@ Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t 
   }
   if (must_drain) {
     const Result<void> saved = co_await drain();
-    FIRN_CO_RETURN_IF_ERROR(saved);
+    FIRN_CO_RETURN_IF_ERROR(record_refusal(saved));
   }
-  co_return co_await wait_for_lease();
+  co_return record_refusal(co_await wait_for_lease());
+}
+
+// A metadata rebuild fences a writer without ending its attachment. After a refused write, that
+// attachment must not resume and accept later ones (P5).
+Result<void> Volume::record_refusal(Result<void> result) {
+  if (!result) {
+    buffer_->invalidate_file();
+  }
+  return result;
 }
 
 const char* Volume::check_admission(OperationKind kind, uint64_t payload_bytes, TimePoint now) {

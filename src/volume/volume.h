@@ -72,6 +72,7 @@ class Volume final : public BlockDevice {
   Task<Result<void>> submit(OperationKind kind, uint64_t offset, uint64_t size, Buffer payload,
                             bool flush);
   // Returns why the operation cannot be acknowledged now, or null. Reserves its buffer space.
+  Result<void> record_refusal(Result<void> result);
   const char* check_admission(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   const char* check_space(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   void append_operation(OperationPiece operation, ByteSpan payload, TimePoint now);

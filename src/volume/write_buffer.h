@@ -55,6 +55,8 @@ class WriteBuffer {
                         uint32_t piece_bytes_max);
   // Must precede dropping the pieces up to `sequence`.
   void set_durable_sequence(uint64_t sequence);
+  // Makes every later open() fail with ErrorCode::Corrupt, so that the attachment cannot resume.
+  void invalidate_file() { file_.front() = 0; }
   // Returns unused segments to the host.
   void release_free_segments();
 

@@ -19,3 +19,4 @@ set(parser_sources bench/nbd_uri.cc cli/config/config.cc cli/config/settings.cc
 list(TRANSFORM parser_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 target_sources(user_text_fuzzer PRIVATE ${parser_sources})
 target_link_libraries(user_text_fuzzer PRIVATE tomlplusplus::tomlplusplus)
+target_sources(metadata_record_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/src/controller/metadata_backup.cc)

@@ -1,4 +1,5 @@
-// The records in the metadata store, and responses of etcd. Input: JSON text.
+// The records in the metadata store, their backups, and responses of etcd.
+#include "controller/metadata_backup.h"
 #include "fuzz/support/fuzzer.h"
 #include "metadata/etcd_messages.h"
 #include "metadata/records.h"
@@ -24,9 +25,9 @@ Buffer copy_text(std::string_view text) {
 bool run_input(ByteSpan input) {
   const std::string_view text = as_string_view(input);
   const std::array results{
-      decode_and_encode<VolumeRecord>(text), decode_and_encode<DiskRecord>(text),
-      decode_and_encode<AgentRecord>(text), decode_and_encode<ControllerRecord>(text),
-      decode_etcd_response(text, "p/").has_value()};
+      decode_and_encode<VolumeRecord>(text),    decode_and_encode<DiskRecord>(text),
+      decode_and_encode<AgentRecord>(text),     decode_and_encode<ControllerRecord>(text),
+      decode_metadata_backup(text).has_value(), decode_etcd_response(text, "p/").has_value()};
   return std::ranges::count(results, true) != 0;
 }
 
@@ -42,6 +43,7 @@ std::vector<Buffer> generate_seeds() {
   const DiskRecord disk{1, "server/disk", "server", "rack", "server:7000", 4096, 8};
   return {copy_text(encode_record(volume)),
           copy_text(encode_record(disk)),
+          copy_text(encode_metadata_backup({1, {{{"key", "value", 2}}, 3}})),
           copy_text(encode_record(AgentRecord{"agent", {"agent:7000"}})),
           copy_text(encode_record(ControllerRecord{"controller", "controller:7000", 1, 1})),
           copy_text(R"({"header":{"revision":"3"},"more":true,"succeeded":true,)"

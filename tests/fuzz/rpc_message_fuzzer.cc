@@ -2,11 +2,13 @@
 #include "cli/daemon/fault_service.h"
 #include "fuzz/support/fuzzer.h"
 #include "fuzz/support/inputs.h"
+#include "rpc/admin_messages.h"
 #include "rpc/compaction_messages.h"
 #include "rpc/control_messages.h"
 #include "rpc/migration_messages.h"
 #include "rpc/peer_messages.h"
 #include "rpc/relay_messages.h"
+#include "rpc/version_message.h"
 
 namespace firn::fuzz {
 namespace {
@@ -52,10 +54,11 @@ constexpr auto describe_methods() {
 }
 
 constexpr auto kMessageTypes = describe_methods<
-    ProbeDiskRequest, HeartbeatRequest, FenceRequest, ListTailRequest, AppendRequest,
-    ReadBlocksRequest, WriteRootRequest, PutManifestRequest, RepairExtentRequest,
-    CreateColumnRequest, DropColumnRequest, ListColumnsRequest, CopyColumnRequest,
-    ScrubColumnRequest, ListReplicaRequest, CompactRequest, RelayAppendRequest,
+    ProbeDiskRequest, PutLabelRequest, ListLabelsRequest, AddDiskRequest,
+    GetControllerProgressRequest, GetVersionRequest, HeartbeatRequest, FenceRequest,
+    ListTailRequest, AppendRequest, ReadBlocksRequest, WriteRootRequest, PutManifestRequest,
+    RepairExtentRequest, CreateColumnRequest, DropColumnRequest, ListColumnsRequest,
+    CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest, CompactRequest, RelayAppendRequest,
     ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest, OpenIncomingRequest,
     ForwardReadRequest, GetCheckpointRootRequest, HandOverRequest, GetVolumeStatusRequest,
     SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest,

@@ -41,6 +41,7 @@ void add_daemon_commands(CLI::App& app, CommandContext& context) {
   const auto server = add_daemon(app, context, "server", "Run a storage server", run_server);
   server->add_list_flag("--disk", "server.disks", "[NAME=]PATH of a block device or file");
   server->add_flag("--disk-size", "server.disk_size", "Create missing disk files of this size");
+  server->add_flag("--state-directory", "server.state_directory", "Records added disks");
   server->add_flag("--rack", "server.rack", "Failure domain label");
   server->add_flag("--threads", "server.threads", "Each uses one port");
 

@@ -7,6 +7,8 @@
 
 #include "cli/commands/cluster_action.h"
 #include "cli/config/cluster_key.h"
+#include "cli/operations/cluster_summary.h"
+#include "cli/operations/daemon_list.h"
 #include "rpc/key_messages.h"
 
 namespace firn {
@@ -31,37 +33,6 @@ struct DaemonKeys {
 
 using CommandTask = Task<Result<CommandOutput>>;
 
-// Returns one entry per registered process.
-Task<Result<std::vector<DaemonKeys>>> list_daemons(ClusterClient& client) {
-  const auto controllers = co_await list_records<ControllerRecord>(*client.metadata);
-  FIRN_CO_RETURN_IF_ERROR(controllers);
-  const auto disks = co_await list_records<DiskRecord>(*client.metadata);
-  FIRN_CO_RETURN_IF_ERROR(disks);
-  const auto agents = co_await list_records<AgentRecord>(*client.metadata);
-  FIRN_CO_RETURN_IF_ERROR(agents);
-  std::vector<DaemonKeys> daemons;
-  for (const ControllerRecord& controller : *controllers) {
-    daemons.push_back({"controller", controller.name, controller.address});
-  }
-  std::map<std::string, std::string> server_addresses;
-  for (const DiskRecord& disk : *disks) {
-    if (disk.state == DiskState::Up) {
-      server_addresses[disk.server_name] = disk.address;
-    } else if (disk.state != DiskState::Lost) {
-      server_addresses.emplace(disk.server_name, disk.address);
-    }
-  }
-  for (const auto& [name, address] : server_addresses) {
-    daemons.push_back({"server", name, address});
-  }
-  for (const AgentRecord& agent : *agents) {
-    if (!agent.shard_addresses.empty()) {
-      daemons.push_back({"agent", agent.name, agent.shard_addresses.front()});
-    }
-  }
-  co_return daemons;
-}
-
 Task<Result<void>> probe_daemon(ClusterClient& client, DaemonKeys& daemon) {
   const ListKeysRequest request;
   daemon.reply = co_await run_with_timeout(*client.runtime, kProbeTimeout,
@@ -70,17 +41,19 @@ Task<Result<void>> probe_daemon(ClusterClient& client, DaemonKeys& daemon) {
 }
 
 Task<Result<std::vector<DaemonKeys>>> probe_daemons(ClusterClient& client) {
-  auto daemons = co_await list_daemons(client);
-  FIRN_CO_RETURN_IF_ERROR(daemons);
-  const auto probe = [&](size_t index) { return probe_daemon(client, (*daemons)[index]); };
-  std::ignore = co_await run_in_parallel(daemons->size(), kProbeConcurrency, probe);
+  const auto registered = co_await list_daemons(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(registered);
+  std::vector<DaemonKeys> daemons;
+  for (const RegisteredDaemon& daemon : *registered) {
+    daemons.push_back({daemon.role, daemon.name, daemon.address});
+  }
+  const auto probe = [&](size_t index) { return probe_daemon(client, daemons[index]); };
+  std::ignore = co_await run_in_parallel(daemons.size(), kProbeConcurrency, probe);
   co_return daemons;
 }
 
 std::string format_names(const std::vector<std::string>& names) {
-  const size_t count = std::min(names.size(), kListedNameCountMax);
-  return fmt::format("{}{}", fmt::join(std::span(names).first(count), ", "),
-                     count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
+  return format_name_list(names, kListedNameCountMax);
 }
 
 // Fails with ErrorCode::Busy while a daemon lacks the key.

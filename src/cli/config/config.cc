@@ -290,6 +290,10 @@ Result<std::string> edit_config(std::string_view text, const Path& path,
   return output.str();
 }
 
+std::string get_default_disk_name(const Path& path) {
+  return path.extension() == ".img" ? path.stem() : path.filename();
+}
+
 uint32_t get_server_thread_count(const Config& config, size_t disk_count) {
   const uint64_t requested_count = config.server.thread_count != 0
                                        ? config.server.thread_count

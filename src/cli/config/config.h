@@ -39,6 +39,7 @@ struct Config {
   DaemonConfig server{.listen_port = 7410};
   StorageServerOptions storage;
   uint64_t disk_create_size = 0;
+  std::string state_directory = "/var/lib/firn";
 
   DaemonConfig agent{.listen_port = 7510};
   std::string buffer_directory = "/dev/shm/firn";
@@ -71,6 +72,9 @@ Result<Config> load_config(const Path& path, const std::vector<ConfigOverride>& 
 // Returns `text` with `overrides` applied, without its comments. Fails unless the result is valid.
 Result<std::string> edit_config(std::string_view text, const Path& path,
                                 const std::vector<ConfigOverride>& overrides);
+
+// Returns the file name of `path`, without the extension ".img".
+std::string get_default_disk_name(const Path& path);
 
 uint32_t get_server_thread_count(const Config& config, size_t disk_count);
 uint32_t get_agent_thread_count(const Config& config);

@@ -171,11 +171,10 @@ Result<StorageDiskOptions> parse_disk(const Path& base_directory, const std::str
   const size_t equals_index = text.find('=');
   const bool has_name = equals_index < text.find('/');
   const Path path = has_name ? text.substr(equals_index + 1) : text;
-  const Path default_name = path.extension() == ".img" ? path.stem() : path.filename();
   const auto absolute_path = parse_path(base_directory, path);
   FIRN_RETURN_IF_ERROR(absolute_path);
   const auto name =
-      parse_name("disk", has_name ? text.substr(0, equals_index) : default_name.string());
+      parse_name("disk", has_name ? text.substr(0, equals_index) : get_default_disk_name(path));
   if (!name) {
     return make_error(name.error().code, "{}; NAME=PATH sets the name", name.error().message);
   }
@@ -215,6 +214,7 @@ Settings bind_server_settings(Config& config, const Path& base_directory) {
       {"threads", bind_integer(config.server.thread_count, 1, kThreadCountMax)},
       {"disks", bind_list(storage.disks, std::bind_front(parse_disk, base_directory))},
       {"disk_size", bind_size(config.disk_create_size, kMiB)},
+      {"state_directory", bind_path(config.state_directory, base_directory)},
       {"extent_blocks", bind_integer(storage.extent_blocks, 16, 2048)},
       {"repair_bytes_per_second", bind_size(storage.repair_bytes_per_second, 0)},
       {"scrub_bytes_per_second", bind_size(storage.scrub_bytes_per_second, 0)},
@@ -271,6 +271,7 @@ Settings bind_controller_settings(ControllerOptions& control) {
       {"lost_grace_period", bind_duration(control.lost_grace_period, 0s)},
       {"rack_lost_grace_period", bind_duration(control.rack_lost_grace_period, 0s)},
       {"scrub_interval", bind_duration(control.scrub_interval, 1s)},
+      {"rebalance_interval", bind_duration(control.rebalance_interval, 0s)},
       {"audit_interval", bind_duration(control.audit_interval, 1s)},
       {"copies_per_target_max", bind_integer(control.copies_per_target_max, 1, 1024)},
       {"copies_per_source_max", bind_integer(control.copies_per_source_max, 1, 1024)},

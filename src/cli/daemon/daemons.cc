@@ -10,6 +10,7 @@
 
 #include "agent/agent.h"
 #include "base/quantities.h"
+#include "cli/daemon/added_disks.h"
 #include "cli/operations/cluster_client.h"
 #include "controller/controller.h"
 #include "storage/storage_server.h"
@@ -146,6 +147,8 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
                         disk.path);
     }
   }
+  const auto added_disks = list_added_disks(config);
+  FIRN_RETURN_IF_ERROR(added_disks);
   const size_t shard_count = get_server_thread_count(config, disks.size());
   FIRN_RETURN_IF_ERROR(begin_daemon(config, "server", config.server, shard_count));
   return run_shards(config, development, shard_count, {}, [&](const ShardContext& context) {
@@ -158,6 +161,12 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
     for (size_t index = context.index; index < disks.size(); index += shard_count) {
       options.disks.push_back({disks[index].name, disks[index].path, config.disk_create_size});
     }
+    for (size_t index = 0; index < added_disks->size(); ++index) {
+      if ((disks.size() + index) % shard_count == context.index) {
+        options.disks.push_back((*added_disks)[index]);
+      }
+    }
+    options.record_added_disk = std::bind_front(record_added_disk, std::cref(config));
     return std::make_unique<ServerShard>(context, std::move(options));
   });
 }

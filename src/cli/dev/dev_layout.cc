@@ -135,6 +135,7 @@ std::vector<std::string> DevLayout::get_command_line(const DevProcess& process) 
     add_option("--socket-directory", get_socket_directory(process));
   }
   if (process.role == Role::Server) {
+    add_option("--state-directory", directory / process.name);
     add_option("--disk-size", std::to_string(parameters.disk_bytes));
   }
   for (const DevDisk& disk : process.disks) {

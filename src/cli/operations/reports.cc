@@ -128,6 +128,13 @@ Json describe_columns(const VolumeRecord& record, const std::vector<DiskRecord>&
   return columns;
 }
 
+Json describe_mode(const DiskRecord& disk) {
+  if (disk.state == DiskState::Lost || disk.accepts_new_columns()) {
+    return nullptr;
+  }
+  return disk.in_maintenance ? "maintenance" : "draining";
+}
+
 Json describe_disk(const DiskReport& disk) {
   const DiskStatus status = disk.status.value_or(DiskStatus());
   Json counters = {
@@ -149,6 +156,7 @@ Json describe_disk(const DiskReport& disk) {
       {"id", format_id(disk.record.id)},
       {"name", disk.record.name},
       {"state", format_disk_state(get_probed_state(disk))},
+      {"mode", describe_mode(disk.record)},
       {"server", disk.record.server_name},
       {"rack", disk.record.rack.empty() ? Json() : Json(disk.record.rack)},
       {"address", disk.record.address},
@@ -170,7 +178,12 @@ Json describe_cluster(const ClusterHealth& cluster) {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   size_t up_disk_count = 0;
+  size_t lost_disk_count = 0;
+  size_t draining_disk_count = 0;
   for (const DiskReport& disk : cluster.disks) {
+    const bool is_lost = disk.record.state == DiskState::Lost;
+    lost_disk_count += is_lost ? 1 : 0;
+    draining_disk_count += disk.record.draining && !is_lost ? 1 : 0;
     if (get_probed_state(disk) == DiskState::Up && disk.status) {
       capacity_bytes += disk.record.capacity_bytes;
       used_bytes += disk.status->used_bytes;
@@ -182,10 +195,22 @@ Json describe_cluster(const ClusterHealth& cluster) {
       {"problems", problems},
       {"controller", cluster.controller_name ? Json(*cluster.controller_name) : Json()},
       {"volume_count", cluster.volumes.size()},
+      {"attached_volume_count", std::ranges::count_if(cluster.volumes,
+                                                      [](const VolumeReport& volume) {
+                                                        return volume.record.is_attached();
+                                                      })},
       {"column_count", cluster.column_count},
       {"degraded_column_count", cluster.degraded_column_count},
+      {"degraded_bytes", cluster.degraded_bytes},
+      {"moving_column_count", cluster.moving_column_count + cluster.progress.queued_column_count},
+      {"moving_bytes", cluster.moving_bytes + cluster.progress.queued_bytes},
+      {"copied_bytes_per_second", cluster.progress.copied_bytes_per_second},
+      {"outdated_label_count",
+       cluster.controller_name ? Json(cluster.progress.outdated_label_count) : Json()},
       {"disk_count", cluster.disks.size()},
       {"up_disk_count", up_disk_count},
+      {"draining_disk_count", draining_disk_count},
+      {"lost_disk_count", lost_disk_count},
       {"capacity_bytes", capacity_bytes},
       {"used_bytes", used_bytes},
   };
@@ -208,11 +233,11 @@ Task<VolumeReport> query_volume(ClusterClient& client, std::string name, VolumeL
   co_return volume;
 }
 
+}  // namespace
+
 Task<Result<ClusterHealth>> query_cluster(ClusterClient& client) {
   return get_cluster_health(*client.runtime, *client.metadata, *client.rpc, kProbeTimeout);
 }
-
-}  // namespace
 
 const char* format_flush_mode(FlushMode mode) {
   return mode == FlushMode::Fast ? "fast" : "durable";

@@ -9,6 +9,8 @@
 
 namespace firn {
 
+Task<Result<ClusterHealth>> query_cluster(ClusterClient& client);
+
 const char* format_flush_mode(FlushMode mode);
 Json describe_ranges(const std::vector<ByteRange>& ranges);
 // Returns the settings of a volume, which do not depend on its attachment.

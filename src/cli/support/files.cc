@@ -15,7 +15,6 @@
 namespace firn {
 namespace {
 
-constexpr size_t kFileBytesMax = 16 * kMiB;
 constexpr std::string_view kTemporaryExtension = ".partial";
 
 Path get_temporary_path(const Path& path) {
@@ -81,12 +80,12 @@ Result<Descriptor> open_file(const Path& path, int flags, mode_t mode) {
   return Descriptor(number);
 }
 
-Result<std::string> read_file(const Path& path) {
+Result<std::string> read_file(const Path& path, size_t bytes_max) {
   const auto file = open_file(path, O_RDONLY);
   FIRN_RETURN_IF_ERROR(file);
   std::string content;
   std::array<char, 16 * kKiB> chunk{};
-  while (content.size() <= kFileBytesMax) {
+  while (content.size() <= bytes_max) {
     const ssize_t size = ::read(file->get(), chunk.data(), chunk.size());
     if (size < 0) {
       return make_file_error("read", path, errno);

@@ -35,8 +35,8 @@ std::unexpected<Error> make_file_error(std::string_view action, const Path& path
 
 // Always adds O_CLOEXEC.
 Result<Descriptor> open_file(const Path& path, int flags, mode_t mode = 0644);
-// Fails for a file of more than 16 MiB.
-Result<std::string> read_file(const Path& path);
+// Fails for a file of more than `bytes_max`.
+Result<std::string> read_file(const Path& path, size_t bytes_max = size_t{16} << 20);
 enum class SyncMode : uint8_t { Synced, Unsynced };
 // Replaces `path` atomically.
 Result<void> write_file(const Path& path, std::string_view content, mode_t mode = 0644,

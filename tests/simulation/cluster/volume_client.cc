@@ -204,6 +204,11 @@ void VolumeClient::start_workloads(const WorkloadOptions& options) {
   }
 }
 
+void VolumeClient::allow_ends() {
+  ++unresolved_attach_count_;
+  std::ranges::for_each(guests_, &Guest::allow_end);
+}
+
 void VolumeClient::stop_workloads() {
   workload_options_.reset();
   workloads_.clear();

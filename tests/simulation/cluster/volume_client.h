@@ -47,6 +47,8 @@ class VolumeClient {
   // Runs a workload on get_guest() and on the guest of every later attachment.
   void start_workloads(const WorkloadOptions& options);
   void stop_workloads();
+  // From now on every attachment may end, also one whose attach is in flight.
+  void allow_ends();
   void start_burst();
   void start_synced_writes();
 

@@ -108,7 +108,8 @@ Task<> DiskDamage::run_operator() {
         co_await declare_lost_if_column_is_missing(*damaged_server_, disk_id);
       }
     }
-    if (damaged_server_ != nullptr && !has_latent_damage_) {
+    if (damaged_server_ != nullptr && !has_latent_damage_ &&
+        !cluster_.list_records<VolumeRecord>().empty()) {
       const uint64_t previous_damage_count = damage_count_;
       const Result<void> audit = co_await audit_replicas(cluster_);
       if (audit && damage_count_ == previous_damage_count) {

@@ -25,6 +25,8 @@ class DiskDamage {
   // Restores one disk to an image that take_snapshots() saved.
   void roll_back_disk();
   void take_snapshots();
+  // Discards the result of a running audit, which may see incomplete metadata.
+  void cancel_audit() { ++damage_count_; }
   void corrupt_blocks();
   // Makes reads, writes or syncs of the returned disk fail until the caller clears its conditions.
   Disk& enable_io_errors();

@@ -32,6 +32,8 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       FIRN_FAULT_TYPE(delay_node),
       FIRN_FAULT_TYPE(rotate_key),
       FIRN_FAULT_TYPE(reset_connections),
+      FIRN_FAULT_TYPE(drain_disk),
+      FIRN_FAULT_TYPE(enter_maintenance),
       FIRN_FAULT_TYPE(stall_disk),
       FIRN_FAULT_TYPE(slow_disk),
       FIRN_FAULT_TYPE(wipe_disk),
@@ -70,6 +72,9 @@ FaultInjector::FaultInjector(Cluster& cluster, std::deque<VolumeClient>& volumes
   world_.get_random().shuffle(enabled_types_);
   enabled_types_.resize(
       world_.draw_integer(2, world_.draw_boolean(0.7) ? 8 : enabled_types_.size()));
+  if (world_.draw_boolean(0.12)) {
+    enable_metadata_loss();
+  }
   damage_.take_snapshots();
   faults_.spawn(inject_periodically());
   faults_.spawn(inject_after_metadata_changes());

@@ -81,6 +81,13 @@ class FaultInjector {
   Task<> change_rate_limits();
   Task<> disturb_repair_source();
 
+  void enable_metadata_loss();
+  DiskId draw_disk_id();
+  Task<> drain_disk();
+  Task<> enter_maintenance();
+  Task<> lose_metadata();
+  Task<> erase_and_rebuild_metadata();
+
   Cluster& cluster_;
   World& world_;
   std::deque<VolumeClient>& volumes_;
@@ -91,6 +98,8 @@ class FaultInjector {
   double follow_up_probability_;
   bool is_rotating_key_ = false;
   bool is_stopped_ = false;
+  bool is_metadata_lost_ = false;
+  KeyValueList initial_metadata_;
   std::optional<VolumeClient> filler_volume_;
   TaskScope requests_;
   TaskScope faults_;

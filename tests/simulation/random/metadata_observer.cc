@@ -20,11 +20,31 @@ void record_column_change(Report& report, const VolumeRecord& volume, size_t col
                                            format_member_state(&member)));
     }
   }
+  if (previous.count_members(MemberState::Active) == 3 &&
+      previous.count_members(MemberState::Joining) == 1 && current.members.size() == 3) {
+    report.increment_counter(current.members.back().disk_id == previous.members.back().disk_id
+                                 ? "move.finished"
+                                 : "move.aborted");
+  }
   if (current.count_members(MemberState::Active) == 1) {
     report.increment_counter("member.only_active");
   }
   spdlog::info("{} generation={} column={} version={}:{}", volume.name, volume.generation,
                column_index, current.version, members);
+}
+
+// P2 covers the loss of a server only if its disks are at most one active member of a column.
+void check_active_servers(Cluster& cluster, const ColumnMembership& column) {
+  for (const Node& node : cluster.get_nodes()) {
+    const auto is_active_here = [&](const ColumnMember& member) {
+      return member.state == MemberState::Active &&
+             std::ranges::count(node.disk_ids, member.disk_id) != 0;
+    };
+    if (std::ranges::count_if(column.members, is_active_here) > 1) {
+      cluster.get_report().add_violation("invariant: {} has two active members in version={}",
+                                         node.get_name(), column.version);
+    }
+  }
 }
 
 }  // namespace
@@ -50,6 +70,7 @@ Task<> observe_volume_records(Cluster& cluster) {
       for (size_t index = 0; index < volume.columns.size(); ++index) {
         if (volume.columns[index] != previous[index]) {
           record_column_change(cluster.get_report(), volume, index, previous[index]);
+          check_active_servers(cluster, volume.columns[index]);
         }
       }
       previous = volume.columns;

@@ -76,6 +76,7 @@ ControllerOptions draw_controller_options(World& world) {
   options.retry_delay_max = 3s;
   options.audit_interval = draw_choice(world, {3s, 20s});
   options.scrub_interval = draw_choice(world, {5s, 20s});
+  options.rebalance_interval = draw_choice(world, {0ms, 100ms, 1000ms});
   options.copies_per_target_max = draw_choice(world, {1, 2});
   return options;
 }
@@ -130,6 +131,7 @@ RandomOptions draw_options(World& world) {
     padded_bytes += get_padding_factor(cluster.volume) * volume.size_bytes;
   }
   cluster.disk_bytes = std::max(cluster.disk_bytes, 2 * padded_bytes);
+  cluster.disk_bytes_step = world.draw_boolean(0.2) ? round_up(cluster.disk_bytes / 2, kMiB) : 0;
   options.network.latency = {20us, draw_choice(world, {100us, 500us, 3000us})};
   options.network.socket_buffer_bytes = draw_choice(world, {8, 64, 1024}) * kKiB;
   options.network.short_receive_probability = draw_choice(world, {0.0, 0.2});

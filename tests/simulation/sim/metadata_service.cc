@@ -112,6 +112,12 @@ void MetadataService::compact() {
   history_.clear();
 }
 
+void MetadataService::erase_values() {
+  values_.clear();
+  ++revision_;
+  compact();
+}
+
 KeyValue MetadataService::get_value(const std::string& key) const {
   const auto entry = values_.find(key);
   return entry == values_.end() ? KeyValue{.key = key} : entry->second;

@@ -40,6 +40,8 @@ class MetadataService {
   void inject_unknown_outcome(UnknownOutcome outcome) { injected_outcomes_.push_back(outcome); }
   // Discards the history before the current revision.
   void compact();
+  // Loses all keys and the history.
+  void erase_values();
 
   // Immediate access for tests, with the contracts of MetadataStore.
   Revision get_revision() const { return revision_; }

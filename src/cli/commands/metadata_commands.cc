@@ -1,0 +1,172 @@
+// `firn metadata`.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands/admin_commands.h"
+#include "cli/operations/cluster_summary.h"
+#include "controller/metadata_rebuild.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kListedNameCountMax = 10;
+constexpr size_t kBackupBytesMax = 2 * kGiB;
+
+struct MetadataArguments {
+  std::string path;  // Empty for a rebuild.
+  std::vector<std::string> discarded_ids;
+  bool assume_yes = false;
+};
+
+using CommandTask = Task<Result<CommandOutput>>;
+
+size_t count_volumes(const MetadataBackup& backup) {
+  return std::ranges::count_if(backup.content.entries, [](const KeyValue& entry) {
+    return entry.key.starts_with(VolumeRecord::kPrefix);
+  });
+}
+
+Result<MetadataBackup> load_backup(const Config& config, const Path& path) {
+  const Result<std::string> bytes = read_file(path, kBackupBytesMax);
+  FIRN_RETURN_IF_ERROR(bytes);
+  Result<MetadataBackup> backup = decode_metadata_backup(*bytes);
+  if (!backup) {
+    return make_error(backup.error().code, "cannot use '{}': {}", path.string(),
+                      backup.error().message);
+  }
+  if (backup->cluster_id != config.cluster_id) {
+    return make_error(ErrorCode::Conflict, "'{}' is a backup of cluster {}, but this is cluster {}",
+                      path.string(), format_id(backup->cluster_id), format_id(config.cluster_id));
+  }
+  return backup;
+}
+
+// A periodic backup must not replace the last good one after etcd has lost its content.
+Result<void> check_replaceable(const Config& config, const Path& path,
+                               const MetadataBackup& backup) {
+  if (!path_exists(path)) {
+    return {};
+  }
+  const Result<MetadataBackup> previous = load_backup(config, path);
+  if (!previous) {
+    return make_error(ErrorCode::AlreadyExists,
+                      "'{}' exists and is no backup of this cluster; choose another path",
+                      path.string());
+  }
+  if (backup.content.revision < previous->content.revision ||
+      (count_volumes(backup) == 0 && count_volumes(*previous) != 0)) {
+    return make_error(ErrorCode::Conflict,
+                      "etcd has no volumes or a lower revision than '{}', so it may have lost its "
+                      "content; keep that file and choose another path",
+                      path.string());
+  }
+  return {};
+}
+
+CommandTask run_backup(ClusterClient& client, const MetadataArguments& arguments) {
+  const auto backup = co_await create_metadata_backup(*client.metadata, client.config.cluster_id);
+  FIRN_CO_RETURN_IF_ERROR(backup);
+  FIRN_CO_RETURN_IF_ERROR(check_replaceable(client.config, arguments.path, *backup));
+  FIRN_CO_RETURN_IF_ERROR(write_file(arguments.path, encode_metadata_backup(*backup), 0600));
+  const Json document = {{"path", make_absolute(arguments.path).string()},
+                         {"revision", backup->content.revision},
+                         {"key_count", backup->content.entries.size()},
+                         {"volume_count", count_volumes(*backup)}};
+  co_return CommandOutput{document, format_fields(document)};
+}
+
+CommandOutput describe_rebuild(const RebuildReport& report) {
+  std::vector<std::string> restored_names;
+  std::vector<std::string> lost_names;
+  for (const VolumeRecord& volume : report.restored_volumes) {
+    restored_names.push_back(volume.name);
+    if (volume.attachment && volume.attachment->lost) {
+      lost_names.push_back(volume.name);
+    }
+  }
+  std::vector<std::string> required_ids;
+  std::ranges::transform(report.required_disk_ids, std::back_inserter(required_ids), format_id);
+  CommandOutput output{{{"restored_volumes", restored_names},
+                        {"current_volume_count", report.current_volume_count},
+                        {"lost_attachments", lost_names},
+                        {"deleted_volumes", report.deleted_volume_names},
+                        {"deferred_volumes", Json::array()},
+                        {"required_disks", required_ids}},
+                       fmt::format("Restored {} volumes; {} needed no change; {} are deferred.\n",
+                                   restored_names.size(), report.current_volume_count,
+                                   report.deferred_volumes.size()),
+                       report.deferred_volumes.empty() ? 0 : 1};
+  const auto add_list = [&](std::string_view heading, const std::vector<std::string>& names) {
+    if (!names.empty()) {
+      output.text += fmt::format("{}: {}\n", heading, format_name_list(names, kListedNameCountMax));
+    }
+  };
+  add_list("Deleted since the backup", report.deleted_volume_names);
+  add_list("Attach these again, because their attachments cannot resume", lost_names);
+  for (size_t index = 0; const DeferredVolume& volume : report.deferred_volumes) {
+    output.json["deferred_volumes"].push_back(
+        {{"id", format_id(volume.id)}, {"name", volume.name}, {"reason", volume.reason}});
+    if (index++ < kListedNameCountMax) {
+      output.text += fmt::format("  {} {}: {}\n", format_id(volume.id), volume.name, volume.reason);
+    }
+  }
+  add_list("Start the servers of these disks, or run `firn disk declare-lost`", required_ids);
+  output.text += report.deferred_volumes.empty()
+                     ? "The controllers and agents can be started.\n"
+                     : "Then repeat this command. --discard ID gives up the remains of a volume.\n";
+  return output;
+}
+
+CommandTask run_rebuild(ClusterClient& client, const MetadataArguments& arguments) {
+  RebuildOptions options;
+  if (!arguments.path.empty()) {
+    Result<MetadataBackup> backup = load_backup(client.config, arguments.path);
+    FIRN_CO_RETURN_IF_ERROR(backup);
+    options.backup = std::move(*backup);
+  }
+  for (const std::string& text : arguments.discarded_ids) {
+    const Result<VolumeId> volume_id = parse_id(text);
+    FIRN_CO_RETURN_IF_ERROR(volume_id);
+    options.discarded_ids.insert(*volume_id);
+  }
+  std::string consequence =
+      "This fences every volume whose record is missing or outdated. An agent that still serves "
+      "one "
+      "fails its guest's I/O and loses its undurable writes, so stop the agents first.";
+  if (!arguments.discarded_ids.empty()) {
+    consequence += fmt::format(" It destroys all data of the volumes {}.",
+                               fmt::join(arguments.discarded_ids, ", "));
+  }
+  FIRN_CO_RETURN_IF_ERROR(confirm_action(consequence, arguments.assume_yes));
+  const auto report =
+      co_await rebuild_metadata(*client.runtime, *client.metadata, *client.rpc, std::move(options));
+  FIRN_CO_RETURN_IF_ERROR(report);
+  co_return describe_rebuild(*report);
+}
+
+}  // namespace
+
+void add_metadata_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& metadata =
+      add_command_group(app, "metadata", "Back up and recover the content of etcd");
+  const auto arguments = std::make_shared<MetadataArguments>();
+  CLI::App& backup = *metadata.add_subcommand("backup", "Save all keys to a file");
+  CLI::App& restore = *metadata.add_subcommand("restore", "Recover from a backup and the disks");
+  CLI::App& rebuild = *metadata.add_subcommand("rebuild", "Recover from the disks alone");
+  for (CLI::App* command : {&backup, &restore}) {
+    command->add_option("FILE", arguments->path)->required()->check([](const std::string& path) {
+      return path.empty() ? "the path is empty" : "";
+    });
+  }
+  set_cluster_action(backup, context, arguments, run_backup);
+  for (CLI::App* command : {&restore, &rebuild}) {
+    command->add_option("--discard", arguments->discarded_ids, "Delete this deferred volume's data")
+        ->type_name("ID")
+        ->allow_extra_args(false);
+    command->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+    set_cluster_action(*command, context, arguments, run_rebuild);
+  }
+}
+
+}  // namespace firn

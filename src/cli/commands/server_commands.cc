@@ -1,0 +1,169 @@
+// `firn server ok-to-stop` and `firn server maintenance`.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/quantities.h"
+#include "cli/commands/admin_commands.h"
+#include "cli/operations/cluster_summary.h"
+#include "cli/operations/disk_selection.h"
+#include "cli/operations/reports.h"
+#include "controller/disk_administration.h"
+#include "controller/stop_check.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kListedNameCountMax = 5;
+constexpr size_t kUpdateConcurrency = 8;
+constexpr Duration kCheckInterval = 500ms;
+
+struct ServerArguments {
+  std::vector<std::string> server_names;
+  std::string rack;
+  std::string wait_duration = "0";
+  bool force = false;
+};
+
+struct SelectedServers {
+  std::set<std::string> names;
+  std::vector<DiskId> disk_ids;
+  StopCheck check;
+};
+
+using CommandTask = Task<Result<CommandOutput>>;
+
+// Repeats the check for the duration of --wait while stopping is unsafe.
+Task<Result<SelectedServers>> check_servers(ClusterClient& client,
+                                            const ServerArguments& arguments) {
+  const Result<Duration> wait_duration = parse_duration(arguments.wait_duration);
+  FIRN_CO_RETURN_IF_ERROR(wait_duration);
+  if (arguments.server_names.empty() && arguments.rack.empty()) {
+    co_return make_error(ErrorCode::InvalidArgument, "name at least one server, or pass --rack");
+  }
+  const TimePoint deadline = client.runtime->get_time() + *wait_duration;
+  ProgressPrinter printer(*client.runtime);
+  while (true) {
+    const auto cluster = co_await query_cluster(client);
+    FIRN_CO_RETURN_IF_ERROR(cluster);
+    const auto disks = select_server_disks(*cluster, arguments.server_names, arguments.rack);
+    FIRN_CO_RETURN_IF_ERROR(disks);
+    SelectedServers servers;
+    for (const DiskReport* disk : *disks) {
+      servers.names.insert(disk->record.server_name);
+      servers.disk_ids.push_back(disk->record.id);
+    }
+    servers.check = check_server_stop(*cluster, servers.names);
+    if (servers.check.unsafe_column_count == 0 || client.runtime->get_time() >= deadline) {
+      co_return servers;
+    }
+    printer.print_line(fmt::format("waiting for {} columns", servers.check.unsafe_column_count));
+    co_await client.runtime->sleep_for(kCheckInterval);
+  }
+}
+
+std::string format_names(const std::set<std::string>& names) {
+  return format_name_list({names.begin(), names.end()}, kListedNameCountMax);
+}
+
+std::string explain_refusal(const SelectedServers& servers) {
+  const StopCheck& check = servers.check;
+  return fmt::format("stopping {} would leave {} columns of {} with fewer than two copies; {}",
+                     format_names(servers.names), check.unsafe_column_count,
+                     format_names(check.unsafe_volume_names),
+                     check.awaited_disk_names.empty()
+                         ? "stop one failure domain at a time, after `firn status` reports ok"
+                         : "these disks are down, in maintenance or being repaired: " +
+                               format_names(check.awaited_disk_names));
+}
+
+CommandTask run_ok_to_stop(ClusterClient& client, const ServerArguments& arguments) {
+  const auto servers = co_await check_servers(client, arguments);
+  FIRN_CO_RETURN_IF_ERROR(servers);
+  const StopCheck& check = servers->check;
+  const bool is_safe = check.unsafe_column_count == 0;
+  co_return CommandOutput{{{"ok_to_stop", is_safe},
+                           {"servers", servers->names},
+                           {"degraded_column_count", check.degraded_column_count},
+                           {"unsafe_column_count", check.unsafe_column_count},
+                           {"unsafe_volumes", check.unsafe_volume_names},
+                           {"awaited_disks", check.awaited_disk_names}},
+                          is_safe ? fmt::format("yes: {} columns continue with two copies\n",
+                                                check.degraded_column_count)
+                                  : fmt::format("no: {}\n", explain_refusal(*servers)),
+                          is_safe ? 0 : 1};
+}
+
+Task<Result<void>> set_maintenance(ClusterClient& client, const SelectedServers& servers,
+                                   bool in_maintenance) {
+  const std::function<Task<Result<void>>(size_t)> update = [&](size_t index) -> Task<Result<void>> {
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await set_disk_maintenance(*client.metadata, servers.disk_ids[index], in_maintenance));
+    co_return {};
+  };
+  co_return co_await run_in_parallel(servers.disk_ids.size(), kUpdateConcurrency, update);
+}
+
+CommandTask run_maintenance_enter(ClusterClient& client, const ServerArguments& arguments) {
+  auto servers = co_await check_servers(client, arguments);
+  FIRN_CO_RETURN_IF_ERROR(servers);
+  if (arguments.force || servers->check.unsafe_column_count == 0) {
+    FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, true));
+  }
+  // Of two commands that run at once, at least one sees the other's flags in this second check.
+  if (!arguments.force && servers->check.unsafe_column_count == 0) {
+    ServerArguments immediate = arguments;
+    immediate.wait_duration = "0";
+    servers = co_await check_servers(client, immediate);
+    FIRN_CO_RETURN_IF_ERROR(servers);
+    if (servers->check.unsafe_column_count != 0) {
+      FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, false));
+    }
+  }
+  if (!arguments.force && servers->check.unsafe_column_count != 0) {
+    co_return make_error(ErrorCode::Conflict,
+                         "{}. Use --wait, or --force to let those volumes stall",
+                         explain_refusal(*servers));
+  }
+  co_return CommandOutput{{{"servers", servers->names}, {"in_maintenance", true}},
+                          fmt::format("In maintenance: {}. Missing disks there are not replaced.\n",
+                                      format_names(servers->names))};
+}
+
+CommandTask run_maintenance_exit(ClusterClient& client, const ServerArguments& arguments) {
+  const auto servers = co_await check_servers(client, arguments);
+  FIRN_CO_RETURN_IF_ERROR(servers);
+  FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, false));
+  co_return CommandOutput{
+      {{"servers", servers->names}, {"in_maintenance", false}},
+      fmt::format("Maintenance has ended: {}.\n", format_names(servers->names))};
+}
+
+}  // namespace
+
+void add_server_commands(CLI::App& app, CommandContext& context) {
+  const auto arguments = std::make_shared<ServerArguments>();
+  const auto add_command = [&](CLI::App& parent, const char* name, const char* description,
+                               auto action) -> CLI::App& {
+    CLI::App& command = *parent.add_subcommand(name, description);
+    command.add_option("SERVER", arguments->server_names, "Server names");
+    command.add_option("--rack", arguments->rack, "All servers of this rack");
+    set_cluster_action(command, context, arguments, action);
+    return command;
+  };
+  CLI::App& server = *app.get_subcommand("server")->require_subcommand(0, 1);
+  CLI::App& check = add_command(server, "ok-to-stop",
+                                "Check that every column would keep two copies", run_ok_to_stop);
+  CLI::App& maintenance =
+      add_command_group(server, "maintenance", "Keep stopped servers from being replaced");
+  CLI::App& enter =
+      add_command(maintenance, "enter", "Check, then begin maintenance", run_maintenance_enter);
+  enter.add_flag("--force", arguments->force, "Proceed even if volumes would stall");
+  for (CLI::App* command : {&check, &enter}) {
+    command->add_option("--wait", arguments->wait_duration, "Wait this long until stopping is safe")
+        ->type_name("DURATION");
+  }
+  add_command(maintenance, "exit", "End maintenance", run_maintenance_exit);
+}
+
+}  // namespace firn

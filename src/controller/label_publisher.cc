@@ -1,0 +1,114 @@
+#include "controller/label_publisher.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr size_t kConcurrentRequestCountMax = 512;
+
+}  // namespace
+
+VolumeLabel make_volume_label(VolumeRecord volume, Revision revision) {
+  const auto column_count = static_cast<uint32_t>(std::exchange(volume.columns, {}).size());
+  return {volume.generation, revision, column_count, encode_record(volume)};
+}
+
+LabelPublisher::LabelPublisher(ClusterContext& context, const DiskMonitor& monitor)
+    : context_(context), monitor_(monitor), request_permits_(kConcurrentRequestCountMax) {
+  tasks_.spawn(run_scans());
+}
+
+uint32_t LabelPublisher::count_outdated_labels() {
+  update_volumes();
+  return std::ranges::count_if(volumes_, [](const auto& volume) {
+    return std::ranges::count_if(volume.second.replicas, [](const auto& replica) {
+             return replica.second.incarnation != 0;
+           }) < 2;
+  });
+}
+
+Task<> LabelPublisher::run_scans() {
+  while (true) {
+    update_volumes();
+    for (auto& [volume_id, volume] : volumes_) {
+      publish_volume(volume);
+    }
+    co_await context_.runtime.sleep_for(context_.options.reconcile_interval);
+  }
+}
+
+void LabelPublisher::update_volumes() {
+  if (std::exchange(revision_, context_.volumes.get_revision()) ==
+      context_.volumes.get_revision()) {
+    return;
+  }
+  for (const auto& [name, record] : context_.volumes.get_records()) {
+    if (record.lifecycle == VolumeLifecycle::Ready) {
+      PublishedVolume& volume = volumes_[record.id];
+      volume.revision = revision_;
+      update_volume(record, volume);
+    }
+  }
+  std::erase_if(volumes_, [this](const auto& entry) { return entry.second.revision != revision_; });
+}
+
+void LabelPublisher::update_volume(const VolumeRecord& record, PublishedVolume& volume) const {
+  if (volume.record == record) {
+    return;
+  }
+  volume.record = record;
+  VolumeLabel label = make_volume_label(record, revision_);
+  if (label.record != volume.label.record) {
+    volume.label = std::move(label);
+    volume.replicas.clear();
+  }
+  std::erase_if(volume.replicas, [&](const auto& entry) {
+    const ColumnMember* member = record.columns[entry.first.first].find_member(entry.first.second);
+    return member == nullptr || !member->is_in_write_set();
+  });
+  for (uint32_t index = 0; index < std::min(kLabeledColumnCount, record.columns.size()); ++index) {
+    for (const ColumnMember& member : record.columns[index].members) {
+      if (member.is_in_write_set()) {
+        volume.replicas.try_emplace({index, member.disk_id});
+      }
+    }
+  }
+}
+
+// A disk that has restarted may be an old image.
+void LabelPublisher::publish_volume(PublishedVolume& volume) {
+  for (auto& [key, replica] : volume.replicas) {
+    const auto [index, disk_id] = key;
+    const DiskStatus* status = monitor_.find_status(disk_id);
+    if (status != nullptr && status->incarnation != replica.incarnation &&
+        status->failure.empty() && replica.request.empty() &&
+        replica.retry_time <= context_.runtime.get_time()) {
+      const PutLabelRequest request{disk_id, {volume.record.id, index}, volume.label};
+      replica.request.spawn(send_label(replica, request, status->incarnation));
+    }
+  }
+}
+
+Task<> LabelPublisher::send_label(Replica& replica, PutLabelRequest request, uint64_t incarnation) {
+  const ControllerOptions& options = context_.options;
+  const Semaphore::Permit permit = co_await request_permits_.acquire();
+  const Result<EmptyReply> reply =
+      co_await context_.call_disk(request.disk_id, request, options.request_timeout);
+  if (reply) {
+    replica.incarnation = incarnation;
+    replica.retry_delay = {};
+    co_return;
+  }
+  if (reply.error().code == ErrorCode::NoSpace ||
+      reply.error().code == ErrorCode::InvalidArgument) {
+    spdlog::warn("cannot store the label of volume {} on disk {}: {}",
+                 format_id(request.column_id.volume_id), context_.describe_disk(request.disk_id),
+                 reply.error().message);
+  }
+  replica.retry_delay =
+      std::min(std::max(2 * replica.retry_delay, options.retry_delay_min), options.retry_delay_max);
+  replica.retry_time = context_.runtime.get_time() + replica.retry_delay;
+}
+
+}  // namespace firn

@@ -1,0 +1,406 @@
+#include "controller/metadata_rebuild.h"
+
+#include <algorithm>
+#include <map>
+
+#include "controller/label_publisher.h"
+#include "controller/volume_evidence.h"
+#include "rpc/admin_messages.h"
+#include "rpc/peer_messages.h"
+
+namespace firn {
+namespace {
+
+constexpr size_t kDiskConcurrency = 256;
+constexpr size_t kVolumeConcurrency = 16;
+constexpr size_t kKeyConcurrency = 16;
+constexpr size_t kNamePrefixLengthMax = 40;
+constexpr const char* kStateKey = "rebuild/state";
+constexpr const char* kIncompleteState = "incomplete";
+constexpr GenerationStamp kLastStamp{UINT32_MAX, UINT32_MAX};
+
+using Step = std::function<Task<Result<void>>(size_t)>;
+
+Task<Result<void>> create_key(MetadataStore& metadata, std::string key, std::string value) {
+  const std::optional<std::string> present_value = std::move(value);
+  const Result<Revision> revision = co_await metadata.compare_and_swap(key, 0, present_value);
+  if (!has_error_code(revision, ErrorCode::Conflict)) {
+    FIRN_CO_RETURN_IF_ERROR(revision);
+  }
+  co_return {};
+}
+
+// The disks learn only what the store has committed, so this proves that the store was rolled back.
+bool is_behind_disks(const VolumeRecord& record, const VolumeEvidence& evidence) {
+  return evidence.generation > record.generation ||
+         std::ranges::any_of(evidence.memberships, [&](const auto& entry) {
+           return entry.first < record.columns.size() &&
+                  entry.second.version > record.columns[entry.first].version;
+         });
+}
+
+void add_record_evidence(VolumeEvidence& evidence, const VolumeRecord& record, Revision revision) {
+  evidence.add_label(make_volume_label(record, revision));
+  for (uint32_t index = 0; index < record.columns.size(); ++index) {
+    evidence.add_state(index, {record.generation, record.columns[index]});
+  }
+}
+
+class MetadataRebuilder {
+ public:
+  MetadataRebuilder(Clock& clock, MetadataStore& metadata, RpcClient& rpc, RebuildOptions options)
+      : clock_(clock), metadata_(metadata), rpc_(rpc), options_(std::move(options)) {}
+
+  Task<Result<RebuildReport>> rebuild() {
+    FIRN_CO_RETURN_IF_ERROR(co_await restore_backup_keys());
+    FIRN_CO_RETURN_IF_ERROR(co_await survey_disks());
+    // After the survey, so that a record is never older than what the disks reported.
+    FIRN_CO_RETURN_IF_ERROR(co_await select_volumes());
+    if (!volumes_.empty()) {
+      FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(true));
+      FIRN_CO_RETURN_IF_ERROR(co_await register_unknown_members());
+    }
+    std::vector<VolumeId> volume_ids;
+    for (const auto& [volume_id, evidence] : volumes_) {
+      volume_ids.push_back(volume_id);
+    }
+    // Of two volumes with one name, the later one keeps it.
+    std::ranges::stable_sort(volume_ids, std::greater{}, [this](VolumeId volume_id) {
+      return volumes_[volume_id].label.value_or(VolumeLabel()).revision;
+    });
+    for (const VolumeId volume_id : volume_ids) {
+      const VolumeRecord record = get_labeled_record(volumes_[volume_id]);
+      name_owners_.try_emplace(record.name, volume_id);
+      parent_ids_.insert(record.origin.value_or(CloneOrigin()).volume_id);
+    }
+    const Step restore = [&](size_t index) { return restore_or_defer_volume(volume_ids[index]); };
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await run_in_parallel(volume_ids.size(), kVolumeConcurrency, restore));
+    if (report_.deferred_volumes.empty()) {
+      FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(false));
+    }
+    co_return std::move(report_);
+  }
+
+ private:
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_disk(DiskId disk_id, Request request) {
+    return run_with_timeout(clock_, options_.request_timeout,
+                            rpc_.call(disks_.at(disk_id).address, std::move(request)));
+  }
+
+  // Volume records are written last, so a store with one has had its other keys restored, or was
+  // never empty.
+  Task<Result<void>> restore_backup_keys() {
+    if (!options_.backup) {
+      co_return {};
+    }
+    const std::string prefix(VolumeRecord::kPrefix);
+    const Result<KeyValueList> volumes = co_await metadata_.list(prefix);
+    FIRN_CO_RETURN_IF_ERROR(volumes);
+    const std::vector<KeyValue>& entries = options_.backup->content.entries;
+    const Step restore = [&](size_t index) { return restore_key(entries[index]); };
+    co_return co_await run_in_parallel(volumes->entries.empty() ? entries.size() : 0,
+                                       kKeyConcurrency, restore);
+  }
+
+  Task<Result<void>> restore_key(const KeyValue& entry) {
+    // Agents and controllers write their own records when they start.
+    for (const std::string_view prefix :
+         {VolumeRecord::kPrefix, AgentRecord::kPrefix, ControllerRecord::kPrefix}) {
+      if (entry.key.starts_with(prefix)) {
+        co_return {};
+      }
+    }
+    if (!entry.key.starts_with(DiskRecord::kPrefix)) {
+      co_return co_await create_key(metadata_, entry.key, *entry.value);
+    }
+    const Result<DiskRecord> saved = decode_record<DiskRecord>(*entry.value);
+    FIRN_CO_RETURN_IF_ERROR(saved);
+    const RecordMutation<DiskRecord> merge = [&](std::optional<DiskRecord>& record) {
+      if (!record) {
+        record = *saved;
+        record->state = DiskState::Missing;
+      }
+      record->state = saved->state == DiskState::Lost ? DiskState::Lost : record->state;
+      record->draining = saved->draining;
+      record->in_maintenance = saved->in_maintenance;
+      return Result<void>();
+    };
+    const auto record = co_await update_record(metadata_, format_id(saved->id), merge);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    co_return {};
+  }
+
+  Task<Result<void>> survey_disks() {
+    const auto records = co_await list_records<DiskRecord>(metadata_);
+    FIRN_CO_RETURN_IF_ERROR(records);
+    for (const DiskRecord& record : *records) {
+      disks_[record.id] = record;
+    }
+    const Step survey = [&](size_t index) { return survey_disk((*records)[index]); };
+    co_await run_in_parallel(records->size(), kDiskConcurrency, survey);
+    if (availability_.responding_ids.empty()) {
+      co_return make_error(ErrorCode::Conflict,
+                           "no disk is registered and responds; restart the storage servers with "
+                           "the new etcd, so that they register their disks");
+    }
+    co_return {};
+  }
+
+  // A disk that does not answer is left out.
+  Task<Result<void>> survey_disk(const DiskRecord& disk) {
+    if (disk.state == DiskState::Lost) {
+      availability_.lost_ids.insert(disk.id);
+      co_return {};
+    }
+    const ListColumnsRequest columns_request{disk.id};
+    const auto columns = co_await call_disk(disk.id, columns_request);
+    if (!columns) {
+      co_return {};
+    }
+    for (const ColumnSummary& column : columns->columns) {
+      VolumeEvidence& evidence = volumes_[column.column_id.volume_id];
+      evidence.add_state(column.column_id.index, column.state);
+      evidence.replicas[column.column_id.index].insert(disk.id);
+    }
+    for (std::optional<ColumnId> next_id = ColumnId(); next_id;) {
+      const ListLabelsRequest request{disk.id, *next_id};
+      const auto page = co_await call_disk(disk.id, request);
+      if (!page) {
+        co_return {};
+      }
+      for (const ColumnLabel& entry : page->labels) {
+        volumes_[entry.column_id.volume_id].add_label(entry.label);
+      }
+      next_id = page->next_column_id > next_id ? page->next_column_id : std::nullopt;
+    }
+    availability_.responding_ids.insert(disk.id);
+    co_return {};
+  }
+
+  // Leaves in `volumes_` those that need a record.
+  Task<Result<void>> select_volumes() {
+    const Result<KeyValueList> content = co_await metadata_.list("");
+    FIRN_CO_RETURN_IF_ERROR(content);
+    std::set<std::string> keys;
+    std::set<VolumeId> recorded_ids;
+    for (const KeyValue& entry : content->entries) {
+      keys.insert(entry.key);
+      if (!entry.key.starts_with(VolumeRecord::kPrefix)) {
+        continue;
+      }
+      const Result<VolumeRecord> record = decode_record<VolumeRecord>(*entry.value);
+      FIRN_CO_RETURN_IF_ERROR(record);
+      name_owners_[record->name] = record->id;
+      recorded_ids.insert(record->id);
+      parent_ids_.insert(record->origin.value_or(CloneOrigin()).volume_id);
+      if (VolumeEvidence& evidence = volumes_[record->id]; is_behind_disks(*record, evidence)) {
+        add_record_evidence(evidence, *record, entry.revision);
+        outdated_names_[record->id] = record->name;
+      } else {
+        volumes_.erase(record->id);
+        ++report_.current_volume_count;
+      }
+    }
+    FIRN_CO_RETURN_IF_ERROR(add_backup_evidence(recorded_ids));
+    for (const VolumeId volume_id : options_.discarded_ids) {
+      if (recorded_ids.contains(volume_id)) {
+        co_return make_error(ErrorCode::Conflict,
+                             "volume {} has a record; delete it with `firn volume delete`",
+                             format_id(volume_id));
+      }
+      const std::string key = get_tombstone_key(volume_id);
+      FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, key, "discarded"));
+      keys.insert(key);
+    }
+    std::erase_if(volumes_,
+                  [&](const auto& entry) { return keys.contains(get_tombstone_key(entry.first)); });
+    co_return {};
+  }
+
+  Result<void> add_backup_evidence(const std::set<VolumeId>& recorded_ids) {
+    for (size_t index = 0; options_.backup && index < options_.backup->content.entries.size();
+         ++index) {
+      const KeyValue& entry = options_.backup->content.entries[index];
+      if (!entry.key.starts_with(VolumeRecord::kPrefix)) {
+        continue;
+      }
+      const Result<VolumeRecord> record = decode_record<VolumeRecord>(*entry.value);
+      FIRN_RETURN_IF_ERROR(record);
+      if (volumes_.contains(record->id) ||
+          (!recorded_ids.contains(record->id) && !is_deleted_from_disks(*record))) {
+        add_record_evidence(volumes_[record->id], *record, entry.revision);
+      } else if (!recorded_ids.contains(record->id)) {
+        report_.deleted_volume_names.push_back(record->name);
+      }
+    }
+    return {};
+  }
+
+  // For a volume that no responding disk has.
+  bool is_deleted_from_disks(const VolumeRecord& record) const {
+    return std::ranges::any_of(record.columns, [this](const ColumnMembership& column) {
+      return std::ranges::count_if(column.members, [this](const ColumnMember& member) {
+               return member.state == MemberState::Active &&
+                      availability_.responding_ids.contains(member.disk_id);
+             }) >= 2;
+    });
+  }
+
+  // A record lets the operator declare such a disk lost, and the controller replace it.
+  Task<Result<void>> register_unknown_members() {
+    std::set<DiskId> unknown_ids;
+    for (const auto& [volume_id, evidence] : volumes_) {
+      for (const auto& [index, membership] : evidence.memberships) {
+        for (const ColumnMember& member : membership.members) {
+          if (!disks_.contains(member.disk_id)) {
+            unknown_ids.insert(member.disk_id);
+          }
+        }
+      }
+    }
+    for (const DiskId disk_id : unknown_ids) {
+      const DiskRecord record{.id = disk_id,
+                              .name = "unknown/" + format_id(disk_id),
+                              .server_name = "unknown",
+                              .state = DiskState::Missing};
+      const std::string key = get_record_key<DiskRecord>(format_id(disk_id));
+      FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, key, encode_record(record)));
+    }
+    co_return {};
+  }
+
+  // Returns an empty record without a valid label.
+  static VolumeRecord get_labeled_record(const VolumeEvidence& evidence) {
+    return decode_record<VolumeRecord>(evidence.label.value_or(VolumeLabel()).record)
+        .value_or(VolumeRecord());
+  }
+
+  Task<Result<void>> restore_or_defer_volume(VolumeId volume_id) {
+    VolumeEvidence& evidence = volumes_.at(volume_id);
+    const Result<VolumeRecord> record = co_await fence_volume(volume_id, evidence);
+    if (record) {
+      co_return co_await write_record(*record);
+    }
+    report_.deferred_volumes.push_back(
+        {volume_id, get_labeled_record(evidence).name, record.error().message});
+    co_return {};
+  }
+
+  Task<Result<VolumeRecord>> fence_volume(VolumeId volume_id, VolumeEvidence& evidence) {
+    FIRN_CO_RETURN_IF_ERROR(check_evidence(evidence, availability_, report_.required_disk_ids));
+    const Result<Generation> generation = skip_rebuild_margin(evidence.generation);
+    FIRN_CO_RETURN_IF_ERROR(generation);
+    std::vector<ReplicaTarget> targets;
+    for (const auto& [index, replicas] : evidence.replicas) {
+      for (const DiskId disk_id : replicas) {
+        const ColumnMembership& latest = evidence.memberships.at(index);
+        if (const ColumnMember* member = latest.find_member(disk_id);
+            member != nullptr && member->is_in_write_set()) {
+          targets.push_back({disk_id, {volume_id, index}, {*generation, latest}});
+        }
+      }
+    }
+    const Step fence = [&](size_t index) { return fence_replica(targets[index], evidence); };
+    FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(targets.size(), targets.size(), fence));
+    Result<VolumeRecord> record = derive_volume_record(evidence, *generation);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    if (!record->is_retired()) {
+      FIRN_CO_RETURN_IF_ERROR(validate_name("volume", record->name));
+    }
+    record->has_had_clones |= parent_ids_.contains(volume_id);
+    if (record->id != volume_id) {
+      co_return make_error(ErrorCode::Corrupt, "the label belongs to volume {}",
+                           format_id(record->id));
+    }
+    co_return record;
+  }
+
+  // A disk that has a higher version keeps it and rejects the request. Unlike Fence, ListReplica is
+  // answered while the disk compares the column with members that may be down.
+  Task<Result<void>> fence_replica(ReplicaTarget target, VolumeEvidence& evidence) {
+    const ListReplicaRequest request{target, kLastStamp, kLastStamp};
+    const auto reply = co_await call_disk(target.disk_id, request);
+    if (!reply) {
+      report_.required_disk_ids.insert(target.disk_id);
+      co_return make_error(reply.error().code, "disk {}: {}", disks_.at(target.disk_id).name,
+                           reply.error().message);
+    }
+    if (reply->status.newer_state) {
+      co_return make_error(ErrorCode::Conflict, "column {} changed during the rebuild",
+                           target.column_id.index);
+    }
+    if (reply->root) {
+      const Result<Root> root = decode_envelope<Root>(reply->root->bytes.get_span());
+      FIRN_CO_RETURN_IF_ERROR(root);
+      evidence.add_root(*root);
+    }
+    co_return {};
+  }
+
+  Task<Result<void>> write_record(VolumeRecord record) {
+    if (outdated_names_.contains(record.id)) {
+      record.name = outdated_names_[record.id];
+    } else if (name_owners_[record.name] != record.id) {
+      record.name =
+          fmt::format("{}-{}", record.name.substr(0, kNamePrefixLengthMax), format_id(record.id));
+    }
+    const RecordMutation<VolumeRecord> write =
+        [&](std::optional<VolumeRecord>& stored) -> Result<void> {
+      if (stored && stored->id != record.id) {
+        return make_error(ErrorCode::Conflict,
+                          "volume '{}' was created during the rebuild; repeat the command",
+                          record.name);
+      }
+      if (!stored || stored->generation < record.generation) {
+        stored = record;
+      }
+      return {};
+    };
+    const auto stored = co_await update_record(metadata_, record.name, write);
+    FIRN_CO_RETURN_IF_ERROR(stored);
+    report_.restored_volumes.push_back(**stored);
+    co_return {};
+  }
+
+  // The key is never deleted, because a creation with an unknown outcome could follow that.
+  Task<Result<void>> set_incomplete(bool is_incomplete) {
+    const Result<KeyValue> state = co_await metadata_.get(kStateKey);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    if ((state->value == kIncompleteState) != is_incomplete) {
+      const std::optional<std::string> value = is_incomplete ? kIncompleteState : "complete";
+      FIRN_CO_RETURN_IF_ERROR(
+          co_await metadata_.compare_and_swap(kStateKey, state->revision, value));
+    }
+    co_return {};
+  }
+
+  Clock& clock_;
+  MetadataStore& metadata_;
+  RpcClient& rpc_;
+  const RebuildOptions options_;
+  std::map<DiskId, DiskRecord> disks_;
+  DiskAvailability availability_;
+  std::map<VolumeId, VolumeEvidence> volumes_;
+  std::map<std::string, VolumeId> name_owners_;
+  std::map<VolumeId, std::string> outdated_names_;
+  std::set<VolumeId> parent_ids_;  // The origins of clones.
+  RebuildReport report_;
+};
+
+}  // namespace
+
+Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata) {
+  const Result<KeyValue> state = co_await metadata.get(kStateKey);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return state->value == kIncompleteState;
+}
+
+Task<Result<RebuildReport>> rebuild_metadata(Clock& clock, MetadataStore& metadata, RpcClient& rpc,
+                                             RebuildOptions options) {
+  MetadataRebuilder rebuilder(clock, metadata, rpc, std::move(options));
+  co_return co_await rebuilder.rebuild();
+}
+
+}  // namespace firn

@@ -1,0 +1,47 @@
+// Recreates the metadata after its store was lost or rolled back. Generations and memberships
+// always come from the disks. A backup adds what they cannot know, such as deletions and lost
+// disks.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "controller/metadata_backup.h"
+#include "metadata/records.h"
+#include "rpc/rpc_client.h"
+
+namespace firn {
+
+// True from the start of a rebuild until one has left no volume on the disks without a record. No
+// disk is declared lost automatically meanwhile.
+Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata);
+
+struct RebuildOptions {
+  std::optional<MetadataBackup> backup;
+  std::set<VolumeId> discarded_ids;  // Recorded as deleted, unless they have a record.
+  Duration request_timeout = 10s;
+};
+
+struct DeferredVolume {
+  VolumeId id = 0;
+  std::string name;  // Empty if unknown.
+  std::string reason;
+};
+
+struct RebuildReport {
+  std::vector<VolumeRecord> restored_volumes;
+  std::vector<DeferredVolume> deferred_volumes;
+  std::vector<std::string> deleted_volume_names;  // In the backup, but on none of their disks.
+  std::set<DiskId> required_disk_ids;             // Deferred volumes wait for these.
+  size_t current_volume_count = 0;                // Their records needed no change.
+};
+
+// Surveys the registered disks, and restores each volume whose record is missing or older than the
+// disks. Every writer of such a volume is fenced first. Other volumes are not touched. Safe to
+// interrupt and to repeat; repeat it until no volume is deferred.
+Task<Result<RebuildReport>> rebuild_metadata(Clock& clock, MetadataStore& metadata, RpcClient& rpc,
+                                             RebuildOptions options);
+
+}  // namespace firn

@@ -1,0 +1,63 @@
+// Chooses which column members move to which disks, to empty draining disks and to level the fill
+// of the others. Pure and deterministic. journal/rebalancing.md has the reasoning.
+#pragma once
+
+#include <array>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "controller/copysets.h"
+
+namespace firn {
+
+// Rebalancing starts when a disk's fill differs from the mean by this fraction of the mean, and
+// ends when no disk's does by the second.
+inline constexpr double kRebalanceStartDeviation = 0.08;
+inline constexpr double kRebalanceEndDeviation = 0.04;
+// The mean counts as at least this fill, so a nearly empty cluster moves nothing.
+inline constexpr double kMeanFillMin = 0.025;
+// No move fills a disk beyond this fraction.
+inline constexpr double kTargetFillMax = 0.9;
+inline constexpr size_t kPlannedMoveCountMax = 8192;
+
+using DiskTriple = std::array<DiskId, kReplicaCount>;
+
+struct MovableColumn {
+  ColumnId id;
+  DiskTriple disk_ids{};
+  uint64_t used_bytes = 0;  // On one member.
+  uint32_t extent_blocks = 0;
+  bool is_pinned = false;  // It counts towards fill and copysets, but does not move.
+};
+
+struct MovePlanInput {
+  std::vector<PlacementDisk> disks;    // Those that may gain or lose columns. Load is ignored.
+  std::set<DiskId> draining_ids;       // A subset of `disks`.
+  std::vector<MovableColumn> columns;  // In id order.
+  bool rebalances = true;
+};
+
+struct ColumnMove {
+  ColumnId column_id;
+  DiskId source_id = 0;
+  DiskId target_id = 0;
+  uint64_t used_bytes = 0;
+};
+
+struct MovePlan {
+  std::vector<ColumnMove> moves;      // Drains first. At most one per column.
+  std::set<DiskId> blocked_disk_ids;  // Draining disks with a column that no disk can take.
+};
+
+// Each rebalancing move lowers the sum of capacity times squared fill, so repeated plans end. It
+// raises the number of distinct disk triples only up to get_copyset_count_max().
+MovePlan plan_moves(const MovePlanInput& input);
+
+// `load_bytes` of `disks` are their used bytes.
+bool needs_rebalancing(std::span<const PlacementDisk> disks);
+
+// Twice the number of triples from which new volumes draw their columns.
+size_t get_copyset_count_max(size_t disk_count);
+
+}  // namespace firn

@@ -1,0 +1,60 @@
+// Drains disks and levels their fill. A move starts by adding the target as a fourth, joining
+// member; the RepairScheduler then copies to it and exchanges it for the source in one change. A
+// column never has fewer than three copies because of a move, and a new leader finishes the moves
+// of its predecessor.
+#pragma once
+
+#include <list>
+#include <map>
+#include <string>
+
+#include "controller/move_plan.h"
+#include "controller/repair_scheduler.h"
+#include "rpc/admin_messages.h"
+
+namespace firn {
+
+class MoveScheduler {
+ public:
+  MoveScheduler(ClusterContext& context, const DiskMonitor& monitor, RepairScheduler& repair);
+
+  ControllerProgress get_progress() const;
+
+ private:
+  struct Move : ColumnMove {
+    std::string volume_name;
+    uint32_t version = 0;  // The first in which the target is a member; 0 until that is committed.
+    TaskScope start;
+  };
+
+  Task<> run_moves();
+  Task<> run_rate_samples();
+  void observe_disks();
+  void remove_finished_moves();
+  bool is_plan_due();
+  bool has_running_repair() const;
+  Task<Result<void>> list_column_sizes(DiskId disk_id, std::map<ColumnId, uint64_t>& sizes);
+  Task<> compute_plan();
+  bool is_movable(const ColumnMembership& membership) const;
+  void start_moves();
+  Task<> start_move(Move& move);
+
+  ClusterContext& context_;
+  const DiskMonitor& monitor_;
+  RepairScheduler& repair_;
+  // The healthy disks. The queue is discarded when these two change.
+  std::set<DiskId> target_ids_;
+  std::set<DiskId> draining_ids_;
+  bool is_rebalancing_ = false;  // From the start deviation until a plan is empty.
+  bool was_imbalanced_ = false;
+  TimePoint next_check_time_;
+  TimePoint next_plan_time_;
+  Semaphore start_permits_{context_.options.metadata_concurrency};
+  std::list<Move> queued_moves_;
+  std::list<Move> running_moves_;
+  std::set<DiskId> blocked_disk_ids_;
+  uint64_t copied_bytes_per_second_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

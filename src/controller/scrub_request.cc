@@ -1,0 +1,101 @@
+#include "controller/scrub_request.h"
+
+#include <map>
+
+#include "controller/cluster_context.h"
+
+namespace firn {
+namespace {
+
+constexpr int kAttemptCountMax = 5;
+constexpr Duration kRetryInterval = 500ms;
+
+struct QueuedReplica {
+  const VolumeRecord* volume = nullptr;
+  uint32_t column_index = 0;
+};
+
+class Scrubber {
+ public:
+  Scrubber(Clock& clock, RpcClient& rpc, std::function<void(const ScrubOutcome&)> report_progress)
+      : clock_(clock), rpc_(rpc), report_progress_(std::move(report_progress)) {}
+
+  Task<> scrub_disk(const DiskReport& disk, const std::vector<QueuedReplica>& replicas) {
+    for (const QueuedReplica& replica : replicas) {
+      const ScrubColumnRequest request{
+          make_replica_target(*replica.volume, replica.column_index, disk.record.id)};
+      Semaphore& lock = column_locks_.try_emplace(request.target.column_id, 1).first->second;
+      const Semaphore::Permit permit = co_await lock.acquire();
+      const Result<void> result = co_await scrub_replica(disk, request);
+      if (result) {
+        ++outcome.scrubbed_count;
+      } else {
+        outcome.failures.push_back(fmt::format("volume {} column {} on disk {}: {}",
+                                               replica.volume->name, replica.column_index,
+                                               disk.record.name, result.error().message));
+      }
+      report_progress_(outcome);
+    }
+  }
+
+  ScrubOutcome outcome;
+
+ private:
+  // A disk that is no longer a member needs no scrub.
+  Task<Result<void>> scrub_replica(const DiskReport& disk, ScrubColumnRequest request) {
+    Result<void> result = make_error(ErrorCode::Unavailable, "the disk does not respond");
+    for (int attempt = 0; disk.status && attempt < kAttemptCountMax; ++attempt) {
+      const Result<ReplicaReply> reply = co_await rpc_.call(disk.record.address, request);
+      if (!reply) {
+        result = forward_error(reply);
+        co_await clock_.sleep_for(kRetryInterval);
+        continue;
+      }
+      const std::optional<ColumnState>& state = reply->status.newer_state;
+      if (!state || state->membership.find_member(disk.record.id) == nullptr) {
+        co_return {};
+      }
+      request.target.state = *state;
+      result = make_error(ErrorCode::Conflict, "the column keeps changing");
+    }
+    co_return result;
+  }
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  std::function<void(const ScrubOutcome&)> report_progress_;
+  std::map<ColumnId, Semaphore> column_locks_;
+};
+
+}  // namespace
+
+Task<ScrubOutcome> scrub_replicas(Clock& clock, RpcClient& rpc, const ClusterHealth& cluster,
+                                  ScrubSelection selection,
+                                  std::function<void(const ScrubOutcome&)> report_progress) {
+  Scrubber scrubber(clock, rpc, std::move(report_progress));
+  std::map<DiskId, std::vector<QueuedReplica>> queues;
+  for (const VolumeReport& report : cluster.volumes) {
+    const VolumeRecord& volume = report.record;
+    if (volume.lifecycle != VolumeLifecycle::Ready ||
+        (!selection.volume_ids.empty() && !selection.volume_ids.contains(volume.id))) {
+      continue;
+    }
+    for (uint32_t index = 0; index < volume.columns.size(); ++index) {
+      for (const ColumnMember& member : volume.columns[index].members) {
+        if (member.state == MemberState::Active &&
+            (selection.disk_ids.empty() || selection.disk_ids.contains(member.disk_id))) {
+          queues[member.disk_id].push_back({&volume, index});
+          ++scrubber.outcome.replica_count;
+        }
+      }
+    }
+  }
+  TaskScope tasks;
+  for (const DiskReport& disk : cluster.disks) {
+    tasks.spawn(scrubber.scrub_disk(disk, queues[disk.record.id]));
+  }
+  co_await tasks.join();
+  co_return std::move(scrubber.outcome);
+}
+
+}  // namespace firn

@@ -1,0 +1,30 @@
+// Scrubs chosen replicas at once, for `firn scrub`. Needs no controller.
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "controller/cluster_health.h"
+
+namespace firn {
+
+struct ScrubSelection {
+  std::set<VolumeId> volume_ids;  // Empty selects all.
+  std::set<DiskId> disk_ids;      // Likewise.
+};
+
+struct ScrubOutcome {
+  size_t replica_count = 0;
+  size_t scrubbed_count = 0;
+  std::vector<std::string> failures;  // One message per replica that was not verified.
+};
+
+// Scrubs the selected active members, one per disk and per column at a time. `report_progress` is
+// called after each. Damage without a valid copy appears in the disks' status afterwards.
+Task<ScrubOutcome> scrub_replicas(Clock& clock, RpcClient& rpc, const ClusterHealth& cluster,
+                                  ScrubSelection selection,
+                                  std::function<void(const ScrubOutcome&)> report_progress);
+
+}  // namespace firn

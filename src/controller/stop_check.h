@@ -1,0 +1,26 @@
+// Decides whether storage servers may be stopped, and whether disks can be drained.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "controller/cluster_health.h"
+
+namespace firn {
+
+struct StopCheck {
+  uint64_t degraded_column_count = 0;  // Columns that would continue with two copies.
+  uint64_t unsafe_column_count = 0;    // Columns that would have fewer.
+  std::set<std::string> unsafe_volume_names;
+  std::set<std::string>
+      awaited_disk_names;  // The other members of unsafe columns that are not ready.
+};
+
+// Servers in maintenance count as stopped, and so do disks that are still catching up.
+StopCheck check_server_stop(const ClusterHealth& cluster,
+                            const std::set<std::string>& server_names);
+
+// Fails unless the other disks have the failure domains and the space for the data of `disk_ids`.
+Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& disk_ids);
+
+}  // namespace firn

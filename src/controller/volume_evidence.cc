@@ -1,0 +1,141 @@
+#include "controller/volume_evidence.h"
+
+#include <algorithm>
+
+#include "controller/membership_plan.h"
+
+namespace firn {
+namespace {
+
+// Only the attachment that wrote the highest root can have served last, so only it may resume.
+void derive_attachment(VolumeRecord& record, AttachmentId root_attachment_id) {
+  record.lease_wait_pending = true;
+  record.snapshot_attachments.clear();  // Their snapshots may have been deleted since.
+  if (const auto incoming = std::exchange(record.incoming, std::nullopt)) {
+    record.add_ended_attachment(incoming->id, 0);
+  }
+  if (record.attachment) {
+    record.attachment->stopped_epoch.reset();  // It may have resumed since.
+    record.attachment->lost |= record.attachment->id != root_attachment_id;
+  } else if (root_attachment_id != 0 && !record.find_saved_epoch(root_attachment_id)) {
+    record.attachment = {.id = root_attachment_id, .agent_name = "unknown", .lost = true};
+  }
+  if (record.attachment && record.attachment->lost) {
+    record.add_ended_attachment(record.attachment->id, 0);
+  }
+}
+
+bool has_quorum(const ColumnMembership& membership, const std::set<DiskId>& replicas,
+                const DiskAvailability& disks, std::set<DiskId>& required_ids) {
+  std::set<DiskId> silent_ids;
+  std::set<DiskId> lacking_ids;
+  size_t holder_count = 0;
+  for (const ColumnMember& member : membership.members) {
+    if (!member.is_in_write_set() || disks.lost_ids.contains(member.disk_id)) {
+      continue;
+    }
+    if (!disks.responding_ids.contains(member.disk_id)) {
+      silent_ids.insert(member.disk_id);
+    } else if (member.state == MemberState::Active && replicas.contains(member.disk_id)) {
+      ++holder_count;
+    } else if (member.state == MemberState::Active) {
+      lacking_ids.insert(member.disk_id);
+    }
+  }
+  // Without an active member the column is lost, and the record lets the operator salvage the rest.
+  if (silent_ids.empty() && (lacking_ids.empty() ||
+                             has_enough_sources(holder_count, holder_count + lacking_ids.size()))) {
+    return true;
+  }
+  required_ids.merge(silent_ids.empty() ? lacking_ids : silent_ids);
+  return false;
+}
+
+}  // namespace
+
+void VolumeEvidence::add_label(const VolumeLabel& other) {
+  if (!label || other.is_newer_than(*label)) {
+    label = other;
+  }
+  generation = std::max(generation, other.generation);
+}
+
+void VolumeEvidence::add_state(uint32_t column_index, const ColumnState& state) {
+  generation = std::max(generation, state.generation);
+  ColumnMembership& known = memberships.try_emplace(column_index, state.membership).first->second;
+  if (state.membership.version > known.version) {
+    known = state.membership;
+  }
+}
+
+void VolumeEvidence::add_root(const Root& other) {
+  if (!root || other.stamp > root->stamp) {
+    root = other;
+  }
+}
+
+Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailability& disks,
+                            std::set<DiskId>& required_ids) {
+  const std::set<DiskId> no_replicas;
+  size_t incomplete_count = 0;
+  for (const auto& [index, membership] : evidence.memberships) {
+    const auto replicas = evidence.replicas.find(index);
+    const bool is_complete =
+        has_quorum(membership, replicas == evidence.replicas.end() ? no_replicas : replicas->second,
+                   disks, required_ids);
+    incomplete_count += is_complete ? 0 : 1;
+  }
+  if (!evidence.label) {
+    return make_error(ErrorCode::NotFound, "no responding disk has the volume's label");
+  }
+  if (evidence.label->column_count == 0 || evidence.label->column_count > kColumnCountMax) {
+    return make_error(ErrorCode::Corrupt, "the label has column_count={}",
+                      evidence.label->column_count);
+  }
+  for (uint32_t index = 0; index < evidence.label->column_count; ++index) {
+    if (!evidence.memberships.contains(index)) {
+      return make_error(ErrorCode::NotFound, "no responding disk has column {}", index);
+    }
+  }
+  if (incomplete_count != 0) {
+    return make_error(ErrorCode::Unavailable,
+                      "{} columns have a member that does not respond or lacks the column",
+                      incomplete_count);
+  }
+  return {};
+}
+
+Result<uint32_t> skip_rebuild_margin(uint32_t value) {
+  const uint64_t next = (uint64_t{value} / kRebuildMargin + 2) * kRebuildMargin;
+  if (next >= UINT32_MAX - kRebuildMargin) {
+    return make_error(ErrorCode::Conflict, "generation or version {} is too large to skip {} more",
+                      value, kRebuildMargin);
+  }
+  return static_cast<uint32_t>(next);
+}
+
+Result<VolumeRecord> derive_volume_record(const VolumeEvidence& evidence, Generation generation) {
+  Result<VolumeRecord> record = decode_record<VolumeRecord>(evidence.label->record);
+  FIRN_RETURN_IF_ERROR(record);
+  record->generation = generation;
+  record->columns.clear();
+  for (uint32_t index = 0; index < evidence.label->column_count; ++index) {
+    ColumnMembership& membership = record->columns.emplace_back(evidence.memberships.at(index));
+    const Result<uint32_t> version = skip_rebuild_margin(membership.version);
+    FIRN_RETURN_IF_ERROR(version);
+    // The generation exceeds that of every earlier rebuild, even one whose versions no disk saw.
+    membership.version = std::max(*version, generation);
+  }
+  const Root root = evidence.root.value_or(Root());
+  if (record->lifecycle == VolumeLifecycle::Creating && root.stamp.generation != 0) {
+    record->lifecycle = VolumeLifecycle::Ready;
+  }
+  if (record->import && record->import->complete && !record->import->writer_generation &&
+      root.stamp.generation > evidence.label->generation) {
+    record->import->writer_generation = root.stamp.generation;
+  }
+  derive_attachment(*record, root.attachment_id);
+  return record;
+}
+
+}  // namespace firn

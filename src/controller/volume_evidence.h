@@ -1,0 +1,49 @@
+// What disks and a backup know about one volume, and the record that follows from it. Pure.
+// journal/metadata-rebuild.md has the argument why no stale writer or member returns.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "format/root.h"
+#include "metadata/records.h"
+#include "rpc/storage_messages.h"
+
+namespace firn {
+
+// The lost store may have committed generations and versions that no reachable disk has seen. A
+// rebuild skips at least this many of each.
+inline constexpr uint32_t kRebuildMargin = 1U << 16;
+
+struct VolumeEvidence {
+  // These keep what is newer.
+  void add_label(const VolumeLabel& other);
+  void add_state(uint32_t column_index, const ColumnState& state);
+  void add_root(const Root& other);
+
+  std::optional<VolumeLabel> label;
+  Generation generation = 0;
+  std::map<uint32_t, ColumnMembership> memberships;  // By column index.
+  std::map<uint32_t, std::set<DiskId>> replicas;     // The disks that have each column.
+  std::optional<Root> root;
+};
+
+struct DiskAvailability {
+  std::set<DiskId> responding_ids;
+  std::set<DiskId> lost_ids;
+};
+
+// Succeeds if no newer membership of any column can have stored data. Otherwise adds the disks that
+// must respond, or be declared lost, to `required_ids`.
+Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailability& disks,
+                            std::set<DiskId>& required_ids);
+
+// Returns a generation or version above `value` by at least kRebuildMargin.
+Result<uint32_t> skip_rebuild_margin(uint32_t value);
+
+// Requires that check_evidence succeeds, and that `evidence.root` is the highest root of replicas
+// that are all fenced with `generation`.
+Result<VolumeRecord> derive_volume_record(const VolumeEvidence& evidence, Generation generation);
+
+}  // namespace firn

@@ -1,0 +1,38 @@
+// The requests of DiskService for volume labels.
+#include "storage/disk_service.h"
+
+namespace firn::storage {
+namespace {
+
+constexpr size_t kLabelPageBytes = kMiB;
+
+}  // namespace
+
+Task<Result<EmptyReply>> DiskService::handle_request(PutLabelRequest request) {
+  FIRN_CO_RETURN_IF_ERROR(control_queue_.check_capacity(0));
+  const RequestQueue::Reservation reservation(control_queue_, 0);
+  const Result<ColumnPointer> column = disk_->find_column(request.column_id);
+  FIRN_CO_RETURN_IF_ERROR(column);
+  FIRN_CO_RETURN_IF_ERROR(disk_->put_label(**column, request.label));
+  FIRN_CO_RETURN_IF_ERROR(co_await commit_column(**column));
+  co_return EmptyReply();
+}
+
+Task<Result<ListLabelsRequest::Reply>> DiskService::handle_request(ListLabelsRequest request) {
+  ListLabelsRequest::Reply reply;
+  size_t page_bytes = 0;
+  const ColumnMap& columns = disk_->get_columns();
+  for (auto entry = columns.lower_bound(request.first_column_id); entry != columns.end(); ++entry) {
+    if (page_bytes >= kLabelPageBytes) {
+      reply.next_column_id = entry->first;
+      break;
+    }
+    if (const std::optional<VolumeLabel>& label = entry->second->label) {
+      reply.labels.push_back({entry->first, *label});
+      page_bytes += get_encoded_size(reply.labels.back());
+    }
+  }
+  co_return reply;
+}
+
+}  // namespace firn::storage

@@ -1,0 +1,125 @@
+"""etcd is lost for good, and the metadata is recovered as docs/operations.md describes."""
+
+import shutil
+
+import nbd
+import pytest
+
+from support.block_io import open_export, verify_pattern, write_pattern
+from support.polling import wait_until
+from support.qemu_load import QemuLoad
+from support.units import MIB
+
+
+def replace_etcd(cluster, restarted_servers):
+    """Leaves an empty etcd, no controller, and only `restarted_servers` running."""
+    cluster.inject_faults("kill", ["controller0", "etcd0", *cluster.server_names])
+    shutil.rmtree(cluster.directory / "etcd0")
+    cluster.inject_faults("restart", ["etcd0", *restarted_servers])
+    for name in restarted_servers:
+        cluster.wait_for_disk(f"{name}/disk0", "up")
+
+
+def test_lost_etcd_is_rebuilt_and_the_guest_continues(start_cluster):
+    cluster = start_cluster(agent_count=1)
+    with open_export(cluster.attach_new_volume("cold", "8M", "--stripe-width", 3)["uri"]) as handle:
+        write_pattern(handle, 1, 8 * MIB)
+    cluster.detach_volume("cold")
+    cluster.run_command("volume", "resize", "cold", "--size", "64M")
+    attachment = cluster.attach_new_volume("hot", "16M", "--flush-mode", "durable")
+
+    with QemuLoad(attachment["uri"], 16 * MIB) as load:
+        load.wait_for_progress()
+        wait_until(
+            lambda: cluster.get_cluster_status()["outdated_label_count"] == 0, "labels are current"
+        )
+        cluster.inject_fault("kill", "agent0")
+        replace_etcd(cluster, cluster.server_names)
+        assert cluster.run_command("volume", "list") == []
+        assert "--yes" in cluster.run_refused_command("metadata", "rebuild")
+        report = cluster.run_command("metadata", "rebuild", "--yes")
+        assert (sorted(report["restored_volumes"]), report["lost_attachments"]) == (
+            ["cold", "hot"], []
+        )
+        cluster.start()
+        load.wait_for_progress()
+
+    hot = cluster.get_volume_status("hot")
+    assert (hot["attachment_id"], hot["flush_mode"]) == (attachment["attachment_id"], "durable")
+    with open_export(cluster.run_command("volume", "attach", "cold")["uri"]) as handle:
+        assert handle.get_size() == 64 * MIB
+        verify_pattern(handle, 1, 8 * MIB)
+    wait_until(lambda: cluster.get_cluster_status()["health"] == "ok", "the cluster is healthy")
+    assert cluster.run_command("metadata", "rebuild", "--yes")["restored_volumes"] == []
+
+
+def test_old_backup_revives_no_stale_writer_or_member(start_cluster, tmp_path):
+    cluster = start_cluster(server_count=3, disks_per_server=1)
+    backup_path = tmp_path / "backup"
+    first_uri = cluster.attach_new_volume("volume", "8M")["uri"]
+    with open_export(first_uri) as handle:
+        write_pattern(handle, 1, 8 * MIB)
+    cluster.run_command("volume", "sync", "volume")
+    assert cluster.run_command("metadata", "backup", backup_path)["volume_count"] == 1
+
+    # The backup names agent0 as the writer and server0 as active. Both miss the second pattern.
+    cluster.inject_faults("kill", ["agent0", "server0", "controller0"])
+    second_uri = cluster.run_command(
+        "volume", "attach", "volume", "--agent", "agent1", "--force"
+    )["uri"]
+    with open_export(second_uri) as running_writer:
+        write_pattern(running_writer, 2, 8 * MIB)
+        cluster.run_command("volume", "sync", "volume")
+        replace_etcd(cluster, ["server0"])
+        assert "lost its content" in cluster.run_refused_command("metadata", "backup", backup_path)
+        restore = ["metadata", "restore", backup_path, "--yes"]
+        assert cluster.start_command(*restore).wait_for_output()[0] == 1
+        assert cluster.run_command("volume", "list") == []
+        for name in ["server1", "server2"]:
+            cluster.inject_fault("restart", name)
+            cluster.wait_for_disk(f"{name}/disk0", "up")
+        assert cluster.run_command(*restore)["lost_attachments"] == ["volume"]
+        with pytest.raises(nbd.Error):
+            while True:
+                running_writer.pwrite(bytes(512), 0)
+
+    members = cluster.get_volume_status("volume")["columns"][0]["disks"]
+    assert [member["name"] for member in members if member["state"] != "active"] == [
+        "server0/disk0"
+    ]
+    cluster.inject_fault("kill", "agent1")
+    cluster.start()
+    for uri in [first_uri, second_uri]:
+        with pytest.raises(nbd.Error):
+            nbd.NBD().connect_uri(uri)
+    with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
+        verify_pattern(handle, 2, 8 * MIB)
+    cluster.wait_for_redundancy()
+
+
+def test_resize_that_no_label_has_is_repeated(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    cluster.run_command("volume", "create", "volume", "--size", "8M")
+    cluster.inject_fault("kill", "controller0")
+    cluster.run_command("volume", "resize", "volume", "--size", "64M")
+    with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
+        write_pattern(handle, 1, MIB, start=63 * MIB)
+    cluster.detach_volume("volume")
+    cluster.terminate_process("agent0")
+    replace_etcd(cluster, cluster.server_names)
+    cluster.run_command("metadata", "rebuild", "--yes")
+    cluster.start()
+    assert "exceeds the volume" in cluster.run_refused_command("volume", "attach", "volume")
+    cluster.run_command("volume", "resize", "volume", "--size", "64M")
+    with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
+        verify_pattern(handle, 1, MIB, start=63 * MIB)
+
+
+def test_backup_files_are_checked(cluster, tmp_path):
+    path = tmp_path / "backup"
+    cluster.run_command("metadata", "backup", path)
+    cluster.run_command("metadata", "backup", path)
+    assert path.stat().st_mode & 0o777 == 0o600
+    path.write_bytes(path.read_bytes()[:-1])
+    assert "checksum" in cluster.run_refused_command("metadata", "restore", path, "--yes")
+    assert "is no backup" in cluster.run_refused_command("metadata", "backup", path)

@@ -1,0 +1,150 @@
+// Operator actions during other faults: drains, maintenance, and recovery from lost metadata.
+#include <algorithm>
+
+#include "controller/disk_administration.h"
+#include "controller/metadata_rebuild.h"
+#include "simulation/cluster/replica_audit.h"
+#include "simulation/random/fault_injector.h"
+
+namespace firn::sim {
+namespace {
+
+constexpr Duration kOperatorTimeout = 4min;
+
+// The faults that may accompany a loss of the metadata. The others change volume records in ways
+// that a rebuild may undo, because labels follow the records asynchronously.
+constexpr auto kCompatiblePrefixes = std::to_array<std::string_view>(
+    {"kill_",   "upgrade_",   "cut_",          "pause_", "partition_",      "delay_",
+     "reset_",  "stall_",     "slow_",         "wipe_",  "roll_back_disk",  "corrupt_",
+     "fail_",   "advance_",   "stop_metadata", "lose_",  "attach_by_force", "attach_twice",
+     "detach_", "reconnect_", "disturb_",      "drain_", "enter_"});
+
+Node* find_server(Cluster& cluster, DiskId disk_id) {
+  const auto server = std::ranges::find_if(cluster.get_nodes(), [&](const Node& node) {
+    return std::ranges::count(node.disk_ids, disk_id) != 0;
+  });
+  return server == cluster.get_nodes().end() ? nullptr : &*server;
+}
+
+void restart_nodes(Cluster& cluster, Role role) {
+  for (size_t index = 0; index < cluster.count_nodes(role); ++index) {
+    Cluster::kill_node(cluster.get_node(role, index));
+    cluster.start_node(cluster.get_node(role, index));
+  }
+}
+
+Task<> set_flag_temporarily(Cluster& cluster, DiskId disk_id,
+                            Task<Result<DiskRecord>> (*set_flag)(MetadataStore&, DiskId, bool)) {
+  MetadataStore& metadata = cluster.get_client().get_metadata_store();
+  const Result<DiskRecord> record = co_await set_flag(metadata, disk_id, true);
+  // After an error, the write may still take effect.
+  const Duration duration = record ? cluster.get_world().draw_delay({100ms, 8s}) : 6s;
+  co_await cluster.get_client().sleep_for(duration);
+  const auto clear_flag = [&]() -> Task<Result<void>> {
+    const Result<DiskRecord> cleared = co_await set_flag(metadata, disk_id, false);
+    if (!has_error_code(cleared, ErrorCode::NotFound)) {
+      FIRN_CO_RETURN_IF_ERROR(cleared);
+    }
+    co_return Result<void>();
+  };
+  co_await retry_until_success(cluster, kOperatorTimeout, clear_flag);
+}
+
+// Declares lost the disks that no server has any more, and required ones of the damaged server.
+Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
+                                   RebuildOptions options, size_t volume_count) {
+  Process& client = cluster.get_client();
+  const auto report =
+      co_await rebuild_metadata(client, client.get_metadata_store(), cluster.get_rpc(), options);
+  FIRN_CO_RETURN_IF_ERROR(report);
+  for (const VolumeRecord& volume : report->restored_volumes) {
+    cluster.get_report().increment_counter(volume.is_attached() ? "rebuild.attachment_kept"
+                                                                : "rebuild.attachment_ended");
+  }
+  const std::vector<DiskRecord> disks = cluster.list_records<DiskRecord>();
+  for (const DiskRecord& disk : disks) {
+    const Node* server = find_server(cluster, disk.id);
+    const bool is_gone = server == nullptr ? disk.server_name == "unknown"
+                                           : damage.is_damaged(*server) &&
+                                                 report->required_disk_ids.contains(disk.id);
+    if (is_gone && disk.state != DiskState::Lost) {
+      spdlog::info("declaring disk={:x} lost for the rebuild", disk.id);
+      FIRN_CO_RETURN_IF_ERROR(co_await declare_disk_lost(client.get_metadata_store(), disk.id));
+    }
+  }
+  if (!report->deferred_volumes.empty()) {
+    cluster.get_report().increment_counter("rebuild.deferred");
+    spdlog::info("deferred: {}", report->deferred_volumes.front().reason);
+    co_return make_error(ErrorCode::Unavailable, "{}", report->deferred_volumes.front().reason);
+  }
+  if (cluster.list_records<VolumeRecord>().size() < volume_count) {
+    co_return make_error(ErrorCode::NotFound, "a volume was not found");
+  }
+  co_return Result<void>();
+}
+
+}  // namespace
+
+void FaultInjector::enable_metadata_loss() {
+  std::erase_if(enabled_types_, [](const FaultType& type) {
+    return std::ranges::none_of(kCompatiblePrefixes, [&](std::string_view prefix) {
+      return std::string_view(type.name).starts_with(prefix);
+    });
+  });
+  enabled_types_.push_back({"lose_metadata", &FaultInjector::lose_metadata});
+  initial_metadata_ = world_.get_metadata_service().list_values("");
+}
+
+DiskId FaultInjector::draw_disk_id() {
+  const Node& server = cluster_.draw_node(Role::Server);
+  return server.disk_ids[world_.draw_integer(0, server.disk_ids.size() - 1)];
+}
+
+Task<> FaultInjector::drain_disk() {
+  requests_.spawn(set_flag_temporarily(cluster_, draw_disk_id(), set_disk_draining));
+  co_return;
+}
+
+Task<> FaultInjector::enter_maintenance() {
+  requests_.spawn(set_flag_temporarily(cluster_, draw_disk_id(), set_disk_maintenance));
+  return kill_server();
+}
+
+Task<> FaultInjector::lose_metadata() {
+  if (!std::exchange(is_metadata_lost_, true)) {
+    requests_.spawn(erase_and_rebuild_metadata());
+  }
+  co_return;
+}
+
+// The operator may forget to stop agents, and never stops the controllers.
+Task<> FaultInjector::erase_and_rebuild_metadata() {
+  std::ranges::for_each(volumes_, &VolumeClient::allow_ends);
+  damage_.cancel_audit();
+  for (Node& node : cluster_.get_nodes()) {
+    if (node.role == Role::Agent && world_.draw_boolean(0.5)) {
+      Cluster::kill_node(node);
+    }
+  }
+  world_.get_metadata_service().erase_values();
+  co_await cluster_.get_client().sleep_for(world_.draw_delay({0ms, 500ms}));
+  restart_nodes(cluster_, Role::Server);
+  RebuildOptions options{.request_timeout = 1s};
+  if (world_.draw_boolean(0.5)) {
+    options.backup = MetadataBackup{0, initial_metadata_};
+  }
+  const auto attempt = [&] { return attempt_rebuild(cluster_, damage_, options, volumes_.size()); };
+  const Result<void> rebuilt = co_await retry_until_success(cluster_, kOperatorTimeout, attempt);
+  if (!rebuilt) {
+    cluster_.get_report().add_violation("liveness: cannot rebuild the metadata: {}",
+                                        rebuilt.error().message);
+  }
+  spdlog::info("the metadata is rebuilt");
+  restart_nodes(cluster_, Role::Agent);
+  for (VolumeClient& volume : volumes_) {
+    requests_.spawn(request_attach(volume, draw_attached_agent(), true, draw_duration()));
+  }
+  is_metadata_lost_ = false;
+}
+
+}  // namespace firn::sim
