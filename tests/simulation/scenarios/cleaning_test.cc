@@ -65,10 +65,11 @@ TEST(CleaningModeTest, StalledColumnIsCleanedThroughAgent) {
   Scenario scenario(get_cleaning_options(CleaningMode::Server, 6));
   fill_volume(scenario);
   const VolumeStatus before = overwrite_volume(scenario, 2);
-  ASSERT_EQ(before.cleaned_bytes, before.compacted_bytes);
+  // A victim with less than a block of live data goes through the agent in every mode.
+  ASSERT_LT(before.cleaned_bytes - before.compacted_bytes, 4 * kKiB);
   scenario.get_server(0).disks[0]->stall(1min);
   const VolumeStatus after = overwrite_volume(scenario, 6);
-  EXPECT_GT(after.cleaned_bytes, after.compacted_bytes);
+  EXPECT_GT(after.cleaned_bytes - after.compacted_bytes, 64 * kKiB);
   EXPECT_GT(after.compacted_bytes, before.compacted_bytes);
   scenario.get_server(0).disks[0]->stall(0s);
   EXPECT_TRUE(scenario.verify_recovery());
