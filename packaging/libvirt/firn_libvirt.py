@@ -13,6 +13,7 @@ import contextlib
 import dataclasses
 import fcntl
 import json
+import socket
 import subprocess
 import sys
 import time
@@ -170,13 +171,19 @@ def run_virsh(*arguments: str) -> str:
     return run_program("env", "LC_ALL=C", "virsh", "--connect", "qemu:///system", *arguments)
 
 
+def is_listening(socket_path: Path) -> bool:
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(RESUME_INTERVAL_SECONDS)
+        return connection.connect_ex(str(socket_path)) == 0
+
+
 def resume_guests() -> None:
-    """Resumes each domain that an I/O error paused, if all of its attachments have a socket."""
+    """Resumes each domain that an I/O error paused, if all of its attachments serve again."""
     owners = list_owners()
     for uuid in run_virsh("list", "--state-paused", "--uuid").split() if owners else []:
         paths = [get_link_path(name) for name, owner in owners.items() if owner.domain_uuid == uuid]
         if (
-            paths and all(path.exists() for path in paths)
+            paths and all(is_listening(path) for path in paths)
             and "I/O error" in run_virsh("domstate", "--reason", uuid)
         ):
             run_virsh("resume", uuid)
