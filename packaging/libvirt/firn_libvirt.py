@@ -6,6 +6,9 @@ cannot change the XML at a start, so each disk names the constant path LINK_DIRE
 a symbolic link to the socket of one attachment. The link never changes while its QEMU process
 lives: after a lost attachment it dangles, and the guest cannot reach the rolled-back volume.
 
+The metadata of a running domain names its attachments, so that the destination of a migration can
+continue exactly those. See docs/migration.md.
+
 `firn-libvirt resume-guests` runs as a service. See docs/guests.md.
 """
 
@@ -24,6 +27,7 @@ from xml.etree import ElementTree
 LINK_DIRECTORY = Path("/run/firn-libvirt")
 COMMAND_TIMEOUT_SECONDS = 120
 RESUME_INTERVAL_SECONDS = 1
+METADATA_NAMESPACE = "urn:firn:attachments"
 
 
 class HookError(Exception):
@@ -35,6 +39,7 @@ class Domain:
     name: str
     uuid: str
     volume_names: list[str]
+    attachment_ids: dict[str, str]  # By volume name, from the metadata.
 
 
 @dataclasses.dataclass
@@ -73,7 +78,9 @@ def get_owner_path(volume_name: str) -> Path:
 
 def parse_domain(xml: bytes) -> Domain:
     root = ElementTree.fromstring(xml)
-    domain = Domain(root.findtext("name", ""), root.findtext("uuid", ""), [])
+    domain = Domain(root.findtext("name", ""), root.findtext("uuid", ""), [], {})
+    for element in root.iterfind(f"metadata/{{{METADATA_NAMESPACE}}}attachments/*"):
+        domain.attachment_ids[element.get("volume", "")] = element.get("id", "")
     for host in root.iterfind("devices/disk/source[@protocol='nbd']/host[@socket]"):
         path = Path(host.attrib["socket"])
         if path == get_link_path(path.stem):
@@ -111,18 +118,24 @@ def list_owners() -> dict[str, Owner]:
     return {volume_name: owner for volume_name, owner in owners.items() if owner}
 
 
-def attach_volume(domain: Domain, volume_name: str) -> None:
+def make_in_use_error(volume_name: str, owner: Owner) -> HookError:
+    return HookError(
+        f"volume {volume_name} is in use by domain {owner.domain_name}; stop that domain, "
+        f"or remove {get_owner_path(volume_name)} if its QEMU process has ended"
+    )
+
+
+def attach_volume(domain: Domain, volume_name: str, *options: str) -> Owner:
     with lock_volume(volume_name):
         owner = read_owner(volume_name)
         if owner and owner.domain_uuid != domain.uuid:
-            raise HookError(
-                f"volume {volume_name} is in use by domain {owner.domain_name}; stop that domain, "
-                f"or remove {get_owner_path(volume_name)} if its QEMU process has ended"
-            )
-        attachment = run_volume_command("attach", volume_name, "--export-alias", volume_name)
-        write_owner(volume_name, Owner(domain.name, domain.uuid, attachment["attachment_id"]))
+            raise make_in_use_error(volume_name, owner)
+        attachment = run_volume_command("attach", volume_name, *options)
+        owner = Owner(domain.name, domain.uuid, attachment["attachment_id"])
+        write_owner(volume_name, owner)
         get_link_path(volume_name).unlink(missing_ok=True)
         get_link_path(volume_name).symlink_to(attachment["socket_path"])
+        return owner
 
 
 def detach_volume(volume_name: str, owner: Owner) -> None:
@@ -157,12 +170,67 @@ def check_restorable(domain: Domain) -> None:
             )
 
 
-def run_hook(operation: str, domain: Domain) -> None:
+def check_link_unused(volume_name: str) -> None:
+    """libvirt runs the `migrate` hook before it notices that the domain is active on this host."""
+    owner = read_owner(volume_name)
+    if owner and (
+        owner.attachment_id != run_volume_command("status", volume_name)["incoming_attachment_id"]
+    ):
+        raise make_in_use_error(volume_name, owner)
+
+
+def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
+    """Returns `xml` with the ids of the new attachments."""
+    owners = {}
+    try:
+        for volume_name in domain.volume_names:
+            source_id = domain.attachment_ids.get(volume_name)
+            if not source_id:
+                raise HookError(
+                    f"the metadata of domain {domain.name} names no attachment of volume "
+                    f"{volume_name}; run `firn-libvirt record-attachments {domain.uuid}` on the "
+                    "source, and keep the metadata in any XML that replaces the domain's"
+                )
+            check_link_unused(volume_name)
+            owners[volume_name] = attach_volume(domain, volume_name, "--migrate-from", source_id)
+            xml = xml.replace(source_id.encode(), owners[volume_name].attachment_id.encode())
+    except HookError:
+        for volume_name, owner in owners.items():
+            detach_volume(volume_name, owner)
+        raise
+    return xml
+
+
+def is_incoming(domain: Domain, volume_name: str) -> bool:
+    owner = read_owner(volume_name)
+    return owner is not None and owner.attachment_id == domain.attachment_ids.get(volume_name)
+
+
+def record_attachments(uuid: str) -> None:
+    root = ElementTree.Element("attachments")
+    for volume_name, owner in list_owners().items():
+        if owner.domain_uuid == uuid:
+            ElementTree.SubElement(root, "attachment", volume=volume_name, id=owner.attachment_id)
+    run_virsh("metadata", uuid, METADATA_NAMESPACE, "--live", "--key", "firn",
+              "--set", ElementTree.tostring(root, encoding="unicode"))
+
+
+def run_hook(operation: str, xml: bytes) -> None:
+    domain = parse_domain(xml)
     if operation == "restore":
         check_restorable(domain)
     elif operation == "prepare":
         for volume_name in domain.volume_names:
-            attach_volume(domain, volume_name)
+            if not is_incoming(domain, volume_name):
+                attach_volume(domain, volume_name, "--export-alias", volume_name)
+    elif operation == "migrate":
+        sys.stdout.buffer.write(open_incoming_volumes(domain, xml))
+    elif operation == "started" and domain.volume_names:
+        # libvirt would deadlock if the hook waited for a call into it.
+        subprocess.Popen(
+            [sys.executable, __file__, "record-attachments", domain.uuid], start_new_session=True,
+            stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
+        )
     elif operation == "release":
         detach_volumes(domain)
 
@@ -197,11 +265,14 @@ def main(arguments: list[str]) -> int:
         except HookError as error:
             print(error, file=sys.stderr)
         time.sleep(RESUME_INTERVAL_SECONDS)
-    if len(arguments) != 4:
-        print(__doc__, file=sys.stderr)
-        return 2
     try:
-        run_hook(arguments[1], parse_domain(sys.stdin.buffer.read()))
+        if len(arguments) == 2 and arguments[0] == "record-attachments":
+            record_attachments(arguments[1])
+        elif len(arguments) == 4:
+            run_hook(arguments[1], sys.stdin.buffer.read())
+        else:
+            print(__doc__, file=sys.stderr)
+            return 2
     except HookError as error:
         print(error, file=sys.stderr)
         return 1

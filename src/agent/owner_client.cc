@@ -2,16 +2,15 @@
 
 #include <algorithm>
 
+#include "metadata/agent_address.h"
+
 namespace firn {
 
 Task<Result<void>> OwnerClient::find_address() {
-  const auto agent = co_await find_record<AgentRecord>(metadata_, agent_name_);
-  FIRN_CO_RETURN_IF_ERROR(agent);
-  if (!*agent || (*agent)->shard_addresses.empty()) {
-    co_return make_error(ErrorCode::Unavailable, "agent {} is not registered", agent_name_);
-  }
-  const std::vector<std::string>& addresses = (*agent)->shard_addresses;
-  address_ = addresses[get_shard_index(volume_name_, addresses.size())];
+  const Result<std::string> address =
+      co_await find_agent_address(metadata_, agent_name_, volume_name_);
+  FIRN_CO_RETURN_IF_ERROR(address);
+  address_ = *address;
   co_return Result<void>{};
 }
 

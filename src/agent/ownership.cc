@@ -227,6 +227,11 @@ Result<void> check_migratable(const VolumeRecord& record, AttachmentId source_id
                       format_id(source_id), record.name,
                       record.is_attached() ? format_id(record.attachment->id) : "none");
   }
+  if (record.attachment->transfer_id != 0) {
+    return make_error(ErrorCode::Conflict,
+                      "volume {} is attached for an import or export, which cannot migrate",
+                      record.name);
+  }
   if (record.attachment->agent_name == agent_name) {
     return make_error(
         ErrorCode::Conflict,

@@ -6,6 +6,7 @@ import os
 import shlex
 import subprocess
 import tempfile
+import uuid
 from pathlib import Path
 from typing import Iterator
 
@@ -28,6 +29,7 @@ remember_owner = 0
 # libvirt has fixed paths, so the mount namespace replaces them. The PID namespace ends all guests.
 _START_SCRIPT = """
 set -e
+hostname "host$(stat -c %i .)"  # libvirt refuses to migrate to a host with its own name.
 mount --bind etc /etc/libvirt
 mount --bind run /run
 for path in /var/lib /var/log /var/cache /sys/fs/cgroup; do
@@ -50,9 +52,8 @@ def admit_qemu_group(socket_directory: Path) -> None:
 class LibvirtHost:
     def __init__(self, directory: Path):
         self.directory = directory  # QEMU can read the files in it.
-        self._command = [
-            "virsh", "--connect", f"qemu+unix:///system?socket={directory}/run/libvirt/libvirt-sock"
-        ]
+        self.uri = f"qemu+unix:///system?socket={directory}/run/libvirt/libvirt-sock"
+        self._command = ["virsh", "--connect", self.uri]
 
     def try_virsh(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
@@ -97,7 +98,9 @@ def run_libvirt(cluster: CommandLine) -> Iterator[LibvirtHost]:
         (directory / "run").mkdir()
         (directory / "etc/hooks/qemu.d").mkdir(parents=True)
         (directory / "etc/qemu.conf").write_text(_QEMU_CONFIG)
-        (directory / "etc/libvirtd.conf").write_text('auth_unix_rw = "none"')
+        (directory / "etc/libvirtd.conf").write_text(
+            f'auth_unix_rw = "none"\nhost_uuid = "{uuid.uuid4()}"'
+        )
         hook_path = directory / "etc/hooks/qemu.d/firn"
         command = shlex.join([
             "env", f"FIRN_CONFIG={cluster.config_path}",
@@ -107,7 +110,7 @@ def run_libvirt(cluster: CommandLine) -> Iterator[LibvirtHost]:
         hook_path.chmod(0o755)
         with subprocess.Popen(
             ["setpriv", "--pdeathsig", "KILL", "unshare", "--mount", "--pid", "--kill-child",
-             "--mount-proc", "sh", "-c", _START_SCRIPT, hook_path],
+             "--mount-proc", "--uts", "sh", "-c", _START_SCRIPT, hook_path],
             cwd=directory, stdin=subprocess.DEVNULL,
         ) as process:
             try:
