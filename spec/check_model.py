@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Verifies firn.pml exhaustively, and checks that removing each safety rule breaks an invariant."""
+"""Verifies the models exhaustively, and that removing each safety rule breaks an invariant."""
 
 import argparse
 import os
@@ -24,6 +24,7 @@ class Check:
     definitions: str
     # The invariant that must fail. None: all must hold, and the search must be complete.
     expected_violation: str | None = None
+    model: str = "firn.pml"
 
 
 def create_mutation(rule: str, definitions: str, expected_violation: str) -> Check:
@@ -32,6 +33,10 @@ def create_mutation(rule: str, definitions: str, expected_violation: str) -> Che
         f"WITHOUT_{rule.upper()} CLIENT_INVARIANTS_ONLY {definitions}",
         expected_violation,
     )
+
+
+def create_migration_mutation(rule: str, expected_violation: str) -> Check:
+    return Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", expected_violation, "migration.pml")
 
 
 TWO_ACTIVE = "INITIAL_ACTIVE_SET=3 FAULT_CANDIDATE_SET=5"
@@ -43,6 +48,7 @@ CHECKPOINT = "WITH_CHECKPOINT ENTRY_COUNT=2"
 DATA_LOSS = "saved_data_survives"
 
 SCENARIOS = [
+    Check("migration", "", model="migration.pml"),
     Check("recovery_during_absence_and_rejoin", "WITH_CONTROLLER CHANGE_COUNT=3"),
     Check("recovery_during_rejoin_of_third_member", REJOIN),
     Check("recovery_during_rejoin_without_state_copy", f"{REJOIN} WITHOUT_STATE_COPY"),
@@ -65,6 +71,11 @@ SCENARIOS = [
 ]
 
 MUTATIONS = [
+    create_migration_mutation("handover_pause", "source_has_stopped_answering"),
+    create_migration_mutation("handover_drain", "destination_has_acknowledged_writes"),
+    create_migration_mutation("pause_until_outcome", "source_has_stopped_answering"),
+    create_migration_mutation("resume_update", "source_has_stopped_answering"),
+    create_migration_mutation("incoming_end", "destination_has_acknowledged_writes"),
     create_mutation("root_copy", f"{REJOIN} {CHECKPOINT} SEQUENTIAL_SCHEDULE", DATA_LOSS),
     create_mutation("joining_listing", REJOIN, DATA_LOSS),
     create_mutation("fence", TWO_COLUMNS, "stale_writer_saves_nothing"),
@@ -112,10 +123,10 @@ def run_verifier(check: Check, print_trace: bool) -> str:
     with tempfile.TemporaryDirectory(prefix="firn-model-") as directory:
         for source in SPEC_DIRECTORY.glob("*.pml"):
             shutil.copy(source, directory)
-        run_command(["spin", *definitions, "-a", "firn.pml"], directory)
+        run_command(["spin", *definitions, "-a", check.model], directory)
         run_command(["gcc", "-O1", "-w", *verifier_options, "pan.c", "-o", "pan"], directory)
         output = run_command(["./pan", "-n", "-w24", f"-m{SEARCH_DEPTH_MAX}"], directory)
-        if print_trace and Path(directory, "firn.pml.trail").exists():
+        if print_trace and Path(directory, f"{check.model}.trail").exists():
             output += run_command(["./pan", "-r", "-v"], directory)
         return output
 

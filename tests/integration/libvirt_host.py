@@ -30,6 +30,8 @@ remember_owner = 0
 _START_SCRIPT = """
 set -e
 hostname "host$(stat -c %i .)"  # libvirt refuses to migrate to a host with its own name.
+echo "127.0.0.1 localhost $(hostname)" > hosts
+mount --bind hosts /etc/hosts
 mount --bind etc /etc/libvirt
 mount --bind run /run
 for path in /var/lib /var/log /var/cache /sys/fs/cgroup; do

@@ -4,6 +4,7 @@ import contextlib
 import json
 import socket
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -155,10 +156,16 @@ def test_virsh_migrates_there_and_back(cluster):
 
         first.run_virsh("start", "guest")
         wait_for_lines(console_path, "VERIFIED")
-        assert try_migration(first, second, "--dname", "in/valid").returncode != 0
+        with ThreadPoolExecutor(1) as executor:
+            slow_migration = executor.submit(try_migration, first, second, "--bandwidth", 1)
+            wait_until(lambda: "Memory processed" in first.run_virsh("domjobinfo", "guest"),
+                       "memory is being copied")
+            assert cluster.get_volume_status("volume")["incoming_agent"] == "agent1"
+            first.run_virsh("domjobabort", "guest")
+            assert slow_migration.result().returncode != 0
         assert cluster.get_volume_status("volume")["incoming_agent"] is None
         for source, destination, agent in [(first, second, "agent1"), (second, first, "agent0")]:
-            result = try_migration(source, destination)
+            result = try_migration(source, destination, "--bandwidth", 10_000)
             assert result.returncode == 0, result.stderr
             wait_for_lines(console_path, "VERIFIED")
             status = cluster.get_volume_status("volume")
