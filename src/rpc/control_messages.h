@@ -73,7 +73,7 @@ struct VolumeStatus {
   uint64_t live_bytes = 0;
   uint64_t stored_bytes = 0;
   // Why writes wait: empty, or "undurable_limit", "lease_expired", "cluster_full", "buffer_full",
-  // "reserve_limit", "memory_limit", "checkpoint_backlog" or "cleaner_backlog".
+  // "reserve_limit", "memory_limit", "migration", "checkpoint_backlog" or "cleaner_backlog".
   std::string backpressure_reason;
   uint32_t connection_count = 0;
   double throttled_seconds = 0;  // For which a rate limit has held requests back.
