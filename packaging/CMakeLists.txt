@@ -1,12 +1,12 @@
 # Installation and the Debian package. systemd and udev also search below /usr/local.
-install(FILES systemd/firn-agent.service systemd/firn-controller.service systemd/firn-server.service
-        DESTINATION lib/systemd/system)
-foreach(role agent controller server)
+foreach(role agent controller exporter server)
+  install(FILES systemd/firn-${role}.service DESTINATION lib/systemd/system)
   install(FILES systemd/common.conf DESTINATION lib/systemd/system/firn-${role}.service.d)
 endforeach()
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME firn.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME firn.conf)
 install(FILES 90-firn.rules DESTINATION lib/udev/rules.d)
+install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION share/firn)
 install(FILES firn.8 DESTINATION share/man/man8)
 install(FILES firn.toml DESTINATION share/doc/firn/examples)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/firn)

@@ -8,12 +8,13 @@ packages=(
   libabsl-dev libboost-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgmock-dev libgtest-dev
   libisal-dev libjemalloc-dev libnbd-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev
   dpkg-dev file libsystemd-dev nlohmann-json3-dev
+  prometheus-cpp-dev
   etcd-server jq qemu-utils
 )
 test_packages=(
   busybox-static cpio e2fsprogs etcd-client fio fuse3 kmod libnbd-bin nbdkit openssl qemu-system-x86
   libvirt-clients libvirt-daemon
-  sqlite3 python3-libnbd python3-numpy python3-pytest python3-pytest-xdist
+  prometheus sqlite3 python3-libnbd python3-numpy python3-pytest python3-pytest-xdist
   clang-19 clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy shellcheck spin
 )
 benchmark_packages=(
@@ -66,4 +67,7 @@ run_as_root env DEBIAN_FRONTEND=noninteractive \
 if [[ " ${missing_packages[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
   run_as_root systemctl disable --now etcd.service
   echo "Disabled the new etcd service. 'systemctl enable --now etcd' starts it for production." >&2
+fi
+if [[ " ${missing_packages[*]} " == *" prometheus "* && -d /run/systemd/system ]]; then
+  run_as_root systemctl disable --now prometheus.service
 fi

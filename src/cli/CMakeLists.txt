@@ -1,8 +1,9 @@
 find_package(CLI11 REQUIRED GLOBAL)
 find_package(tomlplusplus REQUIRED GLOBAL)
+find_package(prometheus-cpp REQUIRED GLOBAL)
 pkg_check_modules(systemd REQUIRED IMPORTED_TARGET GLOBAL libsystemd)
 firn_add_library(cli firn_agent firn_bench firn_controller firn_storage firn_transfer CLI11::CLI11
-                 tomlplusplus::tomlplusplus PkgConfig::systemd)
+                 prometheus-cpp::pull tomlplusplus::tomlplusplus PkgConfig::systemd)
 
 add_executable(firn main.cc)
 target_link_libraries(firn PRIVATE firn_cli)

@@ -40,6 +40,7 @@ int run_firn(std::span<char*> arguments) {
   add_daemon_commands(app, context);
   add_evacuate_command(app, context);
   add_admin_commands(app, context);
+  add_monitoring_commands(app, context);
   add_dev_commands(app, context);
   add_bench_command(app, context.json_output, context.exit_status);
   app.require_subcommand(1);

@@ -8,6 +8,7 @@
 #include "base/clone_origin.h"
 #include "base/ids.h"
 #include "base/rate_limits.h"
+#include "base/request_statistics.h"
 #include "rpc/message.h"
 
 namespace firn {
@@ -98,13 +99,16 @@ struct VolumeStatus {
   uint64_t buffer_memory_bytes = 0;
   uint64_t map_load_count = 0;
   bool map_counting = false;  // Until it is false, `live_bytes` is an estimate.
+  RequestStatistics reads;
+  RequestStatistics writes;
+  RequestStatistics flushes;
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
               appended_bytes, cleaned_bytes, checkpoint_count, redirect_count, hedged_read_count,
               checkpoint_running, cleaner_running, compacted_bytes, durability_lag_buckets,
               durability_lag_max_seconds, relayed_bytes, map_memory_bytes, buffer_memory_bytes,
-              map_load_count, map_counting, throttled_seconds)
+              map_load_count, map_counting, reads, writes, flushes, throttled_seconds)
   FIRN_ADDED_FIELDS()
 };
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/request_statistics.h"
 #include "rpc/message.h"
 
 namespace firn {
@@ -110,9 +111,11 @@ struct DiskStatus {
   uint64_t copied_bytes = 0;
   uint64_t repaired_block_count = 0;
   std::vector<DamagedRange> damaged_ranges;
+  RequestStatistics reads;
+  RequestStatistics appends;
   FIRN_FIELDS(capacity_bytes, used_bytes, space_state, failure, incarnation, column_count,
               catching_up_column_count, appended_bytes, read_bytes, copied_bytes,
-              repaired_block_count, damaged_ranges)
+              repaired_block_count, damaged_ranges, reads, appends)
   FIRN_ADDED_FIELDS()
 };
 

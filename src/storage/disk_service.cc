@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "runtime/request_timer.h"
 #include "storage/tail_listing.h"
 
 namespace firn::storage {
@@ -19,7 +20,8 @@ bool is_joining(const ReplicaTarget& target) {
 
 DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClient& peers,
                          const StorageServerOptions& options)
-    : disk_(std::move(disk)),
+    : clock_(runtime),
+      disk_(std::move(disk)),
       append_queue_("append", options.queue_limits.append_count_max,
                     options.queue_limits.append_bytes_max),
       read_queue_("read", options.queue_limits.read_count_max, options.queue_limits.read_bytes_max),
@@ -88,6 +90,7 @@ Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, B
   const uint64_t bytes = uint64_t{get_record_block_count(payload.size())} * kBlockBytes;
   FIRN_CO_RETURN_IF_ERROR(append_queue_.check_capacity(bytes));
   const RequestQueue::Reservation reservation(append_queue_, bytes);
+  const RequestTimer timer(clock_, appends_, bytes);
   const Result<ColumnPointer> column = admit_request(request);
   FIRN_CO_RETURN_IF_ERROR(column);
   Message<ReplicaReply> reply;
@@ -111,6 +114,7 @@ Task<Result<Message<EmptyReply>>> DiskService::read_blocks(ReadBlocksRequest req
   const uint64_t bytes = uint64_t{request.block_count} * kBlockBytes;
   FIRN_CO_RETURN_IF_ERROR(read_queue_.check_capacity(bytes));
   const RequestQueue::Reservation reservation(read_queue_, bytes);
+  const RequestTimer timer(clock_, reads_, bytes);
   const Result<ColumnPointer> column = disk_->find_column(request.column_id);
   FIRN_CO_RETURN_IF_ERROR(column);
   const std::shared_ptr<Extent> extent = (*column)->find_extent(request.extent_id);
@@ -127,7 +131,10 @@ Task<Result<Message<EmptyReply>>> DiskService::read_blocks(ReadBlocksRequest req
 }
 
 Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest /*request*/) {
-  co_return disk_->get_status();
+  DiskStatus status = disk_->get_status();
+  status.reads = reads_;
+  status.appends = appends_;
+  co_return status;
 }
 
 Task<Result<ListColumnsRequest::Reply>> DiskService::handle_request(ListColumnsRequest request) {

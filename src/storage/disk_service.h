@@ -82,7 +82,10 @@ class DiskService {
   // Returns when all earlier mutations are durable. Fails if the column was dropped meanwhile.
   Outcome commit_column(const Column& column);
 
+  const Clock& clock_;
   std::unique_ptr<Disk> disk_;
+  RequestStatistics reads_;
+  RequestStatistics appends_;
   RequestQueue append_queue_;
   RequestQueue read_queue_;
   RequestQueue control_queue_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "runtime/request_timer.h"
 #include "volume/recovery.h"
 #include "volume/volume_reader.h"
 
@@ -105,6 +106,7 @@ Task<> Volume::forward_notifications(Condition& source) {
 
 Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size) {
   ActiveRequest request(*this);
+  const RequestTimer timer(runtime_, reads_, size);
   Result<MapPager::PagePins> pages;
   if (!store_.map.access_range(offset / kSectorBytes, size / kSectorBytes)) {
     pages = co_await store_.pager.load_range(offset / kSectorBytes, size / kSectorBytes);
@@ -153,6 +155,8 @@ Task<Result<void>> Volume::flush() {
 Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t size,
                                   Buffer payload, bool flush) {
   ActiveRequest request(*this);
+  const RequestTimer timer(runtime_, kind == OperationKind::Flush ? flushes_ : writes_,
+                           payload.size());
   bool must_drain = flush && flush_mode_ == FlushMode::Durable;
   {
     const Semaphore::Permit permit = co_await admission_queue_.acquire();
@@ -392,7 +396,10 @@ VolumeStatus Volume::get_status() const {
       .map_memory_bytes = store_.map.get_memory_usage().used_bytes,
       .buffer_memory_bytes = buffer_->get_allocated_bytes(),
       .map_load_count = store_.pager.get_load_count(),
-      .map_counting = store_.map.has_uncounted_pages()};
+      .map_counting = store_.map.has_uncounted_pages(),
+      .reads = reads_,
+      .writes = writes_,
+      .flushes = flushes_};
   if (backpressure_reason_ != nullptr && admission_queue_.is_held()) {
     status.backpressure_reason = backpressure_reason_;
   } else if (store_.columns.is_log_blocked(now)) {

@@ -90,6 +90,9 @@ class Volume final : public BlockDevice {
   bool paused_ = false;
   IntrusiveList<ActiveRequest> requests_;
   uint64_t written_bytes_ = 0;
+  RequestStatistics reads_;
+  RequestStatistics writes_;
+  RequestStatistics flushes_;
   uint64_t zeroed_bytes_ = 0;
   std::vector<ByteRange> unreadable_ranges_;
   Condition final_checkpoint_written_;

@@ -41,6 +41,7 @@ void add_key_commands(CLI::App& cluster, CommandContext& context);
 void add_setup_commands(CLI::App& cluster, CommandContext& context);
 void add_cluster_commands(CLI::App& app, CommandContext& context);
 void add_daemon_commands(CLI::App& app, CommandContext& context);
+void add_monitoring_commands(CLI::App& app, CommandContext& context);
 void add_dev_commands(CLI::App& app, CommandContext& context);
 // Extends the `agent` command of add_daemon_commands.
 void add_evacuate_command(CLI::App& app, CommandContext& context);

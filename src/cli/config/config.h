@@ -53,6 +53,9 @@ struct Config {
 
   DaemonConfig controller{.listen_port = 7400};
   ControllerOptions control;
+
+  DaemonConfig exporter{.listen_port = 7390};
+  Duration collection_interval = 15s;
 };
 
 // A value from the command line. It replaces the value in the file.

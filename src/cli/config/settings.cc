@@ -296,6 +296,8 @@ Settings bind_settings(Config& config, const Path& base_directory) {
   add_section("agent", bind_agent_settings(config, base_directory));
   add_section("controller", bind_daemon_settings(config.controller));
   add_section("controller", bind_controller_settings(config.control));
+  add_section("exporter", {{"listen", bind_daemon_settings(config.exporter).at("listen")},
+                           {"interval", bind_duration(config.collection_interval, 100ms, 1h)}});
   return settings;
 }
 

@@ -1,0 +1,78 @@
+# Prometheus alert rules for the metrics of `firn exporter`, scraped as the job "firn".
+groups:
+  - name: firn
+    rules:
+      - alert: FirnExporterDown
+        expr: absent(up{job="firn"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No Firn exporter answers, so no other Firn alert can fire.
+      - alert: FirnMetadataDown
+        expr: max(firn_metadata_up) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: etcd does not answer. Attached volumes run on, but nothing can be attached or repaired.
+      - alert: FirnError
+        expr: max by (code) (firn_problems{severity="error"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Problem {{ $labels.code }}: I/O is affected or data is at risk. Run `firn status`."
+      - alert: FirnAttachmentLost
+        expr: max(firn_problems{code="attachment_lost"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A volume has lost its agent's write buffer. Attach it again and restart its guest.
+      - alert: FirnControllerDown
+        expr: max(firn_controller_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: No controller answers. Nothing is created or repaired.
+      - alert: FirnDiskDown
+        expr: max by (disk) (firn_disk_up) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Disk {{ $labels.disk }} does not answer or has failed.
+      - alert: FirnRedundancyReduced
+        expr: max(firn_degraded_columns) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} columns have had fewer than three copies for an hour."
+      - alert: FirnClusterFilling
+        expr: sum(firn_disk_used_bytes) / sum(firn_disk_capacity_bytes) > 0.75
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The disks are over 75% full. Add disks, so that a rack can still be rebuilt.
+      - alert: FirnDiskFilling
+        expr: max by (disk) (firn_disk_used_bytes / firn_disk_capacity_bytes) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Disk {{ $labels.disk }} is over 90% full.
+      - alert: FirnDiskSlow
+        expr: >-
+          sum by (disk) (rate(firn_disk_request_duration_seconds_sum[5m]))
+          / sum by (disk) (rate(firn_disk_request_duration_seconds_count[5m])) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Requests to disk {{ $labels.disk }} take over 50 ms on average. Consider replacing it.
+      - alert: FirnDurabilityLagHigh
+        expr: max by (volume) (firn_volume_durability_lag_seconds) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Writes of volume {{ $labels.volume }} stay unsaved for over a second.
+      - alert: FirnWritesWaiting
+        expr: max by (volume, reason) (firn_volume_backpressure) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes of volume {{ $labels.volume }} wait: {{ $labels.reason }}."

@@ -1,0 +1,40 @@
+# Input of `promtool test rules`. Each alert fires for its fault, and none for the healthy series.
+rule_files: [../../packaging/monitoring/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: healthy
+    interval: 1m
+    input_series:
+      - {series: 'up{job="firn"}', values: 1x70}
+      - {series: firn_metadata_up, values: 1x70}
+      - {series: firn_controller_up, values: 1x70}
+      - {series: firn_degraded_columns, values: 0x70}
+      - {series: 'firn_disk_up{disk="a", disk_id="old"}', values: 0x70}
+      - {series: 'firn_disk_up{disk="a", disk_id="new"}', values: 1x70}
+      - {series: 'firn_disk_used_bytes{disk="a"}', values: 70x70}
+      - {series: 'firn_disk_capacity_bytes{disk="a"}', values: 100x70}
+      - {series: 'firn_disk_request_duration_seconds_sum{disk="a"}', values: 0+1x70}
+      - {series: 'firn_disk_request_duration_seconds_count{disk="a"}', values: 0+100x70}
+      - {series: 'firn_volume_durability_lag_seconds{volume="v"}', values: 0.02x70}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 70m, exp_samples: []}
+  - name: faults
+    interval: 1m
+    input_series:
+      - {series: 'up{job="firn"}', values: 0x70}
+      - {series: firn_metadata_up, values: 0x70}
+      - {series: firn_controller_up, values: 0x70}
+      - {series: firn_degraded_columns, values: 3x70}
+      - {series: 'firn_problems{code="column_lost", severity="error"}', values: 1x70}
+      - {series: 'firn_problems{code="attachment_lost", severity="degraded"}', values: 1x70}
+      - {series: 'firn_disk_up{disk="a"}', values: 0x70}
+      - {series: 'firn_disk_used_bytes{disk="a"}', values: 95x70}
+      - {series: 'firn_disk_capacity_bytes{disk="a"}', values: 100x70}
+      - {series: 'firn_disk_request_duration_seconds_sum{disk="a"}', values: 0+10x70}
+      - {series: 'firn_disk_request_duration_seconds_count{disk="a"}', values: 0+100x70}
+      - {series: 'firn_volume_durability_lag_seconds{volume="v"}', values: 1.9x70}
+      - {series: 'firn_volume_backpressure{volume="v", reason="cluster_full"}', values: 1x70}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 70m
+        exp_samples: [{labels: "{}", value: 12}]
