@@ -5,6 +5,7 @@
 #include "agent/attachment_manager.h"
 #include "agent/ownership.h"
 #include "agent/registration.h"
+#include "agent/snapshot_service.h"
 #include "agent/transfer_service.h"
 #include "rpc/rpc_server.h"
 #include "volume/salvage.h"
@@ -19,6 +20,7 @@ struct Agent::State {
         environment{runtime, metadata, disks, options.volume},
         registration(runtime, metadata, options),
         attachments(environment, rpc, options),
+        snapshots(environment, options, attachments),
         server(runtime, options.credentials) {}
 
   template <typename Request>
@@ -135,6 +137,7 @@ struct Agent::State {
   VolumeEnvironment environment;
   Registration registration;
   AttachmentManager attachments;
+  SnapshotService snapshots;
   RpcServer server;
 };
 
@@ -155,6 +158,7 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
   state_->add_handler<ReloadVolumeRequest>();
   state_->add_handler<SalvageVolumeRequest>();
   add_transfer_handlers(state_->server, state_->attachments);
+  state_->snapshots.add_handlers(state_->server);
 }
 
 Agent::~Agent() = default;
@@ -163,7 +167,10 @@ Task<Result<void>> Agent::start() {
   FIRN_CO_RETURN_IF_ERROR(state_->server.listen(state_->options.listen_address));
   const Result<void> registered = co_await state_->registration.register_agent();
   FIRN_CO_RETURN_IF_ERROR(registered);
-  co_await state_->attachments.begin_resume();
+  const std::vector<VolumeRecord> records = co_await state_->attachments.begin_resume();
+  for (const VolumeRecord& record : records) {
+    state_->snapshots.resume_attachments(record);
+  }
   co_return Result<void>{};
 }
 

@@ -103,7 +103,7 @@ std::unique_ptr<Endpoint> AttachmentManager::make_endpoint(const VolumeRecord& r
   return endpoint;
 }
 
-Task<> AttachmentManager::begin_resume() {
+Task<std::vector<VolumeRecord>> AttachmentManager::begin_resume() {
   Runtime& runtime = environment_.runtime;
   Result<std::vector<VolumeRecord>> records =
       co_await list_records<VolumeRecord>(environment_.metadata);
@@ -125,6 +125,7 @@ Task<> AttachmentManager::begin_resume() {
     }
   }
   listed_ = true;
+  co_return std::move(*records);
 }
 
 Task<Result<void>> AttachmentManager::stop() {

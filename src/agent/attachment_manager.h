@@ -20,7 +20,8 @@ class AttachmentManager {
         buffers_(environment.runtime, environment.metadata, options) {}
 
   // Finds the attachments that an earlier process left, and resumes them in the background.
-  Task<> begin_resume();
+  // Returns the volume records that it read.
+  Task<std::vector<VolumeRecord>> begin_resume();
   // Stops serving for good, and returns when every acknowledged write is saved.
   Task<Result<void>> stop();
   // After stop(), records which attachments have saved everything and can lose nothing in a reboot.

@@ -36,6 +36,7 @@ int run_firn(std::span<char*> arguments) {
       ->capture_default_str();
   app.add_flag("--json", context.json_output, "Print one JSON document on stdout");
   add_volume_commands(app, context);
+  add_snapshot_commands(app, context);
   add_cluster_commands(app, context);
   add_daemon_commands(app, context);
   add_evacuate_command(app, context);

@@ -1,1 +1,1 @@
-firn_add_library(controller firn_rpc firn_metadata firn_format)
+firn_add_library(controller firn_volume)

@@ -8,6 +8,7 @@
 #include "controller/move_scheduler.h"
 #include "controller/repair_scheduler.h"
 #include "controller/scrub_scheduler.h"
+#include "controller/snapshot_coordinator.h"
 #include "controller/volume_manager.h"
 #include "rpc/control_messages.h"
 #include "rpc/rpc_server.h"
@@ -24,7 +25,8 @@ struct Leader {
         scrub(context, monitor),
         moves(context, monitor, repair),
         labels(context, monitor),
-        volumes(context, monitor, auditor) {}
+        snapshots(context),
+        volumes(context, monitor, auditor, snapshots) {}
 
   DiskMonitor monitor;
   RepairScheduler repair;
@@ -32,6 +34,7 @@ struct Leader {
   ScrubScheduler scrub;
   MoveScheduler moves;
   LabelPublisher labels;
+  SnapshotCoordinator snapshots;
   VolumeManager volumes;
   TaskScope requests;
 };
@@ -70,16 +73,17 @@ struct Controller::State {
   }
 
   // Runs the request in the leader's scope, so that the end of the term cancels it.
-  template <typename Request>
-  Task<Result<EmptyReply>> handle_request(
-      Task<Result<EmptyReply>> (VolumeManager::*handler)(Request), Request request) {
+  template <typename Part, typename Request, typename Reply>
+  Task<Result<Reply>> handle_request(Part Leader::* part,
+                                     Task<Result<Reply>> (Part::*handler)(Request),
+                                     Request request) {
     if (!leader) {
       co_return make_not_leader_error();
     }
     const uint64_t request_term_number = term_number;
-    std::optional<Result<EmptyReply>> reply;
+    std::optional<Result<Reply>> reply;
     leader->requests.spawn(
-        store_result((leader->volumes.*handler)(std::move(request)), reply, request_finished));
+        store_result(((*leader).*part.*handler)(std::move(request)), reply, request_finished));
     while (!reply && term_number == request_term_number) {
       co_await request_finished.wait();
     }
@@ -124,10 +128,16 @@ Controller::~Controller() = default;
 Task<Result<void>> Controller::start() {
   State* state = state_.get();
   state->server.add_handler<CreateVolumeRequest>([state](CreateVolumeRequest request) {
-    return state->handle_request(&VolumeManager::create_volume, std::move(request));
+    return state->handle_request(&Leader::volumes, &VolumeManager::create_volume,
+                                 std::move(request));
   });
   state->server.add_handler<DeleteVolumeRequest>([state](DeleteVolumeRequest request) {
-    return state->handle_request(&VolumeManager::delete_volume, std::move(request));
+    return state->handle_request(&Leader::volumes, &VolumeManager::delete_volume,
+                                 std::move(request));
+  });
+  state->server.add_handler<ChangeSnapshotsRequest>([state](ChangeSnapshotsRequest request) {
+    return state->handle_request(&Leader::snapshots, &SnapshotCoordinator::change_snapshots,
+                                 std::move(request));
   });
   state->server.add_handler<ProbeControllerRequest>(
       [state](ProbeControllerRequest request) { return state->handle_probe(std::move(request)); });

@@ -5,6 +5,7 @@
 
 #include "base/units.h"
 #include "rpc/message.h"
+#include "volume/volume_options.h"
 
 namespace firn {
 
@@ -56,6 +57,8 @@ struct ControllerOptions {
 
   // Disks reserve space for this many undurable bytes per volume, divided among its columns.
   uint64_t undurable_bytes_max = 256'000'000;
+  // For changing the snapshots of detached volumes.
+  VolumeOptions volume;
 };
 
 }  // namespace firn

@@ -23,7 +23,8 @@ Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolum
                       "volume '{}' is being deleted; try again when `firn volume list` omits it",
                       volume.name);
   }
-  if (volume.size_bytes != request.size_bytes || volume.flush_mode != request.flush_mode ||
+  if (volume.size_bytes != request.size_bytes || volume.origin != request.origin ||
+      volume.flush_mode != request.flush_mode ||
       (request.stripe_width != 0 && volume.stripe_width != request.stripe_width)) {
     return make_error(ErrorCode::AlreadyExists,
                       "volume '{}' already exists with size {} bytes, stripe width {} and flush "
@@ -57,6 +58,7 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, const Topo
   if (request.importing) {
     volume.import.emplace();
   }
+  volume.origin = request.origin;
   const auto columns = place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id);
   FIRN_RETURN_IF_ERROR(columns);
   for (const Copyset& copyset : *columns) {
@@ -82,8 +84,8 @@ std::vector<ReplicaTarget> list_replicas(const VolumeRecord& volume) {
 }  // namespace
 
 VolumeManager::VolumeManager(ClusterContext& context, const DiskMonitor& monitor,
-                             ColumnAuditor& auditor)
-    : context_(context), monitor_(monitor), auditor_(auditor) {
+                             ColumnAuditor& auditor, SnapshotCoordinator& snapshots)
+    : context_(context), monitor_(monitor), auditor_(auditor), snapshots_(snapshots) {
   tasks_.spawn(resume_transitions());
 }
 
@@ -97,8 +99,9 @@ Task<Result<EmptyReply>> VolumeManager::create_volume(CreateVolumeRequest reques
     FIRN_CO_RETURN_IF_ERROR(finished);
     const Result<VolumeRecord> current = co_await get_volume(context_.metadata, request.name);
     if (has_error_code(current, ErrorCode::NotFound) || (current && current->id != volume->id)) {
-      co_return make_error(ErrorCode::Conflict, "volume '{}' was deleted during its creation",
-                           request.name);
+      co_return make_error(
+          ErrorCode::Conflict, "volume '{}' was deleted during its creation{}", request.name,
+          request.origin ? ", or its snapshot was, or that has too many ancestors or clones" : "");
     }
     FIRN_CO_RETURN_IF_ERROR(current);
   }
@@ -141,6 +144,15 @@ Task<Result<EmptyReply>> VolumeManager::delete_volume(DeleteVolumeRequest reques
                         "volume '{0}' is attached to {1}; run `firn volume detach {0}` first",
                         record->name, record->attachment->agent_name);
     }
+    if (!record->snapshot_attachments.empty()) {
+      const SnapshotAttachmentRecord& reader = record->snapshot_attachments[0];
+      return make_error(
+          ErrorCode::Conflict,
+          "snapshot '{0}@{1}' is attached to {2}; run `firn volume detach {0}@{1}` first",
+          record->name, reader.snapshot_name, reader.agent_name);
+    }
+    // No writer may change the memberships after they are copied to a retired record.
+    record->generation += record->lifecycle == VolumeLifecycle::Ready ? 1 : 0;
     record->lifecycle = VolumeLifecycle::Deleting;
     return {};
   };
@@ -224,10 +236,16 @@ Task<Result<bool>> VolumeManager::advance_transition(std::string name, VolumeId 
 Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
   VolumeRecord next = volume;
   replace_dead_members(next);
-  if (next == volume) {
+  const Result<Buffer> root = co_await get_first_root(volume);
+  if (has_error_code(root, ErrorCode::NotFound) ||
+      has_error_code(root, ErrorCode::InvalidArgument)) {
+    spdlog::error("cannot create volume {}: {}", volume.name, root.error().message);
+    next.lifecycle = VolumeLifecycle::Deleting;
+  } else if (next == volume) {
+    FIRN_CO_RETURN_IF_ERROR(root);
     const std::vector<ReplicaTarget> targets = list_replicas(volume);
     const std::function<Task<Result<void>>(size_t)> create = [&](size_t index) {
-      return create_replica(volume, targets[index]);
+      return create_replica(volume, targets[index], *root);
     };
     const Result<void> created =
         co_await run_in_parallel(targets.size(), kConcurrentRequestCountMax, create);
@@ -245,11 +263,17 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
   co_return {};
 }
 
-Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, ReplicaTarget target) {
-  Root root;
-  root.volume_id = volume.id;
+Task<Result<Buffer>> VolumeManager::get_first_root(VolumeRecord volume) {
+  if (volume.origin) {
+    co_return co_await snapshots_.add_clone(volume);
+  }
+  co_return encode_envelope(Root{.volume_id = volume.id});
+}
+
+Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, ReplicaTarget target,
+                                                 Buffer root) {
   CreateColumnRequest request{target, context_.get_reserve_bytes(volume)};
-  request.root.emplace().bytes = encode_envelope(root);
+  request.root.emplace().bytes = std::move(root);
   if (target.column_id.index < kLabeledColumnCount) {
     request.label = make_volume_label(volume, 0);
   }
@@ -286,12 +310,19 @@ void VolumeManager::replace_dead_members(VolumeRecord& volume) const {
 }
 
 Task<Result<void>> VolumeManager::finish_deletion(VolumeRecord volume) {
+  const Result<bool> retired = co_await snapshots_.retire_if_needed(volume);
+  FIRN_CO_RETURN_IF_ERROR(retired);
+  if (*retired) {
+    co_return {};
+  }
   const std::optional<std::string> tombstone = volume.name;
   const Result<Revision> revision =
       co_await context_.metadata.compare_and_swap(get_tombstone_key(volume.id), 0, tombstone);
   if (!has_error_code(revision, ErrorCode::Conflict)) {
     FIRN_CO_RETURN_IF_ERROR(revision);
   }
+  const Result<void> requested = co_await snapshots_.request_parent_reclaim(volume);
+  FIRN_CO_RETURN_IF_ERROR(requested);
   const std::vector<ReplicaTarget> targets = list_replicas(volume);
   std::vector<bool> dropped(targets.size());
   const std::function<Task<Result<void>>(size_t)> drop = [&](size_t index) -> Task<Result<void>> {

@@ -8,17 +8,20 @@
 #include "controller/cluster_context.h"
 #include "controller/column_auditor.h"
 #include "controller/disk_monitor.h"
+#include "controller/snapshot_coordinator.h"
 #include "rpc/control_messages.h"
 
 namespace firn {
 
 class VolumeManager {
  public:
-  VolumeManager(ClusterContext& context, const DiskMonitor& monitor, ColumnAuditor& auditor);
+  VolumeManager(ClusterContext& context, const DiskMonitor& monitor, ColumnAuditor& auditor,
+                SnapshotCoordinator& snapshots);
 
   // On success all members have synced the first root and the record is Ready.
   Task<Result<EmptyReply>> create_volume(CreateVolumeRequest request);
-  // On success the record is gone. Unreachable disks drop their columns when they return.
+  // On success the record is gone. Unreachable disks drop their columns when they return. What
+  // clones need of the volume remains under its retired name.
   Task<Result<EmptyReply>> delete_volume(DeleteVolumeRequest request);
 
  private:
@@ -35,7 +38,8 @@ class VolumeManager {
   // Returns true if the volume needs no further step.
   Task<Result<bool>> advance_transition(std::string name, VolumeId volume_id);
   Task<Result<void>> finish_creation(VolumeRecord volume);
-  Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target);
+  Task<Result<Buffer>> get_first_root(VolumeRecord volume);
+  Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target, Buffer root);
   void replace_dead_members(VolumeRecord& volume) const;
   Task<Result<void>> finish_deletion(VolumeRecord volume);
   Task<Result<void>> drop_replica(ReplicaTarget target);
@@ -43,6 +47,7 @@ class VolumeManager {
   ClusterContext& context_;
   const DiskMonitor& monitor_;
   ColumnAuditor& auditor_;
+  SnapshotCoordinator& snapshots_;
   Semaphore placement_permit_{1};
   Condition transition_finished_;
   std::map<VolumeId, Transition> transitions_;

@@ -7,6 +7,7 @@
 #include "format/envelope.h"
 #include "format/map_page.h"
 #include "format/root.h"
+#include "format/snapshot_catalog.h"
 
 namespace firn {
 
@@ -17,13 +18,8 @@ struct DirectoryExtent {
   uint16_t column_index = 0;
   uint16_t stored_blocks = 0;
   ExtentKind kind = ExtentKind::Log;
-  FIRN_FIELDS(extent_index, extent_id, nonce, column_index, stored_blocks, kind)
-};
-
-struct ChunkLocation {
-  Location location;
-  uint32_t size = 0;
-  FIRN_FIELDS(location, size)
+  uint32_t retained_bytes = 0;  // See Extent.
+  FIRN_FIELDS(extent_index, extent_id, nonce, column_index, stored_blocks, kind, retained_bytes)
 };
 
 struct DirectoryChunk {
@@ -38,7 +34,8 @@ struct Directory {
   std::vector<DirectoryExtent> extents;  // By ascending index.
   std::vector<DirectoryChunk> chunks;    // By ascending page, and in order within a page.
   uint64_t live_bytes = 0;               // An estimate of the mapped bytes.
-  FIRN_FIELDS(extents, chunks, live_bytes)
+  SnapshotCatalog catalog;
+  FIRN_FIELDS(extents, chunks, live_bytes, catalog)
 };
 
 // Lists the parts of a directory, or of a lower index, that does not fit in one record.

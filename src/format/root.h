@@ -1,6 +1,7 @@
 // The root of a checkpoint: where the block map is, and where log replay starts.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/ids.h"
@@ -22,6 +23,15 @@ struct StoredRange {
   uint32_t size = 0;
   ExtentKind kind = ExtentKind::Map;
   FIRN_FIELDS(extent_id, nonce, column_index, offset, size, kind)
+  bool operator==(const StoredRange&) const = default;
+};
+
+// A volume whose extents a clone reads.
+struct Ancestor {
+  VolumeId volume_id = 0;
+  std::string name;  // At the time of cloning.
+  uint32_t column_count = 0;
+  FIRN_FIELDS(volume_id, name, column_count)
 };
 
 // A position in the write history of one attachment.
@@ -31,7 +41,7 @@ struct Watermark {
   FIRN_FIELDS(sequence, epoch)
 };
 
-// A new volume's root is value-initialized except for `volume_id`.
+// The root of a new volume that is no clone is value-initialized except for `volume_id`.
 struct Root {
   static constexpr FormatType kFormat{"FROT", 1, "checkpoint root"};
 
@@ -46,8 +56,10 @@ struct Root {
   // The directory is the concatenation of its chunks, listed by `directory_depth` levels of index.
   std::optional<StoredRange> directory;
   uint8_t directory_depth = 0;
+  // Set in the first root of a clone. The directory is then the parent's, with its column indexes.
+  std::optional<Ancestor> parent;
   FIRN_FIELDS(volume_id, stamp, attachment_id, start, end_sequence, first_entry_index,
-              tail_extent_counters, directory, directory_depth)
+              tail_extent_counters, directory, directory_depth, parent)
 };
 
 }  // namespace firn

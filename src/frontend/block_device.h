@@ -24,6 +24,7 @@ class BlockDevice {
  public:
   virtual ~BlockDevice() = default;
   virtual uint64_t get_size() const = 0;
+  virtual bool is_read_only() const { return false; }
   // `size` is at most kRequestBytesMax.
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t size) = 0;
   // `payload` has at most kRequestBytesMax bytes. `flush` also closes the epoch (FUA).

@@ -167,6 +167,9 @@ class Handshake {
   ExportInfo get_export_info() const {
     uint16_t flags =
         kHasFlags | kSendFlush | kSendFua | kSendTrim | kSendWriteZeroes | kSendFastZero;
+    if (options_.read_only) {
+      flags = kHasFlags | kReadOnly | kSendFlush;
+    }
     if (session_.structured_replies) {
       flags |= kSendDontFragment;
     }

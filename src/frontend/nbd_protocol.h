@@ -90,6 +90,7 @@ enum class ChunkType : uint16_t { OffsetData = 1, BlockStatus = 5, Error = 0x800
 
 enum class Status : uint32_t {
   Ok = 0,
+  NotPermitted = 1,
   Io = 5,
   Invalid = 22,
   NoSpace = 28,

@@ -101,6 +101,7 @@ struct NbdServer::State {
             .export_alias = options.export_alias,
             .multiple_connections = options.max_connections > 1,
             .get_export_size = [this] { return device.get_size(); },
+            .read_only = device.is_read_only(),
             .admit_connection = [this] { return admit_connection(); }};
   }
 

@@ -72,6 +72,10 @@ std::expected<void, RequestError> validate_request(const Request& request, const
     }
     return {};
   }
+  if ((session.info.flags & kReadOnly) != 0 && request.command != Command::Read &&
+      request.command != Command::BlockStatus) {
+    return reject_request(request, Status::NotPermitted, "the export is read-only");
+  }
   if (request.command == Command::BlockStatus && !session.allocation_context) {
     return reject_request(request, Status::Invalid, "base:allocation was not negotiated");
   }

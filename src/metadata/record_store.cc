@@ -24,6 +24,20 @@ Task<Result<VolumeRecord>> update_volume(MetadataStore& store, std::string name,
   co_return std::move(**record);
 }
 
+Task<Result<void>> remove_snapshot_attachment(MetadataStore& store, std::string volume_name,
+                                              AttachmentId attachment_id) {
+  const RecordMutation<VolumeRecord> remove = [&](std::optional<VolumeRecord>& record) {
+    if (record) {
+      std::erase_if(record->snapshot_attachments,
+                    [&](const auto& attachment) { return attachment.id == attachment_id; });
+    }
+    return Result<void>();
+  };
+  const auto record = co_await update_record(store, volume_name, remove);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  co_return Result<void>();
+}
+
 // The retired record is written before the original one is removed.
 Task<Result<VolumeRecord>> get_volume_by_id(MetadataStore& store, std::string name,
                                             VolumeId volume_id) {

@@ -86,6 +86,9 @@ Task<Result<std::optional<Record>>> update_record(MetadataStore& store, std::str
 Task<Result<VolumeRecord>> update_volume(MetadataStore& store, std::string name,
                                          std::function<Result<void>(VolumeRecord&)> mutate);
 Task<Result<VolumeRecord>> get_volume(MetadataStore& store, std::string name);
+// Succeeds if the volume or the attachment does not exist.
+Task<Result<void>> remove_snapshot_attachment(MetadataStore& store, std::string volume_name,
+                                              AttachmentId attachment_id);
 // Returns the record of the volume that was created as `name`, also if it is retired.
 Task<Result<VolumeRecord>> get_volume_by_id(MetadataStore& store, std::string name,
                                             VolumeId volume_id);

@@ -106,6 +106,10 @@ struct VolumeRecord {
   bool is_importing() const { return import && !import->complete; }
   // A lost attachment does not count.
   bool is_attached() const { return attachment && !attachment->lost; }
+  // The latest attachment that has ended, or 0.
+  AttachmentId get_last_attachment_id() const {
+    return ended_attachments.empty() ? 0 : ended_attachments.back().id;
+  }
   // Returns no value unless `attachment_id` is in `ended_attachments`.
   std::optional<uint64_t> find_saved_epoch(AttachmentId attachment_id) const;
   // Adds `attachment_id` to `ended_attachments`, or raises its saved epoch.

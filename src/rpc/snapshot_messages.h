@@ -49,7 +49,10 @@ struct SnapshotChange {
   uint64_t request_id = 0;
   uint64_t created_unix_seconds = 0;
   std::vector<VolumeId> clone_ids;
-  FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids)
+  // Rollback fails unless this is still the volume's, so that a late request destroys nothing new.
+  AttachmentId last_attachment_id = 0;
+  FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids,
+              last_attachment_id)
 };
 
 // As of a committed checkpoint.

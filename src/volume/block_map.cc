@@ -46,7 +46,8 @@ void BlockMap::remap(const MappedRange& range, Location copy_location) {
   }
   absl::InlinedVector<MappedRange, 2> unchanged_parts;
   visit_range(range.sector, range.sector_count, [&](const MappedRange& part) {
-    if (part.location == range.location.skip_sectors(part.sector - range.sector)) {
+    if (part.location == range.location.skip_sectors(part.sector - range.sector) &&
+        extents_.may_remap_from(part.location.extent_index)) {
       unchanged_parts.push_back(part);
     }
   });

@@ -94,7 +94,8 @@ class BlockMap {
            piece.kind == OperationKind::Write ? std::optional(location) : std::nullopt);
   }
   // Points the sectors of `range` that still have their location in `range` at the copy. `range`
-  // lies within one page. If that is not resident, the remap takes effect when it is loaded.
+  // lies within one page. If that is not resident, the remap takes effect when it is loaded. It has
+  // no effect if the source is immovable then.
   void remap(const MappedRange& range, Location copy_location);
 
   // Returns whether the range can be visited now, and counts as a use of its pages.

@@ -17,10 +17,8 @@ uint32_t get_change_count(ChunkLocation chunk) {
 
 Result<void> BlockMap::load_directory(const Directory& directory) {
   for (const auto& [page_index, chunk] : directory.chunks) {
-    if (page_index >= pages_.size() || !extents_.contains(chunk.location.extent_index) ||
-        chunk.size <= PageChunk::kHeaderBytes ||
-        get_record_block_count(uint64_t{chunk.location.offset} + chunk.size) >
-            extents_.get_extent_blocks()) {
+    if (page_index >= pages_.size() || !extents_.contains(chunk.location, chunk.size) ||
+        chunk.size <= PageChunk::kHeaderBytes) {
       return make_error(ErrorCode::Corrupt,
                         "block map page {} exceeds the volume or has an invalid location",
                         page_index);

@@ -9,9 +9,10 @@ constexpr size_t kReadsInFlightMax = 128;
 constexpr uint64_t kDirectoryBytesMax = kGiB;
 
 Result<void> validate_range(const VolumeStore& store, const StoredRange& range) {
-  if (range.column_index >= store.columns.size() || range.size == 0 ||
+  if (range.column_index >= store.ancestors.get_column_count() || range.size == 0 ||
       get_record_block_count(uint64_t{range.offset} + range.size) >
-          store.extents.get_extent_blocks()) {
+          (range.column_index < store.columns.size() ? store.extents.get_extent_blocks()
+                                                     : kExtentBlocksMax)) {
     return make_error(ErrorCode::Corrupt, "invalid checkpoint range: column={} offset={} size={}",
                       range.column_index, range.offset, range.size);
   }
@@ -41,7 +42,9 @@ Task<Result<Buffer>> read_parts(VolumeStore& store, std::vector<StoredRange> par
 Result<void> load_extent_table(VolumeStore& store, const Directory& directory) {
   for (const DirectoryExtent& row : directory.extents) {
     if (row.extent_index < store.extents.get_extents().size() ||
-        row.extent_index >= kExtentCountMax || row.column_index >= store.columns.size()) {
+        row.extent_index >= kExtentCountMax ||
+        row.column_index >= store.ancestors.get_column_count() ||
+        row.retained_bytes > kExtentBlocksMax * kBlockBytes) {
       return make_error(ErrorCode::Corrupt, "invalid directory extent: index={} column={}",
                         row.extent_index, row.column_index);
     }
@@ -50,6 +53,7 @@ Result<void> load_extent_table(VolumeStore& store, const Directory& directory) {
                                             .column_index = row.column_index,
                                             .appended_blocks = row.stored_blocks,
                                             .stored_blocks = row.stored_blocks,
+                                            .retained_bytes = row.retained_bytes,
                                             .kind = row.kind});
   }
   return {};
@@ -57,13 +61,15 @@ Result<void> load_extent_table(VolumeStore& store, const Directory& directory) {
 
 }  // namespace
 
-Task<Result<Directory>> read_directory(VolumeStore& store, const Root& root) {
-  std::vector<StoredRange> parts(1, *root.directory);
-  for (uint8_t depth = root.directory_depth;; --depth) {
+Task<Result<Buffer>> read_blob(VolumeStore& store, StoredRange top, uint8_t depth,
+                               uint32_t column_offset) {
+  for (std::vector<StoredRange> parts(1, top);; --depth) {
+    for (StoredRange& part : parts) {
+      part.column_index += column_offset;
+    }
     const Result<Buffer> bytes = co_await read_parts(store, std::move(parts));
-    FIRN_CO_RETURN_IF_ERROR(bytes);
-    if (depth == 0) {
-      co_return decode_envelope<Directory>(bytes->get_span());
+    if (!bytes || depth == 0) {
+      co_return bytes;
     }
     Result<DirectoryIndex> index = decode_envelope<DirectoryIndex>(bytes->get_span());
     FIRN_CO_RETURN_IF_ERROR(index);
@@ -71,13 +77,46 @@ Task<Result<Directory>> read_directory(VolumeStore& store, const Root& root) {
   }
 }
 
-Task<Result<void>> load_checkpoint(VolumeStore& store, const Root& root) {
-  if (!root.directory) {
-    co_return Result<void>{};
+Task<Result<Directory>> read_directory(VolumeStore& store, const Root& root) {
+  std::vector<Ancestor> ancestors;
+  if (root.parent) {
+    ancestors.push_back(*root.parent);
+    const Result<void> opened = co_await store.ancestors.open(ancestors);
+    FIRN_CO_RETURN_IF_ERROR(opened);
   }
-  const Result<Directory> directory = co_await read_directory(store, root);
+  const uint32_t column_offset = root.parent ? store.columns.size() : 0;
+  const Result<Buffer> bytes =
+      co_await read_blob(store, *root.directory, root.directory_depth, column_offset);
+  FIRN_CO_RETURN_IF_ERROR(bytes);
+  Result<Directory> directory = decode_envelope<Directory>(bytes->get_span());
+  FIRN_CO_RETURN_IF_ERROR(directory);
+  if (root.parent) {
+    std::ranges::copy(directory->catalog.ancestors, std::back_inserter(ancestors));
+    directory->catalog = {.ancestors = ancestors};
+    for (DirectoryExtent& row : directory->extents) {
+      row.column_index = std::min<uint32_t>(row.column_index + column_offset, UINT16_MAX);
+      row.retained_bytes = 0;
+    }
+  }
+  const Result<void> opened = co_await store.ancestors.open(directory->catalog.ancestors);
+  FIRN_CO_RETURN_IF_ERROR(opened);
+  co_return directory;
+}
+
+Task<Result<Directory>> load_tables(VolumeStore& store, const Root& root) {
+  if (!root.directory) {
+    co_return Directory{};
+  }
+  Result<Directory> directory = co_await read_directory(store, root);
   FIRN_CO_RETURN_IF_ERROR(directory);
   FIRN_CO_RETURN_IF_ERROR(load_extent_table(store, *directory));
+  store.catalog = directory->catalog;
+  co_return directory;
+}
+
+Task<Result<void>> load_checkpoint(VolumeStore& store, const Root& root) {
+  const Result<Directory> directory = co_await load_tables(store, root);
+  FIRN_CO_RETURN_IF_ERROR(directory);
   co_return store.map.load_directory(*directory);
 }
 

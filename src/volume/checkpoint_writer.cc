@@ -37,18 +37,68 @@ Task<> encode_rows(std::span<const Row> rows, uint8_t*& output, uint32_t& checks
 
 // Returns the same bytes as encode_envelope.
 Task<Buffer> encode_directory(const Directory& directory, WorkPacer& pacer) {
-  const Buffer envelope =
-      Buffer::allocate(kEnvelopeHeaderBytes + get_encoded_size(Directory{}) +
-                       (directory.extents.size() * get_encoded_size(DirectoryExtent{})) +
-                       (directory.chunks.size() * get_encoded_size(DirectoryChunk{})));
+  const Buffer envelope = Buffer::allocate(
+      kEnvelopeHeaderBytes + get_encoded_size(Directory{.catalog = directory.catalog}) +
+      (directory.extents.size() * get_encoded_size(DirectoryExtent{})) +
+      (directory.chunks.size() * get_encoded_size(DirectoryChunk{})));
   uint8_t* output = envelope.data() + kEnvelopeHeaderBytes;
   uint32_t checksum = 0;
   co_await encode_rows<DirectoryExtent>(directory.extents, output, checksum, pacer);
   co_await encode_rows<DirectoryChunk>(directory.chunks, output, checksum, pacer);
   encode_into(directory.live_bytes, output);
-  checksum = extend_checksum(checksum, ByteSpan(output, sizeof(directory.live_bytes)));
+  encode_into(directory.catalog, output + sizeof(directory.live_bytes));
+  checksum = extend_checksum(checksum, ByteSpan(output, envelope.data() + envelope.size()));
   write_envelope_header(Directory::kFormat, envelope.get_span(), checksum);
   co_return envelope;
+}
+
+// Nothing that is stored refers to an extent that is added during the call.
+Task<std::vector<DirectoryExtent>> list_extents(
+    const ExtentTable& extents, std::function<bool(uint32_t, const Extent&)> is_listed,
+    WorkPacer& pacer) {
+  std::vector<DirectoryExtent> rows;
+  const uint32_t extent_count = extents.get_extents().size();
+  rows.reserve(extent_count);
+  for (uint32_t index = 0; index < extent_count; ++index) {
+    if (const Extent& extent = extents.get(index); extent.exists && is_listed(index, extent)) {
+      rows.push_back({index, extent.id, extent.nonce, static_cast<uint16_t>(extent.column_index),
+                      static_cast<uint16_t>(extent.stored_blocks), extent.kind,
+                      extent.retained_bytes});
+    }
+    if (pacer.add_cost(kRowCost)) {
+      co_await pacer.wait_for_slice();
+    }
+  }
+  co_return rows;
+}
+
+Task<StoredBlob> write_blob(VolumeStore& store, Buffer bytes, bool is_retained, WorkPacer& pacer) {
+  const size_t record_bytes = get_map_record_bytes_max(store.writer);
+  for (StoredBlob blob;; ++blob.depth) {
+    DirectoryIndex index;
+    index.parts.resize(divide_rounding_up(bytes.size(), record_bytes));
+    const auto write_part = [&](size_t part_index) -> Task<Result<void>> {
+      const size_t offset = part_index * record_bytes;
+      const Buffer part = bytes.slice(offset, std::min(record_bytes, bytes.size() - offset));
+      co_await pacer.wait_for_slice();
+      pacer.add_cost(RecordWriter::estimate_cost(part.size()));
+      const StoredRecord stored = co_await store.writer.write_bytes(ExtentKind::Map, part);
+      if (is_retained) {
+        store.extents.add_retained_bytes(stored.location.extent_index, part.size());
+      } else {
+        store.extents.add_live_bytes(stored.location.extent_index, part.size());
+      }
+      blob.records.push_back({stored.location, static_cast<uint32_t>(part.size())});
+      index.parts[part_index] = store.extents.get_range(stored.location, part.size());
+      co_return Result<void>{};
+    };
+    co_await run_in_parallel(index.parts.size(), kRecordsInFlightMax, write_part);
+    if (index.parts.size() == 1) {
+      blob.top = index.parts[0];
+      co_return blob;
+    }
+    bytes = encode_envelope(index);
+  }
 }
 
 }  // namespace
@@ -84,30 +134,34 @@ Task<> write_map_pages(VolumeStore& store, const PageSet& pages, WorkPacer& pace
 }
 
 Task<Directory> build_directory(VolumeStore& store, const std::vector<uint32_t>& deleted_extents,
-                                WorkPacer& pacer) {
-  // Only checkpoints change page images or remove extents, so yielding here is safe.
-  Directory directory{.live_bytes = store.map.get_live_bytes()};
-  // No stored page refers to an extent that is added from here on.
-  const uint32_t extent_count = store.extents.get_extents().size();
-  directory.extents.reserve(extent_count);
-  directory.chunks.reserve(store.map.get_chunk_count());
+                                std::vector<DirectoryChunk> chunks, WorkPacer& pacer) {
+  // The catalog comes first, so that the rows show every extent that it refers to as retained.
+  Directory directory{.chunks = std::move(chunks),
+                      .live_bytes = store.map.get_live_bytes(),
+                      .catalog = store.catalog};
   auto next_deleted = deleted_extents.begin();
-  for (uint32_t index = 0; index < extent_count; ++index) {
-    if (next_deleted != deleted_extents.end() && *next_deleted == index) {
-      ++next_deleted;
-    } else if (const Extent& extent = store.extents.get(index); extent.exists) {
-      directory.extents.push_back({index, extent.id, extent.nonce,
-                                   static_cast<uint16_t>(extent.column_index),
-                                   static_cast<uint16_t>(extent.stored_blocks), extent.kind});
-    }
-    if (pacer.add_cost(kRowCost)) {
-      co_await pacer.wait_for_slice();
-    }
+  bool has_inherited_extent = false;
+  const auto is_kept = [&](uint32_t index, const Extent& extent) {
+    const bool is_deleted = next_deleted != deleted_extents.end() && *next_deleted == index;
+    next_deleted += is_deleted ? 1 : 0;
+    has_inherited_extent |= !is_deleted && store.extents.is_inherited(extent);
+    return !is_deleted;
+  };
+  directory.extents = co_await list_extents(store.extents, is_kept, pacer);
+  if (!has_inherited_extent) {
+    directory.catalog.ancestors.clear();
   }
-  for (uint32_t index = 0; index < store.map.get_page_count(); ++index) {
-    if (const MapPage* page = store.map.find_page(index)) {
+  co_return directory;
+}
+
+Task<std::vector<DirectoryChunk>> list_chunks(const BlockMap& map, WorkPacer& pacer) {
+  // Only checkpoints change page images, so yielding here is safe.
+  std::vector<DirectoryChunk> chunks;
+  chunks.reserve(map.get_chunk_count());
+  for (uint32_t index = 0; index < map.get_page_count(); ++index) {
+    if (const MapPage* page = map.find_page(index)) {
       for (const ChunkLocation& chunk : page->image) {
-        directory.chunks.push_back({index, chunk});
+        chunks.push_back({index, chunk});
         pacer.add_cost(kRowCost);
       }
     }
@@ -115,35 +169,36 @@ Task<Directory> build_directory(VolumeStore& store, const std::vector<uint32_t>&
       co_await pacer.wait_for_slice();
     }
   }
-  co_return directory;
+  co_return chunks;
 }
 
-Task<std::vector<ChunkLocation>> write_directory(VolumeStore& store, const Directory& directory,
-                                                 Root& root, WorkPacer& pacer) {
-  const size_t record_bytes = get_map_record_bytes_max(store.writer);
-  std::vector<ChunkLocation> records;
-  Buffer bytes = co_await encode_directory(directory, pacer);
-  for (root.directory_depth = 0;; ++root.directory_depth) {
-    DirectoryIndex index;
-    index.parts.resize(divide_rounding_up(bytes.size(), record_bytes));
-    const auto write_part = [&](size_t part_index) -> Task<Result<void>> {
-      const size_t offset = part_index * record_bytes;
-      const Buffer part = bytes.slice(offset, std::min(record_bytes, bytes.size() - offset));
-      co_await pacer.wait_for_slice();
-      pacer.add_cost(RecordWriter::estimate_cost(part.size()));
-      const StoredRecord stored = co_await store.writer.write_bytes(ExtentKind::Map, part);
-      store.extents.add_live_bytes(stored.location.extent_index, part.size());
-      records.push_back({stored.location, static_cast<uint32_t>(part.size())});
-      index.parts[part_index] = store.extents.get_range(stored.location, part.size());
-      co_return Result<void>{};
-    };
-    co_await run_in_parallel(index.parts.size(), kRecordsInFlightMax, write_part);
-    if (index.parts.size() == 1) {
-      root.directory = index.parts[0];
-      co_return records;
-    }
-    bytes = encode_envelope(index);
-  }
+Task<std::vector<DirectoryExtent>> list_retained_extents(VolumeStore& store, WorkPacer& pacer) {
+  return list_extents(
+      store.extents,
+      [](uint32_t /*index*/, const Extent& extent) { return extent.retained_bytes > 0; }, pacer);
+}
+
+Task<StoredBlob> write_directory(VolumeStore& store, const Directory& directory, WorkPacer& pacer) {
+  const Buffer bytes = co_await encode_directory(directory, pacer);
+  co_return co_await write_blob(store, bytes, /*is_retained=*/false, pacer);
+}
+
+Task<StoredBlob> write_retained_directory(VolumeStore& store, const Directory& directory,
+                                          WorkPacer& pacer) {
+  const Buffer bytes = co_await encode_directory(directory, pacer);
+  co_return co_await write_blob(store, bytes, /*is_retained=*/true, pacer);
+}
+
+Task<StoredBlob> write_retained_moves(VolumeStore& store, const MoveList& list, WorkPacer& pacer) {
+  const Buffer bytes = Buffer::allocate(kEnvelopeHeaderBytes + get_encoded_size(MoveList{}) +
+                                        (list.moves.size() * get_encoded_size(Move{})) +
+                                        (list.victim_indexes.size() * sizeof(uint32_t)));
+  uint8_t* output = bytes.data() + kEnvelopeHeaderBytes;
+  uint32_t checksum = 0;
+  co_await encode_rows<Move>(list.moves, output, checksum, pacer);
+  co_await encode_rows<uint32_t>(list.victim_indexes, output, checksum, pacer);
+  write_envelope_header(MoveList::kFormat, bytes.get_span(), checksum);
+  co_return co_await write_blob(store, bytes, /*is_retained=*/true, pacer);
 }
 
 }  // namespace firn

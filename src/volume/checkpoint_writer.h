@@ -11,13 +11,19 @@ namespace firn {
 // Stores the pages of BlockMap::take_dirty_pages(), as they were at that call.
 Task<> write_map_pages(VolumeStore& store, const PageSet& pages, WorkPacer& pacer);
 
-// Lists all extents except `deleted_extents` (ascending), and the latest image of every page.
-Task<Directory> build_directory(VolumeStore& store, const std::vector<uint32_t>& deleted_extents,
-                                WorkPacer& pacer);
+// Lists the latest image of every page.
+Task<std::vector<DirectoryChunk>> list_chunks(const BlockMap& map, WorkPacer& pacer);
 
-// Stores `directory` and sets its location in `root`. Returns the records that hold it, which count
-// as live until the caller removes their bytes.
-Task<std::vector<ChunkLocation>> write_directory(VolumeStore& store, const Directory& directory,
-                                                 Root& root, WorkPacer& pacer);
+// Adds the snapshot catalog and all extents except `deleted_extents` (ascending) to `chunks`.
+Task<Directory> build_directory(VolumeStore& store, const std::vector<uint32_t>& deleted_extents,
+                                std::vector<DirectoryChunk> chunks, WorkPacer& pacer);
+Task<std::vector<DirectoryExtent>> list_retained_extents(VolumeStore& store, WorkPacer& pacer);
+
+// Stores `directory`. Its records count as live until the caller removes their bytes.
+Task<StoredBlob> write_directory(VolumeStore& store, const Directory& directory, WorkPacer& pacer);
+// These retain the extents of the records instead.
+Task<StoredBlob> write_retained_directory(VolumeStore& store, const Directory& directory,
+                                          WorkPacer& pacer);
+Task<StoredBlob> write_retained_moves(VolumeStore& store, const MoveList& list, WorkPacer& pacer);
 
 }  // namespace firn

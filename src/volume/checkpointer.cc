@@ -10,10 +10,11 @@ namespace {
 // A checkpoint is urgent once the log has grown by this fraction of its bound since the start.
 constexpr uint64_t kUrgentTailDivisor = 8;
 constexpr Duration kExtentCost = 10ns;
+constexpr Duration kRetentionCost = 30ns;
 
 }  // namespace
 
-Checkpointer::Checkpointer(VolumeStore& store, LogWriter& log, AttachmentId attachment_id)
+Checkpointer::Checkpointer(VolumeStore& store, LogView log, AttachmentId attachment_id)
     : store_(store),
       log_(log),
       attachment_id_(attachment_id),
@@ -28,12 +29,14 @@ WorkPace Checkpointer::get_pace() const {
   const VolumeOptions& options = store_.environment.options;
   const LogPosition& end = log_.get_durable_position();
   const bool is_urgent =
+      urgent_count_ > 0 ||
       end.byte_count - start_position_.byte_count > options.tail_bytes_max / kUrgentTailDivisor ||
       end.entry_index - start_position_.entry_index > options.tail_entries_max / kUrgentTailDivisor;
   return is_urgent ? WorkPace::Urgent : WorkPace::Paced;
 }
 
-Task<> Checkpointer::write_checkpoint() {
+Task<> Checkpointer::write_checkpoint(Options options) {
+  urgent_count_ += options.is_urgent ? 1 : 0;
   const Semaphore::Permit permit = co_await mutex_.acquire();
   FIRN_CHECK(!running_);
   running_ = true;
@@ -47,14 +50,33 @@ Task<> Checkpointer::write_checkpoint() {
             .start = start.watermark,
             .first_entry_index = start.entry_index};
   release_directory(start.byte_count != committed_position_.byte_count);
+  if (options.change_catalog) {
+    options.change_catalog();
+  }
+  if (options.snapshot) {
+    options.snapshot->size_bytes = store_.size_bytes;
+    store_.extents.set_immovable_extents(ImmovableExtents::All);
+  }
+  const uint64_t death_count = store_.extents.get_death_count();
+  const ExtentId horizon = store_.writer.get_horizon();
+  Directory map{.live_bytes = store_.map.get_live_bytes()};
   const PageSet dirty_pages = store_.map.take_dirty_pages();
   const std::vector<uint32_t> deleted_extents = co_await classify_extents(root);
   co_await write_map_pages(store_, dirty_pages, pacer_);
 
   root.end_sequence = log_.get_durable_position().watermark.sequence;
-  const Directory directory = co_await build_directory(store_, deleted_extents, pacer_);
-  directory_records_ = co_await write_directory(store_, directory, root, pacer_);
+  map.chunks = co_await list_chunks(store_.map, pacer_);
+  if (options.snapshot) {
+    co_await add_snapshot(std::move(*options.snapshot), map, death_count, horizon);
+  }
+  const Directory directory =
+      co_await build_directory(store_, deleted_extents, std::move(map.chunks), pacer_);
+  StoredBlob stored = co_await write_directory(store_, directory, pacer_);
+  root.directory = stored.top;
+  root.directory_depth = stored.depth;
+  directory_records_ = std::move(stored.records);
   co_await commit_root(root);
+  store_.catalog.ancestors = directory.catalog.ancestors;
 
   for (const uint32_t index : deleted_extents) {
     store_.extents.remove(index);
@@ -66,6 +88,28 @@ Task<> Checkpointer::write_checkpoint() {
   committed_position_ = start;
   ++checkpoint_count_;
   running_ = false;
+  urgent_count_ -= options.is_urgent ? 1 : 0;
+}
+
+// Only a checkpoint deletes extents, so those that have become unused since S still exist.
+Task<> Checkpointer::add_snapshot(SnapshotEntry snapshot, const Directory& map,
+                                  uint64_t death_count, ExtentId horizon) {
+  ExtentTable& extents = store_.extents;
+  for (uint32_t index = 0; index < extents.get_extents().size(); ++index) {
+    const Extent& extent = extents.get(index);
+    const bool was_unused = extent.is_unused() && extent.death_number <= death_count;
+    const bool is_new =
+        !extents.is_inherited(extent) && extent.kind != ExtentKind::Map && extent.id >= horizon;
+    if (extent.exists && !was_unused && !is_new) {
+      extents.retain_live_bytes(index);
+    }
+    if (pacer_.add_cost(kRetentionCost)) {
+      co_await pacer_.wait_for_slice();
+    }
+  }
+  extents.set_immovable_extents(ImmovableExtents::Retained);
+  snapshot.directory = co_await write_retained_directory(store_, map, pacer_);
+  store_.catalog.snapshots.push_back(std::move(snapshot));
 }
 
 Task<> Checkpointer::commit_recovered_directory(Root previous) {
@@ -98,7 +142,8 @@ void Checkpointer::release_directory(bool log_advanced) {
     });
     // If it stayed open, the new directory could fill it, and the dead extent would make another
     // checkpoint due.
-    if (store_.extents.get(record.location.extent_index).live_bytes == 0) {
+    if (const Extent& extent = store_.extents.get(record.location.extent_index);
+        extent.live_bytes == 0 && extent.retained_bytes == 0) {
       store_.extents.close(record.location.extent_index);
     }
   }

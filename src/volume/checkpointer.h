@@ -1,9 +1,11 @@
 // Writes fuzzy checkpoints, and deletes the extents that a committed one no longer needs.
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <vector>
 
-#include "volume/log_writer.h"
+#include "volume/log_view.h"
 #include "volume/manifest_publisher.h"
 #include "volume/volume_store.h"
 
@@ -11,11 +13,19 @@ namespace firn {
 
 class Checkpointer {
  public:
-  Checkpointer(VolumeStore& store, LogWriter& log, AttachmentId attachment_id);
+  struct Options {
+    bool is_urgent = false;  // A client waits for it, and thus also for the running one.
+    std::optional<SnapshotEntry> snapshot;  // To add to the catalog, with this checkpoint's map.
+    // Called at S, for a change that no checkpoint of an earlier map may store.
+    std::function<void()> change_catalog;
+  };
+
+  Checkpointer(VolumeStore& store, LogView log, AttachmentId attachment_id);
 
   // Returns when a checkpoint that started after the call is committed. Waits indefinitely while no
   // column is usable. After cancelling it, write no further checkpoint.
-  Task<> write_checkpoint();
+  Task<> write_checkpoint(Options options);
+  Task<> write_checkpoint() { return write_checkpoint(Options()); }
   // Commits the directory of the recovered root `previous` under this generation, as its first
   // root. Requires that the recovery changed nothing. Deletes no extent.
   Task<> commit_recovered_directory(Root previous);
@@ -36,10 +46,13 @@ class Checkpointer {
   // Fills the tail counters of `root`, and returns the extents that committing it will delete,
   // according to their state at the call.
   Task<std::vector<uint32_t>> classify_extents(Root& root);
+  // Retains the extents that the map referred to at S, and adds `snapshot` to the catalog.
+  Task<> add_snapshot(SnapshotEntry snapshot, const Directory& map, uint64_t death_count,
+                      ExtentId horizon);
   Task<> commit_root(const Root& root);
 
   VolumeStore& store_;
-  LogWriter& log_;
+  LogView log_;
   AttachmentId attachment_id_;
   LogPosition committed_position_;
   Root committed_root_;
@@ -47,6 +60,7 @@ class Checkpointer {
   LogPosition start_position_;  // Of the latest checkpoint.
   std::vector<ChunkLocation> directory_records_;
   uint32_t checkpoint_count_ = 0;
+  uint32_t urgent_count_ = 0;
   bool running_ = false;
   Semaphore mutex_{1};
   WorkPacer pacer_;

@@ -21,7 +21,7 @@ constexpr size_t kRangeCountMax = size_t{1} << 20;
 
 }  // namespace
 
-Cleaner::Cleaner(VolumeStore& store, const LogWriter& log)
+Cleaner::Cleaner(VolumeStore& store, LogView log)
     : store_(store),
       log_(log),
       pacer_(store.environment.runtime, store.environment.options.maintenance_slice,
@@ -41,9 +41,9 @@ WorkPace Cleaner::get_pace() const {
 }
 
 bool Cleaner::can_keep_open_extents(uint32_t count) const {
-  return store_.map.get_live_bytes() >= kLiveExtentsPerOpenExtentMin * count *
-                                            store_.columns.size() *
-                                            store_.extents.get_extent_blocks() * kBlockBytes;
+  return store_.get_movable_live_bytes() >= kLiveExtentsPerOpenExtentMin * count *
+                                                store_.columns.size() *
+                                                store_.extents.get_extent_blocks() * kBlockBytes;
 }
 
 Task<> Cleaner::wait_for_demand() {

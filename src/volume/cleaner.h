@@ -2,14 +2,14 @@
 #pragma once
 
 #include "volume/compactor.h"
-#include "volume/log_writer.h"
+#include "volume/log_view.h"
 #include "volume/relocator.h"
 
 namespace firn {
 
 class Cleaner {
  public:
-  Cleaner(VolumeStore& store, const LogWriter& log);
+  Cleaner(VolumeStore& store, LogView log);
 
   // Selects victims and copies their live data. `excess_bytes` is by how much the volume exceeds
   // its space target. Returns whether it found a victim, or the first read error.
@@ -31,7 +31,7 @@ class Cleaner {
   Task<> clean_extent(SourceExtent victim, Relocator& relocator, Semaphore::Permit permit);
 
   VolumeStore& store_;
-  const LogWriter& log_;
+  LogView log_;
   WorkPacer pacer_;
   Compactor compactor_;
   int64_t scheduled_log_bytes_ = 0;  // The log position up to which the pass has freed space.

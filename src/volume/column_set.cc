@@ -23,10 +23,11 @@ bool is_replica_full(const ColumnSet::Replica& replica) {
 
 }  // namespace
 
-ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record)
+ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, ColumnRole role)
     : environment_(environment),
       volume_name_(record.name),
       volume_id_(record.id),
+      role_(role),
       generation_(record.generation),
       columns_(record.columns.size()) {
   for (uint32_t index = 0; index < size(); ++index) {
@@ -204,7 +205,23 @@ Task<Result<std::vector<uint32_t>>> ColumnSet::mark_absent(
   co_return conflicting_columns;
 }
 
+Task<Result<void>> ColumnSet::follow_record() {
+  const auto record = co_await get_volume_by_id(environment_.metadata, volume_name_, volume_id_);
+  if (has_error_code(record, ErrorCode::NotFound)) {
+    fail({ErrorCode::DataLoss, fmt::format("volume {} was deleted", volume_name_)});
+  }
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (record->generation < generation_) {
+    co_return make_error(ErrorCode::Conflict, "volume {} has changed meanwhile", volume_name_);
+  }
+  generation_ = record->generation;
+  co_return adopt_record(*record);
+}
+
 Task<Result<void>> ColumnSet::refresh_memberships() {
+  if (role_ == ColumnRole::Follower) {
+    co_return co_await follow_record();
+  }
   const auto record = co_await get_volume(environment_.metadata, volume_name_);
   if (has_error_code(record, ErrorCode::NotFound)) {
     fail(Error{ErrorCode::Fenced, record.error().message});
@@ -292,7 +309,9 @@ Result<void> ColumnSet::record_reply(uint32_t index, DiskId disk_id, const Repli
   if (!status.newer_state) {
     return {};
   }
-  if (status.newer_state->generation != generation_) {
+  if (role_ == ColumnRole::Follower) {
+    generation_ = std::max(generation_, status.newer_state->generation);
+  } else if (status.newer_state->generation != generation_) {
     return fail_as_fenced(status.newer_state->generation);
   }
   adopt_membership(index, status.newer_state->membership);

@@ -24,6 +24,12 @@ struct VolumeEnvironment {
 // How suitable a column is for a new record, best first.
 enum class ColumnGrade : uint8_t { Whole, TwoCopies, Full, Unusable };
 
+enum class ColumnRole : uint8_t {
+  Writer,  // Fails when it sees a newer generation.
+  // Only reads, and adopts each newer generation. Fails when the volume no longer exists.
+  Follower,
+};
+
 // Members of one column that did not respond while it had `version`.
 struct SilentMembers {
   uint32_t column_index = 0;
@@ -54,7 +60,8 @@ class ColumnSet {
   };
 
   // `record` carries the generation that this writer owns.
-  ColumnSet(VolumeEnvironment environment, const VolumeRecord& record);
+  ColumnSet(VolumeEnvironment environment, const VolumeRecord& record,
+            ColumnRole role = ColumnRole::Writer);
 
   uint32_t size() const { return columns_.size(); }
   Generation get_generation() const { return generation_; }
@@ -178,6 +185,7 @@ class ColumnSet {
 
   void set_membership(uint32_t index, const ColumnMembership& membership);
   void adopt_membership(uint32_t index, const ColumnMembership& membership);
+  Task<Result<void>> follow_record();
   Result<void> adopt_record(const VolumeRecord& record);
   void set_space_grant(Replica& replica, const SpaceGrant& grant);
   Replica* find_replica(uint32_t index, DiskId disk_id);
@@ -189,6 +197,7 @@ class ColumnSet {
   VolumeEnvironment environment_;
   std::string volume_name_;
   VolumeId volume_id_;
+  ColumnRole role_;
   Generation generation_;
   std::vector<Column> columns_;
   std::optional<SpaceOffer> space_offer_;  // Reset when a grant changes.

@@ -73,7 +73,8 @@ Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index
                                              std::min<Duration>(now - start_time, kGracePeriodMax));
       deadline = std::min(deadline, now + grace_period);
     }
-    if (now >= deadline || (queries.empty() && column.has_quorum())) {
+    if (now >= deadline ||
+        ((queries.empty() || mode == RecoveryMode::Follow) && column.has_quorum())) {
       co_return true;
     }
     co_await runtime.wait_for(answered, kRetryInterval);
@@ -113,7 +114,7 @@ Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(VolumeStore& sto
       co_return Result<void>{};
     };
     co_await run_in_parallel(remaining_columns.size(), remaining_columns.size(), survey_column);
-    if (silent_members.empty() || mode == RecoveryMode::Salvage) {
+    if (silent_members.empty() || mode != RecoveryMode::Exact) {
       break;
     }
     auto conflicting_columns = co_await store.columns.mark_absent(std::move(silent_members));

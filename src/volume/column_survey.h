@@ -14,6 +14,8 @@ enum class RecoveryMode : uint8_t {
   Exact,
   // Uses the members that answer within the grace period, and changes no membership.
   Salvage,
+  // Requires the same members as Exact, waits for no others, and changes no membership.
+  Follow,
 };
 
 struct ColumnTail {

@@ -25,6 +25,9 @@ ExtentReader::Attempt* ExtentReader::Read::find_attempt(DiskId disk_id) {
 }
 
 Task<Result<void>> ExtentReader::read(StoredRange range, std::span<uint8_t> output) {
+  if (range.column_index >= columns_.size()) {
+    co_return co_await inherited_read_(range, output);
+  }
   Runtime& runtime = environment_.runtime;
   Read read{range, output};
   TaskScope member_reads;

@@ -1,6 +1,7 @@
 // Reads stored bytes from the best replica, verifies them, and hedges against slow disks.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "format/root.h"
@@ -17,6 +18,9 @@ class ExtentReader {
   // unreachable. Fails with ErrorCode::DataLoss if no member has a valid copy.
   Task<Result<void>> read(StoredRange range, std::span<uint8_t> output);
 
+  // Sets what reads the ranges whose column index is past the volume's own columns.
+  using InheritedRead = std::function<Task<Result<void>>(StoredRange, std::span<uint8_t>)>;
+  void set_inherited_read(InheritedRead read) { inherited_read_ = std::move(read); }
   // For salvage: an unreachable member counts as having no copy.
   void skip_unreachable_members() { skip_unreachable_members_ = true; }
   uint64_t get_hedged_read_count() const { return hedged_read_count_; }
@@ -46,6 +50,7 @@ class ExtentReader {
 
   VolumeEnvironment environment_;
   ColumnSet& columns_;
+  InheritedRead inherited_read_;
   bool skip_unreachable_members_ = false;
   uint32_t rotation_ = 0;
   uint64_t hedged_read_count_ = 0;

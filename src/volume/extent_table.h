@@ -15,19 +15,33 @@ struct Extent {
   ExtentId id;
   uint64_t nonce = 0;
   uint64_t entry_end_index = 0;  // One past the highest log entry of this generation sent to it.
-  uint64_t death_number = 0;     // The table's death count when the extent last became dead.
-  uint32_t column_index = 0;
+  uint64_t death_number = 0;     // The table's death count when it last became unused or dead.
+  uint32_t column_index = 0;     // Past the volume's own columns for an inherited extent.
   uint32_t appended_blocks = 0;
   uint32_t stored_blocks = 0;  // Synced on the whole write set.
   uint32_t live_bytes = 0;     // Fragments, clean map pages and the directory.
   uint32_t pin_count = 0;      // Reads and appends whose result is still to be used.
+  // Nonzero while a snapshot or a clone may refer to the extent. An estimate of the bytes that they
+  // and the current map refer to. Only a census of all snapshots lowers it.
+  uint32_t retained_bytes = 0;
+  uint32_t retention_epoch = 0;  // When a reference was last added.
   ExtentKind kind = ExtentKind::Log;
   bool exists = false;
   bool open = false;
   // False while copying the extent would only reproduce it, or after it proved unreadable.
   bool cleanable = true;
 
-  bool is_dead() const { return exists && !open && live_bytes == 0 && pin_count == 0; }
+  // Whether the current map has no use for it.
+  bool is_unused() const { return exists && !open && live_bytes == 0 && pin_count == 0; }
+  bool is_dead() const { return is_unused() && retained_bytes == 0; }
+};
+
+// From which extents the current map must not be remapped. A snapshot would keep the old location,
+// so the data would exist twice and count as changed.
+enum class ImmovableExtents : uint8_t {
+  None,  // During recovery, which moves only data that is newer than every snapshot.
+  Retained,
+  All,  // While a new snapshot's extents are being retained.
 };
 
 class ExtentTable {
@@ -51,13 +65,28 @@ class ExtentTable {
     uint32_t index_ = 0;
   };
 
+  // Totals over the volume's own retained extents.
+  struct RetainedSpace {
+    int64_t occupied_bytes = 0;
+    int64_t referenced_bytes = 0;
+  };
+
   ExtentTable(uint32_t column_count, uint32_t extent_blocks)
-      : extent_blocks_(extent_blocks), changed_columns_(column_count, true) {}
+      : column_count_(column_count),
+        extent_blocks_(extent_blocks),
+        changed_columns_(column_count, true) {}
 
   // Includes unused indexes, whose `exists` is false.
   const std::vector<Extent>& get_extents() const { return extents_; }
   const Extent& get(uint32_t index) const { return extents_[index]; }
   bool contains(uint32_t index) const { return index < extents_.size() && extents_[index].exists; }
+  bool contains(Location location, uint64_t size) const;
+  // An inherited extent belongs to an ancestor. This volume only reads it.
+  bool is_inherited(const Extent& extent) const { return extent.column_index >= column_count_; }
+  // Whether the cleaner may empty it.
+  bool is_movable(const Extent& extent) const {
+    return extent.retained_bytes == 0 && !is_inherited(extent);
+  }
   StoredRange get_range(Location location, uint64_t size) const;
 
   uint32_t add(Extent extent);
@@ -69,10 +98,11 @@ class ExtentTable {
   template <typename Function>
   void modify(uint32_t index, Function function) {
     Extent& extent = extents_[index];
+    const bool was_unused = extent.is_unused();
     const bool was_dead = extent.is_dead();
     account(extent, -1);
     function(extent);
-    if (!was_dead && extent.is_dead()) {
+    if ((!was_unused && extent.is_unused()) || (!was_dead && extent.is_dead())) {
       extent.death_number = ++death_count_;
     }
     account(extent, 1);
@@ -84,6 +114,18 @@ class ExtentTable {
   // Closes an extent before it is full, so that cleaning it can free the rest of its slot.
   void abandon(uint32_t index);
 
+  // These two retain the extent in the current epoch. The caller knows that it is not dead.
+  void add_retained_bytes(uint32_t index, uint32_t size);
+  void retain_live_bytes(uint32_t index);
+  // For a census. A `size` of 0 releases the extent.
+  void set_retained_bytes(uint32_t index, uint32_t size);
+  uint32_t advance_retention_epoch() { return ++retention_epoch_; }
+  void set_immovable_extents(ImmovableExtents extents) { immovable_extents_ = extents; }
+  bool may_remap_from(uint32_t index) const {
+    return immovable_extents_ == ImmovableExtents::None ||
+           (immovable_extents_ == ImmovableExtents::Retained && get(index).retained_bytes == 0);
+  }
+
   uint32_t get_extent_blocks() const { return extent_blocks_; }
   // A closed extent counts as its whole slot, because no one else can use the remainder.
   uint64_t get_occupied_bytes(const Extent& extent) const {
@@ -92,6 +134,17 @@ class ExtentTable {
   uint64_t get_occupied_bytes() const { return occupied_bytes_; }
   // The part of the occupied bytes that a checkpoint can free.
   uint64_t get_dead_bytes() const { return dead_bytes_; }
+  // The part of the occupied bytes that is neither dead nor retained.
+  uint64_t get_cleanable_bytes() const {
+    return occupied_bytes_ - dead_bytes_ - retained_space_.occupied_bytes;
+  }
+  const RetainedSpace& get_retained_space() const { return retained_space_; }
+  // The occupied bytes of all extents that were ever released.
+  uint64_t get_released_bytes() const { return released_bytes_; }
+  // Live data, without map pages, in inherited extents, and in those that are inherited or
+  // retained.
+  uint64_t get_inherited_live_bytes() const { return inherited_live_bytes_; }
+  uint64_t get_immovable_live_bytes() const { return immovable_live_bytes_; }
   // Lets a later scan tell which extents were dead at the time of this call.
   uint64_t get_death_count() const { return death_count_; }
   uint64_t get_stored_bytes() const { return stored_bytes_; }
@@ -101,7 +154,10 @@ class ExtentTable {
 
  private:
   void account(const Extent& extent, int64_t sign) {
-    if (extent.exists) {
+    if (!is_movable(extent)) {
+      account_immovable(extent, sign);
+    }
+    if (extent.exists && !is_inherited(extent)) {
       const int64_t occupied_bytes = sign * static_cast<int64_t>(get_occupied_bytes(extent));
       occupied_bytes_ += occupied_bytes;
       dead_bytes_ += extent.is_dead() ? occupied_bytes : 0;
@@ -109,6 +165,9 @@ class ExtentTable {
     }
   }
 
+  void account_immovable(const Extent& extent, int64_t sign);
+
+  uint32_t column_count_;
   uint32_t extent_blocks_;
   std::vector<Extent> extents_;
   std::vector<uint32_t> free_indexes_;
@@ -117,6 +176,12 @@ class ExtentTable {
   int64_t dead_bytes_ = 0;
   int64_t stored_bytes_ = 0;
   uint64_t death_count_ = 0;
+  RetainedSpace retained_space_;
+  uint64_t released_bytes_ = 0;
+  int64_t inherited_live_bytes_ = 0;
+  int64_t immovable_live_bytes_ = 0;
+  uint32_t retention_epoch_ = 0;
+  ImmovableExtents immovable_extents_ = ImmovableExtents::None;
 };
 
 }  // namespace firn

@@ -66,7 +66,8 @@ class LogReplay {
     outcome_.unreplicated_pages.resize(store.map.get_page_count());
     for (uint32_t index = 0; index < store.extents.get_extents().size(); ++index) {
       if (const Extent& extent = store.extents.get(index);
-          extent.exists && extent.id.generation == root.stamp.generation) {
+          extent.exists && !store.extents.is_inherited(extent) &&
+          extent.id.generation == root.stamp.generation) {
         extent_indexes_.emplace(extent.id, index);
       }
     }

@@ -22,7 +22,7 @@ Maintenance::Maintenance(VolumeStore& store, LogWriter& log, WriteBuffer& buffer
       buffer_(buffer),
       checkpointer_(checkpointer),
       monitor_(monitor),
-      cleaner_(store, log) {
+      cleaner_(store, LogView(log)) {
   checkpoint_task_.spawn(run_checkpoints());
   cleaner_task_.spawn(run_cleaner());
 }
@@ -38,7 +38,12 @@ bool Maintenance::is_space_exceeded() const {
   const auto bound = static_cast<uint64_t>(1.125 * options_.busy_space_ratio *
                                            static_cast<double>(store_.size_bytes)) +
                      (2 * options_.space_slack_bytes) + options_.checkpoint_bytes_min + open_bytes;
-  return extents.get_occupied_bytes() > bound &&
+  const uint64_t used_bytes = extents.get_cleanable_bytes() + extents.get_dead_bytes();
+  // Deleting snapshots stalls no write either.
+  if (used_bytes <= bound) {
+    absorbed_release_bytes_ = extents.get_released_bytes();
+  }
+  return used_bytes > bound + (extents.get_released_bytes() - absorbed_release_bytes_) &&
          (cleaner_.is_running() || extents.get_dead_bytes() > 0);
 }
 
@@ -78,12 +83,12 @@ bool Maintenance::is_checkpoint_due() const {
 }
 
 uint64_t Maintenance::get_space_target() const {
-  const auto live_bytes = static_cast<double>(store_.map.get_live_bytes());
+  const auto live_bytes = static_cast<double>(store_.get_movable_live_bytes());
   if (is_idle() || monitor_.is_low_on_space()) {
     return static_cast<uint64_t>(options_.idle_space_ratio * live_bytes);
   }
   return std::max(static_cast<uint64_t>(options_.busy_space_ratio * live_bytes),
-                  store_.map.get_live_bytes() + options_.space_slack_bytes);
+                  store_.get_movable_live_bytes() + options_.space_slack_bytes);
 }
 
 // Polls while the volume is busy, which is cheaper than waking for every entry.
@@ -122,7 +127,7 @@ Task<> Maintenance::run_cleaner() {
   Runtime& runtime = store_.environment.runtime;
   const ExtentTable& extents = store_.extents;
   while (true) {
-    const uint64_t used_bytes = extents.get_occupied_bytes() - extents.get_dead_bytes();
+    const uint64_t used_bytes = extents.get_cleanable_bytes();
     const uint64_t target_bytes = get_space_target();
     if (used_bytes <= target_bytes) {
       co_await wait_for_work();

@@ -43,6 +43,8 @@ class Maintenance {
   const ColumnMonitor& monitor_;
   Cleaner cleaner_;
   TimePoint postponement_end_time_ = TimePoint::min();
+  // The released bytes when the volume was last within its space bound.
+  mutable uint64_t absorbed_release_bytes_ = 0;
   Condition progressed_;
   TaskScope checkpoint_task_;
   TaskScope cleaner_task_;

@@ -22,7 +22,8 @@ Task<> ManifestPublisher::publish(GenerationStamp stamp) {
   // A heap sort, because it can be suspended.
   for (uint32_t index = 0; index < store_.extents.get_extents().size(); ++index) {
     if (const Extent& extent = store_.extents.get(index);
-        extent.exists && extent.id < horizon && changed_columns[extent.column_index]) {
+        extent.exists && !store_.extents.is_inherited(extent) && extent.id < horizon &&
+        changed_columns[extent.column_index]) {
       std::vector<ManifestExtent>& rows = manifests[extent.column_index].extents;
       // Otherwise the vectors of all columns would be reallocated in the same slice.
       rows.reserve(row_capacity);

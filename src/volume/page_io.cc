@@ -138,8 +138,12 @@ uint32_t get_map_record_bytes_max(const RecordWriter& writer) {
 }
 
 Task<> PageWriter::add_page(uint32_t page_index, std::span<const Fragment> changes) {
+  return add_image(page_index, page_index, changes);
+}
+
+Task<> PageWriter::add_image(uint32_t key, uint32_t page_index, std::span<const Fragment> changes) {
   const Duration cost = kPageCost + (std::ssize(changes) * kChangeCost);
-  encode_page(page_index, changes);
+  encode_page(key, page_index, changes);
   if (pacer_.add_cost(cost)) {
     co_await pacer_.wait_for_slice();
   }
@@ -155,11 +159,11 @@ Task<> PageWriter::finish() {
   co_await writes_.join();
 }
 
-void PageWriter::encode_page(uint32_t page_index, std::span<const Fragment> changes) {
+void PageWriter::encode_page(uint32_t key, uint32_t page_index, std::span<const Fragment> changes) {
   const uint32_t record_bytes = get_map_record_bytes_max(writer_);
   const size_t chunk_changes_max = (record_bytes - PageChunk::kHeaderBytes) / sizeof(Fragment);
   if (changes.empty()) {
-    completion_(page_index, {});
+    completion_(key, {});
   }
   while (!changes.empty()) {
     const auto part = changes.first(std::min(changes.size(), chunk_changes_max));
@@ -170,9 +174,8 @@ void PageWriter::encode_page(uint32_t page_index, std::span<const Fragment> chan
     }
     Batch& batch = batches_.back();
     encode_page_chunk(page_index, part, batch.bytes.get_span().subspan(batch.used_bytes, size));
-    PageImage& chunks = unfinished_pages_[page_index].chunks;
-    batch.chunks.push_back(
-        {page_index, static_cast<uint32_t>(chunks.size()), batch.used_bytes, size});
+    PageImage& chunks = unfinished_pages_[key].chunks;
+    batch.chunks.push_back({key, static_cast<uint32_t>(chunks.size()), batch.used_bytes, size});
     chunks.emplace_back();
     batch.used_bytes += size;
   }
@@ -193,13 +196,13 @@ Task<> PageWriter::write_batch(Batch batch, Semaphore::Permit /*permit*/) {
       co_await writer_.write_bytes(ExtentKind::Map, batch.bytes.slice(0, batch.used_bytes));
   const uint32_t extent_index = stored.location.extent_index;
   for (const BatchedChunk& chunk : batch.chunks) {
-    UnfinishedPage& page = unfinished_pages_.at(chunk.page_index);
+    UnfinishedPage& page = unfinished_pages_.at(chunk.key);
     page.chunks[chunk.index_in_page] = {{extent_index, stored.location.offset + chunk.offset},
                                         chunk.size};
     page.pins.emplace_back(extents_, extent_index);
     if (page.pins.size() == page.chunks.size()) {
-      completion_(chunk.page_index, page.chunks);
-      unfinished_pages_.erase(chunk.page_index);
+      completion_(chunk.key, page.chunks);
+      unfinished_pages_.erase(chunk.key);
     }
     // A record holds up to 2,000 small chunks.
     if (pacer_.add_cost(kPageCost)) {

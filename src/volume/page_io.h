@@ -50,12 +50,14 @@ class PageWriter {
 
   // Encodes `changes` before its first suspension. Each page is added at most once.
   Task<> add_page(uint32_t page_index, std::span<const Fragment> changes);
+  // For several images of one page. The completion receives the unique `key` as the page index.
+  Task<> add_image(uint32_t key, uint32_t page_index, std::span<const Fragment> changes);
   // Returns when every page is stored.
   Task<> finish();
 
  private:
   struct BatchedChunk {
-    uint32_t page_index = 0;
+    uint32_t key = 0;
     uint32_t index_in_page = 0;
     uint32_t offset = 0;
     uint32_t size = 0;
@@ -70,7 +72,7 @@ class PageWriter {
     std::vector<ExtentTable::Pin> pins;
   };
 
-  void encode_page(uint32_t page_index, std::span<const Fragment> changes);
+  void encode_page(uint32_t key, uint32_t page_index, std::span<const Fragment> changes);
   Task<> send_first_batch();
   Task<> write_batch(Batch batch, Semaphore::Permit permit);
 

@@ -37,6 +37,20 @@ Task<Result<RecoveredState>> recover_store(VolumeStore& store, RecoveryMode mode
   co_return state;
 }
 
+Task<Result<void>> rewrite_unreplicated_tail(VolumeStore& store, const ReplayOutcome& replay) {
+  if (replay.unreplicated_offsets.empty()) {
+    co_return Result<void>{};
+  }
+  const Result<void> rewritten =
+      co_await relocate_fragments(store, replay.unreplicated_offsets, replay.unreplicated_pages);
+  if (!rewritten) {
+    // Such an entry was never durable, so the next attempt may cut before it.
+    co_return make_error(ErrorCode::Unavailable, "cannot rewrite the log tail of volume {}: {}",
+                         store.name, rewritten.error().message);
+  }
+  co_return Result<void>{};
+}
+
 Task<Result<void>> run_recovery_step(VolumeStore& store, Task<Result<void>> task) {
   Runtime& runtime = store.environment.runtime;
   const Duration timeout = store.environment.options.recovery_timeout;

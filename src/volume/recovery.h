@@ -16,6 +16,9 @@ struct RecoveredState {
 // only after the caller has rewritten the unreplicated fragments and committed a root.
 Task<Result<RecoveredState>> recover_store(VolumeStore& store, RecoveryMode mode);
 
+// Copies the recovered fragments that not every remaining member listed.
+Task<Result<void>> rewrite_unreplicated_tail(VolumeStore& store, const ReplayOutcome& replay);
+
 // Runs `task` until it ends, the writer is fenced, or the recovery timeout passes.
 Task<Result<void>> run_recovery_step(VolumeStore& store, Task<Result<void>> task);
 

@@ -123,6 +123,10 @@ Task<> Relocator::copy_batch(Batch batch, Semaphore::Permit /*permit*/) {
   for (const size_t index : readable_indexes) {
     const Location location =
         stored.location.skip_sectors(batch.record_offsets[index] / kSectorBytes);
+    if (copy_handler_) {
+      copy_handler_(batch.ranges[index], location);
+      continue;
+    }
     const std::span<const MappedRange> range(&batch.ranges[index], 1);
     co_await remap_ranges(store_, range, location, pacer_);
   }

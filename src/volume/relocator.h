@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <limits>
 #include <vector>
 
@@ -26,6 +27,9 @@ class Relocator {
   Task<> add_ranges(std::span<const MappedRange> ranges, ColdTier tier);
   // Returns when all ranges are copied and all deferred remaps are applied, with the first error.
   Task<Result<void>> finish();
+  // Passes each range and its pinned copy to `handler`, instead of remapping it.
+  using CopyHandler = std::function<void(const MappedRange& range, Location copy_location)>;
+  void set_copy_handler(CopyHandler handler) { copy_handler_ = std::move(handler); }
   // From now on, ranges stay where they are while the columns are full.
   void stop_when_full() { stop_when_full_ = true; }
 
@@ -50,6 +54,7 @@ class Relocator {
   std::array<Batch, 2> open_batches_;  // By tier.
   std::vector<ExtentId> unreachable_extents_;
   std::vector<std::pair<uint32_t, ExtentTable::Pin>> damaged_extents_;
+  CopyHandler copy_handler_;
   bool stop_when_full_ = false;
   Result<void> first_failure_;
   Semaphore permits_{kRecordsInFlightMax};

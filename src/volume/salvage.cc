@@ -93,7 +93,8 @@ class Salvage {
   }
 
   bool has_reachable_member(uint32_t column_index) const {
-    return std::ranges::any_of(store_.columns.get_write_set(column_index),
+    return column_index >= store_.columns.size() ||
+           std::ranges::any_of(store_.columns.get_write_set(column_index),
                                [](const ColumnSet::Replica& replica) {
                                  return replica.health->reachable && !replica.last_error;
                                });
@@ -112,6 +113,7 @@ Task<Result<SalvageVolumeRequest::Reply>> salvage_volume(VolumeEnvironment envir
                                                          BlockDevice& destination) {
   VolumeStore store(environment, source);
   store.reader.skip_unreachable_members();
+  store.ancestors.skip_unreachable_members();
   const Result<RecoveredState> state =
       co_await run_with_timeout(environment.runtime, environment.options.recovery_timeout + 1min,
                                 recover_store(store, RecoveryMode::Salvage));

@@ -19,7 +19,7 @@ double get_utilization(const ExtentTable& extents, const Extent& extent) {
 bool is_candidate(const ExtentTable& extents, const Extent& extent) {
   // A pin may stand for data that is about to become live.
   return extent.exists && !extent.is_dead() && extent.pin_count == 0 && extent.cleanable &&
-         get_utilization(extents, extent) <= kVictimUtilizationMax;
+         extents.is_movable(extent) && get_utilization(extents, extent) <= kVictimUtilizationMax;
 }
 
 // The cost is the bytes copied per byte freed. Cost-benefit discounts it for an old extent, whose
@@ -44,7 +44,7 @@ uint64_t get_pass_bytes(const VolumeStore& store) {
   const uint64_t slot_bytes = uint64_t{store.extents.get_extent_blocks()} * kBlockBytes;
   return store.columns.is_full()
              ? slot_bytes
-             : std::max(4 * slot_bytes, store.extents.get_occupied_bytes() / kPassSizeDivisor);
+             : std::max(4 * slot_bytes, store.extents.get_cleanable_bytes() / kPassSizeDivisor);
 }
 
 }  // namespace

@@ -61,17 +61,10 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   }
 
   monitor_.emplace(store_.environment, store_.columns);
-  if (!state->replay.unreplicated_offsets.empty()) {
-    const Result<void> rewritten = co_await relocate_fragments(
-        store_, state->replay.unreplicated_offsets, state->replay.unreplicated_pages);
-    if (!rewritten) {
-      // Such an entry was never durable, so the next attempt may cut before it.
-      co_return make_error(ErrorCode::Unavailable, "cannot rewrite the log tail of volume {}: {}",
-                           store_.name, rewritten.error().message);
-    }
-  }
+  const Result<void> rewritten = co_await rewrite_unreplicated_tail(store_, state->replay);
+  FIRN_CO_RETURN_IF_ERROR(rewritten);
   log_.emplace(store_, *buffer_, watermark);
-  checkpointer_.emplace(store_, *log_, buffer_->get_attachment_id());
+  checkpointer_.emplace(store_, LogView(*log_), buffer_->get_attachment_id());
   // A guest waits for a handover, and writing a directory is the longest step of its recovery.
   if (is_handover && state->replay.cut.sequence == state->root.start.sequence &&
       state->replay.unreplicated_offsets.empty()) {
@@ -89,6 +82,7 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
       log_->append(std::move(buffered), expired_time);
     }
   }
+  snapshots_.emplace(store_, LogView(*log_), *checkpointer_).get_sweeper().start();
   maintenance_.emplace(store_, *log_, *buffer_, *checkpointer_, *monitor_);
   memory_.emplace(store_, *log_, *buffer_, *monitor_);
   tasks_.spawn(forward_notifications(store_.columns.get_lease_condition()));
@@ -291,6 +285,14 @@ Task<Result<void>> Volume::drain() {
     co_await log_->get_durable_condition().wait();
   }
   co_return Result<void>{};
+}
+
+Task<Result<SnapshotState>> Volume::change_snapshots(SnapshotChange change) {
+  if (change.action == SnapshotAction::Create) {
+    const Result<void> saved = co_await drain();
+    FIRN_CO_RETURN_IF_ERROR(saved);
+  }
+  co_return co_await snapshots_->apply_change(std::move(change));
 }
 
 Task<> Volume::write_final_checkpoint(Duration timeout) {

@@ -8,6 +8,7 @@
 #include "frontend/block_device.h"
 #include "rpc/control_messages.h"
 #include "volume/maintenance.h"
+#include "volume/snapshot_manager.h"
 #include "volume/volume_memory.h"
 
 namespace firn {
@@ -30,6 +31,7 @@ class Volume final : public BlockDevice {
   // `preloaded_map` is set for a handover.
   Task<Result<Recovery>> recover(std::shared_ptr<ChunkCache> preloaded_map = nullptr);
 
+  VolumeId get_id() const { return store_.id; }
   uint64_t get_size() const override { return store_.size_bytes; }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override;
   Task<Result<void>> write(uint64_t offset, Buffer payload, bool flush) override;
@@ -42,6 +44,8 @@ class Volume final : public BlockDevice {
   Task<Result<void>> wait_for_epoch(uint64_t epoch);
   // Returns when every acknowledged operation is durable.
   Task<Result<void>> drain();
+  // See SnapshotManager. A new snapshot holds every operation acknowledged before the call.
+  Task<Result<SnapshotState>> change_snapshots(SnapshotChange change);
   // Tries to write a checkpoint that leaves no tail. Call it after drain(), before destruction.
   Task<> write_final_checkpoint(Duration timeout);
   // Likewise, but returns as soon as the root is committed, and the volume remains usable.
@@ -100,6 +104,7 @@ class Volume final : public BlockDevice {
   std::optional<ColumnMonitor> monitor_;
   std::optional<LogWriter> log_;
   std::optional<Checkpointer> checkpointer_;
+  std::optional<SnapshotManager> snapshots_;
   std::optional<Maintenance> maintenance_;
   std::optional<VolumeMemory> memory_;
   TaskScope tasks_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "volume/block_map.h"
+#include "volume/clone_ancestors.h"
 #include "volume/column_set.h"
 #include "volume/extent_reader.h"
 #include "volume/extent_table.h"
@@ -12,17 +13,25 @@ namespace firn {
 
 // Empty until recovery fills it. Must outlive every task that uses it.
 struct VolumeStore {
-  VolumeStore(VolumeEnvironment volume_environment, const VolumeRecord& record)
+  VolumeStore(VolumeEnvironment volume_environment, const VolumeRecord& record,
+              ColumnRole role = ColumnRole::Writer)
       : environment(volume_environment),
         name(record.name),
         id(record.id),
         size_bytes(record.size_bytes),
-        columns(environment, record),
+        columns(environment, record, role),
         extents(columns.size(), record.extent_blocks),
         map(extents, size_bytes),
         writer(environment, columns, extents, record.layout_seed),
         reader(environment, columns),
+        ancestors(environment, reader, columns.size()),
         pager(environment.runtime, extents, reader, map) {}
+
+  // The mapped bytes in extents that the cleaner may empty.
+  uint64_t get_movable_live_bytes() const {
+    return map.get_live_bytes() -
+           std::min(map.get_live_bytes(), extents.get_immovable_live_bytes());
+  }
 
   VolumeEnvironment environment;
   std::string name;
@@ -33,7 +42,9 @@ struct VolumeStore {
   BlockMap map;
   RecordWriter writer;
   ExtentReader reader;
+  CloneAncestors ancestors;
   MapPager pager;
+  SnapshotCatalog catalog;  // The next checkpoint stores it.
   // In bytes. Keeps a scan from filling the queues that writes and small reads share with it.
   Semaphore large_read_permits{3 * kMiB};
 };

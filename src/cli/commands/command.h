@@ -47,5 +47,7 @@ void add_dev_commands(CLI::App& app, CommandContext& context);
 void add_evacuate_command(CLI::App& app, CommandContext& context);
 void add_transfer_commands(CLI::App& volume_group, CommandContext& context);
 void add_volume_commands(CLI::App& app, CommandContext& context);
+// Also extends the group of add_volume_commands().
+void add_snapshot_commands(CLI::App& app, CommandContext& context);
 
 }  // namespace firn

@@ -4,6 +4,7 @@
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
 #include "cli/commands/rate_limit_options.h"
+#include "cli/commands/snapshot_commands.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/reports.h"
 #include "cli/support/guest_config.h"
@@ -23,6 +24,7 @@ struct VolumeArguments {
   RateLimitOptions rate_limits;
   std::optional<std::string> source_id;
   std::string agent_name;
+  std::string base_snapshot_name;
   uint32_t max_connections = 1;
   std::string export_alias;
   std::string output_format = "text";
@@ -88,8 +90,19 @@ CommandTask run_attach(ClusterClient& client, const VolumeArguments& arguments) 
   FIRN_CO_RETURN_IF_ERROR(source_id);
   const OpenIncomingRequest incoming_request{arguments.name, source_id->value_or(0),
                                              arguments.max_connections};
-  auto task = *source_id ? attach_volume(client, agent_name, incoming_request)
-                         : attach_volume(client, agent_name, request);
+  if (!arguments.base_snapshot_name.empty() && !is_snapshot_name(arguments.name)) {
+    co_return make_error(ErrorCode::InvalidArgument, "--since requires a snapshot: VOLUME@NAME");
+  }
+  if (is_snapshot_name(arguments.name) && (*source_id || !arguments.export_alias.empty())) {
+    co_return make_error(
+        ErrorCode::InvalidArgument,
+        "a snapshot has no export alias and is not migrated: attach it on each agent");
+  }
+  auto task = is_snapshot_name(arguments.name)
+                  ? attach_snapshot(client, arguments.name, arguments.base_snapshot_name,
+                                    agent_name, arguments.max_connections)
+              : *source_id ? attach_volume(client, agent_name, incoming_request)
+                           : attach_volume(client, agent_name, request);
   const auto reply = co_await task;
   FIRN_CO_RETURN_IF_ERROR(reply);
   Json document = {{"uri", format_nbd_uri(reply->export_name, reply->socket_path)},
@@ -127,6 +140,10 @@ CommandTask run_libvirt_xml(ClusterClient& client, const VolumeArguments& argume
 CommandTask run_detach(ClusterClient& client, const VolumeArguments& arguments) {
   const auto attachment_id = parse_optional_id(arguments.attachment_id);
   FIRN_CO_RETURN_IF_ERROR(attachment_id);
+  if (is_snapshot_name(arguments.name)) {
+    co_return co_await detach_snapshot(client, arguments.name, arguments.agent_name, *attachment_id,
+                                       arguments.force);
+  }
   const auto attachment =
       co_await detach_volume(client, arguments.name, arguments.force, *attachment_id);
   FIRN_CO_RETURN_IF_ERROR(attachment);
@@ -273,10 +290,10 @@ CommandTask run_delete(ClusterClient& client, const VolumeArguments& arguments) 
   const auto record = co_await get_volume(*client.metadata, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(record);
   FIRN_CO_RETURN_IF_ERROR(check_not_attached(*record));
-  FIRN_CO_RETURN_IF_ERROR(
-      confirm_action(fmt::format("This permanently destroys volume '{}' ({}) and all of its data.",
-                                 record->name, format_size(record->size_bytes)),
-                     arguments.assume_yes));
+  FIRN_CO_RETURN_IF_ERROR(confirm_action(
+      fmt::format("This permanently destroys volume '{}' ({}), all of its data and its snapshots.",
+                  record->name, format_size(record->size_bytes)),
+      arguments.assume_yes));
   const DeleteVolumeRequest request{arguments.name};
   const auto reply = co_await call_controller(client, request);
   // A repeated request finds no volume if the reply to the first one was lost.
@@ -374,7 +391,8 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       ->check(positive);
   add_settings(command);
 
-  command = add_command("attach", "Recover a volume and serve it over NBD", run_attach);
+  command =
+      add_command("attach", "Serve a volume, or read-only a VOLUME@SNAPSHOT, over NBD", run_attach);
   add_agent(command);
   command->add_flag("--force", arguments->force,
                     "Fence the current attachment; its undurable writes may be lost");
@@ -394,6 +412,7 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
 
   command = add_command("detach", "Save every acknowledged write and stop serving", run_detach);
   command->add_flag("--force", arguments->force, "Disconnect clients");
+  command->add_option("--agent", arguments->agent_name, "For a snapshot. Default: every agent");
   command->add_option("--attachment", arguments->attachment_id,
                       "End only the attachment with this id, if it has not ended");
   add_command("status", "Show the attachment, durability and space of a volume", run_status);

@@ -213,6 +213,7 @@ Result<void> run_controller(const Config& config, const DevelopmentOptions& deve
     options.listen_address = config.controller.get_listen_address(0);
     options.address = config.controller.get_advertised_address(0);
     options.undurable_bytes_max = config.volume.undurable_bytes_max;
+    options.volume = config.volume;
     return std::make_unique<ControllerShard>(context, std::move(options));
   });
 }

@@ -194,7 +194,9 @@ Json describe_cluster(const ClusterHealth& cluster) {
       {"health", format_health(cluster.health)},
       {"problems", problems},
       {"controller", cluster.controller_name ? Json(*cluster.controller_name) : Json()},
-      {"volume_count", cluster.volumes.size()},
+      {"volume_count", std::ranges::count_if(
+                           cluster.volumes,
+                           [](const VolumeReport& volume) { return !volume.record.is_retired(); })},
       {"attached_volume_count", std::ranges::count_if(cluster.volumes,
                                                       [](const VolumeReport& volume) {
                                                         return volume.record.is_attached();
@@ -261,6 +263,9 @@ Json describe_volume_settings(const VolumeRecord& record) {
       {"stripe_width", record.stripe_width},
       {"column_count", record.columns.size()},
       {"flush_mode", format_flush_mode(record.flush_mode)},
+      {"parent", record.origin
+                     ? Json(record.origin->volume_name + "@" + record.origin->snapshot_name)
+                     : Json()},
       {"iops_limit", record.rate_limits.requests.sustained_rate},
       {"iops_burst", record.rate_limits.requests.burst_rate},
       {"bandwidth_limit", record.rate_limits.bytes.sustained_rate},
@@ -296,7 +301,9 @@ Task<Result<Json>> report_volumes(ClusterClient& client) {
   FIRN_CO_RETURN_IF_ERROR(cluster);
   Json list = Json::array();
   for (const VolumeReport& volume : cluster->volumes) {
-    list.push_back(describe_volume(volume, /*has_metadata=*/true));
+    if (!volume.record.is_retired()) {
+      list.push_back(describe_volume(volume, /*has_metadata=*/true));
+    }
   }
   co_return list;
 }

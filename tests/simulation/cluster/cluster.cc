@@ -145,6 +145,7 @@ Task<> Cluster::run_controller(Node& node) {
   options.credentials = node.credentials;
   options.listen_address = node.get_address();
   options.undurable_bytes_max = options_.volume.undurable_bytes_max;
+  options.volume = options_.volume;
   auto& controller = node.process.create_object<Controller>(
       node.process, node.process.get_metadata_store(), options);
   node.start_result = co_await controller.start();

@@ -1,0 +1,237 @@
+#include "agent/snapshot_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+constexpr uint32_t kConnectionCountMax = 64;
+constexpr size_t kAttachmentCountMax = 128;
+// A reply ends after the slice in which it reaches this count. A slice adds at most 131,072.
+constexpr size_t kChangedRangeCountMax = 256 * 1024;
+constexpr uint64_t kComparedBytesPerSlice = 64 * kMiB;
+constexpr Duration kRetryInterval = 1s;
+// A client that has just exited may not have been noticed yet.
+constexpr Duration kDisconnectTimeout = 300ms;
+
+}  // namespace
+
+void SnapshotService::add_handlers(RpcServer& server) {
+  const auto handler = [this](auto request) { return handle_request(std::move(request)); };
+  server.add_handler<ChangeSnapshotsRequest>(handler);
+  server.add_handler<ListSnapshotsRequest>(handler);
+  server.add_handler<ListChangedRangesRequest>(handler);
+  server.add_handler<AttachSnapshotRequest>(handler);
+  server.add_handler<DetachSnapshotRequest>(handler);
+}
+
+Task<Result<SnapshotState>> SnapshotService::handle_request(ChangeSnapshotsRequest request) {
+  const auto attachment = attachments_.find_attachment(request.volume_name, std::nullopt);
+  if (!attachment) {
+    co_return make_error(ErrorCode::Unavailable, "{}", attachment.error().message);
+  }
+  Volume& volume = (*attachment)->get_volume();
+  if (volume.get_id() != request.volume_id ||
+      volume.get_status().generation < request.generation_min) {
+    co_return make_error(ErrorCode::Unavailable, "the attachment of volume {} is being replaced",
+                         request.volume_name);
+  }
+  co_return co_await volume.change_snapshots(std::move(request.change));
+}
+
+Task<Result<VolumeRecord>> SnapshotService::get_ready_volume(std::string name) {
+  FIRN_CO_RETURN_IF_ERROR(validate_name("volume", name));
+  Result<VolumeRecord> record = co_await get_volume(environment_.metadata, name);
+  if (record && record->lifecycle != VolumeLifecycle::Ready) {
+    co_return make_error(ErrorCode::Conflict, "volume {} is being created or deleted", name);
+  }
+  co_return record;
+}
+
+Task<Result<ListSnapshotsRequest::Reply>> SnapshotService::handle_request(
+    ListSnapshotsRequest request) {
+  const Result<VolumeRecord> record = co_await get_ready_volume(request.volume_name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  SnapshotReader reader(environment_, *record);
+  const Result<void> opened = co_await reader.open();
+  FIRN_CO_RETURN_IF_ERROR(opened);
+  if (request.measure_usage) {
+    co_return co_await reader.measure_usage();
+  }
+  co_return ListSnapshotsRequest::Reply{reader.list_snapshots()};
+}
+
+Task<Result<ListChangedRangesRequest::Reply>> SnapshotService::handle_request(
+    ListChangedRangesRequest request) {
+  FIRN_CO_RETURN_IF_ERROR(validate_name("snapshot", request.base_snapshot_name));
+  const Result<VolumeRecord> record = co_await get_ready_volume(request.volume_name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  const auto opened = co_await SnapshotDevice::open(environment_, *record, request.snapshot_name,
+                                                    request.base_snapshot_name);
+  FIRN_CO_RETURN_IF_ERROR(opened);
+  SnapshotDevice& device = **opened;
+  ListChangedRangesRequest::Reply reply{device.get_snapshot(), *device.get_base()};
+  for (uint64_t offset = request.offset; offset < device.get_size();) {
+    if (reply.ranges.size() >= kChangedRangeCountMax) {
+      reply.next_offset = offset;
+      break;
+    }
+    const uint64_t size = std::min(kComparedBytesPerSlice, device.get_size() - offset);
+    const auto ranges = co_await device.list_changed_ranges(offset, size);
+    FIRN_CO_RETURN_IF_ERROR(ranges);
+    for (const ChangedRange& range : *ranges) {
+      append_changed_range(reply.ranges, range);
+    }
+    offset += size;
+  }
+  co_return reply;
+}
+
+Task<Result<AttachVolumeRequest::Reply>> SnapshotService::handle_request(
+    AttachSnapshotRequest request) {
+  if (request.max_connections == 0 || request.max_connections > kConnectionCountMax) {
+    co_return make_error(ErrorCode::InvalidArgument, "max_connections={} is not between 1 and {}",
+                         request.max_connections, kConnectionCountMax);
+  }
+  const TimePoint start_time = environment_.runtime.get_time();
+  const Result<VolumeRecord> volume = co_await get_ready_volume(request.volume_name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  auto device = co_await SnapshotDevice::open(environment_, *volume, request.snapshot_name,
+                                              request.base_snapshot_name);
+  FIRN_CO_RETURN_IF_ERROR(device);
+  const std::optional<SnapshotInfo>& base = (*device)->get_base();
+  const SnapshotAttachmentRecord requested{
+      std::max<uint64_t>(environment_.runtime.generate_random(), 1),
+      options_.name,
+      (*device)->get_snapshot().id,
+      request.snapshot_name,
+      base ? base->id : 0,
+      request.max_connections};
+  SnapshotAttachmentRecord attachment;
+  const auto add_attachment = [&](VolumeRecord& record) -> Result<void> {
+    if (record.id != volume->id || record.lifecycle != VolumeLifecycle::Ready) {
+      return make_error(ErrorCode::Conflict, "volume {} was deleted meanwhile", record.name);
+    }
+    std::vector<SnapshotAttachmentRecord>& attachments = record.snapshot_attachments;
+    const auto existing = std::ranges::find_if(attachments, [&](const auto& other) {
+      return other.agent_name == requested.agent_name &&
+             other.snapshot_id == requested.snapshot_id &&
+             other.base_snapshot_id == requested.base_snapshot_id;
+    });
+    if (existing == attachments.end() && attachments.size() >= kAttachmentCountMax) {
+      return make_error(ErrorCode::Conflict,
+                        "volume {} has {} read-only attachments, which is the limit; detach one, "
+                        "or use clones",
+                        record.name, attachments.size());
+    }
+    attachment = existing == attachments.end() ? attachments.emplace_back(requested) : *existing;
+    return {};
+  };
+  const Semaphore::Permit permit = co_await export_mutex_.acquire();
+  const auto updated = co_await update_volume(environment_.metadata, volume->name, add_attachment);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  if (attachment.max_connections != request.max_connections) {
+    co_return make_error(
+        ErrorCode::Conflict,
+        "snapshot {}@{} is already attached with max_connections={}; detach it to change that",
+        volume->name, request.snapshot_name, attachment.max_connections);
+  }
+  auto reply = serve_snapshot(volume->name, attachment, std::move(*device));
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  reply->generation = updated->generation;
+  reply->recovery_seconds = to_seconds(environment_.runtime.get_time() - start_time);
+  co_return reply;
+}
+
+// Keeps the existing export, if there is one.
+Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
+    const std::string& volume_name, const SnapshotAttachmentRecord& attachment,
+    std::unique_ptr<SnapshotDevice> device) {
+  const std::string id = format_id(attachment.id);
+  const AttachVolumeRequest::Reply reply{
+      .socket_path = fmt::format("{}/{}.sock", options_.socket_directory, id),
+      .export_name = fmt::format("{}-{}-{}", volume_name, attachment.snapshot_name, id),
+      .attachment_id = attachment.id};
+  if (!exports_.contains(attachment.id)) {
+    auto server = std::make_unique<NbdServer>(
+        environment_.runtime, *device,
+        NbdExportOptions{reply.socket_path, reply.export_name, attachment.max_connections});
+    FIRN_RETURN_IF_ERROR(server->listen());
+    exports_.emplace(attachment.id, Export{std::move(device), std::move(server)});
+    spdlog::info("volume {}: serving snapshot {} as attachment {}", volume_name,
+                 attachment.snapshot_name, id);
+  }
+  return reply;
+}
+
+Task<Result<EmptyReply>> SnapshotService::handle_request(DetachSnapshotRequest request) {
+  Runtime& runtime = environment_.runtime;
+  const Semaphore::Permit permit = co_await export_mutex_.acquire();
+  const auto served = exports_.find(request.attachment_id);
+  for (const TimePoint deadline = runtime.get_time() + kDisconnectTimeout;
+       !request.force && served != exports_.end() &&
+       served->second.server->get_connection_count() > 0;) {
+    if (runtime.get_time() >= deadline) {
+      co_return make_error(
+          ErrorCode::Conflict,
+          "the snapshot has {} connected client(s); disconnect them or use --force",
+          served->second.server->get_connection_count());
+    }
+    co_await runtime.sleep_for(kDisconnectTimeout / 30);
+  }
+  exports_.erase(request.attachment_id);
+  const Result<void> removed = co_await remove_snapshot_attachment(
+      environment_.metadata, request.volume_name, request.attachment_id);
+  FIRN_CO_RETURN_IF_ERROR(removed);
+  co_return EmptyReply{};
+}
+
+void SnapshotService::resume_attachments(const VolumeRecord& record) {
+  for (const SnapshotAttachmentRecord& attachment : record.snapshot_attachments) {
+    if (attachment.agent_name == options_.name &&
+        get_shard_index(record.name, options_.shard_addresses.size()) == options_.shard_index) {
+      tasks_.spawn(resume_attachment(record.name, attachment.id));
+    }
+  }
+}
+
+Task<> SnapshotService::resume_attachment(std::string volume_name, AttachmentId attachment_id) {
+  std::unique_ptr<SnapshotDevice> device;
+  // Returns true when nothing remains to be done.
+  const auto advance = [&]() -> Task<Result<bool>> {
+    Semaphore::Permit permit = co_await export_mutex_.acquire();
+    const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, volume_name);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    const auto attachment = std::ranges::find(record->snapshot_attachments, attachment_id,
+                                              &SnapshotAttachmentRecord::id);
+    if (attachment == record->snapshot_attachments.end()) {
+      co_return true;
+    }
+    if (device) {
+      FIRN_CO_RETURN_IF_ERROR(serve_snapshot(volume_name, *attachment, std::move(device)));
+      co_return true;
+    }
+    // Opening may wait for disks, and the attachment may be detached meanwhile.
+    permit = {};
+    const SnapshotSelection selection{attachment->snapshot_id, attachment->base_snapshot_id};
+    auto opened = co_await SnapshotDevice::open(environment_, *record, selection);
+    FIRN_CO_RETURN_IF_ERROR(opened);
+    device = std::move(*opened);
+    co_return false;
+  };
+  for (Result<bool> finished = false; !finished.value_or(false);) {
+    finished = co_await advance();
+    if (!finished) {
+      spdlog::warn("volume {}: cannot resume read-only attachment {}: {}", volume_name,
+                   format_id(attachment_id), finished.error().message);
+      if (finished.error().code == ErrorCode::NotFound) {
+        co_return;
+      }
+      co_await environment_.runtime.sleep_for(kRetryInterval);
+    }
+  }
+}
+
+}  // namespace firn

@@ -1,0 +1,279 @@
+// `firn snapshot`, `firn volume clone` and `firn volume flatten`.
+#include "cli/commands/snapshot_commands.h"
+
+#include <absl/time/time.h>
+
+#include <CLI/CLI.hpp>
+
+#include "base/quantities.h"
+#include "cli/commands/cluster_action.h"
+#include "cli/operations/reports.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kFlattenPollInterval = 100ms;
+constexpr Duration kProgressInterval = 2s;
+constexpr Duration kAgentStartTimeout = 3s;
+
+// Each subcommand uses some of these.
+struct SnapshotArguments {
+  std::string name;
+  std::string clone_name;
+  uint32_t stripe_width = 0;
+  bool brief = false;
+  bool assume_yes = false;
+};
+
+using CommandTask = Task<Result<CommandOutput>>;
+
+std::string format_creation_time(const SnapshotInfo& snapshot) {
+  return absl::FormatTime(
+      "%Y-%m-%dT%H:%M:%SZ",
+      absl::FromUnixSeconds(static_cast<int64_t>(snapshot.created_unix_seconds)),
+      absl::UTCTimeZone());
+}
+
+Json describe_snapshot(const std::string& volume_name, const SnapshotInfo& snapshot) {
+  return {{"name", snapshot.name},
+          {"volume", volume_name},
+          {"id", format_id(snapshot.id)},
+          {"size_bytes", snapshot.size_bytes},
+          {"created", format_creation_time(snapshot)},
+          {"clone_count", snapshot.clone_count}};
+}
+
+struct FoundSnapshot {
+  SnapshotName name;
+  VolumeRecord volume;
+  SnapshotInfo snapshot;
+};
+
+Task<Result<FoundSnapshot>> resolve_snapshot(ClusterClient& client, std::string text) {
+  const Result<SnapshotName> name = parse_snapshot_name(text);
+  FIRN_CO_RETURN_IF_ERROR(name);
+  const auto volume = co_await get_volume(*client.metadata, name->volume_name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  const auto snapshot = co_await find_snapshot(client, *name);
+  FIRN_CO_RETURN_IF_ERROR(snapshot);
+  co_return FoundSnapshot{*name, *volume, *snapshot};
+}
+
+CommandTask run_create(ClusterClient& client, const SnapshotArguments& arguments) {
+  const Result<SnapshotName> name = parse_snapshot_name(arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(name);
+  const auto snapshot = co_await create_snapshot(client, *name);
+  FIRN_CO_RETURN_IF_ERROR(snapshot);
+  const Json document = describe_snapshot(name->volume_name, *snapshot);
+  co_return CommandOutput{document, format_fields(document)};
+}
+
+CommandTask run_list(ClusterClient& client, const SnapshotArguments& arguments) {
+  const auto volume = co_await get_volume(*client.metadata, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  const auto list = co_await list_snapshots(client, arguments.name, !arguments.brief);
+  FIRN_CO_RETURN_IF_ERROR(list);
+  Json rows = Json::array();
+  for (size_t index = 0; index < list->snapshots.size(); ++index) {
+    Json row = describe_snapshot(arguments.name, list->snapshots[index]);
+    const bool has_usage = index < list->usages.size();
+    row["used_bytes"] = has_usage ? Json(list->usages[index].used_bytes) : Json();
+    row["referenced_bytes"] = has_usage ? Json(list->usages[index].referenced_bytes) : Json();
+    row["agents"] = Json::array();
+    for (const SnapshotAttachmentRecord& attachment : volume->snapshot_attachments) {
+      if (attachment.snapshot_id == list->snapshots[index].id) {
+        row["agents"].push_back(attachment.agent_name);
+      }
+    }
+    rows.push_back(std::move(row));
+  }
+  co_return CommandOutput{rows, format_table(rows, {"name", "created", "size_bytes", "used_bytes",
+                                                    "referenced_bytes", "clone_count", "agents"})};
+}
+
+CommandTask run_delete(ClusterClient& client, const SnapshotArguments& arguments) {
+  const auto found = co_await resolve_snapshot(client, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(found);
+  const SnapshotInfo& snapshot = found->snapshot;
+  FIRN_CO_RETURN_IF_ERROR(
+      confirm_action(fmt::format("This permanently destroys snapshot '{}' of {}.{}",
+                                 found->name.format(), format_creation_time(snapshot),
+                                 snapshot.clone_count == 0 ? "" : " Its clones keep their data."),
+                     arguments.assume_yes));
+  const SnapshotChange change{SnapshotAction::Delete, snapshot.id, snapshot.name};
+  const auto state = co_await change_snapshots(client, found->volume, change);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return CommandOutput{
+      {{"name", snapshot.name}, {"volume", found->volume.name}, {"deleted", true}},
+      fmt::format("Deleted snapshot '{}'. Its space is freed in the background.\n",
+                  found->name.format())};
+}
+
+CommandTask run_rollback(ClusterClient& client, const SnapshotArguments& arguments) {
+  const auto found = co_await resolve_snapshot(client, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(found);
+  const auto& [name, volume, snapshot] = *found;
+  // The controller refuses an attached volume, so there is nothing to confirm.
+  if (!volume.attachment) {
+    FIRN_CO_RETURN_IF_ERROR(confirm_action(
+        fmt::format("This permanently destroys the current content of volume '{}', and replaces it "
+                    "with that of {}. All snapshots remain.",
+                    volume.name, format_creation_time(snapshot)),
+        arguments.assume_yes));
+  }
+  const SnapshotChange change{.action = SnapshotAction::Rollback,
+                              .snapshot_id = snapshot.id,
+                              .snapshot_name = snapshot.name,
+                              .last_attachment_id = volume.get_last_attachment_id()};
+  const auto state = co_await change_snapshots(client, volume, change);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  CommandOutput output{
+      {{"name", snapshot.name},
+       {"volume", volume.name},
+       {"size_bytes", volume.size_bytes},
+       {"rolled_back", true}},
+      fmt::format("Rolled volume '{}' back to '{}'.\n", volume.name, snapshot.name)};
+  if (volume.size_bytes > snapshot.size_bytes) {
+    output.text += fmt::format("It keeps its size of {}, and reads as zeros from {} on.\n",
+                               format_size(volume.size_bytes), format_size(snapshot.size_bytes));
+  }
+  co_return output;
+}
+
+CommandTask run_clone(ClusterClient& client, const SnapshotArguments& arguments) {
+  FIRN_CO_RETURN_IF_ERROR(validate_name("volume", arguments.clone_name));
+  const auto found = co_await resolve_snapshot(client, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(found);
+  const auto& [name, volume, snapshot] = *found;
+  CreateVolumeRequest request{arguments.clone_name, snapshot.size_bytes, arguments.stripe_width,
+                              volume.flush_mode};
+  request.origin = {volume.id, volume.name, snapshot.id, snapshot.name};
+  const auto reply = co_await call_controller(client, request);
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  const auto record = co_await get_volume(*client.metadata, arguments.clone_name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  const Json document = describe_volume_settings(*record);
+  co_return CommandOutput{document, format_fields(document)};
+}
+
+CommandTask run_flatten(ClusterClient& client, const SnapshotArguments& arguments) {
+  Runtime& runtime = *client.runtime;
+  const auto volume = co_await get_volume(*client.metadata, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  SnapshotChange change{SnapshotAction::Flatten};
+  Result<SnapshotState> state = SnapshotState();
+  for (TimePoint progress_time = runtime.get_time() + kProgressInterval; volume->origin;) {
+    state = co_await change_snapshots(client, *volume, change);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    if (!state->has_ancestors || (!state->flattening && !state->reclaiming)) {
+      break;
+    }
+    if (change.action == SnapshotAction::GetState && !state->sweep_error.empty()) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "{}; volume '{}' is unharmed, and flattening continues in the "
+                           "background once the cause is removed",
+                           state->sweep_error, volume->name);
+    }
+    if (runtime.get_time() >= progress_time) {
+      progress_time += kProgressInterval;
+      fmt::print(stderr, "{} remain to be copied\n", format_size(state->inherited_bytes));
+    }
+    change.action = SnapshotAction::GetState;
+    co_await runtime.sleep_for(kFlattenPollInterval);
+  }
+  CommandOutput output{
+      {{"name", volume->name}, {"flattened", true}, {"holds_parent", state->has_ancestors}},
+      fmt::format("Volume '{}' holds all of its data itself.\n", volume->name)};
+  if (state->has_ancestors) {
+    output.text += "Its parent's data is kept until its own clones are flattened or deleted.\n";
+  }
+  co_return output;
+}
+
+}  // namespace
+
+Task<Result<AttachVolumeRequest::Reply>> attach_snapshot(ClusterClient& client, std::string name,
+                                                         std::string base_name,
+                                                         std::string agent_name,
+                                                         uint32_t max_connections) {
+  const Result<SnapshotName> parsed = parse_snapshot_name(name);
+  FIRN_CO_RETURN_IF_ERROR(parsed);
+  if (base_name.starts_with(parsed->volume_name + "@")) {
+    base_name.erase(0, parsed->volume_name.size() + 1);
+  }
+  const AttachSnapshotRequest request{parsed->volume_name, parsed->snapshot_name, base_name,
+                                      max_connections};
+  const auto attempt = [&] { return call_agent(client, agent_name, request.volume_name, request); };
+  co_return co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
+}
+
+Task<Result<CommandOutput>> detach_snapshot(ClusterClient& client, std::string name,
+                                            std::string agent_name,
+                                            std::optional<AttachmentId> attachment_id, bool force) {
+  const Result<SnapshotName> parsed = parse_snapshot_name(name);
+  FIRN_CO_RETURN_IF_ERROR(parsed);
+  const auto volume = co_await get_volume(*client.metadata, parsed->volume_name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  size_t detached_count = 0;
+  for (const SnapshotAttachmentRecord& attachment : volume->snapshot_attachments) {
+    if (attachment.snapshot_name != parsed->snapshot_name ||
+        attachment_id.value_or(attachment.id) != attachment.id ||
+        (!agent_name.empty() && attachment.agent_name != agent_name)) {
+      continue;
+    }
+    const DetachSnapshotRequest request{volume->name, attachment.id, force};
+    const auto reply = co_await call_agent(client, attachment.agent_name, volume->name, request);
+    if (!reply && !force) {
+      co_return make_error(
+          reply.error().code, "{}{}", reply.error().message,
+          is_transient(reply.error()) ? "; use --force if that agent is gone" : "");
+    }
+    if (!reply) {
+      const Result<void> removed =
+          co_await remove_snapshot_attachment(*client.metadata, volume->name, attachment.id);
+      FIRN_CO_RETURN_IF_ERROR(removed);
+    }
+    ++detached_count;
+  }
+  co_return CommandOutput{
+      {{"name", name}, {"state", "detached"}, {"detached_count", detached_count}},
+      detached_count == 0 ? fmt::format("Snapshot '{}' was not attached.\n", name)
+                          : fmt::format("Detached snapshot '{}'.\n", name)};
+}
+
+void add_snapshot_commands(CLI::App& app, CommandContext& context) {
+  CLI::App& snapshots = add_command_group(app, "snapshot", "Keep and restore states of volumes");
+  CLI::App& volumes = *app.get_subcommand("volume");
+  const auto arguments = std::make_shared<SnapshotArguments>();
+  const auto add_command = [&](CLI::App& group, const char* name, const char* operand,
+                               const char* description, auto action) {
+    CLI::App* command = group.add_subcommand(name, description);
+    const bool is_snapshot = std::string_view(operand) == "SNAPSHOT";
+    command
+        ->add_option(operand, arguments->name, is_snapshot ? "VOLUME@NAME" : "Name of the volume")
+        ->required();
+    set_cluster_action(*command, context, arguments, action);
+    return command;
+  };
+  const auto add_confirmation = [&](CLI::App* command) {
+    command->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+  };
+
+  add_command(snapshots, "create", "SNAPSHOT", "Save every acknowledged write as a snapshot",
+              run_create);
+  add_command(snapshots, "list", "VOLUME", "List the snapshots of a volume, oldest first", run_list)
+      ->add_flag("--brief", arguments->brief, "Do not measure the space that they use");
+  add_confirmation(add_command(snapshots, "delete", "SNAPSHOT", "Destroy a snapshot", run_delete));
+  add_confirmation(add_command(snapshots, "rollback", "SNAPSHOT",
+                               "Replace the content of a detached volume", run_rollback));
+
+  CLI::App* command =
+      add_command(volumes, "clone", "SNAPSHOT", "Create a thin volume from a snapshot", run_clone);
+  command->add_option("NEW", arguments->clone_name, "Name of the new volume")->required();
+  command->add_option("--stripe-width", arguments->stripe_width, "Disks (default: up to 128)")
+      ->check(CLI::Range(1, 65535));
+  add_command(volumes, "flatten", "NAME", "Copy the data that a clone inherits, also while in use",
+              run_flatten);
+}
+
+}  // namespace firn

@@ -1,0 +1,113 @@
+#include "volume/detached_volume.h"
+
+#include <algorithm>
+
+#include "volume/checkpoint_loader.h"
+#include "volume/cleaner.h"
+#include "volume/recovery.h"
+
+namespace firn {
+namespace {
+
+constexpr uint64_t kMapMemoryBytesMax = 256 * kMiB;
+constexpr Duration kSweepPollInterval = 20ms;
+
+}  // namespace
+
+DetachedVolume::DetachedVolume(VolumeEnvironment environment, const VolumeRecord& record)
+    : store_(environment, record), is_retired_(record.is_retired()) {
+  store_.map.set_memory_limit(kMapMemoryBytesMax);
+}
+
+Task<Result<void>> DetachedVolume::recover(SnapshotChange first_change) {
+  return run_recovery_step(store_, run_recovery(std::move(first_change)));
+}
+
+Task<Result<void>> DetachedVolume::run_recovery(SnapshotChange first_change) {
+  RecoveredState state;
+  if (is_retired_ || first_change.action == SnapshotAction::Rollback) {
+    const std::optional snapshot = is_retired_ ? std::nullopt : std::optional(first_change);
+    const Result<void> replaced = co_await replace_map(snapshot);
+    FIRN_CO_RETURN_IF_ERROR(replaced);
+  } else {
+    Result<RecoveredState> recovered = co_await recover_store(store_, RecoveryMode::Exact);
+    FIRN_CO_RETURN_IF_ERROR(recovered);
+    FIRN_CO_RETURN_IF_ERROR(recovered->replay.completeness);
+    state = std::move(*recovered);
+  }
+  monitor_.emplace(store_.environment, store_.columns);
+  const Result<void> rewritten = co_await rewrite_unreplicated_tail(store_, state.replay);
+  FIRN_CO_RETURN_IF_ERROR(rewritten);
+  // The next attach reports the same recovered epoch as if this writer had not existed.
+  log_.emplace(state.replay.cut);
+  checkpointer_.emplace(store_, *log_, state.attachment_id);
+  co_await checkpointer_->write_checkpoint();
+  snapshots_.emplace(store_, *log_, *checkpointer_);
+  co_return Result<void>{};
+}
+
+Task<Result<void>> DetachedVolume::replace_map(std::optional<SnapshotChange> snapshot) {
+  const Result<Root> root = co_await fence_columns(store_, RecoveryMode::Exact);
+  FIRN_CO_RETURN_IF_ERROR(root);
+  const Result<Directory> directory = co_await load_tables(store_, *root);
+  FIRN_CO_RETURN_IF_ERROR(directory);
+  SnapshotCatalog& catalog = store_.catalog;
+  if (!snapshot) {
+    catalog = {.clone_bases = catalog.clone_bases, .ancestors = catalog.ancestors};
+    catalog.sweep_due = true;
+    co_return Result<void>{};
+  }
+  const auto entry =
+      std::ranges::find(catalog.snapshots, snapshot->snapshot_id, &SnapshotEntry::id);
+  if (entry == catalog.snapshots.end()) {
+    co_return make_missing_snapshot_error(store_.name, snapshot->snapshot_name);
+  }
+  // Retained extents may hold data that only the replaced map referred to.
+  catalog.sweep_due = true;
+  const Result<Directory> map = co_await read_stored<Directory>(store_, entry->directory);
+  FIRN_CO_RETURN_IF_ERROR(map);
+  co_return store_.map.load_directory(*map);
+}
+
+Task<Result<SnapshotState>> DetachedVolume::apply_change(SnapshotChange change) {
+  const bool frees_space = change.action == SnapshotAction::GetState;
+  if (change.action == SnapshotAction::Rollback) {
+    change.action = SnapshotAction::GetState;
+  }
+  Result<SnapshotState> state = co_await snapshots_->apply_change(std::move(change));
+  FIRN_CO_RETURN_IF_ERROR(state);
+  is_space_freed_ &= !state->reclaiming;
+  if (frees_space && !is_space_freed_ && freeing_.empty()) {
+    snapshots_->get_sweeper().start();
+    freeing_.spawn(free_space());
+  }
+  state->reclaiming = !is_space_freed_;
+  co_return state;
+}
+
+// Does what the maintenance of an idle attachment would do.
+Task<> DetachedVolume::free_space() {
+  Runtime& runtime = store_.environment.runtime;
+  const VolumeOptions& options = store_.environment.options;
+  const ExtentTable& extents = store_.extents;
+  WorkPacer pacer(runtime, options.maintenance_slice, [] { return WorkPace::Unpaced; });
+  co_await store_.pager.load_pages(store_.map.get_unsettled_pages(), pacer);
+  Cleaner cleaner(store_, *log_);
+  for (uint64_t previous_bytes = std::numeric_limits<uint64_t>::max();;) {
+    do {
+      co_await runtime.sleep_for(kSweepPollInterval);
+    } while (snapshots_->get_sweeper().has_work());
+    co_await checkpointer_->write_checkpoint();
+    const uint64_t used_bytes = extents.get_cleanable_bytes();
+    const auto target_bytes = static_cast<uint64_t>(
+        options.idle_space_ratio * static_cast<double>(store_.get_movable_live_bytes()));
+    if (used_bytes <= target_bytes || used_bytes >= std::exchange(previous_bytes, used_bytes)) {
+      break;
+    }
+    co_await cleaner.run_pass(used_bytes - target_bytes, CleaningPolicy::Greedy);
+  }
+  co_await checkpointer_->wait_for_manifests();
+  is_space_freed_ = true;
+}
+
+}  // namespace firn

@@ -1,0 +1,47 @@
+// The writer of a volume without an attachment. It changes snapshots and frees space, but serves no
+// I/O, and so needs neither a write buffer nor a lease wait.
+#pragma once
+
+#include <optional>
+
+#include "volume/column_monitor.h"
+#include "volume/snapshot_manager.h"
+
+namespace firn {
+
+// Destroying a DetachedVolume is equivalent to a crash.
+class DetachedVolume {
+ public:
+  // `record` carries the generation that this writer owns.
+  DetachedVolume(VolumeEnvironment environment, const VolumeRecord& record);
+
+  // Commits a root of this generation. If `first_change` is a rollback, that root has the
+  // snapshot's map. The root of a retired volume has only what its clones need.
+  Task<Result<void>> recover(SnapshotChange first_change);
+  // See SnapshotManager. A rollback must have been passed to recover(). SnapshotAction::GetState
+  // also starts to free space.
+  Task<Result<SnapshotState>> apply_change(SnapshotChange change);
+
+  Generation get_generation() const { return store_.columns.get_generation(); }
+  const Result<void>& get_failure() const { return store_.columns.get_failure(); }
+  void fail(Error error) { store_.columns.fail(std::move(error)); }
+  uint64_t get_live_bytes() const { return store_.map.get_live_bytes(); }
+  uint64_t get_stored_bytes() const { return store_.extents.get_stored_bytes(); }
+
+ private:
+  Task<Result<void>> run_recovery(SnapshotChange first_change);
+  // Loads the latest checkpoint with the map of `snapshot`, or with none, and ignores the log.
+  Task<Result<void>> replace_map(std::optional<SnapshotChange> snapshot);
+  Task<> free_space();
+
+  VolumeStore store_;
+  bool is_retired_;
+  bool is_space_freed_ = false;
+  std::optional<ColumnMonitor> monitor_;
+  std::optional<LogView> log_;
+  std::optional<Checkpointer> checkpointer_;
+  std::optional<SnapshotManager> snapshots_;
+  TaskScope freeing_;
+};
+
+}  // namespace firn

@@ -1,0 +1,56 @@
+// Finds the stored bytes that the maps of a volume refer to, each of them once.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "volume/snapshot_history.h"
+
+namespace firn {
+
+// The union of the versions of one page. A stored sector belongs to one sector of the volume for
+// good, so the unions of different pages are disjoint.
+class PageReferences {
+ public:
+  // Returns the parts of `fragments` that no earlier version had. The first and the previous
+  // version must still exist.
+  std::vector<Fragment> add_version(std::span<const Fragment> fragments);
+  // The time that add_version() takes per fragment.
+  static constexpr Duration kFragmentCost = 20ns;
+
+ private:
+  void add_unseen_parts(Fragment fragment, std::vector<Fragment>& output);
+
+  size_t version_count_ = 0;
+  std::span<const Fragment> first_;
+  std::span<const Fragment> previous_;
+  // Of the later versions, whose data a rollback may bring back. By extent index and end offset.
+  std::map<std::pair<uint32_t, uint32_t>, Fragment> seen_;
+};
+
+struct ExtentReferences {
+  // What snapshots and the current map refer to, and a sweep would copy.
+  uint32_t byte_count = 0;
+  uint32_t range_count = 0;
+  bool by_snapshot = false;  // Or by a clone base.
+  bool by_clone_base = false;
+};
+
+// Reads the directories of `snapshots` into the empty `history`.
+Task<Result<void>> load_snapshot_maps(MapHistory& history, std::vector<SnapshotEntry> snapshots);
+
+// Receives the mapped parts of one page. `is_current` means that no snapshot has them.
+using ReferenceVisitor =
+    std::function<Task<>(uint32_t page_index, std::span<const Fragment> parts, bool is_current)>;
+Task<Result<void>> visit_references(VolumeStore& store, MapHistory& history,
+                                    bool include_current_map, WorkPacer& pacer,
+                                    ReferenceVisitor visit);
+
+// Returns, by extent index, what `catalog` and the current map refer to: data, pages and
+// directories. The caller keeps the extents of `catalog` from being deleted.
+Task<Result<std::vector<ExtentReferences>>> count_references(VolumeStore& store,
+                                                             SnapshotCatalog catalog,
+                                                             WorkPacer& pacer);
+
+}  // namespace firn
