@@ -117,25 +117,40 @@ void AttachmentHistory::record_successor_start(Duration time) {
   successor_start_time_ = std::min(time, successor_start_time_.value_or(time));
 }
 
-std::optional<size_t> AttachmentHistory::find_longest_prefix(const SectorImage& image) {
+std::vector<size_t> AttachmentHistory::compare_prefixes(const SectorImage& image) const {
   SectorImage state = base_image_;
   size_t mismatch_count = 0;
   for (size_t sector = 0; sector < state.size(); ++sector) {
     mismatch_count += state[sector] != image[sector];
   }
-  std::pair<size_t, size_t> closest{mismatch_count, 0};
-  for (size_t index = 0; index < records_.size(); ++index) {
-    const Record& record = records_[index];
+  std::vector<size_t> mismatch_counts{mismatch_count};
+  for (const Record& record : records_) {
     for (uint32_t offset = 0; offset < record.sector_count; ++offset) {
       const uint32_t sector = record.first_sector + offset;
       mismatch_count -= state[sector] != image[sector];
       state[sector] = record.tag;
       mismatch_count += state[sector] != image[sector];
     }
-    if (mismatch_count <= closest.first) {
-      closest = {mismatch_count, index + 1};
+    mismatch_counts.push_back(mismatch_count);
+  }
+  return mismatch_counts;
+}
+
+std::optional<size_t> AttachmentHistory::find_shortest_prefix(const SectorImage& image,
+                                                              size_t count_min) const {
+  const std::vector<size_t> mismatch_counts = compare_prefixes(image);
+  for (size_t count = count_min; count < mismatch_counts.size() && !base_image_.empty(); ++count) {
+    if (mismatch_counts[count] == 0) {
+      return count;
     }
   }
+  return std::nullopt;
+}
+
+std::optional<size_t> AttachmentHistory::find_longest_prefix(const SectorImage& image) {
+  const std::vector<size_t> mismatch_counts = compare_prefixes(image);
+  const auto least = std::min_element(mismatch_counts.rbegin(), mismatch_counts.rend());
+  const std::pair<size_t, size_t> closest{*least, mismatch_counts.rend() - least - 1};
   if (closest.first != 0) {
     report_.add_violation(
         "P1: the volume is no prefix of attachment={:x}: {} sectors differ from the closest "

@@ -72,6 +72,11 @@ class AttachmentHistory {
   void mark_migration_source() { is_migration_source_ = true; }
   std::optional<Duration> get_successor_start_time() const { return successor_start_time_; }
 
+  // Returns the length of the shortest prefix of at least `count_min` operations that gives
+  // `image`.
+  std::optional<size_t> find_shortest_prefix(const SectorImage& image, size_t count_min) const;
+  size_t get_saved_count() const { return saved_count_; }
+
   // A new connection of this attachment read `image`. Forgets the operations that it lacks.
   void check_reconnection(const SectorImage& image);
   // A later attachment read `image` before writing.
@@ -89,6 +94,8 @@ class AttachmentHistory {
     return successor_start_time_ && sent_time >= *successor_start_time_;
   }
   void advance_applied_count(size_t count);
+  // Returns, by prefix length, the number of sectors that differ from `image`.
+  std::vector<size_t> compare_prefixes(const SectorImage& image) const;
   std::optional<size_t> find_longest_prefix(const SectorImage& image);
   void check_saved_count();
   void check_loss_bounds();

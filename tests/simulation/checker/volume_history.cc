@@ -50,6 +50,51 @@ Generation VolumeHistory::record_handover(AttachmentHistory& source, AttachmentH
   return added.position->first;
 }
 
+bool VolumeHistory::has_replacement(Generation previous, Generation next) const {
+  return std::ranges::any_of(replacements_, [&](const Replacement& replacement) {
+    return previous <= replacement.generation && replacement.generation < next;
+  });
+}
+
+// The last confirmed one counts. An unconfirmed request may take effect even after that.
+bool VolumeHistory::check_replacements(Generation previous, Generation next,
+                                       const SectorImage& image) {
+  const Replacement* confirmed = nullptr;
+  for (const Replacement& replacement : replacements_) {
+    if (previous <= replacement.generation && replacement.generation < next) {
+      if (!replacement.is_confirmed && replacement.image == image) {
+        return true;
+      }
+      confirmed = replacement.is_confirmed ? &replacement : confirmed;
+    }
+  }
+  if (confirmed != nullptr && confirmed->image != image) {
+    report_.add_violation("snapshot: generation={} lacks the content of its rollback or origin",
+                          next);
+  }
+  return confirmed != nullptr;
+}
+
+bool VolumeHistory::is_later_state(const AttachmentHistory& attachment, size_t count_min,
+                                   const SectorImage& image) const {
+  std::optional<Generation> first_generation;
+  for (const auto& [generation, other] : attachments_) {
+    first_generation = &other == &attachment ? generation : first_generation;
+    if (first_generation &&
+        other.find_shortest_prefix(image, &other == &attachment ? count_min : 0)) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(replacements_,
+                             [&](const Replacement& replacement) {
+                               return replacement.generation >= first_generation &&
+                                      replacement.image == image;
+                             }) ||
+         std::ranges::any_of(incoming_attachments_, [&](const auto& entry) {
+           return entry.second.find_shortest_prefix(image, 0).has_value();
+         });
+}
+
 void VolumeHistory::check_image(AttachmentHistory& attachment, const SectorImage& image) {
   if (!attachment.get_base_image().empty()) {
     attachment.check_reconnection(image);
@@ -59,17 +104,25 @@ void VolumeHistory::check_image(AttachmentHistory& attachment, const SectorImage
   AttachmentHistory* predecessor = nullptr;
   AttachmentHistory* successor = nullptr;
   bool is_later = false;
+  Generation own_generation = 0;
+  Generation predecessor_generation = 0;
+  Generation successor_generation = 0;
   for (auto& [generation, other] : attachments_) {
     is_later |= &other == &attachment;
+    own_generation = &other == &attachment ? generation : own_generation;
     if (!other.get_base_image().empty() && successor == nullptr) {
       (is_later ? successor : predecessor) = &other;
+      (is_later ? successor_generation : predecessor_generation) = generation;
     }
   }
-  if (successor != nullptr) {
+  if (successor != nullptr && !has_replacement(own_generation, successor_generation)) {
     if (image != successor->get_base_image()) {
       report_.add_violation("P1: attachment={:x} served another prefix than its successor={:x}",
                             attachment.get_id(), successor->get_id());
     }
+  } else if (check_replacements(predecessor_generation, own_generation, image)) {
+    report_.increment_counter(predecessor != nullptr ? "snapshot.rollback_verified"
+                                                     : "snapshot.clone_verified");
   } else if (predecessor != nullptr) {
     predecessor->check_recovery(image);
   } else if (std::ranges::any_of(image, [](WriteTag tag) { return tag != 0; })) {

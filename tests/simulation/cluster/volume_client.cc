@@ -129,7 +129,7 @@ void VolumeClient::add_workload(Guest& guest) {
 VolumeRecord VolumeClient::read_record() const {
   const KeyValue entry = cluster_.get_world().get_metadata_service().get_value(
       get_record_key<VolumeRecord>(volume_.name));
-  return decode_record<VolumeRecord>(entry.value.value()).value();
+  return decode_optional_record<VolumeRecord>(entry).value().value_or(VolumeRecord());
 }
 
 Guest& VolumeClient::draw_guest() {

@@ -20,6 +20,7 @@ class VolumeClient {
   VolumeClient(Cluster& cluster, CreateVolumeRequest volume);
 
   const CreateVolumeRequest& get_volume() const { return volume_; }
+  VolumeHistory& get_history() { return history_; }
   // The guest of the attachment with the highest generation, or null.
   Guest* get_guest() const { return current_guest_; }
 
@@ -34,7 +35,7 @@ class VolumeClient {
   // Detaches the attachment of get_guest() by force.
   Task<Result<void>> detach_volume();
 
-  // Reads the metadata service directly.
+  // Reads the metadata service directly. The record of a deleted volume is empty.
   VolumeRecord read_record() const;
   // Returns one of the guests that have owned the volume.
   Guest& draw_guest();

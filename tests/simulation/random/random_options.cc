@@ -140,6 +140,17 @@ RandomOptions draw_options(World& world) {
   return options;
 }
 
+void enable_snapshots(RandomOptions& options) {
+  constexpr uint64_t kCopiesPerVolume = 12;
+  options.has_snapshots = true;
+  const uint64_t extent_bytes = uint64_t{options.cluster.server.extent_blocks} * kBlockBytes;
+  for (const CreateVolumeRequest& volume : options.volumes) {
+    options.cluster.disk_bytes +=
+        kCopiesPerVolume *
+        (2 * get_padding_factor(options.cluster.volume) * volume.size_bytes + 16 * extent_bytes);
+  }
+}
+
 std::string format_options(const RandomOptions& options) {
   const ClusterOptions& cluster = options.cluster;
   std::string text = fmt::format(

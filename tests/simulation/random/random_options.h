@@ -11,6 +11,7 @@ struct RandomOptions {
   WorkloadOptions workload;
   NetworkConditions network;
   Duration fault_duration{};
+  bool has_snapshots = false;
 };
 
 // Returns the stored bytes per payload byte of a full record, rounded down: 4 for a payload of
@@ -18,6 +19,8 @@ struct RandomOptions {
 uint64_t get_padding_factor(const VolumeOptions& options);
 // Sizes are small, so that a run of seconds reaches every limit.
 RandomOptions draw_options(World& world);
+// Also enlarges the disks, because only the filler volume may fill the cluster.
+void enable_snapshots(RandomOptions& options);
 std::string format_options(const RandomOptions& options);
 
 }  // namespace firn::sim

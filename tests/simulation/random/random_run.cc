@@ -6,6 +6,7 @@
 #include "simulation/random/metadata_observer.h"
 #include "simulation/random/random_options.h"
 #include "simulation/random/replica_invariant.h"
+#include "simulation/random/snapshot_workload.h"
 #include "simulation/sim/simulated_log.h"
 
 namespace firn::sim {
@@ -14,6 +15,7 @@ namespace {
 // For each step after the faults have stopped.
 constexpr Duration kLivenessTimeout = 90s;
 constexpr Duration kRunTimeout = 30min;
+constexpr uint64_t kSnapshotSeedInterval = 3;
 
 class RandomRun {
  public:
@@ -42,8 +44,14 @@ class RandomRun {
       tasks_.spawn(check_replica_invariant(cluster_, *damage_));
     }
     faults_.emplace(cluster_, volumes_, *damage_);
+    if (options_.has_snapshots) {
+      snapshots_.emplace(cluster_, volumes_, options_.workload);
+    }
     co_await cluster_.get_client().sleep_for(options_.fault_duration);
     faults_->stop();
+    if (snapshots_) {
+      co_await snapshots_->stop();
+    }
     co_await faults_->wait_for_requests();
     co_await verify_healing();
     co_await verify_server_loss();
@@ -103,6 +111,17 @@ class RandomRun {
       const auto attempt = [&] { return save_write(volume); };
       co_await require_success(volume.get_volume().name + " saves writes", attempt);
     }
+    if (snapshots_) {
+      for (VolumeClient* clone : snapshots_->list_clones()) {
+        clone->stop_workloads();
+        const auto attempt = [&] { return save_write(*clone); };
+        co_await require_success(clone->get_volume().name + " saves writes", attempt);
+      }
+      const auto delete_clones = [this] { return snapshots_->delete_abandoned_clones(); };
+      co_await require_success("abandoned clones are deleted", delete_clones);
+      const auto verify = [this] { return snapshots_->verify_snapshots(); };
+      co_await require_success("all snapshots are readable", verify);
+    }
   }
 
   // An idle volume keeps its live data at the idle ratio, and a few partly filled extents per
@@ -137,6 +156,14 @@ class RandomRun {
     co_await require_service();
     const auto audit = [this] { return audit_replicas(cluster_); };
     co_await require_success("all replicas are complete", audit);
+    if (snapshots_) {
+      // The others keep their snapshots for the loss of a server.
+      if (world_.draw_boolean(0.4)) {
+        co_return;
+      }
+      const auto delete_all = [this] { return snapshots_->delete_all(); };
+      co_await require_success("all snapshots and clones are deleted", delete_all);
+    }
     const auto space = [this] { return check_space(); };
     co_await require_success("idle volumes shrink", space);
   }
@@ -158,6 +185,7 @@ class RandomRun {
   std::deque<VolumeClient> volumes_;
   std::optional<DiskDamage> damage_;
   std::optional<FaultInjector> faults_;
+  std::optional<SnapshotWorkload> snapshots_;
   bool has_ended_ = false;
   TaskScope tasks_;
 };
@@ -167,7 +195,10 @@ class RandomRun {
 RunResult run_seed(uint64_t seed, spdlog::level::level_enum log_level) {
   World world(seed);
   const SimulatedLog log(world, log_level);
-  const RandomOptions options = draw_options(world);
+  RandomOptions options = draw_options(world);
+  if (seed % kSnapshotSeedInterval == 0) {
+    enable_snapshots(options);
+  }
   spdlog::info(format_options(options));
   world.get_network().get_conditions() = options.network;
   RandomRun run(world, options);

@@ -19,7 +19,7 @@
 namespace firn::sim {
 namespace {
 
-constexpr size_t kCounterCountMax = 192;
+constexpr size_t kCounterCountMax = 256;
 
 struct SharedCounter {
   std::array<char, 64> name;
