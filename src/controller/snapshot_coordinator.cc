@@ -246,15 +246,18 @@ Task<Result<SnapshotState>> SnapshotCoordinator::apply_locally(VolumeRecord reco
   }
   const Result<SnapshotState> state = co_await writer->apply_change(change);
   FIRN_CO_RETURN_IF_ERROR(state);
-  if (change.action == SnapshotAction::GetState && !state->reclaiming) {
-    const auto record_space = [&](VolumeRecord& current) -> Result<void> {
+  const bool is_rollback = change.action == SnapshotAction::Rollback;
+  if (is_rollback || (change.action == SnapshotAction::GetState && !state->reclaiming)) {
+    const auto record_content = [&](VolumeRecord& current) -> Result<void> {
       if (current.id == record.id && current.generation == writer->get_generation()) {
+        current.import = is_rollback ? std::nullopt : current.import;
         current.live_bytes = writer->get_live_bytes();
         current.stored_bytes = writer->get_stored_bytes();
       }
       return {};
     };
-    co_await update_volume(context_.metadata, record.name, record_space);
+    const auto updated = co_await update_volume(context_.metadata, record.name, record_content);
+    FIRN_CO_RETURN_IF_ERROR(updated);
   }
   co_return state;
 }
@@ -274,6 +277,12 @@ Task<Result<void>> SnapshotCoordinator::open_writer(VolumeWork& work, VolumeReco
       return make_error(ErrorCode::Unavailable, "volume '{}' was attached meanwhile", record.name);
     }
     ++current.generation;
+    // From here on the content may be that of no import, and none may continue on it.
+    if (change.action == SnapshotAction::Rollback && current.is_importing()) {
+      current.import = {.base_snapshot_id = std::numeric_limits<SnapshotId>::max()};
+    } else if (change.action == SnapshotAction::Rollback) {
+      current.import.reset();
+    }
     return {};
   };
   const auto claimed = co_await update_volume(context_.metadata, record.name, claim_generation);

@@ -11,6 +11,7 @@ from fault.history import sectors
 from fault.history.checker import Violation, check_history
 from fault.history.connection import RecordingConnection
 from fault.history.session import Request, Session, SessionLog, StatusSample, Sync, load_sessions
+from fault.history.snapshots import Replacement, Snapshot, SnapshotHistory
 from fault.history.workload import RequestGenerator, Workload
 from support.polling import wait_until
 
@@ -62,6 +63,36 @@ def writes():
 def test_accepts_every_prefix(writes, length):
     report = check_history([make_session(writes), make_recovery(writes[:length])])
     assert report.lost_write_count == 4 - length
+
+
+def check_snapshot(writes, snapshot_writes, recovered_writes):
+    """The command starts after the second write is acknowledged, and ends before the fourth."""
+    snapshot = Snapshot("snapshot", "first", 0.027, 0.037, make_image(snapshot_writes))
+    sessions = [make_session(writes, name="first"), make_recovery(recovered_writes)]
+    return check_history(sessions, snapshot_history=SnapshotHistory([snapshot]))
+
+
+@pytest.mark.parametrize("length", [2, 3])
+def test_accepts_snapshot_of_concurrent_prefix(writes, length):
+    assert check_snapshot(writes, writes[:length], writes[:length]).snapshot_count == 1
+
+
+@pytest.mark.parametrize("indexes", [[0], [0, 2], [0, 1, 2, 3]])
+def test_rejects_snapshot_that_is_stale_torn_or_too_new(writes, indexes):
+    with pytest.raises(Violation, match="snapshot equals no position"):
+        check_snapshot(writes, [writes[index] for index in indexes], writes)
+
+
+def test_rejects_recovery_below_snapshot(writes):
+    with pytest.raises(Violation, match="P2"):
+        check_snapshot(writes, writes[:3], writes[:2])
+
+
+def test_requires_the_content_of_a_rollback(writes):
+    history = SnapshotHistory(replacements=[Replacement(500, make_image(writes[1:2]))])
+    check_history([make_session(writes), make_recovery(writes[1:2])], snapshot_history=history)
+    with pytest.raises(Violation, match="differs from the snapshot"):
+        check_history([make_session(writes), make_recovery(writes)], snapshot_history=history)
 
 
 def test_rejects_dropped_write(writes):

@@ -12,6 +12,7 @@ import numpy as np
 
 from fault.history.sectors import expand_runs, format_write_id
 from fault.history.session import Request, Session
+from fault.history.snapshots import Replacement, Snapshot, SnapshotHistory
 from fault.history.timeline import Timeline
 
 UNDURABLE_BYTES_MAX = 256_000_000
@@ -41,14 +42,21 @@ class Report:
     status_sample_count: int = 0
     refused_request_count: int = 0
     stale_request_count: int = 0  # Issued to a writer after its successor had attached.
+    snapshot_count: int = 0
+    replacement_count: int = 0
     lost_write_count: int = 0
     lost_bytes_max: int = 0
     lost_seconds_max: float = 0.0
 
 
-def check_history(sessions: list[Session], clock_skew_seconds: float = 0.0) -> Report:
+def check_history(
+    sessions: list[Session],
+    clock_skew_seconds: float = 0.0,
+    snapshot_history: Optional[SnapshotHistory] = None,
+) -> Report:
     """Raises Violation. `clock_skew_seconds` bounds the difference between recorders' clocks."""
     report = Report()
+    snapshot_history = snapshot_history or SnapshotHistory()
     timeline: Optional[Timeline] = None
     attempts: list[Session] = []  # To attach after `timeline`, whether or not they succeeded.
     for session in sessions:
@@ -60,7 +68,15 @@ def check_history(sessions: list[Session], clock_skew_seconds: float = 0.0) -> R
             attempts.append(session)
         if session.image is None:
             continue
-        if timeline is None:
+        replacements = [
+            replacement for replacement in snapshot_history.replacements
+            if (timeline.session.attach_time if timeline else 0) < replacement.end_time
+            and replacement.end_time < session.attach_time
+        ]
+        if replacements:
+            _check_replacement(replacements[-1], session, report)
+            timeline = Timeline(session)
+        elif timeline is None:
             if expand_runs(session.image).any():
                 raise Violation("P4", session, "a new volume has sectors that are not zeros")
             timeline = Timeline(session)
@@ -71,12 +87,36 @@ def check_history(sessions: list[Session], clock_skew_seconds: float = 0.0) -> R
             _check_recovery(timeline, attempts, report)
             timeline = Timeline(session)
         attempts = []
+        for snapshot in snapshot_history.snapshots:
+            if snapshot.session_name == session.name:
+                _check_snapshot(timeline, snapshot, report)
         _check_reads(timeline, report)
         _check_refusals(session, report)
         _check_status_samples(timeline)
         _count_requests(session, report)
     _check_fencing(sessions, clock_skew_seconds, report)
     return report
+
+
+def _check_replacement(replacement: Replacement, session: Session, report: Report) -> None:
+    if session.image != replacement.image:
+        raise Violation("P1", session, "the volume differs from the snapshot that it started from")
+    report.replacement_count += 1
+
+
+def _check_snapshot(timeline: Timeline, snapshot: Snapshot, report: Report) -> None:
+    """A snapshot is a saved prefix with every write that was acknowledged before its command."""
+    counts = timeline.count_mismatches(expand_runs(snapshot.image))
+    first_position = timeline.get_acknowledged_position(snapshot.start_time)
+    last_position = timeline.get_issued_position(snapshot.end_time)
+    if 0 not in counts[first_position:last_position + 1]:
+        raise Violation(
+            "P1", timeline.session,
+            f"snapshot {snapshot.name} equals no position from {first_position} to "
+            f"{last_position}; position {np.argmin(counts)} differs in {min(counts)} sectors",
+        )
+    timeline.saved_position = max(timeline.saved_position, counts.index(0, first_position))
+    report.snapshot_count += 1
 
 
 def _find_prefixes(timeline: Timeline, session: Session) -> list[int]:
