@@ -81,7 +81,7 @@ Task<Result<void>> write_synthetic_map(ClusterClient& client, MapShape shape) {
   FIRN_CO_RETURN_IF_ERROR(buffer);
   std::filesystem::remove(buffer_path);
   LogWriter log(store, **buffer, {});
-  Checkpointer checkpointer(store, log, 0);
+  Checkpointer checkpointer(store, LogView(log), 0);
 
   MapGenerator generator(store, shape.fragment_sectors);
   for (uint64_t index = 0; index < generator.get_fragment_count(); ++index) {

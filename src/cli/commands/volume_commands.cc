@@ -117,7 +117,7 @@ CommandTask run_attach(ClusterClient& client, const VolumeArguments& arguments) 
   CommandOutput output = make_field_output(document);
   output.json["socket_path"] = reply->socket_path;
   output.json["export_name"] = reply->export_name;
-  const GuestDisk disk{reply->export_name, reply->socket_path};
+  const GuestDisk disk{reply->export_name, reply->socket_path, is_snapshot_name(arguments.name)};
   const auto qemu_arguments =
       format_qemu_arguments(disk, "firn-" + format_id(reply->attachment_id));
   output.json["qemu_arguments"] = qemu_arguments;

@@ -32,9 +32,10 @@ GuestDisk get_hook_disk(const std::string& volume_name) {
 std::vector<std::string> format_qemu_arguments(const GuestDisk& disk, std::string_view node_name) {
   return {"-blockdev",
           fmt::format("driver=nbd,node-name={},server.type=unix,server.path={},export={},"
-                      "reconnect-delay={},discard=unmap",
+                      "reconnect-delay={},{}",
                       node_name, escape_qemu_option(disk.socket_path),
-                      escape_qemu_option(disk.export_name), kReconnectDelaySeconds),
+                      escape_qemu_option(disk.export_name), kReconnectDelaySeconds,
+                      disk.read_only ? "read-only=on" : "discard=unmap"),
           "-device", fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop", node_name)};
 }
 
@@ -48,9 +49,10 @@ std::string format_libvirt_disk(const GuestDisk& disk, std::string_view target) 
       "    <reconnect delay='{}'/>\n"
       "  </source>\n"
       "  <target dev='{}' bus='virtio'/>\n"
-      "</disk>\n",
+      "{}</disk>\n",
       escape_xml_attribute(disk.export_name), escape_xml_attribute(disk.socket_path),
-      kReconnectDelaySeconds, escape_xml_attribute(target));
+      kReconnectDelaySeconds, escape_xml_attribute(target),
+      disk.read_only ? "  <readonly/>\n" : "");
 }
 
 std::string format_shell_words(const std::vector<std::string>& words) {

@@ -11,6 +11,7 @@ namespace firn {
 struct GuestDisk {
   std::string export_name;
   std::string socket_path;
+  bool read_only = false;
 };
 
 // Returns the endpoint that the libvirt hook provides while the domain runs.
