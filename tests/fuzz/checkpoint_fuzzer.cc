@@ -1,5 +1,5 @@
-// The structures of a checkpoint: root, directory, directory index and map page. Input: an
-// envelope, or the body of one, of any of them.
+// The structures of a checkpoint: root, directory, directory index, move list and map page. Input:
+// an envelope, or the body of one, of any of them.
 #include "format/directory.h"
 #include "fuzz/support/fuzzer.h"
 #include "fuzz/support/inputs.h"
@@ -32,7 +32,9 @@ bool decode_page(ByteSpan envelope) {
 bool run_input(ByteSpan input) {
   const std::array results{decode_as_envelope_and_body<Root>(input),
                            decode_as_envelope_and_body<Directory>(input),
-                           decode_as_envelope_and_body<DirectoryIndex>(input), decode_page(input),
+                           decode_as_envelope_and_body<DirectoryIndex>(input),
+                           decode_as_envelope_and_body<MoveList>(input),
+                           decode_page(input),
                            decode_page(seal_envelope(PageChunk::kFormat, input).get_span())};
   return std::ranges::count(results, true) != 0;
 }
@@ -43,10 +45,15 @@ std::vector<Buffer> generate_seeds() {
   const Buffer page = Buffer::allocate(PageChunk::kHeaderBytes + sizeof(fragments));
   encode_page_chunk(3, fragments, page.get_span());
   const StoredRange range{.extent_id = {1, 1}, .size = 100};
-  return {page, page.slice(kEnvelopeHeaderBytes),
+  return {page,
+          page.slice(kEnvelopeHeaderBytes),
           encode_value(Root{.tail_extent_counters = {1, 2}, .directory = range}),
           encode_value(Directory{{{.extent_id = {1, 1}}}, {{.page_index = 3}}}),
-          encode_value(DirectoryIndex{{range, range}})};
+          encode_value(DirectoryIndex{{range, range}}),
+          encode_value(Directory{.catalog = {{{.name = "snapshot", .directory = {range, 0, {{}}}}},
+                                             {{.clone_ids = {1}}},
+                                             {{1, "parent", 2}}}}),
+          encode_value(MoveList{{{.sector_count = 8}}, {0}})};
 }
 
 }  // namespace firn::fuzz

@@ -8,6 +8,7 @@
 #include "rpc/migration_messages.h"
 #include "rpc/peer_messages.h"
 #include "rpc/relay_messages.h"
+#include "rpc/snapshot_messages.h"
 #include "rpc/version_message.h"
 
 namespace firn::fuzz {
@@ -62,7 +63,9 @@ constexpr auto kMessageTypes = describe_methods<
     ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest, OpenIncomingRequest,
     ForwardReadRequest, GetCheckpointRootRequest, HandOverRequest, GetVolumeStatusRequest,
     SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest,
-    CreateVolumeRequest, DeleteVolumeRequest, ProbeControllerRequest, InjectFaultRequest>();
+    CreateVolumeRequest, DeleteVolumeRequest, ChangeSnapshotsRequest, ListSnapshotsRequest,
+    ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest, ProbeControllerRequest,
+    InjectFaultRequest>();
 
 }  // namespace
 

@@ -28,6 +28,9 @@ CHECKPOINTER = "src/volume/checkpointer.cc"
 MIGRATION = "src/agent/attachment_manager_migration.cc"
 OWNERSHIP = "src/agent/ownership.cc"
 LOG_REPLAY = "src/volume/log_replay.cc"
+COORDINATOR = "src/controller/snapshot_coordinator.cc"
+SNAPSHOT_READER = "src/volume/snapshot_reader.cc"
+SWEEPER = "src/volume/snapshot_sweeper.cc"
 
 MUTATIONS = (
     Mutation(
@@ -105,7 +108,13 @@ MUTATIONS = (
     Mutation(
         "delete_by_death_number",
         "An extent that dies while a checkpoint scans the table is left to the next root.",
-        (Substitution(CHECKPOINTER, "&& extent.death_number <= death_count", ""),),
+        (
+            Substitution(
+                CHECKPOINTER,
+                "extent.is_dead() && extent.death_number <= death_count",
+                "extent.is_dead()",
+            ),
+        ),
     ),
     Mutation(
         "pin_uncounted_extents",
@@ -148,15 +157,13 @@ MUTATIONS = (
         (
             Substitution(
                 CHECKPOINTER,
-                "directory_records_ = co_await write_directory(store_, directory, root, pacer_);"
-                " co_await commit_root(root);",
-                "",
+                "co_await commit_root(root); store_.catalog.ancestors",
+                "store_.catalog.ancestors",
             ),
             Substitution(
                 CHECKPOINTER,
                 "co_await manifests_.publish(root.stamp);",
-                "co_await manifests_.publish(root.stamp);"
-                " directory_records_ = co_await write_directory(store_, directory, root, pacer_);"
+                "co_await manifests_.publish(root.stamp); co_await manifests_.wait_until_sent();"
                 " co_await commit_root(root);",
             ),
         ),
@@ -309,6 +316,122 @@ MUTATIONS = (
             Substitution(
                 "src/storage/disk_io.cc", "FIRN_CO_RETURN_IF_ERROR(co_await journal_.sync());", ""
             ),
+        ),
+    ),
+    Mutation(
+        "snapshot_after_drain",
+        "A snapshot waits until every acknowledged write is durable.",
+        (
+            Substitution(
+                "src/volume/volume.cc",
+                "if (change.action == SnapshotAction::Create) {",
+                "if (false) {",
+            ),
+        ),
+    ),
+    Mutation(
+        "keep_retained_extents",
+        "No checkpoint deletes a retained extent.",
+        (
+            Substitution(
+                "src/volume/extent_table.h",
+                "is_unused() && retained_bytes == 0;",
+                "is_unused();",
+            ),
+        ),
+    ),
+    Mutation(
+        "retain_as_of_start",
+        "A snapshot also retains the extents that became unused after S.",
+        (
+            Substitution(
+                CHECKPOINTER,
+                "extent.is_unused() && extent.death_number <= death_count",
+                "extent.is_unused()",
+            ),
+        ),
+    ),
+    Mutation(
+        "recover_retention",
+        "Recovery restores which extents are retained.",
+        (
+            Substitution(
+                "src/volume/checkpoint_loader.cc",
+                ".retained_bytes = row.retained_bytes,",
+                "",
+            ),
+        ),
+    ),
+    Mutation(
+        "census_spares_new_references",
+        "A census releases no extent that was retained while it ran.",
+        (
+            Substitution(SWEEPER, "if (extent.retention_epoch == epoch) {", "if (false) {"),
+        ),
+    ),
+    Mutation(
+        "census_counts_clone_bases",
+        "A clone's base retains its extents after the snapshot is deleted or moved.",
+        (
+            Substitution(
+                "src/volume/snapshot_references.cc",
+                "counter.count_maps(directories, true)",
+                "counter.count_maps(std::vector<StoredBlob>(), true)",
+            ),
+        ),
+    ),
+    Mutation(
+        "no_remap_from_retained",
+        "The cleaner does not remap data that a snapshot refers to.",
+        (
+            Substitution(
+                "src/volume/block_map.cc",
+                "&& extents_.may_remap_from(part.location.extent_index)",
+                "",
+            ),
+        ),
+    ),
+    Mutation(
+        "compare_through_moves",
+        "A comparison treats both copies of a pending move as equal.",
+        (
+            Substitution(
+                SNAPSHOT_READER,
+                "view.moves.translate(versions[0]); view.moves.translate(versions[1]);",
+                "",
+            ),
+        ),
+    ),
+    Mutation(
+        "reader_follows_root",
+        "A read-only attachment retries a failed read with the latest root.",
+        (
+            Substitution(SNAPSHOT_READER, "if (result && *result) {", "if (result) {"),
+        ),
+    ),
+    Mutation(
+        "replay_ignores_inherited",
+        "Replay does not take an ancestor's extent for its own with the same id.",
+        (
+            Substitution(LOG_REPLAY, "&& !store.extents.is_inherited(extent)", ""),
+        ),
+    ),
+    Mutation(
+        "retire_cloned_volume",
+        "A deleted volume keeps its columns while it has clones.",
+        (
+            Substitution(
+                COORDINATOR,
+                "if (!volume.has_had_clones && !has_cached_clone(volume.id)) {",
+                "if (true) {",
+            ),
+        ),
+    ),
+    Mutation(
+        "release_ended_clones",
+        "A parent releases only clones that are deleted or flattened.",
+        (
+            Substitution(COORDINATOR, "if (*ended) {", "if (true) {"),
         ),
     ),
 )
