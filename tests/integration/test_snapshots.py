@@ -31,6 +31,14 @@ def create_filled_volume(cluster, name, seed):
     write_volume(cluster, name, seed)
 
 
+def can_connect(uri):
+    try:
+        with open_export(uri):
+            return True
+    except nbd.Error:
+        return False
+
+
 def get_used_bytes(cluster):
     return sum(disk["used_bytes"] for disk in cluster.list_disks())
 
@@ -38,7 +46,8 @@ def get_used_bytes(cluster):
 def test_snapshot_is_read_only_and_survives_writes_and_agent_restart(cluster):
     create_filled_volume(cluster, "volume", seed=1)
     cluster.run_command("snapshot", "create", "volume@first")
-    uri = cluster.run_command("volume", "attach", "volume@first", "--agent", "agent1")["uri"]
+    options = ("--agent", "agent1", "--max-connections", 4)
+    uri = cluster.run_command("volume", "attach", "volume@first", *options)["uri"]
     write_volume(cluster, "volume", seed=2, size=16 * MIB)
     cluster.run_command("snapshot", "create", "volume@second")
     assert [
@@ -48,7 +57,7 @@ def test_snapshot_is_read_only_and_survives_writes_and_agent_restart(cluster):
 
     cluster.inject_fault("kill", "agent1")
     cluster.inject_fault("restart", "agent1")
-    assert cluster.run_command("volume", "attach", "volume@first", "--agent", "agent1")["uri"] == uri
+    wait_until(lambda: can_connect(uri), "the restarted agent serves the snapshot again")
     run_tool("qemu-io", "--read-only", "--format=raw", "--cmd=read 0 1M", uri)
     with open_export(uri) as handle:
         assert handle.is_read_only()
@@ -149,7 +158,8 @@ def test_clones_outlive_their_parents_and_release_them(cluster):
         write_pattern(handle, 3, 16 * MIB, start=48 * MIB)
         assert not flatten.wait_for_result()["holds_parent"]
         assert cluster.get_volume_status("grandchild")["parent"] is None
-        expected_count = 3 * sum(row["column_count"] for row in cluster.run_command("volume", "list"))
+        volumes = cluster.run_command("volume", "list")
+        expected_count = 3 * sum(row["column_count"] for row in volumes)
         wait_until(
             lambda: sum(disk["column_count"] for disk in cluster.list_disks()) == expected_count,
             "the disks drop the columns of both deleted ancestors",

@@ -192,7 +192,7 @@ MUTATIONS = (
         (
             Substitution(
                 "src/volume/column_survey.cc",
-                "if (silent_members.empty() || mode == RecoveryMode::Salvage) {",
+                "if (silent_members.empty() || mode != RecoveryMode::Exact) {",
                 "if (true) {",
             ),
         ),
