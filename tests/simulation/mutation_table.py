@@ -213,8 +213,8 @@ MUTATIONS = (
             ),
             Substitution(LOG_REPLAY, "extent_id.generation != root_.stamp.generation", "false"),
             Substitution(
-                LOG_REPLAY, "extent.exists && extent.id.generation == root.stamp.generation",
-                "extent.exists",
+                LOG_REPLAY, "&& extent.id.generation == root.stamp.generation",
+                "",
             ),
             Substitution(LOG_REPLAY, "header->generation != root_.stamp.generation ||", ""),
         ),
