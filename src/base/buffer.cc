@@ -1,9 +1,5 @@
 #include "base/buffer.h"
 
-#ifdef __x86_64__
-#include <emmintrin.h>
-#endif
-
 #include <algorithm>
 #include <new>
 
@@ -57,19 +53,6 @@ Buffer Buffer::copy_from(ByteSpan bytes) {
 
 uint8_t* copy_bytes(ByteSpan source, uint8_t* destination) {
   return std::copy(source.data(), source.data() + source.size(), destination);
-}
-
-void stream_bytes(ByteSpan source, uint8_t* destination) {
-#ifdef __x86_64__
-#pragma GCC unroll 4
-  for (size_t offset = 0; offset < source.size(); offset += sizeof(__m128i)) {
-    _mm_stream_si128(reinterpret_cast<__m128i*>(destination + offset),
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(source.data() + offset)));
-  }
-  _mm_sfence();
-#else
-  copy_bytes(source, destination);
-#endif
 }
 
 size_t get_total_size(const BufferChain& chain) {

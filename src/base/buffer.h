@@ -76,6 +76,14 @@ class Buffer {
     return result;
   }
   Buffer slice(size_t offset) const { return slice(offset, size() - offset); }
+  // Appends `next` and returns true if it is non-empty and directly follows in the same allocation.
+  bool try_extend(const Buffer& next) {
+    if (next.empty() || next.owner_ != owner_ || next.data() != data() + size()) {
+      return false;
+    }
+    bytes_ = {data(), size() + next.size()};
+    return true;
+  }
 
  private:
   BufferOwner* owner_ = nullptr;
@@ -87,10 +95,6 @@ using BufferChain = absl::InlinedVector<Buffer, 4>;
 
 // Returns the end of the copy. g++ 12 compiles std::ranges::copy from const bytes to a byte loop.
 uint8_t* copy_bytes(ByteSpan source, uint8_t* destination);
-
-// Like copy_bytes, but bypasses the cache, for a destination that only other cores and devices
-// read. `destination` and the size are multiples of 16.
-void stream_bytes(ByteSpan source, uint8_t* destination);
 
 size_t get_total_size(const BufferChain& chain);
 Buffer concatenate_buffers(const BufferChain& chain);

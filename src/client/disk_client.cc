@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/address.h"
+
 namespace firn {
 namespace {
 
@@ -109,6 +111,7 @@ struct DiskClient::State {
     }
     if (disk.address != record->address) {
       disk.address = record->address;
+      disk.health.is_local = is_loopback_address(disk.address);
       ++disk.address_version;
       disk.probe_event.notify_all();
     }

@@ -16,6 +16,7 @@ struct DiskHealth {
   // False from an Append or WriteRoot that failed with ErrorCode::Io until a background probe
   // reports no failure.
   bool writable = true;
+  bool is_local = false;  // Whether the disk has a loopback address.
   // When the oldest unanswered data-path request (Append, ReadBlocks, Heartbeat) was sent, or
   // TimePoint::max(). A cancelled request counts until its reply arrives.
   TimePoint oldest_request_time = TimePoint::max();

@@ -84,7 +84,7 @@ struct NbdServer::State {
   }
 
   Task<> serve_requests(Connection& connection, StreamReader& reader, nbd::Session session) {
-    nbd::Transmission transmission(connection.stream, reader, device, session);
+    nbd::Transmission transmission(runtime, connection.stream, reader, device, session);
     const Result<void> received = co_await transmission.receive_requests();
     if (received) {
       connection.is_closing = true;

@@ -6,6 +6,7 @@ namespace firn::nbd {
 namespace {
 
 constexpr uint64_t kBlockStatusReplyBytesMax = kBlockStatusRunCountMax * 2 * sizeof(uint32_t);
+constexpr size_t kReplyBatchBytes = 16 * kSimpleReplyBytes;
 
 // Takes ownership of `bytes`, so that the reader can reuse its buffer afterwards.
 Result<Request> consume_request_header(Result<Buffer> bytes) {
@@ -46,6 +47,10 @@ Task<Result<void>> Transmission::receive_requests() {
     }
     // spawn() runs the request until the device suspends it, which preserves the arrival order.
     requests_.spawn(execute_request(*request, std::move(*payload)));
+    // The client prepares its next requests while the remainder of this batch is served.
+    if (stream_.get_queued_bytes() == kReplyBatchBytes) {
+      co_await clock_.yield();
+    }
   }
 }
 

@@ -21,8 +21,9 @@ inline constexpr size_t kBlockStatusRunCountMax = 8192;
 class Transmission {
  public:
   // `reader` reads from `stream`.
-  Transmission(Stream& stream, StreamReader& reader, BlockDevice& device, const Session& session)
-      : stream_(stream), reader_(reader), device_(device), session_(session) {}
+  Transmission(Clock& clock, Stream& stream, StreamReader& reader, BlockDevice& device,
+               const Session& session)
+      : clock_(clock), stream_(stream), reader_(reader), device_(device), session_(session) {}
 
   // Succeeds at NBD_CMD_DISC. Fails when the peer closes the stream or violates the framing.
   Task<Result<void>> receive_requests();
@@ -45,6 +46,7 @@ class Transmission {
   Task<Result<void>> serve_block_status(const Request& request);
   void send_error(uint64_t cookie, Status status, std::string_view message);
 
+  Clock& clock_;
   Stream& stream_;
   StreamReader& reader_;
   BlockDevice& device_;

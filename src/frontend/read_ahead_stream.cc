@@ -36,6 +36,16 @@ Task<> ReadAheadStream::read_ahead() {
   }
 }
 
+Task<Buffer> ReadAheadStream::take_received_bytes(size_t size_max) {
+  Buffer bytes;
+  if (chunks_.empty() && tasks_.empty() && !end_) {
+    is_receiving_ = true;
+    bytes = co_await base_->take_received_bytes(size_max);
+    is_receiving_ = false;
+  }
+  co_return bytes;
+}
+
 Task<Result<size_t>> ReadAheadStream::receive(Buffer destination) {
   is_receiving_ = true;
   is_read_ahead_requested_ = false;

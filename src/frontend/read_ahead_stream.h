@@ -24,6 +24,7 @@ class ReadAheadStream final : public Stream {
   bool has_peer_closed() const { return end_.has_value(); }
 
   Task<Result<size_t>> receive(Buffer destination) override;
+  Task<Buffer> take_received_bytes(size_t size_max) override;
   void send(Buffer bytes) override { base_->send(std::move(bytes)); }
   size_t get_queued_bytes() const override { return base_->get_queued_bytes(); }
   Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {

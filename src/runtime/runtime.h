@@ -22,6 +22,9 @@ class Stream {
   // Fills a prefix of `destination` and returns its size, at least 1. Returns ErrorCode::Closed at
   // the end of the stream. One receive at a time; after cancelling one, destroy the stream.
   virtual Task<Result<size_t>> receive(Buffer destination) = 0;
+  // While the stream receives into memory of its own, waits for up to `size_max` of the next bytes
+  // and returns them without copying. An empty result means: use receive(). Counts as a receive.
+  virtual Task<Buffer> take_received_bytes(size_t /*size_max*/) { co_return Buffer(); }
   // Queues `bytes`, which must not change afterwards. Bytes queued in one event loop iteration are
   // sent together. After a send error the queue is discarded and receive() fails.
   virtual void send(Buffer bytes) = 0;

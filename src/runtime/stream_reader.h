@@ -10,16 +10,21 @@ class StreamReader {
   // One receive requests up to `buffer_size` bytes, or the size of the read if that is larger.
   StreamReader(Stream& stream, size_t buffer_size) : stream_(stream), buffer_size_(buffer_size) {}
 
-  // Returns the next `size` bytes. The result refers to the receive buffer and keeps all of it
+  // Returns the next `size` bytes. The result refers to a receive buffer and keeps all of it
   // allocated, so copy bytes that are retained for long.
   Task<Result<Buffer>> read(size_t size);
 
  private:
+  // Makes room for `size` bytes from begin_.
+  void reserve_buffer(size_t size);
+  void move_taken_bytes(size_t size);
+
   Stream& stream_;
   size_t buffer_size_;
   Buffer buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;
+  Buffer taken_bytes_;  // From Stream::take_received_bytes. They follow those in buffer_.
 };
 
 }  // namespace firn

@@ -38,7 +38,7 @@ Task<> Compactor::compact_extent(SourceExtent& source, ColdTier tier) {
   ColumnProgress& column = columns_[column_index];
   const Semaphore::Permit permit = co_await column.permits.acquire();
   const uint32_t record_bytes_max =
-      std::min(kCompactionBytesMax, store_.extents.get_extent_blocks() / 2 * kBlockDataBytes);
+      std::min(kCompactionBytesMax, store_.extents.get_record_payload_limit());
   std::vector<MappedRange> failed_ranges;
   std::span<MappedRange> remainder = source.ranges;
   while (!remainder.empty() && failed_ranges.empty() && is_column_suitable(column_index)) {

@@ -127,6 +127,10 @@ class ExtentTable {
   }
 
   uint32_t get_extent_blocks() const { return extent_blocks_; }
+  // Half an extent, which leaves room for a record's header. A multiple of kSectorBytes.
+  uint32_t get_record_payload_limit() const {
+    return extent_blocks_ / 2 * kBlockDataBytes / kSectorBytes * kSectorBytes;
+  }
   // A closed extent counts as its whole slot, because no one else can use the remainder.
   uint64_t get_occupied_bytes(const Extent& extent) const {
     return uint64_t{extent.open ? extent.appended_blocks : extent_blocks_} * kBlockBytes;

@@ -58,8 +58,20 @@ std::vector<Fragment> sort_changes(std::span<const Fragment> changes, Replacemen
 
 }  // namespace
 
+// Each step of a plain binary search is a cache miss. Fragments are usually spread evenly, so the
+// search widens a range around the interpolated index until that contains the result.
 size_t find_first_overlap(std::span<const Fragment> fragments, uint32_t start) {
-  return std::ranges::upper_bound(fragments, start, {}, &Fragment::get_end) - fragments.begin();
+  size_t low = fragments.size() * start / kPageSectors;
+  size_t high = low;
+  for (size_t step = 8; low > 0 && fragments[low - 1].get_end() > start; step *= 2) {
+    high = std::exchange(low, low - std::min(step, low));
+  }
+  for (size_t step = 8; high < fragments.size() && fragments[high].get_end() <= start; step *= 2) {
+    low = std::exchange(high, std::min(high + step, fragments.size()));
+  }
+  return std::ranges::upper_bound(fragments.subspan(low, high - low), start, {},
+                                  &Fragment::get_end) -
+         fragments.begin();
 }
 
 void apply_change(std::vector<Fragment>& fragments, Fragment change, ReplacementVisitor visit) {

@@ -33,8 +33,7 @@ RecordWriter::RecordWriter(VolumeEnvironment environment, ColumnSet& columns, Ex
       layout_(layout_seed, columns.size()),
       balance_(columns.size()),
       payload_bytes_max_(std::min<uint64_t>(environment.options.record_payload_bytes_max,
-                                            uint64_t{extents.get_extent_blocks()} / 2 *
-                                                kBlockDataBytes / kSectorBytes * kSectorBytes)),
+                                            extents.get_record_payload_limit())),
       open_extents_(columns.size()),
       redirect_budget_bytes_(
           static_cast<int64_t>(environment.options.undurable_bytes_max / kRedirectBurstDivisor)),

@@ -50,12 +50,14 @@ std::optional<DiskId> Replicator::select_relay(uint32_t column_index) {
   const uint64_t backlog_bytes_min = flush_mode_ == FlushMode::Durable
                                          ? options.durable_relay_backlog_bytes_min
                                          : options.relay_backlog_bytes_min;
+  const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(column_index);
+  const auto is_local = [](const ColumnSet::Replica& member) { return member.health->is_local; };
   if (options.replication == ReplicationMode::FanOut ||
-      (options.replication == ReplicationMode::Auto && outstanding_bytes_ < backlog_bytes_min)) {
+      (options.replication == ReplicationMode::Auto &&
+       (outstanding_bytes_ < backlog_bytes_min || std::ranges::all_of(write_set, is_local)))) {
     return std::nullopt;
   }
   const TimePoint now = environment_.runtime.get_time();
-  const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(column_index);
   for (size_t count = 0; count < write_set.size(); ++count) {
     const DiskId relay_id =
         write_set[next_relay_indexes_[column_index]++ % write_set.size()].disk_id;

@@ -41,6 +41,7 @@ enum class ReplicationMode : uint8_t {
   // records, but adds a hop to every durable flush. For a link that many volumes share.
   Relay,
   // Relays while the volume's bytes in flight, including the new record, reach a threshold.
+  // Fans out to a column on loopback, where there is no link to save.
   Auto,
 };
 

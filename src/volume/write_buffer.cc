@@ -12,7 +12,9 @@ namespace {
 
 // Other cores last read the segment, so a cached store would first have to take each line from
 // them.
-constexpr size_t kStreamedBytesMin = 8 * kKiB;
+constexpr size_t kStreamedBytesMin = 4 * kKiB;
+// Takes about 30 µs.
+constexpr uint64_t kAllocationSliceBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -161,7 +163,7 @@ bool WriteBuffer::reserve(uint64_t payload_bytes, uint32_t piece_bytes_max) {
   const uint64_t segment_count = divide_rounding_up(required_bytes + kSplitBytes - current_bytes,
                                                     header_.segment_bytes - kSplitBytes);
   while (mapping_->free_segments.size() < segment_count) {
-    if (!allocate_segment()) {
+    if (!allocate_part(header_.segment_bytes)) {
       return false;
     }
   }
@@ -187,10 +189,10 @@ BufferedPieces WriteBuffer::append(const OperationPiece& operation, ByteSpan pay
     }
     uint8_t* const record = current_segment_.data() + segment_offset_;
     Buffer stored = current_segment_.slice(segment_offset_ + kBufferRecordHeaderBytes, size);
-    header.payload_checksum = compute_checksum(payload.first(size));
     if (size >= kStreamedBytesMin) {
-      stream_bytes(payload.first(size), stored.data());
+      header.payload_checksum = stream_with_checksum(payload.first(size), stored.data());
     } else {
+      header.payload_checksum = compute_checksum(payload.first(size));
       copy_bytes(payload.first(size), stored.data());
     }
     segment_offset_ += kBufferRecordHeaderBytes + size;
@@ -214,7 +216,19 @@ void WriteBuffer::set_durable_sequence(uint64_t sequence) {
   store_mark(BufferFileHeader::kDurableMarkOffset, sequence);
 }
 
+bool WriteBuffer::allocate_ahead(uint64_t target_bytes) {
+  const uint64_t allocated_bytes =
+      (header_.segment_count - unallocated_segments_.size()) * header_.segment_bytes;
+  if (allocated_bytes >= target_bytes || unallocated_segments_.empty()) {
+    return false;
+  }
+  return allocate_part(kAllocationSliceBytes);
+}
+
 void WriteBuffer::release_free_segments() {
+  if (const uint64_t size = std::exchange(partial_segment_bytes_, 0); size != 0) {
+    mapping_->memory->deallocate(header_.get_segment_offset(unallocated_segments_.back()), size);
+  }
   // One segment stays, so that small writes proceed when the file system is full.
   const size_t retained_count = current_segment_.empty() ? 1 : 0;
   for (std::vector<uint32_t>& free = mapping_->free_segments; free.size() > retained_count;
@@ -225,13 +239,19 @@ void WriteBuffer::release_free_segments() {
   }
 }
 
-bool WriteBuffer::allocate_segment() {
+bool WriteBuffer::allocate_part(uint64_t size_max) {
   if (unallocated_segments_.empty()) {
     return false;
   }
   const uint32_t index = unallocated_segments_.back();
-  if (!mapping_->memory->allocate(header_.get_segment_offset(index), header_.segment_bytes)) {
+  const uint64_t size = std::min(size_max, header_.segment_bytes - partial_segment_bytes_);
+  if (!mapping_->memory->allocate(header_.get_segment_offset(index) + partial_segment_bytes_,
+                                  size)) {
     return false;
+  }
+  partial_segment_bytes_ = (partial_segment_bytes_ + size) % header_.segment_bytes;
+  if (partial_segment_bytes_ != 0) {
+    return true;
   }
   unallocated_segments_.pop_back();
   std::memset(&file_[header_.get_segment_offset(index)], 0, kBufferRecordHeaderBytes);

@@ -57,6 +57,9 @@ class WriteBuffer {
   void set_durable_sequence(uint64_t sequence);
   // Makes every later open() fail with ErrorCode::Corrupt, so that the attachment cannot resume.
   void invalidate_file() { file_.front() = 0; }
+  // Does a short slice of the work that backs `target_bytes` of the file with memory. Returns false
+  // if nothing is left to do, or if there is no room.
+  bool allocate_ahead(uint64_t target_bytes);
   // Returns unused segments to the host.
   void release_free_segments();
 
@@ -65,7 +68,8 @@ class WriteBuffer {
 
   WriteBuffer(std::unique_ptr<SharedMemory> memory, const BufferFileHeader& header);
   uint64_t get_piece_capacity() const;
-  bool allocate_segment();
+  // Backs more of the next unallocated segment, which becomes free when it is complete.
+  bool allocate_part(uint64_t size_max);
   void open_next_segment();
   void store_mark(size_t offset, uint64_t sequence);
 
@@ -73,6 +77,7 @@ class WriteBuffer {
   Mapping* mapping_;
   std::span<uint8_t> file_;
   std::vector<uint32_t> unallocated_segments_;
+  uint64_t partial_segment_bytes_ = 0;  // The backed prefix of the last unallocated segment.
   Buffer current_segment_;
   size_t segment_offset_ = 0;
   uint64_t committed_sequence_ = 0;

@@ -12,8 +12,13 @@ from support.command_line import CommandError, CommandLine
 from support.polling import wait_until
 from support.units import KIB
 
-# Checkpoints and cleaning run continuously on a small volume.
-FREQUENT_MAINTENANCE = {"agent.checkpoint_bytes_min": "4M", "agent.space_slack_bytes": "16M"}
+# Checkpoints and cleaning run continuously on a small volume. Records are relayed as between
+# hosts; with the default, a cluster on loopback fans out.
+FREQUENT_MAINTENANCE = {
+    "agent.checkpoint_bytes_min": "4M",
+    "agent.space_slack_bytes": "16M",
+    "agent.replication": "relay",
+}
 
 
 class DevCluster(CommandLine):

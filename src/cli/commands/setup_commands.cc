@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "base/address.h"
 #include "base/ids.h"
 #include "cli/commands/command.h"
 #include "cli/commands/config_flags.h"
@@ -22,8 +23,8 @@ std::string complete_endpoint(const std::string& text) {
 }
 
 bool is_unprotected(std::string_view endpoint) {
-  return !endpoint.starts_with("https://") && !endpoint.starts_with("http://127.") &&
-         !endpoint.starts_with("http://localhost:") && !endpoint.starts_with("http://[::1]");
+  return !endpoint.starts_with("https://") &&
+         !is_loopback_address(endpoint.substr(endpoint.find("://") + 3));
 }
 
 Result<CommandOutput> run_init(const Path& config_path, const ConfigFlags& flags,

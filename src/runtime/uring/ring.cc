@@ -33,6 +33,18 @@ Ring::Operation::Operation(Ring& ring, std::shared_ptr<void> resources, SendJob 
   ring.send_pool_.add_job(job);
 }
 
+Ring::Operation::Operation(Ring& ring, const std::shared_ptr<ReceiveQueue>& queue)
+    : ring_(ring),
+      policy_(CancelPolicy::Finish),
+      entry_(nullptr),
+      request_(ring.allocate_request()) {
+  request_->resources = queue;
+  if (!queue->request_completion(reinterpret_cast<uintptr_t>(request_))) {
+    entry_ = ring.allocate_entry();
+    io_uring_prep_nop(entry_);
+  }
+}
+
 Ring::Operation::~Operation() {
   if (request_->result) {
     ring_.release_request(*request_);
@@ -83,6 +95,25 @@ Task<> Ring::wait_for_poll_events(std::shared_ptr<void> resources, int descripto
   Operation operation(*this, CancelPolicy::Interrupt, std::move(resources));
   io_uring_prep_poll_add(operation.get_entry(), descriptor, events);
   co_await operation;
+}
+
+std::shared_ptr<ReceiveQueue> Ring::start_receiving_ahead(std::shared_ptr<void> resources,
+                                                          int socket) {
+  if (!receive_thread_) {
+    auto poster = has_send_pool() && options_.poll_duration > 0ns
+                      ? CompletionPoster::create(ring_.ring_fd)
+                      : nullptr;
+    if (!poster) {
+      return nullptr;
+    }
+    receive_thread_.emplace(std::move(poster));
+  }
+  auto queue = std::make_shared<ReceiveQueue>(std::move(resources), socket);
+  Request* request = allocate_request();
+  request->resources = queue;
+  request->abandoned = true;
+  receive_thread_->add_queue(*queue, reinterpret_cast<uintptr_t>(request));
+  return queue;
 }
 
 void Ring::finish_iteration() {

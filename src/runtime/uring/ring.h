@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/units.h"
 #include "runtime/clock.h"
+#include "runtime/uring/receive_thread.h"
 #include "runtime/uring/send_pool.h"
 #include "runtime/uring/uring_options.h"
 
@@ -36,8 +37,11 @@ class Ring {
   class Operation {
    public:
     Operation(Ring& ring, CancelPolicy policy, std::shared_ptr<void> resources, Buffer buffer = {});
-    // Runs `job` on a pool thread. It has no entry to prepare. Requires has_send_pool().
+    // Runs `job` on a pool thread. It has no entry to prepare. Requires start_send_pool().
     Operation(Ring& ring, std::shared_ptr<void> resources, SendJob job);
+    // Finishes in a later iteration, when `queue` has bytes or is closed. It has no entry to
+    // prepare.
+    Operation(Ring& ring, const std::shared_ptr<ReceiveQueue>& queue);
     Operation(const Operation&) = delete;
     Operation& operator=(const Operation&) = delete;
     ~Operation();
@@ -70,6 +74,13 @@ class Ring {
   // error.
   Task<> wait_for_poll_events(std::shared_ptr<void> resources, int descriptor, unsigned events);
   bool has_send_pool() const { return options_.send_thread_count > 0; }
+  // Returns whether the pool has a thread.
+  bool start_send_pool() { return send_pool_.start(); }
+
+  // Hands `socket`, which `resources` owns, to the receive thread until the result is closed.
+  // Returns null if there is no such thread.
+  std::shared_ptr<ReceiveQueue> start_receiving_ahead(std::shared_ptr<void> resources, int socket);
+  bool is_receiving_ahead() const { return receive_thread_ && receive_thread_->is_active(); }
 
   // Resumes when no other task is ready, just before the next submission.
   Condition::Awaiter wait_for_iteration_end() { return iteration_ended_.wait(); }
@@ -94,7 +105,8 @@ class Ring {
   io_uring ring_;
   UringOptions options_;
   SendPool send_pool_;
-  int poll_credit_ = 0;  // Short waits add to it and long waits consume it.
+  std::optional<ReceiveThread> receive_thread_;  // Starts when it is first needed.
+  int poll_credit_ = 0;                          // Short waits add to it and long waits consume it.
   std::deque<Request> requests_;
   std::vector<Request*> free_requests_;
   Condition iteration_ended_;

@@ -1,7 +1,6 @@
 #include "runtime/uring/send_pool.h"
 
 #include <fcntl.h>
-#include <liburing.h>
 
 #include <array>
 #include <cerrno>
@@ -10,6 +9,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "runtime/uring/completion_poster.h"
 #include "runtime/uring/posix.h"
 
 namespace firn {
@@ -17,6 +17,7 @@ namespace {
 
 // Waking a thread costs about as much as sending a few hundred KiB.
 constexpr size_t kQueuedBytesPerWorker = 512 * kKiB;
+constexpr size_t kPriorityJobBytesMax = 16 * kKiB;
 
 int get_transfer_result(ssize_t size) {
   return size < 0 ? -errno : static_cast<int>(size);
@@ -59,16 +60,13 @@ int execute_job(const SendJob& job, SplicePipe& pipe) {
 }  // namespace
 
 struct SendPool::Worker {
-  Worker() { FIRN_CHECK(io_uring_queue_init(1, &ring, 0) == 0); }
+  explicit Worker(std::unique_ptr<CompletionPoster> poster) : poster(std::move(poster)) {}
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
-  ~Worker() {
-    thread.join();
-    io_uring_queue_exit(&ring);
-  }
+  ~Worker() { thread.join(); }
 
-  io_uring ring{};  // Only for posting completions.
-  bool active = true;
+  std::unique_ptr<CompletionPoster> poster;
+  bool active = false;
   std::condition_variable activated;
   std::thread thread;
 };
@@ -87,31 +85,51 @@ SendPool::~SendPool() {
   workers_.clear();
 }
 
+bool SendPool::start() {
+  if (!is_started_ && thread_count_max_ > 0) {
+    const std::scoped_lock lock(mutex_);
+    is_started_ = add_worker();
+  }
+  return is_started_;
+}
+
+bool SendPool::add_worker() {
+  std::unique_ptr<CompletionPoster> poster =
+      workers_.size() < thread_count_max_ ? CompletionPoster::create(ring_descriptor_) : nullptr;
+  if (!poster) {
+    return false;
+  }
+  Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(std::move(poster)));
+  worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  idle_workers_.push_back(&worker);
+  return true;
+}
+
 void SendPool::submit_jobs() {
   if (unsubmitted_jobs_.empty()) {
     return;
   }
   std::unique_lock lock(mutex_);
   for (const SendJob& job : unsubmitted_jobs_) {
-    jobs_.push_back(job);
+    // A small message is often a read request, which a client waits for.
+    jobs_.insert(job.size < kPriorityJobBytesMax ? jobs_.begin() : jobs_.end(), job);
     queued_bytes_ += job.size;
   }
   unsubmitted_jobs_.clear();
-  activate_worker_and_unlock(lock);
+  // An active worker activates further ones, which spares the event loop the wake-up.
+  if (idle_workers_.size() == workers_.size()) {
+    activate_worker_and_unlock(lock);
+  }
 }
 
 void SendPool::activate_worker_and_unlock(std::unique_lock<std::mutex>& lock) {
   const size_t active_count = workers_.size() - idle_workers_.size();
   Worker* activated = nullptr;
-  if (queued_bytes_ > active_count * kQueuedBytesPerWorker && active_count < thread_count_max_) {
-    if (idle_workers_.empty()) {
-      Worker& worker = *workers_.emplace_back(std::make_unique<Worker>());
-      worker.thread = std::thread([this, &worker] { run_worker(worker); });
-    } else {
-      activated = idle_workers_.back();
-      idle_workers_.pop_back();
-      activated->active = true;
-    }
+  if (queued_bytes_ > active_count * kQueuedBytesPerWorker &&
+      (!idle_workers_.empty() || add_worker())) {
+    activated = idle_workers_.back();
+    idle_workers_.pop_back();
+    activated->active = true;
   }
   lock.unlock();
   if (activated != nullptr) {
@@ -127,11 +145,14 @@ void SendPool::run_worker(Worker& worker) {
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);  // splice has no MSG_NOSIGNAL.
   SplicePipe pipe;
   std::unique_lock lock(mutex_);
-  while (!stopping_) {
+  while (true) {
+    worker.activated.wait(lock, [&] { return worker.active || stopping_; });
+    if (stopping_) {
+      return;
+    }
     if (jobs_.empty()) {
       worker.active = false;
       idle_workers_.push_back(&worker);
-      worker.activated.wait(lock, [&] { return worker.active || stopping_; });
       continue;
     }
     const SendJob job = jobs_.front();
@@ -140,10 +161,7 @@ void SendPool::run_worker(Worker& worker) {
     activate_worker_and_unlock(lock);
     const int result = execute_job(job, pipe);
     finished_job_count_.fetch_add(1, std::memory_order_release);
-    io_uring_sqe* const entry = io_uring_get_sqe(&worker.ring);
-    io_uring_prep_msg_ring(entry, ring_descriptor_, result, job.user_data, 0);
-    entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
-    FIRN_CHECK(io_uring_submit(&worker.ring) == 1);
+    worker.poster->post_completion(job.user_data, result);
     lock.lock();
   }
 }

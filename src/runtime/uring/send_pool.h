@@ -1,5 +1,4 @@
-// Threads that send large messages, so that the event loop stays
-// responsive.
+// Threads that send large messages, so that the event loop stays responsive.
 #pragma once
 
 #include <sys/socket.h>
@@ -29,6 +28,9 @@ class SendPool {
   SendPool(int ring_descriptor, unsigned thread_count_max);
   ~SendPool();
 
+  // Returns whether a thread exists, after starting the first one if necessary.
+  bool start();
+  // Requires a successful start().
   void add_job(const SendJob& job) { unsubmitted_jobs_.push_back(job); }
   // Hands the added jobs to the threads.
   void submit_jobs();
@@ -41,12 +43,15 @@ class SendPool {
  private:
   struct Worker;
 
+  // Adds an idle worker, unless a limit prevents it. Requires the lock.
+  bool add_worker();
   void run_worker(Worker& worker);
   // Releases `lock`, after activating another worker if the backlog needs one.
   void activate_worker_and_unlock(std::unique_lock<std::mutex>& lock);
 
   int ring_descriptor_;
   unsigned thread_count_max_;
+  bool is_started_ = false;
   std::vector<SendJob> unsubmitted_jobs_;
   std::atomic<uint64_t> finished_job_count_ = 0;
 

@@ -21,6 +21,10 @@ constexpr size_t kSendBatchBytesMax = 2 * kMiB;
 constexpr size_t kReceiveBytesMax = kGiB;
 // A smaller send takes less time than handing it to another thread.
 constexpr size_t kPooledBytesMin = 96 * kKiB;
+// A burst of 4 MB, which costs more CPU time than a needless start of the receive thread.
+constexpr Duration kReceiveAheadCredit = 8ms;
+// More than a client at depth 1 usually sends at once.
+constexpr size_t kBacklogBytesMin = 96 * kKiB;
 
 struct QueuedBytes {
   Buffer bytes;
@@ -59,6 +63,12 @@ class SocketStream final : public Stream {
   Task<Result<size_t>> receive(Buffer destination) override {
     FIRN_CHECK(!destination.empty());
     destination = destination.slice(0, std::min(destination.size(), kReceiveBytesMax));
+    if (receive_queue_) {
+      const Buffer bytes = co_await take_received_bytes(destination.size());
+      if (!bytes.empty()) {
+        co_return copy_bytes(bytes.get_span(), destination.data()) - destination.data();
+      }
+    }
     int result = -EAGAIN;
     while ((result == -EAGAIN || result == -EINTR) && send_error_number_ == 0) {
       if (is_tcp_ && previous_send_was_pooled_) {
@@ -71,12 +81,29 @@ class SocketStream final : public Stream {
       }
     }
     if (result > 0) {
+      if (!is_tcp_) {
+        detect_backlog(result);
+      }
       co_return static_cast<size_t>(result);
     }
     if (result == 0 && send_error_number_ == 0) {
       co_return make_error(ErrorCode::Closed, "the peer closed the connection");
     }
     co_return make_connection_error(send_error_number_ != 0 ? send_error_number_ : -result);
+  }
+
+  // Suspends even if bytes are queued, so that one stream cannot monopolize the event loop.
+  Task<Buffer> take_received_bytes(size_t size_max) override {
+    Buffer bytes;
+    while (receive_queue_ && bytes.empty()) {
+      Ring::Operation operation(ring_, receive_queue_);
+      co_await operation;
+      bytes = receive_queue_->take_bytes(size_max);
+      if (receive_queue_->is_drained()) {
+        receive_queue_.reset();
+      }
+    }
+    co_return bytes;
   }
 
   void send(Buffer bytes) override { enqueue({std::move(bytes), false}); }
@@ -125,13 +152,26 @@ class SocketStream final : public Stream {
     co_return size < 0 ? -errno : static_cast<int>(size);
   }
 
+  // Hands the socket to the receive thread if requests queue up at a sustained high rate.
+  void detect_backlog(size_t received_bytes) {
+    if (rate_credit_.add_bytes(received_bytes) >= kReceiveAheadCredit &&
+        received_bytes >= kBacklogBytesMin) {
+      receive_queue_ = ring_.start_receiving_ahead(resources_, get_socket());
+    }
+  }
+
+  // A TCP send of any size costs as much as serving a write, which a saturated loop cannot spare.
+  bool should_use_send_pool() const {
+    return queued_bytes_ >= kPooledBytesMin || (is_tcp_ && ring_.is_receiving_ahead());
+  }
+
   Task<> send_queued_bytes() {
     while (send_error_number_ == 0) {
       if (queued_bytes_ == 0) {
         co_await bytes_queued_.wait();
       }
       co_await ring_.wait_for_iteration_end();
-      previous_send_was_pooled_ = ring_.has_send_pool() && queued_bytes_ >= kPooledBytesMin;
+      previous_send_was_pooled_ = should_use_send_pool() && ring_.start_send_pool();
       int result = 0;
       if (previous_send_was_pooled_) {
         const SendJob job{get_socket(), &resources_->send_message, build_message(),
@@ -193,6 +233,8 @@ class SocketStream final : public Stream {
   Ring& ring_;
   bool is_tcp_;
   std::shared_ptr<SocketResources> resources_;
+  std::shared_ptr<ReceiveQueue> receive_queue_;  // Precedes the bytes in the socket.
+  RateCredit rate_credit_{0ns, kReceiveAheadCredit};
   size_t queued_bytes_ = 0;
   int send_error_number_ = 0;
   bool previous_send_was_pooled_ = false;

@@ -10,7 +10,8 @@ struct UringOptions {
   // limits the number of operations in flight.
   unsigned submission_queue_entries = 128;
   unsigned completion_queue_entries = 512;
-  // Up to this many threads send large messages. With 0 the event loop sends them.
+  // Up to this many threads send large messages. With 0 the event loop sends them. If the loop also
+  // polls, one further thread receives from its busy Unix sockets.
   unsigned send_thread_count = 0;
   // While recent waits were shorter than this, the loop polls for this long before it sleeps. That
   // doubles an agent's commit rate at depth 1. Servers leave it off, because it delayed the

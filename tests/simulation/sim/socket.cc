@@ -38,6 +38,20 @@ class Socket::SocketStream : public Stream {
     co_return socket.consume_segments(destination.get_span());
   }
 
+  // Imitates the receive thread for three of every four runs of calls.
+  Task<Buffer> take_received_bytes(size_t size_max) override {
+    if (++take_count_ / 8 % 4 == 0 || socket_->arrived_count_ == 0 ||
+        socket_->segments_.front().empty()) {
+      co_return Buffer();
+    }
+    if (block_.empty()) {
+      block_ = Buffer::allocate(kReceiveBlockBytes);
+    }
+    const size_t size =
+        socket_->consume_segments(block_.get_span().first(std::min(size_max, block_.size())));
+    co_return std::exchange(block_, block_.slice(size)).slice(0, size);
+  }
+
   void send(Buffer bytes) override {
     if (socket_->peer_ && !bytes.empty()) {
       socket_->queued_bytes_ += bytes.size();
@@ -59,7 +73,11 @@ class Socket::SocketStream : public Stream {
   }
 
  private:
+  static constexpr size_t kReceiveBlockBytes = 100'000;
+
   std::shared_ptr<Socket> socket_;
+  Buffer block_;  // Its unfilled remainder.
+  uint64_t take_count_ = 0;
 };
 
 Socket::Socket(Process& process) : process_(process), world_(process.get_host().get_world()) {}

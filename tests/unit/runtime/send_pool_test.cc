@@ -1,4 +1,5 @@
 #include "base/random.h"
+#include "runtime/uring/socket_stream.h"
 #include "unit/runtime/uring_fixture.h"
 
 namespace firn {
@@ -62,6 +63,22 @@ TEST_P(SendPoolTest, SendToClosedPeerFailsWithoutSignal) {
   pair.client->send_by_reference(retained.emplace_back(Buffer::allocate_zeroed(32 * kMiB)));
   EXPECT_FALSE(runtime->run(pair.client->wait_until_sent(0)));
   EXPECT_FALSE(runtime->run(pair.client->receive(Buffer::allocate(1))));
+}
+
+// The completion cannot be processed between finish_iteration() and the next submission.
+TEST(SendJobTest, BuffersInFlightOutliveTheStream) {
+  std::unique_ptr<Ring> ring = Ring::create({.send_thread_count = 1}).value();
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()), 0);
+  const FileDescriptor peer(descriptors[1]);
+  auto stream = create_socket_stream(*ring, FileDescriptor(descriptors[0]), AF_UNIX);
+  const Buffer source = Buffer::allocate_zeroed(kMiB);
+  stream->send(source);
+  ring->finish_iteration();
+  stream.reset();
+  EXPECT_FALSE(source.is_unique());
+  ring.reset();
+  EXPECT_TRUE(source.is_unique());
 }
 
 TEST_P(SendPoolTest, DestructionReleasesBuffersInFlight) {

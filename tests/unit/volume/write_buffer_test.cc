@@ -94,6 +94,25 @@ TEST_F(WriteBufferTest, PinnedSegmentDoesNotBlockReuseOfOthers) {
   EXPECT_TRUE(std::ranges::equal(pinned[0].payload.get_span(), payloads_[0]));
 }
 
+TEST_F(WriteBufferTest, MemoryAllocatedAheadServesWritesAndIsReleased) {
+  const VolumeOptions options{.buffer_segment_bytes = 256 * kKiB};
+  buffer_.reset();
+  buffer_ = WriteBuffer::create(process_, kPath, kVolumeId, kAttachmentId, options).value();
+  sim::SharedMemoryFileSystem& file_system = process_.get_host().get_shared_memory();
+  const uint64_t initial_bytes = file_system.get_allocated_bytes();
+  // Ends inside the fourth segment.
+  file_system.set_capacity(initial_bytes + (640 * kKiB));
+  while (buffer_->allocate_ahead(kGiB)) {
+  }
+  EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes + (640 * kKiB));
+  EXPECT_FALSE(buffer_->allocate_ahead(768 * kKiB));
+  EXPECT_TRUE(append_write(1600).empty());
+  EXPECT_FALSE(append_write(1400).empty());
+  buffer_->set_durable_sequence(1);
+  buffer_->release_free_segments();
+  EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes);
+}
+
 TEST_F(WriteBufferTest, RefusesDamagedPayload) {
   append_write(8)[0].payload.data()[100] ^= 1;
   EXPECT_TRUE(has_error_code(reopen(), ErrorCode::Corrupt));
