@@ -92,6 +92,15 @@ class DiskClientTest : public testing::Test {
   const DiskHealth& health = client.get_health(kDiskId);
 };
 
+TEST_F(DiskClientTest, OnlyALoopbackAddressIsLocal) {
+  world.run_for(1s);
+  EXPECT_FALSE(health.is_local);
+  record.address = "127.0.0.1:7000";
+  store_record();
+  world.run_for(1s);
+  EXPECT_TRUE(health.is_local);
+}
+
 TEST_F(DiskClientTest, CallsBeforeRecordLoadWaitAndKeepOrder) {
   std::deque<BackgroundTask<Result<Message<ReplicaReply>>>> calls;
   // Starts a call at each step between the load and the resumption of the waiting calls.
