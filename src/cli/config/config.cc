@@ -24,6 +24,7 @@ using Settings = std::map<std::string, Setting>;
 // Where each key was set: "FILE:LINE" or "command line".
 using Locations = std::map<std::string, std::string>;
 
+constexpr size_t kQuotedBytesMax = 80;
 constexpr size_t kValueBytesMax = 4096;
 constexpr size_t kDisksPerServerThread = 4;
 constexpr uint32_t kDefaultAgentThreadCountMax = 4;
@@ -196,7 +197,7 @@ Result<toml::table> parse_document(std::string_view text, const Path& path) {
     const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
     const size_t line_number = std::clamp<size_t>(error.source().begin.line, 1, lines.size());
     return make_error(ErrorCode::InvalidArgument, "{}:{}: invalid TOML in UTF-8 at {}: {}",
-                      path.string(), line_number, quote_text(lines[line_number - 1]),
+                      path.string(), line_number, quote_text(lines[line_number - 1].substr(0, kQuotedBytesMax)),
                       error.description());
   }
 }
