@@ -8,10 +8,8 @@ namespace firn {
 // Keeps one side of a connection authenticated while the cluster keys change.
 class RpcSession {
  public:
-  RpcSession(KeyRing keys, Buffer transcript, Buffer client_proofs = {})
-      : keys_(std::move(keys)),
-        transcript_(std::move(transcript)),
-        client_proofs_(std::move(client_proofs)) {}
+  RpcSession(const KeyRing& keys, Buffer transcript, Buffer client_proofs = {})
+      : keys_(keys), transcript_(std::move(transcript)), client_proofs_(std::move(client_proofs)) {}
 
   // Client: sends a proof for each key, unless it has done so since the keys last changed.
   void send_changed_proofs(FrameStream& stream);

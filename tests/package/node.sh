@@ -64,7 +64,8 @@ run_as_qemu() {
 }
 
 test_first_boot() {
-  systemd-analyze verify firn-{agent,server,controller}.service
+  systemd-analyze verify firn-{agent,server,controller,libvirt-resume}.service
+  /etc/libvirt/hooks/qemu.d/firn guest prepare begin - <<< '<domain/>'
   wait_until are_disks_up
   firn volume create data --size 1G
   firn volume attach data --json | jq -r .uri > /root/uri
@@ -95,7 +96,11 @@ END
 }
 
 test_second_boot() {
-  journalctl --no-pager --boot=-1 --lines=40 --unit={firn-agent,libvirt-guests,systemd-networkd}
+  local order
+  order=$(journalctl --boot=-1 --output=cat |
+    sed -En 's/^Stopp(ing|ed) (libvirt-guests|firn-agent|firn-server|systemd-networkd)\..*/\2/p' |
+    tail -n 8 | uniq | xargs)
+  [[ $order == 'libvirt-guests firn-agent firn-server systemd-networkd' ]]
   wait_until are_disks_up
   [[ $(firn volume status data --json | jq -r .state) == detached ]]
   firn volume attach data --json | jq -r .uri > /root/uri

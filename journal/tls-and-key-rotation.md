@@ -1,0 +1,39 @@
+# TLS between hosts, and key rotation
+
+## Problem
+
+After the HMAC handshake, traffic was neither encrypted nor signed, and a new key needed a restart of everything at
+once. Both had to change without downtime, and without cost for clusters that do not use TLS.
+
+## Where TLS starts
+
+| Option | For | Against |
+|---|---|---|
+| TLS first, with certificates | The usual design | A second set of secrets with its own rotation. A port is either TLS or not, so a rollout needs protocol detection. Strangers reach OpenSSL's parser. |
+| TLS first, with the cluster key as the pre-shared key | No certificates | OpenSSL's client offers one external key, so a rotation needs three distributions. |
+| HMAC handshake first, then TLS with a key derived from it | No certificates; either side can require it; only peers with the key reach OpenSSL | One more round trip per connection |
+
+Only the third was built. Its known trap is plaintext that arrives with the last handshake frame and is later taken
+as decrypted; the handshake refuses any buffered byte, and a test inserts one.
+
+Wrong guess: `SSL_VERIFY_PEER` on both sides. On a server it makes OpenSSL refuse every pre-shared key with "session
+id context uninitialized". Only the client needs it, to refuse a server that falls back to a certificate.
+
+OpenSSL 3.0 does not update traffic keys by itself, and a connection at 1 GB/s reaches the AES-GCM limit of about
+390 GB in minutes, so the stream sends a key update every 2^23 records.
+
+## Rotation
+
+With one active key and a list of accepted ones, a rotation is accept, activate, retire: three distributions. A
+client that proves all of its keys needs two, in any order of hosts, for 32 bytes per key.
+
+Retiring a key must also end the connections of whoever stole it. Closing every connection that the old key opened
+would fail calls on all servers within a second, which a writer treats like an outage. Instead a client repeats its
+proofs on an open connection when its keys change, and the server checks them against its current keys. The cost
+per request is one atomic load on each side.
+
+Daemons poll the key file instead of waiting for a signal, so no host can be left with a copied but unloaded key.
+
+## Cost
+
+@COST@
