@@ -36,4 +36,12 @@ Daemons poll the key file instead of waiting for a signal, so no host can be lef
 
 ## Cost
 
-@COST@
+[Security](../docs/security.md#tls-between-hosts) has the figures: half the throughput of a volume, and 3.2 to 3.5
+more CPU seconds per GB written. `openssl speed` gives 3.7 GB/s for AES-128-GCM on one core of the development
+machine. A written byte is encrypted three times and decrypted three times, so the cipher alone explains 1.6 s per
+GB. The rest is presumably copies, two in each direction around OpenSSL's record buffers, and the loss of sending by
+reference. A profile of the agent under a loaded machine showed 43% kernel, 35% libcrypto and 9% libc.
+
+Encryption runs on the event loop, which is already a volume's bottleneck. Two remedies were not built: encrypting
+in the send threads, and kernel TLS, which the development kernel lacks. The cost is why `cluster.tls` is off by
+default. Turn it on where the storage network is shared or leaves the building.
