@@ -197,7 +197,8 @@ Result<toml::table> parse_document(std::string_view text, const Path& path) {
     const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
     const size_t line_number = std::clamp<size_t>(error.source().begin.line, 1, lines.size());
     return make_error(ErrorCode::InvalidArgument, "{}:{}: invalid TOML in UTF-8 at {}: {}",
-                      path.string(), line_number, quote_text(lines[line_number - 1].substr(0, kQuotedBytesMax)),
+                      path.string(), line_number,
+                      quote_text(lines[line_number - 1].substr(0, kQuotedBytesMax)),
                       error.description());
   }
 }
