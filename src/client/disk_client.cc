@@ -24,7 +24,7 @@ bool is_append_method(RpcMethod method) {
 
 bool is_data_path_method(RpcMethod method) {
   return is_append_method(method) || method == RpcMethod::ReadBlocks ||
-         method == RpcMethod::Heartbeat;
+         method == RpcMethod::ReadBatch || method == RpcMethod::Heartbeat;
 }
 
 struct OutstandingRequest : ListHook {
@@ -208,7 +208,7 @@ struct DiskClient::State {
   }
 
   void add_outstanding_request(Disk& disk, OutstandingRequest& request, uint64_t load_bytes) const {
-    request.send_time = runtime.get_time();
+    request.send_time = disk.health.newest_request_time = runtime.get_time();
     disk.outstanding_requests.push_back(request);
     disk.health.oldest_request_time = disk.outstanding_requests.front().send_time;
     ++disk.health.outstanding_request_count;

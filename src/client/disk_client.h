@@ -17,9 +17,10 @@ struct DiskHealth {
   // reports no failure.
   bool writable = true;
   bool is_local = false;  // Whether the disk has a loopback address.
-  // When the oldest unanswered data-path request (Append, ReadBlocks, Heartbeat) was sent, or
+  // When the oldest unanswered data-path request (append, read or heartbeat) was sent, or
   // TimePoint::max(). A cancelled request counts until its reply arrives.
   TimePoint oldest_request_time = TimePoint::max();
+  TimePoint newest_request_time = TimePoint::min();  // Answered or not.
   // The longest latency among the data-path replies of about the last second before its time.
   Duration peak_latency{};
   TimePoint peak_latency_time;
@@ -57,6 +58,11 @@ class DiskClient {
     }
     if constexpr (requires { request.block_count; }) {
       load_bytes += uint64_t{request.block_count} * 4096;
+    }
+    if constexpr (requires { request.reads; }) {
+      for (const ReadBlocksRequest& read : request.reads) {
+        load_bytes += uint64_t{read.block_count} * 4096;
+      }
     }
     if constexpr (requires { request.relay; }) {
       load_bytes = request.relay.record_bytes;

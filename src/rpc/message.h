@@ -31,6 +31,7 @@ enum class RpcMethod : uint16_t {
   RepairExtent,
   RelayAppend,
   Compact = 16,
+  ReadBatch = 24,
   // Storage server, for the controller.
   CreateColumn = 32,
   DropColumn,

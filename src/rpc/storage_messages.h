@@ -215,7 +215,8 @@ struct ReadBlocksRequest {
   ExtentId extent_id;
   uint32_t first_block = 0;
   uint32_t block_count = 0;
-  FIRN_FIELDS(disk_id, column_id, extent_id, first_block, block_count)
+  bool is_repair = false;  // Ranks the read below those of volumes.
+  FIRN_FIELDS(disk_id, column_id, extent_id, first_block, block_count, is_repair)
 };
 
 // Replies once a root with at least this stamp is synced.

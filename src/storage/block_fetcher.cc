@@ -75,7 +75,8 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
   extent = *destination;
   for (const BlockRange& valid : valid_blocks.get_ranges()) {
     const Buffer bytes = slice_blocks(chunk.bytes, range, valid);
-    FIRN_CO_RETURN_IF_ERROR(co_await disk_.write_blocks(*extent, valid.begin, bytes));
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await disk_.write_blocks(*extent, valid.begin, bytes, throttle_.get_io_class()));
   }
   written_blocks.add(valid_blocks);
   co_return Result<void>();
@@ -90,8 +91,8 @@ Task<bool> BlockFetcher::read_from_source(MissingBlocks& missing, DiskId source,
     missing.source_error = entry->second;
     co_return true;
   }
-  const Result<Buffer> bytes =
-      co_await peers_.read_blocks(source, column_.id, missing.identity.id, range);
+  const Result<Buffer> bytes = co_await peers_.read_blocks(source, column_.id, missing.identity.id,
+                                                           range, throttle_.get_io_class());
   if (!bytes) {
     const ErrorCode code = bytes.error().code;
     if (code != ErrorCode::Io && code != ErrorCode::NotFound && code != ErrorCode::UnknownColumn) {

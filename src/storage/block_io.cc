@@ -13,10 +13,9 @@ Buffer pad_to_blocks(ByteSpan bytes, size_t size_min) {
   return buffer;
 }
 
-Task<BlockSet> read_available_blocks(DiskFile& file, uint64_t offset, Buffer destination) {
+Task<BlockSet> read_each_block(DiskFile& file, uint64_t offset, Buffer destination) {
   BlockSet unreadable_blocks;
-  const Result<void> result = co_await file.read(offset, destination);
-  for (uint32_t index = 0; !result && index < destination.size() / kBlockBytes; ++index) {
+  for (uint32_t index = 0; index < destination.size() / kBlockBytes; ++index) {
     const size_t block_offset = size_t{index} * kBlockBytes;
     const Buffer block = destination.slice(block_offset, kBlockBytes);
     const Result<void> block_result = co_await file.read(offset + block_offset, block);
@@ -26,6 +25,14 @@ Task<BlockSet> read_available_blocks(DiskFile& file, uint64_t offset, Buffer des
     }
   }
   co_return unreadable_blocks;
+}
+
+Task<BlockSet> read_available_blocks(DiskFile& file, uint64_t offset, Buffer destination) {
+  const Result<void> result = co_await file.read(offset, destination);
+  if (result) {
+    co_return BlockSet();
+  }
+  co_return co_await read_each_block(file, offset, destination);
 }
 
 }  // namespace firn::storage

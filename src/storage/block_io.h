@@ -10,8 +10,10 @@ namespace firn::storage {
 // at least `size_min`.
 Buffer pad_to_blocks(ByteSpan bytes, size_t size_min = 0);
 
-// Reads with one I/O, and block by block if that fails. Fills unreadable blocks with zeros and
-// returns their indexes within `destination`.
+// Fills unreadable blocks with zeros and returns their indexes within `destination`.
+Task<BlockSet> read_each_block(DiskFile& file, uint64_t offset, Buffer destination);
+
+// Reads with one I/O, and with read_each_block if that fails.
 Task<BlockSet> read_available_blocks(DiskFile& file, uint64_t offset, Buffer destination);
 
 }  // namespace firn::storage

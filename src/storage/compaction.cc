@@ -40,12 +40,13 @@ std::vector<CoalescedRead> coalesce_ranges(std::span<const SourceRange> ranges) 
 
 Task<Result<void>> execute_read(Disk& disk, const Extent& extent, const CoalescedRead& read,
                                 std::span<uint8_t> output) {
-  const Result<Buffer> blocks = co_await disk.read_blocks(extent, read.blocks);
-  FIRN_CO_RETURN_IF_ERROR(blocks);
+  const Buffer blocks = disk.allocate_blocks(read.blocks.get_block_count());
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await disk.read_blocks(extent, read.blocks.begin, blocks, IoClass::Cleaning));
   output = output.subspan(read.output_offset);
   for (const SourceRange& range : read.ranges) {
     const BlockRange covering = get_covering_blocks(range);
-    FIRN_CO_RETURN_IF_ERROR(extract_data(slice_blocks(*blocks, read.blocks, covering).get_span(),
+    FIRN_CO_RETURN_IF_ERROR(extract_data(slice_blocks(blocks, read.blocks, covering).get_span(),
                                          extent.identity.nonce, covering.begin,
                                          range.offset % kBlockDataBytes, output.first(range.size)));
     output = output.subspan(range.size);

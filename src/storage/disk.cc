@@ -28,12 +28,13 @@ std::optional<ColumnId> append_next_column(const ColumnMap& columns, std::option
 }  // namespace
 
 Disk::Disk(Runtime& runtime, std::unique_ptr<DiskFile> file, const Superblock& superblock,
-           AlignedBufferPool& buffers, Duration discard_delay)
+           AlignedBufferPool& buffers, const StorageServerOptions& options)
     : runtime_(runtime),
       file_(std::move(file)),
+      scheduler_(runtime, *file_, options.disk_window_bytes),
       superblock_(superblock),
       buffers_(buffers),
-      discard_delay_(discard_delay),
+      discard_delay_(options.discard_delay),
       incarnation_(runtime.generate_random()),
       slots_(runtime, superblock.slot_count),
       journal_(runtime, *file_, superblock_,

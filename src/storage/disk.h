@@ -9,7 +9,9 @@
 #include <memory>
 
 #include "storage/aligned_buffer_pool.h"
+#include "storage/disk_scheduler.h"
 #include "storage/journal_replay.h"
+#include "storage/storage_options.h"
 
 namespace firn::storage {
 
@@ -23,7 +25,7 @@ struct DiskCounters {
 class Disk {
  public:
   Disk(Runtime& runtime, std::unique_ptr<DiskFile> file, const Superblock& superblock,
-       AlignedBufferPool& buffers, Duration discard_delay);
+       AlignedBufferPool& buffers, const StorageServerOptions& options);
 
   // Replays the journal and finds the blocks of the most recent appends. Everything that it finds
   // is durable on return, unless the disk has failed.
@@ -68,12 +70,14 @@ class Disk {
   // Admits the append before its first suspension, and returns when it is synced.
   Task<Result<void>> append(Column& column, const AppendRequest& request, Buffer payload);
   Task<Result<void>> write_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
-                                  bool durable = false);
-  // One disk I/O. `range` is nonempty and within the slot.
-  Task<Result<Buffer>> read_blocks(const Extent& extent, BlockRange range);
+                                  IoClass io_class, bool durable = false);
+  // `blocks` is nonempty, aligned, and ends within the slot.
+  Task<Result<void>> read_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
+                                 IoClass io_class);
   // Like read_blocks, but returns zeros for unreadable blocks.
-  Task<Buffer> read_available_blocks(const Extent& extent, BlockRange range);
-  Task<BlockSet> find_valid_blocks(const Extent& extent, BlockRange range);
+  Task<Buffer> read_available_blocks(const Extent& extent, BlockRange range,
+                                     IoClass io_class = IoClass::Foreground);
+  Task<BlockSet> find_valid_blocks(const Extent& extent, BlockRange range, IoClass io_class);
   Buffer allocate_blocks(uint32_t block_count) { return buffers_.allocate_blocks(block_count); }
 
  private:
@@ -103,6 +107,7 @@ class Disk {
 
   Runtime& runtime_;
   std::unique_ptr<DiskFile> file_;
+  DiskScheduler scheduler_;  // For extents. The journal passes it.
   Superblock superblock_;
   AlignedBufferPool& buffers_;
   Duration discard_delay_;

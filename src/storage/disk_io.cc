@@ -97,8 +97,12 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   // One durable write replaces a write and a sync, unless a group sync is due or has others to
   // cover.
   const bool durable = journal_.is_durable(journal_.get_last_sequence()) &&
-                       pending_append_count_ <= kDurableWriteCountMax;
-  Result<void> result = co_await write_blocks(extent, range.begin, std::move(blocks), durable);
+                       pending_append_count_ <= kDurableWriteCountMax &&
+                       blocks.size() <= scheduler_.get_piece_bytes();
+  const IoClass io_class =
+      request.kind == ExtentKind::Cold ? IoClass::Cleaning : IoClass::Foreground;
+  Result<void> result =
+      co_await write_blocks(extent, range.begin, std::move(blocks), io_class, durable);
   // The sync must also cover all earlier appends of the extent.
   while (extent.written_end != range.begin) {
     co_await extent.write_end.wait();
@@ -121,11 +125,12 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
 }
 
 Task<Result<void>> Disk::write_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
-                                      bool durable) {
+                                      IoClass io_class, bool durable) {
   FIRN_CO_RETURN_IF_ERROR(get_health());
   const uint64_t offset = get_block_offset(extent, first_block);
-  Task<Result<void>> write = durable ? file_->write_durably(offset, std::move(blocks))
-                                     : file_->write(offset, std::move(blocks));
+  const IoSource source{extent.column_id.volume_id, io_class};
+  Task<Result<void>> write = durable ? scheduler_.write_durably(source, offset, std::move(blocks))
+                                     : scheduler_.write(source, offset, std::move(blocks));
   const Result<void> result = co_await write;
   co_return result ? result : handle_write_error(result.error());
 }
@@ -144,26 +149,35 @@ Result<void> Disk::handle_write_error(const Error& error) {
   return failure;
 }
 
-Task<Result<Buffer>> Disk::read_blocks(const Extent& extent, BlockRange range) {
-  Buffer blocks = buffers_.allocate_blocks(range.get_block_count());
-  const Result<void> result = co_await file_->read(get_block_offset(extent, range.begin), blocks);
+Task<Result<void>> Disk::read_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
+                                     IoClass io_class) {
+  const IoSource source{extent.column_id.volume_id, io_class};
+  Task<Result<void>> read = scheduler_.read(source, get_block_offset(extent, first_block), blocks);
+  const Result<void> result = co_await read;
   if (!result) {
     co_return make_error(ErrorCode::Io, "disk {} cannot read blocks [{}, {}) of extent {}: {}",
-                         format_id(get_id()), range.begin, range.end,
+                         format_id(get_id()), first_block,
+                         first_block + blocks.size() / kBlockBytes,
                          format_extent_id(extent.identity.id), result.error().message);
   }
   counters_.read_bytes += blocks.size();
-  co_return blocks;
+  co_return result;
 }
 
-Task<Buffer> Disk::read_available_blocks(const Extent& extent, BlockRange range) {
+Task<Buffer> Disk::read_available_blocks(const Extent& extent, BlockRange range, IoClass io_class) {
   Buffer blocks = buffers_.allocate_blocks(range.get_block_count());
-  co_await storage::read_available_blocks(*file_, get_block_offset(extent, range.begin), blocks);
+  const IoSource source{extent.column_id.volume_id, io_class};
+  const uint64_t offset = get_block_offset(extent, range.begin);
+  Task<Result<void>> read = scheduler_.read(source, offset, blocks);
+  const Result<void> result = co_await read;
+  if (!result) {
+    co_await read_each_block(*file_, offset, blocks);
+  }
   co_return blocks;
 }
 
-Task<BlockSet> Disk::find_valid_blocks(const Extent& extent, BlockRange range) {
-  const Buffer blocks = co_await read_available_blocks(extent, range);
+Task<BlockSet> Disk::find_valid_blocks(const Extent& extent, BlockRange range, IoClass io_class) {
+  const Buffer blocks = co_await read_available_blocks(extent, range, io_class);
   co_return storage::find_valid_blocks(blocks.get_span(), extent.identity.nonce, range);
 }
 

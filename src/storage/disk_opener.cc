@@ -43,7 +43,7 @@ Task<Result<void>> open_candidate(Runtime& runtime, const StorageServerOptions& 
                  format_id(candidate.superblock.disk_id));
   }
   auto disk = std::make_unique<Disk>(runtime, std::move(candidate.file), candidate.superblock,
-                                     buffers, options.discard_delay);
+                                     buffers, options);
   FIRN_CO_RETURN_IF_ERROR(co_await disk->open());
   candidate.disk = std::move(disk);
   co_return Result<void>();

@@ -27,8 +27,7 @@ DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClien
       read_queue_("read", options.queue_limits.read_count_max, options.queue_limits.read_bytes_max),
       control_queue_("control", options.queue_limits.control_request_count_max, 0),
       listing_permits_(kListedExtentsInMemoryMax),
-      repairer_(runtime, *disk_, peers, options,
-                [this] { return !append_queue_.empty() || !read_queue_.empty(); }) {
+      repairer_(runtime, *disk_, peers, options) {
   for (const auto& [column_id, column] : disk_->get_columns()) {
     repairer_.start_catch_up(column);
   }
@@ -100,33 +99,6 @@ Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, B
     FIRN_CO_RETURN_IF_ERROR(co_await disk_->append(**column, request, std::move(payload)));
   }
   disk_->describe_space(column->get(), reply.fields.status);
-  co_return reply;
-}
-
-Task<Result<Message<EmptyReply>>> DiskService::read_blocks(ReadBlocksRequest request) {
-  const uint32_t extent_blocks = disk_->get_superblock().extent_blocks;
-  if (request.block_count == 0 ||
-      uint64_t{request.first_block} + request.block_count > extent_blocks) {
-    co_return make_error(ErrorCode::InvalidArgument,
-                         "invalid read: first_block={} block_count={} extent_blocks={}",
-                         request.first_block, request.block_count, extent_blocks);
-  }
-  const uint64_t bytes = uint64_t{request.block_count} * kBlockBytes;
-  FIRN_CO_RETURN_IF_ERROR(read_queue_.check_capacity(bytes));
-  const RequestQueue::Reservation reservation(read_queue_, bytes);
-  const RequestTimer timer(clock_, reads_, bytes);
-  const Result<ColumnPointer> column = disk_->find_column(request.column_id);
-  FIRN_CO_RETURN_IF_ERROR(column);
-  const std::shared_ptr<Extent> extent = (*column)->find_extent(request.extent_id);
-  if (!extent) {
-    co_return make_error(ErrorCode::NotFound, "disk {} does not have extent {} of column {}",
-                         format_id(request.disk_id), format_extent_id(request.extent_id),
-                         format_column_id(request.column_id));
-  }
-  const BlockRange range{request.first_block, request.first_block + request.block_count};
-  Result<Buffer> blocks = co_await disk_->read_blocks(*extent, range);
-  FIRN_CO_RETURN_IF_ERROR(blocks);
-  Message<EmptyReply> reply{{}, std::move(*blocks)};
   co_return reply;
 }
 

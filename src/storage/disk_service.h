@@ -9,6 +9,7 @@
 
 #include "rpc/admin_messages.h"
 #include "rpc/compaction_messages.h"
+#include "rpc/read_batch_messages.h"
 #include "storage/repairer.h"
 
 namespace firn::storage {
@@ -26,7 +27,7 @@ class DiskService {
   }
 
   Task<Result<Message<ReplicaReply>>> append(AppendRequest request, Buffer payload);
-  Task<Result<Message<EmptyReply>>> read_blocks(ReadBlocksRequest request);
+  Task<Result<Message<EmptyReply>>> read_batch(ReadBatchRequest request);
   Task<Result<DiskStatus>> handle_request(ProbeDiskRequest request);
   Task<Result<ListColumnsRequest::Reply>> handle_request(ListColumnsRequest request);
   Task<Result<EmptyReply>> handle_request(RepairExtentRequest request);

@@ -4,8 +4,6 @@ namespace firn::storage {
 namespace {
 
 constexpr uint64_t kBackgroundConcurrency = 4;
-constexpr Duration kYieldInterval = 1ms;
-constexpr int kYieldCountMax = 10;
 
 }  // namespace
 
@@ -28,11 +26,10 @@ Result<void> RequestQueue::check_capacity(uint64_t bytes) const {
   return {};
 }
 
-BackgroundThrottle::BackgroundThrottle(Clock& clock, uint64_t bytes_per_second,
-                                       std::function<bool()> has_foreground_io)
+BackgroundThrottle::BackgroundThrottle(Clock& clock, uint64_t bytes_per_second, IoClass io_class)
     : clock_(clock),
       bytes_per_second_(bytes_per_second),
-      has_foreground_io_(std::move(has_foreground_io)),
+      io_class_(io_class),
       permits_(kBackgroundConcurrency) {}
 
 Task<Semaphore::Permit> BackgroundThrottle::acquire(uint64_t bytes) {
@@ -41,9 +38,6 @@ Task<Semaphore::Permit> BackgroundThrottle::acquire(uint64_t bytes) {
     const TimePoint start_time = std::max(next_start_time_, clock_.get_time());
     next_start_time_ = start_time + Duration(bytes * Duration(1s).count() / bytes_per_second_);
     co_await clock_.sleep_until(start_time);
-  }
-  for (int count = 0; count < kYieldCountMax && has_foreground_io_(); ++count) {
-    co_await clock_.sleep_for(kYieldInterval);
   }
   co_return permit;
 }

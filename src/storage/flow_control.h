@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "runtime/concurrency.h"
+#include "storage/disk_scheduler.h"
 
 namespace firn::storage {
 
@@ -27,7 +28,6 @@ class RequestQueue {
 
   // Fails with ErrorCode::Busy if a request of `bytes` would exceed a limit of a nonempty queue.
   Result<void> check_capacity(uint64_t bytes) const;
-  bool empty() const { return count_ == 0; }
 
  private:
   std::string_view name_;
@@ -41,17 +41,16 @@ class RequestQueue {
 class BackgroundThrottle {
  public:
   // A `bytes_per_second` of 0 is unlimited.
-  BackgroundThrottle(Clock& clock, uint64_t bytes_per_second,
-                     std::function<bool()> has_foreground_io);
+  BackgroundThrottle(Clock& clock, uint64_t bytes_per_second, IoClass io_class);
 
-  // Waits for the rate limit and, for a bounded time, for the end of foreground I/O. Hold the
-  // permit during the I/O.
+  IoClass get_io_class() const { return io_class_; }
+  // Waits for the rate limit. Hold the permit during the I/O.
   Task<Semaphore::Permit> acquire(uint64_t bytes);
 
  private:
   Clock& clock_;
   uint64_t bytes_per_second_;
-  std::function<bool()> has_foreground_io_;
+  IoClass io_class_;
   Semaphore permits_;
   TimePoint next_start_time_;
 };

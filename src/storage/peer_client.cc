@@ -77,9 +77,13 @@ Task<> PeerClient::list_replica(const ListingQuery& query, DiskId disk_id, PeerL
 }
 
 Task<Result<Buffer>> PeerClient::read_blocks(DiskId disk_id, ColumnId column_id, ExtentId extent_id,
-                                             BlockRange range) {
-  const ReadBlocksRequest request{disk_id, column_id, extent_id, range.begin,
-                                  range.get_block_count()};
+                                             BlockRange range, IoClass io_class) {
+  const ReadBlocksRequest request{disk_id,
+                                  column_id,
+                                  extent_id,
+                                  range.begin,
+                                  range.get_block_count(),
+                                  io_class == IoClass::Repair};
   return run_with_timeout(runtime_, timeout_, read_blocks_until_admitted(request));
 }
 

@@ -6,6 +6,7 @@
 
 #include "client/disk_client.h"
 #include "storage/column.h"
+#include "storage/disk_scheduler.h"
 
 namespace firn::storage {
 
@@ -49,7 +50,7 @@ class PeerClient {
   // Returns exactly the requested blocks, unverified. Retries while the disk is busy. A lost
   // disk fails with ErrorCode::NotFound.
   Task<Result<Buffer>> read_blocks(DiskId disk_id, ColumnId column_id, ExtentId extent_id,
-                                   BlockRange range);
+                                   BlockRange range, IoClass io_class);
 
   // Returns the column's state as the metadata store had it at `oldest_time` or later. Fails with
   // ErrorCode::NotFound if its volume did not exist. Concurrent callers share one request.

@@ -51,15 +51,14 @@ void record_damage(DiskId disk_id, Column& column, const MissingBlocks& missing,
 }  // namespace
 
 Repairer::Repairer(Runtime& runtime, Disk& disk, PeerClient& peers,
-                   const StorageServerOptions& options,
-                   const std::function<bool()>& has_foreground_io)
+                   const StorageServerOptions& options)
     : runtime_(runtime),
       disk_(disk),
       peers_(peers),
-      // Writers wait for a catch-up, so it is not limited and does not yield.
-      catch_up_throttle_(runtime, 0, [] { return false; }),
-      repair_throttle_(runtime, options.repair_bytes_per_second, has_foreground_io),
-      scrub_throttle_(runtime, options.scrub_bytes_per_second, has_foreground_io),
+      // Writers wait for a catch-up, so it is not limited.
+      catch_up_throttle_(runtime, 0, IoClass::Foreground),
+      repair_throttle_(runtime, options.repair_bytes_per_second, IoClass::Repair),
+      scrub_throttle_(runtime, options.scrub_bytes_per_second, IoClass::Repair),
       open_time_(runtime.get_time()) {}
 
 std::vector<DiskId> Repairer::get_other_members(const Column& column, bool active_only) const {
@@ -293,7 +292,8 @@ Task<BlockSet> Repairer::find_invalid_blocks(Column& column, const ManifestExten
   for (size_t index = 0; index < ranges.size() && !extent->deleted; ++index) {
     const Semaphore::Permit permit =
         co_await throttle.acquire(uint64_t{ranges[index].get_block_count()} * kBlockBytes);
-    const BlockSet valid_blocks = co_await disk_.find_valid_blocks(*extent, ranges[index]);
+    const BlockSet valid_blocks =
+        co_await disk_.find_valid_blocks(*extent, ranges[index], throttle.get_io_class());
     invalid_blocks.remove(valid_blocks);
     column.clear_damage(required.extent_id, valid_blocks);
   }

@@ -1,7 +1,6 @@
 // Completes and repairs the replicas of one disk from the other members of their columns.
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "storage/block_fetcher.h"
@@ -11,8 +10,7 @@ namespace firn::storage {
 
 class Repairer {
  public:
-  Repairer(Runtime& runtime, Disk& disk, PeerClient& peers, const StorageServerOptions& options,
-           const std::function<bool()>& has_foreground_io);
+  Repairer(Runtime& runtime, Disk& disk, PeerClient& peers, const StorageServerOptions& options);
 
   // Starts the restart comparison if the column needs it and it is not running.
   void start_catch_up(const std::shared_ptr<Column>& column);

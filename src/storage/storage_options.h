@@ -39,6 +39,8 @@ struct StorageServerOptions {
   uint64_t repair_bytes_per_second = 200 * kMiB;
   uint64_t scrub_bytes_per_second = 50 * kMiB;
   StorageQueueLimits queue_limits;
+  // Bytes in flight on a disk that several volumes use. 0 disables fair queuing.
+  uint64_t disk_window_bytes = 512 * kKiB;
   Duration peer_timeout = 10s;   // For one request to another storage server.
   Duration discard_delay = 30s;  // How long an extent slot stays free before it is discarded.
 };

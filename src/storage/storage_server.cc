@@ -96,6 +96,13 @@ struct StorageServer::State {
         });
   }
 
+  Task<Result<Message<EmptyReply>>> read_batch(ReadBatchRequest request) {
+    const DiskId disk_id = request.disk_id;
+    DiskService* service = find_service(disk_id);
+    return service != nullptr ? service->read_batch(std::move(request))
+                              : report_missing_disk<Message<EmptyReply>>(disk_id);
+  }
+
   void add_handlers() {
     rpc_server.add_payload_handler<AppendRequest>([this](AppendRequest request, Buffer payload) {
       const DiskId disk_id = request.target.disk_id;
@@ -105,9 +112,11 @@ struct StorageServer::State {
     });
     rpc_server.add_payload_handler<ReadBlocksRequest>(
         [this](ReadBlocksRequest request, const Buffer& /*payload*/) {
-          DiskService* service = find_service(request.disk_id);
-          return service != nullptr ? service->read_blocks(request)
-                                    : report_missing_disk<Message<EmptyReply>>(request.disk_id);
+          return read_batch({request.disk_id, {request}});
+        });
+    rpc_server.add_payload_handler<ReadBatchRequest>(
+        [this](ReadBatchRequest request, const Buffer& /*payload*/) {
+          return read_batch(std::move(request));
         });
     add_relay_handlers();
     add_handler<ProbeDiskRequest>();

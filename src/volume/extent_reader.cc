@@ -12,6 +12,12 @@ namespace {
 
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMembershipRefreshInterval = 2s;
+// A larger batch would leave the other members idle, and delay the parts that are read first.
+constexpr uint64_t kBatchBytesMax = 256 * kKiB;
+// A request that follows another this soon shares its send and its wake-up of the server, which is
+// worth this much imbalance between members.
+constexpr Duration kSharedSendInterval = 50us;
+constexpr uint64_t kSharedSendBytes = 192 * kKiB;
 
 uint32_t get_end_block(const StoredRange& range) {
   return get_record_block_count(uint64_t{range.offset} + range.size);
@@ -25,12 +31,91 @@ ExtentReader::Attempt* ExtentReader::Read::find_attempt(DiskId disk_id) {
 }
 
 Task<Result<void>> ExtentReader::read(StoredRange range, std::span<uint8_t> output) {
-  if (range.column_index >= columns_.size()) {
-    co_return co_await inherited_read_(range, output);
+  return is_inherited(range) ? inherited_read_(range, output)
+                             : execute_read(range, output, nullptr, 0);
+}
+
+Task<Result<void>> ExtentReader::read_parts(std::span<const ReadPart> parts) {
+  FIRN_CHECK(parts.size() <= kReadBatchCountMax);
+  if (parts.size() == 1) {
+    co_return co_await read(parts[0].range, parts[0].output);
   }
+  PartList remaining_parts;
+  for (const ReadPart& part : parts) {
+    remaining_parts.push_back(&part);
+  }
+  Result<void> first_failure;
+  const auto record_failure = [&](Task<Result<void>> batch) -> Task<> {
+    Result<void> result = co_await batch;
+    if (!result && first_failure) {
+      first_failure = std::move(result);
+    }
+  };
+  TaskScope batches;
+  while (!remaining_parts.empty()) {
+    batches.spawn(record_failure(start_batch(remaining_parts)));
+  }
+  co_await batches.join();
+  co_return first_failure;
+}
+
+Task<Result<void>> ExtentReader::start_batch(PartList& parts) {
+  const ReadPart& first = *parts.front();
+  Read first_read{first.range};
+  const DiskId disk_id =
+      parts.size() == 1 || is_inherited(first.range) ? 0 : select_member(first_read).value_or(0);
+  PartList batch_parts;
+  PartList other_parts;
+  uint64_t batch_bytes = 0;
+  for (const ReadPart* part : parts) {
+    const ColumnMember* member =
+        is_inherited(part->range)
+            ? nullptr
+            : columns_.get_membership(part->range.column_index).find_member(disk_id);
+    if (part == &first || (member != nullptr && member->state == MemberState::Active &&
+                           batch_bytes + part->range.size <= kBatchBytesMax)) {
+      batch_parts.push_back(part);
+      batch_bytes += part->range.size;
+    } else {
+      other_parts.push_back(part);
+    }
+  }
+  parts = std::move(other_parts);
+  return batch_parts.size() == 1 ? read(first.range, first.output)
+                                 : read_batch(disk_id, std::move(batch_parts));
+}
+
+Task<Result<void>> ExtentReader::read_batch(DiskId disk_id, PartList parts) {
+  ReadBatchRequest request{disk_id};
+  absl::InlinedVector<size_t, 8> offsets;
+  size_t reply_bytes = 0;
+  for (const ReadPart* part : parts) {
+    offsets.push_back(reply_bytes);
+    request.reads.push_back(make_request(disk_id, part->range));
+    reply_bytes += size_t{request.reads.back().block_count} * kBlockBytes;
+  }
+  Batch batch{disk_id};
+  TaskScope call;
+  call.spawn(store_result(environment_.disks.call_with_payload(std::move(request), {}), batch.reply,
+                          batch.answered));
+  const auto read_part = [&](size_t index) {
+    return execute_read(parts[index]->range, parts[index]->output, &batch, offsets[index]);
+  };
+  co_return co_await run_in_parallel(parts.size(), parts.size(), read_part);
+}
+
+Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8_t> output,
+                                              Batch* batch, size_t batch_offset) {
   Runtime& runtime = environment_.runtime;
-  Read read{range, output};
+  Read read{range, output, batch, batch_offset};
   TaskScope member_reads;
+  if (batch != nullptr) {
+    FIRN_CO_RETURN_IF_ERROR(columns_.get_failure());
+    member_reads.spawn(wait_for_batch(read));
+    if (!member_reads.empty()) {
+      co_await runtime.wait_for(read.attempt_finished, columns_.get_deadline());
+    }
+  }
   TimePoint refresh_time = runtime.get_time() + kMembershipRefreshInterval;
   while (!read.succeeded) {
     FIRN_CO_RETURN_IF_ERROR(columns_.get_failure());
@@ -68,7 +153,7 @@ std::optional<DiskId> ExtentReader::select_member(Read& read) {
   const std::vector<ColumnMember>& members =
       columns_.get_membership(read.range.column_index).members;
   std::optional<DiskId> best_disk_id;
-  std::tuple<bool, bool, uint32_t> best_cost;
+  std::tuple<bool, bool, uint64_t> best_cost;
   ++rotation_;
   for (size_t step = 0; step < members.size(); ++step) {
     const ColumnMember& member = members[(rotation_ + step) % members.size()];
@@ -78,8 +163,10 @@ std::optional<DiskId> ExtentReader::select_member(Read& read) {
       continue;
     }
     const DiskHealth& health = environment_.disks.get_health(member.disk_id);
+    const bool shares_send = now < health.newest_request_time + kSharedSendInterval;
     const std::tuple cost(!health.reachable || columns_.is_slow(health, now),
-                          member.state != MemberState::Active, health.outstanding_request_count);
+                          member.state != MemberState::Active,
+                          health.outstanding_bytes + (shares_send ? 0 : kSharedSendBytes));
     if (!best_disk_id || cost < best_cost) {
       best_disk_id = member.disk_id;
       best_cost = cost;
@@ -96,24 +183,47 @@ bool ExtentReader::is_exhausted(Read& read) const {
       });
 }
 
+ReadBlocksRequest ExtentReader::make_request(DiskId disk_id, const StoredRange& range) const {
+  const uint32_t first_block = range.offset / kBlockDataBytes;
+  return {disk_id, columns_.get_column_id(range.column_index), range.extent_id, first_block,
+          get_end_block(range) - first_block};
+}
+
 Task<> ExtentReader::read_member(Read& read, DiskId disk_id) {
   if (read.find_attempt(disk_id) == nullptr) {
     read.attempts.push_back({disk_id});
   }
   read.find_attempt(disk_id)->state = AttemptState::InFlight;
-  const StoredRange& range = read.range;
-  const uint32_t first_block = range.offset / kBlockDataBytes;
-  const ReadBlocksRequest request{disk_id, columns_.get_column_id(range.column_index),
-                                  range.extent_id, first_block, get_end_block(range) - first_block};
+  const ReadBlocksRequest request = make_request(disk_id, read.range);
   const BufferChain payload;
   const auto reply = co_await environment_.disks.call_with_payload(request, payload);
-  if (read.succeeded) {
-    co_return;
+  finish_attempt(read, disk_id, reply ? Result<Buffer>(reply->payload) : forward_error(reply));
+}
+
+Task<> ExtentReader::wait_for_batch(Read& read) {
+  Batch& batch = *read.batch;
+  read.attempts.push_back({batch.disk_id});
+  while (!batch.reply) {
+    co_await batch.answered.wait();
   }
+  const size_t size = size_t{make_request(batch.disk_id, read.range).block_count} * kBlockBytes;
+  if (*batch.reply && read.batch_offset + size <= (*batch.reply)->payload.size()) {
+    finish_attempt(read, batch.disk_id, (*batch.reply)->payload.slice(read.batch_offset, size));
+  } else if (!read.succeeded) {
+    // The error may be that of another part, and a damaged replica must be found to be repaired.
+    co_await read_member(read, batch.disk_id);
+  }
+}
+
+void ExtentReader::finish_attempt(Read& read, DiskId disk_id, const Result<Buffer>& blocks) {
+  if (read.succeeded) {
+    return;
+  }
+  const StoredRange& range = read.range;
   const Result<void> result =
-      reply ? extract_data(reply->payload.get_span(), range.nonce, first_block,
-                           range.offset % kBlockDataBytes, read.output)
-            : forward_error(reply);
+      blocks ? extract_data(blocks->get_span(), range.nonce, range.offset / kBlockDataBytes,
+                            range.offset % kBlockDataBytes, read.output)
+             : forward_error(blocks);
   Attempt& attempt = *read.find_attempt(disk_id);
   attempt.state = AttemptState::Retryable;
   if (result) {

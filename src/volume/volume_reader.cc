@@ -5,9 +5,11 @@
 namespace firn {
 namespace {
 
-constexpr size_t kReadsInFlightMax = 128;
+// Parts are read in groups, whose requests leave together.
+constexpr size_t kGroupCostBytesMax = 1 * kMiB;
+constexpr size_t kGroupsInFlightMax = 8;
 constexpr uint64_t kSmallReadBytesMax = 128 * kKiB;
-constexpr size_t kPartCostBytesMin = 16 * kKiB;
+constexpr size_t kPartCostBytesMin = kGroupCostBytesMax / kReadBatchCountMax;
 
 // Splits the range into buffered, stored and zero parts, and visits them in ascending order.
 template <typename BufferedVisitor, typename StoredVisitor, typename ZeroVisitor>
@@ -42,11 +44,24 @@ void visit_parts(const BlockMap& map, const PendingIndex& pending, uint64_t offs
   visit_map_until(end_sector);
 }
 
-struct StoredPart {
-  StoredRange range;
-  std::span<uint8_t> output;
-  ExtentTable::Pin pin;  // A read can therefore never race with a deletion.
+struct PartGroup {
+  std::span<const ReadPart> parts;
+  size_t cost_bytes = 0;
 };
+
+std::vector<PartGroup> group_parts(std::span<const ReadPart> parts) {
+  std::vector<PartGroup> groups;
+  for (const ReadPart& part : parts) {
+    const size_t cost_bytes = std::max(part.output.size(), kPartCostBytesMin);
+    if (groups.empty() || groups.back().cost_bytes + cost_bytes > kGroupCostBytesMax) {
+      groups.push_back({{&part, 1}, cost_bytes});
+    } else {
+      groups.back() = {{groups.back().parts.data(), &part + 1},
+                       groups.back().cost_bytes + cost_bytes};
+    }
+  }
+  return groups;
+}
 
 }  // namespace
 
@@ -54,7 +69,8 @@ Task<Result<Buffer>> read_volume(VolumeStore& store, const PendingIndex& pending
                                  uint64_t size) {
   Buffer content = Buffer::allocate(size);
   uint8_t* output = content.data();
-  std::vector<StoredPart> parts;
+  std::vector<ReadPart> parts;
+  std::vector<ExtentTable::Pin> pins;  // A read can therefore never race with a deletion.
   visit_parts(
       store.map, pending, offset, size,
       [&](const uint8_t* data, uint64_t part_size) {
@@ -62,21 +78,24 @@ Task<Result<Buffer>> read_volume(VolumeStore& store, const PendingIndex& pending
       },
       [&](Location location, uint64_t part_size) {
         parts.push_back({store.extents.get_range(location, part_size),
-                         {std::exchange(output, output + part_size), part_size},
-                         {store.extents, location.extent_index}});
+                         {std::exchange(output, output + part_size), part_size}});
+        pins.emplace_back(store.extents, location.extent_index);
       },
       [&](uint64_t part_size) {
         std::memset(std::exchange(output, output + part_size), 0, part_size);
       });
-  const auto read_part = [&](size_t index) -> Task<Result<void>> {
+  const std::vector<PartGroup> groups = group_parts(parts);
+  const auto read_group = [&](size_t index) -> Task<Result<void>> {
     Semaphore::Permit permit;
     if (size > kSmallReadBytesMax) {
-      permit = co_await store.large_read_permits.acquire(
-          std::max(parts[index].output.size(), kPartCostBytesMin));
+      permit = co_await store.large_read_permits.acquire(groups[index].cost_bytes);
     }
-    co_return co_await store.reader.read(parts[index].range, parts[index].output);
+    co_return co_await store.reader.read_parts(groups[index].parts);
   };
-  const Result<void> result = co_await run_in_parallel(parts.size(), kReadsInFlightMax, read_part);
+  Task<Result<void>> reads = groups.size() == 1
+                                 ? read_group(0)
+                                 : run_in_parallel(groups.size(), kGroupsInFlightMax, read_group);
+  const Result<void> result = co_await reads;
   FIRN_CO_RETURN_IF_ERROR(result);
   co_return content;
 }

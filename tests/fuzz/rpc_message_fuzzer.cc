@@ -7,6 +7,7 @@
 #include "rpc/control_messages.h"
 #include "rpc/migration_messages.h"
 #include "rpc/peer_messages.h"
+#include "rpc/read_batch_messages.h"
 #include "rpc/relay_messages.h"
 #include "rpc/snapshot_messages.h"
 #include "rpc/version_message.h"
@@ -57,15 +58,15 @@ constexpr auto describe_methods() {
 constexpr auto kMessageTypes = describe_methods<
     ProbeDiskRequest, PutLabelRequest, ListLabelsRequest, AddDiskRequest,
     GetControllerProgressRequest, GetVersionRequest, HeartbeatRequest, FenceRequest,
-    ListTailRequest, AppendRequest, ReadBlocksRequest, WriteRootRequest, PutManifestRequest,
-    RepairExtentRequest, CreateColumnRequest, DropColumnRequest, ListColumnsRequest,
-    CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest, CompactRequest, RelayAppendRequest,
-    ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest, OpenIncomingRequest,
-    ForwardReadRequest, GetCheckpointRootRequest, HandOverRequest, GetVolumeStatusRequest,
-    SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest,
-    CreateVolumeRequest, DeleteVolumeRequest, ChangeSnapshotsRequest, ListSnapshotsRequest,
-    ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest, ProbeControllerRequest,
-    InjectFaultRequest>();
+    ListTailRequest, AppendRequest, ReadBlocksRequest, ReadBatchRequest, WriteRootRequest,
+    PutManifestRequest, RepairExtentRequest, CreateColumnRequest, DropColumnRequest,
+    ListColumnsRequest, CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest, CompactRequest,
+    RelayAppendRequest, ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest,
+    OpenIncomingRequest, ForwardReadRequest, GetCheckpointRootRequest, HandOverRequest,
+    GetVolumeStatusRequest, SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest,
+    SalvageVolumeRequest, CreateVolumeRequest, DeleteVolumeRequest, ChangeSnapshotsRequest,
+    ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest,
+    ProbeControllerRequest, InjectFaultRequest>();
 
 }  // namespace
 

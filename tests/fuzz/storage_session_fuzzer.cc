@@ -6,6 +6,7 @@
 #include "fuzz/support/simulation.h"
 #include "rpc/compaction_messages.h"
 #include "rpc/peer_messages.h"
+#include "rpc/read_batch_messages.h"
 #include "rpc/relay_messages.h"
 #include "rpc/rpc_client.h"
 #include "runtime/concurrency.h"
@@ -30,10 +31,10 @@ class Session {
   bool run_step(const Step& step) {
     const bool has_succeeded =
         send_any<ProbeDiskRequest, HeartbeatRequest, FenceRequest, ListTailRequest, AppendRequest,
-                 ReadBlocksRequest, WriteRootRequest, PutManifestRequest, RepairExtentRequest,
-                 CreateColumnRequest, DropColumnRequest, ListColumnsRequest, CopyColumnRequest,
-                 ScrubColumnRequest, ListReplicaRequest, CompactRequest, RelayAppendRequest,
-                 ForwardPayloadRequest>(step);
+                 ReadBlocksRequest, ReadBatchRequest, WriteRootRequest, PutManifestRequest,
+                 RepairExtentRequest, CreateColumnRequest, DropColumnRequest, ListColumnsRequest,
+                 CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest, CompactRequest,
+                 RelayAppendRequest, ForwardPayloadRequest>(step);
     if (step.restarts_server) {
       restart_server();
     }
@@ -112,13 +113,16 @@ std::vector<Buffer> generate_seeds() {
   const Step append = make_step(
       AppendRequest{.target = target, .extent_id = extent_id, .nonce = 7, .header_bytes = 32},
       5000);
-  const std::vector<Step> recovery{creation,
-                                   append,
-                                   make_step(HeartbeatRequest{target}, 0, true),
-                                   make_step(FenceRequest{target}),
-                                   make_step(ListTailRequest{target, extent_id}),
-                                   make_step(ReadBlocksRequest{0, column_id, extent_id, 0, 2}),
-                                   make_step(WriteRootRequest{target, root})};
+  const std::vector<Step> recovery{
+      creation,
+      append,
+      make_step(HeartbeatRequest{target}, 0, true),
+      make_step(FenceRequest{target}),
+      make_step(ListTailRequest{target, extent_id}),
+      make_step(ReadBlocksRequest{0, column_id, extent_id, 0, 2}),
+      make_step(
+          ReadBatchRequest{0, {{0, column_id, extent_id, 1, 1}, {0, column_id, extent_id, 0, 2}}}),
+      make_step(WriteRootRequest{target, root})};
   const ReplicaTarget removed_target{kOwnDiskId, column_id, {1, {2, {{2}}}}};
   const std::vector<Step> repair{creation,
                                  append,

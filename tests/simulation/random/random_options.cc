@@ -89,6 +89,7 @@ StorageServerOptions draw_server_options(World& world) {
     options.queue_limits.append_count_max = 4;
     options.queue_limits.read_count_max = 4;
   }
+  options.disk_window_bytes = draw_choice(world, {8, 64, 512}) * kKiB;
   options.peer_timeout = draw_choice(world, {1s, 10s});
   options.discard_delay = draw_choice(world, {10ms, 30000ms});
   return options;

@@ -1,3 +1,4 @@
+#include "rpc/read_batch_messages.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace firn::storage {
@@ -45,6 +46,35 @@ TEST_F(RequestTest, UsesOneSyncPerAppendAndOneReadPerRead) {
   EXPECT_EQ(counters.write_count, write_count + 1);
   EXPECT_EQ(counters.sync_count, initial.sync_count + 2);
   EXPECT_EQ(counters.read_count, initial.read_count + 1);
+}
+
+TEST_F(RequestTest, ReadBatchConcatenatesItsReadsAndFailsAsAWhole) {
+  create_column(1);
+  const std::vector<TestRecord> records{{1, 0, 3}, {2, 0, 2}};
+  ReadBatchRequest request{servers[0].disk_id};
+  for (const TestRecord& record : records) {
+    ASSERT_TRUE(is_success(append(0, record)));
+    request.reads.push_back({0, kTestColumnId, record.get_extent_id(), 0, record.block_count});
+  }
+  const auto send_batch = [&] {
+    return world.run(rpc.call_with_payload(servers[0].options.listen_address, request, {}));
+  };
+  const auto reply = send_batch();
+  ASSERT_TRUE(is_success(reply));
+  ASSERT_EQ(reply->payload.size(), 5 * kBlockBytes);
+  const ByteSpan blocks = reply->payload.get_span();
+  for (uint32_t index = 0; index < 5; ++index) {
+    EXPECT_TRUE(verify_block(blocks.subspan(size_t{index} * kBlockBytes, kBlockBytes),
+                             records[index / 3].get_nonce(), index % 3));
+  }
+  request.reads[1].extent_id.counter = 9;
+  EXPECT_TRUE(has_error_code(send_batch(), ErrorCode::NotFound));
+  request.reads[1].block_count = 0;
+  EXPECT_TRUE(has_error_code(send_batch(), ErrorCode::InvalidArgument));
+  request.reads.assign(kReadBatchCountMax + 1, ReadBlocksRequest(request.reads[0]));
+  EXPECT_TRUE(has_error_code(send_batch(), ErrorCode::InvalidArgument));
+  request.reads.clear();
+  EXPECT_TRUE(has_error_code(send_batch(), ErrorCode::InvalidArgument));
 }
 
 TEST_F(RequestTest, RejectsInvalidAppendsAndReads) {

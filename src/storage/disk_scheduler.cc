@@ -1,0 +1,139 @@
+#include "storage/disk_scheduler.h"
+
+#include <algorithm>
+
+#include "format/block.h"
+#include "runtime/concurrency.h"
+
+namespace firn::storage {
+namespace {
+
+// A smaller transfer occupies an SSD about as long as one of this size.
+constexpr uint64_t kOperationCostMin = 16 * kKiB;
+constexpr uint64_t kBackgroundCostFactor = 4;
+// A foreground flow passes the queue while it has at most this fraction of a window outstanding.
+constexpr uint64_t kBypassWindowDivisor = 4;
+// A device is shared for this long after two users followed each other within this time.
+constexpr Duration kSharingInterval = 10s;
+constexpr uint64_t kExclusiveWindowFactor = 16;
+constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 48;
+
+}  // namespace
+
+DiskScheduler::DiskScheduler(const Clock& clock, DiskFile& file, uint64_t window_bytes)
+    : clock_(clock),
+      file_(file),
+      window_bytes_(window_bytes == 0
+                        ? kUnlimitedBytes
+                        : round_up(std::min(window_bytes, kUnlimitedBytes), 2 * kBlockBytes)) {}
+
+Task<Result<void>> DiskScheduler::read(IoSource source, uint64_t offset, Buffer destination) {
+  return transfer_pieces(&DiskFile::read, source, offset, std::move(destination));
+}
+
+Task<Result<void>> DiskScheduler::write(IoSource source, uint64_t offset, Buffer bytes) {
+  return transfer_pieces(&DiskFile::write, source, offset, std::move(bytes));
+}
+
+Task<Result<void>> DiskScheduler::write_durably(IoSource source, uint64_t offset, Buffer bytes) {
+  record_user(source);
+  return transfer_piece(&DiskFile::write_durably, source, offset, std::move(bytes));
+}
+
+uint64_t DiskScheduler::get_piece_bytes() const {
+  return is_shared() ? window_bytes_ / 2 : kUnlimitedBytes;
+}
+
+DiskScheduler::FlowKey DiskScheduler::get_flow_key(IoSource source) {
+  return {source.io_class == IoClass::Repair ? 0 : source.volume_id, source.io_class};
+}
+
+void DiskScheduler::record_user(IoSource source) {
+  const TimePoint now = clock_.get_time();
+  const VolumeId user = get_flow_key(source).first;
+  if (user != last_user_ && now < last_use_time_ + kSharingInterval) {
+    shared_until_ = now + kSharingInterval;
+  }
+  last_user_ = user;
+  last_use_time_ = now;
+}
+
+bool DiskScheduler::is_shared() const {
+  return last_use_time_ < shared_until_;
+}
+
+Task<Result<void>> DiskScheduler::transfer_pieces(Transfer transfer, IoSource source,
+                                                  uint64_t offset, Buffer bytes) {
+  record_user(source);
+  const uint64_t piece_bytes = get_piece_bytes();
+  if (bytes.size() <= piece_bytes) {
+    return transfer_piece(transfer, source, offset, std::move(bytes));
+  }
+  const size_t piece_count = divide_rounding_up(bytes.size(), piece_bytes);
+  return run_in_parallel(piece_count, piece_count, [=, this](size_t index) {
+    const uint64_t begin = index * piece_bytes;
+    return transfer_piece(transfer, source, offset + begin,
+                          bytes.slice(begin, std::min(piece_bytes, bytes.size() - begin)));
+  });
+}
+
+Task<Result<void>> DiskScheduler::transfer_piece(Transfer transfer, IoSource source,
+                                                 uint64_t offset, Buffer bytes) {
+  Operation operation(*this, source, bytes.size());
+  while (operation.window_cost == nullptr) {
+    co_await operation.started.wait();
+  }
+  Task<Result<void>> task = (file_.*transfer)(offset, std::move(bytes));
+  co_return co_await task;
+}
+
+void DiskScheduler::start_queued_operations() {
+  const uint64_t window_bytes = window_bytes_ * (is_shared() ? 1 : kExclusiveWindowFactor);
+  while (!queue_.empty() &&
+         (dequeued_cost_ == 0 || dequeued_cost_ + queue_.begin()->cost <= window_bytes)) {
+    Operation& operation = *queue_.begin();
+    operation.unlink();
+    virtual_time_ = operation.start_tag;
+    dequeued_cost_ += operation.cost;
+    operation.window_cost = &dequeued_cost_;
+    operation.started.notify_all();
+  }
+}
+
+DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint64_t size)
+    : scheduler(owner),
+      key(get_flow_key(source)),
+      flow(scheduler.flows_[key]),
+      cost(std::max(size, kOperationCostMin)),
+      start_tag(std::max(scheduler.virtual_time_, flow.finish_tag)) {
+  const bool is_foreground = source.io_class == IoClass::Foreground;
+  flow.outstanding_cost += cost;
+  // These have a window of their own, so that they cannot starve the queue.
+  if (is_foreground && flow.outstanding_cost <= scheduler.window_bytes_ / kBypassWindowDivisor &&
+      scheduler.bypassing_cost_ + cost <= scheduler.window_bytes_) {
+    scheduler.bypassing_cost_ += cost;
+    window_cost = &scheduler.bypassing_cost_;
+    return;
+  }
+  flow.finish_tag = start_tag + cost * (is_foreground ? 1 : kBackgroundCostFactor);
+  scheduler.queue_.insert(*this);
+  scheduler.start_queued_operations();
+}
+
+DiskScheduler::Operation::~Operation() {
+  unlink();
+  if (window_cost != nullptr) {
+    *window_cost -= cost;
+  }
+  flow.outstanding_cost -= cost;
+  const bool has_backlog = !scheduler.queue_.empty();
+  scheduler.start_queued_operations();
+  // During a backlog, a flow that pauses after each operation must keep its tag.
+  if (scheduler.dequeued_cost_ + scheduler.bypassing_cost_ == 0) {
+    scheduler.flows_.clear();
+  } else if (!has_backlog && flow.outstanding_cost == 0) {
+    scheduler.flows_.erase(key);
+  }
+}
+
+}  // namespace firn::storage

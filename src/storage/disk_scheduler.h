@@ -1,0 +1,91 @@
+// Shares one device between volumes: start-time fair queuing in front of a short device queue.
+// journal/disk-scheduling.md has the measurements behind the limits.
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <boost/intrusive/set.hpp>
+
+#include "base/ids.h"
+#include "runtime/runtime.h"
+
+namespace firn::storage {
+
+enum class IoClass : uint8_t {
+  Foreground,
+  Cleaning,  // A quarter of the share of the volume's foreground I/O.
+  Repair,    // Includes scrubs. All volumes together get a quarter of one volume's share.
+};
+
+struct IoSource {
+  VolumeId volume_id = 0;
+  IoClass io_class = IoClass::Foreground;
+};
+
+// Must outlive its operations, which may be cancelled. They are unordered, as those of DiskFile.
+class DiskScheduler {
+ public:
+  // While the device is shared, at most `window_bytes` of queued operations are in flight, and as
+  // much of small ones that passed the queue. With 0, every operation starts at once.
+  DiskScheduler(const Clock& clock, DiskFile& file, uint64_t window_bytes);
+
+  Task<Result<void>> read(IoSource source, uint64_t offset, Buffer destination);
+  Task<Result<void>> write(IoSource source, uint64_t offset, Buffer bytes);
+  // See DiskFile::write_durably. `bytes` is never split: use write() above get_piece_bytes().
+  Task<Result<void>> write_durably(IoSource source, uint64_t offset, Buffer bytes);
+  // Larger operations are split.
+  uint64_t get_piece_bytes() const;
+
+ private:
+  using Transfer = Task<Result<void>> (DiskFile::*)(uint64_t, Buffer);
+  using FlowKey = std::pair<VolumeId, IoClass>;
+  using QueueHook =
+      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+  struct Flow {
+    uint64_t finish_tag = 0;
+    uint64_t outstanding_cost = 0;  // Queued and in flight.
+  };
+
+  // Holds a position in the queue, and then a part of a window.
+  struct Operation : QueueHook {
+    Operation(DiskScheduler& owner, IoSource source, uint64_t size);
+    Operation(const Operation&) = delete;
+    Operation& operator=(const Operation&) = delete;
+    ~Operation();
+    bool operator<(const Operation& other) const { return start_tag < other.start_tag; }
+
+    DiskScheduler& scheduler;
+    FlowKey key;
+    Flow& flow;
+    uint64_t cost;
+    uint64_t start_tag;
+    uint64_t* window_cost = nullptr;  // Null while queued.
+    Condition started;
+  };
+
+  static FlowKey get_flow_key(IoSource source);
+  void record_user(IoSource source);
+  bool is_shared() const;
+  void start_queued_operations();
+  Task<Result<void>> transfer_pieces(Transfer transfer, IoSource source, uint64_t offset,
+                                     Buffer bytes);
+  Task<Result<void>> transfer_piece(Transfer transfer, IoSource source, uint64_t offset,
+                                    Buffer bytes);
+
+  const Clock& clock_;
+  DiskFile& file_;
+  uint64_t window_bytes_;
+  absl::node_hash_map<FlowKey, Flow> flows_;
+  boost::intrusive::multiset<Operation, boost::intrusive::base_hook<QueueHook>,
+                             boost::intrusive::constant_time_size<false>>
+      queue_;
+  uint64_t virtual_time_ = 0;  // The start tag of the last operation that left the queue.
+  uint64_t dequeued_cost_ = 0;
+  uint64_t bypassing_cost_ = 0;
+  VolumeId last_user_ = 0;  // 0 stands for repair.
+  TimePoint last_use_time_ = TimePoint::min();
+  TimePoint shared_until_ = TimePoint::min();
+};
+
+}  // namespace firn::storage
