@@ -75,6 +75,26 @@ TEST(CleaningModeTest, StalledColumnIsCleanedThroughAgent) {
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
+// Compaction would give each victim a whole block, which leaves the new extents as sparse.
+TEST(CleaningModeTest, VictimsSmallerThanABlockArePackedTogether) {
+  constexpr uint32_t kStrideSectors = 512;  // One extent.
+  Scenario scenario(get_cleaning_options(CleaningMode::Server), 8 * kMiB);
+  fill_volume(scenario);
+  for (uint32_t sector = 0; sector < scenario.guest.get_sector_count(); sector += kStrideSectors) {
+    scenario.guest.submit_request({nbd::Command::Trim, sector + 1, kStrideSectors - 1});
+    ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
+  }
+  scenario.world.run_for(1min);
+  const VolumeStatus settled = scenario.world.run(scenario.guest.get_status()).value();
+  EXPECT_EQ(settled.live_bytes, 8 * kMiB / kStrideSectors);
+  EXPECT_GE(settled.cleaned_bytes, settled.live_bytes / 2);
+  EXPECT_LE(settled.cleaned_bytes, 2 * settled.live_bytes);
+  EXPECT_EQ(settled.compacted_bytes, 0);
+  scenario.world.run_for(1min);
+  EXPECT_EQ(scenario.world.run(scenario.guest.get_status())->cleaned_bytes, settled.cleaned_bytes);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
 TEST(CleaningPolicyTest, CostBenefitCopiesLessThanGreedyUnderSkewedWrites) {
   const auto count_cleaned_bytes = [](CleaningPolicy policy) {
     ClusterOptions options = get_cleaning_options(CleaningMode::Server);
