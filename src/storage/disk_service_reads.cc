@@ -1,4 +1,5 @@
 // The read handler of DiskService.
+#include "runtime/request_timer.h"
 #include "storage/disk_service.h"
 
 namespace firn::storage {
