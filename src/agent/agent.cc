@@ -21,6 +21,7 @@ struct Agent::State {
         registration(runtime, metadata, options),
         attachments(environment, rpc, options),
         snapshots(environment, options, attachments),
+        transfers(environment, attachments),
         server(runtime, options.credentials) {}
 
   template <typename Request>
@@ -138,6 +139,7 @@ struct Agent::State {
   Registration registration;
   AttachmentManager attachments;
   SnapshotService snapshots;
+  TransferService transfers;
   RpcServer server;
 };
 
@@ -157,7 +159,7 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
   state_->add_handler<WaitForEpochRequest>();
   state_->add_handler<ReloadVolumeRequest>();
   state_->add_handler<SalvageVolumeRequest>();
-  add_transfer_handlers(state_->server, state_->attachments);
+  state_->transfers.add_handlers(state_->server);
   state_->snapshots.add_handlers(state_->server);
 }
 

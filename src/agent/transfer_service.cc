@@ -1,7 +1,6 @@
 #include "agent/transfer_service.h"
 
 #include "base/checksum.h"
-#include "rpc/transfer_messages.h"
 
 namespace firn {
 namespace {
@@ -10,6 +9,9 @@ constexpr size_t kOperationsInFlightMax = 32;
 // Per range listing and per zeroing.
 constexpr uint64_t kOperationBytesMax = 4 * kGiB - kMiB;
 constexpr size_t kListingQueryCountMax = 64;
+constexpr uint64_t kComparedBytesPerQuery = 64 * kMiB;
+constexpr size_t kOpenSnapshotCountMax = 64;
+constexpr Duration kSnapshotIdleTimeout = 10s;
 
 // Returns the volume of a transfer's attachment, and keeps that attachment alive.
 Result<std::shared_ptr<BlockDevice>> find_transfer_volume(const AttachmentManager& attachments,
@@ -57,6 +59,24 @@ Task<Result<ListVolumeRangesRequest::Reply>> list_allocated_ranges(BlockDevice& 
   co_return reply;
 }
 
+Task<Result<ListVolumeRangesRequest::Reply>> list_changed_ranges(SnapshotDevice& device,
+                                                                 uint64_t offset) {
+  ListVolumeRangesRequest::Reply reply{.end_offset = offset};
+  for (size_t query_count = 0;
+       query_count < kListingQueryCountMax && reply.end_offset < device.get_size() &&
+       reply.ranges.size() < kChunkRangeCountMax;
+       ++query_count) {
+    const uint64_t size = std::min(device.get_size() - reply.end_offset, kComparedBytesPerQuery);
+    const auto ranges = co_await device.list_changed_ranges(reply.end_offset, size);
+    FIRN_CO_RETURN_IF_ERROR(ranges);
+    for (const ChangedRange& range : *ranges) {
+      append_changed_range(reply.ranges, range);
+    }
+    reply.end_offset += size;
+  }
+  co_return reply;
+}
+
 Task<Result<void>> write_range(BlockDevice& device, ChangedRange range, Buffer data) {
   if (range.allocated) {
     co_return co_await device.write(range.offset, std::move(data), false);
@@ -69,83 +89,117 @@ Task<Result<void>> write_range(BlockDevice& device, ChangedRange range, Buffer d
   co_return Result<void>();
 }
 
-struct TransferService {
-  Task<Result<std::shared_ptr<BlockDevice>>> open_source(ExportSource source) const {
-    co_return find_transfer_volume(attachments, source.volume_name, source.attachment_id);
-  }
-
-  Task<Result<ListVolumeRangesRequest::Reply>> list_ranges(ListVolumeRangesRequest request) const {
-    const auto device = co_await open_source(request.source);
-    FIRN_CO_RETURN_IF_ERROR(device);
-    if (request.offset >= (*device)->get_size() || request.offset % kSectorBytes != 0) {
-      co_return make_error(ErrorCode::InvalidArgument, "offset={} is no sector of volume {}",
-                           request.offset, request.source.volume_name);
-    }
-    co_return co_await list_allocated_ranges(**device, request.offset);
-  }
-
-  Task<Result<Message<ReadVolumeChunkRequest::Reply>>> read_chunk(
-      ReadVolumeChunkRequest request) const {
-    const auto device = co_await open_source(request.source);
-    FIRN_CO_RETURN_IF_ERROR(device);
-    const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
-    FIRN_CO_RETURN_IF_ERROR(data_bytes);
-    std::erase_if(request.ranges, [](const ChangedRange& range) { return !range.allocated; });
-    BufferChain parts(request.ranges.size());
-    const auto read_range = [&](size_t index) -> Task<Result<void>> {
-      const ChangedRange& range = request.ranges[index];
-      Result<Buffer> content = co_await (*device)->read(range.offset, range.size);
-      FIRN_CO_RETURN_IF_ERROR(content);
-      parts[index] = std::move(*content);
-      co_return Result<void>();
-    };
-    const Result<void> result =
-        co_await run_in_parallel(parts.size(), kOperationsInFlightMax, read_range);
-    FIRN_CO_RETURN_IF_ERROR(result);
-    const Buffer data = parts.size() == 1 ? parts[0] : concatenate_buffers(parts);
-    Message<ReadVolumeChunkRequest::Reply> reply{{compute_checksum(data.get_span())}, data};
-    co_return reply;
-  }
-
-  Task<Result<Message<EmptyReply>>> write_chunk(WriteVolumeChunkRequest request,
-                                                Buffer data) const {
-    const auto device =
-        find_transfer_volume(attachments, request.volume_name, request.attachment_id);
-    FIRN_CO_RETURN_IF_ERROR(device);
-    const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
-    FIRN_CO_RETURN_IF_ERROR(data_bytes);
-    if (*data_bytes != data.size() || compute_checksum(data.get_span()) != request.data_checksum) {
-      co_return make_error(ErrorCode::Corrupt, "a chunk of {} bytes was damaged in transit",
-                           *data_bytes);
-    }
-    const std::vector<Buffer> parts = split_data(request.ranges, data);
-    const auto write_part = [&](size_t index) {
-      return write_range(**device, request.ranges[index], parts[index]);
-    };
-    const Result<void> result =
-        co_await run_in_parallel(parts.size(), kOperationsInFlightMax, write_part);
-    FIRN_CO_RETURN_IF_ERROR(result);
-    co_return Message<EmptyReply>();
-  }
-
-  AttachmentManager& attachments;
-};
-
 }  // namespace
 
-void add_transfer_handlers(RpcServer& server, AttachmentManager& attachments) {
-  const auto service = std::make_shared<TransferService>(attachments);
-  server.add_handler<ListVolumeRangesRequest>([service](ListVolumeRangesRequest request) {
-    return service->list_ranges(std::move(request));
-  });
+void TransferService::add_handlers(RpcServer& server) {
+  server.add_handler<ListVolumeRangesRequest>(
+      [this](ListVolumeRangesRequest request) { return list_ranges(std::move(request)); });
   server.add_payload_handler<ReadVolumeChunkRequest>(
-      [service](ReadVolumeChunkRequest request, const Buffer& /*payload*/) {
-        return service->read_chunk(std::move(request));
+      [this](ReadVolumeChunkRequest request, const Buffer& /*payload*/) {
+        return read_chunk(std::move(request));
       });
   server.add_payload_handler<WriteVolumeChunkRequest>(
-      [service](WriteVolumeChunkRequest request, Buffer payload) {
-        return service->write_chunk(std::move(request), std::move(payload));
+      [this](WriteVolumeChunkRequest request, Buffer payload) {
+        return write_chunk(std::move(request), std::move(payload));
       });
+}
+
+Task<Result<std::shared_ptr<BlockDevice>>> TransferService::open_source(ExportSource source) {
+  if (source.snapshot_id == 0) {
+    if (source.base_snapshot_id != 0) {
+      co_return make_error(ErrorCode::InvalidArgument, "base_snapshot_id requires snapshot_id");
+    }
+    co_return find_transfer_volume(attachments_, source.volume_name, source.attachment_id);
+  }
+  const SnapshotKey key{source.volume_name, source.snapshot_id, source.base_snapshot_id};
+  if (!snapshots_.contains(key)) {
+    if (snapshots_.size() >= kOpenSnapshotCountMax) {
+      co_return make_error(
+          ErrorCode::Busy,
+          "{} snapshot exports are running, which is the limit of one thread; use another agent",
+          snapshots_.size());
+    }
+    snapshots_[key] = std::make_shared<OpenSnapshot>();
+    tasks_.spawn(close_when_idle(key));
+  }
+  const std::shared_ptr<OpenSnapshot> snapshot = snapshots_[key];
+  snapshot->was_used = true;
+  const Semaphore::Permit permit = co_await snapshot->mutex.acquire();
+  if (!snapshot->device) {
+    const auto record = co_await get_volume(environment_.metadata, source.volume_name);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    const SnapshotSelection selection{source.snapshot_id, source.base_snapshot_id};
+    auto device = co_await SnapshotDevice::open(environment_, *record, selection);
+    FIRN_CO_RETURN_IF_ERROR(device);
+    snapshot->device = std::move(*device);
+  }
+  co_return std::shared_ptr<BlockDevice>(snapshot, snapshot->device.get());
+}
+
+Task<> TransferService::close_when_idle(SnapshotKey key) {
+  const std::shared_ptr<OpenSnapshot>& snapshot = snapshots_[key];
+  do {
+    co_await environment_.runtime.sleep_for(kSnapshotIdleTimeout);
+  } while (std::exchange(snapshot->was_used, false) || snapshot.use_count() > 1);
+  snapshots_.erase(key);
+}
+
+Task<Result<ListVolumeRangesRequest::Reply>> TransferService::list_ranges(
+    ListVolumeRangesRequest request) {
+  const auto device = co_await open_source(request.source);
+  FIRN_CO_RETURN_IF_ERROR(device);
+  if (request.offset >= (*device)->get_size() || request.offset % kSectorBytes != 0) {
+    co_return make_error(ErrorCode::InvalidArgument, "offset={} is no sector of volume {}",
+                         request.offset, request.source.volume_name);
+  }
+  if (request.source.base_snapshot_id != 0) {
+    co_return co_await list_changed_ranges(dynamic_cast<SnapshotDevice&>(**device), request.offset);
+  }
+  co_return co_await list_allocated_ranges(**device, request.offset);
+}
+
+Task<Result<Message<ReadVolumeChunkRequest::Reply>>> TransferService::read_chunk(
+    ReadVolumeChunkRequest request) {
+  const auto device = co_await open_source(request.source);
+  FIRN_CO_RETURN_IF_ERROR(device);
+  const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
+  FIRN_CO_RETURN_IF_ERROR(data_bytes);
+  std::erase_if(request.ranges, [](const ChangedRange& range) { return !range.allocated; });
+  BufferChain parts(request.ranges.size());
+  const auto read_range = [&](size_t index) -> Task<Result<void>> {
+    const ChangedRange& range = request.ranges[index];
+    Result<Buffer> content = co_await (*device)->read(range.offset, range.size);
+    FIRN_CO_RETURN_IF_ERROR(content);
+    parts[index] = std::move(*content);
+    co_return Result<void>();
+  };
+  const Result<void> result =
+      co_await run_in_parallel(parts.size(), kOperationsInFlightMax, read_range);
+  FIRN_CO_RETURN_IF_ERROR(result);
+  const Buffer data = parts.size() == 1 ? parts[0] : concatenate_buffers(parts);
+  Message<ReadVolumeChunkRequest::Reply> reply{{compute_checksum(data.get_span())}, data};
+  co_return reply;
+}
+
+Task<Result<Message<EmptyReply>>> TransferService::write_chunk(WriteVolumeChunkRequest request,
+                                                               Buffer data) const {
+  const auto device =
+      find_transfer_volume(attachments_, request.volume_name, request.attachment_id);
+  FIRN_CO_RETURN_IF_ERROR(device);
+  const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
+  FIRN_CO_RETURN_IF_ERROR(data_bytes);
+  if (*data_bytes != data.size() || compute_checksum(data.get_span()) != request.data_checksum) {
+    co_return make_error(ErrorCode::Corrupt, "a chunk of {} bytes was damaged in transit",
+                         *data_bytes);
+  }
+  const std::vector<Buffer> parts = split_data(request.ranges, data);
+  const auto write_part = [&](size_t index) {
+    return write_range(**device, request.ranges[index], parts[index]);
+  };
+  const Result<void> result =
+      co_await run_in_parallel(parts.size(), kOperationsInFlightMax, write_part);
+  FIRN_CO_RETURN_IF_ERROR(result);
+  co_return Message<EmptyReply>();
 }
 
 }  // namespace firn

@@ -1,6 +1,7 @@
 // What a front end serves. Independent of the wire protocol.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/buffer.h"
@@ -16,6 +17,16 @@ struct AllocationRun {
   bool allocated = false;  // An unallocated run reads as zeros.
 };
 
+// Where a device differs from an earlier version of it.
+class DirtyBitmap {
+ public:
+  virtual ~DirtyBitmap() = default;
+  virtual std::string get_bitmap_name() const = 0;
+  // Like BlockDevice::get_allocation, with `allocated` set for the runs that have changed.
+  virtual Task<Result<std::vector<AllocationRun>>> get_dirty_runs(uint64_t offset,
+                                                                  uint64_t size) = 0;
+};
+
 // Offsets and sizes are multiples of kSectorBytes and lie within the device, and sizes are
 // positive; the front end validates them. Writes, zeroings and flushes take effect in the order in
 // which their tasks start. They may wait indefinitely, and after one has failed all later ones
@@ -25,6 +36,8 @@ class BlockDevice {
   virtual ~BlockDevice() = default;
   virtual uint64_t get_size() const = 0;
   virtual bool is_read_only() const { return false; }
+  // May be null. Lives as long as the device.
+  virtual DirtyBitmap* get_dirty_bitmap() { return nullptr; }
   // `size` is at most kRequestBytesMax.
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t size) = 0;
   // `payload` has at most kRequestBytesMax bytes. `flush` also closes the epoch (FUA).

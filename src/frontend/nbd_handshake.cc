@@ -132,7 +132,8 @@ class Handshake {
   void handle_meta_context(ByteSpan data) {
     const bool is_list = option_ == Option::ListMetaContext;
     if (!is_list) {
-      session_.allocation_context = false;  // A failed selection also replaces the previous one.
+      // A failed selection also replaces the previous one.
+      session_.allocation_context = session_.dirty_bitmap_context = false;
     }
     const Result<MetaContextRequest> request = decode_meta_context_request(data);
     if (!request) {
@@ -147,15 +148,23 @@ class Handshake {
       send_error(OptionReply::ErrorUnknownExport, kUnknownExportMessage);
       return;
     }
-    const auto matches_context = [is_list](const std::string& query) {
-      return query == kAllocationContextName || (is_list && query == "base:");
+    const auto offer_context = [&](std::string_view name, uint32_t context_id, bool& is_selected) {
+      // A listing also takes a prefix that ends with a colon.
+      const auto matches_context = [&](const std::string& query) {
+        return query == name || (is_list && query.ends_with(':') && name.starts_with(query));
+      };
+      if ((is_list && request->queries.empty()) ||
+          std::ranges::any_of(request->queries, matches_context)) {
+        is_selected |= !is_list;
+        send_reply(OptionReply::MetaContext,
+                   encode_meta_context_reply(is_list ? 0 : context_id, name).get_span());
+      }
     };
-    if ((is_list && request->queries.empty()) ||
-        std::ranges::any_of(request->queries, matches_context)) {
-      session_.allocation_context |= !is_list;
-      const uint32_t context_id = is_list ? 0 : kAllocationContextId;
-      send_reply(OptionReply::MetaContext,
-                 encode_meta_context_reply(context_id, kAllocationContextName).get_span());
+    offer_context(kAllocationContextName, kAllocationContextId, session_.allocation_context);
+    if (options_.dirty_bitmap != nullptr) {
+      offer_context(
+          std::string(kDirtyBitmapContextPrefix) + options_.dirty_bitmap->get_bitmap_name(),
+          kDirtyBitmapContextId, session_.dirty_bitmap_context);
     }
     send_reply(OptionReply::Ack);
   }

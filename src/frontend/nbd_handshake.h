@@ -18,6 +18,7 @@ struct HandshakeOptions {
   bool multiple_connections = false;
   std::function<uint64_t()> get_export_size;
   bool read_only = false;
+  const DirtyBitmap* dirty_bitmap = nullptr;
   // Called when the client selects the export. On success the transmission phase begins; the
   // message of an error is sent to the client.
   std::function<Task<Result<void>>()> admit_connection;

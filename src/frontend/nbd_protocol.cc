@@ -298,16 +298,20 @@ Buffer encode_error_chunk(uint64_t cookie, Status status, std::string_view messa
                       status, text_size, text);
 }
 
-Buffer encode_block_status_chunk(uint64_t cookie, std::span<const AllocationRun> runs) {
+Buffer encode_block_status_chunk(uint64_t cookie, uint32_t context_id,
+                                 std::span<const AllocationRun> runs, bool is_last) {
   const Buffer descriptors = Buffer::allocate(runs.size() * 2 * sizeof(uint32_t));
   uint8_t* output = descriptors.data();
   for (const AllocationRun& run : runs) {
-    const uint32_t state = run.allocated ? 0 : kStateHole | kStateZero;
+    const uint32_t allocation_state = run.allocated ? 0 : kStateHole | kStateZero;
+    const uint32_t dirty_state = run.allocated ? kStateDirty : 0;
+    const uint32_t state = context_id == kAllocationContextId ? allocation_state : dirty_state;
     output = write_fields(output, static_cast<uint32_t>(run.size), state);
   }
-  return encode_chunk(cookie, ChunkType::BlockStatus,
-                      sizeof(kAllocationContextId) + descriptors.size(), kAllocationContextId,
-                      ByteSpan(descriptors.get_span()));
+  const uint16_t flags = is_last ? kChunkFlagDone : 0;
+  return encode_fields(kChunkMagic, flags, ChunkType::BlockStatus, cookie,
+                       static_cast<uint32_t>(sizeof(context_id) + descriptors.size()), context_id,
+                       ByteSpan(descriptors.get_span()));
 }
 
 }  // namespace firn::nbd

@@ -48,8 +48,11 @@ inline constexpr uint16_t kChunkFlagDone = 1U << 0U;
 
 inline constexpr std::string_view kAllocationContextName = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;
+inline constexpr std::string_view kDirtyBitmapContextPrefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kDirtyBitmapContextId = 2;
 inline constexpr uint32_t kStateHole = 1U << 0U;
 inline constexpr uint32_t kStateZero = 1U << 1U;
+inline constexpr uint32_t kStateDirty = 1U << 0U;
 
 // The enumerations have their wire width. Decoders pass unknown values through.
 enum class Option : uint32_t {
@@ -186,6 +189,7 @@ struct Session {
   ExportInfo info;
   bool structured_replies = false;
   bool allocation_context = false;
+  bool dirty_bitmap_context = false;
 };
 
 struct RequestError {
@@ -213,7 +217,9 @@ Result<SimpleReply> decode_simple_reply(ByteSpan bytes);
 Buffer encode_data_chunk_prefix(const Request& request);
 // Truncates `message` to kStringBytesMax bytes.
 Buffer encode_error_chunk(uint64_t cookie, Status status, std::string_view message);
-// Each run has fewer than 2^32 bytes.
-Buffer encode_block_status_chunk(uint64_t cookie, std::span<const AllocationRun> runs);
+
+// A reply has one such chunk for each negotiated context. Each run has fewer than 2^32 bytes.
+Buffer encode_block_status_chunk(uint64_t cookie, uint32_t context_id,
+                                 std::span<const AllocationRun> runs, bool is_last);
 
 }  // namespace firn::nbd

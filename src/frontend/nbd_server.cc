@@ -102,6 +102,7 @@ struct NbdServer::State {
             .multiple_connections = options.max_connections > 1,
             .get_export_size = [this] { return device.get_size(); },
             .read_only = device.is_read_only(),
+            .dirty_bitmap = device.get_dirty_bitmap(),
             .admit_connection = [this] { return admit_connection(); }};
   }
 

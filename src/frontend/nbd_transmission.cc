@@ -5,7 +5,8 @@
 namespace firn::nbd {
 namespace {
 
-constexpr uint64_t kBlockStatusReplyBytesMax = kBlockStatusRunCountMax * 2 * sizeof(uint32_t);
+// For both contexts.
+constexpr uint64_t kBlockStatusReplyBytesMax = 2 * kBlockStatusRunCountMax * 2 * sizeof(uint32_t);
 constexpr size_t kReplyBatchBytes = 16 * kSimpleReplyBytes;
 
 // Takes ownership of `bytes`, so that the reader can reuse its buffer afterwards.
@@ -134,13 +135,21 @@ Task<Result<void>> Transmission::serve_read(const Request& request) {
 }
 
 Task<Result<void>> Transmission::serve_block_status(const Request& request) {
-  const Result<std::vector<AllocationRun>> runs =
-      co_await device_.get_allocation(request.offset, request.size);
-  FIRN_CO_RETURN_IF_ERROR(runs);
-  FIRN_CHECK(!runs->empty());
   const size_t run_count_max = (request.flags & kFlagRequestOne) != 0 ? 1 : kBlockStatusRunCountMax;
-  stream_.send(encode_block_status_chunk(
-      request.cookie, std::span(*runs).first(std::min(runs->size(), run_count_max))));
+  for (const uint32_t context_id : {kAllocationContextId, kDirtyBitmapContextId}) {
+    const bool is_bitmap = context_id == kDirtyBitmapContextId;
+    if (is_bitmap ? session_.dirty_bitmap_context : session_.allocation_context) {
+      auto query = is_bitmap
+                       ? device_.get_dirty_bitmap()->get_dirty_runs(request.offset, request.size)
+                       : device_.get_allocation(request.offset, request.size);
+      const Result<std::vector<AllocationRun>> runs = co_await query;
+      FIRN_CO_RETURN_IF_ERROR(runs);
+      FIRN_CHECK(!runs->empty());
+      stream_.send(encode_block_status_chunk(
+          request.cookie, context_id, std::span(*runs).first(std::min(runs->size(), run_count_max)),
+          /*is_last=*/is_bitmap || !session_.dirty_bitmap_context));
+    }
+  }
   co_return Result<void>();
 }
 

@@ -76,8 +76,9 @@ std::expected<void, RequestError> validate_request(const Request& request, const
       request.command != Command::BlockStatus) {
     return reject_request(request, Status::NotPermitted, "the export is read-only");
   }
-  if (request.command == Command::BlockStatus && !session.allocation_context) {
-    return reject_request(request, Status::Invalid, "base:allocation was not negotiated");
+  if (request.command == Command::BlockStatus && !session.allocation_context &&
+      !session.dirty_bitmap_context) {
+    return reject_request(request, Status::Invalid, "no metadata context was negotiated");
   }
   return validate_range(request, session);
 }

@@ -103,6 +103,34 @@ Task<Result<std::vector<AllocationRun>>> SnapshotDevice::get_allocation(uint64_t
   co_return runs;
 }
 
+// Stops after the slice in which the first run ends.
+Task<Result<std::vector<AllocationRun>>> SnapshotDevice::get_dirty_runs(uint64_t offset,
+                                                                        uint64_t size) {
+  constexpr uint64_t kSliceBytesMax = 64 * kMiB;
+  std::vector<AllocationRun> runs;
+  uint64_t position = offset;
+  const auto extend_runs = [&](uint64_t end_offset, bool is_dirty) {
+    if (end_offset > position) {
+      if (runs.empty() || runs.back().allocated != is_dirty) {
+        runs.push_back({0, is_dirty});
+      }
+      runs.back().size += end_offset - position;
+      position = end_offset;
+    }
+  };
+  while (position < offset + size && runs.size() <= 1) {
+    const uint64_t end_offset = std::min(offset + size, position + kSliceBytesMax);
+    const auto ranges = co_await list_changed_ranges(position, end_offset - position);
+    FIRN_CO_RETURN_IF_ERROR(ranges);
+    for (const ChangedRange& range : *ranges) {
+      extend_runs(range.offset, false);
+      extend_runs(range.offset + range.size, true);
+    }
+    extend_runs(end_offset, false);
+  }
+  co_return runs;
+}
+
 Task<Result<void>> SnapshotDevice::write(uint64_t /*offset*/, Buffer /*payload*/, bool /*flush*/) {
   return refuse_write();
 }

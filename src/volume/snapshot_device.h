@@ -9,7 +9,7 @@
 namespace firn {
 
 // Reads wait while disks are unreachable, and fail once the snapshot's data has been deleted.
-class SnapshotDevice final : public BlockDevice {
+class SnapshotDevice final : public BlockDevice, public DirtyBitmap {
  public:
   // `reader` has selected `snapshot`.
   SnapshotDevice(VolumeEnvironment environment, std::unique_ptr<SnapshotReader> reader,
@@ -33,6 +33,9 @@ class SnapshotDevice final : public BlockDevice {
 
   uint64_t get_size() const override { return snapshot_.size_bytes; }
   bool is_read_only() const override { return true; }
+  DirtyBitmap* get_dirty_bitmap() override { return base_ ? this : nullptr; }
+  std::string get_bitmap_name() const override { return base_->name; }
+  Task<Result<std::vector<AllocationRun>>> get_dirty_runs(uint64_t offset, uint64_t size) override;
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override;
   Task<Result<void>> write(uint64_t offset, Buffer payload, bool flush) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush) override;

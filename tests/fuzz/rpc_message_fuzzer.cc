@@ -10,6 +10,7 @@
 #include "rpc/read_batch_messages.h"
 #include "rpc/relay_messages.h"
 #include "rpc/snapshot_messages.h"
+#include "rpc/transfer_messages.h"
 #include "rpc/version_message.h"
 
 namespace firn::fuzz {
@@ -64,9 +65,10 @@ constexpr auto kMessageTypes = describe_methods<
     RelayAppendRequest, ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest,
     OpenIncomingRequest, ForwardReadRequest, GetCheckpointRootRequest, HandOverRequest,
     GetVolumeStatusRequest, SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest,
-    SalvageVolumeRequest, CreateVolumeRequest, DeleteVolumeRequest, ChangeSnapshotsRequest,
-    ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest,
-    ProbeControllerRequest, InjectFaultRequest>();
+    SalvageVolumeRequest, ListVolumeRangesRequest, ReadVolumeChunkRequest, WriteVolumeChunkRequest,
+    CreateVolumeRequest, DeleteVolumeRequest, ChangeSnapshotsRequest, ListSnapshotsRequest,
+    ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest, ProbeControllerRequest,
+    InjectFaultRequest>();
 
 }  // namespace
 

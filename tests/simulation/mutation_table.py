@@ -27,6 +27,7 @@ REPAIRER = "src/storage/repairer.cc"
 CHECKPOINTER = "src/volume/checkpointer.cc"
 MIGRATION = "src/agent/attachment_manager_migration.cc"
 OWNERSHIP = "src/agent/ownership.cc"
+VOLUME_IMPORT = "src/transfer/volume_import.cc"
 LOG_REPLAY = "src/volume/log_replay.cc"
 COORDINATOR = "src/controller/snapshot_coordinator.cc"
 SNAPSHOT_READER = "src/volume/snapshot_reader.cc"
@@ -308,6 +309,21 @@ MUTATIONS = (
                 "",
             ),
         ),
+    ),
+    Mutation(
+        "import_blocks_attach",
+        "Only its own transfer attaches a volume whose import is incomplete.",
+        (Substitution(OWNERSHIP, "if (record.is_importing() &&", "if (false &&"),),
+    ),
+    Mutation(
+        "import_sync",
+        "An import is complete only after its own attachment has saved it.",
+        (Substitution(VOLUME_IMPORT, "FIRN_CO_RETURN_IF_ERROR(saved);", ""),),
+    ),
+    Mutation(
+        "import_zeroes_gaps",
+        "A repeated full import zeroes what the image leaves out.",
+        (Substitution(VOLUME_IMPORT, "volume.generation != 0;", "false;"),),
     ),
     Mutation(
         "append_sync",

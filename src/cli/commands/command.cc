@@ -60,7 +60,9 @@ void set_action(CLI::App& command, CommandContext& context,
       return;
     }
     context.exit_status = output->exit_status;
-    std::cout << (context.json_output ? format_json(output->json) : output->text) << std::flush;
+    std::cout << (context.json_output && !output->is_text_json ? format_json(output->json)
+                                                               : output->text)
+              << std::flush;
     if (!std::cout) {
       std::cerr << "firn: the command completed, but writing its output failed\n";
       context.exit_status = 1;

@@ -20,6 +20,7 @@ struct CommandOutput {
   Json json;
   std::string text;
   int exit_status = 0;
+  bool is_text_json = false;  // `text` is the formatted document, and `json` is unused.
 };
 
 // Runs `action` when `command` is selected without a subcommand, prints its result and sets the
@@ -45,6 +46,7 @@ void add_monitoring_commands(CLI::App& app, CommandContext& context);
 void add_dev_commands(CLI::App& app, CommandContext& context);
 // Extends the `agent` command of add_daemon_commands.
 void add_evacuate_command(CLI::App& app, CommandContext& context);
+void add_diff_command(CLI::App& snapshot_group, CommandContext& context);
 void add_transfer_commands(CLI::App& volume_group, CommandContext& context);
 void add_volume_commands(CLI::App& app, CommandContext& context);
 // Also extends the group of add_volume_commands().

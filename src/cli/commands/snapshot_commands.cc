@@ -198,9 +198,7 @@ Task<Result<AttachVolumeRequest::Reply>> attach_snapshot(ClusterClient& client, 
                                                          uint32_t max_connections) {
   const Result<SnapshotName> parsed = parse_snapshot_name(name);
   FIRN_CO_RETURN_IF_ERROR(parsed);
-  if (base_name.starts_with(parsed->volume_name + "@")) {
-    base_name.erase(0, parsed->volume_name.size() + 1);
-  }
+  base_name = parsed->remove_volume_prefix(base_name);
   const AttachSnapshotRequest request{parsed->volume_name, parsed->snapshot_name, base_name,
                                       max_connections};
   const auto attempt = [&] { return call_agent(client, agent_name, request.volume_name, request); };
@@ -266,6 +264,7 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
   add_confirmation(add_command(snapshots, "delete", "SNAPSHOT", "Destroy a snapshot", run_delete));
   add_confirmation(add_command(snapshots, "rollback", "SNAPSHOT",
                                "Replace the content of a detached volume", run_rollback));
+  add_diff_command(snapshots, context);
 
   CLI::App* command =
       add_command(volumes, "clone", "SNAPSHOT", "Create a thin volume from a snapshot", run_clone);

@@ -3,6 +3,7 @@
 
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/operations/snapshots.h"
 #include "cli/support/image_input.h"
 #include "cli/support/image_output.h"
 #include "cli/support/interruption.h"
@@ -169,8 +170,40 @@ CommandTask run_import(ClusterClient& client, const TransferArguments& arguments
   co_return co_await task;
 }
 
+Task<Result<ImageDescription>> describe_snapshot_export(ClusterClient& client,
+                                                        const TransferArguments& arguments) {
+  const Result<SnapshotName> name = parse_snapshot_name(arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(name);
+  const Result<SnapshotInfo> snapshot = co_await find_snapshot(client, *name);
+  FIRN_CO_RETURN_IF_ERROR(snapshot);
+  ImageDescription image{.size_bytes = snapshot->size_bytes,
+                         .snapshot_id = snapshot->id,
+                         .volume_name = name->volume_name,
+                         .snapshot_name = snapshot->name};
+  if (arguments.base_snapshot_name) {
+    const SnapshotName base_name{name->volume_name,
+                                 name->remove_volume_prefix(*arguments.base_snapshot_name)};
+    FIRN_CO_RETURN_IF_ERROR(validate_name("snapshot", base_name.snapshot_name));
+    const Result<SnapshotInfo> base = co_await find_snapshot(client, base_name);
+    FIRN_CO_RETURN_IF_ERROR(base);
+    if (base->size_bytes > snapshot->size_bytes) {
+      co_return make_error(
+          ErrorCode::InvalidArgument,
+          "snapshot '{}' is larger than '{}', and a restored volume cannot shrink; "
+          "make a full backup",
+          base_name.format(), name->format());
+    }
+    image.base_snapshot_id = base->id;
+    image.base_snapshot_name = base->name;
+  }
+  co_return image;
+}
+
 Task<Result<ImageDescription>> describe_export(ClusterClient& client,
                                                const TransferArguments& arguments) {
+  if (is_snapshot_name(arguments.name)) {
+    co_return co_await describe_snapshot_export(client, arguments);
+  }
   if (arguments.base_snapshot_name) {
     co_return make_error(ErrorCode::InvalidArgument,
                          "--since needs a snapshot as the source: VOLUME@SNAPSHOT");

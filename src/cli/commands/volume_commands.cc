@@ -402,6 +402,8 @@ void add_volume_commands(CLI::App& app, CommandContext& context) {
       ->excludes("--force");
   command->add_option("--max-connections", arguments->max_connections, "NBD clients (default: 1)")
       ->check(positive);
+  command->add_option("--since", arguments->base_snapshot_name,
+                      "For a snapshot: export the changes since this one as a dirty bitmap");
   command->add_option("--export-alias", arguments->export_alias, "A second NBD export name")
       ->excludes("--migrate-from");
   command->add_option("--format", arguments->output_format, "Print QEMU arguments or disk XML")

@@ -14,6 +14,10 @@ struct SnapshotName {
   std::string snapshot_name;
 
   std::string format() const { return volume_name + "@" + snapshot_name; }
+  // Another snapshot of this volume may be written as NAME or as VOLUME@NAME. Returns NAME.
+  std::string remove_volume_prefix(const std::string& text) const {
+    return text.starts_with(volume_name + "@") ? text.substr(volume_name.size() + 1) : text;
+  }
 };
 
 inline bool is_snapshot_name(std::string_view text) {

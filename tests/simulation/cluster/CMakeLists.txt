@@ -1,1 +1,1 @@
-firn_add_library(simulated_cluster firn_history_checker firn_agent firn_controller firn_storage)
+firn_add_library(simulated_cluster firn_history_checker firn_agent firn_controller firn_storage firn_transfer)

@@ -43,6 +43,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       FIRN_FAULT_TYPE(fill_buffer_file_system),
       FIRN_FAULT_TYPE(fill_cluster),
       FIRN_FAULT_TYPE(resize_volume),
+      FIRN_FAULT_TYPE(back_up_and_restore),
       FIRN_FAULT_TYPE(advance_clock),
       FIRN_FAULT_TYPE(stop_metadata_service),
       FIRN_FAULT_TYPE(lose_metadata_replies),

@@ -68,6 +68,7 @@ class FaultInjector {
   Task<> fill_buffer_file_system();
   Task<> fill_cluster();
   Task<> resize_volume();
+  Task<> back_up_and_restore();
   Task<> rotate_key();
   Task<> advance_clock();
   Task<> stop_metadata_service();
@@ -98,6 +99,7 @@ class FaultInjector {
   double follow_up_probability_;
   bool is_rotating_key_ = false;
   bool is_stopped_ = false;
+  bool has_started_backup_ = false;
   bool is_metadata_lost_ = false;
   KeyValueList initial_metadata_;
   std::optional<VolumeClient> filler_volume_;

@@ -1,4 +1,5 @@
 // Each fault lasts for a random time and then ends itself.
+#include "simulation/random/backup_run.h"
 #include "simulation/random/fault_injector.h"
 
 #include "simulation/random/filler_volume.h"
@@ -314,6 +315,13 @@ Task<> FaultInjector::resize_volume() {
     co_await sleep_random_duration();
     co_await volume.reload_attachment(guest);
   }
+}
+
+Task<> FaultInjector::back_up_and_restore() {
+  if (!std::exchange(has_started_backup_, true)) {
+    requests_.spawn(run_backup_and_restore(cluster_));
+  }
+  co_return;
 }
 
 Task<> FaultInjector::advance_clock() {
