@@ -20,6 +20,8 @@ constexpr int kPollTimeoutMilliseconds = 60'000;
 // NOLINTBEGIN(google-runtime-int): libcurl options have the type long.
 constexpr long kConnectTimeoutMilliseconds = 1000;
 constexpr long kKeepaliveSeconds = 10;
+// Otherwise the connections of a burst of requests would stay open on etcd for good.
+constexpr long kKeptConnectionCountMax = 4;
 // NOLINTEND(google-runtime-int)
 
 int set_close_on_exec(void* /*context*/, curl_socket_t socket, curlsocktype /*type*/) {
@@ -41,6 +43,7 @@ class HttpClient::Worker {
     FIRN_CHECK(initialization_code == CURLE_OK);
     multi_ = curl_multi_init();
     FIRN_CHECK(multi_ != nullptr);
+    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kKeptConnectionCountMax);
     for (const std::string& header : options_.headers) {
       headers_ = curl_slist_append(headers_, header.c_str());
     }

@@ -1,6 +1,8 @@
 #include "metadata/records.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -54,13 +56,7 @@ Added(T&) -> Added<T>;
 template <typename T, typename Visitor>
 void visit_fields(T& record, Visitor visit) {
   using Record = std::remove_const_t<T>;
-  if constexpr (std::is_same_v<Record, ColumnMember>) {
-    visit("disk", Hexadecimal{record.disk_id});
-    visit("state", record.state);
-  } else if constexpr (std::is_same_v<Record, ColumnMembership>) {
-    visit("version", record.version);
-    visit("members", record.members);
-  } else if constexpr (std::is_same_v<Record, AttachmentRecord>) {
+  if constexpr (std::is_same_v<Record, AttachmentRecord>) {
     visit("id", Hexadecimal{record.id});
     visit("agent_name", record.agent_name);
     visit("max_connections", record.max_connections);
@@ -146,9 +142,48 @@ void visit_fields(T& record, Visitor visit) {
   }
 }
 
+// A column is one string, "VERSION ID ID ID:STATE", in which an active member has no state. Columns
+// are most of the metadata, and JSON objects would triple the size of a listing.
+std::string encode_column(const ColumnMembership& column) {
+  std::string text = std::to_string(column.version);
+  for (const ColumnMember& member : column.members) {
+    text.append(" ").append(format_id(member.disk_id));
+    if (member.state != MemberState::Active) {
+      text.append(":").append(format_member_state(member.state));
+    }
+  }
+  return text;
+}
+
+bool decode_column(const std::string& text, ColumnMembership& column) {
+  constexpr auto kStateNames = get_enumerator_names(MemberState{});
+  bool has_version = false;
+  for (const absl::string_view word : absl::StrSplit(text, ' ')) {
+    if (!std::exchange(has_version, true)) {
+      if (!absl::SimpleAtoi(word, &column.version)) {
+        return false;
+      }
+      continue;
+    }
+    const std::string_view member(word.data(), word.size());
+    const size_t colon_index = member.find(':');
+    const Result<DiskId> disk_id = parse_id(member.substr(0, colon_index));
+    const auto* const state = colon_index == std::string_view::npos
+                                  ? kStateNames.begin()
+                                  : std::ranges::find(kStateNames, member.substr(colon_index + 1));
+    if (!disk_id || state == kStateNames.end()) {
+      return false;
+    }
+    column.members.push_back({*disk_id, static_cast<MemberState>(state - kStateNames.begin())});
+  }
+  return true;
+}
+
 template <typename T>
 Json encode_json(const T& value) {
-  if constexpr (std::is_enum_v<T>) {
+  if constexpr (std::is_same_v<T, ColumnMembership>) {
+    return encode_column(value);
+  } else if constexpr (std::is_enum_v<T>) {
     return get_enumerator_names(value).at(std::to_underlying(value));
   } else if constexpr (std::is_integral_v<T> || std::is_same_v<T, std::string>) {
     return value;
@@ -175,7 +210,9 @@ Json encode_json(const T& value) {
 // Returns false if `json` has the wrong type or range, and then prepends the key to `error_path`.
 template <typename T>
 bool decode_json(const Json& json, T& value, std::string& error_path) {
-  if constexpr (std::is_enum_v<T>) {
+  if constexpr (std::is_same_v<T, ColumnMembership>) {
+    return json.is_string() && decode_column(json.get_ref<const std::string&>(), value);
+  } else if constexpr (std::is_enum_v<T>) {
     const auto names = get_enumerator_names(value);
     const auto name = std::ranges::find(names, json.is_string() ? json.get<std::string>() : "");
     value = name == names.end() ? T{} : static_cast<T>(name - names.begin());
@@ -299,7 +336,7 @@ std::string get_retired_name(VolumeId volume_id) {
 }
 
 std::string get_tombstone_key(VolumeId volume_id) {
-  return "deleted_volumes/" + format_id(volume_id);
+  return std::string(kTombstonePrefix) + format_id(volume_id);
 }
 
 size_t get_shard_index(std::string_view volume_name, size_t shard_count) {

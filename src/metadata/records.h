@@ -169,7 +169,9 @@ std::string encode_record(const Record& record);
 template <typename Record>
 Result<Record> decode_record(std::string_view value);
 
-// The key that records, for good, that a volume was deleted. Without it no disk is told to drop the
+inline constexpr std::string_view kTombstonePrefix = "deleted_volumes/";
+
+// The key that records that a volume was deleted. Without it no disk is told to drop the
 // volume's columns, so a metadata store that lost its records cannot make the disks lose the data.
 std::string get_tombstone_key(VolumeId volume_id);
 

@@ -59,6 +59,8 @@ TEST(RecordsTest, KeepsTheStoredFormat) {
   EXPECT_EQ(encode_record(ControllerRecord{"c", "host:1", 255, 3}),
             R"({"address":"host:1","format":1,"instance_id":"00000000000000ff","name":"c",)"
             R"("renewal_count":3})");
+  EXPECT_THAT(encode_record(make_volume()),
+              HasSubstr(R"("columns":["3 0000000000000001 0000000000000002:joining",)"));
 }
 
 TEST(RecordsTest, NamesAnUnknownFormatVersion) {
@@ -70,7 +72,10 @@ TEST(RecordsTest, NamesAnUnknownFormatVersion) {
 TEST(RecordsTest, NamesAnInvalidField) {
   const std::string valid = encode_record(make_volume());
   const std::vector<std::array<std::string, 3>> cases{
-      {"\"joining\"", "\"other\"", ".columns.members.state"},
+      {":joining", ":other", ".columns"},
+      {"\"3 0", "\"4294967296 0", ".columns"},
+      {"\"3 0", "\"3 x", ".columns"},
+      {"\"4 0000000000000003:absent\"", "\"\"", ".columns"},
       {"\"generation\":7", "\"generation\":4294967296", ".generation"},
       {"\"generation\":7", "\"generation\":-1", ".generation"},
       {"\"lost\":true", "\"lost\":1", ".attachment.lost"},
