@@ -2,7 +2,7 @@
 #include "controller/cluster_health.h"
 
 #include <algorithm>
-#include <map>
+#include <unordered_map>
 
 #include "controller/metadata_rebuild.h"
 #include "metadata/record_store.h"
@@ -11,13 +11,30 @@
 namespace firn {
 namespace {
 
+using ActiveColumns = std::unordered_map<DiskId, std::vector<ColumnId>>;
+
+ActiveColumns list_active_columns(const std::vector<VolumeReport>& volumes) {
+  ActiveColumns columns;
+  for (const VolumeReport& report : volumes) {
+    const VolumeRecord& volume = report.record;
+    for (uint32_t index = 0; index < volume.columns.size(); ++index) {
+      for (const ColumnMember& member : volume.columns[index].members) {
+        if (volume.lifecycle == VolumeLifecycle::Ready && member.state == MemberState::Active) {
+          columns[member.disk_id].push_back({volume.id, index});
+        }
+      }
+    }
+  }
+  return columns;
+}
+
 struct Prober {
   template <typename Request>
   Task<Result<typename Request::Reply>> call_address(std::string address, Request request) {
     return run_with_timeout(clock, timeout, rpc.call(std::move(address), std::move(request)));
   }
 
-  Task<> probe_disk(DiskReport& disk, std::set<ColumnId> active_columns) {
+  Task<> probe_disk(DiskReport& disk, std::vector<ColumnId> active_columns) {
     const ProbeDiskRequest request{disk.record.id};
     Result<DiskStatus> status = co_await call_address(disk.record.address, request);
     if (!status) {
@@ -30,14 +47,14 @@ struct Prober {
     const ListColumnsRequest listing_request{disk.record.id};
     const auto listing = co_await call_address(disk.record.address, listing_request);
     if (listing) {
+      disk.missing_columns.insert(active_columns.begin(), active_columns.end());
       for (const ColumnSummary& column : listing->columns) {
-        active_columns.erase(column.column_id);
+        disk.missing_columns.erase(column.column_id);
       }
-      disk.missing_columns = std::move(active_columns);
     }
   }
 
-  Task<> probe_attachment(VolumeReport& volume, const std::vector<AgentRecord>& agents) {
+  Task<> probe_attachment(VolumeReport& volume) {
     const auto agent =
         std::ranges::find(agents, volume.record.attachment->agent_name, &AgentRecord::name);
     if (agent == agents.end() || agent->shard_addresses.empty()) {
@@ -64,68 +81,87 @@ struct Prober {
     }
   }
 
-  Clock& clock;
-  RpcClient& rpc;
-  Duration timeout;
-};
-
-std::map<DiskId, std::set<ColumnId>> list_active_columns(const std::vector<VolumeRecord>& volumes) {
-  std::map<DiskId, std::set<ColumnId>> columns;
-  for (const VolumeRecord& volume : volumes) {
-    for (uint32_t index = 0; index < volume.columns.size(); ++index) {
-      for (const ColumnMember& member : volume.columns[index].members) {
-        if (volume.lifecycle == VolumeLifecycle::Ready && member.state == MemberState::Active) {
-          columns[member.disk_id].insert({volume.id, index});
-        }
+  Task<Result<void>> start_volume_probes(std::vector<VolumeReport>& volumes) {
+    auto records = co_await list_records<VolumeRecord>(metadata);
+    FIRN_CO_RETURN_IF_ERROR(records);
+    auto agent_records = co_await list_records<AgentRecord>(metadata);
+    FIRN_CO_RETURN_IF_ERROR(agent_records);
+    agents = std::move(*agent_records);
+    for (VolumeRecord& record : *records) {
+      volumes.emplace_back().record = std::move(record);
+    }
+    for (VolumeReport& volume : volumes) {
+      if (volume.record.is_attached()) {
+        probes.spawn(probe_attachment(volume));
       }
     }
+    co_return {};
   }
-  return columns;
-}
+
+  Task<Result<void>> start_disk_probes(std::vector<DiskReport>& disks,
+                                       const std::vector<VolumeReport>& volumes) {
+    auto records = co_await list_records<DiskRecord>(metadata);
+    FIRN_CO_RETURN_IF_ERROR(records);
+    for (DiskRecord& record : *records) {
+      disks.emplace_back().record = std::move(record);
+    }
+    ActiveColumns active_columns = list_active_columns(volumes);
+    for (DiskReport& disk : disks) {
+      if (disk.record.state != DiskState::Lost) {
+        probes.spawn(probe_disk(disk, std::move(active_columns[disk.record.id])));
+      }
+    }
+    co_return {};
+  }
+
+  Clock& clock;
+  MetadataStore& metadata;
+  RpcClient& rpc;
+  Duration timeout;
+  std::vector<AgentRecord> agents{};
+  TaskScope probes{};
+};
 
 }  // namespace
 
 Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& metadata,
                                                RpcClient& rpc, Duration probe_timeout) {
+  ClusterHealth cluster;
+  Prober prober{clock, metadata, rpc, probe_timeout};
   // Volumes first: the disks and agents that they name have registered before.
-  auto volumes = co_await list_records<VolumeRecord>(metadata);
-  FIRN_CO_RETURN_IF_ERROR(volumes);
-  auto disks = co_await list_records<DiskRecord>(metadata);
-  FIRN_CO_RETURN_IF_ERROR(disks);
-  const auto agents = co_await list_records<AgentRecord>(metadata);
-  FIRN_CO_RETURN_IF_ERROR(agents);
+  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_volume_probes(cluster.volumes));
+  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(cluster.disks, cluster.volumes));
   const std::string leader_name(ControllerRecord::kLeaderName);
   const auto leader = co_await find_record<ControllerRecord>(metadata, leader_name);
   FIRN_CO_RETURN_IF_ERROR(leader);
   const Result<bool> is_rebuilding = co_await is_rebuild_incomplete(metadata);
   FIRN_CO_RETURN_IF_ERROR(is_rebuilding);
-
-  std::map<DiskId, std::set<ColumnId>> active_columns = list_active_columns(*volumes);
-  ClusterHealth cluster{.is_rebuild_incomplete = *is_rebuilding};
-  for (DiskRecord& disk : *disks) {
-    cluster.disks.emplace_back().record = std::move(disk);
-  }
-  for (VolumeRecord& volume : *volumes) {
-    cluster.volumes.emplace_back().record = std::move(volume);
-  }
-  Prober prober{clock, rpc, probe_timeout};
-  TaskScope probes;
-  for (DiskReport& disk : cluster.disks) {
-    if (disk.record.state != DiskState::Lost) {
-      probes.spawn(prober.probe_disk(disk, std::move(active_columns[disk.record.id])));
-    }
-  }
-  for (VolumeReport& volume : cluster.volumes) {
-    if (volume.record.is_attached()) {
-      probes.spawn(prober.probe_attachment(volume, *agents));
-    }
-  }
+  cluster.is_rebuild_incomplete = *is_rebuilding;
   if (*leader) {
-    probes.spawn(prober.probe_controller(**leader, cluster));
+    prober.probes.spawn(prober.probe_controller(**leader, cluster));
   }
-  co_await probes.join();
+  co_await prober.probes.join();
   evaluate_health(cluster);
   co_return cluster;
+}
+
+Task<Result<std::vector<DiskReport>>> get_disk_reports(Clock& clock, MetadataStore& metadata,
+                                                       RpcClient& rpc, Duration probe_timeout) {
+  std::vector<DiskReport> disks;
+  const std::vector<VolumeReport> volumes;
+  Prober prober{clock, metadata, rpc, probe_timeout};
+  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(disks, volumes));
+  co_await prober.probes.join();
+  co_return disks;
+}
+
+Task<Result<std::vector<VolumeReport>>> get_volume_reports(Clock& clock, MetadataStore& metadata,
+                                                           RpcClient& rpc, Duration probe_timeout) {
+  std::vector<VolumeReport> volumes;
+  Prober prober{clock, metadata, rpc, probe_timeout};
+  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_volume_probes(volumes));
+  co_await prober.probes.join();
+  co_return volumes;
 }
 
 }  // namespace firn

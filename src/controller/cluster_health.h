@@ -69,6 +69,12 @@ struct ClusterHealth {
 Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& metadata,
                                                RpcClient& rpc, Duration probe_timeout = 1s);
 
+// The `disks` and the `volumes` of get_cluster_health() alone. `missing_columns` stays empty.
+Task<Result<std::vector<DiskReport>>> get_disk_reports(Clock& clock, MetadataStore& metadata,
+                                                       RpcClient& rpc, Duration probe_timeout);
+Task<Result<std::vector<VolumeReport>>> get_volume_reports(Clock& clock, MetadataStore& metadata,
+                                                           RpcClient& rpc, Duration probe_timeout);
+
 // Derives the health, the problems and the column counts of `cluster` from its reports.
 void evaluate_health(ClusterHealth& cluster);
 

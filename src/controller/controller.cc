@@ -9,6 +9,7 @@
 #include "controller/repair_scheduler.h"
 #include "controller/scrub_scheduler.h"
 #include "controller/snapshot_coordinator.h"
+#include "controller/tombstone_collector.h"
 #include "controller/volume_manager.h"
 #include "rpc/control_messages.h"
 #include "rpc/rpc_server.h"
@@ -22,6 +23,7 @@ struct Leader {
       : monitor(context),
         repair(context, monitor),
         auditor(context, monitor, repair),
+        tombstones(context),
         scrub(context, monitor),
         moves(context, monitor, repair),
         labels(context, monitor),
@@ -31,6 +33,7 @@ struct Leader {
   DiskMonitor monitor;
   RepairScheduler repair;
   ColumnAuditor auditor;
+  TombstoneCollector tombstones;
   ScrubScheduler scrub;
   MoveScheduler moves;
   LabelPublisher labels;

@@ -42,6 +42,9 @@ struct ControllerOptions {
   // Each disk's column list is compared with the volume records at this interval, and after the
   // disk restarts or returns.
   Duration audit_interval = 10min;
+  // The newest tombstones of deleted volumes are kept even if no disk needs them: for old disk
+  // images, and for the write buffers of stopped agents.
+  uint32_t kept_tombstone_count = 10'000;
   // Each column is scrubbed once per interval.
   Duration scrub_interval = 7 * 24h;
 

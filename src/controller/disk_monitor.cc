@@ -1,6 +1,7 @@
 #include "controller/disk_monitor.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "controller/metadata_rebuild.h"

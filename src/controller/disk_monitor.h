@@ -2,8 +2,8 @@
 // A new leader starts all grace periods again.
 #pragma once
 
-#include <map>
 #include <optional>
+#include <unordered_map>
 
 #include "controller/cluster_context.h"
 #include "controller/membership_plan.h"
@@ -54,7 +54,7 @@ class DiskMonitor {
   Task<> declare_unused_disks_lost();
 
   ClusterContext& context_;
-  std::map<DiskId, MonitoredDisk> disks_;
+  std::unordered_map<DiskId, MonitoredDisk> disks_;
   bool isolated_ = false;
   TaskScope tasks_;
 };

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "controller/cluster_health.h"
 #include "controller/copysets.h"
@@ -74,6 +75,13 @@ constexpr ProblemType kMetadataIncomplete{
     Health::Error, "metadata_incomplete",
     "the disks hold volumes that have no record; repeat `firn metadata restore` or `rebuild`, "
     "which names them"};
+
+// Only such disks are reported with the names of their volumes.
+bool may_have_problem(const DiskReport& disk) {
+  return !disk.status || !disk.status->failure.empty() ||
+         disk.status->space_state != SpaceState::Normal ||
+         disk.status->catching_up_column_count > 0;
+}
 
 class HealthEvaluator {
  public:
@@ -181,7 +189,9 @@ class HealthEvaluator {
       const bool is_lost = disk != nullptr && disk->record.state == DiskState::Lost;
       const bool works = disk != nullptr && disk->has_working_replica(column_id);
       const bool is_active = member.state == MemberState::Active;
-      disk_volumes_[member.disk_id].insert(volume_name);
+      if (disk == nullptr || may_have_problem(*disk)) {
+        disk_volumes_[member.disk_id].insert(volume_name);
+      }
       active_count += static_cast<size_t>(is_active && !is_lost);
       working_count += static_cast<size_t>(is_active && works);
       is_repairing |= member.state == MemberState::Joining && works;
@@ -269,7 +279,7 @@ class HealthEvaluator {
   }
 
   ClusterHealth& cluster_;
-  std::map<DiskId, const DiskReport*> disks_;
+  std::unordered_map<DiskId, const DiskReport*> disks_;
   std::map<VolumeId, std::string> volume_names_;
   std::map<DiskId, std::set<std::string>> disk_volumes_;
   std::map<std::pair<std::string, std::string>, Subjects> problems_;  // By code and message.

@@ -49,7 +49,8 @@ std::optional<Copyset> build_column(DiskPool pool, CostFunction get_cost) {
 
 // Takes the least loaded copysets of the layer in which they are least loaded.
 Columns select_copysets(std::span<const PlacementDisk> disks, uint32_t stripe_width,
-                        uint64_t column_bytes, SeededRandom& random) {
+                        uint64_t column_bytes, SeededRandom& random,
+                        std::vector<CopysetLayer>& layers) {
   // The square makes one nearly full disk outweigh two empty ones.
   const auto get_cost = [column_bytes](const Copyset& column) {
     double cost = 0;
@@ -61,7 +62,10 @@ Columns select_copysets(std::span<const PlacementDisk> disks, uint32_t stripe_wi
   Columns best_columns;
   double best_cost = 0;
   for (uint32_t layer_index = 0; layer_index < kCopysetLayerCount; ++layer_index) {
-    CopysetLayer layer = compute_copyset_layer(disks, layer_index);
+    if (layers.size() == layer_index) {
+      layers.push_back(compute_copyset_layer(disks, layer_index));
+    }
+    CopysetLayer layer = layers[layer_index];
     Columns columns;
     std::set<DiskId> covered_ids;
     double cost = 0;
@@ -193,7 +197,7 @@ void remove_server_dependencies(Columns& columns, const DiskPool& all_disks) {
 
 Result<std::vector<Copyset>> place_columns(std::span<const PlacementDisk> disks,
                                            uint32_t stripe_width, uint64_t size_bytes,
-                                           uint64_t seed) {
+                                           uint64_t seed, std::vector<CopysetLayer>* layer_cache) {
   DiskPool pool;
   std::set<uint32_t> domains;
   for (const PlacementDisk& disk : disks) {
@@ -216,9 +220,11 @@ Result<std::vector<Copyset>> place_columns(std::span<const PlacementDisk> disks,
   SeededRandom random(seed);
   random.shuffle(pool);
   const uint64_t column_bytes = size_bytes / divide_rounding_up(stripe_width, kReplicaCount);
+  std::vector<CopysetLayer> layers;
   Columns columns =
       disks.size() > kSmallClusterDiskCountMax
-          ? select_copysets(disks, stripe_width, column_bytes, random)
+          ? select_copysets(disks, stripe_width, column_bytes, random,
+                            layer_cache != nullptr ? *layer_cache : layers)
           : select_overlapping_columns(select_disks(pool, stripe_width, column_bytes), random);
   if (stripe_width > kReplicaCount) {
     remove_server_dependencies(columns, pool);

@@ -18,9 +18,13 @@ inline constexpr size_t kSmallClusterDiskCountMax = 24;
 // A small cluster gives `stripe_width` columns on exactly `stripe_width` disks. A larger one gives
 // `stripe_width` / 3 columns, rounded up, which share disks only if no others are left. If
 // `stripe_width` exceeds 3, a column is added for each server that all columns would depend on.
+//
+// Calls with the same `disks`, of which only the loads may change, can share an initially empty
+// `layer_cache`. It saves most of the time.
 Result<std::vector<Copyset>> place_columns(std::span<const PlacementDisk> disks,
                                            uint32_t stripe_width, uint64_t size_bytes,
-                                           uint64_t seed);
+                                           uint64_t seed,
+                                           std::vector<CopysetLayer>* layer_cache = nullptr);
 
 struct ReplacementConstraints {
   std::vector<DiskId> partner_ids;  // The members that stay.

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <unordered_map>
 #include <vector>
 
 #include "controller/placement.h"
@@ -41,7 +42,7 @@ class Topology {
     std::optional<size_t> usable_index;
   };
 
-  std::map<DiskId, Location> locations_;
+  std::unordered_map<DiskId, Location> locations_;
   std::vector<PlacementDisk> usable_disks_;
 };
 

@@ -41,8 +41,8 @@ Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolum
   return {};
 }
 
-Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, const Topology& topology,
-                                  Runtime& runtime) {
+Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& topology,
+                                  std::vector<CopysetLayer>& layers, Runtime& runtime) {
   const std::span<const PlacementDisk> disks = topology.get_usable_disks();
   const auto default_width =
       static_cast<uint32_t>(std::min<size_t>(kDefaultStripeWidth, disks.size()));
@@ -59,7 +59,8 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, const Topo
     volume.import.emplace();
   }
   volume.origin = request.origin;
-  const auto columns = place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id);
+  const auto columns =
+      place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id, &layers);
   FIRN_RETURN_IF_ERROR(columns);
   for (const Copyset& copyset : *columns) {
     ColumnMembership& membership = volume.columns.emplace_back();
@@ -68,6 +69,7 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, const Topo
       volume.extent_blocks = std::min(volume.extent_blocks, disk->extent_blocks);
     }
   }
+  topology.add_volume_load(volume);
   return volume;
 }
 
@@ -108,18 +110,30 @@ Task<Result<EmptyReply>> VolumeManager::create_volume(CreateVolumeRequest reques
   co_return EmptyReply();
 }
 
+// The snapshot has every disk that registered before the call.
+auto VolumeManager::get_placement_snapshot() -> Task<Result<std::shared_ptr<PlacementSnapshot>>> {
+  const uint64_t earlier_listing_count = listing_count_;
+  const Semaphore::Permit permit = co_await listing_permit_.acquire();
+  if (!placement_snapshot_ || placement_snapshot_->listing_number <= earlier_listing_count) {
+    ++listing_count_;
+    const auto disks = co_await list_records<DiskRecord>(context_.metadata);
+    FIRN_CO_RETURN_IF_ERROR(disks);
+    co_await monitor_.wait_for_registered_disks(*disks);
+    placement_snapshot_ = std::make_shared<PlacementSnapshot>(
+        PlacementSnapshot{listing_count_, monitor_.build_topology(*disks)});
+  }
+  co_return placement_snapshot_;
+}
+
 // Returns the existing record instead, if there is one.
 Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest request) {
-  // One placement at a time, so that each sees the load of the previous one.
-  const Semaphore::Permit permit = co_await placement_permit_.acquire();
-  const auto disks = co_await list_records<DiskRecord>(context_.metadata);
-  FIRN_CO_RETURN_IF_ERROR(disks);
-  co_await monitor_.wait_for_registered_disks(*disks);
+  const auto snapshot = co_await get_placement_snapshot();
+  FIRN_CO_RETURN_IF_ERROR(snapshot);
   const RecordMutation<VolumeRecord> mutate =
       [&](std::optional<VolumeRecord>& record) -> Result<void> {
     if (!record) {
       Result<VolumeRecord> volume =
-          place_volume(request, monitor_.build_topology(*disks), context_.runtime);
+          place_volume(request, (*snapshot)->topology, (*snapshot)->layers, context_.runtime);
       FIRN_RETURN_IF_ERROR(volume);
       record = std::move(*volume);
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 
 #include "controller/cluster_context.h"
@@ -30,6 +31,14 @@ class VolumeManager {
     TaskScope task;
   };
 
+  // Shared by the creations that waited for one listing of the disks. Each adds its load.
+  struct PlacementSnapshot {
+    uint64_t listing_number = 0;
+    Topology topology;
+    std::vector<CopysetLayer> layers;  // Points into `topology`.
+  };
+
+  Task<Result<std::shared_ptr<PlacementSnapshot>>> get_placement_snapshot();
   Task<Result<VolumeRecord>> write_new_record(CreateVolumeRequest request);
   Task<> resume_transitions();
   void start_transition(const std::string& name, VolumeId volume_id);
@@ -48,7 +57,9 @@ class VolumeManager {
   const DiskMonitor& monitor_;
   ColumnAuditor& auditor_;
   SnapshotCoordinator& snapshots_;
-  Semaphore placement_permit_{1};
+  Semaphore listing_permit_{1};
+  uint64_t listing_count_ = 0;  // Listings of the disks that have started.
+  std::shared_ptr<PlacementSnapshot> placement_snapshot_;
   Condition transition_finished_;
   std::map<VolumeId, Transition> transitions_;
   TaskScope tasks_;

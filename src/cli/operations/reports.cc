@@ -297,10 +297,11 @@ Task<Result<Json>> report_volume(ClusterClient& client, std::string name) {
 }
 
 Task<Result<Json>> report_volumes(ClusterClient& client) {
-  const auto cluster = co_await query_cluster(client);
-  FIRN_CO_RETURN_IF_ERROR(cluster);
+  const auto volumes =
+      co_await get_volume_reports(*client.runtime, *client.metadata, *client.rpc, kProbeTimeout);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
   Json list = Json::array();
-  for (const VolumeReport& volume : cluster->volumes) {
+  for (const VolumeReport& volume : *volumes) {
     if (!volume.record.is_retired()) {
       list.push_back(describe_volume(volume, /*has_metadata=*/true));
     }
@@ -309,16 +310,17 @@ Task<Result<Json>> report_volumes(ClusterClient& client) {
 }
 
 Task<Result<Json>> report_disks(ClusterClient& client) {
-  auto cluster = co_await query_cluster(client);
-  FIRN_CO_RETURN_IF_ERROR(cluster);
+  auto disks =
+      co_await get_disk_reports(*client.runtime, *client.metadata, *client.rpc, kProbeTimeout);
+  FIRN_CO_RETURN_IF_ERROR(disks);
   // Comparing lengths first puts server2 before server10.
-  std::ranges::stable_sort(cluster->disks, {}, [](const DiskReport& disk) {
+  std::ranges::stable_sort(*disks, {}, [](const DiskReport& disk) {
     const DiskRecord& record = disk.record;
     return std::tuple(record.server_name.size(), record.server_name, record.name.size(),
                       record.name, disk.status.has_value());
   });
   Json list = Json::array();
-  for (const DiskReport& disk : cluster->disks) {
+  for (const DiskReport& disk : *disks) {
     list.push_back(describe_disk(disk));
   }
   co_return list;

@@ -112,6 +112,35 @@ Task<Result<void>> audit_disk_space(Cluster& cluster, uint64_t used_bytes_max) {
   co_return Result<void>();
 }
 
+Task<Result<void>> audit_deleted_volumes(Cluster& cluster) {
+  const Result<ClusterHealth> health = co_await cluster.get_health();
+  FIRN_CO_RETURN_IF_ERROR(health);
+  for (const DiskReport& disk : health->disks) {
+    if (!disk.status) {
+      continue;
+    }
+    const ListColumnsRequest request{disk.record.id};
+    const auto reply =
+        co_await run_with_timeout(cluster.get_client(), kRequestTimeout,
+                                  cluster.get_rpc().call(disk.record.address, request));
+    FIRN_CO_RETURN_IF_ERROR(reply);
+    for (const ColumnSummary& column : reply->columns) {
+      if (std::ranges::count(health->volumes, column.column_id.volume_id,
+                             [](const VolumeReport& volume) { return volume.record.id; }) == 0) {
+        co_return make_error(ErrorCode::Conflict, "disk={} keeps deleted volume={:x}",
+                             disk.record.name, column.column_id.volume_id);
+      }
+    }
+  }
+  const std::string prefix(kTombstonePrefix);
+  const auto tombstones = co_await cluster.get_client().get_metadata_store().list(prefix);
+  FIRN_CO_RETURN_IF_ERROR(tombstones);
+  if (!tombstones->entries.empty()) {
+    co_return make_error(ErrorCode::Conflict, "{} is left", tombstones->entries.front().key);
+  }
+  co_return Result<void>();
+}
+
 Task<Result<void>> retry_until_success(Cluster& cluster, Duration timeout,
                                        std::function<Task<Result<void>>()> check) {
   Process& client = cluster.get_client();

@@ -75,6 +75,7 @@ ControllerOptions draw_controller_options(World& world) {
   options.retry_delay_min = draw_choice(world, {50ms, 500ms});
   options.retry_delay_max = 3s;
   options.audit_interval = draw_choice(world, {3s, 20s});
+  options.kept_tombstone_count = 0;
   options.scrub_interval = draw_choice(world, {5s, 20s});
   options.rebalance_interval = draw_choice(world, {0ms, 100ms, 1000ms});
   options.copies_per_target_max = draw_choice(world, {1, 2});

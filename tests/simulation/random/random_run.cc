@@ -166,6 +166,8 @@ class RandomRun {
     }
     const auto space = [this] { return check_space(); };
     co_await require_success("idle volumes shrink", space);
+    const auto deletions = [this] { return audit_deleted_volumes(cluster_); };
+    co_await require_success("deleted volumes leave nothing behind", deletions);
   }
 
   Task<> verify_server_loss() {

@@ -157,6 +157,27 @@ TEST_F(VolumeManagerTest, DropsOrphanColumnsButNotThoseOfANewVolumeWithTheSameNa
   expect_first_roots();
 }
 
+TEST_F(VolumeManagerTest, RemovesOldTombstonesOnlyAfterEveryDiskHasDroppedTheVolume) {
+  options_.audit_interval = 2s;
+  options_.kept_tombstone_count = 1;
+  start_cluster(4, 1);
+  const auto has_tombstone = [this](VolumeId volume_id) {
+    return world_.get_metadata_service().get_value(get_tombstone_key(volume_id)).value.has_value();
+  };
+  ASSERT_TRUE(create_volume("older") && create_volume("newer"));
+  const VolumeId older_id = read_volume("older").id;
+  const VolumeId newer_id = read_volume("newer").id;
+  kill_server(0);
+  ASSERT_TRUE(delete_volume("older") && delete_volume("newer"));
+  world_.run_for(10s);
+  EXPECT_TRUE(has_tombstone(older_id));
+  start_server(0);
+  world_.run_for(10s);
+  EXPECT_EQ(count_columns(get_disk_id(0)), 0);
+  EXPECT_FALSE(has_tombstone(older_id));
+  EXPECT_TRUE(has_tombstone(newer_id));
+}
+
 TEST_F(VolumeManagerTest, FinishesAnInterruptedDeletion) {
   start_cluster(3, 1);
   ASSERT_TRUE(create_volume("volume"));
