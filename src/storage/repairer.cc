@@ -15,6 +15,9 @@ constexpr Duration kCatchUpRetryIntervalMin = 10ms;
 constexpr Duration kCatchUpRetryIntervalMax = 250ms;
 // How long a catch-up fails before it consults the metadata store, and how stale its answer may be.
 constexpr Duration kRecordedStateAgeMax = 2s;
+// That answer takes a listing of all volumes. After a power loss of a large cluster, such listings
+// from every server would keep etcd from registering the disks that the catch-ups wait for.
+constexpr Duration kRecordedStateDelayPerColumn = 200ms;
 constexpr Duration kCatchUpWarningDelay = 30s;
 constexpr int kListingAttemptCountMax = 8;
 constexpr size_t kExtentRepairCountMax = 256;
@@ -132,9 +135,12 @@ Task<> Repairer::run_catch_up(std::shared_ptr<Column> column) {
     column->compared |= result.has_value();
     const TimePoint now = runtime_.get_time();
     const bool has_no_peer = has_error_code(result, ErrorCode::NotFound);
-    if (has_no_peer || (!result && now >= start_time + kRecordedStateAgeMax)) {
-      const Result<ColumnState> recorded = co_await peers_.get_recorded_state(
-          column->id, std::max(open_time_, now - kRecordedStateAgeMax));
+    const Duration age_max = std::max(
+        kRecordedStateAgeMax,
+        has_no_peer ? Duration() : kRecordedStateDelayPerColumn * std::ssize(disk_.get_columns()));
+    if (has_no_peer || (!result && now >= start_time + age_max)) {
+      const Result<ColumnState> recorded =
+          co_await peers_.get_recorded_state(column->id, std::max(open_time_, now - age_max));
       if (recorded && validate_state(*recorded)) {
         disk_.install_state(*column, *recorded);
         // The current members have all lost the column, so nothing exists to compare with.

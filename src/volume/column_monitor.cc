@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include "volume/idle_time.h"
+
 namespace firn {
 namespace {
 
@@ -12,9 +14,11 @@ constexpr Duration kScanInterval = 500ms;
 constexpr Duration kOutageScanInterval = 20ms;
 constexpr Duration kRefreshInterval = 1s;
 constexpr int kOutlierFactor = 3;
+// A volume with fewer whole columns probes all others in every scan.
+constexpr size_t kWholeColumnCountMin = 2;
 constexpr Duration kHeartbeatRetryInterval = 50ms;
 // Leaves time for many heartbeat attempts before the lease expires.
-constexpr Duration kLeaseRemainderMin = kLeaseDuration * 3 / 4;
+constexpr Duration kLeaseRemainderMin = kLeaseDuration * 5 / 8;
 
 }  // namespace
 
@@ -62,9 +66,7 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
                                                : kScanInterval;
   if (now >= next_probe_time_ && !impaired_columns.empty()) {
     next_probe_time_ = now + interval;
-    for (const uint32_t index : impaired_columns) {
-      probe_column(index);
-    }
+    probe_impaired_columns(impaired_columns);
   }
   if (outage_start_time_) {
     if (now - *outage_start_time_ >= environment_.options.absent_delay &&
@@ -80,14 +82,40 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
 }
 
 TimePoint ColumnMonitor::renew_lease(TimePoint now, const std::vector<uint32_t>& usable_columns) {
-  if (columns_.get_lease_expiry() > now + kLeaseRemainderMin) {
-    return columns_.get_lease_expiry() - kLeaseRemainderMin;
+  if (const TimePoint expiry = columns_.get_lease_expiry(); expiry > now) {
+    if (const TimePoint due_time = align_idle_time(expiry - kLeaseRemainderMin); due_time > now) {
+      return due_time;
+    }
   }
   if (now >= next_heartbeat_time_) {
     next_heartbeat_time_ = now + kHeartbeatRetryInterval;
     tasks_.spawn(send_heartbeat(usable_columns[heartbeat_column_++ % usable_columns.size()]));
   }
   return next_heartbeat_time_;
+}
+
+// A failed rack impairs a third of all columns of the cluster for hours. A column that waits for a
+// repair or for space is therefore probed only in its turn, unless the volume needs it.
+void ColumnMonitor::probe_impaired_columns(const std::vector<uint32_t>& indexes) {
+  const bool probes_all =
+      outage_start_time_ || columns_.size() - indexes.size() < kWholeColumnCountMin;
+  std::vector<uint32_t> waiting_indexes;
+  for (const uint32_t index : indexes) {
+    const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(index);
+    const bool is_reachable = std::ranges::all_of(
+        write_set, [](const ColumnSet::Replica& replica) { return replica.health->reachable; });
+    const bool has_error = std::ranges::any_of(write_set, [](const ColumnSet::Replica& replica) {
+      return replica.last_error.has_value();
+    });
+    if (probes_all || (is_reachable && has_error)) {
+      probe_column(index);
+    } else {
+      waiting_indexes.push_back(index);
+    }
+  }
+  if (!waiting_indexes.empty()) {
+    probe_column(waiting_indexes[probe_position_++ % waiting_indexes.size()]);
+  }
 }
 
 void ColumnMonitor::probe_column(uint32_t index) {

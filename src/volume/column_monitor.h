@@ -13,7 +13,7 @@ class ColumnMonitor {
  public:
   ColumnMonitor(VolumeEnvironment environment, ColumnSet& columns);
 
-  // As of the latest scan, which is at most half a second old.
+  // As of the latest scan, which is less than a second old.
   bool is_low_on_space() const { return low_on_space_; }
 
  private:
@@ -22,6 +22,7 @@ class ColumnMonitor {
   TimePoint scan_columns(TimePoint now);
   // Returns the time at which to call it again.
   TimePoint renew_lease(TimePoint now, const std::vector<uint32_t>& usable_columns);
+  void probe_impaired_columns(const std::vector<uint32_t>& indexes);
   void probe_column(uint32_t index);
   Task<> probe_member(uint32_t index, DiskId disk_id);
   Task<> send_heartbeat(uint32_t index);
@@ -32,6 +33,7 @@ class ColumnMonitor {
   VolumeEnvironment environment_;
   ColumnSet& columns_;
   uint32_t heartbeat_column_ = 0;
+  size_t probe_position_ = 0;
   TimePoint next_heartbeat_time_ = TimePoint::min();
   TimePoint next_probe_time_ = TimePoint::min();
   TimePoint next_restore_time_ = TimePoint::min();

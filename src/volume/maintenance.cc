@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "volume/idle_time.h"
+
 namespace firn {
 namespace {
 
@@ -97,8 +99,10 @@ Task<> Maintenance::wait_for_work() {
   if (runtime.get_time() - log_.get_last_append_time() < kRetryInterval) {
     co_await runtime.wait_for(progressed_, kBusyPollInterval);
   } else {
-    co_await runtime.wait_for(log_.get_durable_condition(),
-                              std::min<Duration>(options_.idle_delay, 1s));
+    const TimePoint now = runtime.get_time();
+    co_await runtime.wait_until(log_.get_durable_condition(), options_.idle_delay < 1s
+                                                                  ? now + options_.idle_delay
+                                                                  : align_idle_time(now + 1s));
   }
 }
 

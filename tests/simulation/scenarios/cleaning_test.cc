@@ -41,7 +41,12 @@ TEST(CleaningModeTest, AutoCompactsOnlyLargeVolumesOnServers) {
     fill_volume(scenario);
     const VolumeStatus status = overwrite_volume(scenario, 2);
     EXPECT_GT(status.cleaned_bytes, 0);
-    EXPECT_EQ(status.compacted_bytes, size_bytes == kMiB ? 0 : status.cleaned_bytes);
+    if (size_bytes == kMiB) {
+      EXPECT_EQ(status.compacted_bytes, 0);
+    } else {
+      // The agent moves the data of an extent that has less than one block of it.
+      EXPECT_LT(status.cleaned_bytes - status.compacted_bytes, kBlockDataBytes);
+    }
     EXPECT_TRUE(scenario.verify_recovery());
   }
 }
