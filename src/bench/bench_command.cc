@@ -88,8 +88,15 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
   command.add_option("--flush-interval", options.flush_interval, "Flush after every N writes")
       ->check(CLI::Range(0U, 1U << 20U));
   command.add_option("--seed", arguments.seed, "Of commands, sizes and offsets (default: random)");
-  command.add_flag("--fill", options.fill, "Write the region once, sequentially (default size 1M)")
-      ->excludes(pattern, reads, discards);
+  auto* fill =
+      command
+          .add_flag("--fill", options.fill, "Write the region once, sequentially (default size 1M)")
+          ->excludes(pattern, reads, discards);
+  command
+      .add_flag_callback(
+          "--shuffle", [&arguments] { arguments.pattern = "shuffled"; },
+          "Fill in a scattered order")
+      ->needs(fill);
 }
 
 void add_run_options(CLI::App& command, BenchArguments& arguments) {
@@ -123,7 +130,9 @@ Duration convert_seconds(double seconds) {
 
 BenchOptions resolve_options(const BenchArguments& arguments) {
   BenchOptions options = arguments.options;
-  if (options.fill || arguments.pattern == "sequential") {
+  if (arguments.pattern == "shuffled") {
+    options.pattern = OffsetPattern::Shuffled;
+  } else if (options.fill || arguments.pattern == "sequential") {
     options.pattern = OffsetPattern::Sequential;
   } else if (arguments.pattern == "zipf") {
     options.pattern = OffsetPattern::Zipf;

@@ -9,7 +9,7 @@
 
 namespace firn::bench {
 
-enum class OffsetPattern : uint8_t { Sequential, Uniform, Zipf };
+enum class OffsetPattern : uint8_t { Sequential, Uniform, Zipf, Shuffled };
 
 struct BenchOptions {
   std::string uri;

@@ -57,7 +57,10 @@ RequestGenerator::RequestGenerator(const BenchOptions& options, Region region, u
       random_(seed),
       block_count_(divide_rounding_up(region.size, options.alignment)),
       zipf_(block_count_, options.zipf_exponent),
-      rank_stride_(find_coprime_stride(block_count_)) {}
+      rank_stride_(find_coprime_stride(block_count_)),
+      size_sum_(std::reduce(options.sizes.begin(), options.sizes.end())),
+      piece_count_(divide_rounding_up(region.size, size_sum_) * options.sizes.size()),
+      piece_stride_(find_coprime_stride(piece_count_)) {}
 
 nbd::Request RequestGenerator::generate_request() {
   uint64_t size = options_.sizes[random_.generate_below(options_.sizes.size())];
@@ -65,6 +68,10 @@ nbd::Request RequestGenerator::generate_request() {
   if (options_.pattern == OffsetPattern::Sequential) {
     size = std::min(size, region_.size - position);
     sequential_position_ = (position + size) % region_.size;
+  } else if (options_.pattern == OffsetPattern::Shuffled) {
+    const Region piece = generate_shuffled_piece();
+    position = piece.offset;
+    size = piece.size;
   } else {
     position = generate_random_position(size);
   }
@@ -80,6 +87,19 @@ nbd::Command RequestGenerator::generate_command() {
   }
   return percent < options_.read_percent + options_.discard_percent ? nbd::Command::Trim
                                                                     : nbd::Command::Write;
+}
+
+Region RequestGenerator::generate_shuffled_piece() {
+  const std::vector<uint64_t>& sizes = options_.sizes;
+  while (true) {
+    piece_index_ = (piece_index_ + piece_stride_) % piece_count_;
+    const auto size = sizes.begin() + static_cast<ptrdiff_t>(piece_index_ % sizes.size());
+    const uint64_t position =
+        std::reduce(sizes.begin(), size, piece_index_ / sizes.size() * size_sum_);
+    if (position < region_.size) {
+      return {position, std::min(*size, region_.size - position)};
+    }
+  }
 }
 
 uint64_t RequestGenerator::generate_random_position(uint64_t size) {

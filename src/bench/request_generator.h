@@ -33,6 +33,7 @@ class RequestGenerator {
 
  private:
   nbd::Command generate_command();
+  Region generate_shuffled_piece();
   uint64_t generate_random_position(uint64_t size);
 
   const BenchOptions& options_;
@@ -42,6 +43,11 @@ class RequestGenerator {
   ZipfDistribution zipf_;
   uint64_t rank_stride_;  // Coprime to `block_count_`, so ranks map to distinct, scattered blocks.
   uint64_t sequential_position_ = 0;
+  // The shuffled pattern divides the region into pieces that have each of the sizes in turn.
+  uint64_t size_sum_;
+  uint64_t piece_count_;
+  uint64_t piece_stride_;  // Coprime to `piece_count_`.
+  uint64_t piece_index_ = 0;
 };
 
 }  // namespace firn::bench

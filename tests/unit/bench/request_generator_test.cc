@@ -31,6 +31,25 @@ TEST(ZipfDistributionTest, MatchesTheExactProbabilities) {
   }
 }
 
+TEST(RequestGeneratorTest, ShufflesPiecesThatCoverTheRegionOnce) {
+  constexpr Region kRegion{.offset = kMiB, .size = (10 * kMiB) + 512};
+  const BenchOptions options{.pattern = OffsetPattern::Shuffled};
+  RequestGenerator generator(options, kRegion, 1);
+  std::map<uint64_t, uint64_t> sizes;
+  for (uint64_t byte_count = 0, previous_end = 0; byte_count < kRegion.size;) {
+    const nbd::Request request = generator.generate_request();
+    ASSERT_NE(request.offset, std::exchange(previous_end, request.offset + request.size));
+    sizes[request.offset] = request.size;
+    byte_count += request.size;
+  }
+  uint64_t end = kRegion.offset;
+  for (const auto& [offset, size] : sizes) {
+    ASSERT_EQ(offset, end);
+    end += size;
+  }
+  EXPECT_EQ(end, kRegion.offset + kRegion.size);
+}
+
 TEST(RequestGeneratorTest, RespectsRegionAlignmentAndShares) {
   constexpr Region kRegion{.offset = kMiB, .size = kMiB + 512};
   for (const OffsetPattern pattern : {OffsetPattern::Uniform, OffsetPattern::Zipf}) {

@@ -1,0 +1,1 @@
+"""Measurements of a cluster on separate hosts. See docs/scaling.md."""
