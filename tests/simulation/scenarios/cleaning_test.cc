@@ -1,4 +1,5 @@
 // Cleaning modes and policies under sustained overwrites.
+#include "format/block.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
