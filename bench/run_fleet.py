@@ -13,7 +13,7 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable
 from pathlib import Path
 
-from fleet import commands, load, monitor, rebuild, recovery, summary, volumes
+from fleet import commands, link, load, monitor, rebuild, recovery, summary, volumes
 from fleet.client import Client
 from targets.processes import BenchmarkError, Json
 
@@ -71,6 +71,14 @@ def parse_arguments() -> Namespace:
     step.add_argument("--digest", required=True, help="from the output of `crash`")
     step = add_step("verify", recovery.verify_volume, "read and check all of an aged volume")
     step.add_argument("volume")
+
+    step = add_step("link-receive", lambda _, arguments: link.discard_streams(arguments),
+                    "accept TCP connections and discard their bytes")
+    step.add_argument("address", help="HOST:PORT")
+    step = add_step("link-send", lambda _, arguments: link.send_streams(arguments),
+                    "measure the TCP throughput to hosts that run `link-receive`")
+    step.add_argument("addresses", nargs="+", help="HOST:PORT")
+    step.add_argument("--duration", type=float, default=10, help="seconds")
 
     step = add_step("monitor", lambda _, arguments: monitor.monitor_daemons(arguments),
                     "sample the daemons named by the files ROLE.pid in a directory")

@@ -11,6 +11,8 @@
 namespace firn {
 namespace {
 
+constexpr int kMissingTimeoutDivisor = 4;
+
 using ActiveColumns = std::unordered_map<DiskId, std::vector<ColumnId>>;
 
 ActiveColumns list_active_columns(const std::vector<VolumeReport>& volumes) {
@@ -28,24 +30,33 @@ ActiveColumns list_active_columns(const std::vector<VolumeReport>& volumes) {
   return columns;
 }
 
+bool has_all_disks(const std::vector<DiskReport>& disks, const ActiveColumns& columns) {
+  return std::ssize(columns) == std::ranges::count_if(disks, [&](const DiskReport& disk) {
+           return columns.contains(disk.record.id);
+         });
+}
+
 struct Prober {
   template <typename Request>
   Task<Result<typename Request::Reply>> call_address(std::string address, Request request) {
     return run_with_timeout(clock, timeout, rpc.call(std::move(address), std::move(request)));
   }
 
-  Task<> probe_disk(DiskReport& disk, std::vector<ColumnId> active_columns) {
+  Task<> probe_disk(DiskReport& disk) {
     const ProbeDiskRequest request{disk.record.id};
-    Result<DiskStatus> status = co_await call_address(disk.record.address, request);
-    if (!status) {
-      co_return;
+    // The controller has already waited for a missing disk, and records its return within a second.
+    const Duration disk_timeout =
+        disk.record.state == DiskState::Missing ? timeout / kMissingTimeoutDivisor : timeout;
+    Result<DiskStatus> status =
+        co_await run_with_timeout(clock, disk_timeout, rpc.call(disk.record.address, request));
+    if (status) {
+      disk.status = std::move(*status);
     }
-    disk.status = std::move(*status);
-    if (disk.status->column_count >= active_columns.size()) {
-      co_return;
-    }
-    const ListColumnsRequest listing_request{disk.record.id};
-    const auto listing = co_await call_address(disk.record.address, listing_request);
+  }
+
+  Task<> find_missing_columns(DiskReport& disk, std::vector<ColumnId> active_columns) {
+    const ListColumnsRequest request{disk.record.id};
+    const auto listing = co_await call_address(disk.record.address, request);
     if (listing) {
       disk.missing_columns.insert(active_columns.begin(), active_columns.end());
       for (const ColumnSummary& column : listing->columns) {
@@ -98,17 +109,15 @@ struct Prober {
     co_return {};
   }
 
-  Task<Result<void>> start_disk_probes(std::vector<DiskReport>& disks,
-                                       const std::vector<VolumeReport>& volumes) {
+  Task<Result<void>> start_disk_probes(std::vector<DiskReport>& disks) {
     auto records = co_await list_records<DiskRecord>(metadata);
     FIRN_CO_RETURN_IF_ERROR(records);
     for (DiskRecord& record : *records) {
       disks.emplace_back().record = std::move(record);
     }
-    ActiveColumns active_columns = list_active_columns(volumes);
     for (DiskReport& disk : disks) {
       if (disk.record.state != DiskState::Lost) {
-        probes.spawn(probe_disk(disk, std::move(active_columns[disk.record.id])));
+        probes.spawn(probe_disk(disk));
       }
     }
     co_return {};
@@ -128,9 +137,8 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
                                                RpcClient& rpc, Duration probe_timeout) {
   ClusterHealth cluster;
   Prober prober{clock, metadata, rpc, probe_timeout};
-  // Volumes first: the disks and agents that they name have registered before.
+  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(cluster.disks));
   FIRN_CO_RETURN_IF_ERROR(co_await prober.start_volume_probes(cluster.volumes));
-  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(cluster.disks, cluster.volumes));
   const std::string leader_name(ControllerRecord::kLeaderName);
   const auto leader = co_await find_record<ControllerRecord>(metadata, leader_name);
   FIRN_CO_RETURN_IF_ERROR(leader);
@@ -140,6 +148,20 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   if (*leader) {
     prober.probes.spawn(prober.probe_controller(**leader, cluster));
   }
+  ActiveColumns active_columns = list_active_columns(cluster.volumes);
+  co_await prober.probes.join();
+  // The disks were listed first, so that their probes overlap the listing of the volumes.
+  if (!has_all_disks(cluster.disks, active_columns)) {
+    cluster.disks.clear();
+    FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(cluster.disks));
+    co_await prober.probes.join();
+  }
+  for (DiskReport& disk : cluster.disks) {
+    if (std::vector<ColumnId>& columns = active_columns[disk.record.id];
+        disk.status && disk.status->column_count < columns.size()) {
+      prober.probes.spawn(prober.find_missing_columns(disk, std::move(columns)));
+    }
+  }
   co_await prober.probes.join();
   evaluate_health(cluster);
   co_return cluster;
@@ -148,9 +170,8 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
 Task<Result<std::vector<DiskReport>>> get_disk_reports(Clock& clock, MetadataStore& metadata,
                                                        RpcClient& rpc, Duration probe_timeout) {
   std::vector<DiskReport> disks;
-  const std::vector<VolumeReport> volumes;
   Prober prober{clock, metadata, rpc, probe_timeout};
-  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(disks, volumes));
+  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(disks));
   co_await prober.probes.join();
   co_return disks;
 }

@@ -88,10 +88,11 @@ std::string encode_etcd_get(std::string_view key) {
 }
 
 std::string encode_etcd_list(std::string_view prefix, std::string_view first_key,
-                             uint32_t key_count_max, Revision revision) {
+                             uint32_t key_count_max, Revision revision, bool keys_only) {
   return Json{{"key", encode_base64(first_key)},
               {"range_end", encode_base64(get_prefix_end(prefix))},
               {"limit", key_count_max},
+              {"keys_only", keys_only},
               {"revision", std::to_string(revision)}}
       .dump();
 }

@@ -17,7 +17,7 @@ inline constexpr std::string_view kEtcdWatchPath = "/v3/watch";
 std::string encode_etcd_get(std::string_view key);
 // Requests the keys with `prefix` from `first_key` on. `revision` 0 is the current revision.
 std::string encode_etcd_list(std::string_view prefix, std::string_view first_key,
-                             uint32_t key_count_max, Revision revision);
+                             uint32_t key_count_max, Revision revision, bool keys_only = false);
 std::string encode_etcd_compare_and_swap(std::string_view key, Revision expected_revision,
                                          const std::optional<std::string>& value);
 std::string encode_etcd_watch(std::string_view prefix, Revision first_revision);

@@ -8,6 +8,7 @@
 
 #include "metadata/etcd_messages.h"
 #include "metadata/http_client.h"
+#include "runtime/concurrency.h"
 #include "runtime/uring/uring_runtime.h"
 
 namespace firn {
@@ -17,6 +18,8 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 // How soon a silent watch follows other requests to a new endpoint. Causes no request.
 constexpr Duration kWatchWakeInterval = 1s;
+constexpr size_t kConcurrentPageCountMax = 4;
+constexpr uint32_t kPagesPerKeyListing = 32;
 
 struct Watch {
   size_t endpoint_index = 0;
@@ -126,6 +129,20 @@ struct EtcdStore::State {
     }
   }
 
+  Task<Result<EtcdResponse>> list_page(std::string prefix, std::string first_key, Revision revision,
+                                       bool keys_only) {
+    Result<EtcdResponse> page = co_await call_cluster(
+        kEtcdRangePath,
+        encode_etcd_list(options.key_prefix + prefix, options.key_prefix + first_key,
+                         options.page_key_count * (keys_only ? kPagesPerKeyListing : 1), revision,
+                         keys_only));
+    if (has_error_code(page, ErrorCode::Compacted)) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "etcd compacted revision {} during a listing; try again", revision);
+    }
+    co_return page;
+  }
+
   std::unexpected<Error> make_unavailable_error(size_t index, const Error& cause) const {
     return make_error(ErrorCode::Unavailable,
                       "etcd is unavailable ({}: {}); check that a majority of {} is running",
@@ -213,7 +230,7 @@ struct EtcdStore::State {
   Clock& clock;
   EtcdOptions options;
   HttpClient http;
-  size_t endpoint_index = 0;
+  size_t endpoint_index = options.first_endpoint_index % options.endpoints.size();
   std::map<std::string, Watch> idle_watches;  // By prefix, between two calls.
 };
 
@@ -240,27 +257,35 @@ Task<Result<KeyValue>> EtcdStore::get(std::string key) {
   co_return std::move(response->entries.front());
 }
 
+// etcd encodes one response on one core, so the pages after the first are requested concurrently.
+// A listing of the keys alone gives their boundaries.
 Task<Result<KeyValueList>> EtcdStore::list(std::string prefix) {
-  const EtcdOptions& options = state_->options;
-  KeyValueList list;
-  for (std::string first_key = prefix;; first_key = list.entries.back().key + '\0') {
-    Result<EtcdResponse> page = co_await state_->call_cluster(
-        kEtcdRangePath,
-        encode_etcd_list(options.key_prefix + prefix, options.key_prefix + first_key,
-                         options.page_key_count, list.revision));
-    if (has_error_code(page, ErrorCode::Compacted)) {
-      co_return make_error(ErrorCode::Unavailable,
-                           "etcd compacted revision {} during a listing; try again", list.revision);
+  const uint32_t page_key_count = state_->options.page_key_count;
+  Result<EtcdResponse> first_page = co_await state_->list_page(prefix, prefix, 0, false);
+  FIRN_CO_RETURN_IF_ERROR(first_page);
+  KeyValueList list{std::move(first_page->entries), first_page->revision};
+  for (bool more = first_page->more && !list.entries.empty(); more;) {
+    const Result<EtcdResponse> keys =
+        co_await state_->list_page(prefix, list.entries.back().key + '\0', list.revision, true);
+    FIRN_CO_RETURN_IF_ERROR(keys);
+    std::vector<std::vector<KeyValue>> pages(
+        divide_rounding_up(keys->entries.size(), page_key_count));
+    const std::function<Task<Result<void>>(size_t)> read_page =
+        [&](size_t index) -> Task<Result<void>> {
+      Result<EtcdResponse> page = co_await state_->list_page(
+          prefix, keys->entries[index * page_key_count].key, list.revision, false);
+      FIRN_CO_RETURN_IF_ERROR(page);
+      pages[index] = std::move(page->entries);
+      co_return {};
+    };
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await run_in_parallel(pages.size(), kConcurrentPageCountMax, read_page));
+    for (std::vector<KeyValue>& page : pages) {
+      std::ranges::move(page, std::back_inserter(list.entries));
     }
-    FIRN_CO_RETURN_IF_ERROR(page);
-    if (list.revision == 0) {
-      list.revision = page->revision;
-    }
-    std::ranges::move(page->entries, std::back_inserter(list.entries));
-    if (!page->more || page->entries.empty()) {
-      co_return list;
-    }
+    more = keys->more && !pages.empty();
   }
+  co_return list;
 }
 
 Task<Result<Revision>> EtcdStore::compare_and_swap(std::string key, Revision expected_revision,

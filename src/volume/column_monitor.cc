@@ -10,13 +10,19 @@
 namespace firn {
 namespace {
 
+using Replica = ColumnSet::Replica;
+
 constexpr Duration kScanInterval = 500ms;
 constexpr Duration kOutageScanInterval = 20ms;
-constexpr Duration kRefreshInterval = 1s;
+constexpr Duration kRefreshIntervalMin = 1s;
+constexpr Duration kRefreshIntervalMax = 10s;
 constexpr int kOutlierFactor = 3;
-// A volume with fewer whole columns probes all others in every scan.
+// Up to this many columns, they may overlap, and a few failed disks can leave none whole.
+constexpr size_t kNarrowColumnCountMax = 24;
+// A volume with fewer whole columns needs the others.
 constexpr size_t kWholeColumnCountMin = 2;
-constexpr Duration kHeartbeatRetryInterval = 50ms;
+constexpr Duration kHeartbeatRetryIntervalMin = 50ms;
+constexpr Duration kHeartbeatRetryIntervalMax = 200ms;
 // Leaves time for many heartbeat attempts before the lease expires.
 constexpr Duration kLeaseRemainderMin = kLeaseDuration * 5 / 8;
 
@@ -41,6 +47,7 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
   low_on_space_ = columns_.is_low_on_space();
   std::vector<uint32_t> usable_columns;
   std::vector<uint32_t> impaired_columns;
+  std::vector<uint32_t> slow_columns;  // Unusable, although every member is operational.
   bool can_store_log = false;
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     const ColumnGrade grade = columns_.get_grade(index, now);
@@ -48,6 +55,9 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
       usable_columns.push_back(index);
       can_store_log = can_store_log || !columns_.is_log_blocked(now) ||
                       columns_.can_open_extent(index, SpaceUse::Data);
+    } else if (const std::vector<Replica>& write_set = columns_.get_write_set(index);
+               write_set.size() >= 2 && std::ranges::all_of(write_set, &Replica::is_operational)) {
+      slow_columns.push_back(index);
     }
     if (grade != ColumnGrade::Whole) {
       impaired_columns.push_back(index);
@@ -66,17 +76,17 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
                                                : kScanInterval;
   if (now >= next_probe_time_ && !impaired_columns.empty()) {
     next_probe_time_ = now + interval;
-    probe_impaired_columns(impaired_columns);
+    probe_impaired_columns(impaired_columns, now);
   }
   if (outage_start_time_) {
     if (now - *outage_start_time_ >= environment_.options.absent_delay &&
         now >= next_restore_time_) {
       next_restore_time_ = TimePoint::max();
-      tasks_.spawn(restore_columns(now));
+      tasks_.spawn(restore_columns(now, is_wide() && 2 * slow_columns.size() >= columns_.size()));
     }
-    // Disks without space still renew the lease.
-    return usable_columns.empty() ? now + interval
-                                  : std::min(now + interval, renew_lease(now, usable_columns));
+    // Slow disks and disks without space still renew the lease.
+    const std::vector<uint32_t>& indexes = usable_columns.empty() ? slow_columns : usable_columns;
+    return indexes.empty() ? now + interval : std::min(now + interval, renew_lease(now, indexes));
   }
   return renew_lease(now, usable_columns);
 }
@@ -84,30 +94,33 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
 TimePoint ColumnMonitor::renew_lease(TimePoint now, const std::vector<uint32_t>& usable_columns) {
   if (const TimePoint expiry = columns_.get_lease_expiry(); expiry > now) {
     if (const TimePoint due_time = align_idle_time(expiry - kLeaseRemainderMin); due_time > now) {
+      heartbeat_retry_interval_ = {};
       return due_time;
     }
   }
   if (now >= next_heartbeat_time_) {
-    next_heartbeat_time_ = now + kHeartbeatRetryInterval;
+    heartbeat_retry_interval_ = std::clamp(2 * heartbeat_retry_interval_,
+                                           kHeartbeatRetryIntervalMin, kHeartbeatRetryIntervalMax);
+    next_heartbeat_time_ = now + heartbeat_retry_interval_;
     tasks_.spawn(send_heartbeat(usable_columns[heartbeat_column_++ % usable_columns.size()]));
   }
   return next_heartbeat_time_;
 }
 
-// A failed rack impairs a third of all columns of the cluster for hours. A column that waits for a
-// repair or for space is therefore probed only in its turn, unless the volume needs it.
-void ColumnMonitor::probe_impaired_columns(const std::vector<uint32_t>& indexes) {
-  const bool probes_all =
+// A failed rack impairs a third of all columns of a cluster for hours, and a congested link makes
+// every column of an agent slow. Such columns are probed in turn, because probes from all volumes
+// would themselves keep the disks slow.
+void ColumnMonitor::probe_impaired_columns(const std::vector<uint32_t>& indexes, TimePoint now) {
+  const bool needs_columns =
       outage_start_time_ || columns_.size() - indexes.size() < kWholeColumnCountMin;
+  const auto is_reachable = [](const Replica& replica) { return replica.health->reachable; };
+  const auto has_error = [](const Replica& replica) { return replica.last_error.has_value(); };
   std::vector<uint32_t> waiting_indexes;
   for (const uint32_t index : indexes) {
-    const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(index);
-    const bool is_reachable = std::ranges::all_of(
-        write_set, [](const ColumnSet::Replica& replica) { return replica.health->reachable; });
-    const bool has_error = std::ranges::any_of(write_set, [](const ColumnSet::Replica& replica) {
-      return replica.last_error.has_value();
-    });
-    if (probes_all || (is_reachable && has_error)) {
+    const std::vector<Replica>& write_set = columns_.get_write_set(index);
+    if ((needs_columns && (!is_wide() || columns_.get_grade(index, now) == ColumnGrade::Full)) ||
+        (std::ranges::all_of(write_set, is_reachable) &&
+         std::ranges::any_of(write_set, has_error))) {
       probe_column(index);
     } else {
       waiting_indexes.push_back(index);
@@ -116,6 +129,10 @@ void ColumnMonitor::probe_impaired_columns(const std::vector<uint32_t>& indexes)
   if (!waiting_indexes.empty()) {
     probe_column(waiting_indexes[probe_position_++ % waiting_indexes.size()]);
   }
+}
+
+bool ColumnMonitor::is_wide() const {
+  return columns_.size() > kNarrowColumnCountMax;
 }
 
 void ColumnMonitor::probe_column(uint32_t index) {
@@ -170,7 +187,7 @@ std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) con
 
 // Marks members absent where that leaves a usable column. Otherwise reads the metadata store, which
 // is the only source of a new membership or generation when no known member responds.
-Task<> ColumnMonitor::restore_columns(TimePoint now) {
+Task<> ColumnMonitor::restore_columns(TimePoint now, bool is_mostly_slow) {
   // A disk that refuses admitted data counts as silent, unless another column has space for it.
   bool is_out_of_space = columns_.is_log_blocked(now);
   for (uint32_t index = 0; index < columns_.size() && is_out_of_space; ++index) {
@@ -181,8 +198,10 @@ Task<> ColumnMonitor::restore_columns(TimePoint now) {
   }
   // Under general overload, dropping a copy would cost redundancy and gain nothing.
   const std::optional<std::string> outlier_server = find_outlier_server(now);
+  // The whole columns return when the congestion ends, also if it has broken some connections.
+  const bool is_congested = is_mostly_slow && !outlier_server;
   std::vector<SilentMembers> silent_members;
-  for (uint32_t index = 0; index < columns_.size(); ++index) {
+  for (uint32_t index = 0; index < columns_.size() && !is_congested; ++index) {
     ColumnMembership membership = columns_.get_membership(index);
     SilentMembers silent{index, membership.version};
     bool restorable = true;
@@ -201,12 +220,17 @@ Task<> ColumnMonitor::restore_columns(TimePoint now) {
     }
   }
   Duration retry_interval = kOutageScanInterval;
+  // All volumes of a cluster can be in an outage at once.
+  const Duration refresh_interval =
+      is_congested
+          ? kRefreshIntervalMax
+          : std::clamp((now - *outage_start_time_) / 16, kRefreshIntervalMin, kRefreshIntervalMax);
   if (!silent_members.empty()) {
     spdlog::warn("volume id {}: no column is whole; marking members absent: {}",
                  format_id(columns_.get_column_id(0).volume_id), columns_.describe_silent_disks());
     retry_interval = environment_.options.absent_delay;
     co_await columns_.mark_absent(std::move(silent_members));
-  } else if (now - std::max(*outage_start_time_, refresh_time_) >= kRefreshInterval) {
+  } else if (now - std::max(*outage_start_time_, refresh_time_) >= refresh_interval) {
     refresh_time_ = now;
     co_await columns_.refresh_memberships();
   }

@@ -22,19 +22,21 @@ class ColumnMonitor {
   TimePoint scan_columns(TimePoint now);
   // Returns the time at which to call it again.
   TimePoint renew_lease(TimePoint now, const std::vector<uint32_t>& usable_columns);
-  void probe_impaired_columns(const std::vector<uint32_t>& indexes);
+  void probe_impaired_columns(const std::vector<uint32_t>& indexes, TimePoint now);
+  bool is_wide() const;
   void probe_column(uint32_t index);
   Task<> probe_member(uint32_t index, DiskId disk_id);
   Task<> send_heartbeat(uint32_t index);
   std::string get_server_name(DiskId disk_id) const;
   std::optional<std::string> find_outlier_server(TimePoint now) const;
-  Task<> restore_columns(TimePoint now);
+  Task<> restore_columns(TimePoint now, bool is_mostly_slow);
 
   VolumeEnvironment environment_;
   ColumnSet& columns_;
   uint32_t heartbeat_column_ = 0;
   size_t probe_position_ = 0;
   TimePoint next_heartbeat_time_ = TimePoint::min();
+  Duration heartbeat_retry_interval_{};
   TimePoint next_probe_time_ = TimePoint::min();
   TimePoint next_restore_time_ = TimePoint::min();
   TimePoint refresh_time_ = TimePoint::min();

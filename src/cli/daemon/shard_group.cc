@@ -90,6 +90,8 @@ class ShardGroup {
             serve_fault_commands(fault_server.emplace(uring, credentials_), uring));
       }
     }
+    // Spreads the watches of a large cluster over the members.
+    etcd_options.first_endpoint_index = uring.generate_random();
     const auto metadata = EtcdStore::create(uring, etcd_options);
     FIRN_RETURN_IF_ERROR(metadata);
     const std::unique_ptr<Shard> shard = create_shard_({index, *runtime, **metadata, credentials_});

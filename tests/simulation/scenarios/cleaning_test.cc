@@ -32,6 +32,11 @@ VolumeStatus overwrite_volume(Scenario& scenario, uint32_t pass_count, double ho
   return world.run(scenario.guest.get_status()).value();
 }
 
+// The agent still moves the data of an extent that has less than one block of it.
+bool is_cleaned_on_servers(const VolumeStatus& status) {
+  return status.cleaned_bytes - status.compacted_bytes < kBlockDataBytes;
+}
+
 void fill_volume(Scenario& scenario) {
   EXPECT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
 }
@@ -45,8 +50,7 @@ TEST(CleaningModeTest, AutoCompactsOnlyLargeVolumesOnServers) {
     if (size_bytes == kMiB) {
       EXPECT_EQ(status.compacted_bytes, 0);
     } else {
-      // The agent moves the data of an extent that has less than one block of it.
-      EXPECT_LT(status.cleaned_bytes - status.compacted_bytes, kBlockDataBytes);
+      EXPECT_TRUE(is_cleaned_on_servers(status));
     }
     EXPECT_TRUE(scenario.verify_recovery());
   }

@@ -1,0 +1,48 @@
+// The load that a wide volume causes while many of its columns are impaired.
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+// 30 columns on 10 racks.
+ClusterOptions get_wide_options() {
+  ClusterOptions options = Scenario::get_default_options(10);
+  options.disks_per_server = 9;
+  options.rack_count = 10;
+  return options;
+}
+
+uint64_t measure_sent_bytes(Scenario& scenario, Duration duration) {
+  Network& network = scenario.world.get_network();
+  const uint64_t earlier_bytes = network.get_sent_bytes(scenario.get_agent(0).get_host());
+  scenario.world.run_for(duration);
+  return network.get_sent_bytes(scenario.get_agent(0).get_host()) - earlier_bytes;
+}
+
+TEST(CongestionTest, AnIdleVolumeProbesTheColumnsOfAFailedRackInTurn) {
+  Scenario scenario(get_wide_options());
+  scenario.world.run_for(30s);
+  const uint64_t healthy_bytes = measure_sent_bytes(scenario, 30s);
+  scenario.get_server(0).process.kill();
+  scenario.world.run_for(30s);
+  EXPECT_LT(measure_sent_bytes(scenario, 30s), 3 * healthy_bytes);
+}
+
+TEST(CongestionTest, ASlowAgentLinkBesideAFailedServerDropsNoCopy) {
+  Scenario scenario(get_wide_options());
+  scenario.get_server(0).process.kill();
+  scenario.world.run_for(30s);
+  scenario.world.get_network().set_extra_delay(scenario.get_agent(0).get_host(), {200ms, 200ms});
+  for (uint32_t index = 0; index < 1000; ++index) {
+    scenario.guest.submit_request({nbd::Command::Write, index, 1});
+    scenario.world.run_for(2ms);
+  }
+  ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+  const Result<ClusterHealth> health = scenario.world.run(scenario.cluster.get_health());
+  for (const ColumnMembership& column : health.value().volumes.front().record.columns) {
+    EXPECT_EQ(column.count_members(MemberState::Active), 3);
+  }
+}
+
+}  // namespace
+}  // namespace firn::sim
