@@ -36,6 +36,12 @@ def _count_opened_connections() -> int:
     return int(counters["ActiveOpens"]) + int(counters["PassiveOpens"])
 
 
+def _read_host_cpu_seconds() -> float:
+    """Includes the time that a hypervisor gave to others."""
+    user, nice, system, _, _, *others = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return (user + nice + system + sum(others)) / os.sysconf("SC_CLK_TCK")
+
+
 def _read_etcd_metrics(url: str) -> dict[str, float]:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(f"{url}/metrics", timeout=2) as response:
@@ -48,6 +54,7 @@ def _sample_daemon(role: str, pid: int, etcd_url: str | None) -> Json | None:
     if not fields or fields[0] == "Z":
         return None
     counters = {"cpu_seconds": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+                "host_cpu_seconds": _read_host_cpu_seconds(),
                 "opened_connection_count": _count_opened_connections()}
     gauges: Json = {"resident_bytes": int(fields[21]) * os.sysconf("SC_PAGE_SIZE"),
                     "socket_count": _count_sockets(pid)}

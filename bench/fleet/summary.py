@@ -53,7 +53,7 @@ def summarize_loads(arguments: Namespace) -> Json:
 
 
 def summarize_usage(arguments: Namespace) -> Json:
-    """Returns [mean, maximum] over each role's processes: rates of counters, peaks of gauges."""
+    """Returns [minimum, mean, maximum] for each role: rates of counters, peaks of gauges."""
     values: defaultdict[str, defaultdict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for path in arguments.files:
         processes = defaultdict(list)
@@ -68,5 +68,6 @@ def summarize_usage(arguments: Namespace) -> Json:
                 values[role][f"{name}_per_second"].append(
                     (last["counters"][name] - first["counters"][name])
                     / (last["time"] - first["time"]))
-    return {role: {name: [float(f"{value:.3g}") for value in (mean(series), max(series))]
+    return {role: {name: [float(f"{value:.3g}")
+                          for value in (min(series), mean(series), max(series))]
                    for name, series in metrics.items()} for role, metrics in values.items()}

@@ -137,8 +137,11 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
                                                RpcClient& rpc, Duration probe_timeout) {
   ClusterHealth cluster;
   Prober prober{clock, metadata, rpc, probe_timeout};
-  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(cluster.disks));
-  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_volume_probes(cluster.volumes));
+  const std::function<Task<Result<void>>(size_t)> start_probes = [&](size_t index) {
+    return index == 0 ? prober.start_disk_probes(cluster.disks)
+                      : prober.start_volume_probes(cluster.volumes);
+  };
+  FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(2, 2, start_probes));
   const std::string leader_name(ControllerRecord::kLeaderName);
   const auto leader = co_await find_record<ControllerRecord>(metadata, leader_name);
   FIRN_CO_RETURN_IF_ERROR(leader);
@@ -150,7 +153,7 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   }
   ActiveColumns active_columns = list_active_columns(cluster.volumes);
   co_await prober.probes.join();
-  // The disks were listed first, so that their probes overlap the listing of the volumes.
+  // A volume may name a disk that registered after the concurrent listing of the disks.
   if (!has_all_disks(cluster.disks, active_columns)) {
     cluster.disks.clear();
     FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(cluster.disks));

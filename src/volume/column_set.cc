@@ -36,9 +36,12 @@ ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, 
 }
 
 Duration ColumnSet::get_deadline() const {
-  return std::max(
-      environment_.options.redirect_deadline_min,
-      std::min(3 * std::max(median_latency_, std::ranges::min(recent_latencies_)), kDeadlineMax));
+  return std::max(environment_.options.redirect_deadline_min,
+                  std::min(3 * get_typical_latency(), kDeadlineMax));
+}
+
+Duration ColumnSet::get_typical_latency() const {
+  return std::max(median_latency_, std::ranges::min(recent_latencies_));
 }
 
 // A median follows general overload but ignores a minority of slow disks. So does the minimum of

@@ -140,6 +140,7 @@ class ColumnSet {
 
   // A request that is unanswered for this long is sent elsewhere, and its disk counts as slow.
   Duration get_deadline() const;
+  Duration get_typical_latency() const;
   void record_append_latency(Duration latency);
   bool is_slow(const DiskHealth& health, TimePoint now) const;
   // Whether the replica is unreachable, slow, or refuses requests for a reason other than load.

@@ -93,7 +93,8 @@ Task<> VolumeMemory::run_updates() {
 }
 
 Task<> VolumeMemory::run_settling() {
-  while (true) {
+  // After a failure of the volume, loads fail without waiting.
+  while (store_.columns.get_failure()) {
     co_await settling_due_.wait();
     store_.map.reset_blind_bytes();
     const Result<void> result =
