@@ -81,6 +81,8 @@ ETCD_AUTO_COMPACTION_MODE=periodic
 ETCD_AUTO_COMPACTION_RETENTION=1h
 ETCD_QUOTA_BACKEND_BYTES=8589934592
 ETCD_LOGGER=zap
+# With client certificates, etcd logs a warning for every request to its JSON gateway.
+ETCD_LOG_LEVEL=error
 )",
       member.name, format_url(listen_host, member.client_port),
       format_url(member.host, member.client_port), format_url(listen_host, member.get_peer_port()),
