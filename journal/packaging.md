@@ -22,8 +22,9 @@ default restart of services at an upgrade would have to be switched off. Only CP
 works. `tests/package/run.sh` therefore boots three minimal Debian systems under QEMU and follows the manual. It
 takes about 4 minutes after the image is built.
 
-That test found two faults. On one of six installations the partition did not get its owner, presumably because udev
-had read the rule before the package created the user; the package now reloads udev. And etcd 3.4 logged "ignoring
+That test found two faults. Some partitions did not get their owner, because udev had read the rule before the package
+created the user. `udevadm control --reload` alone did not help: it ignores unchanged files, so the package also
+touches the rule. And etcd 3.4 logged "ignoring
 common name in gRPC-gateway proxy request" for every request, so the generated settings log only errors.
 
 Wrong guess: that `ulimit -l 0` makes `io_uring_setup` fail. It did not on the development kernel, so the test of

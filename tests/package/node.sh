@@ -7,7 +7,7 @@ readonly address=10.0.0.${HOSTNAME#node}
 
 report_failure() {
   touch /shared/failed
-  journalctl --no-pager --lines=60 --unit='firn-*' --unit=etcd
+  journalctl --no-pager --lines=60 --unit='firn-*' --unit=etcd --unit=systemd-udevd
   systemctl poweroff
 }
 trap report_failure EXIT
