@@ -23,6 +23,10 @@ Task<Result<VolumeRecord>> resize_volume(MetadataStore& metadata, std::string na
                         "volume '{}' is being created or deleted; see `firn volume list`",
                         record.name);
     }
+    if (record.is_importing()) {
+      return make_error(ErrorCode::Conflict,
+                        "volume '{}' has an incomplete import; complete it first", record.name);
+    }
     if (size_bytes < record.size_bytes) {
       return make_error(ErrorCode::InvalidArgument,
                         "cannot shrink volume '{}' from {} to {} bytes: a volume can only grow; "

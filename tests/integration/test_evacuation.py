@@ -32,9 +32,14 @@ def test_evacuation_recovers_every_volume_of_a_dead_agent(start_cluster):
         with open_export(volume["uri"]) as handle:
             verify_pattern(handle, seed, 2 * MIB)
 
+    cluster.run_command("snapshot", "create", "other@backup")
+    cluster.run_command("volume", "attach", "other@backup", "--agent", "agent2")
+    cluster.run_command(
+        "volume", "attach", "other", "--agent", "agent2", "--migrate-from", other["attachment_id"])
     cluster.inject_fault("power-loss", "agent2")
     result = cluster.run_command("agent", "evacuate", "agent2", "--yes")
-    assert [volume["state"] for volume in result["volumes"]] == ["detached"] * len(names)
+    states = {volume["name"]: volume["state"] for volume in result["volumes"]}
+    assert states == dict.fromkeys(names, "detached") | {"other": "not_owned"}
     assert cluster.get_volume_status("other")["attachment_id"] == other["attachment_id"]
     assert cluster.run_command("agent", "evacuate", "agent2")["volumes"] == []
     for seed, name in enumerate(names):

@@ -30,6 +30,7 @@ def start_partial_import(cluster, content, *options):
 
 def assert_not_attachable(cluster):
     assert cluster.get_volume_status("volume")["importing"]
+    cluster.run_refused_command("volume", "resize", "volume", "--size", "1G")
     for options in ([], ["--force"], ["--force", "--agent", "agent1"]):
         cluster.run_refused_command("volume", "attach", "volume", *options)
 

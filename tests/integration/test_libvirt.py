@@ -40,6 +40,13 @@ def test_hook_follows_the_life_cycle_of_a_domain(cluster):
         host.run_virsh("blockresize", "guest", "vda", "1G")
         assert str(GIB) in host.run_virsh("domblkinfo", "guest", "vda")
 
+        attachment = cluster.run_command("volume", "attach", "probe", "--target", "vdb")
+        (host.directory / "disk.xml").write_text(attachment["libvirt_xml"])
+        host.run_virsh("attach-device", "guest", host.directory / "disk.xml", "--live")
+        assert cluster.get_volume_status("probe")["connection_count"] == 1
+        host.run_virsh("detach-disk", "guest", "vdb", "--live")
+        cluster.detach_volume("probe")
+
         # A reboot keeps the QEMU process and the attachment.
         committed_count = console.wait_for_commits()
         host.run_virsh("reset", "guest")
@@ -53,6 +60,10 @@ def test_hook_follows_the_life_cycle_of_a_domain(cluster):
         host.run_virsh("start", "guest")
         assert console.wait_for_recovery(2) >= committed_count
         assert get_attachment_id() not in (None, first_id)
+
+        console.wait_for_commits()
+        host.run_virsh("managedsave", "guest")
+        host.run_virsh("start", "guest")
 
         # After a lost attachment the guest stays paused, although the alias is served again.
         saved_count = console.wait_for_commits()
@@ -68,5 +79,11 @@ def test_hook_follows_the_life_cycle_of_a_domain(cluster):
         assert get_attachment_id() == successor["attachment_id"]
         host.run_virsh("start", "guest")
         assert console.wait_for_recovery(3) >= saved_count
-        host.run_virsh("destroy", "guest")
+
+        host.run_virsh("managedsave", "guest")
+        cluster.run_command("volume", "attach", "volume")
+        cluster.inject_fault("power-loss", "agent0")
+        cluster.inject_fault("restart", "agent0")
+        wait_until(lambda: cluster.get_volume_status("volume")["state"] == "lost", "it is lost")
+        assert "may have lost writes" in host.try_virsh("start", "guest").stderr
         check_file_system(cluster, "volume", host.directory)

@@ -316,11 +316,6 @@ MUTATIONS = (
         (Substitution(OWNERSHIP, "if (record.is_importing() &&", "if (false &&"),),
     ),
     Mutation(
-        "import_sync",
-        "An import is complete only after its own attachment has saved it.",
-        (Substitution(VOLUME_IMPORT, "FIRN_CO_RETURN_IF_ERROR(saved);", ""),),
-    ),
-    Mutation(
         "import_zeroes_gaps",
         "A repeated full import zeroes what the image leaves out.",
         (Substitution(VOLUME_IMPORT, "volume.generation != 0;", "false;"),),

@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
+#include "agent/ownership.h"
 #include "cli/commands/cluster_action.h"
 #include "cli/operations/attachment.h"
 
@@ -68,11 +69,49 @@ Task<Result<std::vector<std::string>>> select_destinations(ClusterClient& client
   co_return responding;
 }
 
+// A lost attachment counts.
+bool is_owned_by(const VolumeRecord& volume, const std::string& agent_name) {
+  return volume.attachment && volume.attachment->agent_name == agent_name;
+}
+
+bool is_used_by(const VolumeRecord& volume, const std::string& agent_name) {
+  return is_owned_by(volume, agent_name) ||
+         (volume.incoming && volume.incoming->agent_name == agent_name) ||
+         std::ranges::count(volume.snapshot_attachments, agent_name,
+                            &SnapshotAttachmentRecord::agent_name) != 0;
+}
+
+// Ends the agent's read-only attachments and a migration to it, none of which holds writes. Returns
+// the current record, in which that migration may have completed instead.
+Task<Result<VolumeRecord>> end_other_attachments(MetadataStore& metadata, VolumeRecord volume,
+                                                 std::string agent_name) {
+  for (const SnapshotAttachmentRecord& attachment : volume.snapshot_attachments) {
+    if (attachment.agent_name == agent_name) {
+      const auto removed =
+          co_await remove_snapshot_attachment(metadata, volume.name, attachment.id);
+      FIRN_CO_RETURN_IF_ERROR(removed);
+    }
+  }
+  if (volume.incoming && volume.incoming->agent_name == agent_name) {
+    const auto cancelled = co_await cancel_incoming(metadata, volume.name, volume.incoming->id);
+    FIRN_CO_RETURN_IF_ERROR(cancelled);
+  }
+  co_return co_await get_volume(metadata, volume.name);
+}
+
 // Adds the outcome to `row`. Leaves a volume alone that was attached elsewhere in the meantime.
-Task<Result<void>> evacuate_volume(ClusterClient& client, const VolumeRecord& volume,
-                                   std::string destination_name, bool keep_attached, Json& row) {
+Task<Result<void>> evacuate_volume(ClusterClient& client, const EvacuateArguments& arguments,
+                                   VolumeRecord listed, std::string destination_name, Json& row) {
+  const auto current =
+      co_await end_other_attachments(*client.metadata, std::move(listed), arguments.agent_name);
+  FIRN_CO_RETURN_IF_ERROR(current);
+  const VolumeRecord& volume = *current;
+  if (!is_owned_by(volume, arguments.agent_name)) {
+    row["state"] = "not_owned";
+    co_return Result<void>();
+  }
   const AttachmentRecord& previous = *volume.attachment;
-  keep_attached = keep_attached && previous.transfer_id == 0;
+  const bool keep_attached = !arguments.destination_names.empty() && previous.transfer_id == 0;
   AttachVolumeRequest request{.name = volume.name,
                               .force = true,
                               .max_connections = previous.max_connections,
@@ -111,7 +150,7 @@ Task<Result<CommandOutput>> run_evacuate(ClusterClient& client,
   auto volumes = co_await list_records<VolumeRecord>(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(volumes);
   std::erase_if(*volumes, [&](const VolumeRecord& volume) {
-    return !volume.attachment || volume.attachment->agent_name != arguments.agent_name;
+    return !is_used_by(volume, arguments.agent_name);
   });
   CommandOutput output{{{"agent", arguments.agent_name}, {"volumes", Json::array()}},
                        fmt::format("Agent '{}' has no volumes.\n", arguments.agent_name)};
@@ -121,7 +160,7 @@ Task<Result<CommandOutput>> run_evacuate(ClusterClient& client,
   const auto destinations = co_await select_destinations(client, arguments);
   FIRN_CO_RETURN_IF_ERROR(destinations);
   FIRN_CO_RETURN_IF_ERROR(confirm_action(
-      fmt::format("This fences the {} volume(s) of agent '{}' and destroys the writes that it has "
+      fmt::format("This takes {} volume(s) from agent '{}' and destroys the writes that it has "
                   "not saved. Its guests lose their disks.",
                   volumes->size(), arguments.agent_name),
       arguments.assume_yes));
@@ -129,9 +168,9 @@ Task<Result<CommandOutput>> run_evacuate(ClusterClient& client,
   Json rows(volumes->size(), Json::object());
   const auto evacuate = [&](size_t index) -> Task<Result<void>> {
     rows[index] = {{"name", (*volumes)[index].name}, {"state", "failed"}};
-    const Result<void> result = co_await evacuate_volume(
-        client, (*volumes)[index], (*destinations)[index % destinations->size()],
-        !arguments.destination_names.empty(), rows[index]);
+    const Result<void> result =
+        co_await evacuate_volume(client, arguments, (*volumes)[index],
+                                 (*destinations)[index % destinations->size()], rows[index]);
     if (!result) {
       rows[index]["error"] = result.error().message;
       fmt::print(stderr, "firn: volume '{}': {}\n", (*volumes)[index].name, result.error().message);

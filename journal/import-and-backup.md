@@ -1,0 +1,62 @@
+# Import, export and incremental backup
+
+## Problem
+
+An import must not be attachable until it is complete and saved, whatever crashes. An incremental
+backup must be applied only to its exact base.
+
+## How the data travels
+
+| Option | Result |
+|---|---|
+| The command is an NBD client of an ordinary attachment | Works only on the agent's host. The socket would be a way into the half-written volume. libnbd cannot run in the simulator. |
+| The command hosts a writer of its own | Needs a write buffer, an agent identity and resume logic a second time. |
+| Chunks over RPC to an attachment without a socket | Chosen. One chunk type is the RPC message and the unit of the backup stream, so an incremental backup has one checksum from the source's agent to the destination's. |
+
+Chunks are disjoint and idempotent, so they need no order and can be repeated through a restart of
+the agent. The first design began a repeated import by zeroing the whole volume. A delayed duplicate of
+that request could have erased later chunks, so each chunk zeroes its own gaps instead.
+
+A snapshot is opened by the first request and closed when idle. Using a read-only attachment would have
+left a record behind after every killed export.
+
+## When an import is complete
+
+The volume's first record already says `importing`, and each attempt stores a random transfer id that
+the claim of an attachment must match. The flag is cleared after a sync that names the attachment. A
+successful detach is not enough: a lost attachment also ends up detached. Removing the check of that
+sync fails `ImportTest.FailsIfAcknowledgedDataIsLost`.
+
+## Whether the destination is unchanged
+
+| Option | Result |
+|---|---|
+| A digest of the base in the stream | The export would have to read the whole base. |
+| A snapshot on the destination, compared with its head | Leaves snapshots that the user did not ask for. |
+| The generation is still that of the import | Built first. Taking a snapshot of the restored volume increments it too, which would refuse the usual replica workflow. |
+| A claim marks the volume as changed, and a clean detach in the same generation without writes or trims removes the mark | Chosen. Every path that was overlooked leaves the mark, and so refuses. |
+
+A raw image has no snapshot id. Storing one in an extended attribute would work on some file systems
+and vanish in a copy, so that case needs `--assume-base`.
+
+An incremental backup is applied in place. A file is therefore read twice, because damage found halfway
+would cost the base as well.
+
+## Failures found
+
+- SIGINT did not end an export to a full pipe: the interrupted `write` returned a partial count and the
+  loop continued. The loops now check the flag.
+
+## Times
+
+One run on a shared 32-core machine at a load average above 60, with 4 servers on one disk, so these are
+orders of magnitude.
+
+| Command | 1 MiB | 2 GiB of data | 8 TiB with 64 MiB of data |
+|---|---|---|---|
+| `volume import` | 0.16 s | 7.3 s, of which the command used 0.7 CPU s | 0.8 s |
+| `volume export` to `/dev/null` | 0.10 s | 2.0 s | 0.3 s |
+| `volume export` to a file | 0.12 s | 18 s, with 10 CPU s in the command | 0.5 s |
+
+`agent evacuate` of 30 volumes of 500 GiB with 16 MiB of data each took 2.6 s from a killed agent and
+5.7 s from a paused one, which costs a probe of 2 s and a request for a clean detach of 1 s.
