@@ -49,6 +49,7 @@ struct Disk {
   bool probing = false;
   Condition probe_event;  // The address changed, or the probe has its reply.
   IntrusiveList<OutstandingRequest> outstanding_requests;  // Oldest first.
+  IntrusiveList<OutstandingRequest> normal_requests;       // Those in RpcLane::Normal.
   // Calls wait while this is set, and resume in the order in which they started.
   bool waiting_for_record = false;
   size_t waiting_call_count = 0;
@@ -64,9 +65,11 @@ struct ReplySlot : ListHook {
 }  // namespace
 
 struct DiskClient::State {
-  State(Runtime& client_runtime, MetadataStore& metadata, RpcClient& rpc_client)
+  State(Runtime& client_runtime, MetadataStore& metadata, RpcClient& rpc_client,
+        uint64_t bulk_backlog_bytes_min)
       : runtime(client_runtime),
         rpc(rpc_client),
+        lanes(bulk_backlog_bytes_min),
         records(client_runtime, metadata),
         load_deadline(client_runtime.get_time() + kRecordLoadTimeout) {
     tasks.spawn(follow_records());
@@ -146,12 +149,21 @@ struct DiskClient::State {
   }
 
   Task<> run_request(Disk& disk, RpcMethod method, Buffer body, BufferChain payload,
-                     uint64_t load_bytes, ReplySlot& slot) {
+                     RequestOrigin origin, ReplySlot& slot) {
     IntrusiveList<ReplySlot> caller;
     caller.push_back(slot);
     OutstandingRequest request;
+    OutstandingRequest normal_request;
+    RpcLane lane = RpcLane::Normal;
     if (is_data_path_method(method)) {
-      add_outstanding_request(disk, request, load_bytes);
+      add_outstanding_request(disk, request, origin.load_bytes);
+      lane = lanes.begin_request(origin, request.send_time);
+      if (lane == RpcLane::Normal) {
+        normal_request.send_time = request.send_time;
+        disk.normal_requests.push_back(normal_request);
+        disk.health.normal_outstanding_bytes += origin.load_bytes;
+        update_oldest_normal_request(disk);
+      }
     }
     if (disk.address.empty() && disk.health.reachable && !disk.waiting_for_record) {
       disk.waiting_for_record = true;
@@ -160,10 +172,16 @@ struct DiskClient::State {
     if (disk.waiting_for_record || disk.waiting_call_count != 0) {
       co_await wait_for_earlier_calls(disk);
     }
-    Task<EncodedReply> task = send_request(disk, method, std::move(body), std::move(payload));
+    Task<EncodedReply> task = send_request(disk, lane, method, std::move(body), std::move(payload));
     EncodedReply reply = co_await task;
     if (request.is_linked()) {
-      remove_outstanding_request(disk, request, load_bytes);
+      remove_outstanding_request(disk, request, origin.load_bytes);
+      lanes.end_request(origin);
+    }
+    if (normal_request.is_linked()) {
+      normal_request.unlink();
+      disk.health.normal_outstanding_bytes -= origin.load_bytes;
+      update_oldest_normal_request(disk);
     }
     if (!caller.empty()) {
       slot.reply.emplace(std::move(reply));
@@ -181,7 +199,8 @@ struct DiskClient::State {
     }
   }
 
-  Task<EncodedReply> send_request(Disk& disk, RpcMethod method, Buffer body, BufferChain payload) {
+  Task<EncodedReply> send_request(Disk& disk, RpcLane lane, RpcMethod method, Buffer body,
+                                  BufferChain payload) {
     if (!disk.health.reachable) {
       co_return make_error(ErrorCode::Unavailable, "disk {} is unreachable: {}",
                            describe_disk(disk.id), disk.unreachable_reason);
@@ -189,7 +208,7 @@ struct DiskClient::State {
     const uint64_t address_version = disk.address_version;
     bool connection_failed = false;
     Task<EncodedReply> task = rpc.call_encoded(disk.address, method, std::move(body),
-                                               std::move(payload), &connection_failed);
+                                               std::move(payload), &connection_failed, lane);
     EncodedReply reply = co_await task;
     if (reply) {
       co_return reply;
@@ -232,6 +251,11 @@ struct DiskClient::State {
                                           : disk.outstanding_requests.front().send_time;
     --disk.health.outstanding_request_count;
     disk.health.outstanding_bytes -= load_bytes;
+  }
+
+  static void update_oldest_normal_request(Disk& disk) {
+    disk.health.oldest_normal_request_time =
+        disk.normal_requests.empty() ? TimePoint::max() : disk.normal_requests.front().send_time;
   }
 
   void start_probing(Disk& disk) {
@@ -285,6 +309,7 @@ struct DiskClient::State {
 
   Runtime& runtime;
   RpcClient& rpc;
+  LaneSelector lanes;
   RecordCache<DiskRecord> records;
   TimePoint load_deadline;
   absl::node_hash_map<DiskId, Disk> disks;
@@ -292,13 +317,18 @@ struct DiskClient::State {
   TaskScope tasks;
 };
 
-DiskClient::DiskClient(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc)
-    : state_(std::make_unique<State>(runtime, metadata, rpc)) {}
+DiskClient::DiskClient(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
+                       uint64_t bulk_backlog_bytes_min)
+    : state_(std::make_unique<State>(runtime, metadata, rpc, bulk_backlog_bytes_min)) {}
 
 DiskClient::~DiskClient() = default;
 
 const DiskHealth& DiskClient::get_health(DiskId disk_id) {
   return state_->get_disk(disk_id).health;
+}
+
+const VolumeTraffic& DiskClient::get_traffic(VolumeId volume_id) {
+  return state_->lanes.get_traffic(volume_id);
 }
 
 std::string DiskClient::describe_disk(DiskId disk_id) const {
@@ -310,10 +340,10 @@ RecordCache<DiskRecord>& DiskClient::get_disk_records() {
 }
 
 Task<EncodedReply> DiskClient::call_encoded(DiskId disk_id, RpcMethod method, Buffer body,
-                                            BufferChain payload, uint64_t load_bytes) {
+                                            BufferChain payload, RequestOrigin origin) {
   ReplySlot slot;
   state_->tasks.spawn(state_->run_request(state_->get_disk(disk_id), method, std::move(body),
-                                          std::move(payload), load_bytes, slot));
+                                          std::move(payload), origin, slot));
   while (!slot.reply) {
     co_await slot.filled.wait();
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "client/lane_selector.h"
 #include "metadata/record_cache.h"
 #include "rpc/rpc_client.h"
 #include "rpc/storage_messages.h"
@@ -28,6 +29,9 @@ struct DiskHealth {
   TimePoint progress_time = TimePoint::min();
   uint32_t outstanding_request_count = 0;
   uint64_t outstanding_bytes = 0;  // Appended records plus requested blocks.
+  // The same as `oldest_request_time` and `outstanding_bytes`, without RpcLane::Bulk.
+  TimePoint oldest_normal_request_time = TimePoint::max();
+  uint64_t normal_outstanding_bytes = 0;
   // From the latest reply. A background probe refreshes it while it is not Normal.
   SpaceState space_state = SpaceState::Normal;
 
@@ -41,11 +45,13 @@ struct DiskHealth {
 
 class DiskClient {
  public:
-  DiskClient(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc);
+  DiskClient(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
+             uint64_t bulk_backlog_bytes_min = UINT64_MAX);
   ~DiskClient();
 
-  // Requests to one disk are sent in the order in which their tasks start. A disk with no known
-  // address, and a lost disk, fail with ErrorCode::Unavailable. A call has no timeout of its own.
+  // Requests to one disk are sent in the order in which their tasks start, within the lanes of
+  // LaneSelector. A disk with no known address, and a lost disk, fail with ErrorCode::Unavailable.
+  // A call has no timeout of its own.
   template <typename Request>
   Task<Result<Message<typename Request::Reply>>> call_with_payload(Request request,
                                                                    BufferChain payload) {
@@ -67,8 +73,9 @@ class DiskClient {
     if constexpr (requires { request.relay; }) {
       load_bytes = request.relay.record_bytes;
     }
-    Result<Message<Buffer>> reply = co_await call_encoded(
-        disk_id, Request::kMethod, encode_value(request), std::move(payload), load_bytes);
+    Result<Message<Buffer>> reply =
+        co_await call_encoded(disk_id, Request::kMethod, encode_value(request), std::move(payload),
+                              get_origin(request, load_bytes));
     FIRN_CO_RETURN_IF_ERROR(reply);
     auto fields = decode_value<typename Request::Reply>(reply->fields.get_span());
     FIRN_CO_RETURN_IF_ERROR(fields);
@@ -89,13 +96,29 @@ class DiskClient {
 
   // The reference stays valid, and current, for the lifetime of this client.
   const DiskHealth& get_health(DiskId disk_id);
+  // Likewise.
+  const VolumeTraffic& get_traffic(VolumeId volume_id);
   // Returns "<name> (<id>)", or the id alone for an unregistered disk.
   std::string describe_disk(DiskId disk_id) const;
   RecordCache<DiskRecord>& get_disk_records();
 
  private:
+  template <typename Request>
+  static RequestOrigin get_origin(const Request& request, uint64_t load_bytes) {
+    if constexpr (std::is_base_of_v<AppendRequest, Request>) {
+      return {request.target.column_id.volume_id, load_bytes, request.nonce};
+    } else if constexpr (requires { request.target.column_id; }) {
+      return {request.target.column_id.volume_id, load_bytes};
+    } else if constexpr (requires { request.column_id; }) {
+      return {request.column_id.volume_id, load_bytes};
+    } else if constexpr (requires { request.reads; }) {
+      return {request.reads.empty() ? 0 : request.reads.front().column_id.volume_id, load_bytes};
+    } else {
+      return {0, load_bytes};
+    }
+  }
   Task<Result<Message<Buffer>>> call_encoded(DiskId disk_id, RpcMethod method, Buffer body,
-                                             BufferChain payload, uint64_t load_bytes);
+                                             BufferChain payload, RequestOrigin origin);
   void set_space_state(DiskId disk_id, SpaceState space_state);
 
   struct State;

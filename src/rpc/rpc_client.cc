@@ -2,33 +2,43 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+
 #include "rpc/client_connection.h"
 
 namespace firn {
 
 struct RpcClient::State {
-  // Owns the connection, which is in `connections` while this task runs.
-  Task<> run_connection(std::string address, std::unique_ptr<ClientConnection> connection) {
-    co_await connection->run();
-    connections.erase(address);
+  using Connections = absl::flat_hash_map<std::string, ClientConnection*>;
+
+  Connections& get_connections(RpcLane lane) {
+    return connections_by_lane[std::to_underlying(lane)];
   }
 
-  Result<void> start_call(const std::string& address, ClientConnection::Call& call,
+  // Owns the connection, which is in `connections_by_lane` while this task runs.
+  Task<> run_connection(std::string address, RpcLane lane,
+                        std::unique_ptr<ClientConnection> connection) {
+    co_await connection->run();
+    get_connections(lane).erase(address);
+  }
+
+  Result<void> start_call(const std::string& address, RpcLane lane, ClientConnection::Call& call,
                           RpcMethod method, Buffer body, BufferChain payload) {
     FIRN_RETURN_IF_ERROR(validate_frame_sizes(body.size(), get_total_size(payload)));
+    Connections& connections = get_connections(lane);
     if (const auto entry = connections.find(address); entry != connections.end()) {
       return entry->second->start_call(call, method, std::move(body), std::move(payload));
     }
     auto connection = std::make_unique<ClientConnection>(runtime, credentials, address);
     FIRN_RETURN_IF_ERROR(connection->start_call(call, method, std::move(body), std::move(payload)));
     connections.emplace(address, connection.get());
-    tasks.spawn(run_connection(address, std::move(connection)));
+    tasks.spawn(run_connection(address, lane, std::move(connection)));
     return {};
   }
 
   Runtime& runtime;
   RpcCredentials credentials;
-  absl::flat_hash_map<std::string, ClientConnection*> connections;
+  std::array<Connections, 2> connections_by_lane;
   TaskScope tasks;
 };
 
@@ -39,10 +49,10 @@ RpcClient::~RpcClient() = default;
 
 Task<Result<Message<Buffer>>> RpcClient::call_encoded(std::string address, RpcMethod method,
                                                       Buffer body, BufferChain payload,
-                                                      bool* connection_failed) {
+                                                      bool* connection_failed, RpcLane lane) {
   ClientConnection::Call call;
   FIRN_CO_RETURN_IF_ERROR(
-      state_->start_call(address, call, method, std::move(body), std::move(payload)));
+      state_->start_call(address, lane, call, method, std::move(body), std::move(payload)));
   while (!call.reply) {
     co_await call.finished.wait();
   }

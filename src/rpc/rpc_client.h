@@ -1,4 +1,4 @@
-// The calling side of RPC: one authenticated connection per address, opened on demand.
+// The calling side of RPC: one authenticated connection per address and lane, opened on demand.
 #pragma once
 
 #include <memory>
@@ -8,6 +8,9 @@
 #include "runtime/runtime.h"
 
 namespace firn {
+
+// Requests in different lanes do not queue behind each other, and are not ordered.
+enum class RpcLane : uint8_t { Normal, Bulk };
 
 class RpcClient {
  public:
@@ -42,8 +45,8 @@ class RpcClient {
 
   // Sets `*connection_failed` if the error is the connection's and not a reply.
   Task<Result<Message<Buffer>>> call_encoded(std::string address, RpcMethod method, Buffer body,
-                                             BufferChain payload,
-                                             bool* connection_failed = nullptr);
+                                             BufferChain payload, bool* connection_failed = nullptr,
+                                             RpcLane lane = RpcLane::Normal);
 
  private:
   struct State;

@@ -28,6 +28,7 @@ ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, 
       volume_name_(record.name),
       volume_id_(record.id),
       role_(role),
+      traffic_(environment.disks.get_traffic(record.id)),
       generation_(record.generation),
       columns_(record.columns.size()) {
   for (uint32_t index = 0; index < size(); ++index) {
@@ -53,7 +54,9 @@ void ColumnSet::record_append_latency(Duration latency) {
 }
 
 bool ColumnSet::is_slow(const DiskHealth& health, TimePoint now) const {
-  return health.oldest_request_time < now - get_deadline();
+  // The backlog of another volume does not delay this one's requests.
+  return (traffic_.is_bulk(now) ? health.oldest_request_time : health.oldest_normal_request_time) <
+         now - get_deadline();
 }
 
 bool ColumnSet::is_silent(const Replica& replica, TimePoint now) const {
@@ -75,7 +78,9 @@ ColumnGrade ColumnSet::get_grade(uint32_t index, TimePoint now) const {
   const std::vector<Replica>& write_set = get_write_set(index);
   const auto is_unusable = [&](const Replica& replica) {
     return replica.last_error || is_silent(replica, now) ||
-           replica.health->outstanding_bytes >= kOutstandingBytesPerDiskMax;
+           (traffic_.is_bulk(now)
+                ? replica.health->outstanding_bytes
+                : replica.health->normal_outstanding_bytes) >= kOutstandingBytesPerDiskMax;
   };
   if (!failure_ || write_set.size() < 2 || std::ranges::any_of(write_set, is_unusable)) {
     return ColumnGrade::Unusable;

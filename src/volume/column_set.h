@@ -199,6 +199,7 @@ class ColumnSet {
   std::string volume_name_;
   VolumeId volume_id_;
   ColumnRole role_;
+  const VolumeTraffic& traffic_;
   Generation generation_;
   std::vector<Column> columns_;
   std::optional<SpaceOffer> space_offer_;  // Reset when a grant changes.

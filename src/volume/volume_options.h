@@ -62,6 +62,9 @@ struct VolumeOptions {
   ReplicationMode replication = ReplicationMode::Auto;
   uint64_t relay_backlog_bytes_min = 128 * kKiB;
   uint64_t durable_relay_backlog_bytes_min = 1 * kMiB;  // For volumes whose flushes wait.
+  // Beside other volumes of its thread, one with this many bytes outstanding at disks uses
+  // connections of its own.
+  uint64_t bulk_backlog_bytes_min = 2 * kMiB;
   // Lower bound of the adaptive deadline for redirects and hedged reads.
   Duration redirect_deadline_min = 20ms;
   // How long no column may be whole before silent members are marked absent.

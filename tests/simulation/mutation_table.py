@@ -275,7 +275,8 @@ MUTATIONS = (
         (
             Substitution(
                 "src/volume/volume.cc",
-                "co_await checkpointer_->commit_recovered_directory(state->root);",
+                "co_await checkpointer_->commit_recovered_directory(state->root);"
+                " tasks_.spawn(checkpointer_->write_checkpoint());",
                 "",
             ),
         ),
@@ -283,9 +284,13 @@ MUTATIONS = (
     Mutation(
         "incoming_ends_with_source",
         "An incoming attachment ends if its source ends without saving everything.",
-        (Substitution(OWNERSHIP, "acknowledged. record.incoming.reset();", "\n"),
-         Substitution(OWNERSHIP, "successor = record.incoming;",
-                      "successor = std::exchange(record.incoming, std::nullopt);")),
+        (
+            Substitution(
+                OWNERSHIP,
+                "if (record.attachment->stopped_epoch) {",
+                "if (record.attachment->stopped_epoch || record.incoming) {",
+            ),
+        ),
     ),
     Mutation(
         "migration_names_source",

@@ -53,6 +53,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       FIRN_FAULT_TYPE(reconnect_guest),
       FIRN_FAULT_TYPE(migrate_guest),
       FIRN_FAULT_TYPE(migrate_guest_during_fault),
+      FIRN_FAULT_TYPE(lose_migration_source),
       FIRN_FAULT_TYPE(change_rate_limits),
       FIRN_FAULT_TYPE(disturb_repair_source),
   };

@@ -79,6 +79,7 @@ class FaultInjector {
   Task<> reconnect_guest();
   Task<> migrate_guest();
   Task<> migrate_guest_during_fault();
+  Task<> lose_migration_source();
   Task<> change_rate_limits();
   Task<> disturb_repair_source();
 

@@ -26,6 +26,24 @@ Task<> FaultInjector::migrate_guest_during_fault() {
   co_await (this->*inject)();
 }
 
+// The migrated guest remembers writes that the source could not save.
+Task<> FaultInjector::lose_migration_source() {
+  VolumeClient& volume = draw_volume();
+  Node& source = volume.get_guest()->get_agent();
+  std::vector<std::pair<Host*, Host*>> links;
+  links.reserve(cluster_.count_nodes(Role::Server));
+  for (size_t index = 0; index < cluster_.count_nodes(Role::Server); ++index) {
+    links.emplace_back(&source.get_host(), &cluster_.get_node(Role::Server, index).get_host());
+  }
+  requests_.spawn(migrate_randomly(cluster_, volume));
+  co_await cluster_.get_client().sleep_for(world_.draw_delay({0ms, 30ms}));
+  faults_.spawn(block_links(links, DelayRange{200ms, 1s}));
+  volume.start_burst();
+  co_await cluster_.get_client().sleep_for(world_.draw_delay({20ms, 200ms}));
+  Cluster::cut_power(source);
+  co_await restart_later(source);
+}
+
 // The limits are low enough to delay a burst of requests, and high enough for the liveness checks.
 Task<> FaultInjector::change_rate_limits() {
   VolumeClient& volume = draw_volume();

@@ -39,6 +39,7 @@ VolumeOptions draw_volume_options(World& world, uint64_t write_bytes_max) {
       draw_choice(world, {ReplicationMode::FanOut, ReplicationMode::Relay, ReplicationMode::Auto});
   options.relay_backlog_bytes_min = draw_choice(world, {2, 8, 128}) * kKiB;
   options.durable_relay_backlog_bytes_min = options.relay_backlog_bytes_min;
+  options.bulk_backlog_bytes_min = draw_choice(world, {4, 64, 2048}) * kKiB;
   options.redirect_deadline_min = draw_choice(world, {1ms, 20ms, 20ms});
   options.absent_delay = draw_choice(world, {10ms, 100ms, 100ms});
   options.tail_bytes_max = draw_choice(world, {64, 512, 4096}) * kKiB;
