@@ -126,7 +126,9 @@ bool Migration::is_pending() {
 void Migration::finish() {
   FIRN_CHECK(!is_pending());
   const VolumeRecord record = volume_.read_record();
-  const bool has_moved = has_owned_volume(record, incoming_.attachment_id);
+  volume_.forget_incoming_guest();
+  const bool has_moved = has_owned_volume(record, incoming_.attachment_id) &&
+                         volume_.get_metadata_loss_count() == metadata_loss_count_;
   const bool is_source_live = has_live_attachment(record, source_.get_history().get_id());
   if (has_moved) {
     source_.get_history().record_clean_end();

@@ -34,6 +34,7 @@ class Migration {
   Guest& source_;
   Node& destination_;
   uint64_t destination_boot_id_ = 0;
+  size_t metadata_loss_count_ = volume_.get_metadata_loss_count();
   AttachVolumeRequest::Reply incoming_;
   Guest* destination_guest_ = nullptr;
 };

@@ -205,6 +205,9 @@ void VolumeClient::start_workloads(const WorkloadOptions& options) {
 }
 
 void VolumeClient::allow_ends() {
+  adopt_handover();
+  forget_incoming_guest();
+  ++metadata_loss_count_;
   ++unresolved_attach_count_;
   std::ranges::for_each(guests_, &Guest::allow_end);
 }

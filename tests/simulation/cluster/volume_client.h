@@ -44,12 +44,15 @@ class VolumeClient {
   Guest& add_incoming_guest(Guest& source, Node& agent, const AttachVolumeRequest::Reply& reply);
   // Makes that guest get_guest() if its attachment has become the owner.
   void adopt_handover();
+  void forget_incoming_guest() { incoming_guest_ = nullptr; }
 
   // Runs a workload on get_guest() and on the guest of every later attachment.
   void start_workloads(const WorkloadOptions& options);
   void stop_workloads();
   // From now on every attachment may end, also one whose attach is in flight.
   void allow_ends();
+  // The calls of allow_ends(). A rebuilt record lists an incoming attachment among the ended ones.
+  size_t get_metadata_loss_count() const { return metadata_loss_count_; }
   void start_burst();
   void start_synced_writes();
 
@@ -64,6 +67,7 @@ class VolumeClient {
   std::deque<Guest> guests_;
   Guest* current_guest_ = nullptr;
   Generation current_generation_ = 0;
+  size_t metadata_loss_count_ = 0;
   Semaphore migration_mutex_{1};
   Guest* migration_source_ = nullptr;
   Guest* incoming_guest_ = nullptr;

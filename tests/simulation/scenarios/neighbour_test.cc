@@ -20,9 +20,6 @@ Duration measure_latency(World& world, Guest& guest, int request_count) {
 TEST(NeighbourTest, BacklogOfOneVolumeDoesNotDelayAnother) {
   ClusterOptions options = Scenario::get_default_options(4);
   options.volume.undurable_bytes_max = 32 * kMiB;
-  if (getenv("OFF")) {
-    options.volume.bulk_backlog_bytes_min = UINT64_MAX;
-  }
   Scenario scenario(options, 4 * kMiB, FlushMode::Durable);
   World& world = scenario.world;
   VolumeClient busy_volume(scenario.cluster, {.name = "busy", .size_bytes = 16 * kMiB});
@@ -42,7 +39,7 @@ TEST(NeighbourTest, BacklogOfOneVolumeDoesNotDelayAnother) {
   const Duration latency_beside = measure_latency(world, scenario.guest, 50);
   EXPECT_GT(world.run(busy_guest.get_status()).value().undurable_bytes, 16 * kMiB);
   EXPECT_LE(to_seconds(latency_beside), 2 * to_seconds(latency_alone));
-  fmt::print("PROBE {} {}\n", to_seconds(latency_alone), to_seconds(latency_beside));
+
   busy_volume.stop_workloads();
   EXPECT_TRUE(scenario.verify_and_sync(busy_guest));
 }
