@@ -9,9 +9,10 @@ namespace {
 
 constexpr uint32_t kConnectionCountMax = 64;
 constexpr size_t kAttachmentCountMax = 128;
-// A reply ends after the slice in which it reaches this count. A slice adds at most 131,072.
 constexpr size_t kChangedRangeCountMax = 256 * 1024;
-constexpr uint64_t kComparedBytesPerSlice = 64 * kMiB;
+constexpr uint64_t kComparedBytesPerSlice = 512 * kMiB;
+// Reads wait for unreachable disks, and a handler outlives its client.
+constexpr Duration kScanTimeout = 10min;
 constexpr Duration kRetryInterval = 1s;
 // A client that has just exited may not have been noticed yet.
 constexpr Duration kDisconnectTimeout = 300ms;
@@ -58,7 +59,7 @@ Task<Result<ListSnapshotsRequest::Reply>> SnapshotService::handle_request(
   const Result<void> opened = co_await reader.open();
   FIRN_CO_RETURN_IF_ERROR(opened);
   if (request.measure_usage) {
-    co_return co_await reader.measure_usage();
+    co_return co_await run_with_timeout(environment_.runtime, kScanTimeout, reader.measure_usage());
   }
   co_return ListSnapshotsRequest::Reply{reader.list_snapshots()};
 }
@@ -73,16 +74,17 @@ Task<Result<ListChangedRangesRequest::Reply>> SnapshotService::handle_request(
   FIRN_CO_RETURN_IF_ERROR(opened);
   SnapshotDevice& device = **opened;
   ListChangedRangesRequest::Reply reply{device.get_snapshot(), *device.get_base()};
-  for (uint64_t offset = request.offset; offset < device.get_size();) {
-    if (reply.ranges.size() >= kChangedRangeCountMax) {
-      reply.next_offset = offset;
-      break;
-    }
+  for (uint64_t offset = request.offset; offset < device.get_size() && !reply.next_offset;) {
     const uint64_t size = std::min(kComparedBytesPerSlice, device.get_size() - offset);
-    const auto ranges = co_await device.list_changed_ranges(offset, size);
+    const auto ranges = co_await run_with_timeout(environment_.runtime, kScanTimeout,
+                                                  device.list_changed_ranges(offset, size));
     FIRN_CO_RETURN_IF_ERROR(ranges);
     for (const ChangedRange& range : *ranges) {
       append_changed_range(reply.ranges, range);
+    }
+    if (reply.ranges.size() > kChangedRangeCountMax) {
+      reply.next_offset = reply.ranges[kChangedRangeCountMax].offset;
+      reply.ranges.resize(kChangedRangeCountMax);
     }
     offset += size;
   }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "controller/metadata_rebuild.h"
+
 namespace firn {
 namespace {
 
@@ -53,6 +55,16 @@ Result<void> check_change(const VolumeRecord& record, const SnapshotChange& chan
                       record.name, change.snapshot_name, reader->agent_name, reader->snapshot_name);
   }
   return {};
+}
+
+Task<Result<void>> check_records_complete(MetadataStore& metadata) {
+  const Result<bool> is_incomplete = co_await is_rebuild_incomplete(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_incomplete);
+  if (*is_incomplete) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "a clone may lack its record until `firn metadata rebuild` is complete");
+  }
+  co_return Result<void>();
 }
 
 bool is_clone_of(const VolumeRecord& record, VolumeId parent_id) {
@@ -134,6 +146,7 @@ Task<Result<bool>> SnapshotCoordinator::retire_if_needed(VolumeRecord volume) {
   if (!volume.has_had_clones && !has_cached_clone(volume.id)) {
     co_return false;
   }
+  FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(context_.metadata));
   const auto records = co_await list_records<VolumeRecord>(context_.metadata);
   FIRN_CO_RETURN_IF_ERROR(records);
   if (std::ranges::none_of(*records,
@@ -176,13 +189,16 @@ Task<Result<void>> SnapshotCoordinator::request_parent_reclaim(VolumeRecord clon
 }
 
 Task<Result<void>> SnapshotCoordinator::request_reclaim(std::string name, VolumeId volume_id) {
-  const auto volume = co_await get_volume_by_id(context_.metadata, name, volume_id);
+  const auto volume = co_await find_volume_by_id(context_.metadata, name, volume_id);
   FIRN_CO_RETURN_IF_ERROR(volume);
+  if (!*volume) {
+    co_return make_error(ErrorCode::NotFound, "volume '{}' does not exist", name);
+  }
   const auto add_request = [&](VolumeRecord& record) -> Result<void> {
     record.reclaim_request_count += record.id == volume_id ? 1 : 0;
     return {};
   };
-  const auto updated = co_await update_volume(context_.metadata, volume->name, add_request);
+  const auto updated = co_await update_volume(context_.metadata, (*volume)->name, add_request);
   FIRN_CO_RETURN_IF_ERROR(updated);
   co_return Result<void>();
 }
@@ -199,6 +215,10 @@ Task<Result<SnapshotState>> SnapshotCoordinator::apply_change(std::string name, 
       co_await run_with_timeout(context_.runtime, context_.options.create_timeout, std::move(task));
   if (has_error_code(state, ErrorCode::Fenced) || has_error_code(state, ErrorCode::Closed)) {
     co_return make_error(ErrorCode::Unavailable, "{}", state.error().message);
+  }
+  if (has_error_code(state, ErrorCode::Timeout)) {
+    co_return make_error(ErrorCode::Timeout, "volume '{}' has not saved the change yet: {}", name,
+                         state.error().message);
   }
   FIRN_CO_RETURN_IF_ERROR(state);
   const Result<void> recorded = co_await record_state(*record, *state);
@@ -393,7 +413,9 @@ Task<> SnapshotCoordinator::run_reclaim(std::string name, VolumeId volume_id, Vo
 
 Task<Result<bool>> SnapshotCoordinator::advance_reclaim(VolumeRecord record) {
   const bool is_unused = record.is_retired() && !has_cached_clone(record.id);
-  if (!is_unused && record.reclaim_request_count != 0) {
+  if (is_unused) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(context_.metadata));
+  } else if (record.reclaim_request_count != 0) {
     SnapshotChange change;
     const auto state = co_await apply_change(record.name, record.id, change);
     FIRN_CO_RETURN_IF_ERROR(state);

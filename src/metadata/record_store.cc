@@ -1,5 +1,8 @@
 #include "metadata/record_store.h"
 
+#include <algorithm>
+#include <array>
+
 namespace firn {
 namespace {
 
@@ -38,17 +41,37 @@ Task<Result<void>> remove_snapshot_attachment(MetadataStore& store, std::string 
   co_return Result<void>();
 }
 
-// The retired record is written before the original one is removed.
+Task<Result<std::optional<VolumeRecord>>> find_volume_by_id(MetadataStore& store, std::string name,
+                                                            VolumeId volume_id) {
+  // The retired record is written before the original one is removed.
+  const std::array names{name, get_retired_name(volume_id)};
+  for (const std::string& candidate : names) {
+    auto record = co_await find_record<VolumeRecord>(store, candidate);
+    if (!record || (*record && (*record)->id == volume_id)) {
+      co_return record;
+    }
+  }
+  const Result<KeyValue> tombstone = co_await store.get(get_tombstone_key(volume_id));
+  FIRN_CO_RETURN_IF_ERROR(tombstone);
+  if (tombstone->value) {
+    co_return make_error(ErrorCode::NotFound, "volume '{}' was deleted", name);
+  }
+  // A rebuild of the metadata renames a volume whose name is taken.
+  const auto records = co_await list_records<VolumeRecord>(store);
+  FIRN_CO_RETURN_IF_ERROR(records);
+  const auto record = std::ranges::find(*records, volume_id, &VolumeRecord::id);
+  co_return record == records->end() ? std::nullopt : std::optional(*record);
+}
+
 Task<Result<VolumeRecord>> get_volume_by_id(MetadataStore& store, std::string name,
                                             VolumeId volume_id) {
-  auto record = co_await find_record<VolumeRecord>(store, name);
+  auto record = co_await find_volume_by_id(store, name, volume_id);
   FIRN_CO_RETURN_IF_ERROR(record);
-  if (!*record || (*record)->id != volume_id) {
-    record = co_await find_record<VolumeRecord>(store, get_retired_name(volume_id));
-    FIRN_CO_RETURN_IF_ERROR(record);
-  }
   if (!*record) {
-    co_return make_missing_volume_error(name);
+    co_return make_error(ErrorCode::Unavailable,
+                         "volume '{}' ({}) has no record and was not deleted; run `firn metadata "
+                         "rebuild`",
+                         name, format_id(volume_id));
   }
   co_return std::move(**record);
 }

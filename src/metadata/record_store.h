@@ -89,7 +89,11 @@ Task<Result<VolumeRecord>> get_volume(MetadataStore& store, std::string name);
 // Succeeds if the volume or the attachment does not exist.
 Task<Result<void>> remove_snapshot_attachment(MetadataStore& store, std::string volume_name,
                                               AttachmentId attachment_id);
-// Returns the record of the volume that was created as `name`, also if it is retired.
+// Returns the record of the volume that was created as `name`, also if it is retired or renamed.
+// Fails with ErrorCode::NotFound only if the store proves its deletion: the store may be wiped.
+Task<Result<std::optional<VolumeRecord>>> find_volume_by_id(MetadataStore& store, std::string name,
+                                                            VolumeId volume_id);
+// Likewise, but fails with ErrorCode::Unavailable without a record.
 Task<Result<VolumeRecord>> get_volume_by_id(MetadataStore& store, std::string name,
                                             VolumeId volume_id);
 

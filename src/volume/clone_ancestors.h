@@ -14,8 +14,8 @@ class CloneAncestors {
   // Makes `reader` pass on the ranges whose column index is at least `own_column_count`.
   CloneAncestors(VolumeEnvironment environment, ExtentReader& reader, uint32_t own_column_count);
 
-  // Reads the memberships of the `ancestors` that no earlier call has listed. An ancestor that no
-  // longer exists is no error, because the clone may refer to none of its extents.
+  // Reads the memberships of the `ancestors` that no earlier call has listed. An ancestor without a
+  // record is no error, because the clone may refer to none of its extents. Reads of them wait.
   Task<Result<void>> open(std::vector<Ancestor> ancestors);
   // Includes the volume's own columns.
   uint32_t get_column_count() const { return column_count_; }
@@ -34,11 +34,17 @@ class CloneAncestors {
   };
   struct Entry {
     uint32_t first_column_index = 0;
-    std::string name;
-    std::unique_ptr<Source> source;  // Null if the ancestor does not exist.
+    Ancestor ancestor;
+    std::unique_ptr<Source> source;  // Null until the ancestor's record has been found.
+    Semaphore mutex{1};              // Held while a read waits for that.
   };
 
-  Task<Result<void>> read(StoredRange range, std::span<uint8_t> output);
+  // Succeeds without a source if the ancestor has no record.
+  Task<Result<void>> open_source(Entry& entry);
+  Task<Result<void>> wait_for_source(Entry& entry);
+  Entry& find_entry(const StoredRange& range);
+  Task<Result<void>> read_parts(std::vector<ReadPart> parts);
+  Task<Result<void>> read_ancestor(std::span<ReadPart> parts);
 
   VolumeEnvironment environment_;
   uint32_t column_count_;

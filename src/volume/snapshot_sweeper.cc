@@ -19,7 +19,8 @@ constexpr uint64_t kMoveCountMax = uint64_t{1} << 20;
 constexpr double kVictimUtilizationMax = 0.9;
 constexpr Duration kExtentCost = 40ns;
 constexpr Duration kRetryIntervalMin = 1s;
-constexpr Duration kRetryIntervalMax = 10min;
+constexpr Duration kRetryIntervalMax = 16s;
+constexpr Duration kDamageRetryIntervalMax = 10min;
 
 uint64_t get_slot_bytes(const ExtentTable& extents) {
   return uint64_t{extents.get_extent_blocks()} * kBlockBytes;
@@ -107,9 +108,9 @@ Task<> SnapshotSweeper::run_sweeps() {
       }
       spdlog::warn("volume {}: cannot sweep: {}", store_.name, error_);
       co_await runtime.wait_for(work_added_, retry_interval);
-      // Space appears without a notification, but damage rarely goes away.
       const bool is_damaged = result.error().code == ErrorCode::DataLoss;
-      retry_interval = std::min((is_damaged ? 2 : 1) * retry_interval, kRetryIntervalMax);
+      retry_interval =
+          std::min(2 * retry_interval, is_damaged ? kDamageRetryIntervalMax : kRetryIntervalMax);
     } else if (has_excess_garbage(0)) {
       co_await runtime.wait_for(work_added_, store_.environment.options.idle_delay);
     } else {

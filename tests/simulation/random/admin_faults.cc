@@ -86,6 +86,7 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
 }  // namespace
 
 void FaultInjector::enable_metadata_loss() {
+  may_lose_metadata_ = true;
   std::erase_if(enabled_types_, [](const FaultType& type) {
     return std::ranges::none_of(kCompatiblePrefixes, [&](std::string_view prefix) {
       return std::string_view(type.name).starts_with(prefix);

@@ -15,6 +15,8 @@ class FaultInjector {
 
   // Ends every fault and starts every node. Attach and detach requests stay in flight.
   void stop();
+  // A rebuild may undo recent changes of volume records, such as the deletion of a clone.
+  bool may_lose_metadata() const { return may_lose_metadata_; }
   // Returns when the requests that were in flight at stop() have ended.
   Task<> wait_for_requests() { return requests_.join(); }
 
@@ -101,6 +103,7 @@ class FaultInjector {
   bool is_rotating_key_ = false;
   bool is_stopped_ = false;
   bool has_started_backup_ = false;
+  bool may_lose_metadata_ = false;
   bool is_metadata_lost_ = false;
   KeyValueList initial_metadata_;
   std::optional<VolumeClient> filler_volume_;

@@ -1,0 +1,301 @@
+// Snapshots and clones of volumes with several map pages, under named faults.
+#include <gmock/gmock.h>
+
+#include "controller/disk_administration.h"
+#include "controller/metadata_rebuild.h"
+#include "format/map_page.h"
+#include "simulation/cluster/snapshot_client.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+constexpr uint64_t kVolumeBytes = 34 * kMiB;
+// Requests start in the first MiB of each page.
+constexpr uint32_t kRequestSectors = 32;
+constexpr uint32_t kSlotsPerPage = kSectorsPerMiB / kRequestSectors;
+constexpr uint32_t kSlotCount = 3 * kSlotsPerPage;
+
+ClusterOptions get_options(uint64_t disk_bytes) {
+  ClusterOptions options = Scenario::get_default_options(4);
+  options.disk_bytes = disk_bytes;
+  options.server.extent_blocks = 16;
+  options.volume.undurable_bytes_max = 256 * kKiB;
+  options.volume.idle_delay = 500ms;
+  options.controller.lost_grace_period = 1h;
+  return options;
+}
+
+class SnapshotTest : public testing::Test {
+ protected:
+  explicit SnapshotTest(uint64_t disk_bytes = kGiB)
+      : scenario_(get_options(disk_bytes), kVolumeBytes) {}
+
+  void write_slot(Guest& guest, uint32_t slot, nbd::Command command = nbd::Command::Write) {
+    ASSERT_TRUE(is_success(world_.run(guest.wait_until_idle(20s))));
+    guest.submit_request(
+        {command, (slot / kSlotsPerPage * kPageSectors) + (slot % kSlotsPerPage * kRequestSectors),
+         kRequestSectors});
+    ASSERT_TRUE(is_success(world_.run(guest.wait_until_idle(20s))));
+  }
+
+  void fill_volume() {
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+      write_slot(scenario_.guest, slot);
+    }
+  }
+
+  // Four of five requests go to an eighth of the data.
+  void overwrite_randomly(Guest& guest, int request_count) {
+    for (int index = 0; index < request_count; ++index) {
+      const uint32_t slot = world_.draw_boolean(0.8)
+                                ? 8 * world_.draw_integer(0, (kSlotCount / 8) - 1)
+                                : world_.draw_integer(0, kSlotCount - 1);
+      write_slot(guest, slot, world_.draw_boolean(0.05) ? nbd::Command::Trim : nbd::Command::Write);
+    }
+  }
+
+  SnapshotClient& take_snapshot(VolumeClient& volume) {
+    SnapshotClient& snapshot =
+        snapshots_.emplace_back(cluster_, volume, fmt::format("snapshot{}", snapshots_.size()));
+    FIRN_CHECK(world_.run(snapshot.create_snapshot()));
+    FIRN_CHECK(world_.run(snapshot.verify_content(scenario_.get_agent(1))));
+    return snapshot;
+  }
+
+  VolumeClient& create_clone(const SnapshotClient& snapshot) {
+    VolumeClient& clone = clones_.emplace_back(
+        cluster_, snapshot.describe_clone(fmt::format("clone{}", clones_.size())));
+    clone.get_history().set_last_tag(clones_.size() << 24U);
+    clone.get_history().add_replacement(0, snapshot.get_image()).is_confirmed = true;
+    scenario_.attach_new_volume(clone);
+    return clone;
+  }
+
+  void delete_volume(VolumeClient& volume) {
+    ASSERT_TRUE(is_success(world_.run(volume.detach_volume())));
+    ASSERT_TRUE(is_success(world_.run(detach_snapshots(cluster_, volume.read_record(), {}))));
+    const DeleteVolumeRequest request{volume.get_volume().name};
+    ASSERT_TRUE(is_success(world_.run(cluster_.call_controller(request))));
+  }
+
+  void verify_snapshots() {
+    const SnapshotClient* previous = nullptr;
+    for (SnapshotClient& snapshot : snapshots_) {
+      if (!snapshot.may_be_deleted()) {
+        EXPECT_TRUE(is_success(world_.run(snapshot.verify_content(scenario_.get_agent(1)))));
+        EXPECT_TRUE(is_success(
+            world_.run(snapshot.verify_changes(previous != nullptr ? *previous : snapshot))));
+        previous = &snapshot;
+      }
+    }
+  }
+
+  // Each of the three replicas may use `ratio` times `data_bytes`, plus its open extents.
+  testing::AssertionResult wait_for_space(double ratio, uint64_t data_bytes) {
+    const auto limit = static_cast<uint64_t>(3 * ((ratio * data_bytes) + (768 * kKiB)));
+    const auto audit = [&] { return audit_disk_space(cluster_, limit); };
+    return is_success(world_.run(retry_until_success(cluster_, 1min, audit)));
+  }
+
+  void restart_node(Node& node) {
+    Cluster::kill_node(node);
+    cluster_.start_node(node);
+  }
+
+  Scenario scenario_;
+  World& world_ = scenario_.world;
+  Cluster& cluster_ = scenario_.cluster;
+  VolumeClient& volume_ = scenario_.volume;
+  std::deque<VolumeClient> clones_;
+  std::deque<SnapshotClient> snapshots_;
+};
+
+TEST_F(SnapshotTest, RollingSnapshotsUseLittleMoreSpaceThanTheyReferTo) {
+  constexpr size_t kKeptCount = 4;
+  fill_volume();
+  for (size_t index = 0; index < 10; ++index) {
+    overwrite_randomly(scenario_.guest, 200);
+    take_snapshot(volume_);
+    if (index >= kKeptCount) {
+      ASSERT_TRUE(is_success(world_.run(snapshots_[index - kKeptCount].delete_snapshot())));
+    }
+  }
+  const auto list = world_.run(list_snapshots(cluster_, "volume", true));
+  ASSERT_TRUE(is_success(list));
+  uint64_t used_bytes = 0;
+  for (const SnapshotUsage& usage : list->usages) {
+    used_bytes += usage.used_bytes;
+  }
+  EXPECT_TRUE(wait_for_space(1.4, used_bytes));
+  verify_snapshots();
+  EXPECT_TRUE(scenario_.verify_and_sync(scenario_.guest));
+}
+
+TEST_F(SnapshotTest, SweepsSurviveRestartsAndKeepChangedRangesExact) {
+  fill_volume();
+  take_snapshot(volume_);
+  for (Duration delay = 1ms; delay < 300ms; delay = delay * 3 / 2) {
+    overwrite_randomly(scenario_.guest, 100);
+    SnapshotClient& deleted = take_snapshot(volume_);
+    overwrite_randomly(scenario_.guest, 100);
+    take_snapshot(volume_);
+    ASSERT_TRUE(is_success(world_.run(deleted.delete_snapshot())));
+    world_.run_for(delay);
+    restart_node(scenario_.get_agent(0));
+    SnapshotClient& latest = take_snapshot(volume_);
+    EXPECT_TRUE(is_success(world_.run(latest.verify_changes(snapshots_[0]))));
+    ASSERT_TRUE(is_success(world_.run(latest.delete_snapshot())));
+    ASSERT_TRUE(is_success(world_.run(snapshots_[snapshots_.size() - 2].delete_snapshot())));
+  }
+  verify_snapshots();
+}
+
+TEST_F(SnapshotTest, ReaderFollowsMovedDataWhileAServerIsDown) {
+  fill_volume();
+  SnapshotClient& deleted = take_snapshot(volume_);
+  for (uint32_t slot = 0; slot < kSlotCount; slot += 2) {
+    write_slot(scenario_.guest, slot);
+  }
+  SnapshotClient& kept = take_snapshot(volume_);
+  ASSERT_TRUE(is_success(world_.run(deleted.delete_snapshot())));
+  ASSERT_TRUE(wait_for_space(1.4, 3 * kMiB));
+  Cluster::kill_node(scenario_.get_server(0));
+  EXPECT_TRUE(is_success(world_.run(kept.verify_content(scenario_.get_agent(1)))));
+}
+
+TEST_F(SnapshotTest, LateRollbackRequestDoesNotDestroyNewerWrites) {
+  fill_volume();
+  const SnapshotClient& snapshot = take_snapshot(volume_);
+  ASSERT_TRUE(is_success(world_.run(volume_.detach_volume())));
+  const SnapshotChange change{.action = SnapshotAction::Rollback,
+                              .snapshot_id = snapshot.get_info()->id,
+                              .last_attachment_id = volume_.read_record().get_last_attachment_id()};
+  ASSERT_TRUE(is_success(world_.run(volume_.attach_volume(scenario_.get_agent(0), false))));
+  overwrite_randomly(*volume_.get_guest(), 10);
+  ASSERT_TRUE(is_success(world_.run(volume_.detach_volume())));
+  EXPECT_TRUE(has_error_code(world_.run(change_snapshots(cluster_, volume_.read_record(), change)),
+                             ErrorCode::Conflict));
+  EXPECT_TRUE(scenario_.verify_recovery());
+}
+
+TEST_F(SnapshotTest, ChainOfClonesOutlivesItsAncestorsAndThenFreesThem) {
+  fill_volume();
+  VolumeClient* parent = &volume_;
+  for (int depth = 0; depth < 6; ++depth) {
+    VolumeClient& clone = create_clone(take_snapshot(*parent));
+    overwrite_randomly(*parent->get_guest(), 50);
+    delete_volume(*parent);
+    overwrite_randomly(*clone.get_guest(), 20);
+    parent = &clone;
+  }
+  world_.run_for(5s);
+  EXPECT_EQ(cluster_.list_records<VolumeRecord>().size(), 7);
+  EXPECT_TRUE(scenario_.verify_and_sync(*parent->get_guest()));
+
+  const SnapshotChange flatten{SnapshotAction::Flatten};
+  ASSERT_TRUE(is_success(world_.run(change_snapshots(cluster_, parent->read_record(), flatten))));
+  overwrite_randomly(*parent->get_guest(), 20);
+  EXPECT_TRUE(wait_for_space(1.4, 3 * kMiB));
+  world_.run_for(20s);
+  EXPECT_EQ(cluster_.list_records<VolumeRecord>().size(), 1);
+  EXPECT_TRUE(scenario_.verify_and_sync(*parent->get_guest()));
+}
+
+TEST_F(SnapshotTest, CloneReadsItsDeletedParentAfterEveryDiskWasReplaced) {
+  fill_volume();
+  VolumeClient& clone = create_clone(take_snapshot(volume_));
+  delete_volume(volume_);
+  for (size_t index = 0; index < cluster_.count_nodes(Role::Server); ++index) {
+    Node& server = scenario_.get_server(index);
+    const DiskId disk_id = server.disk_ids[0];
+    Cluster::cut_power(server);
+    server.disks[0]->wipe();
+    cluster_.start_node(server);
+    world_.run_for(6s);
+    ASSERT_TRUE(is_success(
+        world_.run(declare_disk_lost(cluster_.get_client().get_metadata_store(), disk_id))));
+    ASSERT_TRUE(scenario_.wait_until_repaired());
+  }
+  EXPECT_TRUE(scenario_.verify_and_sync(*clone.get_guest()));
+}
+
+TEST_F(SnapshotTest, SnapshotsAndClonesSurviveTheLossOfAllMetadata) {
+  fill_volume();
+  VolumeClient& clone = create_clone(take_snapshot(volume_));
+  snapshots_[0].allow_deletion();
+  delete_volume(volume_);
+  overwrite_randomly(*clone.get_guest(), 50);
+  take_snapshot(clone);
+  world_.run_for(5s);
+
+  clone.allow_ends();
+  world_.get_metadata_service().erase_values();
+  for (size_t index = 0; index < cluster_.count_nodes(Role::Server); ++index) {
+    restart_node(scenario_.get_server(index));
+  }
+  world_.run_for(2s);
+  Process& client = cluster_.get_client();
+  const auto report =
+      world_.run(rebuild_metadata(client, client.get_metadata_store(), cluster_.get_rpc(), {}));
+  ASSERT_TRUE(is_success(report));
+  EXPECT_EQ(report->restored_volumes.size(), 2);
+  restart_node(scenario_.get_agent(0));
+  restart_node(scenario_.get_agent(1));
+  world_.run_for(20s);
+  ASSERT_TRUE(is_success(world_.run(clone.attach_volume(scenario_.get_agent(0), true))));
+  EXPECT_TRUE(scenario_.verify_and_sync(*clone.get_guest()));
+  verify_snapshots();
+}
+
+TEST_F(SnapshotTest, SalvageOfACloneCopiesInheritedData) {
+  fill_volume();
+  VolumeClient& clone = create_clone(take_snapshot(volume_));
+  overwrite_randomly(*clone.get_guest(), 50);
+  ASSERT_TRUE(is_success(world_.run(clone.detach_volume())));
+  VolumeClient& copy = clones_.emplace_back(
+      cluster_, CreateVolumeRequest{.name = "copy", .size_bytes = kVolumeBytes});
+  ASSERT_TRUE(is_success(world_.run(copy.create_volume())));
+  const auto reply =
+      world_.run(cluster_.call(scenario_.get_agent(0), SalvageVolumeRequest{"clone0", "copy"}));
+  ASSERT_TRUE(is_success(reply));
+  EXPECT_THAT(reply->missing_ranges, testing::IsEmpty());
+  copy.get_history()
+      .add_replacement(0, clone.get_guest()->get_history().get_applied_image())
+      .is_confirmed = true;
+  ASSERT_TRUE(is_success(world_.run(copy.attach_volume(scenario_.get_agent(0), false))));
+  EXPECT_TRUE(scenario_.verify_and_sync(*copy.get_guest()));
+}
+
+class FullClusterSnapshotTest : public SnapshotTest {
+ protected:
+  FullClusterSnapshotTest() : SnapshotTest(20 * kMiB) {}
+};
+
+TEST_F(FullClusterSnapshotTest, RefusesSnapshotsAndResumesWritesAfterADeletion) {
+  Guest& guest = scenario_.guest;
+  fill_volume();
+  for (uint32_t index = 0; world_.run(guest.wait_until_idle(10s)); ++index) {
+    ASSERT_LT(snapshots_.size(), 20);
+    if (index % kSlotCount == 0) {
+      take_snapshot(volume_);
+    }
+    const uint32_t slot = index % kSlotCount;
+    guest.submit_request(
+        {nbd::Command::Write,
+         (slot / kSlotsPerPage * kPageSectors) + (slot % kSlotsPerPage * kRequestSectors),
+         kRequestSectors});
+  }
+  EXPECT_EQ(world_.run(guest.get_status()).value().backpressure_reason, "cluster_full");
+  SnapshotClient refused(cluster_, volume_, "refused");
+  EXPECT_TRUE(has_error_code(world_.run(refused.create_snapshot()), ErrorCode::NoSpace));
+  verify_snapshots();
+
+  ASSERT_TRUE(is_success(world_.run(snapshots_[0].delete_snapshot())));
+  ASSERT_TRUE(is_success(world_.run(snapshots_[1].delete_snapshot())));
+  EXPECT_TRUE(scenario_.verify_and_sync(guest));
+  verify_snapshots();
+}
+
+}  // namespace
+}  // namespace firn::sim
