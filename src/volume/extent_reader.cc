@@ -31,7 +31,7 @@ ExtentReader::Attempt* ExtentReader::Read::find_attempt(DiskId disk_id) {
 }
 
 Task<Result<void>> ExtentReader::read(StoredRange range, std::span<uint8_t> output) {
-  return is_inherited(range) ? inherited_read_(range, output)
+  return is_inherited(range) ? inherited_read_({{range, output}})
                              : execute_read(range, output, nullptr, 0);
 }
 
@@ -61,9 +61,18 @@ Task<Result<void>> ExtentReader::read_parts(std::span<const ReadPart> parts) {
 
 Task<Result<void>> ExtentReader::start_batch(PartList& parts) {
   const ReadPart& first = *parts.front();
+  if (is_inherited(first.range)) {
+    std::vector<ReadPart> inherited_parts;
+    for (const ReadPart* part : parts) {
+      if (is_inherited(part->range)) {
+        inherited_parts.push_back(*part);
+      }
+    }
+    std::erase_if(parts, [this](const ReadPart* part) { return is_inherited(part->range); });
+    return inherited_read_(std::move(inherited_parts));
+  }
   Read first_read{first.range};
-  const DiskId disk_id =
-      parts.size() == 1 || is_inherited(first.range) ? 0 : select_member(first_read).value_or(0);
+  const DiskId disk_id = parts.size() == 1 ? 0 : select_member(first_read).value_or(0);
   PartList batch_parts;
   PartList other_parts;
   uint64_t batch_bytes = 0;

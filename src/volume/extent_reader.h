@@ -27,8 +27,8 @@ class ExtentReader {
   // their first request; each is hedged and retried by itself.
   Task<Result<void>> read_parts(std::span<const ReadPart> parts);
 
-  // Sets what reads the ranges whose column index is past the volume's own columns.
-  using InheritedRead = std::function<Task<Result<void>>(StoredRange, std::span<uint8_t>)>;
+  // Sets what reads the parts whose column index is past the volume's own columns.
+  using InheritedRead = std::function<Task<Result<void>>(std::vector<ReadPart>)>;
   void set_inherited_read(InheritedRead read) { inherited_read_ = std::move(read); }
   // For salvage: an unreachable member counts as having no copy.
   void skip_unreachable_members() { skip_unreachable_members_ = true; }
