@@ -10,11 +10,15 @@
 namespace firn::sim {
 namespace {
 
-constexpr uint64_t kVolumeBytes = 34 * kMiB;
-// Requests start in the first MiB of each page.
+constexpr uint64_t kVolumeBytes = 18 * kMiB;
+// Requests go to the first 1.5 MiB of both pages.
 constexpr uint32_t kRequestSectors = 32;
-constexpr uint32_t kSlotsPerPage = kSectorsPerMiB / kRequestSectors;
-constexpr uint32_t kSlotCount = 3 * kSlotsPerPage;
+constexpr uint32_t kSlotsPerPage = 3 * kSectorsPerMiB / 2 / kRequestSectors;
+constexpr uint32_t kSlotCount = 2 * kSlotsPerPage;
+
+uint32_t get_first_sector(uint32_t slot) {
+  return (slot / kSlotsPerPage * kPageSectors) + (slot % kSlotsPerPage * kRequestSectors);
+}
 
 ClusterOptions get_options(uint64_t disk_bytes) {
   ClusterOptions options = Scenario::get_default_options(4);
@@ -33,9 +37,7 @@ class SnapshotTest : public testing::Test {
 
   void write_slot(Guest& guest, uint32_t slot, nbd::Command command = nbd::Command::Write) {
     ASSERT_TRUE(is_success(world_.run(guest.wait_until_idle(20s))));
-    guest.submit_request(
-        {command, (slot / kSlotsPerPage * kPageSectors) + (slot % kSlotsPerPage * kRequestSectors),
-         kRequestSectors});
+    guest.submit_request({command, get_first_sector(slot), kRequestSectors});
     ASSERT_TRUE(is_success(world_.run(guest.wait_until_idle(20s))));
   }
 
@@ -280,11 +282,8 @@ TEST_F(FullClusterSnapshotTest, RefusesSnapshotsAndResumesWritesAfterADeletion) 
     if (index % kSlotCount == 0) {
       take_snapshot(volume_);
     }
-    const uint32_t slot = index % kSlotCount;
     guest.submit_request(
-        {nbd::Command::Write,
-         (slot / kSlotsPerPage * kPageSectors) + (slot % kSlotsPerPage * kRequestSectors),
-         kRequestSectors});
+        {nbd::Command::Write, get_first_sector(index % kSlotCount), kRequestSectors});
   }
   EXPECT_EQ(world_.run(guest.get_status()).value().backpressure_reason, "cluster_full");
   SnapshotClient refused(cluster_, volume_, "refused");
