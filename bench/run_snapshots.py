@@ -53,7 +53,8 @@ class SnapshotBenchmark:
             time.sleep(2)  # The controller closes the volume.
             print_result(command, seconds=self._time_command(*command.split()))
         uri = self._attach("large")
-        wait_until(lambda: not self._get_status("large")["map_counting"], "the map", TIMEOUT_SECONDS)
+        wait_until(lambda: not self._get_status("large")["map_counting"], "the map",
+                   TIMEOUT_SECONDS)
         for has_snapshots in (False, True):
             durations: list[float] = []
             with ThreadPoolExecutor(1) as executor:
