@@ -49,6 +49,10 @@ Task<Result<void>> TombstoneCollector::collect_tombstones() {
 Task<Result<void>> TombstoneCollector::exclude_stored_volumes(Tombstones& tombstones) {
   for (const auto& [name, volume] : context_.volumes.get_records()) {
     tombstones.erase(volume.id);
+    // A parent releases a deleted clone on the evidence of its tombstone.
+    if (volume.has_had_clones && volume.reclaim_request_count != 0) {
+      co_return make_error(ErrorCode::Busy, "volume {} may still have to release clones", name);
+    }
   }
   const auto disks = co_await list_records<DiskRecord>(context_.metadata);
   FIRN_CO_RETURN_IF_ERROR(disks);
