@@ -23,6 +23,8 @@ struct PlacementDisk {
   uint64_t capacity_bytes = 0;
   uint64_t load_bytes = 0;  // Used bytes plus the provisioned bytes of its columns.
   uint32_t extent_blocks = 0;
+  uint32_t joining_count = 0;  // The columns that it is still to receive.
+  bool is_nearly_full = false;
 };
 
 // Disks in distinct failure domains. Points into the span that it was computed from.

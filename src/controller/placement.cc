@@ -12,7 +12,6 @@
 namespace firn {
 namespace {
 
-constexpr size_t kReplacementCandidateCount = 4;
 constexpr size_t kExchangeCountMax = 2048;
 
 using Columns = std::vector<Copyset>;
@@ -257,11 +256,14 @@ std::optional<size_t> choose_replacement(std::span<const PlacementDisk> disks,
     return std::nullopt;
   }
   const auto end = candidates.begin() +
-                   static_cast<ptrdiff_t>(std::min(candidates.size(), kReplacementCandidateCount));
+                   static_cast<ptrdiff_t>(std::min(candidates.size(), constraints.candidate_count));
   std::ranges::partial_sort(candidates, end);
-  return std::ranges::min_element(
-             candidates.begin(), end, {},
-             [&](const auto& candidate) { return get_utilization(disks[candidate.second], 0); })
+  return std::ranges::min_element(candidates.begin(), end, {},
+                                  [&](const auto& candidate) {
+                                    const PlacementDisk& disk = disks[candidate.second];
+                                    return std::tuple(disk.is_nearly_full, disk.joining_count,
+                                                      get_utilization(disk, 0));
+                                  })
       ->second;
 }
 

@@ -31,10 +31,12 @@ struct ReplacementConstraints {
   std::vector<uint32_t> excluded_domains;
   std::vector<DiskId> excluded_ids;
   uint32_t extent_blocks_min = 0;
+  size_t candidate_count = 4;
 };
 
-// Returns the index of the least loaded of a few disks that depend only on the partners, so that
-// repairs add a bounded number of distinct triples. Returns nothing if no disk qualifies.
+// Returns the index of one of `candidate_count` disks that depend only on the partners, so that
+// repairs add a bounded number of distinct triples: the one with the fewest columns to receive, and
+// then the least loaded. Returns nothing if no disk qualifies.
 std::optional<size_t> choose_replacement(std::span<const PlacementDisk> disks,
                                          const ReplacementConstraints& constraints);
 

@@ -268,7 +268,14 @@ ColumnMembership RepairScheduler::plan_column(const VolumeRecord& volume, uint32
                                               std::optional<Topology>& topology) const {
   const ColumnMembership& membership = volume.columns[column_index];
   const auto get_topology = [&]() -> Topology& {
-    return topology ? *topology : topology.emplace(monitor_.build_topology());
+    if (!topology) {
+      CopysetCounter copysets;
+      for (const auto& [name, record] : context_.volumes.get_records()) {
+        copysets.add_volume(record);
+      }
+      topology.emplace(monitor_.build_topology()).set_copyset_count(copysets.get_count());
+    }
+    return *topology;
   };
   const PlanEnvironment environment{
       [&](DiskId disk_id) {

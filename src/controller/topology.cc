@@ -2,7 +2,19 @@
 
 #include <set>
 
+#include "controller/move_plan.h"
+
 namespace firn {
+
+void CopysetCounter::add_volume(const VolumeRecord& volume) {
+  for (const ColumnMembership& column : volume.columns) {
+    uint64_t hash = 0;
+    for (size_t index = 0; index < std::min(kReplicaCount, column.members.size()); ++index) {
+      hash += hash_pair(0, column.members[index].disk_id);
+    }
+    hashes_.insert(hash);
+  }
+}
 
 Topology::Topology(const std::vector<DiskRecord>& disks) {
   std::set<std::string> racks;
@@ -30,7 +42,9 @@ PlacementDisk Topology::describe_disk(const DiskRecord& disk) const {
 void Topology::add_usable_disk(const DiskRecord& disk, uint64_t used_bytes) {
   if (disk.accepts_new_columns()) {
     locations_.at(disk.id).usable_index = usable_disks_.size();
-    usable_disks_.emplace_back(describe_disk(disk)).load_bytes = used_bytes;
+    PlacementDisk& usable = usable_disks_.emplace_back(describe_disk(disk));
+    usable.load_bytes = used_bytes;
+    usable.is_nearly_full = used_bytes > disk.capacity_bytes / 4 * 3;
   }
 }
 
@@ -39,8 +53,9 @@ void Topology::add_volume_load(const VolumeRecord& volume) {
     for (const ColumnMember& member : column.members) {
       const auto location = locations_.find(member.disk_id);
       if (location != locations_.end() && location->second.usable_index) {
-        usable_disks_[*location->second.usable_index].load_bytes +=
-            volume.size_bytes / volume.columns.size();
+        PlacementDisk& disk = usable_disks_[*location->second.usable_index];
+        disk.load_bytes += volume.size_bytes / volume.columns.size();
+        disk.joining_count += member.state == MemberState::Joining ? 1 : 0;
       }
     }
   }
@@ -60,6 +75,9 @@ std::optional<DiskId> Topology::assign_replacement(const VolumeRecord& volume,
                                                    const std::vector<DiskId>& partner_ids) {
   ReplacementConstraints constraints{.partner_ids = partner_ids,
                                      .extent_blocks_min = volume.extent_blocks};
+  if (copyset_count_ >= get_copyset_count_max(usable_disks_.size())) {
+    constraints.candidate_count = 1;
+  }
   for (const DiskId partner_id : partner_ids) {
     const auto location = locations_.find(partner_id);
     if (location == locations_.end()) {
@@ -75,6 +93,7 @@ std::optional<DiskId> Topology::assign_replacement(const VolumeRecord& volume,
     return std::nullopt;
   }
   usable_disks_[*index].load_bytes += volume.size_bytes / volume.columns.size();
+  ++usable_disks_[*index].joining_count;
   return usable_disks_[*index].id;
 }
 

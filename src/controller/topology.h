@@ -1,6 +1,8 @@
 // A snapshot of the cluster's failure domains and of the disks that may receive columns.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <optional>
 #include <span>
@@ -11,6 +13,16 @@
 #include "metadata/records.h"
 
 namespace firn {
+
+// Counts the distinct disk triples of columns. A column's triple is its first three members.
+class CopysetCounter {
+ public:
+  void add_volume(const VolumeRecord& volume);
+  size_t get_count() const { return hashes_.size(); }
+
+ private:
+  absl::flat_hash_set<uint64_t> hashes_;  // Never iterated.
+};
 
 class Topology {
  public:
@@ -24,6 +36,10 @@ class Topology {
   void add_usable_disk(const DiskRecord& disk, uint64_t used_bytes);
   // Adds the provisioned bytes of `volume` to the load of its usable members.
   void add_volume_load(const VolumeRecord& volume);
+
+  // At or above get_copyset_count_max(), all columns of a pair get the same replacement, so repairs
+  // are slower and add no triple.
+  void set_copyset_count(size_t count) { copyset_count_ = count; }
 
   std::span<const PlacementDisk> get_usable_disks() const { return usable_disks_; }
   bool has_disk(DiskId disk_id) const { return locations_.contains(disk_id); }
@@ -44,6 +60,7 @@ class Topology {
 
   std::unordered_map<DiskId, Location> locations_;
   std::vector<PlacementDisk> usable_disks_;
+  size_t copyset_count_ = 0;
 };
 
 }  // namespace firn

@@ -8,13 +8,13 @@
 #include <map>
 
 #include "base/quantities.h"
-#include "controller/move_plan.h"
+#include "controller/topology.h"
 
 namespace firn {
 namespace {
 
 constexpr size_t kLineWidth = 100;
-constexpr size_t kProblemLineCountMax = 17;
+constexpr size_t kProblemLineCountMax = 16;
 constexpr size_t kListedNameCountMax = 3;
 constexpr size_t kMessageLineCountMax = 2;
 
@@ -131,12 +131,12 @@ std::string format_copy_progress(const Json& status) {
     return "";
   }
   const uint64_t rate = status["copied_bytes_per_second"];
-  parts.push_back(rate == 0
-                      ? "no data copied lately"
-                      : fmt::format("{}/s, about {} left", format_size(rate),
-                                    format_remaining_time(static_cast<double>(remaining_bytes) /
-                                                          static_cast<double>(rate))));
-  return fmt::format("repair:     {}\n", fmt::join(parts, ", "));
+  const std::string speed =
+      rate == 0 ? "nothing in the last seconds"
+                : fmt::format("{}/s, about {} left", format_size(rate),
+                              format_remaining_time(static_cast<double>(remaining_bytes) /
+                                                    static_cast<double>(rate)));
+  return fmt::format("repair:     {}\ncopying:    {}\n", fmt::join(parts, ", "), speed);
 }
 
 struct SpaceUsage {
@@ -161,21 +161,6 @@ struct SpaceUsage {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
 };
-
-size_t count_copysets(const ClusterHealth& cluster) {
-  std::set<DiskTriple> triples;
-  for (const VolumeReport& volume : cluster.volumes) {
-    for (const ColumnMembership& column : volume.record.columns) {
-      DiskTriple triple{};
-      for (size_t index = 0; index < std::min(kReplicaCount, column.members.size()); ++index) {
-        triple.at(index) = column.members[index].disk_id;
-      }
-      std::ranges::sort(triple);
-      triples.insert(triple);
-    }
-  }
-  return triples.size();
-}
 
 }  // namespace
 
@@ -227,7 +212,9 @@ Json describe_space(const ClusterHealth& cluster, const std::string& group_key) 
   }
   uint64_t provisioned_bytes = 0;
   uint64_t live_bytes = 0;
+  CopysetCounter copysets;
   for (const VolumeReport& volume : cluster.volumes) {
+    copysets.add_volume(volume.record);
     provisioned_bytes += volume.record.size_bytes;
     live_bytes += volume.status ? volume.status->live_bytes : volume.record.live_bytes;
   }
@@ -237,7 +224,7 @@ Json describe_space(const ClusterHealth& cluster, const std::string& group_key) 
   document["writable_bytes"] = document["free_bytes"].get<uint64_t>() / kReplicaCount;
   document["provisioned_bytes"] = provisioned_bytes;
   document["live_bytes"] = live_bytes;
-  document["copyset_count"] = count_copysets(cluster);
+  document["copyset_count"] = copysets.get_count();
   Json& rows = document["groups"] = Json::array();
   for (const auto& [key, usage] : groups) {
     rows.push_back({{"name", key.second.empty() ? Json() : Json(key.second)}});

@@ -201,6 +201,28 @@ TEST(PlacementTest, DrawsReplacementsFromFewDisksOutsideThePartnersDomains) {
   EXPECT_FALSE(choose_replacement(disks, {.extent_blocks_min = 2049}));
 }
 
+TEST(TopologyTest, SpreadsAPairOverFourDisksUnlessCopysetsAreAtTheirLimit) {
+  std::vector<DiskRecord> disks;
+  for (DiskId id = 1; id <= 30; ++id) {
+    disks.push_back({.id = id, .server_name = std::to_string(id), .capacity_bytes = kTiB});
+  }
+  const auto count_replacements = [&](size_t copyset_count) {
+    Topology topology(disks);
+    for (const DiskRecord& disk : disks) {
+      topology.add_usable_disk(disk, disk.id * kGiB);
+    }
+    topology.set_copyset_count(copyset_count);
+    const VolumeRecord volume{.size_bytes = kMiB, .columns = {{1, {{1}, {2}}}}};
+    std::set<DiskId> disk_ids;
+    for (int count = 0; count < 4; ++count) {
+      disk_ids.insert(topology.assign_replacement(volume, volume.columns[0], {1, 2}).value());
+    }
+    return disk_ids.size();
+  };
+  EXPECT_EQ(count_replacements(319), 4);
+  EXPECT_EQ(count_replacements(320), 1);
+}
+
 TEST(TopologyTest, UsesRacksOnlyIfThreeAreLabelled) {
   std::vector<DiskRecord> disks{{.id = 1, .server_name = "s1", .rack = "a"},
                                 {.id = 2, .server_name = "s2", .rack = "a"},
