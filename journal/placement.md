@@ -35,7 +35,7 @@ proportional to its capacity. With 2 TiB and 8 TiB disks the fullest disk stays 
 Using exactly 128 disks of a larger cluster would need one triple per volume from outside the set,
 3,000 more in all. The width is rounded up to 129 disks instead.
 
-A replacement cannot come from the set, because a pair is normally in one triple. It is the least loaded
+A replacement cannot come from the set, because a pair is normally in one triple. It is one
 of four disks chosen by a rendezvous hash of the surviving pair, so a failure adds at most four triples per pair.
 
 ## Small clusters
@@ -48,6 +48,6 @@ On six single-disk servers the test found a blocking pair. Taking the least used
 yields pairs of complementary triples. Exchanging members between columns keeps the load and finds a
 solution for every tested shape.
 
-## Not done
+## Moving columns
 
-Existing columns do not move to new disks. Repair triples stay in use for the life of their columns.
+See [rebalancing](rebalancing.md) and [the number of copysets](copyset-count.md).

@@ -1,6 +1,7 @@
 #include "cli/operations/cluster_summary.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 namespace firn {
