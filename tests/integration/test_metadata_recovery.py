@@ -1,6 +1,7 @@
 """etcd is lost for good, and the metadata is recovered as docs/operations.md describes."""
 
 import shutil
+import time
 
 import nbd
 import pytest
@@ -113,6 +114,39 @@ def test_resize_that_no_label_has_is_repeated(start_cluster):
     cluster.run_command("volume", "resize", "volume", "--size", "64M")
     with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
         verify_pattern(handle, 1, MIB, start=63 * MIB)
+
+
+def test_deleted_parent_waits_for_its_deferred_clone(start_cluster):
+    cluster = start_cluster(server_count=6, disks_per_server=1, agent_count=1)
+
+    def list_servers(name):
+        columns = cluster.get_volume_status(name)["columns"]
+        return {disk["name"].split("/")[0] for column in columns for disk in column["disks"]}
+
+    uri = cluster.attach_new_volume("parent", "8M", "--stripe-width", 3)["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 8 * MIB)
+    cluster.detach_volume("parent")
+    cluster.run_command("snapshot", "create", "parent@base")
+    cluster.run_command("volume", "clone", "parent@base", "clone")
+    cluster.run_command("snapshot", "create", "clone@first")
+    late_server = min(list_servers("clone") - list_servers("parent"))
+    cluster.run_command("volume", "delete", "parent", "--yes")
+    wait_until(
+        lambda: cluster.get_cluster_status()["outdated_label_count"] == 0, "labels are current"
+    )
+    cluster.terminate_process("agent0")
+    replace_etcd(cluster, [name for name in cluster.server_names if name != late_server])
+    cluster.inject_fault("restart", "controller0")
+    assert cluster.start_command("metadata", "rebuild", "--yes").wait_for_output()[0] == 1
+    time.sleep(2)  # The controller sees a deleted volume without a clone.
+
+    cluster.start()
+    assert cluster.run_command("metadata", "rebuild", "--yes")["restored_volumes"] == ["clone"]
+    assert [volume["name"] for volume in cluster.run_command("volume", "list")] == ["clone"]
+    for name in ["clone", "clone@first"]:
+        with open_export(cluster.run_command("volume", "attach", name)["uri"]) as handle:
+            verify_pattern(handle, 1, 8 * MIB)
 
 
 def test_backup_files_are_checked(cluster, tmp_path):

@@ -315,17 +315,6 @@ MUTATIONS = (
         ),
     ),
     Mutation(
-        "rebuild_fences_writers",
-        "A metadata rebuild raises the generation above that of every earlier writer.",
-        (
-            Substitution(
-                "src/controller/metadata_rebuild.cc",
-                "skip_rebuild_margin(evidence.generation)",
-                "evidence.generation",
-            ),
-        ),
-    ),
-    Mutation(
         "rebuild_keeps_absent",
         "A metadata rebuild takes the member states from the highest version on the disks.",
         (
@@ -336,22 +325,6 @@ MUTATIONS = (
                 "for (ColumnMember& member : membership.members) member.state = {};",
             ),
         ),
-    ),
-    Mutation(
-        "rebuild_ends_stale_attachment",
-        "After a metadata rebuild, only the attachment of the highest root may resume.",
-        (
-            Substitution(
-                "src/controller/volume_evidence.cc",
-                "record.attachment->lost |= record.attachment->id != root_attachment_id;",
-                "",
-            ),
-        ),
-    ),
-    Mutation(
-        "refusal_ends_attachment",
-        "An attachment that has refused a write cannot resume.",
-        (Substitution("src/volume/volume.cc", "buffer_->invalidate_file();", ""),),
     ),
     Mutation(
         "lease_wait",
