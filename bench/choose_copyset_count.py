@@ -30,7 +30,7 @@ def compute_row(arguments: argparse.Namespace, layer_count: int, parallel_count:
     return (
         f"| {layer_count} | {triple_count:,.0f} | {parallel_count:g} "
         f"| {rebuild_seconds / 60:.0f} min | {independent:.1e} | {correlated:.1e} "
-        f"| {100 / layer_count:.0f}% |"
+        f"| {arguments.columns / triple_count:.0f} |"
     )
 
 
@@ -40,6 +40,7 @@ def main() -> None:
     )
     for name, default, description in [
         ("--disks", 2000, "in the cluster"),
+        ("--columns", 129000, "of all volumes"),
         ("--terabytes-per-disk", 2.25, "stored on each"),
         ("--megabytes-per-second", 100, "the copy rate of one disk"),
         ("--grace-minutes", 10, "until a missing disk is replaced"),
@@ -52,7 +53,7 @@ def main() -> None:
                         metavar="LAYERS=DISKS", help="measured disks that copy at once")
     arguments = parser.parse_args()
     print("| Layers | Triples | Disks copying | Rebuild | Loss per year, independent failures "
-          "| Loss per correlated event | Share of a disk in one triple |")
+          "| Loss per correlated event | Volumes damaged per loss |")
     print("|---" * 7 + "|")
     for item in arguments.parallelism:
         layer_count, parallel_count = item.split("=")
