@@ -26,4 +26,6 @@ Versions come from asking each daemon, not from its record, which would also sho
 
 ## Check
 
-@UPGRADE@
+The upgrade test was run once in each direction between this build and one with added fields in `ReplicaStatus`,
+`ColumnSummary`, `HeartbeatRequest`, `AppendRequest` and the volume record, on three and on four servers. QEMU's
+client saw no error and no wrong data. In CI the two builds differ only in their build id.

@@ -41,19 +41,17 @@ TEST_F(MetadataLossTest, StoppedAgentResumesWithItsUndurableWrites) {
   EXPECT_TRUE(verify_recovery());
 }
 
-TEST_F(MetadataLossTest, WriterThatRefusedAWriteDoesNotResume) {
+TEST_F(MetadataLossTest, RunningWriterIsFencedUntilItsAgentRestarts) {
   guest.allow_end();
   world.get_network().isolate_host(owner.get_host());
-  world.run_for(3s);
   guest.submit_request({nbd::Command::Write, 0, 64});
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(1s))));
   erase_and_rebuild_metadata();
   world.get_network().heal_partitions();
   world.run_for(10s);
-  ASSERT_EQ(cluster.get_report().get_counters().count("guest.request_refused"), 1);
-  restart_node(owner);
-  world.run_for(10s);
-  EXPECT_TRUE(cluster.list_records<VolumeRecord>().at(0).attachment.value().lost);
   EXPECT_FALSE(guest.is_ready());
+  restart_node(owner);
+  EXPECT_TRUE(verify_and_sync(guest));
   EXPECT_TRUE(verify_recovery());
 }
 
