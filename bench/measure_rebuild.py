@@ -58,7 +58,8 @@ def describe_balance(cluster: FirnCluster) -> Json:
     space = cluster.run_firn("df")
     deviations = [space[f"disk_fill_{bound}_percent"] / space["fill_percent"] - 1
                   for bound in ("min", "max")]
-    return {"deviation": round(max(map(abs, deviations)), 3), "copysets": space["copyset_count"]}
+    deviation: float = max(-deviations[0], deviations[1])
+    return {"deviation": round(deviation, 3), "copysets": space["copyset_count"]}
 
 
 def add_larger_disk(cluster: FirnCluster, directory: Path) -> Json:

@@ -132,8 +132,7 @@ CommandTask run_rebuild(ClusterClient& client, const MetadataArguments& argument
   }
   std::string consequence =
       "This fences every volume whose record is missing or outdated. An agent that still serves "
-      "one "
-      "fails its guest's I/O and loses its undurable writes, so stop the agents first.";
+      "one disconnects its guest, so stop the agents first.";
   if (!arguments.discarded_ids.empty()) {
     consequence += fmt::format(" It destroys all data of the volumes {}.",
                                fmt::join(arguments.discarded_ids, ", "));
