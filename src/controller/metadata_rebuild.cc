@@ -61,6 +61,7 @@ class MetadataRebuilder {
       FIRN_CO_RETURN_IF_ERROR(co_await register_unknown_members());
     }
     std::vector<VolumeId> volume_ids;
+    volume_ids.reserve(volumes_.size());
     for (const auto& [volume_id, evidence] : volumes_) {
       volume_ids.push_back(volume_id);
     }

@@ -87,7 +87,8 @@ Task<Result<std::string>> select_server_thread(ClusterClient& client, std::strin
       continue;
     }
     ++disk_counts[disk.record.address];
-    if (disk.record.name == server_name + "/" + disk_name && disk.status->failure.empty()) {
+    if (disk.record.name == fmt::format("{}/{}", server_name, disk_name) &&
+        disk.status->failure.empty()) {
       co_return make_error(ErrorCode::AlreadyExists,
                            "disk {} exists and works; choose another name with --name",
                            disk.record.name);

@@ -26,6 +26,7 @@ Json make_status() {
 
 std::vector<std::string> make_names(const std::string& prefix, size_t count) {
   std::vector<std::string> names;
+  names.reserve(count);
   for (size_t index = 0; index < count; ++index) {
     names.push_back(fmt::format("{}{:04}", prefix, index));
   }
