@@ -27,12 +27,12 @@ uint32_t frame_record(ByteSpan record, uint32_t header_bytes, uint64_t nonce, ui
     const std::span<uint8_t> block = blocks.subspan(index * kBlockBytes, kBlockBytes);
     const ByteSpan data = record.first(std::min<size_t>(record.size(), kBlockDataBytes));
     record = record.subspan(data.size());
-    std::memcpy(block.data(), data.data(), data.size());
-    std::memset(block.data() + data.size(), 0, kBlockDataBytes - data.size());
     trailer.block_index = static_cast<uint16_t>(first_block + index);
     trailer.index_in_record = static_cast<uint16_t>(index);
     trailer.checksum_before = trailer.checksum_after;
-    trailer.checksum_after = extend_checksum(trailer.checksum_before, block.first(data.size()));
+    trailer.checksum_after = extend_checksum(trailer.checksum_before, data);
+    // The checksum has loaded `data` into the L1 cache. Reading the copy would wait for its stores.
+    std::fill(copy_bytes(data, block.data()), block.data() + kBlockDataBytes, 0);
     encode_into(trailer, block.data() + kBlockDataBytes);
     encode_into(compute_trailer_checksum(block),
                 block.data() + kBlockDataBytes + kTrailerFieldBytes);

@@ -18,6 +18,9 @@ constexpr uint64_t kBatchBytesMax = 256 * kKiB;
 // worth this much imbalance between members.
 constexpr Duration kSharedSendInterval = 50us;
 constexpr uint64_t kSharedSendBytes = 192 * kKiB;
+// Among equally loaded members, one that was used this recently wins: its server's core and caches
+// are still warm. A member that answers more slowly than this loses the preference.
+constexpr Duration kRecentUseInterval = 1ms;
 
 uint32_t get_end_block(const StoredRange& range) {
   return get_record_block_count(uint64_t{range.offset} + range.size);
@@ -162,7 +165,7 @@ std::optional<DiskId> ExtentReader::select_member(Read& read) {
   const std::vector<ColumnMember>& members =
       columns_.get_membership(read.range.column_index).members;
   std::optional<DiskId> best_disk_id;
-  std::tuple<bool, bool, uint64_t> best_cost;
+  std::tuple<bool, bool, uint64_t, bool> best_cost;
   ++rotation_;
   for (size_t step = 0; step < members.size(); ++step) {
     const ColumnMember& member = members[(rotation_ + step) % members.size()];
@@ -175,7 +178,8 @@ std::optional<DiskId> ExtentReader::select_member(Read& read) {
     const bool shares_send = now < health.newest_request_time + kSharedSendInterval;
     const std::tuple cost(!health.reachable || columns_.is_slow(health, now),
                           member.state != MemberState::Active,
-                          health.outstanding_bytes + (shares_send ? 0 : kSharedSendBytes));
+                          health.outstanding_bytes + (shares_send ? 0 : kSharedSendBytes),
+                          now >= health.newest_request_time + kRecentUseInterval);
     if (!best_disk_id || cost < best_cost) {
       best_disk_id = member.disk_id;
       best_cost = cost;

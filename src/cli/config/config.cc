@@ -318,6 +318,11 @@ uint64_t get_agent_memory_limit(const Config& config) {
              : sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / kHostMemoryDivisor;
 }
 
+UringOptions get_server_loop_options(const Config& config) {
+  return {.disk_poll_duration =
+              config.disk_poll_duration.value_or(has_spare_processors() ? 250us : 0us)};
+}
+
 UringOptions get_agent_loop_options(const Config& config) {
   return {.send_thread_count = config.send_thread_count.value_or(has_spare_processors() ? 4 : 0),
           .poll_duration = config.poll_duration.value_or(has_spare_processors() ? 200us : 0us)};

@@ -49,6 +49,7 @@ struct Config {
   // The defaults of these two depend on the number of processors.
   std::optional<uint32_t> send_thread_count;
   std::optional<Duration> poll_duration;
+  std::optional<Duration> disk_poll_duration;
   VolumeOptions volume;
 
   DaemonConfig controller{.listen_port = 7400};
@@ -82,6 +83,7 @@ std::string get_default_disk_name(const Path& path);
 uint32_t get_server_thread_count(const Config& config, size_t disk_count);
 uint32_t get_agent_thread_count(const Config& config);
 uint64_t get_agent_memory_limit(const Config& config);
+UringOptions get_server_loop_options(const Config& config);
 UringOptions get_agent_loop_options(const Config& config);
 
 }  // namespace firn

@@ -218,6 +218,7 @@ Settings bind_server_settings(Config& config, const Path& base_directory) {
       {"extent_blocks", bind_integer(storage.extent_blocks, 16, 2048)},
       {"repair_bytes_per_second", bind_size(storage.repair_bytes_per_second, 0)},
       {"scrub_bytes_per_second", bind_size(storage.scrub_bytes_per_second, 0)},
+      {"disk_poll_duration", bind_duration(config.disk_poll_duration, 0s, 10ms)},
       {"disk_window", bind_size(storage.disk_window_bytes, 0)},
       {"discard_delay", bind_duration(storage.discard_delay, 0s)},
   };

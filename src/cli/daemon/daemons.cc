@@ -151,24 +151,26 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
   FIRN_RETURN_IF_ERROR(added_disks);
   const size_t shard_count = get_server_thread_count(config, disks.size());
   FIRN_RETURN_IF_ERROR(begin_daemon(config, "server", config.server, shard_count));
-  return run_shards(config, development, shard_count, {}, [&](const ShardContext& context) {
-    StorageServerOptions options = config.storage;
-    options.server_name = config.server.name;
-    options.credentials = context.credentials;
-    options.listen_address = config.server.get_listen_address(context.index);
-    options.advertised_address = config.server.get_advertised_address(context.index);
-    options.disks.clear();
-    for (size_t index = context.index; index < disks.size(); index += shard_count) {
-      options.disks.push_back({disks[index].name, disks[index].path, config.disk_create_size});
-    }
-    for (size_t index = 0; index < added_disks->size(); ++index) {
-      if ((disks.size() + index) % shard_count == context.index) {
-        options.disks.push_back((*added_disks)[index]);
-      }
-    }
-    options.record_added_disk = std::bind_front(record_added_disk, std::cref(config));
-    return std::make_unique<ServerShard>(context, std::move(options));
-  });
+  return run_shards(
+      config, development, shard_count, get_server_loop_options(config),
+      [&](const ShardContext& context) {
+        StorageServerOptions options = config.storage;
+        options.server_name = config.server.name;
+        options.credentials = context.credentials;
+        options.listen_address = config.server.get_listen_address(context.index);
+        options.advertised_address = config.server.get_advertised_address(context.index);
+        options.disks.clear();
+        for (size_t index = context.index; index < disks.size(); index += shard_count) {
+          options.disks.push_back({disks[index].name, disks[index].path, config.disk_create_size});
+        }
+        for (size_t index = 0; index < added_disks->size(); ++index) {
+          if ((disks.size() + index) % shard_count == context.index) {
+            options.disks.push_back((*added_disks)[index]);
+          }
+        }
+        options.record_added_disk = std::bind_front(record_added_disk, std::cref(config));
+        return std::make_unique<ServerShard>(context, std::move(options));
+      });
 }
 
 Result<void> run_agent(const Config& config, const DevelopmentOptions& development) {

@@ -1,11 +1,13 @@
 #include "runtime/uring/direct_disk.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
+#include <chrono>
 #include <filesystem>
 #include <thread>
 
@@ -94,6 +96,13 @@ class DirectDisk final : public DiskFile {
                            "disk_size={}",
                            action, path_, offset, bytes.size(), size_);
     }
+    // A write that is not durable is followed by a sync, so nobody waits for it alone.
+    DiskPollPolicy& policy = ring_.get_disk_poll_policy();
+    DiskPollPolicy::History& history = opcode == IORING_OP_READ ? read_history_ : write_history_;
+    const size_t size = opcode == IORING_OP_READ || flags != 0 ? bytes.size() : SIZE_MAX;
+    const bool is_polled = policy.start_transfer(history, size);
+    const auto start_time = std::chrono::steady_clock::now();
+    const absl::Cleanup end_transfer = [&] { policy.end_transfer(is_polled); };
     while (!bytes.empty()) {
       Ring::Operation operation(ring_, CancelPolicy::Finish, file_, bytes);
       io_uring_prep_rw(opcode, operation.get_entry(), file_->get(), bytes.data(),
@@ -109,6 +118,7 @@ class DirectDisk final : public DiskFile {
                              bytes.size(), result == 0 ? "end of file" : describe_errno(-result));
       }
     }
+    policy.record_latency(history, size, std::chrono::steady_clock::now() - start_time);
     co_return Result<void>{};
   }
 
@@ -116,6 +126,8 @@ class DirectDisk final : public DiskFile {
   std::string path_;
   std::shared_ptr<LockedFile> file_;
   uint64_t size_;
+  DiskPollPolicy::History read_history_;
+  DiskPollPolicy::History write_history_;
 };
 
 Result<FileDescriptor> open_exclusively(Ring& ring, const std::string& path, bool create) {

@@ -146,11 +146,12 @@ void Ring::submit_and_wait(std::optional<Duration> timeout) {
 void Ring::poll_and_wait(const Clock& clock, TimePoint deadline) {
   const TimePoint start_time = clock.get_time();
   TimePoint now = start_time;
-  const bool polls = poll_credit_ > 0;
+  const TimePoint poll_end_time = std::max(disk_poll_policy_.get_poll_end_time(now),
+                                           now + (poll_credit_ > 0 ? options_.poll_duration : 0ns));
+  const bool polls = poll_end_time > now;
   if (polls) {
     submit_and_wait(0ns);
-    const TimePoint poll_end_time = std::min(deadline, start_time + options_.poll_duration);
-    for (; !has_ready_tasks() && now < poll_end_time; now = clock.get_time()) {
+    for (; !has_ready_tasks() && now < std::min(deadline, poll_end_time); now = clock.get_time()) {
       if (has_completions()) {
         submit_and_wait(0ns);
       } else {

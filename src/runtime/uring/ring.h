@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "base/units.h"
 #include "runtime/clock.h"
+#include "runtime/uring/disk_poll_policy.h"
 #include "runtime/uring/receive_thread.h"
 #include "runtime/uring/send_pool.h"
 #include "runtime/uring/uring_options.h"
@@ -82,6 +83,8 @@ class Ring {
   std::shared_ptr<ReceiveQueue> start_receiving_ahead(std::shared_ptr<void> resources, int socket);
   bool is_receiving_ahead() const { return receive_thread_ && receive_thread_->is_active(); }
 
+  DiskPollPolicy& get_disk_poll_policy() { return disk_poll_policy_; }
+
   // Resumes when no other task is ready, just before the next submission.
   Condition::Awaiter wait_for_iteration_end() { return iteration_ended_.wait(); }
   // Runs the ready tasks and then those that wait for the end of the iteration.
@@ -104,6 +107,7 @@ class Ring {
 
   io_uring ring_;
   UringOptions options_;
+  DiskPollPolicy disk_poll_policy_{options_.disk_poll_duration};
   SendPool send_pool_;
   std::optional<ReceiveThread> receive_thread_;  // Starts when it is first needed.
   int poll_credit_ = 0;                          // Short waits add to it and long waits consume it.

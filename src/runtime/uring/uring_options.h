@@ -14,9 +14,11 @@ struct UringOptions {
   // polls, one further thread receives from its busy Unix sockets.
   unsigned send_thread_count = 0;
   // While recent waits were shorter than this, the loop polls for this long before it sleeps. That
-  // doubles an agent's commit rate at depth 1. Servers leave it off, because it delayed the
-  // kernel's I/O workers; see journal/hot-path.md.
+  // doubles an agent's commit rate at depth 1. Servers leave it off, because it gained nothing
+  // there; see journal/hot-path.md.
   Duration poll_duration = 0ns;
+  // The loop polls for up to this long after it has submitted a small transfer to a fast disk.
+  Duration disk_poll_duration = 0ns;
 };
 
 }  // namespace firn
