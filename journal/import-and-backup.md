@@ -49,14 +49,22 @@ would cost the base as well.
 
 ## Times
 
-One run on a shared 32-core machine at a load average above 60, with 4 servers on one disk, so these are
-orders of magnitude.
+On a shared 32-core machine at a load average of 25 to 85, with 4 servers on one disk, so these are orders
+of magnitude.
 
 | Command | 1 MiB | 2 GiB of data | 8 TiB with 64 MiB of data |
 |---|---|---|---|
-| `volume import` | 0.16 s | 7.3 s, of which the command used 0.7 CPU s | 0.8 s |
-| `volume export` to `/dev/null` | 0.10 s | 2.0 s | 0.3 s |
-| `volume export` to a file | 0.12 s | 18 s, with 10 CPU s in the command | 0.5 s |
+| `volume import` | 0.16 s | 7.3 and 8.7 s, with about 1 CPU s in the command | 0.8 s |
+| `volume export` to `/dev/null` | 0.10 s | 1.5 and 2.0 s | 0.3 s |
+| `volume export` to a file | 0.12 s | 2.9 to 3.8 s | 0.5 s |
+
+The export to a file first took 7.2 to 11.4 s, with 6 to 10 s of system time, because the whole image
+entered the page cache and was written at the final sync. Starting writeback every 64 MiB and dropping
+the clean pages gave the figures above (three alternating runs each).
+
+A 500 GiB volume with 223,575 changed ranges (799 MiB of random 4 KiB writes, and 80 MiB of trims), one run:
+`snapshot diff` took 3.7 s, `nbdinfo --map` of the bitmap 3.3 s, `export --since` 11.6 s and `import --apply`
+5.4 s. Full exports of the snapshot and of the restored volume had the same ranges and data.
 
 `agent evacuate` of 30 volumes of 500 GiB with 16 MiB of data each took 2.6 s from a killed agent and
 5.7 s from a paused one, which costs a probe of 2 s and a request for a clean detach of 1 s.

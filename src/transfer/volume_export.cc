@@ -99,8 +99,10 @@ class Export {
       const uint64_t size = next.allocated ? std::min(next.size, free_bytes) : next.size;
       chunk.ranges.push_back({next.offset, size, next.allocated});
       free_bytes -= next.allocated ? size : 0;
-      planned_offset_ = next.offset += size;
-      if ((next.size -= size) == 0) {
+      next.offset += size;
+      next.size -= size;
+      planned_offset_ = next.offset;
+      if (next.size == 0) {
         listed_ranges_.pop_front();
       }
     }

@@ -10,6 +10,11 @@
 #include "cli/support/interruption.h"
 
 namespace firn {
+namespace {
+
+constexpr uint64_t kWritebackBytes = 64 * kMiB;
+
+}  // namespace
 
 ImageOutput::~ImageOutput() {
   if (!partial_path_.empty()) {
@@ -76,7 +81,20 @@ Result<void> ImageOutput::write(ByteSpan bytes) {
     }
     bytes = bytes.subspan(size);
     offset_ += size;
+    dirty_bytes_ += size;
   }
+  return dirty_bytes_ >= kWritebackBytes ? start_writeback() : Result<void>();
+}
+
+// Overlaps the disk's work with the export, and keeps the image out of the host's page cache.
+Result<void> ImageOutput::start_writeback() {
+  dirty_bytes_ = 0;
+  if (::sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) !=
+          0 &&
+      errno != ESPIPE) {
+    return make_file_error("write", path_, errno);
+  }
+  ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
   return {};
 }
 

@@ -25,12 +25,14 @@ class ImageOutput {
 
  private:
   Result<void> open_partial_file();
+  Result<void> start_writeback();
   Result<void> write_zeros(uint64_t end_offset);
 
   Path path_;
   Path partial_path_;  // Empty unless a regular file is being written.
   Descriptor file_;
   uint64_t offset_ = 0;
+  uint64_t dirty_bytes_ = 0;  // Written since start_writeback().
 };
 
 }  // namespace firn
