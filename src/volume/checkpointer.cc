@@ -194,14 +194,17 @@ Task<> Checkpointer::commit_root(const Root& root) {
   };
   TaskScope writes;
   while (!committed) {
-    const TimePoint now = runtime.get_time();
     for (uint32_t index = 0; index < columns.size(); ++index) {
+      co_await pacer_.wait_for_slice();
       if (sent_versions[index] != columns.get_membership(index).version &&
-          columns.get_grade(index, now) != ColumnGrade::Unusable) {
+          columns.get_grade(index, runtime.get_time()) != ColumnGrade::Unusable) {
         writes.spawn(write_root(index));
+        pacer_.add_cost(kColumnRequestCost);
       }
     }
-    co_await runtime.wait_for(write_succeeded, columns.get_deadline());
+    if (!committed) {
+      co_await runtime.wait_for(write_succeeded, columns.get_deadline());
+    }
   }
   committed_root_ = root;
   root_committed_.notify_all();

@@ -45,13 +45,16 @@ Task<> ManifestPublisher::publish(GenerationStamp stamp) {
         co_await pacer_.wait_for_slice();
       }
     }
-    pacer_.add_cost(RecordWriter::estimate_cost(0) + (std::ssize(rows) * kSendCost));
+    const Duration cost = kColumnRequestCost + (std::ssize(rows) * kSendCost);
     ColumnProgress& column = columns_[index];
     column.unsent_manifest = std::move(manifests[index]);
     column.awaiting_first_attempt = true;
     column.manifest_replaced.notify_all();
     if (!std::exchange(column.sender_running, true)) {
       senders_.spawn(send_manifests(index));
+    }
+    if (pacer_.add_cost(cost)) {
+      co_await pacer_.wait_for_slice();
     }
   }
 }

@@ -13,6 +13,9 @@ enum class WorkPace : uint8_t {
   Urgent,   // The work is behind the writes, and may take most of the thread's time.
 };
 
+// Of a request to a write set, with its replies.
+inline constexpr Duration kColumnRequestCost = 40us;
+
 // Costs are estimates and not measurements, so that the simulator reaches the same suspensions.
 // Several tasks may share one pacer.
 class WorkPacer {

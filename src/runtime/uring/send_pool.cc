@@ -18,6 +18,7 @@ namespace {
 // Waking a thread costs about as much as sending a few hundred KiB.
 constexpr size_t kQueuedBytesPerWorker = 512 * kKiB;
 constexpr size_t kPriorityJobBytesMax = 16 * kKiB;
+constexpr Duration kPollDuration = 150us;
 
 int get_transfer_result(ssize_t size) {
   return size < 0 ? -errno : static_cast<int>(size);
@@ -137,6 +138,16 @@ void SendPool::activate_worker_and_unlock(std::unique_lock<std::mutex>& lock) {
   }
 }
 
+// Small messages come in runs, and a wake-up would cost the event loop more than sending one.
+void SendPool::poll_for_jobs(std::unique_lock<std::mutex>& lock) {
+  lock.unlock();
+  const auto deadline = std::chrono::steady_clock::now() + kPollDuration;
+  while (queued_bytes_ == 0 && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::yield();
+  }
+  lock.lock();
+}
+
 void SendPool::run_worker(Worker& worker) {
   ::pthread_setname_np(::pthread_self(), "firn-sender");
   sigset_t signals;
@@ -163,6 +174,9 @@ void SendPool::run_worker(Worker& worker) {
     finished_job_count_.fetch_add(1, std::memory_order_release);
     worker.poster->post_completion(job.user_data, result);
     lock.lock();
+    if (job.size < kPriorityJobBytesMax && idle_workers_.size() + 1 == workers_.size()) {
+      poll_for_jobs(lock);
+    }
   }
 }
 

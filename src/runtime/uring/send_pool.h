@@ -46,6 +46,7 @@ class SendPool {
   // Adds an idle worker, unless a limit prevents it. Requires the lock.
   bool add_worker();
   void run_worker(Worker& worker);
+  void poll_for_jobs(std::unique_lock<std::mutex>& lock);
   // Releases `lock`, after activating another worker if the backlog needs one.
   void activate_worker_and_unlock(std::unique_lock<std::mutex>& lock);
 
@@ -57,7 +58,7 @@ class SendPool {
 
   std::mutex mutex_;  // Guards the following members.
   std::deque<SendJob> jobs_;
-  size_t queued_bytes_ = 0;
+  std::atomic<size_t> queued_bytes_ = 0;  // Also read without the mutex.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<Worker*> idle_workers_;  // The last one has the warmest cache.
   bool stopping_ = false;
