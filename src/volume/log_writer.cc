@@ -11,7 +11,7 @@ namespace {
 constexpr uint32_t kPayloadBytesPerPiece = 256;
 // The buffer has memory for the writes of this long, which outlasts a redirect.
 constexpr Duration kBufferedDuration = 64ms;
-constexpr Duration kAllocationSliceInterval = 100us;
+constexpr Duration kAllocationSliceInterval = 500us;
 
 // Replay costs time per piece as well as per byte.
 uint64_t get_replay_cost(const OperationPiece& piece) {

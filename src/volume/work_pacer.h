@@ -9,7 +9,7 @@ namespace firn {
 
 enum class WorkPace : uint8_t {
   Unpaced,  // No writes compete: slices follow each other after one event loop iteration.
-  Paced,    // The work takes about a quarter of the thread's time.
+  Paced,    // The work takes at most a quarter of the thread's time.
   Urgent,   // The work is behind the writes, and may take most of the thread's time.
 };
 

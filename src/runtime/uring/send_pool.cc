@@ -138,7 +138,7 @@ void SendPool::activate_worker_and_unlock(std::unique_lock<std::mutex>& lock) {
   }
 }
 
-// Small messages come in runs, and a wake-up would cost the event loop more than sending one.
+// The last active worker polls briefly, because waking it costs the event loop as much as a write.
 void SendPool::poll_for_jobs(std::unique_lock<std::mutex>& lock) {
   lock.unlock();
   const auto deadline = std::chrono::steady_clock::now() + kPollDuration;
@@ -174,7 +174,7 @@ void SendPool::run_worker(Worker& worker) {
     finished_job_count_.fetch_add(1, std::memory_order_release);
     worker.poster->post_completion(job.user_data, result);
     lock.lock();
-    if (job.size < kPriorityJobBytesMax && idle_workers_.size() + 1 == workers_.size()) {
+    if (idle_workers_.size() + 1 == workers_.size()) {
       poll_for_jobs(lock);
     }
   }
