@@ -45,12 +45,12 @@ class DevCluster(CommandLine):
             "--servers", server_count, "--disks-per-server", disks_per_server,
             "--disk-size", disk_size, "--agents", agent_count,
         ]
-        for name, value in (settings or {}).items():
-            self._options += ["--set", f"{name}={value}"]
+        self.settings = dict(settings or {})  # A process applies a change when it next starts.
 
     def start(self) -> None:
         """Starts every process that is not running."""
-        self.run_command("dev", "up", "--dir", self.directory, *self._options)
+        options = [f"--set={name}={value}" for name, value in self.settings.items()]
+        self.run_command("dev", "up", "--dir", self.directory, *self._options, *options)
         self._stopped_names.clear()
 
     def stop(self) -> None:

@@ -234,7 +234,7 @@ Settings bind_agent_settings(Config& config, const Path& base_directory) {
       {"buffer_directory", bind_path(config.buffer_directory, base_directory)},
       {"socket_directory", bind_path(config.socket_directory, base_directory)},
       {"stop_timeout", bind_duration(config.stop_timeout, 0s)},
-      {"memory_limit", bind_size(config.memory_limit, 16 * kMiB)},
+      {"memory_limit", bind_size(config.memory_limit, kMiB)},
       // The defaults of these three are the documented bounds on data loss.
       {"undurable_bytes_max",
        bind_size(volume.undurable_bytes_max, kRequestBytesMax, defaults.undurable_bytes_max)},

@@ -10,6 +10,7 @@ import nbd
 import numpy as np
 
 from fault.history import sectors
+from fault.history.layout import Layout, make_dense_layout
 from fault.history.sectors import SECTOR_BYTES, Runs
 from fault.history.session import Request, SessionLog
 from support.polling import TIMEOUT_SECONDS
@@ -27,7 +28,7 @@ def get_time() -> float:
 class RecordingConnection:
     """Requests are sent in the order of issue. Used by one thread at a time."""
 
-    def __init__(self, uri: str, log: SessionLog):
+    def __init__(self, uri: str, log: SessionLog, layout: Optional[Layout] = None):
         self._log = log
         self._write_id_prefix = (1 + secrets.randbits(30)) << 32
         self.in_flight_count = 0
@@ -37,25 +38,33 @@ class RecordingConnection:
         self._handle = nbd.NBD()
         self._handle.aio_connect_uri(uri)
         self._poll_until(lambda: not self._handle.aio_is_connecting(), "the NBD handshake")
-        self.sector_count = self._handle.get_size() // SECTOR_BYTES
+        self.volume_bytes = self._handle.get_size()
+        self._layout = layout or make_dense_layout(self.volume_bytes)
+        self.sector_count = self._layout.count_sectors_within(self.volume_bytes)
 
     def is_open(self) -> bool:
         return not (self._handle.aio_is_dead() or self._handle.aio_is_closed())
 
     def read_image(self) -> Runs:
-        """Reads the whole volume. Raises nbd.Error if a read fails."""
-        parts = []
-        volume_bytes = self.sector_count * SECTOR_BYTES
-        for offset in range(0, volume_bytes, _IMAGE_READ_BYTES):
-            data = bytearray(min(_IMAGE_READ_BYTES, volume_bytes - offset))
+        """Reads all windows; those beyond the volume are zeros. Raises nbd.Error on failure."""
+        write_ids = np.zeros(self._layout.sector_count, dtype=np.uint64)
+        sector = 0
+        while sector < self.sector_count:
+            read = self._layout.clip_request(
+                Request("read", sector, _IMAGE_READ_BYTES // SECTOR_BYTES)
+            )
+            data = bytearray(read.sector_count * SECTOR_BYTES)
+            offset = self._layout.get_offset(sector)
             cookie = self._handle.aio_pread(data, offset)
             self._poll_until(
                 lambda: self._handle.aio_command_completed(cookie), f"the read at offset {offset}"
             )
-            parts.append(sectors.decode_sectors(data, offset // SECTOR_BYTES))
-        return sectors.compress_runs(np.concatenate(parts))
+            write_ids[read.sectors] = sectors.decode_sectors(data, sector)
+            sector += read.sector_count
+        return sectors.compress_runs(write_ids)
 
     def issue_request(self, request: Request) -> None:
+        request = self._layout.clip_request(request)
         index = len(self._log.session.requests)
         write_id = self._write_id_prefix + index if request.kind == "write" else sectors.ZERO_ID
         data: Any = None
@@ -117,8 +126,8 @@ class RecordingConnection:
             raise ConnectionError(f"the connection closed during {description}")
 
     def _send_request(self, request: Request, data: Any, callback: Any) -> None:
-        offset = request.first_sector * SECTOR_BYTES
-        size = request.sector_count * SECTOR_BYTES
+        offset = self._layout.get_offset(request.first_sector)
+        size = self._layout.get_offset(request.sectors.stop - 1) + SECTOR_BYTES - offset
         flags = nbd.CMD_FLAG_FUA if request.fua else 0
         if request.kind == "write":
             self._handle.aio_pwrite(data, offset, callback, flags)

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, Optional
 
 from fault.history.connection import RecordingConnection, get_time
+from fault.history.layout import Layout
 from fault.history.session import Request, SessionLog
 from fault.history.workload import RequestGenerator, Workload
 from support.command_line import Command, CommandError, CommandLine
@@ -24,7 +25,15 @@ _POLL_SECONDS = 0.004
 class SessionRecorder:
     """Call attach(), connect(), optionally start_load(), and always stop()."""
 
-    def __init__(self, firn: CommandLine, volume_name: str, directory: Path, durable_flush: bool):
+    def __init__(
+        self,
+        firn: CommandLine,
+        volume_name: str,
+        directory: Path,
+        durable_flush: bool,
+        layout: Optional[Layout] = None,
+    ):
+        self._layout = layout
         self._firn = firn
         self._volume_name = volume_name
         self._log = SessionLog(directory / f"{get_time():.3f}-{secrets.token_hex(2)}.jsonl")
@@ -68,7 +77,7 @@ class SessionRecorder:
     def connect(self) -> None:
         """In a migration this is the switchover: the source must have no request in flight."""
         connect_time = get_time()
-        self._connection = RecordingConnection(self.attachment["uri"], self._log)
+        self._connection = RecordingConnection(self.attachment["uri"], self._log, self._layout)
         image = self._connection.read_image()
         if self.session.source_id:
             self._log.append_event("session", image=image, attach_time=connect_time)
@@ -85,7 +94,8 @@ class SessionRecorder:
             "--epoch", 0,
         )
         exit_status, _, stderr = command.wait_for_output()
-        assert exit_status == 0 or "has ended or never existed" in stderr, stderr
+        if exit_status != 0 and "has ended or never existed" not in stderr:
+            raise CommandError(command, exit_status, stderr)
         self._log.append_event("session", has_owned=exit_status == 0)
         return exit_status == 0
 
@@ -134,6 +144,12 @@ class SessionRecorder:
         self.cancel_commands()
         self._executor.shutdown()
 
+    def disconnect(self) -> None:
+        self.stop_load()
+        if self._connection:
+            self._connection.close()
+            self._connection = None
+
     def stop(self, wait_for_replies: bool = False) -> None:
         """Ends the load and closes the connection. Raises any exception of the load threads."""
         self.stop_load()
@@ -141,9 +157,7 @@ class SessionRecorder:
             if self._connection and wait_for_replies:
                 self._connection.wait_for_replies()
         finally:
-            if self._connection:
-                self._connection.close()
-                self._connection = None
+            self.disconnect()
             self._log.close()
         futures, self._futures = self._futures, []
         for future in futures:

@@ -1,0 +1,1 @@
+"""A soak test that mixes faults with every volume and cluster operation."""
