@@ -43,8 +43,7 @@ I had expected request slices to be enough. They gain little: delays of millisec
 admitting requests. On another thread the same neighbour gave 1.9 ms.
 
 Next guess: urgent cleaning and checkpoints take slices of up to 1 ms. Limiting them to 100 µs while volumes
-take turns (the commit "Keep urgent cleaning and checkpoints in short slices while volumes take turns", reverted)
-gave 3.6 and 4.6 ms against 4.9 and 5.9 beside medium writes, but 8.1 and 14.5 against 6.4 and 8.1 beside 1 MiB
+take turns (`kUrgentSliceFactorMax` of 4 instead of 40; not kept) gave 3.6 and 4.6 ms against 4.9 and 5.9 beside medium writes, but 8.1 and 14.5 against 6.4 and 8.1 beside 1 MiB
 writes. Two runs each do not show a gain.
 
 Open: the target is missed, also across threads, and I have no profile of a slow loop iteration. A request's
