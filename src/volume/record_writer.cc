@@ -13,7 +13,6 @@ namespace {
 constexpr uint64_t kColdLaneCount = 4;
 constexpr Duration kColumnPollIntervalMin = 200us;
 constexpr Duration kColumnPollIntervalMax = 20ms;
-constexpr int kDeadlineDoublingsMax = 5;
 // Prompt redirects are limited to a burst of a quarter of the undurable limit, and then to 5% of
 // the bytes sent.
 constexpr uint64_t kRedirectBurstDivisor = 4;
@@ -56,23 +55,20 @@ Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
         column_index = select_column(record, position, attempts);
       }
     }
-    Duration timeout = columns_.get_deadline();
     if (column_index) {
-      // Each further copy waits twice as long, so that overload cannot multiply itself.
-      timeout *= 1 << std::clamp(copy_count - 1, 0, kDeadlineDoublingsMax);
       redirect_count_ += copy_count++ > 0 ? 1 : 0;
       update_redirect_budget(get_total_size(record.bytes), !attempts.destinations.empty());
       send_time = environment_.runtime.get_time();
       copies.spawn(append_copy(record, *column_index, attempts));
     }
     if (!attempts.destinations.empty()) {
-      co_await wait_for_copies(attempts, timeout);
+      co_await wait_for_copies(attempts);
     }
   }
   co_return std::move(*attempts.first_stored);
 }
 
-// A stall needs one burst of redirects. General overload would need them continuously.
+// A stall needs one burst of redirects. Continual stalls of varying disks would need them forever.
 void RecordWriter::update_redirect_budget(uint64_t record_bytes, bool is_redirect) {
   const auto size = static_cast<int64_t>(record_bytes);
   const auto budget_max =
@@ -81,11 +77,12 @@ void RecordWriter::update_redirect_budget(uint64_t record_bytes, bool is_redirec
       redirect_budget_bytes_ + (is_redirect ? -size : size / kRedirectShareDivisor), 0, budget_max);
 }
 
-// Returns when a copy has finished, or when another copy is worth its load.
-Task<> RecordWriter::wait_for_copies(Attempts& attempts, Duration timeout) {
+// Returns when a copy has finished, or when another copy is worth its load. On a saturated link
+// every member is late but keeps answering, and a redirect would only use up the link.
+Task<> RecordWriter::wait_for_copies(Attempts& attempts) {
   Runtime& runtime = environment_.runtime;
   const size_t copy_count = attempts.destinations.size();
-  co_await runtime.wait_for(attempts.finished, timeout);
+  co_await runtime.wait_for(attempts.finished, columns_.get_deadline());
   for (int count = 0; count < kRedirectDeferralsMax && !attempts.first_stored &&
                       attempts.destinations.size() == copy_count &&
                       columns_.is_congested(attempts.destinations.back().column_index);

@@ -115,7 +115,7 @@ class RecordWriter {
                            uint32_t block_count);
   ReservedBlocks reserve_blocks(uint32_t column_index, ExtentKind kind, size_t stream,
                                 uint32_t block_count);
-  Task<> wait_for_copies(Attempts& attempts, Duration timeout);
+  Task<> wait_for_copies(Attempts& attempts);
   Task<> append_copy(const OutgoingRecord& record, uint32_t column_index, Attempts& attempts);
 
   VolumeEnvironment environment_;
