@@ -1,7 +1,9 @@
 """A thin volume of 500 GB on 16 servers of 8 disks."""
 
 import json
+import random
 import statistics
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -20,6 +22,20 @@ def run_fio(uri, *options):
     job = json.loads(output[output.index("{"):])["jobs"][0]
     assert job["error"] == 0
     return job
+
+
+def write_with_fio(uri, pattern, *options):
+    run_fio(uri, f"--rw={pattern}", f"--size={VOLUME_BYTES}", "--fsync=8", *options)
+
+
+def assert_even_spread(cluster):
+    cluster.run_command("volume", "sync", "volume")
+    shares = sorted(disk["appended_bytes"] for disk in cluster.list_disks())
+    assert len(shares) == 128 and sum(shares) >= 3 * GIB
+    # 43 columns have 129 members, so one disk serves two columns.
+    shares[-1] /= 2
+    mean_share = statistics.mean(shares)
+    assert 0.8 * mean_share <= min(shares) and max(shares) <= 1.2 * mean_share, shares
 
 
 def test_standard_tools_read_back_their_data(start_cluster, tmp_path):
@@ -67,11 +83,22 @@ def test_writes_spread_over_all_disks(start_cluster, pattern, settings, delay_ms
     uri = cluster.attach_new_volume("volume", "500GB")["uri"]
     if delay_ms:
         cluster.inject_faults("slow", cluster.disk_names, "--delay-ms", delay_ms)
-    run_fio(uri, f"--rw={pattern}", f"--size={VOLUME_BYTES}", "--io_size=1G", "--fsync=8")
-    cluster.run_command("volume", "sync", "volume")
-    shares = sorted(disk["appended_bytes"] for disk in cluster.list_disks())
-    assert len(shares) == 128 and sum(shares) >= 3 * GIB
-    # 43 columns have 129 members, so one disk serves two columns.
-    shares[-1] /= 2
-    mean_share = statistics.mean(shares)
-    assert 0.8 * mean_share <= min(shares) and max(shares) <= 1.2 * mean_share, shares
+    write_with_fio(uri, pattern, "--io_size=1G")
+    assert_even_spread(cluster)
+
+
+@pytest.mark.parametrize("pattern", ["write", "randwrite"])
+def test_writes_spread_over_intermittently_stalled_disks(start_cluster, pytestconfig, pattern):
+    """Unlike an equal delay, stalls make the writer redirect entries and skip columns."""
+    cluster = start_cluster(**CLUSTER_OPTIONS, parent_directory="/dev/shm")
+    uri = cluster.attach_new_volume("volume", "500GB")["uri"]
+    random_source = random.Random(pytestconfig.getoption("--fault-seed"))
+    with ThreadPoolExecutor(1) as executor:
+        load = executor.submit(write_with_fio, uri, pattern, "--io_size=1G", "--rate=128m")
+        while not wait([load], timeout=random_source.uniform(0, 0.2)).done:
+            disk_name = random_source.choice(cluster.disk_names)
+            seconds = f"{random_source.uniform(0.1, 0.5):.3f}"
+            cluster.inject_fault("stall", disk_name, "--seconds", seconds)
+        load.result()
+    assert cluster.get_volume_status("volume")["redirect_count"] > 0
+    assert_even_spread(cluster)

@@ -190,10 +190,10 @@ def _check_recovery(timeline: Timeline, attempts: list[Session], report: Report)
     for attempt in reporting_attempts:
         _check_recovered_epoch(timeline, attempt, positions)
     report.recovered_epoch_check_count += bool(reporting_attempts)
-    # A failed attempt may have completed the recovery without delivering its result.
-    ended_cleanly = not reporting_attempts and (
-        attempts[0].generation or session.recovered_epoch is None
-    )
+    # A failed attempt, or a retry within one command, may have completed the recovery without
+    # delivering its result. The first result then names the attachment of that attempt.
+    first_result = attempts[0] if attempts[0].generation else session
+    ended_cleanly = not reporting_attempts and first_result.recovered_epoch is None
     if ended_cleanly and positions[-1] < timeline.get_acknowledged_position():
         raise Violation(
             "P2", session,
