@@ -39,6 +39,15 @@ bool is_behind_disks(const VolumeRecord& record, const VolumeEvidence& evidence)
          });
 }
 
+// Finds a rollback over changes that increment no generation, such as a resize. A label shows the
+// record as of the label's revision. One beyond `store_revision` would also block later labels.
+bool is_behind_label(const VolumeRecord& record, Revision record_revision, Revision store_revision,
+                     const VolumeEvidence& evidence) {
+  const VolumeLabel stored = make_volume_label(record, record_revision);
+  return evidence.label && evidence.label->is_newer_than(stored) &&
+         (evidence.label->record != stored.record || evidence.label->revision > store_revision);
+}
+
 void add_record_evidence(VolumeEvidence& evidence, const VolumeRecord& record, Revision revision) {
   evidence.add_label(make_volume_label(record, revision));
   for (uint32_t index = 0; index < record.columns.size(); ++index) {
@@ -193,10 +202,21 @@ class MetadataRebuilder {
       }
       const Result<VolumeRecord> record = decode_record<VolumeRecord>(*entry.value);
       FIRN_CO_RETURN_IF_ERROR(record);
+      VolumeEvidence& evidence = volumes_[record->id];
+      const bool is_outdated =
+          is_behind_disks(*record, evidence) ||
+          is_behind_label(*record, entry.revision, content->revision, evidence);
+      // The volume was deleted since, and remains under another key for its clones.
+      if (is_outdated && !record->is_retired() && get_labeled_record(evidence).is_retired()) {
+        const std::optional<std::string> no_value;
+        FIRN_CO_RETURN_IF_ERROR(
+            co_await metadata_.compare_and_swap(entry.key, entry.revision, no_value));
+        continue;
+      }
       name_owners_[record->name] = record->id;
       recorded_ids.insert(record->id);
       parent_ids_.insert(record->origin.value_or(CloneOrigin()).volume_id);
-      if (VolumeEvidence& evidence = volumes_[record->id]; is_behind_disks(*record, evidence)) {
+      if (is_outdated) {
         add_record_evidence(evidence, *record, entry.revision);
         outdated_names_[record->id] = record->name;
       } else {

@@ -149,6 +149,47 @@ def test_deleted_parent_waits_for_its_deferred_clone(start_cluster):
             verify_pattern(handle, 1, 8 * MIB)
 
 
+def test_rebuild_corrects_an_old_copy_of_etcd(start_cluster):
+    """The changes after the copy increment no generation, or move a record to another key."""
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    etcd_directory, copy_directory = cluster.directory / "etcd0", cluster.directory / "etcd-copy"
+    with open_export(cluster.attach_new_volume("parent", "8M")["uri"]) as handle:
+        write_pattern(handle, 1, 8 * MIB)
+    cluster.run_command("snapshot", "create", "parent@base")
+    cluster.detach_volume("parent")
+    cluster.run_command("volume", "clone", "parent@base", "clone")
+    uri = cluster.attach_new_volume("volume", "8M")["uri"]
+    cluster.inject_faults("kill", ["controller0", "etcd0"])
+    shutil.copytree(etcd_directory, copy_directory)
+    cluster.start()
+
+    cluster.run_command("volume", "set", "volume", "--flush-mode", "durable")
+    cluster.run_command("volume", "resize", "volume", "--size", "64M")
+    with open_export(uri) as handle:
+        write_pattern(handle, 2, MIB, start=63 * MIB)
+    cluster.run_command("volume", "delete", "parent", "--yes")
+    cluster.run_command("volume", "create", "parent", "--size", "16M")
+    wait_until(
+        lambda: cluster.get_cluster_status()["outdated_label_count"] == 0, "labels are current"
+    )
+    cluster.inject_faults("kill", ["agent0", "controller0", "etcd0"])
+    shutil.rmtree(etcd_directory)
+    copy_directory.rename(etcd_directory)
+    cluster.inject_fault("restart", "etcd0")
+    assert cluster.run_command("metadata", "rebuild", "--yes")["lost_attachments"] == []
+    cluster.start()
+
+    volumes = cluster.run_command("volume", "list")
+    assert {volume["name"]: (volume["size_bytes"], volume["flush_mode"]) for volume in volumes} == {
+        "clone": (8 * MIB, "fast"), "parent": (16 * MIB, "fast"), "volume": (64 * MIB, "durable"),
+    }
+    assert cluster.run_command("volume", "attach", "volume")["uri"] == uri
+    with open_export(uri) as handle:
+        verify_pattern(handle, 2, MIB, start=63 * MIB)
+    with open_export(cluster.run_command("volume", "attach", "clone")["uri"]) as handle:
+        verify_pattern(handle, 1, 8 * MIB)
+
+
 def test_backup_files_are_checked(cluster, tmp_path):
     path = tmp_path / "backup"
     cluster.run_command("metadata", "backup", path)
