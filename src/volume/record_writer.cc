@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/checksum.h"
 
@@ -31,6 +32,7 @@ RecordWriter::RecordWriter(VolumeEnvironment environment, ColumnSet& columns, Ex
       replicator_(environment, columns),
       layout_(layout_seed, columns.size()),
       balance_(columns.size()),
+      congestion_(columns.size(), environment.options.undurable_bytes_max),
       payload_bytes_max_(std::min<uint64_t>(environment.options.record_payload_bytes_max,
                                             extents.get_record_payload_limit())),
       open_extents_(columns.size()),
@@ -119,16 +121,20 @@ std::optional<uint32_t> RecordWriter::select_column(const OutgoingRecord& record
                                                     const Attempts& attempts) {
   const TimePoint now = environment_.runtime.get_time();
   std::optional<uint32_t> best_column;
-  // Among columns of one grade, a log entry prefers the one that exceeds its share least.
-  std::pair best_rank(ColumnGrade::Unusable, int64_t{0});
+  // Among columns of one grade, a log entry prefers one that was not slow, and then the one that
+  // exceeds its share least.
+  using Rank = std::tuple<ColumnGrade, Duration, int64_t>;
+  Rank best_rank(ColumnGrade::Unusable, 0ns, 0);
   bool lacks_space = false;
-  for (uint32_t step = 0;
-       step < columns_.size() && best_rank != std::pair(ColumnGrade::Whole, int64_t{0}); ++step) {
+  for (uint32_t step = 0; step < columns_.size() && best_rank != Rank(ColumnGrade::Whole, 0ns, 0);
+       ++step) {
     const uint32_t index = layout_.get_column(position, step);
     const Destination destination{index, columns_.get_membership(index).version};
     const ColumnGrade grade = columns_.get_grade(index, now);
-    const std::pair rank(grade,
-                         record.kind == ExtentKind::Log ? balance_.get_excess_bytes(index) : 0);
+    const Rank rank = record.kind == ExtentKind::Log
+                          ? Rank(grade, congestion_.get_remaining_avoidance(index, now),
+                                 balance_.get_excess_bytes(index))
+                          : Rank(grade, 0ns, 0);
     if (rank < best_rank && append_windows_[index].has_capacity(now) &&
         std::ranges::count(attempts.destinations, destination) == 0) {
       if (grade == ColumnGrade::Full && !has_space(destination, record)) {
@@ -166,6 +172,10 @@ Task<uint32_t> RecordWriter::wait_for_column(const OutgoingRecord& record, uint6
                                              const Attempts& attempts) {
   const Semaphore::Permit permit =
       co_await column_queues_[std::to_underlying(record.kind)].acquire();
+  while (record.kind == ExtentKind::Log &&
+         log_bytes_in_flight_ > congestion_.get_window_bytes(columns_.get_typical_latency())) {
+    co_await log_append_ended_.wait();
+  }
   for (Duration interval = kColumnPollIntervalMin;;
        interval = std::min(interval * 5 / 4, kColumnPollIntervalMax)) {
     if (const std::optional<uint32_t> column_index = select_column(record, position, attempts)) {
@@ -256,7 +266,17 @@ Task<> RecordWriter::append_copy(const OutgoingRecord& record, uint32_t column_i
   const TimePoint send_time = environment_.runtime.get_time();
   AppendWindow& window = append_windows_[column_index];
   const uint32_t preceding_count = window.in_flight_count++;
-  const absl::Cleanup leave_window = [&window] { --window.in_flight_count; };
+  const uint64_t log_bytes =
+      record.kind == ExtentKind::Log ? uint64_t{block_count} * kBlockBytes : 0;
+  log_bytes_in_flight_ += log_bytes;
+  // Also runs for a copy that another one has overtaken.
+  const absl::Cleanup end_append = [&, send_time, log_bytes, column_index] {
+    --window.in_flight_count;
+    log_bytes_in_flight_ -= log_bytes;
+    log_append_ended_.notify_all();
+    const TimePoint now = environment_.runtime.get_time();
+    congestion_.record_latency(column_index, now - send_time, columns_.get_typical_latency(), now);
+  };
   const Result<void> result = co_await replicator_.append(column_index, request, record.bytes);
   if (has_error_code(result, ErrorCode::Busy)) {
     const uint32_t limit = std::max(preceding_count / 2, 1U);

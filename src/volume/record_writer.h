@@ -8,6 +8,7 @@
 #include "format/layout.h"
 #include "volume/column_balance.h"
 #include "volume/column_set.h"
+#include "volume/congestion_control.h"
 #include "volume/extent_table.h"
 #include "volume/replicator.h"
 
@@ -124,6 +125,9 @@ class RecordWriter {
   Replicator replicator_;
   Layout layout_;
   ColumnBalance balance_;
+  CongestionControl congestion_;
+  uint64_t log_bytes_in_flight_ = 0;
+  Condition log_append_ended_;
   uint32_t payload_bytes_max_;
   std::vector<std::array<std::optional<OpenExtent>, kStreamCount>> open_extents_;  // By column.
   int64_t redirect_budget_bytes_;
