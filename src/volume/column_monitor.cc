@@ -16,6 +16,8 @@ constexpr Duration kScanInterval = 500ms;
 constexpr Duration kOutageScanInterval = 20ms;
 constexpr Duration kRefreshIntervalMin = 1s;
 constexpr Duration kRefreshIntervalMax = 10s;
+// After this time, slow disks may be stalled ones.
+constexpr Duration kCongestionDurationMax = 30s;
 constexpr int kOutlierFactor = 3;
 // Up to this many columns, they may overlap, and a few failed disks can leave none whole.
 constexpr size_t kNarrowColumnCountMax = 24;
@@ -82,7 +84,7 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
     if (now - *outage_start_time_ >= environment_.options.absent_delay &&
         now >= next_restore_time_) {
       next_restore_time_ = TimePoint::max();
-      tasks_.spawn(restore_columns(now, is_wide() && 2 * slow_columns.size() >= columns_.size()));
+      tasks_.spawn(restore_columns(now, !slow_columns.empty()));
     }
     // Slow disks and disks without space still renew the lease.
     const std::vector<uint32_t>& indexes = usable_columns.empty() ? slow_columns : usable_columns;
@@ -187,7 +189,7 @@ std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) con
 
 // Marks members absent where that leaves a usable column. Otherwise reads the metadata store, which
 // is the only source of a new membership or generation when no known member responds.
-Task<> ColumnMonitor::restore_columns(TimePoint now, bool is_mostly_slow) {
+Task<> ColumnMonitor::restore_columns(TimePoint now, bool has_slow_column) {
   // A disk that refuses admitted data counts as silent, unless another column has space for it.
   bool is_out_of_space = columns_.is_log_blocked(now);
   for (uint32_t index = 0; index < columns_.size() && is_out_of_space; ++index) {
@@ -199,7 +201,8 @@ Task<> ColumnMonitor::restore_columns(TimePoint now, bool is_mostly_slow) {
   // Under general overload, dropping a copy would cost redundancy and gain nothing.
   const std::optional<std::string> outlier_server = find_outlier_server(now);
   // The whole columns return when the congestion ends, also if it has broken some connections.
-  const bool is_congested = is_mostly_slow && !outlier_server;
+  const bool is_congested = is_wide() && has_slow_column && !outlier_server &&
+                            now - *outage_start_time_ < kCongestionDurationMax;
   std::vector<SilentMembers> silent_members;
   for (uint32_t index = 0; index < columns_.size() && !is_congested; ++index) {
     ColumnMembership membership = columns_.get_membership(index);

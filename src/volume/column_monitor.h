@@ -29,7 +29,7 @@ class ColumnMonitor {
   Task<> send_heartbeat(uint32_t index);
   std::string get_server_name(DiskId disk_id) const;
   std::optional<std::string> find_outlier_server(TimePoint now) const;
-  Task<> restore_columns(TimePoint now, bool is_mostly_slow);
+  Task<> restore_columns(TimePoint now, bool has_slow_column);
 
   VolumeEnvironment environment_;
   ColumnSet& columns_;

@@ -21,6 +21,10 @@ constexpr int64_t kRedirectShareDivisor = 20;
 constexpr int kUnbudgetedRedirectDeadlines = 8;
 constexpr int kRedirectDeferralsMax = 4;
 constexpr Duration kAppendLimitDuration = 10s;
+// journal/fleet-congestion.md has the measurements for these three.
+constexpr Duration kCongestionLatency = 20ms;
+constexpr Duration kUnlimitedWindowLatencyMax = 50ms;
+constexpr double kWindowFractionMin = 1.0 / 8;
 
 }  // namespace
 
@@ -32,7 +36,6 @@ RecordWriter::RecordWriter(VolumeEnvironment environment, ColumnSet& columns, Ex
       replicator_(environment, columns),
       layout_(layout_seed, columns.size()),
       balance_(columns.size()),
-      congestion_(columns.size(), environment.options.undurable_bytes_max),
       payload_bytes_max_(std::min<uint64_t>(environment.options.record_payload_bytes_max,
                                             extents.get_record_payload_limit())),
       open_extents_(columns.size()),
@@ -99,6 +102,18 @@ Task<StoredRecord> RecordWriter::write_bytes(ExtentKind kind, Buffer bytes, Cold
   return write_record(std::move(record));
 }
 
+// The bytes of log entries that may be in flight. The others wait in the write buffer, where they
+// delay no other volume and can still go to whichever column answers first.
+uint64_t RecordWriter::get_log_window_bytes() const {
+  const Duration latency = columns_.get_typical_latency();
+  if (latency <= kUnlimitedWindowLatencyMax) {
+    return UINT64_MAX;
+  }
+  const double ratio = to_seconds(kUnlimitedWindowLatencyMax) / to_seconds(latency);
+  return static_cast<uint64_t>(std::max(ratio * ratio, kWindowFractionMin) *
+                               static_cast<double>(environment_.options.undurable_bytes_max));
+}
+
 uint64_t RecordWriter::assign_position(const OutgoingRecord& record) {
   if (record.kind == ExtentKind::Log) {
     return record.entry_index;
@@ -121,20 +136,21 @@ std::optional<uint32_t> RecordWriter::select_column(const OutgoingRecord& record
                                                     const Attempts& attempts) {
   const TimePoint now = environment_.runtime.get_time();
   std::optional<uint32_t> best_column;
-  // Among columns of one grade, a log entry prefers one that was not slow, and then the one that
-  // exceeds its share least.
-  using Rank = std::tuple<ColumnGrade, Duration, int64_t>;
-  Rank best_rank(ColumnGrade::Unusable, 0ns, 0);
+  // Among columns of one grade, a log entry prefers the one that exceeds its share least. Under
+  // congestion it first prefers the shortest queue, so that fast servers take more than slow ones.
+  const bool is_congested = columns_.get_typical_latency() > kCongestionLatency;
+  using Rank = std::tuple<ColumnGrade, uint32_t, int64_t>;
+  Rank best_rank(ColumnGrade::Unusable, 0, 0);
   bool lacks_space = false;
-  for (uint32_t step = 0; step < columns_.size() && best_rank != Rank(ColumnGrade::Whole, 0ns, 0);
+  for (uint32_t step = 0; step < columns_.size() && best_rank != Rank(ColumnGrade::Whole, 0, 0);
        ++step) {
     const uint32_t index = layout_.get_column(position, step);
     const Destination destination{index, columns_.get_membership(index).version};
     const ColumnGrade grade = columns_.get_grade(index, now);
     const Rank rank = record.kind == ExtentKind::Log
-                          ? Rank(grade, congestion_.get_remaining_avoidance(index, now),
+                          ? Rank(grade, is_congested ? append_windows_[index].in_flight_count : 0,
                                  balance_.get_excess_bytes(index))
-                          : Rank(grade, 0ns, 0);
+                          : Rank(grade, 0, 0);
     if (rank < best_rank && append_windows_[index].has_capacity(now) &&
         std::ranges::count(attempts.destinations, destination) == 0) {
       if (grade == ColumnGrade::Full && !has_space(destination, record)) {
@@ -172,8 +188,7 @@ Task<uint32_t> RecordWriter::wait_for_column(const OutgoingRecord& record, uint6
                                              const Attempts& attempts) {
   const Semaphore::Permit permit =
       co_await column_queues_[std::to_underlying(record.kind)].acquire();
-  while (record.kind == ExtentKind::Log &&
-         log_bytes_in_flight_ > congestion_.get_window_bytes(columns_.get_typical_latency())) {
+  while (record.kind == ExtentKind::Log && log_bytes_in_flight_ > get_log_window_bytes()) {
     co_await log_append_ended_.wait();
   }
   for (Duration interval = kColumnPollIntervalMin;;
@@ -270,12 +285,10 @@ Task<> RecordWriter::append_copy(const OutgoingRecord& record, uint32_t column_i
       record.kind == ExtentKind::Log ? uint64_t{block_count} * kBlockBytes : 0;
   log_bytes_in_flight_ += log_bytes;
   // Also runs for a copy that another one has overtaken.
-  const absl::Cleanup end_append = [&, send_time, log_bytes, column_index] {
+  const absl::Cleanup end_append = [this, &window, log_bytes] {
     --window.in_flight_count;
     log_bytes_in_flight_ -= log_bytes;
     log_append_ended_.notify_all();
-    const TimePoint now = environment_.runtime.get_time();
-    congestion_.record_latency(column_index, now - send_time, columns_.get_typical_latency(), now);
   };
   const Result<void> result = co_await replicator_.append(column_index, request, record.bytes);
   if (has_error_code(result, ErrorCode::Busy)) {

@@ -8,7 +8,6 @@
 #include "format/layout.h"
 #include "volume/column_balance.h"
 #include "volume/column_set.h"
-#include "volume/congestion_control.h"
 #include "volume/extent_table.h"
 #include "volume/replicator.h"
 
@@ -103,6 +102,7 @@ class RecordWriter {
   };
 
   void update_redirect_budget(uint64_t record_bytes, bool is_redirect);
+  uint64_t get_log_window_bytes() const;
   uint64_t assign_position(const OutgoingRecord& record);
   std::optional<uint32_t> select_column(const OutgoingRecord& record, uint64_t position,
                                         const Attempts& attempts);
@@ -125,7 +125,6 @@ class RecordWriter {
   Replicator replicator_;
   Layout layout_;
   ColumnBalance balance_;
-  CongestionControl congestion_;
   uint64_t log_bytes_in_flight_ = 0;
   Condition log_append_ended_;
   uint32_t payload_bytes_max_;
