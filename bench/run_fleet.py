@@ -69,8 +69,10 @@ def parse_arguments() -> Namespace:
     step.add_argument("volume")
     step.add_argument("--seed", type=int, required=True, help="from the output of `crash`")
     step.add_argument("--digest", required=True, help="from the output of `crash`")
-    step = add_step("verify", recovery.verify_volume, "read and check all of an aged volume")
-    step.add_argument("volume")
+    step = add_step("verify", recovery.verify_volume, "read and check an aged volume")
+    step.add_argument("volume", help="or VOLUME@SNAPSHOT, which many hosts can read at once")
+    step.add_argument("--part-index", type=int, default=0)
+    step.add_argument("--part-count", type=int, default=1)
 
     step = add_step("link-receive", lambda _, arguments: link.discard_streams(arguments),
                     "accept TCP connections and discard their bytes")

@@ -33,7 +33,7 @@ def _count_trickle_latencies(reports: list[Json]) -> Json:
 
 def _summarize_burst(report: Json) -> Json:
     def summarize_metrics(metrics: Json) -> Json:
-        latency_us = metrics.get("write_flush", {}).get("latency_us") or {}
+        latency_us = metrics.get("write", {}).get("latency_us") or {}
         return {"bytes_per_second": metrics.get("write", {}).get("bytes_per_second", 0),
                 "p99.9_us": latency_us.get("p99.9", 0), "max_us": latency_us.get("max", 0)}
 

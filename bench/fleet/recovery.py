@@ -102,7 +102,10 @@ def recover_volume(client: Client, arguments: Namespace) -> Json:
 
 
 def verify_volume(client: Client, arguments: Namespace) -> Json:
-    size_bytes = client.get_status(arguments.volume)["size_bytes"]
+    size_bytes = client.get_status(arguments.volume.partition("@")[0])["size_bytes"]
+    start, end = (size_bytes // _SAMPLE_BYTES * index // arguments.part_count * _SAMPLE_BYTES
+                  for index in (arguments.part_index, arguments.part_index + 1))
     return _run_bench(client, client.attach_volume(arguments.volume), "--read-percent", 100,
-                      "--pattern", "sequential", "--sizes", "1M", "--alignment", "1M",
-                      "--bytes", size_bytes, "--verify", "--expect-filled")
+                      "--pattern", "sequential", "--sizes", "128K", "--alignment", "128K",
+                      "--depth", 128, "--offset", start, "--region", end - start,
+                      "--bytes", end - start, "--verify", "--expect-filled")

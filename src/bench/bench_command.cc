@@ -75,7 +75,9 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
       ->allow_extra_args(false);
   add_size_option(command, "--alignment", options.alignment, "Of random offsets (default 4K)");
   add_size_option(command, "--region", options.region_size,
-                  "Access only the first SIZE bytes (default: the whole export)");
+                  "Access only SIZE bytes (default: the whole export)");
+  add_size_option(command, "--offset", options.region_offset,
+                  "Where the region starts (default 0)");
   auto* pattern = command.add_option("--pattern", arguments.pattern, "Offsets (default uniform)")
                       ->check(CLI::IsMember({"sequential", "uniform", "zipf"}));
   command.add_option("--zipf-exponent", options.zipf_exponent, "Skew of zipf (default 0.99)")

@@ -23,6 +23,7 @@ struct BenchOptions {
   OffsetPattern pattern = OffsetPattern::Uniform;
   double zipf_exponent = 0.99;
   uint64_t region_size = 0;  // 0 selects the whole export.
+  uint64_t region_offset = 0;
   double read_percent = 0;
   double discard_percent = 0;
   uint32_t flush_interval = 0;  // Writes per flush; 0 sends only the final flush.

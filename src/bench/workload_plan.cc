@@ -33,9 +33,14 @@ Result<void> validate_capabilities(const BenchOptions& options, const nbd::Expor
     return reject_option("--sizes: {} exceeds the export's maximum payload of {} bytes",
                          std::ranges::max(options.sizes), info.payload_bytes_max);
   }
-  if (options.region_size > info.size) {
-    return reject_option("--region={} exceeds the export size of {} bytes", options.region_size,
-                         info.size);
+  if (options.region_offset % options.alignment != 0 || options.region_offset > info.size) {
+    return reject_option(
+        "--offset={} must be a multiple of --alignment={} within the export size of {} bytes",
+        options.region_offset, options.alignment, info.size);
+  }
+  if (options.region_size > info.size - options.region_offset) {
+    return reject_option("--region={} exceeds the export size of {} bytes after --offset",
+                         options.region_size, info.size - options.region_offset);
   }
   return {};
 }
@@ -71,7 +76,8 @@ Result<std::vector<WorkerOptions>> plan_workers(const BenchOptions& options,
                                                 const nbd::ExportInfo& info) {
   FIRN_RETURN_IF_ERROR(validate_capabilities(options, info));
   const uint64_t total_size =
-      options.region_size != 0 ? options.region_size : info.size / kSectorBytes * kSectorBytes;
+      options.region_size != 0 ? options.region_size
+                               : (info.size - options.region_offset) / kSectorBytes * kSectorBytes;
   const uint64_t share_size =
       total_size / options.connection_count / options.alignment * options.alignment;
   const bool is_sequential = options.pattern == OffsetPattern::Sequential;
@@ -98,12 +104,13 @@ Result<std::vector<WorkerOptions>> plan_workers(const BenchOptions& options,
   std::vector<WorkerOptions> workers;
   workers.reserve(options.connection_count);
   for (uint32_t index = 0; index < options.connection_count; ++index) {
-    workers.push_back({.connection_index = index,
-                       .region = {.offset = index * share_size, .size = share_size},
-                       .block_size = block_size,
-                       .tag_base = std::uniform_int_distribution<uint64_t>()(random)});
+    workers.push_back(
+        {.connection_index = index,
+         .region = {.offset = options.region_offset + (index * share_size), .size = share_size},
+         .block_size = block_size,
+         .tag_base = std::uniform_int_distribution<uint64_t>()(random)});
   }
-  workers.back().region.size = total_size - workers.back().region.offset;
+  workers.back().region.size = options.region_offset + total_size - workers.back().region.offset;
   return workers;
 }
 
