@@ -5,6 +5,7 @@ import shlex
 import sys
 from argparse import Namespace
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 
 from targets.arguments import parse_arguments
@@ -36,6 +37,7 @@ def start_systems(stack: ExitStack, arguments: Namespace, setup: Setup,
     log_directory = create_log_directory(arguments, setup.name)
     generator = LoadGenerator(arguments.firn, arguments.duration, arguments.rate,
                               arguments.busy_poll)
+    peer_seconds = arguments.peer_duration or arguments.duration
 
     log_progress(f"{setup.name}: starting Firn")
     cluster = stack.enter_context(run_firn_cluster(
@@ -46,18 +48,18 @@ def start_systems(stack: ExitStack, arguments: Namespace, setup: Setup,
     if "nbdkit" in arguments.peers and any(workload.compares_nbdkit for workload in workloads):
         uri, pid = stack.enter_context(run_nbd_server(
             directory / "nbdkit.sock", ["--threads=1", "null", str(volume_bytes)], log_directory))
-        systems.append(NbdkitSystem(uri, pid, generator))
+        systems.append(NbdkitSystem(uri, pid, replace(generator, duration_seconds=peer_seconds)))
     if has_ceph:
         log_progress(f"{setup.name}: starting Ceph")
         ceph = stack.enter_context(
             run_ceph_cluster(directory / "ceph", volume_bytes, setup.storage, log_directory))
         systems.append(FioSystem("ceph", ceph.build_fio_command(), ceph.osd_pids, volume_bytes,
-                                 arguments.duration))
+                                 peer_seconds))
     if (has_fio_peers and arguments.external_fio_arguments
             and arguments.external_storage == setup.storage.value):
         command = ["fio", "--name=external", *shlex.split(arguments.external_fio_arguments)]
         systems.append(FioSystem(arguments.external_name, command, arguments.external_pids,
-                                 volume_bytes, arguments.duration))
+                                 volume_bytes, peer_seconds))
     for system in systems:
         if isinstance(system, FioSystem):
             log_progress(f"{setup.name}: filling {system.name}")

@@ -94,6 +94,7 @@ def create_parser() -> argparse.ArgumentParser:
     add("--targets", type=parse_names, default="all",
         help="targets, workloads or clusters, such as T1,t2-server-kill,untuned,six-disks")
     add("--peers", type=parse_names, default="nbdkit,ceph", help="or none")
+    add("--peer-duration", type=parse_positive_number, help="replaces --duration for the peers")
     add("--rate", type=parse_positive_number, default=30_000, help="writes/s in the open loop")
     add("--peer-volume-gib", dest="peer_volume_bytes", metavar="GIB", type=parse_gibibytes,
         default="4", help="replaces --volume-gib for each system on six disks")
