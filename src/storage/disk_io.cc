@@ -94,13 +94,13 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
     column.append_end.notify_all();
   };
 
+  const IoClass io_class =
+      request.kind == ExtentKind::Cold ? IoClass::Cleaning : IoClass::Foreground;
   // One durable write replaces a write and a sync, unless a group sync is due or has others to
   // cover.
   const bool durable = journal_.is_durable(journal_.get_last_sequence()) &&
                        pending_append_count_ <= kDurableWriteCountMax &&
-                       blocks.size() <= scheduler_.get_piece_bytes();
-  const IoClass io_class =
-      request.kind == ExtentKind::Cold ? IoClass::Cleaning : IoClass::Foreground;
+                       blocks.size() <= scheduler_.get_piece_bytes(io_class);
   Result<void> result =
       co_await write_blocks(extent, range.begin, std::move(blocks), io_class, durable);
   // The sync must also cover all earlier appends of the extent.

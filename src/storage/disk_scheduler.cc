@@ -40,8 +40,9 @@ Task<Result<void>> DiskScheduler::write_durably(IoSource source, uint64_t offset
   return transfer_piece(&DiskFile::write_durably, source, offset, std::move(bytes));
 }
 
-uint64_t DiskScheduler::get_piece_bytes() const {
-  return is_shared() ? window_bytes_ / 2 : kUnlimitedBytes;
+uint64_t DiskScheduler::get_piece_bytes(IoClass io_class) const {
+  const bool splits = io_class == IoClass::Foreground ? is_shared() : has_short_window();
+  return splits ? window_bytes_ / 2 : kUnlimitedBytes;
 }
 
 DiskScheduler::FlowKey DiskScheduler::get_flow_key(IoSource source) {
@@ -62,10 +63,14 @@ bool DiskScheduler::is_shared() const {
   return last_use_time_ < shared_until_;
 }
 
+bool DiskScheduler::has_short_window() const {
+  return is_shared() || last_use_time_ < light_load_until_;
+}
+
 Task<Result<void>> DiskScheduler::transfer_pieces(Transfer transfer, IoSource source,
                                                   uint64_t offset, Buffer bytes) {
   record_user(source);
-  const uint64_t piece_bytes = get_piece_bytes();
+  const uint64_t piece_bytes = get_piece_bytes(source.io_class);
   if (bytes.size() <= piece_bytes) {
     return transfer_piece(transfer, source, offset, std::move(bytes));
   }
@@ -88,7 +93,7 @@ Task<Result<void>> DiskScheduler::transfer_piece(Transfer transfer, IoSource sou
 }
 
 void DiskScheduler::start_queued_operations() {
-  const uint64_t window_bytes = window_bytes_ * (is_shared() ? 1 : kExclusiveWindowFactor);
+  const uint64_t window_bytes = window_bytes_ * (has_short_window() ? 1 : kExclusiveWindowFactor);
   while (!queue_.empty() &&
          (dequeued_cost_ == 0 || dequeued_cost_ + queue_.begin()->cost <= window_bytes)) {
     Operation& operation = *queue_.begin();
@@ -113,7 +118,11 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
       scheduler.bypassing_cost_ + cost <= scheduler.window_bytes_) {
     scheduler.bypassing_cost_ += cost;
     window_cost = &scheduler.bypassing_cost_;
+    scheduler.light_load_until_ = scheduler.last_use_time_ + kSharingInterval;
     return;
+  }
+  if (is_foreground) {
+    scheduler.light_load_until_ = TimePoint::min();
   }
   flow.finish_tag = start_tag + cost * (is_foreground ? 1 : kBackgroundCostFactor);
   scheduler.queue_.insert(*this);

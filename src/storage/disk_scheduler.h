@@ -34,7 +34,7 @@ class DiskScheduler {
   // See DiskFile::write_durably. `bytes` is never split: use write() above get_piece_bytes().
   Task<Result<void>> write_durably(IoSource source, uint64_t offset, Buffer bytes);
   // Larger operations are split.
-  uint64_t get_piece_bytes() const;
+  uint64_t get_piece_bytes(IoClass io_class) const;
 
  private:
   using Transfer = Task<Result<void>> (DiskFile::*)(uint64_t, Buffer);
@@ -67,6 +67,7 @@ class DiskScheduler {
   static FlowKey get_flow_key(IoSource source);
   void record_user(IoSource source);
   bool is_shared() const;
+  bool has_short_window() const;
   void start_queued_operations();
   Task<Result<void>> transfer_pieces(Transfer transfer, IoSource source, uint64_t offset,
                                      Buffer bytes);
@@ -86,6 +87,9 @@ class DiskScheduler {
   VolumeId last_user_ = 0;  // 0 stands for repair.
   TimePoint last_use_time_ = TimePoint::min();
   TimePoint shared_until_ = TimePoint::min();
+  // Set while the last foreground operation passed the queue: its volume's own cleaning must not
+  // delay the next.
+  TimePoint light_load_until_ = TimePoint::min();
 };
 
 }  // namespace firn::storage

@@ -104,6 +104,14 @@ TEST_F(DiskSchedulerTest, QuietVolumeWaitsForAtMostOneWindow) {
   EXPECT_GT(busy.bytes, 1'900'000'000);
 }
 
+TEST_F(DiskSchedulerTest, QuietVolumeWaitsForAtMostOneWindowOfItsOwnCleaning) {
+  const LoadResult& cleaning = start_load({1, IoClass::Cleaning}, kMiB, 16);
+  const LoadResult& quiet = start_load({1}, 16 * kKiB, 1, 5ms);
+  measure_loads();
+  EXPECT_LE(quiet.latency_max, kAccessTime + Duration((kWindowBytes + 16 * kKiB) / 2));
+  EXPECT_GT(cleaning.bytes, 1'900'000'000);
+}
+
 TEST_F(DiskSchedulerTest, QuietVolumeWaitsForWholeBacklogWithoutWindow) {
   scheduler_.emplace(process_, file_, 0);
   start_load({1}, kMiB, 16);
