@@ -77,6 +77,10 @@ Block trailers, padding and unfilled slots leave about 1.2 of 1.25. A log in wri
 and cold data, whose first copy cost 0.48 in the model. So no cleaner reaches 2.0 on this workload. The model reaches 1.9
 at 1.5x space, and 1.45 at the default 2x.
 
+With checkpoints that store deltas, three successive overwrites of the real volume gave 2.37, 2.40 and 2.44
+(`agent.space_slack_bytes=0`). Stored bytes were 1.27 to 1.35 times the live data when those runs ended, so a part
+of the difference from 2.64 is more space.
+
 ## Choices
 
 - **`auto` and `cost-benefit` are the defaults.** Compaction needs an open extent in every column, which
