@@ -1,9 +1,11 @@
 #!/bin/bash
-# Builds build/release/firn_VERSION_ARCHITECTURE.deb.
+# Builds build/release/firn_VERSION-BUILDTIME_ARCHITECTURE.deb.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 scripts/install-dependencies.sh
 scripts/build.sh firn
 cd build/release
-cpack
+rm -f firn_*.deb
+# Each build gets a higher revision, so that apt installs it over the previous one.
+cpack -D "CPACK_DEBIAN_PACKAGE_RELEASE=$(date --utc +%Y%m%d%H%M%S)"

@@ -14,6 +14,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: etcd does not answer. Attached volumes run on, but nothing can be attached or repaired.
+      - alert: FirnMetadataMemberDown
+        expr: max(firn_problems{code="metadata_member_down"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: An etcd member does not answer. `firn status` names it.
       - alert: FirnError
         expr: max by (code) (firn_problems{severity="error"}) > 0
         for: 1m

@@ -11,4 +11,9 @@ inline bool is_loopback_address(std::string_view address) {
          address.starts_with("[::1]");
 }
 
+// `url` is SCHEME://HOST:PORT.
+inline bool is_loopback_url(std::string_view url) {
+  return is_loopback_address(url.substr(url.find("://") + 3));
+}
+
 }  // namespace firn

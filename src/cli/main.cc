@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -17,6 +18,26 @@ namespace {
 std::string get_selected_command(const CLI::App& app) {
   const auto subcommands = app.get_subcommands();
   return app.get_name() + (subcommands.empty() ? "" : " " + get_selected_command(*subcommands[0]));
+}
+
+// Returns the cause of a parse error. If a subcommand may be missing, it lists the possible ones.
+std::string explain_usage_error(const CLI::App& app, const CLI::ParseError& error) {
+  const CLI::App* selected = &app;
+  while (!selected->get_subcommands().empty()) {
+    selected = selected->get_subcommands().front();
+  }
+  std::vector<std::string> names;
+  for (const CLI::App* command : selected->get_subcommands({})) {
+    names.push_back(command->get_name());
+  }
+  const std::vector<std::string> unexpected = app.remaining(/*recurse=*/true);
+  const std::string cause =
+      unexpected.empty() ? error.what() : fmt::format("unexpected argument '{}'", unexpected[0]);
+  const bool lacks_subcommand = unexpected.empty() ? selected->get_require_subcommand_min() != 0
+                                                   : !unexpected[0].starts_with('-');
+  return names.empty() || !lacks_subcommand
+             ? cause
+             : fmt::format("{}; expected one of {}", cause, fmt::join(names, ", "));
 }
 
 int run_firn(std::span<char*> arguments) {
@@ -53,9 +74,7 @@ int run_firn(std::span<char*> arguments) {
   } catch (const CLI::ParseError& error) {
     // Parsing may have ended before it stored the flag.
     context.json_output = std::ranges::count(arguments, std::string_view("--json")) != 0;
-    const std::vector<std::string> unexpected = app.remaining(/*recurse=*/true);
-    const std::string cause =
-        unexpected.empty() ? error.what() : fmt::format("unexpected argument '{}'", unexpected[0]);
+    const std::string cause = explain_usage_error(app, error);
     report_error(context, {ErrorCode::InvalidArgument,
                            fmt::format("{}; see `{} --help`", cause, get_selected_command(app))});
     return 2;

@@ -44,8 +44,8 @@ constexpr ProblemType kColumnDegraded{
     "on a usable disk in a third failure domain once the disk has failed or is lost"};
 constexpr ProblemType kDiskMissing{
     Health::Degraded, "disk_missing",
-    "disks do not respond; start their servers, or run `firn disk declare-lost ID --yes` for each "
-    "that is gone for good"};
+    "disks do not respond; check their servers with `firn server list`, or run `firn disk replace "
+    "DISK` for those that are gone for good"};
 constexpr ProblemType kDiskFull{
     Health::Degraded, "disk_full",
     "disks are full and take no new data; discard data, delete volumes or add disks"};
@@ -170,8 +170,8 @@ class HealthEvaluator {
       evaluate_attachment(*volume.status, record.name);
     } else if (record.attachment) {
       const std::string message = fmt::format(
-          "agent {} does not serve its attachments ({}); start it, or run `firn volume attach "
-          "NAME --force` on another agent",
+          "agent {0} does not serve its attachments ({1}); start it, or if its host is gone, run "
+          "`firn agent evacuate {0}`",
           record.attachment->agent_name, volume.status_error);
       add_problem({Health::Error, "agent_unreachable", message}, {}, {record.name});
     }
@@ -227,7 +227,7 @@ class HealthEvaluator {
       const bool is_blocked =
           reason == "lease_expired" || reason == "cluster_full" || reason == "buffer_full";
       const std::string message =
-          fmt::format("writes wait: {}; docs/repair.md explains each reason", reason);
+          fmt::format("writes wait: {}; repair.md in the manual explains each reason", reason);
       add_problem({is_blocked ? Health::Error : Health::Degraded, "backpressure", message}, {},
                   {volume_name});
     }

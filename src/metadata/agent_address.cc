@@ -10,8 +10,8 @@ Task<Result<std::string>> find_agent_address(MetadataStore& metadata, std::strin
   FIRN_CO_RETURN_IF_ERROR(agent);
   if (!*agent || (*agent)->shard_addresses.empty()) {
     co_return make_error(ErrorCode::NotFound,
-                         "no agent named '{}' is registered; start `firn agent`, or select an "
-                         "agent with --agent",
+                         "no agent named '{}' is registered; start `firn agent`, or pass --agent "
+                         "with one that `firn agent list` shows",
                          agent_name);
   }
   const std::vector<std::string>& addresses = (*agent)->shard_addresses;

@@ -27,6 +27,7 @@ tests:
       - {series: firn_degraded_columns, values: 3x70}
       - {series: 'firn_problems{code="column_lost", severity="error"}', values: 1x70}
       - {series: 'firn_problems{code="attachment_lost", severity="degraded"}', values: 1x70}
+      - {series: 'firn_problems{code="metadata_member_down", severity="degraded"}', values: 1x70}
       - {series: 'firn_disk_up{disk="a"}', values: 0x70}
       - {series: 'firn_disk_used_bytes{disk="a"}', values: 95x70}
       - {series: 'firn_disk_capacity_bytes{disk="a"}', values: 100x70}
@@ -37,4 +38,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]

@@ -17,6 +17,7 @@ void add_admin_commands(CLI::App& app, CommandContext& context) {
   add_inspection_commands(app, context);
   add_disk_commands(app, context);
   add_server_commands(app, context);
+  add_inventory_commands(app, context);
   add_metadata_commands(app, context);
 }
 

@@ -22,6 +22,8 @@ void add_inspection_commands(CLI::App& app, CommandContext& context);
 void add_disk_commands(CLI::App& app, CommandContext& context);
 // Adds subcommands to the existing `firn server`.
 void add_server_commands(CLI::App& app, CommandContext& context);
+// Adds subcommands to the existing `firn server` and `firn agent`.
+void add_inventory_commands(CLI::App& app, CommandContext& context);
 void add_metadata_commands(CLI::App& app, CommandContext& context);
 
 void add_admin_commands(CLI::App& app, CommandContext& context);

@@ -3,6 +3,7 @@
 
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/operations/daemon_query.h"
 #include "cli/operations/snapshots.h"
 #include "volume/snapshot_reader.h"
 
@@ -60,11 +61,11 @@ std::string format_json_with_ranges(const Json& summary, const std::vector<Chang
 Task<Result<CommandOutput>> run_diff(ClusterClient& client, const DiffArguments& arguments) {
   const Result<SnapshotName> name = parse_snapshot_name(arguments.name);
   FIRN_CO_RETURN_IF_ERROR(name);
-  const std::string agent_name =
-      arguments.agent_name.empty() ? get_local_agent_name(client.config) : arguments.agent_name;
+  const auto agent_name = co_await select_agent(client, arguments.agent_name);
+  FIRN_CO_RETURN_IF_ERROR(agent_name);
   const ListChangedRangesRequest request{name->volume_name, name->snapshot_name,
                                          name->remove_volume_prefix(arguments.base_name)};
-  const Result<Changes> changes = co_await list_changes(client, agent_name, request);
+  const Result<Changes> changes = co_await list_changes(client, *agent_name, request);
   FIRN_CO_RETURN_IF_ERROR(changes);
   uint64_t data_bytes = 0;
   uint64_t zeroed_bytes = 0;
@@ -102,7 +103,8 @@ void add_diff_command(CLI::App& snapshot_group, CommandContext& context) {
       *snapshot_group.add_subcommand("diff", "List the ranges that changed between two snapshots");
   command.add_option("SNAPSHOT", arguments->name, "VOLUME@NAME")->required();
   command.add_option("--since", arguments->base_name, "Name of the other snapshot")->required();
-  command.add_option("--agent", arguments->agent_name, "Default: the agent of this host");
+  command.add_option("--agent", arguments->agent_name,
+                     "Default: the agent of this host, or else any");
   set_cluster_action(command, context, arguments, run_diff);
 }
 

@@ -45,10 +45,19 @@ CommandTask run_list(ClusterClient& client, const DiskArguments& /*arguments*/) 
 }
 
 CommandTask run_declare_lost(ClusterClient& client, const DiskArguments& arguments) {
-  const auto disk_id = parse_id(arguments.disk);
+  Result<DiskId> disk_id = parse_id(arguments.disk);
   if (!disk_id) {
-    co_return make_error(ErrorCode::InvalidArgument, "{}; `firn disk list` shows the ids",
-                         disk_id.error().message);
+    const auto cluster = co_await query_cluster(client);
+    FIRN_CO_RETURN_IF_ERROR(cluster);
+    const auto selected = select_disk(*cluster, arguments.disk);
+    FIRN_CO_RETURN_IF_ERROR(selected);
+    if ((*selected)->status && (*selected)->status->failure.empty()) {
+      co_return make_error(
+          ErrorCode::Conflict,
+          "disk {} works; `firn disk replace` keeps three copies, or name it by its id {}",
+          arguments.disk, format_id((*selected)->record.id));
+    }
+    disk_id = (*selected)->record.id;
   }
   const std::string id_text = format_id(*disk_id);
   const auto disk = co_await find_record<DiskRecord>(*client.metadata, id_text);
@@ -132,7 +141,10 @@ Task<Result<DiskRecord>> add_disk(ClusterClient& client, std::string server_name
   FIRN_CO_RETURN_IF_ERROR(address);
   const auto reply = co_await client.rpc->call(*address, request);
   if (!reply) {
-    co_return make_error(reply.error().code, "server '{}': {}", server_name, reply.error().message);
+    const bool is_denied = reply.error().message.ends_with(std::generic_category().message(EACCES));
+    co_return make_error(
+        reply.error().code, "server '{}': {}{}", server_name, reply.error().message,
+        is_denied ? "; name the GPT partition firn-*, or make the server's user its owner" : "");
   }
   const auto attempt = [&] { return find_registered_disk(client, reply->disk_id); };
   co_return co_await retry_for(*client.runtime, kRegistrationTimeout, attempt);
@@ -202,25 +214,34 @@ std::set<ColumnId> list_cluster_columns(const ClusterHealth& cluster,
   return column_ids;
 }
 
+// Returns the disks of DISK... and --server, each once.
+Result<std::vector<const DiskReport*>> select_disks(const ClusterHealth& cluster,
+                                                    const DiskArguments& arguments) {
+  auto disks = select_server_disks(cluster, arguments.server_names);
+  FIRN_RETURN_IF_ERROR(disks);
+  for (const std::string& text : arguments.disks) {
+    const auto disk = select_disk(cluster, text);
+    FIRN_RETURN_IF_ERROR(disk);
+    if (std::ranges::count(*disks, *disk) == 0) {
+      disks->push_back(*disk);
+    }
+  }
+  if (disks->empty()) {
+    return make_error(ErrorCode::InvalidArgument, "name at least one disk, or pass --server");
+  }
+  return disks;
+}
+
 CommandTask run_drain(ClusterClient& client, const DiskArguments& arguments) {
   const auto cluster = co_await query_cluster(client);
   FIRN_CO_RETURN_IF_ERROR(cluster);
-  auto disks = select_server_disks(*cluster, arguments.server_names);
+  const auto disks = select_disks(*cluster, arguments);
   FIRN_CO_RETURN_IF_ERROR(disks);
-  for (const std::string& text : arguments.disks) {
-    const auto disk = select_disk(*cluster, text);
-    FIRN_CO_RETURN_IF_ERROR(disk);
-    disks->push_back(*disk);
-  }
   std::set<DiskId> disk_ids;
   std::vector<std::string> names;
   for (const DiskReport* disk : *disks) {
-    if (disk_ids.insert(disk->record.id).second) {
-      names.push_back(disk->record.name);
-    }
-  }
-  if (disk_ids.empty()) {
-    co_return make_error(ErrorCode::InvalidArgument, "name at least one disk, or pass --server");
+    disk_ids.insert(disk->record.id);
+    names.push_back(disk->record.name);
   }
   if (!arguments.cancel) {
     FIRN_CO_RETURN_IF_ERROR(check_drain(*cluster, disk_ids));
@@ -248,43 +269,89 @@ CommandTask run_drain(ClusterClient& client, const DiskArguments& arguments) {
   co_return output;
 }
 
+struct RetiredDisk {
+  DiskRecord record;
+  bool works = false;
+};
+
+std::string describe_retirement(const std::vector<RetiredDisk>& disks) {
+  std::string text;
+  for (const auto& [disk, works] : disks) {
+    text += fmt::format("This {} disk {} ({}).\n",
+                        works ? "moves all replicas off" : "gives up the replicas on the unusable",
+                        disk.name, format_id(disk.id));
+  }
+  return text + "A retired disk can never be used again without being wiped.";
+}
+
 // A working disk keeps its copies until they are replaced. Any other is given up first.
+Task<Result<size_t>> retire_disks(ClusterClient& client, const ClusterHealth& cluster,
+                                  std::vector<RetiredDisk> disks) {
+  std::set<DiskId> disk_ids;
+  for (const RetiredDisk& disk : disks) {
+    disk_ids.insert(disk.record.id);
+  }
+  FIRN_CO_RETURN_IF_ERROR(check_drain(cluster, disk_ids));
+  for (const RetiredDisk& disk : disks) {
+    Task<Result<DiskRecord>> start = disk.works
+                                         ? set_disk_draining(*client.metadata, disk.record.id, true)
+                                         : declare_disk_lost(*client.metadata, disk.record.id);
+    FIRN_CO_RETURN_IF_ERROR(co_await start);
+  }
+  const std::set<ColumnId> column_ids = list_cluster_columns(cluster, disk_ids);
+  FIRN_CO_RETURN_IF_ERROR(co_await wait_until_unused(client, disk_ids, column_ids));
+  for (const RetiredDisk& disk : disks) {
+    if (disk.works) {
+      FIRN_CO_RETURN_IF_ERROR(co_await declare_disk_lost(*client.metadata, disk.record.id));
+    }
+  }
+  co_return column_ids.size();
+}
+
 CommandTask run_replace(ClusterClient& client, const DiskArguments& arguments) {
   auto cluster = co_await query_cluster(client);
   FIRN_CO_RETURN_IF_ERROR(cluster);
-  const auto selected = select_disk(*cluster, arguments.disk);
+  const auto selected = select_disks(*cluster, arguments);
   FIRN_CO_RETURN_IF_ERROR(selected);
-  const DiskRecord disk = (*selected)->record;
-  const bool works = (*selected)->status && (*selected)->status->failure.empty();
-  FIRN_CO_RETURN_IF_ERROR(confirm_action(
-      fmt::format("This {} disk {} ({}), which can then never be used again without being wiped.",
-                  works ? "moves all replicas off" : "gives up the replicas on the unusable",
-                  disk.name, format_id(disk.id)),
-      arguments.assume_yes));
-  Json document = {{"id", format_id(disk.id)}, {"name", disk.name}, {"state", "lost"}};
+  if (selected->size() > 1 && !arguments.path.empty()) {
+    co_return make_error(ErrorCode::InvalidArgument, "--with replaces one disk, but {} are named",
+                         selected->size());
+  }
+  std::vector<RetiredDisk> disks;
+  Json document = {{"state", "lost"}};
+  for (const DiskReport* disk : *selected) {
+    disks.push_back({disk->record, disk->status && disk->status->failure.empty()});
+    document["disks"].push_back({{"id", format_id(disk->record.id)}, {"name", disk->record.name}});
+  }
+  if (disks.size() == 1) {
+    document.update(Json(document["disks"][0]));
+  }
+  FIRN_CO_RETURN_IF_ERROR(confirm_action(describe_retirement(disks), arguments.assume_yes));
+  const DiskRecord& first = disks.front().record;
   if (!arguments.path.empty()) {
-    const auto added = co_await add_disk(client, disk.server_name, arguments);
+    const auto added = co_await add_disk(client, first.server_name, arguments);
     FIRN_CO_RETURN_IF_ERROR(added);
-    if (added->id == disk.id) {
+    if (added->id == first.id) {
       co_return make_error(ErrorCode::Conflict, "{} holds disk {} itself, which works again",
-                           arguments.path, disk.name);
+                           arguments.path, first.name);
     }
     document["new_id"] = format_id(added->id);
     cluster = co_await query_cluster(client);
     FIRN_CO_RETURN_IF_ERROR(cluster);
   }
-  const std::set<DiskId> disk_ids{disk.id};
-  FIRN_CO_RETURN_IF_ERROR(check_drain(*cluster, disk_ids));
-  Task<Result<DiskRecord>> start = works ? set_disk_draining(*client.metadata, disk.id, true)
-                                         : declare_disk_lost(*client.metadata, disk.id);
-  FIRN_CO_RETURN_IF_ERROR(co_await start);
-  const std::set<ColumnId> column_ids = list_cluster_columns(*cluster, disk_ids);
-  FIRN_CO_RETURN_IF_ERROR(co_await wait_until_unused(client, disk_ids, column_ids));
-  FIRN_CO_RETURN_IF_ERROR(co_await declare_disk_lost(*client.metadata, disk.id));
+  const Result<size_t> column_count = co_await retire_disks(client, *cluster, disks);
+  FIRN_CO_RETURN_IF_ERROR(column_count);
   co_return CommandOutput{
-      document,
-      fmt::format("Disk {} ({}) is retired, and its {} columns have three copies elsewhere.\n",
-                  disk.name, format_id(disk.id), column_ids.size())};
+      document, fmt::format("Retired {}; {} columns have three copies elsewhere.\n"
+                            "Remove each path that is no longer used from server.disks.\n",
+                            disks.size() == 1 ? first.name : fmt::format("{} disks", disks.size()),
+                            *column_count)};
+}
+
+void add_selection_options(CLI::App& command, DiskArguments& arguments) {
+  command.add_option("DISK", arguments.disks, "Ids, or names such as server3/disk1");
+  command.add_option("--server", arguments.server_names, "All disks of this server")
+      ->allow_extra_args(false);
 }
 
 void add_new_disk_options(CLI::App& command, DiskArguments& arguments) {
@@ -303,22 +370,20 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
                      run_list);
 
   CLI::App& add = *disk.add_subcommand("add", "Give a running server a further disk");
-  add.add_option("SERVER", arguments->server_name)->required();
+  add.add_option("SERVER", arguments->server_name, "From `firn server list`")->required();
   add.add_option("PATH", arguments->path, "An empty device or file on that server")->required();
   add_new_disk_options(add, *arguments);
   set_cluster_action(add, context, arguments, run_add);
 
   CLI::App& drain = *disk.add_subcommand("drain", "Move all replicas off disks");
-  drain.add_option("DISK", arguments->disks, "Ids or names");
-  drain.add_option("--server", arguments->server_names, "All disks of this server")
-      ->allow_extra_args(false);
+  add_selection_options(drain, *arguments);
   drain.add_flag("--cancel", arguments->cancel, "Stop draining, and use the disks again")
       ->excludes(drain.add_flag("--wait", arguments->wait, "Return when the disks are empty"));
   set_cluster_action(drain, context, arguments, run_drain);
 
   CLI::App& replace =
-      *disk.add_subcommand("replace", "Copy a disk's replicas elsewhere and retire it");
-  replace.add_option("DISK", arguments->disk, "Id or name")->required();
+      *disk.add_subcommand("replace", "Copy the replicas of disks elsewhere and retire them");
+  add_selection_options(replace, *arguments);
   replace.add_option("--with", arguments->path, "First add this device to the same server")
       ->type_name("PATH");
   add_new_disk_options(replace, *arguments);
@@ -326,7 +391,8 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
   set_cluster_action(replace, context, arguments, run_replace);
 
   CLI::App& declare = *disk.add_subcommand("declare-lost", "Replace a disk's replicas, for good");
-  declare.add_option("ID", arguments->disk, "From `firn disk list`")->required();
+  declare.add_option("DISK", arguments->disk, "An id, or the name of a disk that does not work")
+      ->required();
   declare.add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
   declare.add_flag("--allow-data-loss", arguments->allow_data_loss,
                    "Proceed even if the disk holds the last replica of a column");

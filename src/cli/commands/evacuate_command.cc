@@ -69,18 +69,6 @@ Task<Result<std::vector<std::string>>> select_destinations(ClusterClient& client
   co_return responding;
 }
 
-// A lost attachment counts.
-bool is_owned_by(const VolumeRecord& volume, const std::string& agent_name) {
-  return volume.attachment && volume.attachment->agent_name == agent_name;
-}
-
-bool is_used_by(const VolumeRecord& volume, const std::string& agent_name) {
-  return is_owned_by(volume, agent_name) ||
-         (volume.incoming && volume.incoming->agent_name == agent_name) ||
-         std::ranges::count(volume.snapshot_attachments, agent_name,
-                            &SnapshotAttachmentRecord::agent_name) != 0;
-}
-
 // Ends the agent's read-only attachments and a migration to it, none of which holds writes. Returns
 // the current record, in which that migration may have completed instead.
 Task<Result<VolumeRecord>> end_other_attachments(MetadataStore& metadata, VolumeRecord volume,
@@ -144,7 +132,7 @@ Task<Result<CommandOutput>> run_evacuate(ClusterClient& client,
   FIRN_CO_RETURN_IF_ERROR(agent);
   if (!*agent) {
     co_return make_error(ErrorCode::NotFound,
-                         "no agent named '{}' is registered; `firn volume list` shows the agents",
+                         "no agent named '{}' is registered; `firn agent list` shows the agents",
                          arguments.agent_name);
   }
   auto volumes = co_await list_records<VolumeRecord>(*client.metadata);

@@ -7,11 +7,10 @@
 #include "base/version.h"
 #include "cli/commands/admin_commands.h"
 #include "cli/operations/cluster_summary.h"
-#include "cli/operations/daemon_list.h"
+#include "cli/operations/daemon_query.h"
 #include "cli/operations/disk_selection.h"
 #include "cli/operations/reports.h"
 #include "controller/scrub_request.h"
-#include "rpc/version_message.h"
 
 namespace firn {
 namespace {
@@ -135,23 +134,10 @@ CommandTask run_scrub(ClusterClient& client, const InspectionArguments& argument
   co_return describe_scrub(outcome, *selection, *before, *after);
 }
 
-struct Daemon : RegisteredDaemon {
-  std::optional<std::string> version;
-};
-
-Task<> query_version(ClusterClient& client, Daemon& daemon) {
-  const GetVersionRequest request;
-  const auto reply = co_await run_with_timeout(*client.runtime, kProbeTimeout,
-                                               client.rpc->call(daemon.address, request));
-  if (reply) {
-    daemon.version = reply->version;
-  }
-}
-
-CommandOutput describe_versions(const std::vector<Daemon>& daemons) {
+CommandOutput describe_versions(const std::vector<QueriedDaemon>& daemons) {
   Json list = Json::array();
   std::map<std::pair<std::string, std::string>, std::vector<std::string>> groups;
-  for (const Daemon& daemon : daemons) {
+  for (const QueriedDaemon& daemon : daemons) {
     list.push_back({{"role", daemon.role},
                     {"name", daemon.name},
                     {"version", daemon.version ? Json(*daemon.version) : Json()}});
@@ -169,18 +155,9 @@ CommandOutput describe_versions(const std::vector<Daemon>& daemons) {
 }
 
 CommandTask run_versions(ClusterClient& client, const InspectionArguments& /*arguments*/) {
-  const auto registered = co_await list_daemons(*client.metadata);
-  FIRN_CO_RETURN_IF_ERROR(registered);
-  std::vector<Daemon> daemons;
-  for (const RegisteredDaemon& daemon : *registered) {
-    daemons.emplace_back(daemon);
-  }
-  TaskScope queries;
-  for (Daemon& daemon : daemons) {
-    queries.spawn(query_version(client, daemon));
-  }
-  co_await queries.join();
-  co_return describe_versions(daemons);
+  const auto daemons = co_await query_daemons(client);
+  FIRN_CO_RETURN_IF_ERROR(daemons);
+  co_return describe_versions(*daemons);
 }
 
 }  // namespace

@@ -138,7 +138,10 @@ CommandTask run_retire(ClusterClient& client, const KeyArguments& arguments) {
                     fmt::join(std::span(ids).first(ids.size() - 1), ", "), ids.back()),
         arguments.assume_yes));
   }
-  co_return store_keys(client.config, {keys->back()}, "Copy the file to every host.");
+  co_return store_keys(
+      client.config, {keys->back()},
+      keys->size() > 1 ? "Copy the file to every host."
+                       : "There is no older key. A rotation starts with `firn cluster key add`.");
 }
 
 }  // namespace

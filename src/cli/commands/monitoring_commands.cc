@@ -8,6 +8,7 @@
 #include "cli/commands/config_flags.h"
 #include "cli/daemon/exporter.h"
 #include "cli/monitoring/activity.h"
+#include "cli/operations/diagnosis.h"
 
 namespace firn {
 namespace {
@@ -54,8 +55,8 @@ Task<Result<CommandOutput>> run_top(ClusterClient& client, const TopArguments& a
   std::optional<ClusterHealth> earlier;
   for (TimePoint earlier_time;; co_await runtime.sleep_until(earlier_time + *interval)) {
     const TimePoint start_time = runtime.get_time();
-    Result<ClusterHealth> cluster =
-        co_await get_cluster_health(runtime, *client.metadata, *client.rpc);
+    Result<ClusterHealth> cluster = co_await diagnose_cluster(
+        *client.runtime, client.config.etcd, *client.metadata, *client.rpc, kProbeTimeout);
     FIRN_CO_RETURN_IF_ERROR(cluster);
     if (earlier) {
       const Json activity =

@@ -10,6 +10,7 @@
 #include "cli/commands/config_flags.h"
 #include "cli/config/cluster_key.h"
 #include "cli/config/etcd_setup.h"
+#include "cli/config/host_check.h"
 
 namespace firn {
 namespace {
@@ -23,8 +24,7 @@ std::string complete_endpoint(const std::string& text) {
 }
 
 bool is_unprotected(std::string_view endpoint) {
-  return !endpoint.starts_with("https://") &&
-         !is_loopback_address(endpoint.substr(endpoint.find("://") + 3));
+  return !endpoint.starts_with("https://") && !is_loopback_url(endpoint);
 }
 
 Result<CommandOutput> run_init(const Path& config_path, const ConfigFlags& flags,
@@ -89,7 +89,13 @@ Result<CommandOutput> run_check_config(const Path& config_path) {
   for (const StorageDiskOptions& disk : config->storage.disks) {
     document["disks"].push_back(disk.name + "=" + disk.path);
   }
-  return CommandOutput{document, format_fields(document)};
+  CommandOutput output{document, format_fields(document)};
+  const std::vector<std::string> warnings = check_host(*config);
+  output.json["warnings"] = warnings;
+  for (const std::string& warning : warnings) {
+    output.text += fmt::format("Warning: {}\n", warning);
+  }
+  return output;
 }
 
 }  // namespace

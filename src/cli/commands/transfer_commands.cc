@@ -3,6 +3,7 @@
 
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/operations/daemon_query.h"
 #include "cli/operations/snapshots.h"
 #include "cli/support/image_input.h"
 #include "cli/support/image_output.h"
@@ -35,11 +36,10 @@ struct TransferArguments {
 
 using CommandTask = Task<Result<CommandOutput>>;
 
-TransferEnvironment make_environment(ClusterClient& client, const TransferArguments& arguments,
+TransferEnvironment make_environment(ClusterClient& client, const std::string& agent_name,
                                      ProgressBar& progress_bar) {
   catch_interruptions();
-  return {*client.runtime, *client.metadata, *client.rpc,
-          arguments.agent_name.empty() ? get_local_agent_name(client.config) : arguments.agent_name,
+  return {*client.runtime, *client.metadata, *client.rpc, agent_name,
           [&progress_bar](const TransferProgress& progress) {
             progress_bar.update(progress.offset, progress.data_bytes);
             return check_not_interrupted();
@@ -129,6 +129,13 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
                image.volume_name, image.snapshot_name);
     co_return describe_transfer(arguments, image, {}, 0);
   }
+  if (!*existing && image.base_snapshot_id != 0) {
+    co_return make_error(ErrorCode::NotFound,
+                         "volume '{}' does not exist, and '{}' holds only the changes since "
+                         "'{}@{}'; apply the full backup first",
+                         arguments.name, arguments.path, image.volume_name,
+                         image.base_snapshot_name);
+  }
   if (*existing) {
     FIRN_CO_RETURN_IF_ERROR(check_importable(**existing, options));
   }
@@ -146,8 +153,10 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   const ChunkSource source = [&] {
     return reader ? reader->read_chunk() : input.read_raw_chunk(image.size_bytes);
   };
+  const auto agent_name = co_await select_agent(client, arguments.agent_name);
+  FIRN_CO_RETURN_IF_ERROR(agent_name);
   ProgressBar progress_bar("import", image.size_bytes);
-  const TransferEnvironment environment = make_environment(client, arguments, progress_bar);
+  const TransferEnvironment environment = make_environment(client, *agent_name, progress_bar);
   const auto progress = co_await import_volume(environment, options, source);
   FIRN_CO_RETURN_IF_ERROR(progress);
   progress_bar.update(progress->offset, progress->data_bytes);
@@ -242,6 +251,8 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
   const Result<ImageDescription> image = co_await describe_export(client, arguments);
   FIRN_CO_RETURN_IF_ERROR(image);
   FIRN_CO_RETURN_IF_ERROR(check_export_arguments(arguments));
+  const auto agent_name = co_await select_agent(client, arguments.agent_name);
+  FIRN_CO_RETURN_IF_ERROR(agent_name);
   const bool is_stream = arguments.format == "stream" || arguments.base_snapshot_name;
   ImageOutput output(arguments.path);
   FIRN_CO_RETURN_IF_ERROR(output.open(is_stream ? 0 : image->size_bytes));
@@ -257,7 +268,7 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
     return output.write(chunk.data.get_span());
   };
   ProgressBar progress_bar("export", image->size_bytes);
-  const TransferEnvironment environment = make_environment(client, arguments, progress_bar);
+  const TransferEnvironment environment = make_environment(client, *agent_name, progress_bar);
   const auto progress = co_await export_volume(environment, *image, sink);
   FIRN_CO_RETURN_IF_ERROR(progress);
   FIRN_CO_RETURN_IF_ERROR(output.commit());
@@ -277,7 +288,8 @@ void add_transfer_commands(CLI::App& volume_group, CommandContext& context) {
   arguments->context = &context;
   const auto add_command = [&](const char* name, const char* description, auto action) {
     CLI::App* command = volume_group.add_subcommand(name, description);
-    command->add_option("--agent", arguments->agent_name, "Default: the agent of this host");
+    command->add_option("--agent", arguments->agent_name,
+                        "Default: the agent of this host, or else any");
     command->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
     set_cluster_action(*command, context, arguments, action);
     return command;

@@ -1,4 +1,6 @@
 // `firn volume`.
+#include <absl/strings/ascii.h>
+
 #include <CLI/CLI.hpp>
 
 #include "base/quantities.h"
@@ -6,6 +8,7 @@
 #include "cli/commands/rate_limit_options.h"
 #include "cli/commands/snapshot_commands.h"
 #include "cli/operations/attachment.h"
+#include "cli/operations/daemon_query.h"
 #include "cli/operations/reports.h"
 #include "cli/support/guest_config.h"
 #include "controller/volume_size.h"
@@ -13,6 +16,9 @@
 
 namespace firn {
 namespace {
+
+// A smaller number without a unit was probably meant as MiB, the default unit of `rbd`.
+constexpr uint64_t kUnitlessSizeMin = 8 * kMiB;
 
 // Each subcommand uses some of these.
 struct VolumeArguments {
@@ -47,10 +53,6 @@ FlushMode get_flush_mode(const VolumeArguments& arguments) {
   return arguments.flush_mode == "durable" ? FlushMode::Durable : FlushMode::Fast;
 }
 
-std::string get_agent_name(const ClusterClient& client, const VolumeArguments& arguments) {
-  return arguments.agent_name.empty() ? get_local_agent_name(client.config) : arguments.agent_name;
-}
-
 Result<std::optional<AttachmentId>> parse_optional_id(const std::optional<std::string>& text) {
   if (!text) {
     return std::nullopt;
@@ -79,11 +81,18 @@ CommandTask run_create(ClusterClient& client, const VolumeArguments& arguments) 
   FIRN_CO_RETURN_IF_ERROR(reply);
   const auto record = co_await get_volume(*client.metadata, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(record);
+  if (*size_bytes < kUnitlessSizeMin && absl::ascii_isdigit(arguments.size.back())) {
+    fmt::print(
+        stderr,
+        "A size without a unit is in bytes. For MiB, run `firn volume resize {} --size {}M`.\n",
+        arguments.name, arguments.size);
+  }
   co_return make_field_output(describe_volume_settings(*record));
 }
 
 CommandTask run_attach(ClusterClient& client, const VolumeArguments& arguments) {
-  const std::string agent_name = get_agent_name(client, arguments);
+  const std::string agent_name =
+      arguments.agent_name.empty() ? get_local_agent_name(client.config) : arguments.agent_name;
   const AttachVolumeRequest request{arguments.name, arguments.force, arguments.max_connections,
                                     arguments.export_alias};
   const auto source_id = parse_optional_id(arguments.source_id);
@@ -175,6 +184,11 @@ CommandTask run_detach(ClusterClient& client, const VolumeArguments& arguments) 
 }
 
 CommandTask run_status(ClusterClient& client, const VolumeArguments& arguments) {
+  if (is_snapshot_name(arguments.name)) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "'{}' names a snapshot; `firn snapshot list VOLUME` describes those",
+                         arguments.name);
+  }
   const auto document = co_await report_volume(client, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(document);
   Json fields = *document;
@@ -265,7 +279,15 @@ CommandTask run_resize(ClusterClient& client, const VolumeArguments& arguments) 
   const auto record = co_await resize_volume(*client.metadata, arguments.name, *size_bytes);
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::string setting = fmt::format("size_bytes={}", *size_bytes);
-  co_return co_await reload_attachment(client, *record, setting, arguments.disconnect_clients);
+  auto output = co_await reload_attachment(client, *record, setting, arguments.disconnect_clients);
+  if (output && record->is_attached()) {
+    output->text +=
+        arguments.disconnect_clients
+            ? "Tell a running guest the new size with `virsh blockresize` or QMP block_resize.\n"
+            : "A connected client keeps the old size. For a running guest, repeat with "
+              "--reconnect.\n";
+  }
+  co_return output;
 }
 
 CommandTask run_set(ClusterClient& client, const VolumeArguments& arguments) {
@@ -342,11 +364,12 @@ CommandTask run_salvage(ClusterClient& client, const VolumeArguments& arguments)
   const auto source = co_await get_volume(*client.metadata, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(source);
   FIRN_CO_RETURN_IF_ERROR(check_not_attached(*source));
+  const auto agent_name = co_await select_agent(client, arguments.agent_name);
+  FIRN_CO_RETURN_IF_ERROR(agent_name);
   const auto created = co_await create_destination(client, *source, arguments.destination_name);
   FIRN_CO_RETURN_IF_ERROR(created);
-  const std::string agent_name = get_agent_name(client, arguments);
   const SalvageVolumeRequest request{arguments.name, arguments.destination_name};
-  const auto reply = co_await call_agent(client, agent_name, request.destination_name, request);
+  const auto reply = co_await call_agent(client, *agent_name, request.destination_name, request);
   if (!reply) {
     co_return make_error(reply.error().code,
                          "{}; volume '{}' is incomplete: delete it before repeating the command",

@@ -261,6 +261,10 @@ Result<Config> parse_config(std::string_view text, const Path& path,
 
 Result<Config> load_config(const Path& path, const std::vector<ConfigOverride>& overrides) {
   const auto text = read_file(path);
+  if (!text && ::access(path.c_str(), R_OK) != 0 && errno == EACCES) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "{}; run the command as root or as the daemons' user", text.error().message);
+  }
   if (!text) {
     return make_error(ErrorCode::InvalidArgument,
                       "{}; select a configuration with --config or FIRN_CONFIG, or create one with "

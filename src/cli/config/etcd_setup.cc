@@ -36,9 +36,10 @@ Result<std::vector<Member>> parse_members(const std::vector<std::string>& endpoi
     const auto port = parse_integer(match.str(3), 1, 65534);
     const std::string host = match.str(1) + match.str(2);
     if (!port || (match[2].matched && !is_ip_address(host))) {
-      return make_error(ErrorCode::InvalidArgument,
-                        "invalid etcd endpoint '{}': expected https://HOST:PORT for every member",
-                        endpoint);
+      return make_error(
+          ErrorCode::InvalidArgument,
+          "invalid etcd endpoint '{}': expected https://HOST:PORT, with one --etcd for each member",
+          endpoint);
     }
     const std::string name = *port == kDefaultClientPort ? host : fmt::format("{}-{}", host, *port);
     if (std::ranges::count(members, name, &Member::name) != 0) {

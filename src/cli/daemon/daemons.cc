@@ -3,15 +3,21 @@
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/sysinfo.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <thread>
 
 #include "agent/agent.h"
+#include "base/address.h"
 #include "base/quantities.h"
+#include "cli/config/host_check.h"
 #include "cli/daemon/added_disks.h"
 #include "cli/operations/cluster_client.h"
+#include "cli/operations/diagnosis.h"
 #include "controller/controller.h"
 #include "storage/storage_server.h"
 
@@ -21,6 +27,8 @@ namespace {
 // Holds the largest write.
 constexpr uint64_t kBufferFileSystemBytesMin = 64'000'000;
 constexpr uint64_t kBufferBytesMax = 512 * kMiB;
+// Until the host has been up this long, a missing device may still appear.
+constexpr std::chrono::seconds kDeviceDiscoveryDuration{60};
 
 class ServerShard : public Shard {
  public:
@@ -76,9 +84,14 @@ Result<void> begin_daemon(const Config& config, std::string_view role, const Dae
                       "{}.advertise_host or --advertise-host to this host's address",
                       address, role);
   }
+  FIRN_RETURN_IF_ERROR(check_listen_host(role, daemon));
   spdlog::set_level(spdlog::level::from_str(config.log_level));
   spdlog::info("starting {} '{}': cluster_id={} address={} thread_count={}", role, daemon.name,
                format_id(config.cluster_id), address, thread_count);
+  if (is_loopback_address(address) && has_remote_endpoint(config.etcd)) {
+    spdlog::warn("other hosts cannot connect to {}; set {}.listen to this host's address", address,
+                 role);
+  }
   return {};
 }
 
@@ -88,7 +101,10 @@ Result<Descriptor> acquire_directory(std::string_view key, const Path& path, mod
   auto lock = created ? lock_directory(path, LockMode::FailIfLocked) : forward_error(created);
   struct stat status{};
   if (lock && (::fstat(lock->get(), &status) != 0 || status.st_uid != ::geteuid())) {
-    lock = make_error(ErrorCode::Conflict, "'{}' belongs to another user", path.string());
+    return make_error(ErrorCode::Conflict,
+                      "'{}' belongs to another user; run the agent as that user, as `systemctl "
+                      "start firn-agent` does, or change {}",
+                      path.string(), key);
   }
   if (!lock) {
     lock.error().message +=
@@ -125,21 +141,38 @@ Result<void> check_memory_file_system(const Path& path) {
   return {};
 }
 
+bool is_host_booting() {
+  struct sysinfo host{};
+  return ::sysinfo(&host) == 0 && host.uptime < kDeviceDiscoveryDuration.count();
+}
+
+// Moves the disks whose devices are missing to the end, and returns the number of the others.
+size_t partition_by_presence(const Config& config, std::vector<StorageDiskOptions>& disks) {
+  const auto is_present = [&](const StorageDiskOptions& disk) {
+    return config.disk_create_size != 0 || path_exists(disk.path);
+  };
+  while (!std::ranges::all_of(disks, is_present) && is_host_booting()) {
+    std::this_thread::sleep_for(100ms);
+  }
+  return disks.size() - std::ranges::stable_partition(disks, is_present).size();
+}
+
 }  // namespace
 
 Result<void> run_server(const Config& config, const DevelopmentOptions& development) {
-  const std::vector<StorageDiskOptions>& disks = config.storage.disks;
+  std::vector<StorageDiskOptions> disks = config.storage.disks;
   if (disks.empty()) {
     return make_error(ErrorCode::InvalidArgument,
                       "the server has no disks; set server.disks or pass --disk PATH");
   }
+  const size_t present_count = partition_by_presence(config, disks);
+  if (present_count == 0) {
+    return make_error(ErrorCode::NotFound,
+                      "disk '{}' does not exist; correct the path, remove it from the disk list, "
+                      "or pass --disk-size to create a file",
+                      disks.front().path);
+  }
   for (const StorageDiskOptions& disk : disks) {
-    if (config.disk_create_size == 0 && !path_exists(disk.path)) {
-      return make_error(ErrorCode::NotFound,
-                        "disk '{}' does not exist; correct the path, remove it from the disk list, "
-                        "or pass --disk-size to create a file",
-                        disk.path);
-    }
     if (::access(disk.path.c_str(), R_OK | W_OK) != 0 && errno == EACCES) {
       return make_error(ErrorCode::InvalidArgument,
                         "the server's user may not write disk '{}'; make it the owner, which the "
@@ -149,7 +182,8 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
   }
   const auto added_disks = list_added_disks(config);
   FIRN_RETURN_IF_ERROR(added_disks);
-  const size_t shard_count = get_server_thread_count(config, disks.size());
+  // Every thread gets a present disk, from which it tells a dead device from a mistyped path.
+  const size_t shard_count = get_server_thread_count(config, present_count);
   FIRN_RETURN_IF_ERROR(begin_daemon(config, "server", config.server, shard_count));
   return run_shards(
       config, development, shard_count, get_server_loop_options(config),

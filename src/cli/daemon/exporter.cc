@@ -6,6 +6,8 @@
 #include <mutex>
 
 #include "cli/monitoring/metrics.h"
+#include "cli/operations/cluster_client.h"
+#include "cli/operations/diagnosis.h"
 
 namespace firn {
 namespace {
@@ -32,7 +34,7 @@ class LatestMetrics : public prometheus::Collectable {
 class ExporterShard : public Shard {
  public:
   ExporterShard(const ShardContext& context, const Config& config)
-      : runtime_(context.runtime),
+      : runtime_(context.event_loop),
         metadata_(context.metadata),
         rpc_(context.runtime, context.credentials),
         config_(config) {}
@@ -63,14 +65,15 @@ class ExporterShard : public Shard {
 
   Task<> collect_metrics() {
     const TimePoint start_time = runtime_.get_time();
-    const Result<ClusterHealth> cluster = co_await get_cluster_health(runtime_, metadata_, rpc_);
+    const Result<ClusterHealth> cluster =
+        co_await diagnose_cluster(runtime_, config_.etcd, metadata_, rpc_, kProbeTimeout);
     if (std::exchange(was_available_, cluster.has_value()) && !cluster) {
       spdlog::warn("{}", cluster.error().message);
     }
     metrics_->replace_families(build_metrics(cluster, runtime_.get_time() - start_time));
   }
 
-  Runtime& runtime_;
+  UringRuntime& runtime_;
   MetadataStore& metadata_;
   RpcClient rpc_;
   const Config& config_;

@@ -94,7 +94,8 @@ class ShardGroup {
     etcd_options.first_endpoint_index = uring.generate_random();
     const auto metadata = EtcdStore::create(uring, etcd_options);
     FIRN_RETURN_IF_ERROR(metadata);
-    const std::unique_ptr<Shard> shard = create_shard_({index, *runtime, **metadata, credentials_});
+    const std::unique_ptr<Shard> shard =
+        create_shard_({index, *runtime, uring, **metadata, credentials_});
 
     Condition changed;
     const std::stop_callback wake_shard(stop_token,

@@ -34,6 +34,7 @@ class Shard {
 struct ShardContext {
   size_t index;
   Runtime& runtime;
+  UringRuntime& event_loop;  // `runtime` without injected faults.
   MetadataStore& metadata;
   const RpcCredentials& credentials;
 };

@@ -1,5 +1,7 @@
 #include "cli/operations/attachment.h"
 
+#include <algorithm>
+
 #include "agent/ownership.h"
 #include "cli/support/output.h"
 
@@ -158,6 +160,17 @@ Task<Result<void>> detach_incoming(ClusterClient& client, std::string name, bool
 }
 
 }  // namespace
+
+bool is_owned_by(const VolumeRecord& volume, const std::string& agent_name) {
+  return volume.attachment && volume.attachment->agent_name == agent_name;
+}
+
+bool is_used_by(const VolumeRecord& volume, const std::string& agent_name) {
+  return is_owned_by(volume, agent_name) ||
+         (volume.incoming && volume.incoming->agent_name == agent_name) ||
+         std::ranges::count(volume.snapshot_attachments, agent_name,
+                            &SnapshotAttachmentRecord::agent_name) != 0;
+}
 
 Task<Result<VolumeStatus>> get_volume_status(ClusterClient& client, std::string address,
                                              std::string name) {

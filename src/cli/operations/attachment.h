@@ -18,6 +18,11 @@ struct VolumeLocation {
   std::string address;  // Of the agent's thread, if the attachment is not lost.
 };
 
+// A lost attachment counts.
+bool is_owned_by(const VolumeRecord& volume, const std::string& agent_name);
+// Read-only and incoming attachments count too.
+bool is_used_by(const VolumeRecord& volume, const std::string& agent_name);
+
 // Asks the local agent and etcd concurrently. etcd decides, unless it is down or slow while the
 // local agent has the volume.
 Task<Result<VolumeLocation>> locate_volume(ClusterClient& client, std::string name);

@@ -75,7 +75,14 @@ Task<Result<typename Request::Reply>> call_leader(ClusterClient& client, Request
 template <typename Request>
 Task<Result<typename Request::Reply>> call_controller(ClusterClient& client, Request request) {
   const Duration timeout = 3 * client.config.control.takeover_timeout;
-  const auto attempt = [&] { return call_leader(client, request); };
+  std::optional<TimePoint> notice_time = client.runtime->get_time() + kProbeTimeout;
+  const auto attempt = [&] {
+    if (notice_time && client.runtime->get_time() > *notice_time) {
+      notice_time.reset();
+      fmt::print(stderr, "Waiting for the controller...\n");
+    }
+    return call_leader(client, request);
+  };
   auto reply = co_await retry_for(*client.runtime, timeout, attempt);
   if (!reply && is_transient(reply.error())) {
     reply.error().message +=

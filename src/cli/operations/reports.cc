@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cli/operations/attachment.h"
+#include "cli/operations/diagnosis.h"
 
 namespace firn {
 namespace {
@@ -327,7 +328,8 @@ Task<Result<Json>> report_disks(ClusterClient& client) {
 }
 
 Task<Result<Json>> report_cluster(ClusterClient& client) {
-  const auto cluster = co_await query_cluster(client);
+  const auto cluster = co_await diagnose_cluster(*client.runtime, client.config.etcd,
+                                                 *client.metadata, *client.rpc, kProbeTimeout);
   if (cluster) {
     co_return describe_cluster(*cluster);
   }

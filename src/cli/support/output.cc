@@ -24,7 +24,11 @@ std::string format_value(std::string_view key, const Json& value) {
     return format_size(value.get<uint64_t>());
   }
   if (value.is_number_float()) {
-    return fmt::format("{:.3f}", value.get<double>());
+    return fmt::format("{:.{}f}", value.get<double>(), key.ends_with("_percent") ? 1 : 3);
+  }
+  if (value.is_array() && std::ranges::all_of(value, &Json::is_string)) {
+    return value.empty() ? "-"
+                         : fmt::to_string(fmt::join(value.get<std::vector<std::string>>(), ","));
   }
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
