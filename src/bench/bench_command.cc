@@ -27,6 +27,7 @@ struct BenchArguments {
   std::optional<double> duration_seconds;
   double window_seconds = to_seconds(options.window);
   double timeout_seconds = to_seconds(options.timeout);
+  bool assume_yes = false;
 };
 
 template <typename T>
@@ -176,7 +177,8 @@ int run_bench_command(const BenchOptions& options, bool json_output) {
 
 }  // namespace
 
-void add_bench_command(CLI::App& app, const bool& json_output, int& exit_status) {
+void add_bench_command(CLI::App& app, const bool& json_output, int& exit_status,
+                       std::function<bool(const std::string&)> confirm) {
   CLI::App* command =
       app.add_subcommand("bench", "Measure an NBD export. Writes destroy the data in the region.");
   auto arguments = std::make_shared<BenchArguments>();
@@ -186,8 +188,12 @@ void add_bench_command(CLI::App& app, const bool& json_output, int& exit_status)
       ->required();
   add_workload_options(*command, *arguments);
   add_run_options(*command, *arguments);
-  command->callback([arguments, &json_output, &exit_status] {
-    exit_status = run_bench_command(resolve_options(*arguments), json_output);
+  command->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+  command->callback([arguments, &json_output, &exit_status, confirm = std::move(confirm)] {
+    const BenchOptions options = resolve_options(*arguments);
+    const bool may_run = options.read_percent == 100 || arguments->assume_yes || !confirm ||
+                         confirm(fmt::format("This overwrites the data of {}.", options.uri));
+    exit_status = may_run ? run_bench_command(options, json_output) : EXIT_FAILURE;
   });
 }
 

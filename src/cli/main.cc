@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -40,6 +41,12 @@ std::string explain_usage_error(const CLI::App& app, const CLI::ParseError& erro
              : fmt::format("{}; expected one of {}", cause, fmt::join(names, ", "));
 }
 
+// Scripts, which read the report from a pipe, are not asked.
+bool confirm_benchmark(const std::string& consequence) {
+  return ::isatty(STDOUT_FILENO) == 0 || ::isatty(STDIN_FILENO) == 0 ||
+         confirm_action(consequence, false);
+}
+
 int run_firn(std::span<char*> arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("firn"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l [%t] %v");
@@ -64,7 +71,7 @@ int run_firn(std::span<char*> arguments) {
   add_admin_commands(app, context);
   add_monitoring_commands(app, context);
   add_dev_commands(app, context);
-  add_bench_command(app, context.json_output, context.exit_status);
+  add_bench_command(app, context.json_output, context.exit_status, confirm_benchmark);
   app.require_subcommand(1);
 
   try {

@@ -1,6 +1,7 @@
 """What a new operator sees after a mistake in the deployment or on the command line."""
 
 import os
+import pty
 import re
 import socket
 import subprocess
@@ -85,6 +86,7 @@ def test_dead_hosts_are_listed_and_retired(cluster):
         "disk", "replace", "--server", "server3", "--with", image_path, "--yes")
     retired = cluster.run_command("disk", "replace", "--server", "server3", "--yes")["disks"]
     assert sorted(disk["name"] for disk in retired) == ["server3/disk0", "server3/disk1"]
+    assert "already lost" in cluster.run_refused_command("disk", "replace", "server3/disk0")
     assert list(get_states(cluster, "server")) == ["server0", "server1", "server2"]
     assert cluster.get_cluster_status()["degraded_column_count"] == 0
 
@@ -117,10 +119,24 @@ def test_server_starts_without_a_dead_device_but_not_with_a_mistyped_one(cluster
                 server.terminate()
             assert server.wait(TIMEOUT_SECONDS) == 0
 
-    assert "mistyped" in host.run_refused_command(*arguments, "--disk", paths[0].parent / "mistyped")
+    mistyped_path = cluster.directory / "mistyped"
+    assert "mistyped" in host.run_refused_command(*arguments, "--disk", mistyped_path)
     run_server_until(["up", "up", "up"])
     paths[0].unlink()
     run_server_until(["missing", "up", "up"])
+
+
+def test_bench_asks_on_a_terminal_before_it_writes(cluster):
+    uri = cluster.attach_new_volume("volume", "1M")["uri"]
+    for answer, exit_status, written_bytes in ((b"no\n", 1, 0), (b"yes\n", 0, MIB)):
+        primary, terminal = pty.openpty()
+        os.write(primary, answer)
+        result = subprocess.run([get_binary_path(), "bench", uri, "--fill"], stdin=terminal,
+                                stdout=terminal, timeout=TIMEOUT_SECONDS)
+        os.close(terminal)
+        os.close(primary)
+        assert result.returncode == exit_status
+        assert cluster.get_volume_status("volume")["written_bytes"] == written_bytes
 
 
 def test_check_config_warns_about_this_host(tmp_path):

@@ -14,6 +14,14 @@ Result<const DiskReport*> select_disk(const ClusterHealth& cluster, const std::s
       matches.push_back(&disk);
     }
   }
+  if (matches.empty() && std::ranges::any_of(cluster.disks, [&](const DiskReport& disk) {
+        return disk.record.name == text;
+      })) {
+    return make_error(ErrorCode::NotFound,
+                      "disk {} is already lost; `firn disk add` adds its successor, and `firn disk "
+                      "list` shows its id",
+                      quote_text(text));
+  }
   if (matches.empty()) {
     return make_error(ErrorCode::NotFound,
                       "no disk has the id or name {}; `firn disk list` shows the disks",
