@@ -360,8 +360,26 @@ Task<Result<void>> create_destination(ClusterClient& client, VolumeRecord source
   co_return Result<void>();
 }
 
+// The controller would fence a salvage while it frees the volume's space. On a damaged volume it
+// gives up and leaves the request in the record, so the wait is limited.
+Task<Result<VolumeRecord>> wait_for_reclaim(ClusterClient& client, std::string name) {
+  constexpr Duration kReclaimTimeout = 30s;
+  const TimePoint deadline = client.runtime->get_time() + kReclaimTimeout;
+  for (bool is_first = true;; is_first = false) {
+    auto record = co_await get_volume(*client.metadata, name);
+    if (!record || record->reclaim_request_count == 0 || record->is_attached() ||
+        client.runtime->get_time() >= deadline) {
+      co_return record;
+    }
+    if (is_first) {
+      fmt::print(stderr, "Waiting while the controller frees space of volume '{}'...\n", name);
+    }
+    co_await client.runtime->sleep_for(kRetryInterval);
+  }
+}
+
 CommandTask run_salvage(ClusterClient& client, const VolumeArguments& arguments) {
-  const auto source = co_await get_volume(*client.metadata, arguments.name);
+  const auto source = co_await wait_for_reclaim(client, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(source);
   FIRN_CO_RETURN_IF_ERROR(check_not_attached(*source));
   const auto agent_name = co_await select_agent(client, arguments.agent_name);
