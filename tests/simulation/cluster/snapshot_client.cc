@@ -148,7 +148,9 @@ Task<Result<void>> SnapshotClient::verify_content(Node& agent, Duration duration
     co_return Result<void>();
   }
   report_damage(cluster_, attached);
-  if (has_error_code(attached, ErrorCode::NotFound)) {
+  // Until a rebuild, the store lacks the volume itself.
+  if (has_error_code(attached, ErrorCode::NotFound) &&
+      !(volume_.get_metadata_loss_count() > 0 && attached.error().message.starts_with("volume"))) {
     report_.add_violation("snapshot: {} is missing: {}", name_, attached.error().message);
   }
   FIRN_CO_RETURN_IF_ERROR(attached);

@@ -44,8 +44,8 @@ class RandomRun {
       tasks_.spawn(check_replica_invariant(cluster_, *damage_));
     }
     faults_.emplace(cluster_, volumes_, *damage_);
-    if (options_.has_snapshots && !faults_->may_lose_metadata()) {
-      snapshots_.emplace(cluster_, volumes_, options_.workload);
+    if (options_.has_snapshots) {
+      snapshots_.emplace(cluster_, volumes_, options_.workload, !faults_->may_lose_metadata());
     }
     co_await cluster_.get_client().sleep_for(options_.fault_duration);
     faults_->stop();

@@ -10,7 +10,9 @@ namespace firn::sim {
 
 class SnapshotWorkload {
  public:
-  SnapshotWorkload(Cluster& cluster, std::deque<VolumeClient>& volumes, WorkloadOptions options);
+  // Without `allows_replacements`, nothing is cloned or rolled back.
+  SnapshotWorkload(Cluster& cluster, std::deque<VolumeClient>& volumes, WorkloadOptions options,
+                   bool allows_replacements);
 
   // Returns when the actions in progress have ended.
   Task<> stop();
@@ -50,6 +52,7 @@ class SnapshotWorkload {
   World& world_;
   std::deque<VolumeClient>& volumes_;
   WorkloadOptions options_;
+  bool allows_replacements_;
   DelayRange action_interval_;
   bool is_stopped_ = false;
   std::deque<VolumeClient> clones_;
