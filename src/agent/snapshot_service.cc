@@ -152,7 +152,7 @@ Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
     const std::string& volume_name, const SnapshotAttachmentRecord& attachment,
     std::unique_ptr<SnapshotDevice> device) {
   const std::string id = format_id(attachment.id);
-  const AttachVolumeRequest::Reply reply{
+  AttachVolumeRequest::Reply reply{
       .socket_path = fmt::format("{}/{}.sock", options_.socket_directory, id),
       .export_name = fmt::format("{}-{}-{}", volume_name, attachment.snapshot_name, id),
       .attachment_id = attachment.id};

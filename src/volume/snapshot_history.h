@@ -34,7 +34,7 @@ class MapHistory {
   MapHistory(VolumeStore& store, WorkPacer& pacer) : store_(store), pacer_(pacer) {}
 
   // Reads a stored directory as the next map. The caller keeps its extents from being deleted.
-  Task<Result<void>> add_map(StoredBlob directory);
+  Task<Result<void>> add_map(StoredBlob blob);
   // Empty if no map has the page. Otherwise the first version is that of map 0.
   std::span<Version> get_versions(uint32_t page_index) {
     return page_index < pages_.size() ? pages_[page_index] : std::span<Version>();
@@ -49,7 +49,7 @@ class MapHistory {
   Task<Result<void>> scan_batch(std::vector<uint32_t> page_indexes, bool include_current_map,
                                 const PageVisitor& visit);
   Task<Result<std::vector<std::vector<Fragment>>>> merge_versions(uint32_t page_index,
-                                                                  std::span<const PageRead> chunks);
+                                                                  std::span<const PageRead> reads);
 
   VolumeStore& store_;
   WorkPacer& pacer_;
