@@ -2,6 +2,7 @@
 """Measures snapshots and clones. Prints one JSON line per result. See docs/snapshots.md."""
 
 import json
+import signal
 import statistics
 import sys
 import time
@@ -17,7 +18,7 @@ from targets.session import create_data_directory
 from targets.workloads import MIB, Storage
 
 TIMEOUT_SECONDS = 600
-WRITE_LOAD = ("--rate=30000", "--flush-interval=8")
+WRITE_BYTES = 48 * 1024  # More than the mean of the default sizes.
 READ_LOAD = ("--read-percent=100", "--sizes=16K")
 # The fragments of a synthetic map have no data, so nothing may be copied.
 SYNTHETIC_SETTINGS = ("agent.busy_space_ratio=100", "agent.idle_space_ratio=100")
@@ -46,7 +47,7 @@ class SnapshotBenchmark:
         self._cluster.run_firn("volume", "create", "large", f"--size={self._arguments.map_size}")
         run_command([self._arguments.build_directory / "firn_synthetic_map", "large",
                      f"--config={self._directory / 'firn.toml'}", "--fragment-sectors=37"])
-        self._preallocate(3 * 2 * self._arguments.seconds * 1200 * MIB)
+        self._preallocate(3 * 2 * self._arguments.seconds * self._arguments.rate * WRITE_BYTES)
         for command in ("snapshot create large@first", "snapshot list large",
                         "volume clone large@first clone", "volume attach clone",
                         "volume attach large@first", "snapshot rollback large@first --yes"):
@@ -151,7 +152,8 @@ class SnapshotBenchmark:
         return total
 
     def _measure_writes(self, uri: str, pattern: str) -> Json:
-        writes = self._run_bench(uri, *WRITE_LOAD, f"--pattern={pattern}",
+        writes = self._run_bench(uri, f"--rate={self._arguments.rate}", "--flush-interval=8",
+                                 f"--pattern={pattern}",
                                  f"--duration={self._arguments.seconds}")["write"]
         return {"per_second": round(writes["per_second"]),
                 "p99.9_us": round(writes["latency_us"]["p99.9"]),
@@ -186,6 +188,7 @@ def parse_arguments() -> Namespace:
     parser.add_argument("--map-size", default="500GB", help="of the synthetic volume")
     parser.add_argument("--volume-mib", type=int, default=4096, help="of a volume with real data")
     parser.add_argument("--seconds", type=int, default=8, help="of each run of writes")
+    parser.add_argument("--rate", type=int, default=30_000, help="writes per second")
     parser.add_argument("--clones", type=int, default=500)
     parser.add_argument("--runs", type=int, default=3)
     return parser.parse_args()
@@ -193,6 +196,8 @@ def parse_arguments() -> Namespace:
 
 def run_benchmark(arguments: Namespace) -> None:
     settings = SYNTHETIC_SETTINGS if arguments.scenario == "large" else ()
+    # Unwinding the stack stops the cluster and deletes its data.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
         benchmark = SnapshotBenchmark(arguments, stack, (KEEP_ALLOCATION_SETTING, *settings))
         getattr(benchmark, f"measure_{arguments.scenario}")()
