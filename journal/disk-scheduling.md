@@ -42,6 +42,11 @@ The p99.9 rises 1.7 to 1.8 times, but the median 1.7 to 5.6 times, so **a quiet 
 on disks this slow: one window takes 1.3 ms there. On the unit test's model of a 2 GB/s device, the bound is 0.35 ms against
 0.09 ms alone. A tighter bound needs a smaller window, which idles the device between operations.
 
+**The window costs throughput on a device with a high latency.** With all six disks on one virtual disk that other jobs
+also used (reads took 3 to 9 ms), a sole volume wrote 7,014 writes/s with the window and 6,849 without (medians of seven
+alternating runs). Beside a reading neighbour it fell to 3,130, 5,252 and 3,513 against 7,297, 6,844 and 7,052, while
+the neighbour's median went from 12 to 14 ms down to 3 to 5 ms. A window that follows the device's latency was not built.
+
 Durable commits at depth 1 had a p99.9 of 19 to 28 ms on a virtual disk while the same volume's cleaner caught up. The
 small window therefore also applies while the last foreground operation passed the queue. The model shows the bound.
 On the real disk, which other jobs also used, five alternating runs showed no difference (median p99.9 15 against 13 ms).

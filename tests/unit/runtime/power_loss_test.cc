@@ -159,9 +159,9 @@ TEST_F(PowerLossTest, FailedDurableWriteStaysUnsynced) {
 
 TEST_F(PowerLossTest, UndoLogUsesAllFreeBlocksWhenFragmented) {
   UndoLog log = UndoLog::open(*runtime, get_path("log"), /*create=*/true).value();
-  std::vector<Buffer> reservations;
-  for (size_t count = 0; count < 4; ++count) {
-    reservations.push_back(log.reserve_blocks(UndoLog::kBlockCountMax / 4 * kBlockBytes));
+  std::array<Buffer, 4> reservations;
+  for (Buffer& reservation : reservations) {
+    reservation = log.reserve_blocks(UndoLog::kBlockCountMax / 4 * kBlockBytes);
   }
   const size_t reservation_bytes = reservations[0].size();
   reservations[0] = reservations[2] = {};
