@@ -95,6 +95,8 @@ struct Agent::State {
     const Result<VolumeRecord> record = co_await get_volume(environment.metadata, request.name);
     FIRN_CO_RETURN_IF_ERROR(record);
     FIRN_CO_RETURN_IF_ERROR((*attachment)->apply_settings(*record));
+    const Result<void> resized = co_await (*attachment)->get_volume().wait_for_size();
+    FIRN_CO_RETURN_IF_ERROR(resized);
     if (request.disconnect_clients) {
       (*attachment)->disconnect_clients();
     }

@@ -358,8 +358,9 @@ Task<Result<VolumeRecord>> AttachmentManager::reconcile_slot(std::string name, S
 Task<Result<void>> AttachmentManager::resume(VolumeRecord record, Slot& slot) {
   const AttachmentId attachment_id = record.attachment->id;
   const std::string path = buffers_.get_path({record.name, attachment_id});
+  // Recovery checks the size. A record that is too small must not end the attachment.
   auto buffer =
-      WriteBuffer::open(environment_.runtime, path, record.id, attachment_id, record.size_bytes);
+      WriteBuffer::open(environment_.runtime, path, record.id, attachment_id, kVolumeBytesMax);
   if (has_error_code(buffer, ErrorCode::NotFound) &&
       record.attachment->buffer_location != buffers_.get_location()) {
     spdlog::error(

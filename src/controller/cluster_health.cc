@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "controller/metadata_rebuild.h"
+#include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
 #include "runtime/concurrency.h"
 

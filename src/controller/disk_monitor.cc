@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "controller/metadata_rebuild.h"
+#include "metadata/rebuild_state.h"
 
 namespace firn {
 namespace {

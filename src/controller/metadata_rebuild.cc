@@ -4,7 +4,9 @@
 #include <map>
 
 #include "controller/label_publisher.h"
+#include "controller/unrecorded_clones.h"
 #include "controller/volume_evidence.h"
+#include "metadata/rebuild_state.h"
 #include "rpc/admin_messages.h"
 #include "rpc/peer_messages.h"
 
@@ -15,8 +17,6 @@ constexpr size_t kDiskConcurrency = 256;
 constexpr size_t kVolumeConcurrency = 16;
 constexpr size_t kKeyConcurrency = 16;
 constexpr size_t kNamePrefixLengthMax = 40;
-constexpr const char* kStateKey = "rebuild/state";
-constexpr const char* kIncompleteState = "incomplete";
 constexpr GenerationStamp kLastStamp{UINT32_MAX, UINT32_MAX};
 
 using Step = std::function<Task<Result<void>>(size_t)>;
@@ -30,9 +30,17 @@ Task<Result<void>> create_key(MetadataStore& metadata, std::string key, std::str
   co_return {};
 }
 
+// Returns an empty record without a valid label.
+VolumeRecord get_labeled_record(const VolumeEvidence& evidence) {
+  return decode_record<VolumeRecord>(evidence.label.value_or(VolumeLabel()).record)
+      .value_or(VolumeRecord());
+}
+
 // The disks learn only what the store has committed, so this proves that the store was rolled back.
 bool is_behind_disks(const VolumeRecord& record, const VolumeEvidence& evidence) {
-  return evidence.generation > record.generation ||
+  const VolumeRecord labeled = get_labeled_record(evidence);
+  return evidence.generation > record.generation || labeled.size_bytes > record.size_bytes ||
+         (labeled.has_had_clones && !record.has_had_clones) ||
          std::ranges::any_of(evidence.memberships, [&](const auto& entry) {
            return entry.first < record.columns.size() &&
                   entry.second.version > record.columns[entry.first].version;
@@ -57,8 +65,9 @@ void add_record_evidence(VolumeEvidence& evidence, const VolumeRecord& record, R
 
 class MetadataRebuilder {
  public:
-  MetadataRebuilder(Clock& clock, MetadataStore& metadata, RpcClient& rpc, RebuildOptions options)
-      : clock_(clock), metadata_(metadata), rpc_(rpc), options_(std::move(options)) {}
+  MetadataRebuilder(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
+                    RebuildOptions options)
+      : runtime_(runtime), metadata_(metadata), rpc_(rpc), options_(std::move(options)) {}
 
   Task<Result<RebuildReport>> rebuild() {
     FIRN_CO_RETURN_IF_ERROR(co_await restore_backup_keys());
@@ -66,7 +75,7 @@ class MetadataRebuilder {
     // After the survey, so that a record is never older than what the disks reported.
     FIRN_CO_RETURN_IF_ERROR(co_await select_volumes());
     if (!volumes_.empty()) {
-      FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(true));
+      FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
       FIRN_CO_RETURN_IF_ERROR(co_await register_unknown_members());
     }
     std::vector<VolumeId> volume_ids;
@@ -87,7 +96,10 @@ class MetadataRebuilder {
     FIRN_CO_RETURN_IF_ERROR(
         co_await run_in_parallel(volume_ids.size(), kVolumeConcurrency, restore));
     if (report_.deferred_volumes.empty()) {
-      FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(false));
+      FIRN_CO_RETURN_IF_ERROR(co_await defer_unrecorded_clones());
+    }
+    if (report_.deferred_volumes.empty()) {
+      FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, false));
     }
     co_return std::move(report_);
   }
@@ -95,7 +107,7 @@ class MetadataRebuilder {
  private:
   template <typename Request>
   Task<Result<typename Request::Reply>> call_disk(DiskId disk_id, Request request) {
-    return run_with_timeout(clock_, options_.request_timeout,
+    return run_with_timeout(runtime_, options_.request_timeout,
                             rpc_.call(disks_.at(disk_id).address, std::move(request)));
   }
 
@@ -292,12 +304,6 @@ class MetadataRebuilder {
     co_return {};
   }
 
-  // Returns an empty record without a valid label.
-  static VolumeRecord get_labeled_record(const VolumeEvidence& evidence) {
-    return decode_record<VolumeRecord>(evidence.label.value_or(VolumeLabel()).record)
-        .value_or(VolumeRecord());
-  }
-
   Task<Result<void>> restore_or_defer_volume(VolumeId volume_id) {
     VolumeEvidence& evidence = volumes_.at(volume_id);
     const Result<VolumeRecord> record = co_await fence_volume(volume_id, evidence);
@@ -331,6 +337,8 @@ class MetadataRebuilder {
       FIRN_CO_RETURN_IF_ERROR(validate_name("volume", record->name));
     }
     record->has_had_clones |= parent_ids_.contains(volume_id);
+    // The label may miss a request. This one also keeps the tombstones of discarded clones.
+    record->reclaim_request_count += record->has_had_clones ? 1 : 0;
     if (record->id != volume_id) {
       co_return make_error(ErrorCode::Corrupt, "the label belongs to volume {}",
                            format_id(record->id));
@@ -362,6 +370,10 @@ class MetadataRebuilder {
 
   Task<Result<void>> write_record(VolumeRecord record) {
     if (outdated_names_.contains(record.id)) {
+      // The controller moves a deleted volume to its retired name again.
+      if (record.is_retired() && record.name != outdated_names_[record.id]) {
+        record.lifecycle = VolumeLifecycle::Deleting;
+      }
       record.name = outdated_names_[record.id];
     } else if (name_owners_[record.name] != record.id) {
       record.name =
@@ -385,19 +397,20 @@ class MetadataRebuilder {
     co_return {};
   }
 
-  // The key is never deleted, because a creation with an unknown outcome could follow that.
-  Task<Result<void>> set_incomplete(bool is_incomplete) {
-    const Result<KeyValue> state = co_await metadata_.get(kStateKey);
-    FIRN_CO_RETURN_IF_ERROR(state);
-    if ((state->value == kIncompleteState) != is_incomplete) {
-      const std::optional<std::string> value = is_incomplete ? kIncompleteState : "complete";
-      FIRN_CO_RETURN_IF_ERROR(
-          co_await metadata_.compare_and_swap(kStateKey, state->revision, value));
+  // Only its parent knows a clone whose disks are all silent.
+  Task<Result<void>> defer_unrecorded_clones() {
+    const Result<bool> is_incomplete = co_await is_rebuild_incomplete(metadata_);
+    FIRN_CO_RETURN_IF_ERROR(is_incomplete);
+    if (*is_incomplete) {
+      auto clones = co_await find_unrecorded_clones(
+          runtime_, metadata_, rpc_, availability_.lost_ids, options_.request_timeout);
+      FIRN_CO_RETURN_IF_ERROR(clones);
+      report_.deferred_volumes = std::move(*clones);
     }
     co_return {};
   }
 
-  Clock& clock_;
+  Runtime& runtime_;
   MetadataStore& metadata_;
   RpcClient& rpc_;
   const RebuildOptions options_;
@@ -412,15 +425,9 @@ class MetadataRebuilder {
 
 }  // namespace
 
-Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata) {
-  const Result<KeyValue> state = co_await metadata.get(kStateKey);
-  FIRN_CO_RETURN_IF_ERROR(state);
-  co_return state->value == kIncompleteState;
-}
-
-Task<Result<RebuildReport>> rebuild_metadata(Clock& clock, MetadataStore& metadata, RpcClient& rpc,
-                                             RebuildOptions options) {
-  MetadataRebuilder rebuilder(clock, metadata, rpc, std::move(options));
+Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
+                                             RpcClient& rpc, RebuildOptions options) {
+  MetadataRebuilder rebuilder(runtime, metadata, rpc, std::move(options));
   co_return co_await rebuilder.rebuild();
 }
 

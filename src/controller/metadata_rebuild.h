@@ -14,10 +14,6 @@
 
 namespace firn {
 
-// True from the start of a rebuild until one has left no volume on the disks without a record. No
-// disk is declared lost automatically meanwhile.
-Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata);
-
 struct RebuildOptions {
   std::optional<MetadataBackup> backup;
   std::set<VolumeId> discarded_ids;  // Recorded as deleted, unless they have a record.
@@ -41,7 +37,7 @@ struct RebuildReport {
 // Surveys the registered disks, and restores each volume whose record is missing or older than the
 // disks. Every writer of such a volume is fenced first. Other volumes are not touched. Safe to
 // interrupt and to repeat; repeat it until no volume is deferred.
-Task<Result<RebuildReport>> rebuild_metadata(Clock& clock, MetadataStore& metadata, RpcClient& rpc,
-                                             RebuildOptions options);
+Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
+                                             RpcClient& rpc, RebuildOptions options);
 
 }  // namespace firn

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "controller/metadata_rebuild.h"
+#include "metadata/rebuild_state.h"
 
 namespace firn {
 namespace {
@@ -14,6 +14,8 @@ constexpr uint64_t kReclaimCountMax = 4;
 // Lets a burst of requests, such as many clones of one template, share one recovery.
 constexpr Duration kWriterIdleTimeout = 1s;
 constexpr Duration kReclaimPollInterval = 100ms;
+// Replaces an incomplete import until a rollback is saved. No image can continue it.
+constexpr ImportRecord kRollbackImport{.base_snapshot_id = std::numeric_limits<SnapshotId>::max()};
 
 Result<void> check_identity(const VolumeRecord& record, VolumeId volume_id) {
   if (record.id != volume_id) {
@@ -149,6 +151,10 @@ Task<Result<bool>> SnapshotCoordinator::retire_if_needed(VolumeRecord volume) {
   FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(context_.metadata));
   const auto records = co_await list_records<VolumeRecord>(context_.metadata);
   FIRN_CO_RETURN_IF_ERROR(records);
+  if (std::ranges::count(*records, volume.id, &VolumeRecord::id) == 0) {
+    co_return make_error(ErrorCode::Unavailable, "the metadata store has lost volume '{}'",
+                         volume.name);
+  }
   if (std::ranges::none_of(*records,
                            [&](const auto& record) { return is_clone_of(record, volume.id); })) {
     co_return false;
@@ -270,7 +276,10 @@ Task<Result<SnapshotState>> SnapshotCoordinator::apply_locally(VolumeRecord reco
   if (is_rollback || (change.action == SnapshotAction::GetState && !state->reclaiming)) {
     const auto record_content = [&](VolumeRecord& current) -> Result<void> {
       if (current.id == record.id && current.generation == writer->get_generation()) {
-        current.import = is_rollback ? std::nullopt : current.import;
+        // An import may have begun since the claim.
+        if (is_rollback && current.import == kRollbackImport) {
+          current.import.reset();
+        }
         current.live_bytes = writer->get_live_bytes();
         current.stored_bytes = writer->get_stored_bytes();
       }
@@ -299,7 +308,7 @@ Task<Result<void>> SnapshotCoordinator::open_writer(VolumeWork& work, VolumeReco
     ++current.generation;
     // From here on the content may be that of no import, and none may continue on it.
     if (change.action == SnapshotAction::Rollback && current.is_importing()) {
-      current.import = {.base_snapshot_id = std::numeric_limits<SnapshotId>::max()};
+      current.import = kRollbackImport;
     } else if (change.action == SnapshotAction::Rollback) {
       current.import.reset();
     }

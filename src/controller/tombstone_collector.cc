@@ -1,6 +1,7 @@
 #include "controller/tombstone_collector.h"
 
 #include <algorithm>
+#include "metadata/rebuild_state.h"
 
 namespace firn {
 
@@ -47,6 +48,11 @@ Task<Result<void>> TombstoneCollector::collect_tombstones() {
 }
 
 Task<Result<void>> TombstoneCollector::exclude_stored_volumes(Tombstones& tombstones) {
+  const Result<bool> is_rebuilding = co_await is_rebuild_incomplete(context_.metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_rebuilding);
+  if (*is_rebuilding) {
+    co_return make_error(ErrorCode::Busy, "the rebuild of the metadata is incomplete");
+  }
   for (const auto& [name, volume] : context_.volumes.get_records()) {
     tombstones.erase(volume.id);
     // A parent releases a deleted clone on the evidence of its tombstone.

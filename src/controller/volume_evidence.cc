@@ -25,6 +25,18 @@ void derive_attachment(VolumeRecord& record, AttachmentId root_attachment_id) {
   }
 }
 
+// For a root whose writer claimed the volume after `record` was labeled.
+void derive_import(VolumeRecord& record, const Root& root) {
+  if (const std::optional<IncompleteImport>& import = root.settings.import) {
+    record.import = {.base_snapshot_id = import->base_snapshot_id,
+                     .snapshot_id = import->snapshot_id};
+  } else if (record.is_importing()) {
+    record.import.reset();
+  } else if (record.import && !record.import->writer_generation) {
+    record.import->writer_generation = root.stamp.generation;
+  }
+}
+
 bool has_quorum(const ColumnMembership& membership, const std::set<DiskId>& replicas,
                 const DiskAvailability& disks, std::set<DiskId>& required_ids) {
   std::set<DiskId> silent_ids;
@@ -130,9 +142,13 @@ Result<VolumeRecord> derive_volume_record(const VolumeEvidence& evidence, Genera
   if (record->lifecycle == VolumeLifecycle::Creating && root.stamp.generation != 0) {
     record->lifecycle = VolumeLifecycle::Ready;
   }
-  if (record->import && record->import->complete && !record->import->writer_generation &&
-      root.stamp.generation > evidence.label->generation) {
-    record->import->writer_generation = root.stamp.generation;
+  record->size_bytes = std::max(record->size_bytes, root.settings.size_bytes);
+  record->has_had_clones |= root.settings.has_clones;
+  if (root.settings.is_retired && !record->is_retired()) {
+    record->lifecycle = VolumeLifecycle::Deleting;  // The controller retires it again.
+  }
+  if (root.stamp.generation > evidence.label->generation) {
+    derive_import(*record, root);
   }
   derive_attachment(*record, root.attachment_id);
   return record;

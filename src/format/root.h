@@ -41,6 +41,23 @@ struct Watermark {
   FIRN_FIELDS(sequence, epoch)
 };
 
+// An import that has not saved all of its data. The snapshot ids are those of ImportRecord.
+struct IncompleteImport {
+  uint64_t base_snapshot_id = 0;
+  uint64_t snapshot_id = 0;
+  FIRN_FIELDS(base_snapshot_id, snapshot_id)
+};
+
+// The settings that give a checkpoint's content its meaning. Labels follow the volume's record
+// asynchronously, so a rebuild of the metadata takes these from the root.
+struct RootSettings {
+  uint64_t size_bytes = 0;  // No log entry or map page after this root exceeds it.
+  std::optional<IncompleteImport> import;
+  bool has_clones = false;
+  bool is_retired = false;  // The volume was deleted, and its map is empty.
+  FIRN_FIELDS(size_bytes, import, has_clones, is_retired)
+};
+
 // The root of a new volume that is no clone is value-initialized except for `volume_id`.
 struct Root {
   static constexpr FormatType kFormat{"FROT", 1, "checkpoint root"};
@@ -58,8 +75,9 @@ struct Root {
   uint8_t directory_depth = 0;
   // Set in the first root of a clone. The directory is then the parent's, with its column indexes.
   std::optional<Ancestor> parent;
+  RootSettings settings;
   FIRN_FIELDS(volume_id, stamp, attachment_id, start, end_sequence, first_entry_index,
-              tail_extent_counters, directory, directory_depth, parent)
+              tail_extent_counters, directory, directory_depth, parent, settings)
 };
 
 }  // namespace firn

@@ -60,6 +60,14 @@ struct SnapshotCatalog {
   bool sweep_due = false;
   bool flatten_requested = false;
   FIRN_FIELDS(snapshots, clone_bases, ancestors, moves, sweep_due, flatten_requested)
+
+  std::vector<VolumeId> list_clone_ids() const {
+    std::vector<VolumeId> ids;
+    for (const CloneBase& base : clone_bases) {
+      ids.insert(ids.end(), base.clone_ids.begin(), base.clone_ids.end());
+    }
+    return ids;
+  }
 };
 
 // Sectors that have been copied. Both copies exist until no map refers to the source.

@@ -123,13 +123,13 @@ std::string encode_etcd_watch(std::string_view prefix, Revision first_revision) 
 
 Result<EtcdResponse> decode_etcd_response(std::string_view body, std::string_view key_prefix) {
   const Json document = Json::parse(body, nullptr, false);
-  const Json& error = get_field(document, "error");
-  if (error.is_object()) {
+  // A stream nests the status. Before etcd 3.6, a nested status names its code "grpc_code".
+  const Json& nested_status = get_field(document, "error");
+  const Json& status = nested_status.is_object() ? nested_status : document;
+  if (status.contains("message")) {
     return std::unexpected(
-        decode_error(get_field(error, "grpc_code"), get_string(error, "message")));
-  }
-  if (error.is_string()) {
-    return std::unexpected(decode_error(get_field(document, "code"), error.get<std::string>()));
+        decode_error(get_field(status, status.contains("grpc_code") ? "grpc_code" : "code"),
+                     get_string(status, "message")));
   }
   const Json& json = document.contains("result") ? get_field(document, "result") : document;
   if (get_field(json, "canceled") == true) {

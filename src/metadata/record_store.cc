@@ -3,12 +3,36 @@
 #include <algorithm>
 #include <array>
 
+#include "metadata/rebuild_state.h"
+
 namespace firn {
 namespace {
 
-std::unexpected<Error> make_missing_volume_error(std::string_view name) {
-  return make_error(ErrorCode::NotFound,
-                    "volume '{}' does not exist; `firn volume list` shows the volumes", name);
+// For a record that a read did not find. ErrorCode::NotFound requires that no rebuild owes it.
+Task<Error> explain_missing_volume(MetadataStore& store, std::string name) {
+  const Result<KeyValue> state = co_await store.get(kRebuildStateKey);
+  if (!state) {
+    co_return state.error();
+  }
+  bool is_owed = state->value == kRebuildIncomplete;
+  if (state->value && !is_owed) {
+    // The rebuild may have finished since the read.
+    const Result<KeyValue> record = co_await store.get(get_record_key<VolumeRecord>(name));
+    if (!record) {
+      co_return record.error();
+    }
+    is_owed = record->value.has_value();
+  }
+  if (is_owed) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "volume '{}' has no record, and the rebuild of the metadata is "
+                         "incomplete; repeat `firn metadata rebuild`",
+                         name)
+        .error();
+  }
+  co_return make_error(ErrorCode::NotFound,
+                       "volume '{}' does not exist; `firn volume list` shows the volumes", name)
+      .error();
 }
 
 }  // namespace
@@ -17,13 +41,13 @@ Task<Result<VolumeRecord>> update_volume(MetadataStore& store, std::string name,
                                          std::function<Result<void>(VolumeRecord&)> mutate) {
   const RecordMutation<VolumeRecord> mutate_existing =
       [&](std::optional<VolumeRecord>& record) -> Result<void> {
-    if (!record) {
-      return make_missing_volume_error(name);
-    }
-    return mutate(*record);
+    return record ? mutate(*record) : Result<void>();
   };
   auto record = co_await update_record<VolumeRecord>(store, name, mutate_existing);
   FIRN_CO_RETURN_IF_ERROR(record);
+  if (!*record) {
+    co_return std::unexpected(co_await explain_missing_volume(store, name));
+  }
   co_return std::move(**record);
 }
 
@@ -80,7 +104,7 @@ Task<Result<VolumeRecord>> get_volume(MetadataStore& store, std::string name) {
   auto record = co_await find_record<VolumeRecord>(store, name);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (!*record) {
-    co_return make_missing_volume_error(name);
+    co_return std::unexpected(co_await explain_missing_volume(store, name));
   }
   co_return std::move(**record);
 }

@@ -72,6 +72,8 @@ Task<> Checkpointer::write_checkpoint(Options options) {
   const Directory directory =
       co_await build_directory(store_, deleted_extents, std::move(map.chunks), pacer_);
   StoredBlob stored = co_await write_directory(store_, directory, pacer_);
+  root.settings = store_.get_root_settings();
+  root.settings.has_clones = !directory.catalog.clone_bases.empty();
   root.directory = stored.top;
   root.directory_depth = stored.depth;
   directory_records_ = std::move(stored.records);
@@ -122,6 +124,7 @@ Task<> Checkpointer::commit_recovered_directory(Root previous) {
   root.end_sequence = root.start.sequence;
   root.first_entry_index = committed_position_.entry_index;
   root.tail_extent_counters.clear();
+  root.settings = store_.get_root_settings();
   co_await commit_root(root);
 }
 

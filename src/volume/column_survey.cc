@@ -154,6 +154,12 @@ Task<Result<Root>> fence_columns(VolumeStore& store, RecoveryMode mode) {
     co_return make_error(ErrorCode::Corrupt, "checkpoint root {}.{} does not belong to volume {}",
                          highest->stamp.generation, highest->stamp.counter, store.name);
   }
+  if (mode != RecoveryMode::Follow && root->settings.size_bytes > store.size_bytes) {
+    co_return make_error(ErrorCode::Corrupt,
+                         "the record of volume {0} has size_bytes={1}, but its disks have "
+                         "size_bytes={2}; run `firn volume resize {0} --size {2}`",
+                         store.name, store.size_bytes, root->settings.size_bytes);
+  }
   co_return root;
 }
 

@@ -15,7 +15,7 @@ constexpr Duration kSweepPollInterval = 20ms;
 }  // namespace
 
 DetachedVolume::DetachedVolume(VolumeEnvironment environment, const VolumeRecord& record)
-    : store_(environment, record), is_retired_(record.is_retired()) {
+    : store_(environment, record) {
   store_.map.set_memory_limit(kMapMemoryBytesMax);
 }
 
@@ -25,8 +25,8 @@ Task<Result<void>> DetachedVolume::recover(SnapshotChange first_change) {
 
 Task<Result<void>> DetachedVolume::run_recovery(SnapshotChange first_change) {
   RecoveredState state;
-  if (is_retired_ || first_change.action == SnapshotAction::Rollback) {
-    const std::optional snapshot = is_retired_ ? std::nullopt : std::optional(first_change);
+  if (store_.is_retired || first_change.action == SnapshotAction::Rollback) {
+    const std::optional snapshot = store_.is_retired ? std::nullopt : std::optional(first_change);
     const Result<void> replaced = co_await replace_map(snapshot);
     FIRN_CO_RETURN_IF_ERROR(replaced);
   } else {

@@ -35,7 +35,6 @@ class DetachedVolume {
   Task<> free_space();
 
   VolumeStore store_;
-  bool is_retired_;
   bool is_space_freed_ = false;
   std::optional<ColumnMonitor> monitor_;
   std::optional<LogView> log_;

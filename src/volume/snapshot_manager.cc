@@ -56,9 +56,7 @@ Task<> SnapshotManager::run_call(std::shared_ptr<Call> call) {
   if (call.use_count() > 1 && store_.columns.get_failure()) {
     result = co_await run_action(call->change, state);
   }
-  for (const CloneBase& base : catalog_.clone_bases) {
-    state.clone_ids.insert(state.clone_ids.end(), base.clone_ids.begin(), base.clone_ids.end());
-  }
+  state.clone_ids = catalog_.list_clone_ids();
   state.has_ancestors = !catalog_.ancestors.empty();
   state.reclaiming = sweeper_.has_work();
   state.flattening = catalog_.flatten_requested;

@@ -47,6 +47,7 @@ class SnapshotReader {
   // ErrorCode::Unavailable after the recovery timeout. The other operations require its success.
   Task<Result<void>> open();
   std::vector<SnapshotInfo> list_snapshots() const;
+  std::vector<VolumeId> list_clone_ids() const { return view_->store.catalog.list_clone_ids(); }
   Result<SnapshotInfo> find_snapshot(const std::string& name) const;
   // Call it at most once, and while no other operation runs.
   Task<Result<void>> select_snapshots(SnapshotSelection selection);

@@ -78,6 +78,10 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   // Their age is unknown, so nothing is acknowledged until they are durable.
   const TimePoint expired_time = runtime_.get_time() - store_.environment.options.undurable_age_max;
   for (BufferedPiece& buffered : buffer_->take_recovered_pieces()) {
+    if (!buffered.piece.is_within(store_.size_bytes)) {
+      co_return make_error(ErrorCode::Corrupt, "the write buffer exceeds volume {}: sector={}",
+                           store_.name, buffered.piece.sector);
+    }
     if (buffered.piece.sequence > watermark.sequence) {
       log_->append(std::move(buffered), expired_time);
     }
@@ -289,6 +293,9 @@ Task<Result<void>> Volume::drain() {
 
 Task<Result<SnapshotState>> Volume::change_snapshots(SnapshotChange change) {
   if (change.action == SnapshotAction::Create) {
+    if (store_.import) {
+      co_return make_error(ErrorCode::Conflict, "volume {} is being imported", store_.name);
+    }
     const Result<void> saved = co_await drain();
     FIRN_CO_RETURN_IF_ERROR(saved);
   }
@@ -345,9 +352,25 @@ Result<void> Volume::apply_settings(const VolumeRecord& record) {
   }
   flush_mode_ = record.flush_mode;
   store_.writer.get_replicator().set_flush_mode(flush_mode_);
-  store_.size_bytes = std::max(store_.size_bytes, record.size_bytes);
-  store_.map.grow(store_.size_bytes);
+  if (record.size_bytes > store_.size_bytes) {
+    store_.size_bytes = record.size_bytes;
+    store_.map.grow(store_.size_bytes);
+    tasks_.spawn(checkpointer_->write_checkpoint({.is_urgent = true}));
+  }
   return {};
+}
+
+Task<Result<void>> Volume::wait_for_size() {
+  const TimePoint deadline = runtime_.get_time() + store_.environment.options.recovery_timeout;
+  while (get_size() < store_.size_bytes) {
+    FIRN_CO_RETURN_IF_ERROR(get_failure());
+    if (runtime_.get_time() >= deadline) {
+      co_return make_error(ErrorCode::Unavailable, "volume {} has not saved size_bytes={} yet",
+                           store_.name, store_.size_bytes);
+    }
+    co_await runtime_.wait_for(checkpointer_->get_commit_condition(), kAdmissionPollInterval);
+  }
+  co_return Result<void>{};
 }
 
 Task<> Volume::wait_for_failure() {

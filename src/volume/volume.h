@@ -32,7 +32,8 @@ class Volume final : public BlockDevice {
   Task<Result<Recovery>> recover(std::shared_ptr<ChunkCache> preloaded_map = nullptr);
 
   VolumeId get_id() const { return store_.id; }
-  uint64_t get_size() const override { return store_.size_bytes; }
+  // The committed size, so that no acknowledged write lies beyond what the disks record.
+  uint64_t get_size() const override { return get_committed_root().settings.size_bytes; }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override;
   Task<Result<void>> write(uint64_t offset, Buffer payload, bool flush) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush) override;
@@ -63,7 +64,10 @@ class Volume final : public BlockDevice {
   Task<> wait_for_failure();
 
   // Adopts the flush mode and a larger size. Fails unless `record` has this writer's generation.
+  // A checkpoint in the background makes the size take effect.
   Result<void> apply_settings(const VolumeRecord& record);
+  // Returns when get_size() is the adopted size.
+  Task<Result<void>> wait_for_size();
   VolumeStatus get_status() const;
   const Root& get_committed_root() const { return checkpointer_->get_committed_root(); }
 
@@ -75,8 +79,8 @@ class Volume final : public BlockDevice {
   Task<Result<void>> run_recovery(Recovery& recovery, bool is_handover);
   Task<Result<void>> submit(OperationKind kind, uint64_t offset, uint64_t size, Buffer payload,
                             bool flush);
-  // Returns why the operation cannot be acknowledged now, or null. Reserves its buffer space.
   Result<void> record_refusal(Result<void> result);
+  // Returns why the operation cannot be acknowledged now, or null. Reserves its buffer space.
   const char* check_admission(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   const char* check_space(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   void append_operation(OperationPiece operation, ByteSpan payload, TimePoint now);

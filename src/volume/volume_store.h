@@ -19,13 +19,22 @@ struct VolumeStore {
         name(record.name),
         id(record.id),
         size_bytes(record.size_bytes),
+        is_retired(record.is_retired()),
         columns(environment, record, role),
         extents(columns.size(), record.extent_blocks),
         map(extents, size_bytes),
         writer(environment, columns, extents, record.layout_seed),
         reader(environment, columns),
         ancestors(environment, reader, columns.size()),
-        pager(environment.runtime, extents, reader, map) {}
+        pager(environment.runtime, extents, reader, map) {
+    if (record.is_importing()) {
+      import = {record.import->base_snapshot_id, record.import->snapshot_id};
+    }
+  }
+
+  RootSettings get_root_settings() const {
+    return {size_bytes, import, !catalog.clone_bases.empty(), is_retired};
+  }
 
   // The mapped bytes in extents that the cleaner may empty.
   uint64_t get_movable_live_bytes() const {
@@ -37,6 +46,8 @@ struct VolumeStore {
   std::string name;
   VolumeId id;
   uint64_t size_bytes;
+  bool is_retired;
+  std::optional<IncompleteImport> import;  // As of the claim of the generation.
   ColumnSet columns;
   ExtentTable extents;
   BlockMap map;

@@ -31,6 +31,8 @@ class Guest {
   void require_size(uint64_t size_bytes) {
     export_bytes_min_ = std::max(export_bytes_min_, size_bytes);
   }
+  // The largest size that the attachment is known to have had as the volume's owner.
+  uint64_t get_owned_size() const { return is_incoming_ ? 0 : export_bytes_min_; }
   // True if the guest is connected and has verified the volume's content on this connection.
   bool is_ready() const { return is_ready_ && !is_suspended_; }
   // A suspended guest keeps its connection, but is not ready.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
 
 namespace firn::sim {
@@ -118,8 +119,8 @@ Task<Result<void>> SnapshotClient::delete_snapshot(bool forgets_attachments) {
 
 Task<Result<void>> SnapshotClient::roll_back_volume() {
   const VolumeRecord record = volume_.read_record();
-  if (record.attachment) {
-    co_return make_error(ErrorCode::Conflict, "{} is attached", record.name);
+  if (record.attachment || record.id == 0) {
+    co_return make_error(ErrorCode::Conflict, "{} is attached or has no record", record_.name);
   }
   VolumeHistory::Replacement& replacement =
       volume_.get_history().add_replacement(record.generation, image_);
@@ -143,14 +144,18 @@ Task<Result<void>> SnapshotClient::verify_content(Node& agent, Duration duration
   World& world = cluster_.get_world();
   Process& client = cluster_.get_client();
   const AttachSnapshotRequest request{record_.name, name_, "", 8};
+  // Until a rebuild starts, nothing distinguishes a lost store from a new one.
+  const bool was_store_empty =
+      volume_.get_metadata_loss_count() != 0 && volume_.read_record().id == 0 &&
+      world.get_metadata_service().get_value(kRebuildStateKey).value != kRebuildIncomplete;
+  const size_t loss_count = volume_.get_metadata_loss_count();
   const auto attached = co_await cluster_.call(agent, request, kRequestTimeout);
   if (may_be_deleted_) {
     co_return Result<void>();
   }
   report_damage(cluster_, attached);
-  // Until a rebuild, the store lacks the volume itself.
-  if (has_error_code(attached, ErrorCode::NotFound) &&
-      !(volume_.get_metadata_loss_count() > 0 && attached.error().message.starts_with("volume"))) {
+  if (has_error_code(attached, ErrorCode::NotFound) && !was_store_empty &&
+      loss_count == volume_.get_metadata_loss_count()) {
     report_.add_violation("snapshot: {} is missing: {}", name_, attached.error().message);
   }
   FIRN_CO_RETURN_IF_ERROR(attached);

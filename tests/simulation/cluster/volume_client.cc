@@ -34,10 +34,13 @@ Task<Result<EmptyReply>> VolumeClient::create_volume(uint64_t initial_size_bytes
 
 Task<Result<void>> VolumeClient::resize_volume(uint64_t size_bytes) {
   spdlog::info("resizing {}: size_bytes={}", volume_.name, size_bytes);
+  const size_t loss_count = metadata_loss_count_;
   const Result<VolumeRecord> record = co_await firn::resize_volume(
       cluster_.get_client().get_metadata_store(), volume_.name, size_bytes);
   FIRN_CO_RETURN_IF_ERROR(record);
-  stored_size_bytes_ = std::max(stored_size_bytes_, size_bytes);
+  if (loss_count == metadata_loss_count_) {
+    stored_size_bytes_ = std::max(stored_size_bytes_, size_bytes);
+  }
   co_return Result<void>();
 }
 
@@ -86,7 +89,8 @@ Task<Result<Guest*>> VolumeClient::attach_volume(Node& agent, bool force) {
     }
   }
   Guest& guest = add_guest(agent, *reply);
-  guest.require_size(reply->generation > previous_generation ? size_bytes : 0);
+  guest.require_size(
+      reply->generation > previous_generation ? std::min(size_bytes, stored_size_bytes_) : 0);
   if (unresolved_attach_count_ != 0 || &guest != current_guest_ ||
       agent.get_host().get_boot_id() != boot_id) {
     guest.allow_end();
@@ -208,6 +212,11 @@ void VolumeClient::allow_ends() {
   adopt_handover();
   forget_incoming_guest();
   ++metadata_loss_count_;
+  // A rebuild may undo a resize, unless an owner has exported the size.
+  stored_size_bytes_ = 0;
+  for (const Guest& guest : guests_) {
+    stored_size_bytes_ = std::max(stored_size_bytes_, guest.get_owned_size());
+  }
   ++unresolved_attach_count_;
   std::ranges::for_each(guests_, &Guest::allow_end);
 }

@@ -11,13 +11,28 @@ namespace {
 
 constexpr Duration kOperatorTimeout = 4min;
 
-// The faults that may accompany a loss of the metadata. The others change volume records in ways
-// that a rebuild may undo, because labels follow the records asynchronously.
-constexpr auto kCompatiblePrefixes = std::to_array<std::string_view>(
-    {"kill_",   "upgrade_",   "cut_",          "pause_", "partition_",      "delay_",
-     "reset_",  "stall_",     "slow_",         "wipe_",  "roll_back_disk",  "corrupt_",
-     "fail_",   "advance_",   "stop_metadata", "lose_",  "attach_by_force", "attach_twice",
-     "detach_", "reconnect_", "disturb_",      "drain_", "enter_"});
+// What the operator knows about the volumes at the time of the loss.
+struct VolumeInventory {
+  std::set<VolumeId> required_ids;   // Not restored yet.
+  std::set<VolumeId> discarded_ids;  // Deleted, or never confirmed as created.
+};
+
+VolumeInventory take_inventory(Cluster& cluster) {
+  VolumeInventory inventory;
+  const std::string prefix(kTombstonePrefix);
+  for (const KeyValue& entry :
+       cluster.get_world().get_metadata_service().list_values(prefix).entries) {
+    inventory.discarded_ids.insert(parse_id(entry.key.substr(prefix.size())).value());
+  }
+  for (const VolumeRecord& volume : cluster.list_records<VolumeRecord>()) {
+    const bool is_required =
+        !inventory.discarded_ids.contains(volume.id) &&
+        (volume.lifecycle == VolumeLifecycle::Ready ||
+         (volume.lifecycle == VolumeLifecycle::Deleting && volume.has_had_clones));
+    (is_required ? inventory.required_ids : inventory.discarded_ids).insert(volume.id);
+  }
+  return inventory;
+}
 
 Node* find_server(Cluster& cluster, DiskId disk_id) {
   const auto server = std::ranges::find_if(cluster.get_nodes(), [&](const Node& node) {
@@ -52,12 +67,18 @@ Task<> set_flag_temporarily(Cluster& cluster, DiskId disk_id,
 
 // Declares lost the disks that no server has any more, and required ones of the damaged server.
 Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
-                                   RebuildOptions options, size_t volume_count) {
+                                   RebuildOptions options, VolumeInventory& inventory) {
   Process& client = cluster.get_client();
+  options.discarded_ids = inventory.discarded_ids;
+  for (const VolumeRecord& volume : cluster.list_records<VolumeRecord>()) {
+    options.discarded_ids.erase(volume.id);
+    inventory.required_ids.erase(volume.id);
+  }
   const auto report =
       co_await rebuild_metadata(client, client.get_metadata_store(), cluster.get_rpc(), options);
   FIRN_CO_RETURN_IF_ERROR(report);
   for (const VolumeRecord& volume : report->restored_volumes) {
+    inventory.required_ids.erase(volume.id);
     cluster.get_report().increment_counter(volume.is_attached() ? "rebuild.attachment_kept"
                                                                 : "rebuild.attachment_ended");
   }
@@ -77,8 +98,25 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
     spdlog::info("deferred: {}", report->deferred_volumes.front().reason);
     co_return make_error(ErrorCode::Unavailable, "{}", report->deferred_volumes.front().reason);
   }
-  if (cluster.list_records<VolumeRecord>().size() < volume_count) {
+  // A running deletion may also have finished without a record.
+  std::erase_if(inventory.required_ids, [&](VolumeId volume_id) {
+    return cluster.get_world().get_metadata_service().get_value(get_tombstone_key(volume_id)).value;
+  });
+  if (!inventory.required_ids.empty()) {
     co_return make_error(ErrorCode::NotFound, "a volume was not found");
+  }
+  co_return Result<void>();
+}
+
+// A creation that is repeated on the empty store takes the name of its unconfirmed first attempt.
+Task<Result<void>> delete_renamed_volumes(Cluster& cluster) {
+  const std::vector<VolumeRecord> volumes = cluster.list_records<VolumeRecord>();
+  for (const VolumeRecord& volume : volumes) {
+    if (!volume.is_retired() && volume.name.ends_with(format_id(volume.id))) {
+      const DeleteVolumeRequest request{volume.name};
+      const auto deleted = co_await cluster.call(cluster.draw_node(Role::Controller), request, 10s);
+      FIRN_CO_RETURN_IF_ERROR(deleted);
+    }
   }
   co_return Result<void>();
 }
@@ -86,12 +124,9 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
 }  // namespace
 
 void FaultInjector::enable_metadata_loss() {
-  may_lose_metadata_ = true;
-  std::erase_if(enabled_types_, [](const FaultType& type) {
-    return std::ranges::none_of(kCompatiblePrefixes, [&](std::string_view prefix) {
-      return std::string_view(type.name).starts_with(prefix);
-    });
-  });
+  // The client of the filler volume takes a missing record for a finished deletion.
+  std::erase_if(enabled_types_,
+                [](const FaultType& type) { return type.inject == &FaultInjector::fill_cluster; });
   enabled_types_.push_back({"lose_metadata", &FaultInjector::lose_metadata});
   initial_metadata_ = world_.get_metadata_service().list_values("");
 }
@@ -112,7 +147,7 @@ Task<> FaultInjector::enter_maintenance() {
 }
 
 Task<> FaultInjector::lose_metadata() {
-  if (!std::exchange(is_metadata_lost_, true)) {
+  if (!std::exchange(metadata_loss_.is_lost, true)) {
     requests_.spawn(erase_and_rebuild_metadata());
   }
   co_return;
@@ -121,6 +156,11 @@ Task<> FaultInjector::lose_metadata() {
 // The operator may forget to stop agents, and never stops the controllers.
 Task<> FaultInjector::erase_and_rebuild_metadata() {
   std::ranges::for_each(volumes_, &VolumeClient::allow_ends);
+  if (metadata_loss_handler_) {
+    metadata_loss_handler_();
+  }
+  VolumeInventory inventory = take_inventory(cluster_);
+  metadata_loss_.changed.notify_all();
   damage_.cancel_audit();
   for (Node& node : cluster_.get_nodes()) {
     if (node.role == Role::Agent && world_.draw_boolean(0.5)) {
@@ -134,7 +174,7 @@ Task<> FaultInjector::erase_and_rebuild_metadata() {
   if (world_.draw_boolean(0.5)) {
     options.backup = MetadataBackup{0, initial_metadata_};
   }
-  const auto attempt = [&] { return attempt_rebuild(cluster_, damage_, options, volumes_.size()); };
+  const auto attempt = [&] { return attempt_rebuild(cluster_, damage_, options, inventory); };
   const Result<void> rebuilt = co_await retry_until_success(cluster_, kOperatorTimeout, attempt);
   if (!rebuilt) {
     cluster_.get_report().add_violation("liveness: cannot rebuild the metadata: {}",
@@ -145,7 +185,10 @@ Task<> FaultInjector::erase_and_rebuild_metadata() {
   for (VolumeClient& volume : volumes_) {
     requests_.spawn(request_attach(volume, draw_attached_agent(), true, draw_duration()));
   }
-  is_metadata_lost_ = false;
+  metadata_loss_.is_lost = false;
+  metadata_loss_.changed.notify_all();
+  const auto delete_duplicates = [this] { return delete_renamed_volumes(cluster_); };
+  co_await retry_until_success(cluster_, kOperatorTimeout, delete_duplicates);
 }
 
 }  // namespace firn::sim

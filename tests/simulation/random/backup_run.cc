@@ -51,6 +51,7 @@ class BackupRun {
     for (const char* snapshot_name : {"full", "incremental"}) {
       const Image change = draw_image(base_id);
       apply_image(change, expected);
+      whole_contents_.insert(expected);
       const Result<void> changed = co_await import_image(kSourceName, change, true);
       FIRN_CO_RETURN_IF_ERROR(changed);
       const Result<SnapshotId> snapshot_id = co_await create_snapshot(snapshot_name);
@@ -66,6 +67,38 @@ class BackupRun {
       FIRN_CO_RETURN_IF_ERROR(copied);
       base_id = *snapshot_id;
     }
+    co_return co_await delete_volumes();
+  }
+
+  Task<Result<void>> verify_interrupted_run() {
+    for (const char* name : {kSourceName, kRestoredName}) {
+      const auto attempt = [&] { return verify_whole_image(name); };
+      const Result<void> verified = co_await retry_until_success(cluster_, kStepTimeout, attempt);
+      FIRN_CO_RETURN_IF_ERROR(verified);
+    }
+    co_return co_await delete_volumes();
+  }
+
+ private:
+  Task<Result<void>> verify_whole_image(std::string name) {
+    const auto volume = co_await find_record<VolumeRecord>(metadata_, name);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    if (!*volume || (*volume)->is_importing() || (*volume)->lifecycle != VolumeLifecycle::Ready) {
+      co_return Result<void>();
+    }
+    Image image{{.size_bytes = kImageBytes, .volume_name = name}};
+    const Result<void> exported = co_await try_export(image);
+    FIRN_CO_RETURN_IF_ERROR(exported);
+    std::string content(kImageBytes, '\0');
+    apply_image(image, content);
+    if (!whole_contents_.contains(content)) {
+      cluster_.get_report().add_violation("{} is attachable with a partial import", name);
+    }
+    cluster_.get_report().increment_counter("backup.verified_after_rebuild");
+    co_return Result<void>();
+  }
+
+  Task<Result<void>> delete_volumes() {
     for (const char* name : {kSourceName, kRestoredName}) {
       const auto attempt = [&] { return delete_volume(name); };
       const Result<void> deleted = co_await retry_until_success(cluster_, kStepTimeout, attempt);
@@ -74,7 +107,6 @@ class BackupRun {
     co_return Result<void>();
   }
 
- private:
   Image draw_image(SnapshotId base_id) {
     constexpr uint64_t kChunkBytes = kImageBytes / 12;
     Image image{{kImageBytes, world_.draw_integer(1, UINT32_MAX), base_id}};
@@ -178,21 +210,24 @@ class BackupRun {
     co_return snapshot_id;
   }
 
-  // Fills in the chunks of `image`, and applies them to `content`.
-  Task<Result<void>> export_and_compare(Image& image, std::string& content,
-                                        const std::string& expected) {
+  // Fills in the chunks of `image`.
+  Task<Result<void>> try_export(Image& image) {
     const ChunkSink sink = [&](const Chunk& chunk) {
       image.chunks.push_back(chunk);
       return Result<void>();
     };
-    const auto attempt = [&]() -> Task<Result<void>> {
-      co_await detach_volume(image.description.volume_name);
-      image.chunks.clear();
-      auto command = export_volume(make_environment(), image.description, sink);
-      const Result<TransferProgress> exported = co_await run_command(std::move(command));
-      FIRN_CO_RETURN_IF_ERROR(exported);
-      co_return Result<void>();
-    };
+    co_await detach_volume(image.description.volume_name);
+    image.chunks.clear();
+    auto command = export_volume(make_environment(), image.description, sink);
+    const Result<TransferProgress> exported = co_await run_command(std::move(command));
+    FIRN_CO_RETURN_IF_ERROR(exported);
+    co_return Result<void>();
+  }
+
+  // Fills in the chunks of `image`, and applies them to `content`.
+  Task<Result<void>> export_and_compare(Image& image, std::string& content,
+                                        const std::string& expected) {
+    const auto attempt = [&] { return try_export(image); };
     const Result<void> exported = co_await retry_until_success(cluster_, kStepTimeout, attempt);
     FIRN_CO_RETURN_IF_ERROR(exported);
     apply_image(image, content);
@@ -228,18 +263,30 @@ class BackupRun {
   Cluster& cluster_;
   World& world_;
   MetadataStore& metadata_;
+  std::set<std::string> whole_contents_;
 };
 
 }  // namespace
 
-Task<> run_backup_and_restore(Cluster& cluster) {
+Task<> run_backup_and_restore(Cluster& cluster, MetadataLoss& loss) {
   BackupRun backup_run(cluster);
-  const Result<void> result = co_await backup_run.run();
-  if (result) {
+  std::optional<Result<void>> result;
+  for (bool is_first = true; !result; is_first = false) {
+    while (loss.is_lost) {
+      co_await loss.changed.wait();
+    }
+    TaskScope scope;
+    scope.spawn(store_result(is_first ? backup_run.run() : backup_run.verify_interrupted_run(),
+                             result, loss.changed));
+    while (!result && !loss.is_lost) {
+      co_await loss.changed.wait();
+    }
+  }
+  if (*result) {
     cluster.get_report().increment_counter("backup.restored");
   } else {
     cluster.get_report().add_violation("liveness: cannot back up and restore a volume: {}",
-                                       result.error().message);
+                                       result->error().message);
   }
 }
 

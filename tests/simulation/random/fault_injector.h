@@ -5,6 +5,7 @@
 #include <span>
 
 #include "simulation/cluster/volume_client.h"
+#include "simulation/random/backup_run.h"
 #include "simulation/random/disk_damage.h"
 
 namespace firn::sim {
@@ -16,7 +17,10 @@ class FaultInjector {
   // Ends every fault and starts every node. Attach and detach requests stay in flight.
   void stop();
   // A rebuild may undo recent changes of volume records, such as the deletion of a clone.
-  bool may_lose_metadata() const { return may_lose_metadata_; }
+  // `handler` runs before each loss of the metadata.
+  void set_metadata_loss_handler(std::function<void()> handler) {
+    metadata_loss_handler_ = std::move(handler);
+  }
   // Returns when the requests that were in flight at stop() have ended.
   Task<> wait_for_requests() { return requests_.join(); }
 
@@ -103,8 +107,8 @@ class FaultInjector {
   bool is_rotating_key_ = false;
   bool is_stopped_ = false;
   bool has_started_backup_ = false;
-  bool may_lose_metadata_ = false;
-  bool is_metadata_lost_ = false;
+  std::function<void()> metadata_loss_handler_;
+  MetadataLoss metadata_loss_;
   KeyValueList initial_metadata_;
   std::optional<VolumeClient> filler_volume_;
   TaskScope requests_;

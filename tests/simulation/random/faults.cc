@@ -319,7 +319,7 @@ Task<> FaultInjector::resize_volume() {
 
 Task<> FaultInjector::back_up_and_restore() {
   if (!std::exchange(has_started_backup_, true)) {
-    requests_.spawn(run_backup_and_restore(cluster_));
+    requests_.spawn(run_backup_and_restore(cluster_, metadata_loss_));
   }
   co_return;
 }

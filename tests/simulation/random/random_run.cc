@@ -45,7 +45,8 @@ class RandomRun {
     }
     faults_.emplace(cluster_, volumes_, *damage_);
     if (options_.has_snapshots) {
-      snapshots_.emplace(cluster_, volumes_, options_.workload, !faults_->may_lose_metadata());
+      snapshots_.emplace(cluster_, volumes_, options_.workload);
+      faults_->set_metadata_loss_handler([this] { snapshots_->allow_clone_ends(); });
     }
     co_await cluster_.get_client().sleep_for(options_.fault_duration);
     faults_->stop();

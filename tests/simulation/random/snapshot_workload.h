@@ -18,6 +18,7 @@ class SnapshotWorkload {
   Task<> stop();
   // Those that have been attached and not deleted.
   std::vector<VolumeClient*> list_clones();
+  void allow_clone_ends() { std::ranges::for_each(clones_, &VolumeClient::allow_ends); }
   // Deletes the others, which a failed request may have left with a lost attachment.
   Task<Result<void>> delete_abandoned_clones();
   // Reads and compares every snapshot that was not deleted.

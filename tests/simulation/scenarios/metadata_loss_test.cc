@@ -1,6 +1,8 @@
 // Attachments whose metadata store is lost and rebuilt.
+#include "agent/ownership.h"
 #include "controller/metadata_rebuild.h"
 #include "simulation/scenarios/scenario.h"
+#include "volume/volume.h"
 
 namespace firn::sim {
 namespace {
@@ -53,6 +55,36 @@ TEST_F(MetadataLossTest, RunningWriterIsFencedUntilItsAgentRestarts) {
   restart_node(owner);
   EXPECT_TRUE(verify_and_sync(guest));
   EXPECT_TRUE(verify_recovery());
+}
+
+// An agent usually closes the connection first, so this test uses the writer directly.
+TEST_F(MetadataLossTest, BufferCannotResumeAfterRefusedWrite) {
+  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+  Process& process = world.add_process("writer");
+  MetadataStore& metadata = process.get_metadata_store();
+  RpcClient rpc(process, cluster.get_client_credentials());
+  DiskClient disks(process, metadata, rpc);
+  const VolumeOptions options;
+  const VolumeRecord record = volume.read_record();
+  const auto fence_and_open_buffer = [&](bool writes_after_fence) {
+    {
+      const VolumeRecord claimed = world.run(claim_generation(metadata, "volume")).value();
+      Volume writer(
+          {process, metadata, disks, options}, claimed,
+          WriteBuffer::create(process, "/buffer", record.id, claimed.generation, options).value());
+      EXPECT_TRUE(is_success(world.run(writer.recover())));
+      EXPECT_TRUE(is_success(world.run(writer.write_zeroes(0, kSectorBytes, false))));
+      writer.fail({ErrorCode::Fenced, "a rebuild has fenced the writer"});
+      if (writes_after_fence) {
+        EXPECT_FALSE(world.run(writer.write_zeroes(0, kSectorBytes, false)));
+      }
+    }
+    world.run_for(1s);
+    return WriteBuffer::open(process, "/buffer", record.id, volume.read_record().generation,
+                             record.size_bytes);
+  };
+  EXPECT_TRUE(is_success(fence_and_open_buffer(false)));
+  EXPECT_TRUE(has_error_code(fence_and_open_buffer(true), ErrorCode::Corrupt));
 }
 
 }  // namespace

@@ -150,6 +150,20 @@ TEST_F(EtcdStoreTest, ReportsChangesInOrderAndReportsCompaction) {
   EXPECT_EQ(watch(fourth).value().entries.at(0).revision, fifth);
 }
 
+// etcd sends a backlog as one message, which here exceeds gRPC's default limit of 4 MiB.
+TEST_F(EtcdStoreTest, ReportsALargeBacklogAndRefusesAnOversizedValue) {
+  start_cluster(1);
+  const Revision first = write_value("watch/a", 0, "");
+  Revision last = first;
+  for (int index = 0; index < 8; ++index) {
+    last = write_value("watch/a", last, std::string(kMiB, 'x'));
+  }
+  EXPECT_EQ(runtime_->run(store_->wait_for_changes("watch/", first)).value().revision, last);
+  const std::string oversized_value(3 * kMiB / 2, 'x');
+  EXPECT_TRUE(has_error_code(runtime_->run(store_->compare_and_swap("large", 0, oversized_value)),
+                             ErrorCode::InvalidArgument));
+}
+
 TEST_F(EtcdStoreTest, FollowsChangesWhileEachMemberIsKilledInTurn) {
   start_cluster(3);
   const std::unique_ptr<EtcdStore> watcher = create_store(options_);
@@ -261,6 +275,15 @@ TEST_F(EtcdStoreTest, RejectsInvalidOptions) {
       {.endpoints = {"https://127.0.0.1:1"}, .certificate_file = "/dev/null"}};
   for (const EtcdOptions& options : cases) {
     EXPECT_TRUE(has_error_code(EtcdStore::create(*runtime_, options), ErrorCode::InvalidArgument));
+  }
+}
+
+TEST(EtcdMessagesTest, DecodesErrorsOfBothGatewayVersions) {
+  for (const std::string_view body :
+       {R"({"error":"compacted","message":"compacted","code":11})",
+        R"({"error":{"grpc_code":11,"http_code":400,"message":"compacted"}})",
+        R"({"code":11,"message":"compacted"})", R"({"error":{"code":11,"message":"compacted"}})"}) {
+    EXPECT_TRUE(has_error_code(decode_etcd_response(body, "/"), ErrorCode::Compacted)) << body;
   }
 }
 
