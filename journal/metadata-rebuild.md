@@ -44,8 +44,8 @@ generation, so a second rebuild passes the versions of a first one that no reach
 **Attachments.** Ending all of them would restart 3,000 guests. A writer serves only after committing a root, so
 only the attachment in the highest root can be the latest, and it may resume from its buffer as after any agent
 restart. That opened a hole: a writer that the rebuild fences while it runs refuses a write, and could later
-resume and accept others, against P5. A refusal now invalidates the buffer file. No test reaches that
-case: in the scenario written for it, the agent closed the connection before the waiting write was refused.
+resume and accept others, against P5. A refusal now invalidates the buffer file. An agent
+usually closes the connection before a waiting write is refused, so the test for this drives the writer directly.
 
 **The controller on an empty etcd.** It declares a missing disk lost once no column names it, which is true of
 every disk then, and the rebuild reads `lost` as the operator's consent. It now refrains while there is no volume
@@ -60,13 +60,12 @@ finished, and then the creation took effect. The key now changes its value and i
 
 The controller deletes a deleted parent once no record names it as an origin. With the parent restored and its clone
 deferred, that destroyed the clone's data; a process-level test showed it. Such deletions now wait for the rebuild.
-A clone whose disks are all silent is unknown to a rebuild without a backup, and is not protected.
+A clone whose disks are all silent is found in its parent's catalog; see [the review](protocol-review.md).
 
 ## Not solved
 
-A label can miss the last change. For a resize that makes the attach fail until the resize is repeated; no data is
-lost. Closing the gap needs the writer to store the size before it accepts writes beyond the old one. The simulator
-therefore does not combine a loss of the metadata with resizes, deletions, snapshots or migrations.
+A label can miss the last change. The first version accepted that for resizes and imports, and claimed that no data
+was lost. That was wrong: [the review](protocol-review.md) has the failures and their fixes.
 
 The random runs detect a rebuild that ignores member states. In 1,000 seeds they did not detect a missing generation
 margin or a missing comparison with the root's attachment; unit tests cover those two.

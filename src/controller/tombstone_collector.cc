@@ -23,6 +23,7 @@ Task<Result<void>> TombstoneCollector::collect_tombstones() {
   const std::string prefix(kTombstonePrefix);
   Result<KeyValueList> listing = co_await context_.metadata.list(prefix);
   FIRN_CO_RETURN_IF_ERROR(listing);
+  FIRN_CO_RETURN_IF_ERROR(co_await delete_recreated_records(*listing));
   // The interval lets requests that were in flight during a deletion reach their disks.
   const Revision revision_max = std::exchange(previous_revision_, listing->revision);
   std::vector<KeyValue>& entries = listing->entries;
@@ -43,6 +44,28 @@ Task<Result<void>> TombstoneCollector::collect_tombstones() {
     const Result<Revision> removed = co_await context_.metadata.compare_and_swap(
         get_tombstone_key(volume_id), revision, deletion);
     FIRN_CO_RETURN_IF_ERROR(removed);
+  }
+  co_return {};
+}
+
+// A rebuild's write with an unknown outcome can create a record again after its deletion.
+Task<Result<void>> TombstoneCollector::delete_recreated_records(const KeyValueList& tombstones) {
+  std::map<std::string, VolumeId> recreated_ids;
+  for (const auto& [name, volume] : context_.volumes.get_records()) {
+    if (volume.lifecycle != VolumeLifecycle::Deleting && !volume.is_retired() &&
+        has_tombstone(tombstones, volume.id)) {
+      recreated_ids[name] = volume.id;
+    }
+  }
+  for (const auto& entry : recreated_ids) {
+    const auto mark_deleting = [&](VolumeRecord& volume) -> Result<void> {
+      if (volume.id == entry.second) {
+        volume.lifecycle = VolumeLifecycle::Deleting;
+      }
+      return {};
+    };
+    const auto marked = co_await update_volume(context_.metadata, entry.first, mark_deleting);
+    FIRN_CO_RETURN_IF_ERROR(marked);
   }
   co_return {};
 }

@@ -10,7 +10,8 @@ namespace firn {
 
 // Once per `audit_interval`, removes the tombstones that are not among the `kept_tombstone_count`
 // newest, existed one interval earlier, and name a volume that no disk has. A disk that neither
-// answers nor is lost prevents all removals.
+// answers nor is lost prevents all removals. Also deletes a volume whose record exists despite its
+// tombstone.
 class TombstoneCollector {
  public:
   explicit TombstoneCollector(ClusterContext& context);
@@ -20,6 +21,7 @@ class TombstoneCollector {
 
   Task<> run_collections();
   Task<Result<void>> collect_tombstones();
+  Task<Result<void>> delete_recreated_records(const KeyValueList& tombstones);
   Task<Result<void>> exclude_stored_volumes(Tombstones& tombstones);
 
   ClusterContext& context_;

@@ -40,16 +40,12 @@ Task<Result<std::vector<DeferredVolume>>> find_unrecorded_clones(Runtime& runtim
   const std::string prefix(kTombstonePrefix);
   const Result<KeyValueList> tombstones = co_await metadata.list(prefix);
   FIRN_CO_RETURN_IF_ERROR(tombstones);
-  const auto has_tombstone = [&](VolumeId volume_id) {
-    return std::ranges::binary_search(tombstones->entries, get_tombstone_key(volume_id), {},
-                                      &KeyValue::key);
-  };
   std::set<VolumeId> recorded_ids;
   for (const VolumeRecord& record : *parents) {
     recorded_ids.insert(record.id);
   }
   std::erase_if(*parents, [&](const VolumeRecord& record) {
-    return !record.has_had_clones || has_tombstone(record.id) ||
+    return !record.has_had_clones || has_tombstone(*tombstones, record.id) ||
            has_lost_column(record, lost_disk_ids);
   });
 
@@ -66,7 +62,7 @@ Task<Result<std::vector<DeferredVolume>>> find_unrecorded_clones(Runtime& runtim
         co_await run_with_timeout(runtime, timeout, read_clone_ids(environment, parent));
     if (clone_ids) {
       for (const VolumeId clone_id : *clone_ids) {
-        if (!recorded_ids.contains(clone_id) && !has_tombstone(clone_id)) {
+        if (!recorded_ids.contains(clone_id) && !has_tombstone(*tombstones, clone_id)) {
           deferred.push_back(
               {clone_id, "", fmt::format("no responding disk has this clone of {}", parent.name)});
         }

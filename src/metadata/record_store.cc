@@ -51,6 +51,11 @@ Task<Result<VolumeRecord>> update_volume(MetadataStore& store, std::string name,
   co_return std::move(**record);
 }
 
+bool has_tombstone(const KeyValueList& tombstones, VolumeId volume_id) {
+  return std::ranges::binary_search(tombstones.entries, get_tombstone_key(volume_id), {},
+                                    &KeyValue::key);
+}
+
 Task<Result<void>> remove_snapshot_attachment(MetadataStore& store, std::string volume_name,
                                               AttachmentId attachment_id) {
   const RecordMutation<VolumeRecord> remove = [&](std::optional<VolumeRecord>& record) {

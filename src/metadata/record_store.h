@@ -87,6 +87,8 @@ Task<Result<std::optional<Record>>> update_record(MetadataStore& store, std::str
 Task<Result<VolumeRecord>> update_volume(MetadataStore& store, std::string name,
                                          std::function<Result<void>(VolumeRecord&)> mutate);
 Task<Result<VolumeRecord>> get_volume(MetadataStore& store, std::string name);
+// `tombstones` is a listing of kTombstonePrefix, in its original order.
+bool has_tombstone(const KeyValueList& tombstones, VolumeId volume_id);
 // Succeeds if the volume or the attachment does not exist.
 Task<Result<void>> remove_snapshot_attachment(MetadataStore& store, std::string volume_name,
                                               AttachmentId attachment_id);

@@ -98,7 +98,7 @@ def test_old_backup_revives_no_stale_writer_or_member(start_cluster, tmp_path):
     cluster.wait_for_redundancy()
 
 
-def test_resize_that_no_label_has_is_repeated(start_cluster):
+def test_resize_that_no_label_has_is_restored(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
     cluster.run_command("volume", "create", "volume", "--size", "8M")
     cluster.inject_fault("kill", "controller0")
@@ -110,8 +110,7 @@ def test_resize_that_no_label_has_is_repeated(start_cluster):
     replace_etcd(cluster, cluster.server_names)
     cluster.run_command("metadata", "rebuild", "--yes")
     cluster.start()
-    assert "exceeds the volume" in cluster.run_refused_command("volume", "attach", "volume")
-    cluster.run_command("volume", "resize", "volume", "--size", "64M")
+    assert cluster.get_volume_status("volume")["size_bytes"] == 64 * MIB
     with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
         verify_pattern(handle, 1, MIB, start=63 * MIB)
 

@@ -77,6 +77,17 @@ class LabelLagTest : public testing::Test, protected Scenario {
   MetadataStore& metadata = cluster.get_client().get_metadata_store();
 };
 
+// The first attempt of a rebuild to write the record may take effect after a later deletion.
+TEST_F(LabelLagTest, DelayedWriteOfRecordDoesNotUndoDeletion) {
+  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+  const std::string record = encode_record(volume.read_record());
+  ASSERT_TRUE(is_success(world.run(cluster.call_controller(DeleteVolumeRequest{"volume"}))));
+  const std::string key = get_record_key<VolumeRecord>("volume");
+  ASSERT_TRUE(is_success(world.run(metadata.compare_and_swap(key, 0, record))));
+  EXPECT_TRUE(world.run_until([&] { return volume.read_record().id == 0; },
+                              2 * cluster.get_options().controller.audit_interval));
+}
+
 class LostResizeTest : public LabelLagTest {
  protected:
   void SetUp() override {
