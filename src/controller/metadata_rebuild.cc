@@ -38,9 +38,8 @@ VolumeRecord get_labeled_record(const VolumeEvidence& evidence) {
 
 // The disks learn only what the store has committed, so this proves that the store was rolled back.
 bool is_behind_disks(const VolumeRecord& record, const VolumeEvidence& evidence) {
-  const VolumeRecord labeled = get_labeled_record(evidence);
-  return evidence.generation > record.generation || labeled.size_bytes > record.size_bytes ||
-         (labeled.has_had_clones && !record.has_had_clones) ||
+  return evidence.generation > record.generation ||
+         get_labeled_record(evidence).size_bytes > record.size_bytes ||
          std::ranges::any_of(evidence.memberships, [&](const auto& entry) {
            return entry.first < record.columns.size() &&
                   entry.second.version > record.columns[entry.first].version;
@@ -370,10 +369,6 @@ class MetadataRebuilder {
 
   Task<Result<void>> write_record(VolumeRecord record) {
     if (outdated_names_.contains(record.id)) {
-      // The controller moves a deleted volume to its retired name again.
-      if (record.is_retired() && record.name != outdated_names_[record.id]) {
-        record.lifecycle = VolumeLifecycle::Deleting;
-      }
       record.name = outdated_names_[record.id];
     } else if (name_owners_[record.name] != record.id) {
       record.name =

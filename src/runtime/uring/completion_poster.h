@@ -23,6 +23,9 @@ class CompletionPoster {
   CompletionPoster(const io_uring& ring, int ring_descriptor)
       : ring_(ring), ring_descriptor_(ring_descriptor) {}
 
+  // Returns whether the latest message has failed and must be posted again.
+  bool take_failure(uint64_t user_data);
+
   io_uring ring_;
   int ring_descriptor_;
 };

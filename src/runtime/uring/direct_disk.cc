@@ -113,9 +113,10 @@ class DirectDisk final : public DiskFile {
         offset += result;
         bytes = bytes.slice(result);
       } else if (result != -EINTR && result != -EAGAIN) {
-        co_return make_error(result == -ENOSPC ? ErrorCode::NoSpace : ErrorCode::Io,
-                             "cannot {} {}: offset={} size={}: {}", action, path_, offset,
-                             bytes.size(), result == 0 ? "end of file" : describe_errno(-result));
+        co_return make_error(
+            result == -ENOSPC || result == -EDQUOT ? ErrorCode::NoSpace : ErrorCode::Io,
+            "cannot {} {}: offset={} size={}: {}", action, path_, offset, bytes.size(),
+            result == 0 ? "end of file" : describe_errno(-result));
       }
     }
     policy.record_latency(history, size, std::chrono::steady_clock::now() - start_time);

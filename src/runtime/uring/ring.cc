@@ -106,7 +106,11 @@ std::shared_ptr<ReceiveQueue> Ring::start_receiving_ahead(std::shared_ptr<void> 
     if (!poster) {
       return nullptr;
     }
-    receive_thread_.emplace(std::move(poster));
+    try {
+      receive_thread_.emplace(std::move(poster));
+    } catch (const std::system_error&) {  // The process has reached its limit of threads.
+      return nullptr;
+    }
   }
   auto queue = std::make_shared<ReceiveQueue>(std::move(resources), socket);
   Request* request = allocate_request();

@@ -64,12 +64,11 @@ struct SendPool::Worker {
   explicit Worker(std::unique_ptr<CompletionPoster> poster) : poster(std::move(poster)) {}
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
-  ~Worker() { thread.join(); }
 
   std::unique_ptr<CompletionPoster> poster;
   bool active = false;
   std::condition_variable activated;
-  std::thread thread;
+  std::jthread thread;
 };
 
 SendPool::SendPool(int ring_descriptor, unsigned thread_count_max)
@@ -101,7 +100,12 @@ bool SendPool::add_worker() {
     return false;
   }
   Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(std::move(poster)));
-  worker.thread = std::thread([this, &worker] { run_worker(worker); });
+  try {
+    worker.thread = std::jthread([this, &worker] { run_worker(worker); });
+  } catch (const std::system_error&) {  // The process has reached its limit of threads.
+    workers_.pop_back();
+    return false;
+  }
   idle_workers_.push_back(&worker);
   return true;
 }

@@ -27,12 +27,11 @@ uint64_t count_bytes(size_t sector_count, auto is_counted) {
 }  // namespace
 
 SnapshotWorkload::SnapshotWorkload(Cluster& cluster, std::deque<VolumeClient>& volumes,
-                                   WorkloadOptions options, bool allows_replacements)
+                                   WorkloadOptions options)
     : cluster_(cluster),
       world_(cluster.get_world()),
       volumes_(volumes),
       options_(options),
-      allows_replacements_(allows_replacements),
       action_interval_{0ms, world_.draw_boolean(0.5) ? 200ms : 1000ms} {
   for (size_t index = 0; index < kOperatorCount; ++index) {
     tasks_.spawn(run_operator());
@@ -194,8 +193,7 @@ Task<Result<void>> SnapshotWorkload::check_list(VolumeClient& volume) {
 
 Task<> SnapshotWorkload::roll_back_volume() {
   SnapshotClient* snapshot = draw_snapshot();
-  if (snapshot == nullptr || !allows_replacements_ ||
-      !busy_names_.insert(snapshot->get_volume().get_volume().name).second) {
+  if (snapshot == nullptr || !busy_names_.insert(snapshot->get_volume().get_volume().name).second) {
     co_return;
   }
   VolumeClient& volume = snapshot->get_volume();
@@ -230,7 +228,7 @@ Task<> SnapshotWorkload::act_on_detached_volume() {
 
 Task<> SnapshotWorkload::create_clone() {
   const SnapshotClient* snapshot = draw_snapshot();
-  if (snapshot == nullptr || !allows_replacements_ || list_clones().size() >= kCloneCountMax ||
+  if (snapshot == nullptr || list_clones().size() >= kCloneCountMax ||
       clones_.size() >= kCreatedCloneCountMax) {
     co_return;
   }

@@ -10,9 +10,7 @@ namespace firn::sim {
 
 class SnapshotWorkload {
  public:
-  // Without `allows_replacements`, nothing is cloned or rolled back.
-  SnapshotWorkload(Cluster& cluster, std::deque<VolumeClient>& volumes, WorkloadOptions options,
-                   bool allows_replacements);
+  SnapshotWorkload(Cluster& cluster, std::deque<VolumeClient>& volumes, WorkloadOptions options);
 
   // Returns when the actions in progress have ended.
   Task<> stop();
@@ -53,7 +51,6 @@ class SnapshotWorkload {
   World& world_;
   std::deque<VolumeClient>& volumes_;
   WorkloadOptions options_;
-  bool allows_replacements_;
   DelayRange action_interval_;
   bool is_stopped_ = false;
   std::deque<VolumeClient> clones_;

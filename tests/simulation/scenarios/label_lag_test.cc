@@ -77,8 +77,19 @@ class LabelLagTest : public testing::Test, protected Scenario {
   MetadataStore& metadata = cluster.get_client().get_metadata_store();
 };
 
+class DelayedWriteTest : public LabelLagTest {
+ protected:
+  static ClusterOptions get_options() {
+    ClusterOptions options = get_default_options(3);
+    options.controller.audit_interval = 3s;
+    return options;
+  }
+
+  DelayedWriteTest() : LabelLagTest(get_options()) {}
+};
+
 // The first attempt of a rebuild to write the record may take effect after a later deletion.
-TEST_F(LabelLagTest, DelayedWriteOfRecordDoesNotUndoDeletion) {
+TEST_F(DelayedWriteTest, RecreatedRecordDoesNotUndoDeletion) {
   ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
   const std::string record = encode_record(volume.read_record());
   ASSERT_TRUE(is_success(world.run(cluster.call_controller(DeleteVolumeRequest{"volume"}))));
@@ -313,6 +324,26 @@ TEST_F(LostCloneTest, DiscardedCloneFreesDeletedParent) {
 }
 
 // Its current content has been replaced with zeros.
+TEST_F(LostCloneTest, DeletedParentDoesNotReturnFromOldLabel) {
+  const KeyValueList old_content = world.get_metadata_service().list_values("");
+  delete_volume(parent);
+  world.run_for(10s);
+  replace_metadata();
+  // The backup's record outranks the labels, as if the retired record had never been labeled.
+  MetadataBackup backup{0, old_content};
+  for (KeyValue& entry : backup.content.entries) {
+    if (entry.key == get_record_key<VolumeRecord>("parent")) {
+      VolumeRecord record = decode_record<VolumeRecord>(*entry.value).value();
+      record.generation += 100;
+      entry.value = encode_record(record);
+    }
+  }
+  EXPECT_THAT(run_rebuild({.backup = backup}).deferred_volumes, testing::IsEmpty());
+  start_controller_and_agents();
+  EXPECT_EQ(parent.read_record().id, 0);
+  verify_clone();
+}
+
 TEST_F(LostCloneTest, DeletedParentDoesNotReturnFromOldStoreSnapshot) {
   const KeyValueList store_snapshot = world.get_metadata_service().list_values("");
   delete_volume(parent);

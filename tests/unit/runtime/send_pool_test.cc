@@ -1,3 +1,6 @@
+#include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
+
 #include "base/random.h"
 #include "runtime/uring/socket_stream.h"
 #include "unit/runtime/uring_fixture.h"
@@ -43,6 +46,17 @@ TEST_P(SendPoolTest, KeepsOrderOfCopiedAndReferencedBytesInBothDirections) {
   const std::string request = queue_random_pieces(*pair.client);
   const std::string reply = queue_random_pieces(*pair.server);
   EXPECT_TRUE(receive_text(*pair.client, reply.size()) == reply);
+  EXPECT_TRUE(receive_text(*pair.server, request.size()) == request);
+}
+
+TEST_P(SendPoolTest, SendsOnTheEventLoopIfNoRingCanBeCreated) {
+  const StreamPair pair = connect_streams();
+  rlimit original_limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const absl::Cleanup restore_limit = [&] { ::setrlimit(RLIMIT_NOFILE, &original_limit); };
+  const rlimit no_descriptors{0, original_limit.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &no_descriptors), 0);
+  const std::string request = queue_random_pieces(*pair.client);
   EXPECT_TRUE(receive_text(*pair.server, request.size()) == request);
 }
 
