@@ -107,3 +107,15 @@ and no parent is deleted during an incomplete rebuild.
 | Full disks | Creation is refused. A census frees whole extents without copying; passes wait for space |
 | Fencing | A change is saved by a committed root, which a fenced writer cannot obtain |
 | Space bound | Retained extents do not count towards `cleaner_backlog`. Released ones are exempt until they are cleaned, or a deletion would stall writes |
+
+## Checks and open points
+
+- 7,500 seeds, a third of them with snapshots, gave one failure: an old disk image brought back a column of
+  a deleted clone after its tombstone had been collected, and health stayed degraded.
+- Each of the 12 snapshot rules in `mutation_table.py` is detected. Eleven fail by seed 636.
+  `compare_through_moves` needs seed 2,757, because a snapshot must fall into the middle of a pass.
+- Reads at queue depth 32 were about 15% slower with 100 snapshots, in three alternating runs on a busy
+  machine. The read path has no snapshot code. The Zipf writes between the snapshots, and the sweeper's
+  copies of them, may leave more fragments per read; this was not isolated.
+- Every clone reads the template from the disks. Clones that boot in lockstep hit one column at a time;
+  a cache of inherited blocks per agent would divide that by the clones per host.
