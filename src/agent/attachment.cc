@@ -30,16 +30,17 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
   const Result<Volume::Recovery> recovery =
       co_await volume_.recover(std::move(hints.preloaded_map));
   FIRN_CO_RETURN_IF_ERROR(recovery);
+  EndedAttachment recovered;
+  if (const std::optional<RecoveredEpoch>& predecessor = recovery->predecessor) {
+    recovered = {predecessor->attachment_id, predecessor->epoch};
+    reply_.recovered_epoch = predecessor->epoch;
+    reply_.recovered_attachment_id = predecessor->attachment_id;
+  }
   if (claimed_record_.lease_wait_pending) {
     co_await runtime.sleep_until(recovery->fence_time + kLeaseDuration + kLeaseMargin);
-    const EndedAttachment recovered{recovery->attachment_id, recovery->epoch};
     const Result<void> cleared =
         co_await clear_lease_wait(environment_.metadata, claimed_record_, recovered);
     FIRN_CO_RETURN_IF_ERROR(cleared);
-    if (recovery->attachment_id != attachment_.id) {
-      reply_.recovered_epoch = recovery->epoch;
-      reply_.recovered_attachment_id = recovery->attachment_id;
-    }
   }
   reply_.recovery_seconds = to_seconds(runtime.get_time() - start_time);
   co_return volume_.get_failure();

@@ -34,6 +34,13 @@ struct Ancestor {
   FIRN_FIELDS(volume_id, name, column_count)
 };
 
+// The last epoch that recovery found of an attachment that ended uncleanly.
+struct RecoveredEpoch {
+  AttachmentId attachment_id = 0;
+  uint64_t epoch = 0;
+  FIRN_FIELDS(attachment_id, epoch)
+};
+
 // A position in the write history of one attachment.
 struct Watermark {
   uint64_t sequence = 0;  // The last included operation.
@@ -65,8 +72,9 @@ struct Root {
   VolumeId volume_id = 0;
   GenerationStamp stamp;
   AttachmentId attachment_id = 0;
-  Watermark start;            // S: the map contains every operation up to it.
-  uint64_t end_sequence = 0;  // E: the map contains no operation after it.
+  std::optional<RecoveredEpoch> predecessor;  // What the attach of `attachment_id` reports.
+  Watermark start;                            // S: the map contains every operation up to it.
+  uint64_t end_sequence = 0;                  // E: the map contains no operation after it.
   uint64_t first_entry_index = 0;
   // Per column, the counter of the first log extent that may hold entries after S. Empty means 0.
   std::vector<uint32_t> tail_extent_counters;
@@ -76,7 +84,7 @@ struct Root {
   // Set in the first root of a clone. The directory is then the parent's, with its column indexes.
   std::optional<Ancestor> parent;
   RootSettings settings;
-  FIRN_FIELDS(volume_id, stamp, attachment_id, start, end_sequence, first_entry_index,
+  FIRN_FIELDS(volume_id, stamp, attachment_id, predecessor, start, end_sequence, first_entry_index,
               tail_extent_counters, directory, directory_depth, parent, settings)
 };
 

@@ -14,10 +14,12 @@ constexpr Duration kRetentionCost = 30ns;
 
 }  // namespace
 
-Checkpointer::Checkpointer(VolumeStore& store, LogView log, AttachmentId attachment_id)
+Checkpointer::Checkpointer(VolumeStore& store, LogView log, AttachmentId attachment_id,
+                           std::optional<RecoveredEpoch> predecessor)
     : store_(store),
       log_(log),
       attachment_id_(attachment_id),
+      predecessor_(predecessor),
       pacer_(store.environment.runtime, store.environment.options.maintenance_slice,
              [this] { return get_pace(); }),
       manifests_(store, pacer_) {}
@@ -47,6 +49,7 @@ Task<> Checkpointer::write_checkpoint(Options options) {
   Root root{.volume_id = store_.id,
             .stamp = {store_.columns.get_generation(), checkpoint_count_ + 1},
             .attachment_id = attachment_id_,
+            .predecessor = predecessor_,
             .start = start.watermark,
             .first_entry_index = start.entry_index};
   release_directory(start.byte_count != committed_position_.byte_count);
@@ -120,6 +123,7 @@ Task<> Checkpointer::commit_recovered_directory(Root previous) {
   Root root = std::move(previous);
   root.stamp = {store_.columns.get_generation(), ++checkpoint_count_};
   root.attachment_id = attachment_id_;
+  root.predecessor = predecessor_;
   root.start = committed_position_.watermark;
   root.end_sequence = root.start.sequence;
   root.first_entry_index = committed_position_.entry_index;

@@ -20,7 +20,8 @@ class Checkpointer {
     std::function<void()> change_catalog;
   };
 
-  Checkpointer(VolumeStore& store, LogView log, AttachmentId attachment_id);
+  Checkpointer(VolumeStore& store, LogView log, AttachmentId attachment_id,
+               std::optional<RecoveredEpoch> predecessor = std::nullopt);
 
   // Returns when a checkpoint that started after the call is committed. Waits indefinitely while no
   // column is usable. After cancelling it, write no further checkpoint.
@@ -54,6 +55,7 @@ class Checkpointer {
   VolumeStore& store_;
   LogView log_;
   AttachmentId attachment_id_;
+  std::optional<RecoveredEpoch> predecessor_;
   LogPosition committed_position_;
   Root committed_root_;
   Condition root_committed_;

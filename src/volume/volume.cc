@@ -24,7 +24,8 @@ Volume::Volume(VolumeEnvironment environment, const VolumeRecord& record,
     : store_(environment, record),
       runtime_(environment.runtime),
       buffer_(std::move(buffer)),
-      flush_mode_(record.flush_mode) {
+      flush_mode_(record.flush_mode),
+      follows_unclean_end_(record.lease_wait_pending) {
   store_.writer.get_replicator().set_flush_mode(flush_mode_);
 }
 
@@ -45,10 +46,15 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   Result<RecoveredState> state = co_await recover_store(store_, RecoveryMode::Exact);
   FIRN_CO_RETURN_IF_ERROR(state);
   FIRN_CO_RETURN_IF_ERROR(state->replay.completeness);
-  recovery = {state->attachment_id, state->replay.cut.epoch, state->fence_time};
+  recovery.fence_time = state->fence_time;
 
   // Sequence numbers and epochs continue only within an attachment.
   const bool resumed = state->attachment_id == buffer_->get_attachment_id();
+  if (resumed) {
+    recovery.predecessor = state->root.predecessor;
+  } else if (follows_unclean_end_) {
+    recovery.predecessor = {state->attachment_id, state->replay.cut.epoch};
+  }
   const Watermark watermark = resumed ? state->replay.cut : Watermark{};
   if (watermark.sequence < buffer_->get_durable_sequence() ||
       watermark.sequence > buffer_->get_committed_sequence() ||
@@ -64,7 +70,7 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   const Result<void> rewritten = co_await rewrite_unreplicated_tail(store_, state->replay);
   FIRN_CO_RETURN_IF_ERROR(rewritten);
   log_.emplace(store_, *buffer_, watermark);
-  checkpointer_.emplace(store_, LogView(*log_), buffer_->get_attachment_id());
+  checkpointer_.emplace(store_, LogView(*log_), buffer_->get_attachment_id(), recovery.predecessor);
   // A guest waits for a handover, and writing a directory is the longest step of its recovery.
   if (is_handover && state->replay.cut.sequence == state->root.start.sequence &&
       state->replay.unreplicated_offsets.empty()) {

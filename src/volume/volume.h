@@ -17,8 +17,7 @@ namespace firn {
 class Volume final : public BlockDevice {
  public:
   struct Recovery {
-    AttachmentId attachment_id = 0;  // Whose history was recovered.
-    uint64_t epoch = 0;
+    std::optional<RecoveredEpoch> predecessor;  // The same each time an attachment resumes.
     TimePoint fence_time;
   };
 
@@ -93,6 +92,7 @@ class Volume final : public BlockDevice {
   Runtime& runtime_;
   std::unique_ptr<WriteBuffer> buffer_;
   FlushMode flush_mode_;
+  bool follows_unclean_end_;
   Semaphore admission_queue_{1};
   const char* backpressure_reason_ = nullptr;
   bool paused_ = false;

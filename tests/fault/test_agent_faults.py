@@ -117,6 +117,24 @@ def test_power_loss_during_recovery(cluster, create_volume, random_source):
     assert interrupted_count > 0
 
 
+def test_attach_reports_recovered_epoch_although_its_agent_restarts(cluster):
+    lost_id = cluster.attach_new_volume("volume", "8M")["attachment_id"]
+    epoch = cluster.run_command("volume", "sync", "volume")["durable_epoch"]
+    cluster.inject_fault("power-loss", "agent0")
+    attach = ("volume", "attach", "volume", "--agent", "agent1", "--force")
+    command = cluster.start_command(*attach)
+    time.sleep(2)  # After the timeout of the clean detach and the recovery, within the lease wait.
+    command.kill()
+    command.wait_for_output()
+    for _ in range(2):
+        cluster.inject_fault("restart", "agent1")
+        result = cluster.run_command(*attach)
+        assert (result.get("recovered_attachment_id"), result.get("recovered_epoch")) == (
+            lost_id, epoch
+        )
+    cluster.run_command("volume", "wait", "volume", "--attachment", lost_id, "--epoch", epoch)
+
+
 @pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGTERM"])
 def test_restart_loses_nothing(cluster, create_volume, flush_mode, random_source, signal_name):
     volume = create_volume(cluster, flush_mode=flush_mode)
