@@ -146,6 +146,8 @@ Task<> Repairer::run_catch_up(std::shared_ptr<Column> column) {
         // The current members have all lost the column, so nothing exists to compare with.
         column->compared |= has_no_peer && !is_newer_state(column->state, attempted_state);
       }
+      // An old image may hold a volume that was deleted before the oldest remaining tombstone.
+      column->compared |= has_no_peer && has_error_code(recorded, ErrorCode::NotFound);
     }
     if (column->is_catching_up(disk_.get_id())) {
       if (now >= start_time + kCatchUpWarningDelay && !std::exchange(warned, true)) {

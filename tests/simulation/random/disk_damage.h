@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "simulation/cluster/cluster.h"
 
@@ -19,6 +20,7 @@ class DiskDamage {
   // Returns false if a server is already damaged.
   bool select_server_if_none(Node& server);
   bool is_damaged(const Node& server) const { return &server == damaged_server_; }
+  const std::set<DiskId>& get_rolled_back_ids() const { return rolled_back_ids_; }
   // These three leave the server stopped.
   void wipe_disk();
   void wipe_server();
@@ -45,6 +47,7 @@ class DiskDamage {
   // No audit can show that bit rot or a failed sync has left no damage.
   bool has_latent_damage_ = false;
   std::map<const Disk*, std::vector<Disk::Image>> snapshots_;  // Never iterated.
+  std::set<DiskId> rolled_back_ids_;  // All disks of the servers where one was rolled back.
   TaskScope tasks_;
 };
 

@@ -167,7 +167,9 @@ class RandomRun {
     }
     const auto space = [this] { return check_space(); };
     co_await require_success("idle volumes shrink", space);
-    const auto deletions = [this] { return audit_deleted_volumes(cluster_); };
+    const auto deletions = [this] {
+      return audit_deleted_volumes(cluster_, damage_->get_rolled_back_ids());
+    };
     co_await require_success("deleted volumes leave nothing behind", deletions);
   }
 

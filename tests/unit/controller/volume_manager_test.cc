@@ -178,6 +178,20 @@ TEST_F(VolumeManagerTest, RemovesOldTombstonesOnlyAfterEveryDiskHasDroppedTheVol
   EXPECT_TRUE(has_tombstone(newer_id));
 }
 
+TEST_F(VolumeManagerTest, DiskWithAVolumeOlderThanEveryTombstoneFinishesCatchingUp) {
+  start_cluster(3, 1);
+  ASSERT_TRUE(create_volume("volume"));
+  const std::string key = get_tombstone_key(read_volume().id);
+  kill_server(0);
+  ASSERT_TRUE(delete_volume("volume"));
+  sim::MetadataService& service = world_.get_metadata_service();
+  ASSERT_TRUE(service.compare_and_swap(key, service.get_value(key).revision, std::nullopt));
+  start_server(0);
+  world_.run_for(60s);
+  EXPECT_EQ(count_columns(get_disk_id(0)), 1);
+  EXPECT_EQ(std::ranges::count(get_problem_codes(), "disk_catching_up"), 0);
+}
+
 TEST_F(VolumeManagerTest, FinishesAnInterruptedDeletion) {
   start_cluster(3, 1);
   ASSERT_TRUE(create_volume("volume"));
