@@ -38,7 +38,7 @@ class ClusterFaults:
             self.pause_process: 4, self.partition_processes: 4, self.delay_disks: 3,
             self.add_jitter: 2, self.cut_all_power: 1.5, self.replace_disk: 1, self.drain_disk: 2,
             self.scrub_corrupt_disk: 0.7, self.rotate_key: 1, self.recover_metadata: 0.7,
-            self.change_settings: 4,
+            self.change_settings: 4, self.lose_undurable_writes: 3,
         }
         return self._random.choices(list(weights), list(weights.values()))[0]
 
@@ -54,6 +54,17 @@ class ClusterFaults:
 
     def crash_agent(self) -> None:
         self._crash(self._random.choice(self._cluster.agent_names))
+
+    def lose_undurable_writes(self) -> None:
+        self._cluster.inject_fault("jitter", "all", "--max-ms", 100)
+        self._sleep_randomly(1)
+        self._cluster.pause_processes(self._cluster.server_names)
+        self._sleep_randomly()
+        agent = self._random.choice(self._cluster.agent_names)
+        self._cluster.inject_fault("power-loss", agent)
+        self._cluster.inject_faults("resume", self._cluster.server_names)
+        self._cluster.inject_fault("heal")
+        self._cluster.inject_fault("restart", agent)
 
     def terminate_process(self) -> None:
         name = self._random.choice(self._cluster.agent_names + self._cluster.server_names)

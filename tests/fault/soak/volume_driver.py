@@ -212,7 +212,11 @@ class VolumeDriver:
         self._stale_recorders.append(recorder)
         self._recorder = None
         agent = self._get_other_agent(recorder)
+        if self._random.random() < 0.5:  # Prevents the clean detach.
+            with contextlib.suppress(CommandError):
+                self._firn.run_command("dev", "fault", "partition", recorder.attachment["agent"])
         self._start_load(retry_until_success(lambda: self._open_session(agent)))
+        self._run_command("dev", "fault", "heal")
 
     def migrate_volume(self) -> None:
         source = self.ensure_load()
