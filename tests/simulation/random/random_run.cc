@@ -153,6 +153,22 @@ class RandomRun {
     co_return co_await audit_disk_space(cluster_, used_bytes_max);
   }
 
+  Task<Result<void>> check_checkpoints_stopped(VolumeClient& volume) {
+    const Result<VolumeStatus> before = co_await volume.get_guest()->get_status();
+    if (!before && volume.get_guest()->may_have_ended()) {
+      co_await save_write(volume);
+    }
+    FIRN_CO_RETURN_IF_ERROR(before);
+    co_await cluster_.get_client().sleep_for(2s);
+    const Result<VolumeStatus> after = co_await volume.get_guest()->get_status();
+    FIRN_CO_RETURN_IF_ERROR(after);
+    if (after->checkpoint_count != before->checkpoint_count) {
+      co_return make_error(ErrorCode::Busy, "checkpoint_count rose from {} to {}",
+                           before->checkpoint_count, after->checkpoint_count);
+    }
+    co_return Result<void>();
+  }
+
   Task<> verify_healing() {
     co_await require_service();
     const auto audit = [this] { return audit_replicas(cluster_); };
@@ -167,6 +183,8 @@ class RandomRun {
     }
     const auto space = [this] { return check_space(); };
     co_await require_success("idle volumes shrink", space);
+    const auto checkpoints = [this] { return check_checkpoints_stopped(volumes_.front()); };
+    co_await require_success("an idle volume writes no checkpoints", checkpoints);
     const auto deletions = [this] {
       return audit_deleted_volumes(cluster_, damage_->get_rolled_back_ids());
     };

@@ -99,5 +99,25 @@ TEST_F(BlockMapTest, CheckpointStoresMapAsOfItsStart) {
   EXPECT_TRUE(extents_.get(4).is_dead());
 }
 
+TEST_F(BlockMapTest, RewriteDoesNotMakeTheExtentOfItsNewImageCleanable) {
+  constexpr uint32_t kChunkBytes = PageChunk::kHeaderBytes + 8;
+  map_.assign(0, 1, Location{0, 0});
+  map_.assign(2, 1, Location{0, 512});
+  const auto write_image = [&](const PageImage& chunks) {
+    map_.request_rewrite(0);
+    map_.take_dirty_pages();
+    ASSERT_TRUE(map_.get_page_update(0, true).replaces_image);
+    map_.finish_page_update(0, chunks);
+  };
+  write_image({{{2, 0}, kChunkBytes}, {{3, 0}, kChunkBytes}});
+  for (const uint32_t index : {2, 3}) {
+    extents_.modify(index, [](Extent& extent) { extent.cleanable = false; });
+  }
+  write_image({{{3, 4096}, kChunkBytes}, {{4, 0}, kChunkBytes}});
+  EXPECT_TRUE(extents_.get(2).cleanable);
+  EXPECT_FALSE(extents_.get(3).cleanable);
+  EXPECT_EQ(extents_.get(3).live_bytes, kChunkBytes);
+}
+
 }  // namespace
 }  // namespace firn
