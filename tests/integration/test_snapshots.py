@@ -115,7 +115,10 @@ def test_rollback_keeps_the_size_and_later_snapshots(cluster):
 
 
 @pytest.mark.parametrize("is_attached", [True, False])
-def test_deleting_snapshots_frees_their_space(cluster, is_attached):
+def test_deleting_snapshots_frees_their_space(start_cluster, is_attached):
+    # Every open extent occupies a whole slot, and redirects vary their number. With 8 MiB slots
+    # they could outweigh a snapshot.
+    cluster = start_cluster(settings=FREQUENT_MAINTENANCE | {"server.extent_blocks": "256"})
     cluster.run_command("volume", "create", "volume", "--size", VOLUME_BYTES)
     for seed in range(4):
         write_volume(cluster, "volume", seed)
@@ -127,7 +130,7 @@ def test_deleting_snapshots_frees_their_space(cluster, is_attached):
         cluster.run_command("snapshot", "delete", f"volume@seed{seed}", "--yes")
     wait_until(
         lambda: cluster.get_volume_status("volume")["stored_bytes"] <= 2.5 * VOLUME_BYTES
-        and get_used_bytes(cluster) <= 3 * 3.5 * VOLUME_BYTES,
+        and get_used_bytes(cluster) <= 3 * 2.9 * VOLUME_BYTES,
         "only the volume and one snapshot remain stored",
     )
     verify_volume(cluster, "volume@seed1", seed=1)
