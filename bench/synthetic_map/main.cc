@@ -28,8 +28,8 @@ class MapGenerator {
   MapGenerator(VolumeStore& store, uint32_t fragment_sectors)
       : store_(store), fragment_sectors_(fragment_sectors) {
     const uint64_t extent_bytes = uint64_t{store.extents.get_extent_blocks()} * kBlockBytes;
-    const auto extent_count =
-        static_cast<uint32_t>(kSpaceRatio * static_cast<double>(store.size_bytes / extent_bytes));
+    const auto extent_count = static_cast<uint32_t>(
+        kSpaceRatio * static_cast<double>(store.size_bytes) / static_cast<double>(extent_bytes));
     for (uint32_t counter = 0; counter <= extent_count; ++counter) {
       // No writer has generation 0.
       extent_indexes_.push_back(
