@@ -38,9 +38,9 @@ class RecordingConnection:
         self._handle = nbd.NBD()
         self._handle.aio_connect_uri(uri)
         self._poll_until(lambda: not self._handle.aio_is_connecting(), "the NBD handshake")
-        self.volume_bytes = self._handle.get_size()
-        self._layout = layout or make_dense_layout(self.volume_bytes)
-        self.sector_count = self._layout.count_sectors_within(self.volume_bytes)
+        volume_bytes = self._handle.get_size()
+        self._layout = layout or make_dense_layout(volume_bytes)
+        self.sector_count = self._layout.count_sectors_within(volume_bytes)
 
     def is_open(self) -> bool:
         return not (self._handle.aio_is_dead() or self._handle.aio_is_closed())

@@ -86,7 +86,7 @@ def inject_faults(
     with (arguments.output_directory / "resources.jsonl").open("w", buffering=1) as samples:
         while time.monotonic() < deadline and not stop_path.exists():
             time.sleep(random_source.uniform(0, 2 * arguments.fault_gap_seconds))
-            fault = faults.choose_fault()
+            fault = faults.choose_fault(arguments.keep_processes)
             try:
                 print(json.dumps(sample_resources(cluster)), file=samples)
                 logging.info("%s", fault.__name__)
@@ -134,7 +134,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-seconds", type=float, default=3600)
     parser.add_argument("--fault-gap-seconds", type=float, default=4, help="the mean")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--servers", type=int, default=5)
+    parser.add_argument("--servers", type=int, default=5, help="at least 4")
+    parser.add_argument("--keep-processes", action="store_true",
+                        help="omit the faults that end a process, which would hide its leaks")
     return parser.parse_args()
 
 

@@ -32,14 +32,18 @@ class ClusterFaults:
         self._cluster, self._random = cluster, random_source
         self._suspend_operations = suspend_operations
 
-    def choose_fault(self) -> Callable[[], None]:
+    def choose_fault(self, keeps_processes: bool) -> Callable[[], None]:
         weights = {
-            self.crash_process: 8, self.crash_agent: 6, self.terminate_process: 1,
             self.pause_process: 4, self.partition_processes: 4, self.delay_disks: 3,
-            self.add_jitter: 2, self.cut_all_power: 1.5, self.replace_disk: 1, self.drain_disk: 2,
-            self.scrub_corrupt_disk: 0.7, self.rotate_key: 1, self.recover_metadata: 0.7,
-            self.change_settings: 4, self.lose_undurable_writes: 3,
+            self.add_jitter: 2, self.move_columns: 1, self.rotate_key: 1.0,
         }
+        if not keeps_processes:
+            weights |= {
+                self.crash_process: 8, self.crash_agent: 6, self.terminate_process: 1,
+                self.cut_all_power: 1.5, self.replace_disk: 1, self.crash_during_drain: 2,
+                self.scrub_corrupt_disk: 0.7, self.recover_metadata: 0.7, self.change_settings: 4,
+                self.lose_undurable_writes: 3,
+            }
         return self._random.choices(list(weights), list(weights.values()))[0]
 
     def change_settings(self) -> None:
@@ -109,14 +113,20 @@ class ClusterFaults:
         self._random.choice([self.crash_agent, self._sleep_randomly])()
         self._cluster.replace_disk(disk_name)
 
-    def drain_disk(self) -> None:
-        """A process crashes during the moves. Rebalancing refills the disk afterwards."""
+    def move_columns(self) -> None:
+        self._drain_disk(self._sleep_randomly)
+
+    def crash_during_drain(self) -> None:
+        self._drain_disk(self._random.choice([self.crash_process, self.crash_agent]))
+
+    def _drain_disk(self, inject_fault: Callable[[], None]) -> None:
+        """Rebalancing refills the disk afterwards."""
         disk_id = self._cluster.wait_for_disk(
             self._random.choice(self._cluster.disk_names), "up"
         )["id"]
         self._run_command("disk", "drain", disk_id)
         self._sleep_randomly(1)
-        self._random.choice([self.crash_process, self.crash_agent])()
+        inject_fault()
         self._sleep_randomly(5)
         self._run_command("disk", "drain", disk_id, "--cancel")
 
