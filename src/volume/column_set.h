@@ -177,6 +177,7 @@ class ColumnSet {
   Task<Result<std::vector<uint32_t>>> mark_absent(std::vector<SilentMembers> silent_members);
   // Adopts the memberships in the metadata store.
   Task<Result<void>> refresh_memberships();
+  ColumnRole get_role() const { return role_; }
 
  private:
   struct Column {

@@ -263,11 +263,25 @@ bool ExtentReader::is_final_error(DiskId disk_id, ErrorCode code) {
 }
 
 Task<> ExtentReader::request_repair(DiskId disk_id, StoredRange range) {
-  const ColumnMember* member = columns_.get_membership(range.column_index).find_member(disk_id);
-  if (member == nullptr || member->state != MemberState::Active) {
+  const auto is_active = [&] {
+    const ColumnMember* member = columns_.get_membership(range.column_index).find_member(disk_id);
+    return member != nullptr && member->state == MemberState::Active;
+  };
+  if (!is_active()) {
     co_return;
   }
   const Semaphore::Permit permit = co_await repair_permits_.acquire();
+  // No reply tells a follower that the column has moved off this disk.
+  if (columns_.get_role() == ColumnRole::Follower) {
+    const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
+    if (environment_.runtime.get_time() >= refresh_time_) {
+      co_await columns_.refresh_memberships();
+      refresh_time_ = environment_.runtime.get_time() + kMembershipRefreshInterval;
+    }
+  }
+  if (!is_active()) {
+    co_return;
+  }
   spdlog::warn("disk {} has no valid copy of column {} extent {}.{} offset {}; requesting repair",
                environment_.disks.describe_disk(disk_id), range.column_index,
                range.extent_id.generation, range.extent_id.counter, range.offset);

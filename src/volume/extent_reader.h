@@ -83,6 +83,8 @@ class ExtentReader {
   uint32_t rotation_ = 0;
   uint64_t hedged_read_count_ = 0;
   Semaphore repair_permits_{16};
+  Semaphore refresh_mutex_{1};
+  TimePoint refresh_time_;  // Until then, a repair request trusts the memberships.
   TaskScope repair_requests_;
 };
 

@@ -170,3 +170,18 @@ def test_clones_outlive_their_parents_and_release_them(cluster):
         verify_pattern(handle, 2, 16 * MIB)
         verify_pattern(handle, 1, 32 * MIB, start=16 * MIB)
         verify_pattern(handle, 3, 16 * MIB, start=48 * MIB)
+
+
+def test_readers_follow_a_drain_without_reporting_damage(cluster):
+    create_filled_volume(cluster, "volume", seed=1)
+    cluster.run_command("snapshot", "create", "volume@base")
+    cluster.run_command("volume", "clone", "volume@base", "clone")
+    for name in ("volume@base", "clone"):
+        verify_volume(cluster, name, seed=1)
+    cluster.run_command("disk", "drain", "server0/disk0", "--wait")
+    wait_until(
+        lambda: cluster.get_disk("server0/disk0", "up")["used_bytes"] == 0, "the disk is empty"
+    )
+    for name in ("volume@base", "clone"):
+        verify_volume(cluster, name, seed=1)
+    assert (cluster.directory / "logs/agent0.log").read_text().count("no valid copy") == 0
