@@ -294,7 +294,7 @@ Task<> MoveScheduler::start_move(Move& move) {
     spdlog::info("volume {} column {}: moving from disk {} to disk {}", move.volume_name,
                  move.column_id.index, context_.describe_disk(move.source_id),
                  context_.describe_disk(move.target_id));
-    repair_.request_scan();
+    repair_.verify_replica(move.column_id, move.target_id);
   }
 }
 

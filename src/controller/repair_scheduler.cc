@@ -49,7 +49,9 @@ Task<> RepairScheduler::run_scans() {
   const Duration interval = context_.options.reconcile_interval;
   while (true) {
     const TimePoint now = context_.runtime.get_time();
-    if (now >= topology_expiry_time_) {
+    // In a large cluster, a full scan for each event would leave no time to handle the events.
+    Scan scan{.is_full = now >= topology_expiry_time_};
+    if (scan.is_full) {
       scan_topology_.reset();
       update_topology_.reset();
       domain_topology_.reset();
@@ -58,7 +60,6 @@ Task<> RepairScheduler::run_scans() {
     scan_requested_ = false;
     ++scan_number_;
     std::erase_if(updates_, [](const auto& entry) { return entry.second.empty(); });
-    Scan scan;
     for (const auto& [name, volume] : context_.volumes.get_records()) {
       if (volume.lifecycle == VolumeLifecycle::Ready) {
         scan_volume(volume, scan);
@@ -72,7 +73,7 @@ Task<> RepairScheduler::run_scans() {
 
     co_await context_.runtime.sleep_for(interval / kScanRateFactor);
     if (!scan_requested_) {
-      co_await context_.runtime.wait_until(scan_condition_, now + interval);
+      co_await context_.runtime.wait_until(scan_condition_, topology_expiry_time_);
     }
   }
 }
@@ -83,12 +84,19 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
            monitor_.get_condition(member.disk_id) < DiskCondition::Replaceable;
   };
   bool needs_update = false;
+  auto tracked = columns_.lower_bound({volume.id, 0});
   for (uint32_t index = 0; index < volume.columns.size(); ++index) {
-    const ColumnMembership& membership = volume.columns[index];
     const ColumnId column_id{volume.id, index};
+    const bool is_tracked = tracked != columns_.end() && tracked->first == column_id;
+    if (is_tracked) {
+      ++tracked;
+    } else if (!scan.is_full) {
+      continue;
+    }
+    const ColumnMembership& membership = volume.columns[index];
     const bool is_complete = membership.members.size() >= kReplicaCount &&
                              std::ranges::all_of(membership.members, is_settled);
-    if (is_complete && !columns_.contains(column_id)) {
+    if (is_complete && !is_tracked) {
       continue;
     }
     Column& column = columns_[column_id];

@@ -66,6 +66,7 @@ class RepairScheduler {
     std::map<DiskId, uint32_t> source_counts;
     uint32_t copy_count = 0;
     size_t joining_count = 0;
+    bool is_full = false;  // Otherwise it covers only the columns in `columns_`.
   };
 
   Task<> run_scans();
