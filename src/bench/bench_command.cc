@@ -32,7 +32,7 @@ struct BenchArguments {
 
 template <typename T>
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, T& value,
-                             const std::string& description) {
+                             const std::string& description, uint64_t minimum = 1) {
   const auto convert_to_bytes = [](std::string& text) {
     const Result<uint64_t> bytes = parse_size(text);
     if (!bytes) {
@@ -43,7 +43,7 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, T& valu
   };
   return command.add_option(name, value, description)
       ->transform(CLI::Validator(convert_to_bytes, ""))
-      ->check(CLI::Range(uint64_t{1}, kSizeMax).description(""))
+      ->check(CLI::Range(minimum, kSizeMax).description(""))
       ->type_name("SIZE");
 }
 
@@ -77,8 +77,8 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
   add_size_option(command, "--alignment", options.alignment, "Of random offsets (default 4K)");
   add_size_option(command, "--region", options.region_size,
                   "Access only SIZE bytes (default: the whole export)");
-  add_size_option(command, "--offset", options.region_offset,
-                  "Where the region starts (default 0)");
+  add_size_option(command, "--offset", options.region_offset, "Where the region starts (default 0)",
+                  0);
   auto* pattern = command.add_option("--pattern", arguments.pattern, "Offsets (default uniform)")
                       ->check(CLI::IsMember({"sequential", "uniform", "zipf"}));
   command.add_option("--zipf-exponent", options.zipf_exponent, "Skew of zipf (default 0.99)")

@@ -28,6 +28,26 @@ TEST(CongestionTest, AnIdleVolumeProbesTheColumnsOfAFailedRackInTurn) {
   EXPECT_LT(measure_sent_bytes(scenario, 30s), 3 * healthy_bytes);
 }
 
+TEST(CongestionTest, SlowDisksLimitTheBytesInFlight) {
+  ClusterOptions options = Scenario::get_default_options(4);
+  options.volume.undurable_bytes_max = 8 * kMiB;
+  options.volume.replication = ReplicationMode::FanOut;
+  Scenario scenario(options);
+  for (size_t index = 0; index < 4; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency = {100ms, 100ms};
+  }
+  for (int count = 0; count < 20; ++count) {
+    scenario.guest.submit_request({nbd::Command::Write, 0, 1});
+    ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
+    scenario.world.run_for(300ms);
+  }
+  scenario.guest.submit_request({nbd::Command::Write, 0, 4 * kSectorsPerMiB});
+  const uint64_t copy_bytes = measure_sent_bytes(scenario, 50ms) / 3;
+  EXPECT_GT(copy_bytes, kMiB);
+  EXPECT_LT(copy_bytes, 3 * kMiB);
+  EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+}
+
 TEST(CongestionTest, ASlowAgentLinkBesideAFailedServerDropsNoCopy) {
   Scenario scenario(get_wide_options());
   scenario.get_server(0).process.kill();

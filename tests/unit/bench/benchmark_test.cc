@@ -59,6 +59,22 @@ TEST_F(BenchmarkTest, FillWritesEveryByteOnce) {
   EXPECT_EQ(result.verification.mismatched_sector_count, 0U);
 }
 
+TEST_F(BenchmarkTest, FillsOnlyTheRegionAtTheOffset) {
+  select_fill();
+  options.connection_count = 2;
+  options.region_offset = kMiB;
+  options.region_size = 2 * kMiB;
+  EXPECT_EQ(run_workload().value().verification.checked_bytes, 2 * kMiB);
+  options.fill = false;
+  options.read_percent = 100;
+  options.expect_filled = true;
+  options.region_offset = 0;
+  options.byte_count = options.region_size = 4 * kMiB;
+  EXPECT_EQ(run_workload().value().verification.mismatched_sector_count, 2 * kMiB / kSectorBytes);
+  options.region_offset = 9 * kMiB;
+  EXPECT_THAT(get_error_message(), HasSubstr("--offset"));
+}
+
 TEST_F(BenchmarkTest, DetectsOneDroppedOverwrite) {
   select_fill();
   options.sizes = {4096};
