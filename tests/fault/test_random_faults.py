@@ -100,7 +100,10 @@ class FaultMix:
 def test_random_fault_mix(
     start_cluster, create_volume, flush_mode, random_source, pytestconfig, server_count
 ):
-    cluster = start_cluster(server_count=server_count, settings=FREQUENT_MAINTENANCE)
+    # Each replication mode meets both flush modes and both cluster sizes.
+    replication = "fan-out" if (server_count == 3) == (flush_mode == "fast") else "relay"
+    settings = {**FREQUENT_MAINTENANCE, "agent.replication": replication}
+    cluster = start_cluster(server_count=server_count, settings=settings)
     volume = create_volume(cluster, flush_mode=flush_mode)
     mix = FaultMix(cluster, volume, random_source)
     deadline = time.monotonic() + pytestconfig.getoption("--fault-duration")

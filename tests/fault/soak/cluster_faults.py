@@ -110,7 +110,8 @@ class ClusterFaults:
         self._cluster.inject_fault("power-loss", server)
         self._cluster.inject_fault("wipe", disk_name)
         self._cluster.inject_fault("restart", server)
-        self._random.choice([self.crash_agent, self._sleep_randomly])()
+        if self._random.random() < 0.5:
+            self.crash_agent()
         self._cluster.replace_disk(disk_name)
 
     def move_columns(self) -> None:

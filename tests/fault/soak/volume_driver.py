@@ -193,7 +193,7 @@ class VolumeDriver:
     def resize_volume(self) -> None:
         self._window_count = min(self._window_count + 3, self._layout.window_count)
         size = self._layout.get_volume_bytes(self._window_count)
-        options = self._random.choice([[], ["--reconnect"]])
+        options = ["--reconnect"] if self._random.random() < 0.5 else []
         self._run_command("volume", "resize", self._name, "--size", size, *options)
         assert self._get_status()["size_bytes"] == size
 

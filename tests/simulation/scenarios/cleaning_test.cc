@@ -34,7 +34,8 @@ VolumeStatus overwrite_volume(Scenario& scenario, uint32_t pass_count, double ho
 
 // The agent still moves the data of an extent that has less than one block of it.
 bool is_cleaned_on_servers(const VolumeStatus& status) {
-  return status.cleaned_bytes - status.compacted_bytes < kBlockDataBytes;
+  return status.compacted_bytes > 0 &&
+         status.cleaned_bytes - status.compacted_bytes < kBlockDataBytes;
 }
 
 void fill_volume(Scenario& scenario) {
@@ -67,7 +68,8 @@ TEST(CleaningModeTest, CorruptMemberFallsBackToAgent) {
     disk.corrupt_byte(offsets[index]);
   }
   const VolumeStatus status = overwrite_volume(scenario, 2);
-  EXPECT_GT(status.cleaned_bytes, status.compacted_bytes);
+  // More than the victims that are smaller than a block account for.
+  EXPECT_GT(status.cleaned_bytes - status.compacted_bytes, 16 * kKiB);
   EXPECT_TRUE(scenario.verify_recovery());
 }
 

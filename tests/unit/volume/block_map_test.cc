@@ -89,7 +89,8 @@ TEST_F(BlockMapTest, CheckpointStoresMapAsOfItsStart) {
   EXPECT_EQ(map_.get_page_update(0, true).changes, std::vector{Fragment(20, 1, {1, 0})});
   map_.finish_page_update(0, {{{4, 0}, PageChunk::kHeaderBytes + 8}});
   EXPECT_EQ(map_.find_page(0)->image.size(), 2);
-  EXPECT_FALSE(extents_.get(3).is_dead());
+  EXPECT_EQ(extents_.get(3).live_bytes, PageChunk::kHeaderBytes + 32);
+  EXPECT_EQ(extents_.get(4).live_bytes, PageChunk::kHeaderBytes + 8);
 
   map_.request_rewrite(0);
   map_.take_dirty_pages();
