@@ -1,21 +1,27 @@
 #!/usr/bin/python3
-"""Measures a quiet volume alone and beside one at full speed. See docs/scaling.md."""
+"""Measures a quiet volume alone and beside one at full speed, and during rebuilds.
+
+See docs/scaling.md.
+"""
 
 import argparse
 import json
 import statistics
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from dataclasses import replace
 
+from measure_rebuild import count_copied_bytes
 from targets.arguments import parse_path
-from targets.firn_cluster import compute_firn_bytes, run_firn_cluster
+from targets.firn_cluster import FirnCluster, compute_firn_bytes, run_firn_cluster
 from targets.processes import BenchmarkError, Json, run_command
 from targets.session import create_data_directory
-from targets.workloads import GIB, Setup
+from targets.workloads import GIB, MIB, Setup
 
 QUIET_BYTES = GIB // 4
+# Small shared disks grant little or no space, and a write without a grant waits until it is stored.
+DISK_BYTES_MIN = 4 * GIB
 # The options of `firn bench`, and the metric that they are judged by.
 QUIET_LOADS = {
     "write": (["--flush-interval=1"], "write_flush"),
@@ -28,6 +34,7 @@ BUSY_LOADS = {
     "large": ["--sizes=1M", "--depth=16"],
     "read": ["--read-percent=100"],
 }
+REBUILD = "rebuild"
 RAMP_SECONDS = 0.5
 
 
@@ -54,6 +61,26 @@ def measure_pair(arguments: argparse.Namespace, quiet_uri: str, quiet_name: str,
     return latency_us, report["total"]["read" if busy_name == "read" else "write"]["per_second"]
 
 
+def measure_during_rebuilds(arguments: argparse.Namespace, quiet_uri: str, quiet_name: str,
+                            cluster: FirnCluster) -> tuple[float, float]:
+    """Declares one disk after another lost, each when the previous one is rebuilt.
+
+    Returns the quiet volume's p99.9 latency and the MiB copied per second.
+    """
+    copied_bytes = 0
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(1) as pool:
+        latency = pool.submit(measure_quiet_volume, arguments, quiet_uri, quiet_name)
+        while not latency.done():
+            disks = [disk for disk in cluster.run_firn("disk", "list") if disk["state"] == "up"]
+            disk_id = max(disks, key=lambda disk: disk["used_bytes"])["id"]
+            copied_bytes -= count_copied_bytes(cluster, disk_id)
+            cluster.run_firn("disk", "declare-lost", disk_id, "--yes")
+            cluster.wait_until_redundant()
+            copied_bytes += count_copied_bytes(cluster, disk_id)
+    return latency.result(), copied_bytes / MIB / (time.monotonic() - start_time)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
@@ -61,7 +88,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--firn", type=parse_path, default="build/release/firn")
     add("--data-directory", type=parse_path, default="/dev/shm")
     add("--quiet", nargs="+", choices=QUIET_LOADS, default=list(QUIET_LOADS))
-    add("--busy", nargs="+", choices=BUSY_LOADS, default=list(BUSY_LOADS))
+    add("--busy", nargs="+", choices=[*BUSY_LOADS, REBUILD], default=list(BUSY_LOADS),
+        help="busy_rate is in requests per second, or in MiB per second for a rebuild")
     add("--other-thread", action="store_true", help="put the volumes on different agent threads")
     add("--volume-gib", type=int, default=1, help="of the busy volume")
     add("--rate", type=int, default=2000, help="requests per second of the quiet volume")
@@ -76,7 +104,7 @@ def main() -> None:
     with ExitStack() as stack:
         directory = create_data_directory(stack, arguments.data_directory,
                                           compute_firn_bytes(volume_bytes))
-        setup = replace(Setup("neighbours"), settings=("agent.threads=2",))
+        setup = Setup("neighbours", settings=("agent.threads=2",), disk_bytes_min=DISK_BYTES_MIN)
         cluster = stack.enter_context(run_firn_cluster(arguments.firn, setup, directory / "firn",
                                                        volume_bytes, directory))
         # With two threads, only the second of these names hashes to the busy volume's thread.
@@ -95,6 +123,8 @@ def main() -> None:
                 alone_us.append(measure_quiet_volume(arguments, quiet_uri, quiet_name))
                 for busy_name, results in pairs.items():
                     results.append(
+                        measure_during_rebuilds(arguments, quiet_uri, quiet_name, cluster)
+                        if busy_name == REBUILD else
                         measure_pair(arguments, quiet_uri, quiet_name, cluster.uri, busy_name))
             print(f"{quiet_name} alone: p99.9_us={[round(value) for value in alone_us]}")
             for busy_name, results in pairs.items():

@@ -68,6 +68,10 @@ class FirnCluster:
     def set_flush_mode(self, flush_mode: str) -> None:
         self.run_firn("volume", "set", VOLUME_NAME, f"--flush-mode={flush_mode}")
 
+    def wait_until_redundant(self) -> None:
+        wait_until(lambda: bool(self.run_firn("status")["degraded_column_count"] == 0),
+                   "full redundancy", RECOVERY_TIMEOUT_SECONDS)
+
     def wait_until_healthy(self) -> None:
         wait_until(lambda: bool(self.run_firn("status")["health"] == "ok"), "health=ok",
                    RECOVERY_TIMEOUT_SECONDS)
@@ -81,7 +85,7 @@ def compute_firn_bytes(volume_bytes: int) -> int:
 def compute_disk_bytes(setup: Setup, volume_bytes: int) -> int:
     share_bytes = compute_firn_bytes(volume_bytes) // (setup.server_count * setup.disks_per_server)
     # With 128 disks, one serves two columns.
-    return 2 * share_bytes // MIB * MIB + DISK_RESERVE_BYTES
+    return max(2 * share_bytes // MIB * MIB + DISK_RESERVE_BYTES, setup.disk_bytes_min)
 
 
 @contextmanager

@@ -35,6 +35,7 @@ class Setup:
     is_shared_with_peers: bool = False  # The peers have the same disks and volume size.
     settings: tuple[str, ...] = ()
     overwrite_pattern: str = "uniform"
+    disk_bytes_min: int = 0
 
     def add_settings(self, settings: list[str]) -> "Setup":
         return replace(self, settings=(*self.settings, *settings))

@@ -1,5 +1,7 @@
 #include "agent/request_gate.h"
 
+#include <algorithm>
+
 namespace firn {
 namespace {
 
@@ -11,6 +13,10 @@ constexpr uint64_t kBytesPerNanosecond = 4;
 constexpr Duration kContentionDuration = 1s;
 // A volume that has started nothing for this long begins a new turn.
 constexpr Duration kIdleDuration = 500us;
+// A slice per iteration would throttle a light load when a neighbour makes the iterations long. So
+// a volume also earns this fraction of the elapsed time, and may accumulate kCreditMax.
+constexpr int kCreditDivisor = 16;
+constexpr Duration kCreditMax = 100us;
 
 }  // namespace
 
@@ -30,8 +36,10 @@ bool RequestGate::try_charge(Cost cost) {
     thread_.contention_end_time = now + kContentionDuration;
   }
   if (now >= thread_.contention_end_time || now - last_start_time_ > used_time_ + kIdleDuration) {
-    used_time_ = 0ns;
+    used_time_ = std::min(used_time_, 0ns);
   }
+  const Duration credit = (now - std::exchange(last_credit_time_, now)) / kCreditDivisor;
+  used_time_ = std::max(used_time_ - credit, -kCreditMax);
   if (used_time_ >= kTimeSlice || get_limit_delay(cost, now) > 0ns) {
     return false;
   }
@@ -52,7 +60,7 @@ Task<> RequestGate::admit(Cost cost) {
     } else {
       co_await clock_.yield();
     }
-    used_time_ -= std::min(used_time_, kTimeSlice);
+    used_time_ -= std::clamp(used_time_, 0ns, kTimeSlice);
   }
 }
 

@@ -20,6 +20,7 @@ struct ThreadUsage {
 
 // While several volumes of a thread are in use, they take turns by deficit round robin: a volume
 // starts requests worth one time slice, and then lets the event loop poll for those of the others.
+// A lightly loaded volume has credit for a longer turn.
 class RequestGate {
  public:
   // The bytes that a request transfers. Empty for a flush, which no rate limit counts.
@@ -52,8 +53,9 @@ class RequestGate {
   RateLimiter limiter_;
   Condition limits_changed_;
   Duration throttled_time_{};
-  Duration used_time_{};  // Estimated, in the current turn.
+  Duration used_time_{};  // Estimated, in the current turn. Negative while there is credit.
   TimePoint last_start_time_;
+  TimePoint last_credit_time_;
 };
 
 }  // namespace firn

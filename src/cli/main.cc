@@ -12,6 +12,10 @@
 #include "cli/commands/admin_commands.h"
 #include "cli/commands/command.h"
 
+// Options of jemalloc. By default, it returns free pages to the kernel inside malloc() and free(),
+// which blocks an event loop for milliseconds. journal/neighbours.md
+const char* malloc_conf = "background_thread:true,max_background_threads:1";
+
 namespace firn {
 namespace {
 

@@ -13,6 +13,8 @@ namespace {
 constexpr uint64_t kCheckpointCostDivisor = 20;
 constexpr Duration kBusyPollInterval = 5ms;
 constexpr Duration kRetryInterval = 100ms;
+// Releasing a write buffer in one call blocks the thread for tens of milliseconds.
+constexpr Duration kReleaseSliceInterval = 250us;
 
 }  // namespace
 
@@ -109,8 +111,8 @@ Task<> Maintenance::wait_for_work() {
 Task<> Maintenance::run_checkpoints() {
   while (true) {
     if (!is_checkpoint_due()) {
-      if (is_idle()) {
-        buffer_.release_free_segments();
+      while (is_idle() && buffer_.release_slice()) {
+        co_await store_.environment.runtime.sleep_for(kReleaseSliceInterval);
       }
       co_await wait_for_work();
       continue;

@@ -226,17 +226,32 @@ bool WriteBuffer::allocate_ahead(uint64_t target_bytes) {
 }
 
 void WriteBuffer::release_free_segments() {
-  if (const uint64_t size = std::exchange(partial_segment_bytes_, 0); size != 0) {
-    mapping_->memory->deallocate(header_.get_segment_offset(unallocated_segments_.back()), size);
+  while (release_part(header_.segment_bytes)) {
   }
-  // One segment stays, so that small writes proceed when the file system is full.
-  const size_t retained_count = current_segment_.empty() ? 1 : 0;
-  for (std::vector<uint32_t>& free = mapping_->free_segments; free.size() > retained_count;
-       free.pop_back()) {
+}
+
+bool WriteBuffer::release_slice() {
+  return release_part(kAllocationSliceBytes);
+}
+
+bool WriteBuffer::release_part(uint64_t size_max) {
+  if (partial_segment_bytes_ == 0) {
+    std::vector<uint32_t>& free = mapping_->free_segments;
+    // One segment stays, so that small writes proceed when the file system is full.
+    const size_t retained_count = current_segment_.empty() ? 1 : 0;
+    if (free.size() <= retained_count) {
+      return false;
+    }
     file_[BufferFileHeader::kSegmentFlagsOffset + free.back()] = 0;
-    mapping_->memory->deallocate(header_.get_segment_offset(free.back()), header_.segment_bytes);
     unallocated_segments_.push_back(free.back());
+    free.pop_back();
+    partial_segment_bytes_ = header_.segment_bytes;
   }
+  const uint64_t size = std::min(size_max, partial_segment_bytes_);
+  partial_segment_bytes_ -= size;
+  mapping_->memory->deallocate(
+      header_.get_segment_offset(unallocated_segments_.back()) + partial_segment_bytes_, size);
+  return true;
 }
 
 bool WriteBuffer::allocate_part(uint64_t size_max) {

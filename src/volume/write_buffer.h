@@ -62,6 +62,8 @@ class WriteBuffer {
   bool allocate_ahead(uint64_t target_bytes);
   // Returns unused segments to the host.
   void release_free_segments();
+  // Does a short slice of release_free_segments(). Returns false if nothing is left to do.
+  bool release_slice();
 
  private:
   class Mapping;
@@ -70,6 +72,7 @@ class WriteBuffer {
   uint64_t get_piece_capacity() const;
   // Backs more of the next unallocated segment, which becomes free when it is complete.
   bool allocate_part(uint64_t size_max);
+  bool release_part(uint64_t size_max);
   void open_next_segment();
   void store_mark(size_t offset, uint64_t sequence);
 

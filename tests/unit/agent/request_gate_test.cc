@@ -102,6 +102,20 @@ TEST_F(RequestGateTest, VolumesShareThreadTimeWhateverTheirRequestSize) {
   EXPECT_NEAR(static_cast<double>(second_count) / static_cast<double>(first_count), 16, 2);
 }
 
+TEST_F(RequestGateTest, LongIterationsThrottleOnlyTheBusyVolume) {
+  constexpr int kIterationCount = 100;
+  ASSERT_TRUE(second.try_admit(0));
+  tasks.spawn(admit_requests(first, kMiB, first_count));
+  for (int index = 0; index < kIterationCount; ++index) {
+    clock.advance(1ms);
+    // Together, these cost more than two time slices.
+    for (int request_index = 0; request_index < 8; ++request_index) {
+      ASSERT_TRUE(second.try_admit(16 * kKiB)) << "iteration " << index;
+    }
+  }
+  EXPECT_LE(first_count, kIterationCount + 1);
+}
+
 TEST_F(RequestGateTest, RaisedLimitWakesWaitingRequestAndFlushesAreFree) {
   first.set_limits({.requests = {1}});
   tasks.spawn(admit_requests(first, 0, first_count));

@@ -113,6 +113,29 @@ TEST_F(WriteBufferTest, MemoryAllocatedAheadServesWritesAndIsReleased) {
   EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes);
 }
 
+TEST_F(WriteBufferTest, PartlyReleasedSegmentIsReusedAndRecovered) {
+  const VolumeOptions options{.buffer_segment_bytes = 256 * kKiB};
+  buffer_.reset();
+  buffer_ = WriteBuffer::create(process_, kPath, kVolumeId, kAttachmentId, options).value();
+  const sim::SharedMemoryFileSystem& file_system = process_.get_host().get_shared_memory();
+  ASSERT_FALSE(append_write(1400).empty());
+  buffer_->set_durable_sequence(1);
+  const uint64_t initial_bytes = file_system.get_allocated_bytes();
+  // Ends inside the second free segment.
+  for (uint64_t slice_count = 1; slice_count <= 5; ++slice_count) {
+    ASSERT_TRUE(buffer_->release_slice());
+    EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes - (slice_count * 64 * kKiB));
+  }
+  ASSERT_FALSE(append_write(1400).empty());
+  EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes);
+  ASSERT_TRUE(reopen());
+  std::vector<uint8_t> actual;
+  for (const BufferedPiece& buffered : buffer_->take_recovered_pieces()) {
+    std::ranges::copy(buffered.payload.get_span(), std::back_inserter(actual));
+  }
+  EXPECT_EQ(actual, payloads_[1]);
+}
+
 TEST_F(WriteBufferTest, RefusesDamagedPayload) {
   append_write(8)[0].payload.data()[100] ^= 1;
   EXPECT_TRUE(has_error_code(reopen(), ErrorCode::Corrupt));
