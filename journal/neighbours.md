@@ -37,7 +37,7 @@ on an idle 32-core VM, p99.9 of a quiet write plus flush in ms; alone it was 1.4
 |---|---|---|---|
 | none | 5.2 | 4.9 | 9.7 |
 | 20 µs (two runs) | 4.0, 4.5 | 4.3, 3.5 | 9.7, 14.0 |
-| 5 µs | 6.6 | 5.9 | 412 (not explained) |
+| 5 µs | 6.6 | 5.9 | 412 (see below) |
 
 I had expected request slices to be enough. They gain little: delays of milliseconds do not come from
 admitting requests. On another thread the same neighbour gave 1.9 ms.
@@ -46,7 +46,27 @@ Next guess: urgent cleaning and checkpoints take slices of up to 1 ms. Limiting 
 take turns (`kUrgentSliceFactorMax` of 4 instead of 40; not kept) gave 3.6 and 4.6 ms against 4.9 and 5.9 beside medium writes, but 8.1 and 14.5 against 6.4 and 8.1 beside 1 MiB
 writes. Two runs each do not show a gain.
 
-Open: the target is missed, also across threads, and I have no profile of a slow loop iteration. A request's
-payload is copied in one piece, which no slice interrupts. Quiet reads beside medium writes take 30 to 46 ms on
-either thread in most runs. That load starts about 5 s after the quiet volume's last write, when its own idle
-cleaning begins, which is paced by writes only; I have not confirmed that this is the cause.
+## Where the slow requests wait
+
+Method: a temporary build logged every loop phase above 300 µs and every small disk request above 700 µs, and
+`perf record -k CLOCK_MONOTONIC -g` sampled the agent at 3 kHz. Samples were matched to the long phases by
+time. The host had a load average of 80 on 32 cores, so the durations in this section show only proportions.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| 5 s after its last write, a volume released its whole write buffer in one loop iteration | Phases of 19 and 21 ms, with 108 of 109 samples in `fallocate`; once on each agent thread | 64 KiB every 250 µs. No such phase in the next profile |
+| jemalloc returned free pages inside `malloc` and `free` | Phases of 2 to 5 ms in `madvise`, under `zap_vma_range` and TLB flushes | `background_thread:true`. None among the longest phases afterwards |
+| The request gate throttled the quiet volume | Beside 1 MiB writes, an iteration took about 1 ms. A slice of 20 µs admits 2.5 writes with their flushes, and 3 arrive per ms | Credit of 1/16 of the elapsed time, up to 100 µs. Median 6.9 ms before and 3.5 ms after, one run each; unchanged at 2 ms beside medium writes |
+| The benchmark's disks were too small for a space grant, so `fast` writes waited until they were stored | With three volumes, the median write and flush alone took 1.3 ms on disks of 256 MiB, and 0.2 ms on 4 GiB | The benchmark uses sparse disks of 4 GiB. It had 320 MiB and two volumes, where I did not check the grants |
+
+The first cause explains quiet reads of 30 to 46 ms on either thread: that load began about 5 s after the
+quiet volume was filled. The earlier guess, its idle cleaning, had the right timer and the wrong work. It was a
+real fault, because any volume that went idle stalled its whole thread. The third probably explains the 412 ms with slices of 5 µs.
+
+What remains on a shared thread is the length of an iteration. About half of it is `io_uring_enter`, which runs
+the TCP sends to all servers and, on loopback, their receive path. The rest copies and checksums payloads. A
+write with its flush, or a read, needs several iterations. Shorter slices cannot change that. Not built: moving a
+saturating volume to a thread of its own, which needs a handover between threads.
+
+Not changed: a buffer above its share of the memory limit is still released in one call. Single phases of 7 ms
+were in the kernel, freeing the socket buffers of an NBD connection.
