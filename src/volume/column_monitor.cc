@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "volume/idle_time.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kRefreshIntervalMax = 10s;
 // After this time, slow disks may be stalled ones.
 constexpr Duration kCongestionDurationMax = 30s;
 constexpr int kOutlierFactor = 3;
+// An overload reaches servers one after the other, so the first looks like an outlier for a while.
+constexpr Duration kOverloadOnsetDuration = 1s;
 // Up to this many columns, they may overlap, and a few failed disks can leave none whole.
 constexpr size_t kNarrowColumnCountMax = 24;
 // A volume with fewer whole columns needs the others.
@@ -168,11 +171,15 @@ std::string ColumnMonitor::get_server_name(DiskId disk_id) const {
 // Returns the server whose requests wait far longer than those of every other working server.
 std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) const {
   std::map<std::string, Duration> longest_waits;
+  std::set<std::string> slow_servers;
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     for (const ColumnSet::Replica& replica : columns_.get_write_set(index)) {
       if (replica.is_operational()) {
         Duration& longest_wait = longest_waits[get_server_name(replica.disk_id)];
         longest_wait = std::max(longest_wait, replica.health->get_longest_wait(now));
+        if (columns_.is_slow(*replica.health, now)) {
+          slow_servers.insert(get_server_name(replica.disk_id));
+        }
       }
     }
   }
@@ -181,7 +188,8 @@ std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) con
   const auto is_comparable = [&](const auto& entry) {
     return entry.second * kOutlierFactor >= slowest->second;
   };
-  if (std::ranges::count_if(longest_waits, is_comparable) != 1) {
+  if (std::ranges::count_if(longest_waits, is_comparable) != 1 ||
+      (slow_servers.size() > 1 && slowest->second < kOverloadOnsetDuration)) {
     return std::nullopt;
   }
   return slowest->first;

@@ -42,6 +42,22 @@ TEST(BackpressureTest, BoundsUndurableAgeWhileAllDisksStall) {
   EXPECT_EQ(scenario.guest.get_history().get_applied_count(), 500);
 }
 
+TEST(MembershipTest, OverloadThatReachesServersInTurnDropsNoCopy) {
+  Scenario scenario(Scenario::get_default_options(4));
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  for (size_t index = 0; index < 4; ++index) {
+    scenario.get_server(index).disks[0]->stall(800ms);
+    for (uint32_t count = 0; count < (index == 0 ? 60U : 26U); ++count) {
+      scenario.guest.submit_request({nbd::Command::Write, count * 8, 8});
+      scenario.world.run_for(5ms);
+    }
+  }
+  ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+  for (const ColumnMembership& column : scenario.volume.read_record().columns) {
+    EXPECT_EQ(column.version, 1);
+  }
+}
+
 TEST(MembershipTest, ThreeServersKeepSavingWithOneDownAndCatchUp) {
   Scenario scenario(Scenario::get_default_options(3));
   ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
