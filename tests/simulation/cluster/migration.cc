@@ -115,6 +115,11 @@ Task<Result<void>> Migration::detach_destination() {
   if (destination_guest_ != nullptr) {
     destination_guest_->allow_end();
   }
+  // After a detach of the source, an attach gives this attachment to a new guest.
+  if (Guest& guest = *volume_.get_guest();
+      guest.get_history().get_id() == incoming_.attachment_id) {
+    guest.allow_end();
+  }
   return detach(destination_, incoming_.attachment_id);
 }
 
