@@ -91,3 +91,11 @@ On an overloaded device, the permutation alone failed the 20% spread test. Passi
 are ahead of their share still left 33%; choosing the least ahead among them gave 17% below to 17%
 above (one run each, on a busy machine). A column's lead or lag is capped at 16 MiB, which bounds the
 burst that it receives after an outage.
+
+Sending entries to the shortest queue from a latency of 20 ms on broke that test once more: with 30 ms added to every
+disk of a busy machine, one column got 72% of the mean. The least share in alternating runs was 0.81 to 0.90 (six runs),
+0.90 to 0.95 without the rule (three), and 0.87 to 0.93 with the rule starting at 100 ms (three), which is the choice.
+The gain on overloaded servers of unequal speed was measured with 20 ms and not repeated.
+
+The same busy machine showed that an overload which reaches servers in turn made the first one an outlier, and cost
+its copies. With several slow servers, the slowest must now have waited for a second.

@@ -21,8 +21,9 @@ constexpr int64_t kRedirectShareDivisor = 20;
 constexpr int kUnbudgetedRedirectDeadlines = 8;
 constexpr int kRedirectDeferralsMax = 4;
 constexpr Duration kAppendLimitDuration = 10s;
-// journal/fleet-congestion.md has the measurements for these three.
-constexpr Duration kCongestionLatency = 20ms;
+// Below this latency, even shares matter more than throughput (journal/hot-path.md, "Even shares").
+constexpr Duration kCongestionLatency = 100ms;
+// journal/fleet-congestion.md has the measurements for these two.
 constexpr Duration kUnlimitedWindowLatencyMax = 50ms;
 constexpr double kWindowFractionMin = 1.0 / 8;
 
