@@ -12,3 +12,7 @@ if(NOT FIRN_SANITIZERS)
   target_link_libraries(firn PRIVATE PkgConfig::jemalloc)
 endif()
 install(TARGETS firn)
+
+# With sanitizers, g++ 12 reports uninitialized values inside <regex>.
+set_source_files_properties(config/etcd_setup.cc PROPERTIES COMPILE_OPTIONS
+                            $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
