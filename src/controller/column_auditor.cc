@@ -121,6 +121,26 @@ Task<Result<void>> ColumnAuditor::drop_orphan_columns(const Listing& listing) {
   co_return last_failure;
 }
 
+// Otherwise a rebuild of the metadata could find only a version in which the dropped copy is
+// active.
+Task<Result<void>> ColumnAuditor::install_membership(VolumeRecord volume, uint32_t column_index) {
+  size_t installed_count = 0;
+  for (const ColumnMember& member : volume.columns[column_index].members) {
+    if (member.state == MemberState::Active &&
+        monitor_.get_condition(member.disk_id) == DiskCondition::Healthy) {
+      const HeartbeatRequest request{make_replica_target(volume, column_index, member.disk_id)};
+      const Result<void> installed =
+          co_await context_.call_replica(request, context_.options.request_timeout);
+      if (installed && ++installed_count == 2) {
+        co_return {};
+      }
+    }
+  }
+  co_return make_error(ErrorCode::Conflict,
+                       "fewer than two members have the version of volume {} column {}",
+                       volume.name, column_index);
+}
+
 // Decides from linearizable reads that follow the listing. If the disk joins the column after the
 // read, it has a newer state and rejects the request, or has not yet received any data.
 Task<Result<void>> ColumnAuditor::drop_orphan_column(DiskId disk_id, ColumnId column_id) {
@@ -148,6 +168,8 @@ Task<Result<void>> ColumnAuditor::drop_orphan_column(DiskId disk_id, ColumnId co
         membership.count_members(MemberState::Active) < kReplicaCount) {
       co_return {};
     }
+    const Result<void> installed = co_await install_membership(*volume, column_id.index);
+    FIRN_CO_RETURN_IF_ERROR(installed);
     request.target = make_replica_target(*volume, column_id.index, disk_id);
   }
   co_return co_await context_.call_replica(request, context_.options.request_timeout);

@@ -33,6 +33,7 @@ class ColumnAuditor {
   Task<Result<void>> list_columns(Listing& listing);
   void remove_member_columns(std::vector<Listing>& listings);
   Task<Result<void>> drop_orphan_columns(const Listing& listing);
+  Task<Result<void>> install_membership(VolumeRecord volume, uint32_t column_index);
   Task<Result<void>> drop_orphan_column(DiskId disk_id, ColumnId column_id);
 
   ClusterContext& context_;

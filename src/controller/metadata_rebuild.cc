@@ -126,6 +126,9 @@ class MetadataRebuilder {
   }
 
   Task<Result<void>> restore_key(const KeyValue& entry) {
+    if (entry.key == kRebuildStateKey) {
+      co_return {};
+    }
     // Agents and controllers write their own records when they start.
     for (const std::string_view prefix :
          {VolumeRecord::kPrefix, AgentRecord::kPrefix, ControllerRecord::kPrefix}) {

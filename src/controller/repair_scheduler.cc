@@ -198,6 +198,10 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
       }
     }
     if (replica.state == MemberState::Joining) {
+      scan.preparing_single_copy_count += static_cast<size_t>(
+          !is_blocked && candidate.source_ids.size() == 1 && !replica.is_copying &&
+          replica.installed_version != membership.version && replica.retry_delay == 0s &&
+          monitor_.get_condition(disk_id) == DiskCondition::Healthy);
       is_blocked |= replica.is_copying || replica.copied_version == membership.version;
       if (replica.installed_version == membership.version && can_send(disk_id, replica)) {
         candidate.disk_id = disk_id;
@@ -215,7 +219,9 @@ void RepairScheduler::start_copies(Scan& scan) {
     return candidate.source_ids.size();
   });
   for (const CopyCandidate& candidate : scan.candidates) {
-    if (scan.copy_count >= options.copy_count_max ||
+    const size_t reserved_count =
+        candidate.source_ids.size() > 1 ? scan.preparing_single_copy_count : 0;
+    if (scan.copy_count + reserved_count >= options.copy_count_max ||
         scan.target_counts[candidate.disk_id] >= options.copies_per_target_max ||
         std::ranges::any_of(candidate.source_ids, [&](DiskId source_id) {
           return scan.source_counts[source_id] >= options.copies_per_source_max;

@@ -67,6 +67,8 @@ class RepairScheduler {
     uint32_t copy_count = 0;
     size_t joining_count = 0;
     bool is_full = false;  // Otherwise it covers only the columns in `columns_`.
+    // Targets of columns with one copy that are about to be ready. They keep their turn.
+    size_t preparing_single_copy_count = 0;
   };
 
   Task<> run_scans();

@@ -5,6 +5,7 @@
 #include "controller/label_publisher.h"
 #include "controller/volume_size.h"
 #include "format/root.h"
+#include "metadata/rebuild_state.h"
 
 namespace firn {
 namespace {
@@ -119,6 +120,20 @@ auto VolumeManager::get_placement_snapshot() -> Task<Result<std::shared_ptr<Plac
     const auto disks = co_await list_records<DiskRecord>(context_.metadata);
     FIRN_CO_RETURN_IF_ERROR(disks);
     co_await monitor_.wait_for_registered_disks(*disks);
+    size_t responding_count = 0;
+    bool have_columns = false;
+    for (const DiskRecord& disk : *disks) {
+      if (const DiskStatus* status = monitor_.find_status(disk.id)) {
+        ++responding_count;
+        have_columns |= status->column_count != 0;
+      }
+    }
+    // Fewer disks hold no new volume, and say too little about a store that may be a lost one.
+    if (responding_count >= kReplicaCount) {
+      const Result<void> available =
+          co_await check_names_available(context_.metadata, have_columns);
+      FIRN_CO_RETURN_IF_ERROR(available);
+    }
     placement_snapshot_ = std::make_shared<PlacementSnapshot>(
         PlacementSnapshot{listing_count_, monitor_.build_topology(*disks)});
   }

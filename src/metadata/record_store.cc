@@ -14,16 +14,19 @@ Task<Error> explain_missing_volume(MetadataStore& store, std::string name) {
   if (!state) {
     co_return state.error();
   }
-  bool is_owed = state->value == kRebuildIncomplete;
-  if (state->value && !is_owed) {
+  if (state->value && state->value != kRebuildIncomplete) {
     // The rebuild may have finished since the read.
     const Result<KeyValue> record = co_await store.get(get_record_key<VolumeRecord>(name));
     if (!record) {
       co_return record.error();
     }
-    is_owed = record->value.has_value();
+    if (record->value) {
+      co_return Error{
+          ErrorCode::Unavailable,
+          fmt::format("volume '{}' has just been created or restored; try again", name)};
+    }
   }
-  if (is_owed) {
+  if (state->value == kRebuildIncomplete) {
     co_return make_error(ErrorCode::Unavailable,
                          "volume '{}' has no record, and the rebuild of the metadata is "
                          "incomplete; repeat `firn metadata rebuild`",

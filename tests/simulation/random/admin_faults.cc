@@ -108,19 +108,6 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
   co_return Result<void>();
 }
 
-// A creation that is repeated on the empty store takes the name of its unconfirmed first attempt.
-Task<Result<void>> delete_renamed_volumes(Cluster& cluster) {
-  const std::vector<VolumeRecord> volumes = cluster.list_records<VolumeRecord>();
-  for (const VolumeRecord& volume : volumes) {
-    if (!volume.is_retired() && volume.name.ends_with(format_id(volume.id))) {
-      const DeleteVolumeRequest request{volume.name};
-      const auto deleted = co_await cluster.call(cluster.draw_node(Role::Controller), request, 10s);
-      FIRN_CO_RETURN_IF_ERROR(deleted);
-    }
-  }
-  co_return Result<void>();
-}
-
 }  // namespace
 
 void FaultInjector::enable_metadata_loss() {
@@ -187,8 +174,6 @@ Task<> FaultInjector::erase_and_rebuild_metadata() {
   }
   metadata_loss_.is_lost = false;
   metadata_loss_.changed.notify_all();
-  const auto delete_duplicates = [this] { return delete_renamed_volumes(cluster_); };
-  co_await retry_until_success(cluster_, kOperatorTimeout, delete_duplicates);
 }
 
 }  // namespace firn::sim

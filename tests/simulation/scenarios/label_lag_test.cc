@@ -77,6 +77,19 @@ class LabelLagTest : public testing::Test, protected Scenario {
   MetadataStore& metadata = cluster.get_client().get_metadata_store();
 };
 
+// An orchestrator repeats a creation before each attach.
+TEST_F(LabelLagTest, CreationInLostStoreDoesNotTakeNameOfVolume) {
+  world.run_for(3s);
+  replace_metadata();
+  start_controller_and_agents();
+  EXPECT_TRUE(has_error_code(world.run(cluster.call(controller, volume.get_volume())),
+                             ErrorCode::Unavailable));
+  EXPECT_EQ(run_rebuild().restored_volumes.at(0).name, "volume");
+  EXPECT_TRUE(is_success(world.run(volume.create_volume())));
+  restart_node(get_agent(0));
+  EXPECT_TRUE(verify_and_sync(guest));
+}
+
 class DelayedWriteTest : public LabelLagTest {
  protected:
   static ClusterOptions get_options() {

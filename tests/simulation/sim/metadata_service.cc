@@ -39,7 +39,12 @@ class MetadataService::Client : public MetadataStore {
         std::ignore = apply();
       } else if (*outcome == UnknownOutcome::AppliedLate) {
         world_.schedule(world_.draw_delay(service_.conditions_.late_apply_delay),
-                        [apply] { std::ignore = apply(); });
+                        [this, apply, erase_count = service_.erase_count_] {
+                          // A pending write is lost with the store that accepted it.
+                          if (erase_count == service_.erase_count_) {
+                            std::ignore = apply();
+                          }
+                        });
       }
       return make_error(ErrorCode::Timeout, "metadata write has an unknown outcome");
     });
@@ -114,6 +119,7 @@ void MetadataService::compact() {
 
 void MetadataService::erase_values() {
   values_.clear();
+  ++erase_count_;
   ++revision_;
   compact();
 }

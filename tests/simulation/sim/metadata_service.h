@@ -62,6 +62,7 @@ class MetadataService {
   bool is_available_ = true;
   std::deque<UnknownOutcome> injected_outcomes_;
   Revision revision_ = 1;
+  size_t erase_count_ = 0;
   Revision compacted_revision_ = 0;
   std::map<std::string, KeyValue> values_;
   std::vector<KeyValue> history_;

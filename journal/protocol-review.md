@@ -1,0 +1,70 @@
+# Review of the protocol code after commit 3621afa
+
+A model that did not write the code did this review, so its verdicts are model-labelled. It read map paging and
+delta checkpoints, snapshots, clones, rollback, flatten, live migration, imports, moves, and the rebuild of the
+metadata, and then the NBD, etcd and io_uring code beside their specifications.
+
+## Problem
+
+Each feature was tested under faults, but the runs that lose etcd left out most of them. The stated reason was that
+labels follow the records asynchronously. That reason was the bug: the rebuild trusted a label for facts that decide
+what the stored bytes mean. All findings that lose data or return wrong data, except 6, need a lost etcd.
+
+## Findings
+
+Scenarios are in `tests/simulation/scenarios/label_lag_test.cc`. Those for 1 to 6 and 8 failed before the fixes.
+
+| | Failure | Found by | Fix |
+|---|---|---|---|
+| 1 | After a resize that no label had, the write buffer failed its range check and was discarded with its acknowledged writes. The volume shrank | Reading | The root records the size, and a writer exports only a committed size. Recovery refuses a smaller record and keeps the buffer |
+| 2 | An interrupted `import --apply` became attachable | Reading | The root records an incomplete import |
+| 3 | A finished import that a guest had written became incomplete. Both remedies destroy those writes | Reading | Likewise: a root that is newer than the label decides |
+| 4 | A deleted parent was destroyed while its clone's disks were silent | Known | The rebuild reads each parent's catalog, and defers the clones without a record |
+| 5 | A deletion that listed the clones in an emptied store destroyed the parent | Reading | The listing must contain the volume itself |
+| 6 | A snapshot request that raced with the start of an import captured half of it | Reading | The import's writer refuses snapshots |
+| 7 | A repeated `volume create` on the empty store took a live volume's name. The rebuild renamed the real one, which lost its buffer | 2 of 6,000 seeds | No creation while disks have columns and the store is not marked complete |
+| 8 | A deleted parent returned under its name, reading as zeros | Reading | The root records the retirement |
+| 9 | A delayed write of the rebuild recreated a deleted volume's record | 1 of 2,400 seeds | A record with a tombstone is deleted again |
+| 10 | The source of a move was dropped before any member knew the new version. With one more disk wiped, the rebuild required a healthy disk to be declared lost | 1 of 6,000 seeds | Two members install the version first |
+| 11 | The end of a rollback could clear the mark of an import that had just begun | Reading; not reproduced | It clears only its own mark |
+| 12 | A column with two copies could start its repair ahead of one with a single copy, whose target was still installing its state | A unit test, after other changes moved its timing | Such a column keeps its turn |
+
+A missing record is now `Unavailable` while a rebuild is incomplete. Between the loss and the start of the rebuild it
+is still `NotFound`.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Size and import state | Write the label synchronously. Then a resize or an import needs a controller and two particular columns | Four fields in the root, which a writer commits before it serves anyway. A resize costs one checkpoint |
+| A record that is too small | Grow the volume silently during recovery. Salvage and status would still use the record | Refuse, and print the command |
+| Unknown clones | A flag in the record that the controller clears. It needs a second field to name the clone, and a new health problem | Defer the clone, which reuses `--discard`, the exit status and `metadata_incomplete` |
+
+## Wrong guesses
+
+- Finding 7 first looked like a harmless duplicate of an unconfirmed clone, and the simulated operator learned to delete
+  renamed volumes. Two later seeds then deleted a clone with data. That operator step is gone.
+- One seed failed because the simulated store applied a pending write after it was erased. A lost etcd cannot do that,
+  so the model now drops such writes. The path from that write to the stalled repair was not traced.
+
+## Read without a finding
+
+The frozen pages of a checkpoint against loads and evictions; retention against a concurrent census; move lists against
+rollback and clone bases; the handover's reuse of a directory; cancelled handovers.
+
+## Specifications
+
+| Area | Result |
+|---|---|
+| NBD | No mismatch beyond the departures that `docs/nbd.md` lists |
+| etcd errors | The gateway of etcd 3.6 has no `error` field, so a full database or a compacted listing read as an invalid response. Both forms are decoded now. Checked against the bodies in etcd's issue 21100, not against a 3.6 server |
+| etcd limits | A transaction has one comparison and one operation. Listings are paged at one revision. A new test shows that an 8 MiB watch backlog arrives, and that a value of 1.5 MiB is refused |
+| io_uring | A poster aborted on `EAGAIN` or `EINTR`, and never saw a failed `MSG_RING`; it now repeats both. No test produces these |
+| Threads | A sender or receive thread that could not start ended the process; the event loop now does the work. Not tested. A new test covers a sender ring that cannot be created |
+| Disks | `EDQUOT` counts as no space |
+
+## Remaining
+
+- A rebuild without a backup cannot know a volume that is no clone and whose disks are all silent.
+- The check of finding 7 passes if the only registered disks are three empty ones.
+- The runs that lose etcd have no filler volume, and their operator knows which volumes were deleted.
