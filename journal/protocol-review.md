@@ -44,6 +44,8 @@ is still `NotFound`.
 
 - Finding 7 first looked like a harmless duplicate of an unconfirmed clone, and the simulated operator learned to delete
   renamed volumes. Two later seeds then deleted a clone with data. That operator step is gone.
+- The first check for finding 7 used the monitor's last probes. On a new cluster, a creation could precede them, leave
+  the store unmarked, and block all later creations. It now asks the disks.
 - One seed failed because the simulated store applied a pending write after it was erased. A lost etcd cannot do that,
   so the model now drops such writes. The path from that write to the stalled repair was not traced.
 
@@ -66,5 +68,5 @@ rollback and clone bases; the handover's reuse of a directory; cancelled handove
 ## Remaining
 
 - A rebuild without a backup cannot know a volume that is no clone and whose disks are all silent.
-- The check of finding 7 passes if the only registered disks are three empty ones.
+- The check of finding 7 passes if the only disks that respond are empty ones.
 - The runs that lose etcd have no filler volume, and their operator knows which volumes were deleted.

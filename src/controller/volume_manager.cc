@@ -74,6 +74,29 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& 
   return volume;
 }
 
+// Asks the disks themselves, because the monitor may not have probed them yet.
+Task<Result<bool>> have_columns(ClusterContext& context, const std::vector<DiskRecord>& disks) {
+  size_t responding_count = 0;
+  bool has_column = false;
+  const std::function<Task<Result<void>>(size_t)> probe = [&](size_t index) -> Task<Result<void>> {
+    if (disks[index].state == DiskState::Up) {
+      const ProbeDiskRequest request{disks[index].id};
+      const Result<DiskStatus> status =
+          co_await run_with_timeout(context.runtime, context.options.missing_timeout / 2,
+                                    context.rpc.call(disks[index].address, request));
+      responding_count += status ? 1 : 0;
+      has_column |= status && status->column_count != 0;
+    }
+    co_return {};
+  };
+  co_await run_in_parallel(disks.size(), kConcurrentRequestCountMax, probe);
+  if (!has_column && responding_count < kReplicaCount - 1) {
+    co_return make_error(ErrorCode::Unavailable, "only {} disks respond; see `firn disk list`",
+                         responding_count);
+  }
+  co_return has_column;
+}
+
 std::vector<ReplicaTarget> list_replicas(const VolumeRecord& volume) {
   std::vector<ReplicaTarget> targets;
   for (uint32_t index = 0; index < volume.columns.size(); ++index) {
@@ -120,22 +143,15 @@ auto VolumeManager::get_placement_snapshot() -> Task<Result<std::shared_ptr<Plac
     const auto disks = co_await list_records<DiskRecord>(context_.metadata);
     FIRN_CO_RETURN_IF_ERROR(disks);
     co_await monitor_.wait_for_registered_disks(*disks);
-    size_t responding_count = 0;
-    bool have_columns = false;
-    for (const DiskRecord& disk : *disks) {
-      if (const DiskStatus* status = monitor_.find_status(disk.id)) {
-        ++responding_count;
-        have_columns |= status->column_count != 0;
-      }
-    }
+    auto snapshot = std::make_shared<PlacementSnapshot>(
+        PlacementSnapshot{listing_count_, monitor_.build_topology(*disks)});
     // Fewer disks hold no new volume, and say too little about a store that may be a lost one.
-    if (responding_count >= kReplicaCount) {
-      const Result<void> available =
-          co_await check_names_available(context_.metadata, have_columns);
+    if (snapshot->topology.get_usable_disks().size() >= kReplicaCount) {
+      const auto probe = [&] { return have_columns(context_, *disks); };
+      const Result<void> available = co_await check_names_available(context_.metadata, probe);
       FIRN_CO_RETURN_IF_ERROR(available);
     }
-    placement_snapshot_ = std::make_shared<PlacementSnapshot>(
-        PlacementSnapshot{listing_count_, monitor_.build_topology(*disks)});
+    placement_snapshot_ = std::move(snapshot);
   }
   co_return placement_snapshot_;
 }

@@ -25,25 +25,31 @@ Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incom
   co_return {};
 }
 
-Task<Result<void>> check_names_available(MetadataStore& metadata, bool disks_have_columns) {
-  while (true) {
-    const Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);
+Task<Result<void>> check_names_available(MetadataStore& metadata,
+                                         std::function<Task<Result<bool>>()> have_columns) {
+  Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  if (!state->value) {
+    const Result<bool> is_lost = co_await have_columns();
+    FIRN_CO_RETURN_IF_ERROR(is_lost);
+    if (!*is_lost) {
+      // The read below shows the outcome.
+      const std::optional<std::string> value = kRebuildComplete;
+      co_await metadata.compare_and_swap(kRebuildStateKey, 0, value);
+    }
+    state = co_await metadata.get(kRebuildStateKey);
     FIRN_CO_RETURN_IF_ERROR(state);
-    if (state->value == kRebuildComplete) {
-      co_return {};
-    }
-    if (state->value || disks_have_columns) {
-      co_return make_error(ErrorCode::Unavailable,
-                           "the disks hold volumes that etcd does not record; run `firn metadata "
-                           "rebuild` until it succeeds");
-    }
-    const std::optional<std::string> value = kRebuildComplete;
-    const Result<Revision> marked = co_await metadata.compare_and_swap(kRebuildStateKey, 0, value);
-    if (!has_error_code(marked, ErrorCode::Conflict)) {
-      FIRN_CO_RETURN_IF_ERROR(marked);
-      co_return {};
+    if (!state->value && !*is_lost) {
+      co_return make_error(ErrorCode::Unavailable, "etcd has not stored {}; try again",
+                           kRebuildStateKey);
     }
   }
+  if (state->value != kRebuildComplete) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "the disks hold volumes that etcd does not record; run `firn metadata "
+                         "rebuild` until it succeeds");
+  }
+  co_return {};
 }
 
 }  // namespace firn

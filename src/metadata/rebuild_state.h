@@ -1,6 +1,8 @@
 // The key that says whether volumes on the disks may still lack their records.
 #pragma once
 
+#include <functional>
+
 #include "metadata/metadata_store.h"
 
 namespace firn {
@@ -13,7 +15,8 @@ inline constexpr const char* kRebuildIncomplete = "incomplete";
 Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata);
 Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incomplete);
 // Fails with ErrorCode::Unavailable if a name without a record may belong to a volume on the disks.
-// `disks_have_columns` must be from before the call. The first success marks the store as complete.
-Task<Result<void>> check_names_available(MetadataStore& metadata, bool disks_have_columns);
+// The first success marks the store as complete, and `have_columns` asks the disks only until then.
+Task<Result<void>> check_names_available(MetadataStore& metadata,
+                                         std::function<Task<Result<bool>>()> have_columns);
 
 }  // namespace firn
