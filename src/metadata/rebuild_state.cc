@@ -4,6 +4,7 @@ namespace firn {
 namespace {
 
 constexpr const char* kRebuildComplete = "complete";
+constexpr int kMarkAttemptCount = 3;
 
 }  // namespace
 
@@ -32,13 +33,16 @@ Task<Result<void>> check_names_available(MetadataStore& metadata,
   if (!state->value) {
     const Result<bool> is_lost = co_await have_columns();
     FIRN_CO_RETURN_IF_ERROR(is_lost);
-    if (!*is_lost) {
-      // The read below shows the outcome.
-      const std::optional<std::string> value = kRebuildComplete;
-      co_await metadata.compare_and_swap(kRebuildStateKey, 0, value);
+    for (int attempt_index = 0; attempt_index < kMarkAttemptCount && !state->value;
+         ++attempt_index) {
+      if (!*is_lost) {
+        const std::optional<std::string> value = kRebuildComplete;
+        co_await metadata.compare_and_swap(kRebuildStateKey, 0, value);
+      }
+      // Shows an unknown outcome, and the mark of a concurrent creation.
+      state = co_await metadata.get(kRebuildStateKey);
+      FIRN_CO_RETURN_IF_ERROR(state);
     }
-    state = co_await metadata.get(kRebuildStateKey);
-    FIRN_CO_RETURN_IF_ERROR(state);
     if (!state->value && !*is_lost) {
       co_return make_error(ErrorCode::Unavailable, "etcd has not stored {}; try again",
                            kRebuildStateKey);
