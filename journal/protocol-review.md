@@ -28,6 +28,8 @@ Scenarios are in `tests/simulation/scenarios/label_lag_test.cc`. Those for 1 to 
 | 10 | The source of a move was dropped before any member knew the new version. With one more disk wiped, the rebuild required a healthy disk to be declared lost | 1 of 6,000 seeds | Two members install the version first |
 | 11 | The end of a rollback could clear the mark of an import that had just begun | Reading; not reproduced | It clears only its own mark |
 | 12 | A column with two copies could start its repair ahead of one with a single copy, whose target was still installing its state | A unit test, after other changes moved its timing | Such a column keeps its turn |
+| 13 | A volume was placed on a rebuild's placeholder disk record, whose `extent_blocks` is 0, and its writer divided by zero | 1 seed; the cause is inferred from the backtrace | Placement skips placeholders |
+| 14 | A creation waited forever for a disk that the new store did not know | 2 seeds | Such a member is replaced |
 
 A missing record is now `Unavailable` while a rebuild is incomplete. Between the loss and the start of the rebuild it
 is still `NotFound`.

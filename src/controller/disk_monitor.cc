@@ -63,6 +63,9 @@ bool DiskMonitor::is_silent(DiskId disk_id) const {
 Topology DiskMonitor::build_topology(const std::vector<DiskRecord>& disks) const {
   Topology topology(disks);
   for (const DiskRecord& record : disks) {
+    if (record.extent_blocks == 0) {
+      continue;  // A rebuild's placeholder, whose server may have registered since the listing.
+    }
     if (const DiskStatus* status = find_status(record.id); status != nullptr) {
       if (record.state != DiskState::Lost && status->failure.empty() &&
           status->space_state != SpaceState::Full) {

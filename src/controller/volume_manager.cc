@@ -279,8 +279,20 @@ Task<Result<bool>> VolumeManager::advance_transition(std::string name, VolumeId 
 }
 
 Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
+  // A record that was placed just before a loss of the store may name a disk that never returns.
+  std::set<DiskId> unregistered_ids;
+  for (const ReplicaTarget& target : list_replicas(volume)) {
+    if (context_.find_disk(target.disk_id) == nullptr) {
+      const auto disk =
+          co_await find_record<DiskRecord>(context_.metadata, format_id(target.disk_id));
+      FIRN_CO_RETURN_IF_ERROR(disk);
+      if (!*disk) {
+        unregistered_ids.insert(target.disk_id);
+      }
+    }
+  }
   VolumeRecord next = volume;
-  replace_dead_members(next);
+  replace_dead_members(next, unregistered_ids);
   const Result<Buffer> root = co_await get_first_root(volume);
   if (has_error_code(root, ErrorCode::NotFound) ||
       has_error_code(root, ErrorCode::InvalidArgument)) {
@@ -332,11 +344,13 @@ Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, Rep
 }
 
 // A volume that is being created has no data, so a replacement is active at once.
-void VolumeManager::replace_dead_members(VolumeRecord& volume) const {
+void VolumeManager::replace_dead_members(VolumeRecord& volume,
+                                         const std::set<DiskId>& unregistered_ids) const {
   std::optional<Topology> topology;
   for (ColumnMembership& membership : volume.columns) {
     for (ColumnMember& member : membership.members) {
-      if (monitor_.get_condition(member.disk_id) < DiskCondition::Missing) {
+      if (monitor_.get_condition(member.disk_id) < DiskCondition::Missing &&
+          !unregistered_ids.contains(member.disk_id)) {
         continue;
       }
       std::vector<DiskId> partner_ids;

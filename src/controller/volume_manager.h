@@ -49,7 +49,7 @@ class VolumeManager {
   Task<Result<void>> finish_creation(VolumeRecord volume);
   Task<Result<Buffer>> get_first_root(VolumeRecord volume);
   Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target, Buffer root);
-  void replace_dead_members(VolumeRecord& volume) const;
+  void replace_dead_members(VolumeRecord& volume, const std::set<DiskId>& unregistered_ids) const;
   Task<Result<void>> finish_deletion(VolumeRecord volume);
   Task<Result<void>> drop_replica(ReplicaTarget target);
 
