@@ -72,3 +72,4 @@ rollback and clone bases; the handover's reuse of a directory; cancelled handove
 - A rebuild without a backup cannot know a volume that is no clone and whose disks are all silent.
 - The check of finding 7 passes if the only disks that respond are empty ones.
 - The runs that lose etcd have no filler volume, and their operator knows which volumes were deleted.
+- A creation that passed that check just before the loss can still write its record to the new store.
