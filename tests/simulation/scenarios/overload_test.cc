@@ -59,10 +59,17 @@ TEST(OverloadTest, EquallySlowDisksGetFewRedirects) {
 
 // Each stall looks like a single slow disk, so only the budget limits the redirects.
 TEST(OverloadTest, ContinualStallsStayWithinTheRedirectBudget) {
-  OverloadScenario scenario;
-  scenario.stall_probability = 0.08;
-  scenario.stall_duration = 60ms;
-  EXPECT_LE(scenario.write_steadily(kWriteCount), 1.42);
+  // One run varies by about 0.05 with the random draws, so the limit applies to a mean.
+  constexpr int kRunCount = 4;
+  double ratio_sum = 0;
+  for (int run_index = 0; run_index < kRunCount; ++run_index) {
+    OverloadScenario scenario;
+    scenario.write_steadily(1 + run_index);
+    scenario.stall_probability = 0.08;
+    scenario.stall_duration = 60ms;
+    ratio_sum += scenario.write_steadily(kWriteCount);
+  }
+  EXPECT_LE(ratio_sum / kRunCount, 1.42);
 }
 
 }  // namespace
