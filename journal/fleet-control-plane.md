@@ -1,0 +1,40 @@
+# The control plane at 3,000 volumes and 2,000 disks
+
+## Problem
+
+Nothing had run beyond 16 servers. The code was read for costs that grow with the cluster, then run with 2,016
+disks on one crowded machine, then on 237 virtual machines.
+
+## Faults and changes
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| Each creation listed all disks and computed all copysets, one at a time | Waiting creations share a listing that started after they arrived, and its copysets | 7.5 volumes/s | 52/s (one machine) |
+| Columns were JSON objects | One string each | about 7 KB per record (computed) | 3 KB |
+| etcd encodes a response on one core | List the keys, then fetch four pages at a time; list disks and volumes concurrently | `status` 1.25 to 1.37 s | 0.72 to 1.07 s |
+| Every client used the first etcd member | Daemons start at a random one | 1,113, 18 and 18 sockets | 398 to 583 |
+| libcurl kept every connection of a burst | Keep four | 2,070 sockets on etcd | 76 (one machine) |
+| Each idle volume had its own timers | Align them to 250 ms; a heartbeat every 750 ms in place of 500 ms | 5.7% of a core | 1.4% (one machine) |
+| Each repair event scanned all 129,000 columns | Events scan only tracked columns | 59 s for 1,940 empty replicas; 50 s for `disk replace` | 20 s; 16 s |
+| Every impaired column was probed twice a second | One waiting column per scan | 150,000 probes/s with a rack down (computed) | 8,000/s (computed) |
+| A catch-up that failed for 2 s listed all volumes, from every server thread | Wait 200 ms per column on the disk | not run | A whole-fleet restart works |
+
+The two idle changes were not measured apart. The heartbeat interval costs slack: 1.25 s of the lease remain for
+retries, where 1.5 s did. On the fleet the idle cost is 2.2 to 2.9%, with two threads and 600 peers each.
+
+## What did not help, or was not done
+
+- Concurrent pages alone left `volume list` at 0.9 s. A third of the client's CPU time is the JSON lexer, on 12 MB of
+  base64. Binary columns would save about a quarter. Reading from the controller's cache would be faster, but
+  `status` must work without a controller, so there would be two paths.
+- The watches of the disk records are quadratic: 1.3 million events at the first start. That is 20 s on one etcd member,
+  and was left. Fetching addresses on demand would remove it.
+
+## Tombstones
+
+A disk drops a volume only on the evidence of its tombstone, so removing one can leak space but cannot lose data.
+An age limit needs a wall clock or state that survives a change of leader. Instead the newest 10,000 stay, by
+etcd revision, and an older one goes when every disk that is not lost has answered that it lacks the volume.
+
+The simulator keeps none, so that short runs reach the removal. There, one seed in 7,500 restored an old disk image
+after the removal, and its column stayed in catch-up. In production that takes an image older than 10,000 deletions.
