@@ -48,6 +48,8 @@ is still `NotFound`.
   renamed volumes. Two later seeds then deleted a clone with data. That operator step is gone.
 - The first check for finding 7 used the monitor's last probes. On a new cluster, a creation could precede them, leave
   the store unmarked, and block all later creations. It now asks the disks.
+- Two seeds stayed degraded behind an `unknown/ID` disk that was wiped after the rebuild. The simulated operator lacked
+  the documented remedy, and now declares such a disk lost.
 - One seed failed because the simulated store applied a pending write after it was erased. A lost etcd cannot do that,
   so the model now drops such writes. The path from that write to the stalled repair was not traced.
 

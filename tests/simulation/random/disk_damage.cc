@@ -149,8 +149,14 @@ Task<> DiskDamage::replace_disks(Node& server) {
   }
   const std::vector<DiskId> disk_ids = server.disk_ids;
   for (const DiskRecord& record : records) {
-    if (record.server_name == server.get_name() && record.state != DiskState::Lost &&
-        std::ranges::count(disk_ids, record.id) == 0) {
+    // A rebuild's placeholder names no server.
+    const auto has_disk = [&](const Node& node) {
+      return std::ranges::count(node.disk_ids, record.id) != 0;
+    };
+    const bool is_gone_placeholder =
+        record.server_name == "unknown" && std::ranges::none_of(cluster_.get_nodes(), has_disk);
+    if ((record.server_name == server.get_name() || is_gone_placeholder) &&
+        record.state != DiskState::Lost && std::ranges::count(disk_ids, record.id) == 0) {
       co_await declare_lost(record.id);
     }
   }
