@@ -75,3 +75,6 @@ rollback and clone bases; the handover's reuse of a directory; cancelled handove
 - The check of finding 7 passes if the only disks that respond are empty ones.
 - The runs that lose etcd have no filler volume, and their operator knows which volumes were deleted.
 - A creation that passed that check just before the loss can still write its record to the new store.
+- Random runs rarely let a label lag behind a resize: 700 seeds that may lose etcd did not detect a rebuild that ignores
+  the root's size. Only the scenarios cover that rule. Findings 10, 13 and 14 have no scenario, and a replayed seed
+  proves little, because each fix also changes its random draws.

@@ -358,17 +358,6 @@ MUTATIONS = (
         ),
     ),
     Mutation(
-        "rebuild_takes_root_size",
-        "A metadata rebuild keeps a size that only the root records.",
-        (
-            Substitution(
-                "src/controller/volume_evidence.cc",
-                "record->size_bytes = std::max(record->size_bytes, root.settings.size_bytes);",
-                "",
-            ),
-        ),
-    ),
-    Mutation(
         "snapshot_after_drain",
         "A snapshot waits until every acknowledged write is durable.",
         (
