@@ -70,3 +70,31 @@ saturating volume to a thread of its own, which needs a handover between threads
 
 Not changed: a buffer above its share of the memory limit is still released in one call. Single phases of 7 ms
 were in the kernel, freeing the socket buffers of an NBD connection.
+
+## Results
+
+[Scaling](../docs/scaling.md#neighbours) has the figures from an idle VM: the stalls of 30 to 46 ms are gone, and
+the target is still missed. One run there without the three changes, on the same thread and 4 GiB disks, gave
+these p99.9 in ms:
+
+| Quiet load | Alone | Beside 16 to 64 KiB writes | Beside 1 MiB writes |
+|---|---|---|---|
+| Write and flush | 0.4 | 2.3 | 5.0 |
+| Read | 1.3 | 3.2 | 29.4 |
+
+So that comparison shows only the removal of the long stall; beside medium writes, the single old run was better than all
+three new ones. The busy volume made 23,500 and 25,500 medium writes per second before and 22,300 and 25,500 after; of 1 MiB,
+1,253 and 1,030 before and 1,083 and 1,055 after.
+
+To decide on the gate's credit, I alternated builds that differed only in it, on the loaded host at raised
+priority. The quiet load was write and flush on the same thread:
+
+| Neighbour | p99.9 in ms, without | With | Neighbour's writes per second, without | With |
+|---|---|---|---|---|
+| 16 to 64 KiB | 12.6, 11.1, 4.1 | 11.3, 10.4, 4.9 | 14,200, 14,400, 22,000 | 15,500, 16,300, 29,800 |
+| 1 MiB | 16.1, 16.6, 12.7 | 12.2, 12.6, 6.9 | 1,295, 898, 1,362 | 930, 1,161, 1,533 |
+
+It helps beside 1 MiB writes and is within the noise otherwise; the halved median of the first comparison did not recur. Kept.
+
+Open: the 2 to 4x across threads, and the 2 to 3x during rebuilds, have no profile from an idle machine. All processes
+share 32 cores there, and the loaded host's scheduling hid delays of that size.
