@@ -40,3 +40,19 @@ health check does not have. A dead etcd member makes `status` take 2 s.
 **No aliases for `rbd`'s verbs.** They would double the names in every help text and script.
 
 **A size without a unit stays bytes.** Scripts pass the `size_bytes` of other commands.
+
+## Repetition on separate machines
+
+Six virtual machines with two cores each, TLS everywhere, loop devices as disks, and the package. They had neither
+systemd nor udev nor libvirt, so the daemons were started by hand as `firn`. An emulated guest and a QEMU client wrote
+and verified through an online grow, a dead disk and its swap, a rolling upgrade from `02b25a8` to `298bd12`, and a key
+rotation. A full and an incremental backup restored equal to their snapshot. Then a hypervisor and a host with a server,
+an etcd member and the leading controller were destroyed. Evacuation took 6 s and retiring the server 2.4 s. The guest
+verified 1,140 rounds without an error, and a scrub found no damage.
+
+Two failures on the way:
+
+- An upgrade across `ff18651` left the agent unable to resume (`truncated or invalid encoding`). That commit added fields
+  to the root without a new format version, which is allowed only before the first release.
+- `tests/package/run.sh` timed out at a load average of 44, because no request of the emulated machines to etcd
+  completed within its 2 s. It passed on a later build with a higher scheduling priority.
