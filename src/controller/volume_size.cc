@@ -27,6 +27,12 @@ Task<Result<VolumeRecord>> resize_volume(MetadataStore& metadata, std::string na
       return make_error(ErrorCode::Conflict,
                         "volume '{}' has an incomplete import; complete it first", record.name);
     }
+    // The destination has opened the disk, and would give the guest the old size.
+    if (record.incoming && size_bytes > record.size_bytes) {
+      return make_error(ErrorCode::Conflict,
+                        "volume '{}' is migrating to agent '{}'; resize it when that has ended",
+                        record.name, record.incoming->agent_name);
+    }
     if (size_bytes < record.size_bytes) {
       return make_error(ErrorCode::InvalidArgument,
                         "cannot shrink volume '{}' from {} to {} bytes: a volume can only grow; "

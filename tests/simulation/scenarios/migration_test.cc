@@ -66,6 +66,13 @@ TEST_F(MigrationTest, FirstWriteMovesOwnershipWithoutLeaseWait) {
   EXPECT_EQ(volume.read_record().attachment->agent_name, get_agent(0).get_name());
 }
 
+TEST_F(MigrationTest, ResizeWaitsForEndOfMigration) {
+  const uint64_t size_bytes = volume.read_record().size_bytes + kMiB;
+  EXPECT_TRUE(has_error_code(world.run(volume.resize_volume(size_bytes)), ErrorCode::Conflict));
+  ASSERT_TRUE(is_success(world.run(migration.detach_destination())));
+  EXPECT_TRUE(is_success(world.run(volume.resize_volume(size_bytes))));
+}
+
 TEST_F(MigrationTest, SilentServerCostsNoGracePeriod) {
   get_server(1).process.pause();
   world.run_for(2s);
