@@ -120,6 +120,7 @@ Task<Result<void>> Migration::detach_destination() {
       guest.get_history().get_id() == incoming_.attachment_id) {
     guest.allow_end();
   }
+  volume_.expect_detach(incoming_.attachment_id);
   return detach(destination_, incoming_.attachment_id);
 }
 

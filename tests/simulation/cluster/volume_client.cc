@@ -92,7 +92,7 @@ Task<Result<Guest*>> VolumeClient::attach_volume(Node& agent, bool force) {
   guest.require_size(
       reply->generation > previous_generation ? std::min(size_bytes, stored_size_bytes_) : 0);
   if (unresolved_attach_count_ != 0 || &guest != current_guest_ ||
-      agent.get_host().get_boot_id() != boot_id) {
+      agent.get_host().get_boot_id() != boot_id || detached_ids_.contains(reply->attachment_id)) {
     guest.allow_end();
   }
   co_return &guest;

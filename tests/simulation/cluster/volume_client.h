@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "simulation/cluster/workload.h"
 
@@ -44,6 +45,8 @@ class VolumeClient {
   Guest& add_incoming_guest(Guest& source, Node& agent, const AttachVolumeRequest::Reply& reply);
   // Makes that guest get_guest() if its attachment has become the owner.
   void adopt_handover();
+  // The client has asked to detach this attachment, which may not have a guest yet.
+  void expect_detach(AttachmentId attachment_id) { detached_ids_.insert(attachment_id); }
   void forget_incoming_guest() { incoming_guest_ = nullptr; }
 
   // Runs a workload on get_guest() and on the guest of every later attachment.
@@ -74,6 +77,7 @@ class VolumeClient {
   uint64_t stored_size_bytes_ = 0;  // Of the latest confirmed resize.
   // Forced attach requests that are in flight or failed, and so may still take effect.
   size_t unresolved_attach_count_ = 0;
+  std::set<AttachmentId> detached_ids_;
   std::optional<WorkloadOptions> workload_options_;
   std::deque<Workload> workloads_;
 };
