@@ -47,7 +47,7 @@ class DiskDamage {
   // No audit can show that bit rot or a failed sync has left no damage.
   bool has_latent_damage_ = false;
   std::map<const Disk*, std::vector<Disk::Image>> snapshots_;  // Never iterated.
-  std::set<DiskId> rolled_back_ids_;  // All disks of the servers where one was rolled back.
+  std::set<DiskId> rolled_back_ids_;
   TaskScope tasks_;
 };
 

@@ -77,8 +77,7 @@ TEST(CleaningModeTest, StalledColumnIsCleanedThroughAgent) {
   Scenario scenario(get_cleaning_options(CleaningMode::Server, 6));
   fill_volume(scenario);
   const VolumeStatus before = overwrite_volume(scenario, 2);
-  // A victim with less than a block of live data goes through the agent in every mode.
-  ASSERT_LT(before.cleaned_bytes - before.compacted_bytes, 16 * kKiB);
+  ASSERT_TRUE(is_cleaned_on_servers(before));
   scenario.get_server(0).disks[0]->stall(1min);
   const VolumeStatus after = overwrite_volume(scenario, 6);
   EXPECT_GT(after.cleaned_bytes - after.compacted_bytes, 64 * kKiB);
