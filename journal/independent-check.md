@@ -122,3 +122,120 @@ Verdict: neither replacement was as strict as the original, and both are now tig
   disk latency that exposed finding 3, and the four cases passed on tmpfs before the balance existed, so they are no
   regression test for it. The spread on slow disks is now unchecked. To restore it, add a case on tmpfs with default
   settings and the same `firn dev fault slow` delay on every disk.
+
+## Second check: snapshots, migration, paging, backup and administration
+
+Another model, which wrote none of these features, repeated the check on one machine. The review is model-labelled. Each
+feature had been tested alone, so the new [soak test](../docs/testing-faults.md#the-soak-test) combines them. The check on
+separate machines was not repeated.
+
+### Further promises
+
+| Source | Promise | Checked by |
+|---|---|---|
+| snapshots.md | A snapshot is a saved prefix with every earlier acknowledged write, and never changes | Soak: history and later reads |
+| | Rollback is atomic; a clone equals its snapshot, outlives its parents, and survives a flatten | Soak: the next session's image |
+| | An interrupted command has happened or not, and can be repeated; deletions free all space | Soak: killed commands; `used_bytes` is 0 at the end |
+| migration.md | The destination continues with all that the source acknowledged; only the owner writes | Soak: history |
+| backup.md | Full and incremental backups restore the snapshot, also after a resize or rollback | Soak; `test_map_paging.py` |
+| | A changed base is refused; an incomplete import cannot be attached | Existing tests only. The soak passes `--assume-base` |
+| commands.md | `recovered_epoch` follows every unclean end; rate limits delay and never fail a request | Soak: history |
+| architecture.md | Reads are right under any `agent.memory_limit` | Soak at 1M, 16M and 1G; fio on 500 GB with 184,320 fragments at 1M |
+| | The receive thread loses nothing | fio with verification through 24 disconnects, detaches, SIGTERMs, limits, resizes, snapshots and migrations; single run |
+| operations.md | Drain, rebalance, scrub and replacement keep all data; a rebuild restores every volume and resumes attachments | Soak |
+| | A rebuild corrects an old etcd snapshot | `test_rebuild_corrects_an_old_copy_of_etcd` |
+| security.md | Key rotation and a mix of TLS settings interrupt nothing | Soak |
+
+The recorder holds 8 bytes per sector, so it could not cover many 16 MiB map pages. It now maps its sectors to 128 windows
+of 256 KiB, each across a page boundary of a 4 GiB volume. Such maps are 60 KB, which the smallest `agent.memory_limit` of
+16M never evicted, so the minimum is now 1M.
+
+### Runs
+
+| | Long | Dense faults | Dense faults | No restarts | Final |
+|---|---|---|---|---|---|
+| Commit | 87dff12 | 87dff12 | 811d278 before a rebase | 811d278 with fix 4 | f0d7c6e |
+| Minutes | 60 | 15 | 13 | 23 | 14 |
+| Faults and cluster operations | 473 | 280 | 194 | 323 | 219 |
+| Recoveries after an unclean end | 135 | 72 | 97 | 24 | 71 |
+| Migrations | 488 | 86 | 77 | 163 | 101 |
+| Checked snapshots | 676 | 144 | 120 | 242 | 135 |
+| Killed commands | 747 | 168 | 145 | 286 | 122 |
+| Acknowledged writes | 2,324,608 | 496,623 | 385,244 | 884,261 | 476,510 |
+| Checked reads | 821,687 | 174,948 | 135,451 | 313,209 | 167,399 |
+| Undurable writes lost within P3 | 85 | 11 | 1,057 | 1,084 | 1,017 |
+| Requests to fenced writers, none answered | 0 | 0 | 18 | 126 | 19 |
+| Failures | 10 | 4 | 0 | 0 | 0 |
+
+Two earlier starts ended within 5 minutes through errors in the script. The first two runs rarely lost a write and probed no
+stale writer, so the script now provokes both. The failures:
+
+- Second run: finding 1, twice the history checker's error below, and the final check of free space, which a failed volume fails.
+- Long run: once that error of the checker, and nine timeouts of the script, which slowed the faults from minute 28 on and
+  stopped the load for the last 3 minutes. A `metadata restore` had brought back lost disks as `missing`, as documented. The
+  script then declared such an old id lost instead of the wiped disk's (eight timeouts), and did not follow the procedure for
+  deferred volumes (one). Both steps were changed afterwards and tried once. The run's final check of free space was not reached.
+
+**Open:** a restore from a backup that was 47 minutes and many disk replacements old deferred the volumes that had been deleted
+since, and named two working disks as ones to start or declare lost. The right remedy is `--discard`. The live volumes were
+restored.
+
+Heaps stayed below 92 MB in agents, 67 MB in servers and 17 MB in the controller, with at most 102 descriptors and 3.3 GB of disk
+files. None grew over time, also without restarts. The uncompacted etcd of the development cluster grew to about 100 MB.
+
+On f0d7c6e the 29 tests of agent, migration, snapshot and random faults passed with a new seed. The simulator ran about 22,000
+fresh seeds on three commits, 7,000 of them on f0d7c6e. One of those still fails: in seed 73001863, after two losses of etcd
+and four wipes, a column keeps an absent member beyond the check's 90 s, because the
+simulated operator does not declare that wiped disk lost. The grace period of that run is 600 s.
+
+### Findings
+
+No read returned wrong data, and no saved write was lost.
+
+1. **An attach hid a loss** (soak). The agent was killed during the lease wait and resumed from its own root. The attach then
+   returned without `recovered_epoch`, as after a clean end, although three acknowledged writes were gone. Recording the epoch in
+   etcd before the lease wait would only have narrowed the window, so roots now carry it.
+2. **A rebuild kept records from an old etcd snapshot** (reading, then a test). It compared only generations and versions. A
+   `durable` volume silently returned to `fast` and to its old size, and a deleted parent returned as an empty volume. It
+   now compares the labels too.
+3. **Writes stalled for good with `cleaner_backlog`** (one of 700 seeds). A page image spanned extents, so each rewrite made an
+   extent of the new image cleanable, which caused the next rewrite. The first guess, ignoring dead map extents in the
+   backpressure, would have left the endless checkpoints. Two scenarios failed to provoke the cycle; enabling the fix in the
+   middle of the failing seed ended it. It needs records smaller than a page image, which default extents do not give. Seed
+   71004930 of 9d832b2 failed its replica audit with the same record size, probably for this reason; that was not confirmed.
+4. **Snapshot readers and clones kept reading from former members** (soak logs), and reported damage 16,000 times in 26 minutes.
+   A failed copy now makes them refresh the membership first. A run without corruption still logged 4,600 such
+   warnings in 23 minutes, probably from readers of extents that a sweep has moved; that is open.
+5. **A disk image older than every tombstone kept the cluster degraded** (two seeds): it waited for peers that had dropped the
+   column. It now stops comparing. The column's space stays in use.
+6. **Skipped columns catch up only partly; not changed.** With 8 of 128 disks stalled during half of 1 GiB, the emptiest disk had
+   67% of the mean, against 60% without `ColumnBalance`. The balance only avoids columns above their share. Preferring those
+   below it would send consecutive entries to a disk that has just stalled, to recover at most 16 MiB.
+
+`outdated_label_count` comes from the controller's cache, so it can be 0 for half a second after etcd restarts although
+labels are outdated.
+
+Three checks were wrong. Their changes still need another reviewer.
+
+| Check | Error | Change |
+|---|---|---|
+| History checker | Took an attach for one after a clean end if it reported the epoch of its own failed first try | Only a result without `recovered_epoch` counts as clean |
+| `audit_deleted_volumes` | With `kept_tombstone_count` 0, required a rolled-back disk to drop a volume that has no tombstone | Skips the disks of a rolled-back server. A tombstone that is left still fails |
+| Simulated migration | Detached the destination, then reported its end as a violation of P6 | Expects that end |
+
+### Review of the test changes from 3621afa to f0d7c6e (model-labelled; the reviewer wrote none of them)
+
+| Test | Verdict |
+|---|---|
+| `StalledColumnIsCleanedThroughAgent` | Accepted. The equality was wrong for victims below one block, and the second check is stricter |
+| `AutoCompactsOnlyLargeVolumesOnServers` | Tightened: it could pass without any compaction |
+| `CorruptMemberFallsBackToAgent` | Unchanged, but one small victim would satisfy it. Now requires 16 KiB |
+| `CheckpointStoresMapAsOfItsStart` | Rightly replaced. The exact live bytes of the image were no longer checked; restored |
+| `RejectsFragmentsBeyondPageOrExtent` | Rightly replaced: chunks are now change lists, which may overlap. The fuzzer checks the merged result |
+| `ContinualStallsStayWithinTheRedirectBudget` | Accepted, although one of its four runs exceeds the old limit of 1.42. With the budget they give 1.37 to 1.43 (mean 1.39), and without it 1.33 to 1.54 (mean 1.45), so only the mean separates the two |
+| `FREQUENT_MAINTENANCE` with `relay` | Left the fault mix without fan-out. Two of its four cases now use it |
+| `test_deleting_snapshots_frees_their_space`, `test_resize_that_no_label_has_is_restored`, `NamesAnInvalidField` | Accepted: a lower bound with smaller extents, a stronger promise, and more cases |
+| RPC fuzzer | Accepted: unknown fields make the round trip of the input inexact by design |
+| Simulator: flushes of a migration's source, suspended guests, losses of metadata | Accepted. Such a flush must prove a clean end, and the other exceptions cover only the new faults |
+| `mutation_table.py` | Accepted by reading; the mutations were not run |
+| Spread over 128 disks | Added seeded stalls of 0.1 to 0.5 s on random disks, with the same 20% limit. It passes without `ColumnBalance` too; the equally slow case then fails |

@@ -112,7 +112,7 @@ class ClusterFaults:
         self._cluster.inject_fault("restart", server)
         if self._random.random() < 0.5:
             self.crash_agent()
-        self._cluster.replace_disk(disk_name)
+        self._replace_missing_disks(disk_name)
 
     def move_columns(self) -> None:
         self._drain_disk(self._sleep_randomly)
@@ -144,7 +144,7 @@ class ClusterFaults:
         self._cluster.inject_fault("kill", server)
         self._cluster.inject_fault("wipe", disk_name)
         self._cluster.inject_fault("restart", server)
-        self._cluster.replace_disk(disk_name)
+        self._replace_missing_disks(disk_name)
 
     def rotate_key(self) -> None:
         self._run_command("cluster", "key", "add")
@@ -172,12 +172,30 @@ class ClusterFaults:
             self._sleep_randomly(0.1)
             command.kill()
             logging.info("%s: %s", command.text, command.wait_for_output())
+
+            def repeat_recovery() -> None:
+                self._declare_missing_disks_lost()
+                cluster.run_command("metadata", *arguments, "--yes")
+
             try:
-                self._run_command("metadata", *arguments, "--yes")
+                retry_until_success(repeat_recovery)
             finally:
                 cluster.start()
         path.unlink(missing_ok=True)
         self._run_command("metadata", "backup", path)
+
+    def _replace_missing_disks(self, wiped_name: str) -> None:
+        self._cluster.wait_for_disk(wiped_name, "up")
+        self._declare_missing_disks_lost()
+        self._cluster.wait_for_redundancy()
+
+    def _declare_missing_disks_lost(self) -> None:
+        """Selects those with a successor. A restore brings back the disks lost since its backup."""
+        disks = self._cluster.list_disks()
+        up_names = {disk["name"] for disk in disks if disk["state"] == "up"}
+        for disk in disks:
+            if disk["state"] == "missing" and disk["name"] in up_names:
+                self._cluster.run_command("disk", "declare-lost", disk["id"], "--yes")
 
     def _run_command(self, *arguments: object) -> None:
         retry_until_success(lambda: self._cluster.run_command(*arguments))
