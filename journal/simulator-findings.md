@@ -129,3 +129,15 @@ Repeated after relaying, compaction and space grants were added. All 16 removals
 | `commit_root_before_serving` | 14 |
 | `lease_wait` | 53 |
 | `append_sync` | 18 |
+
+## With snapshots, migration and map paging
+
+Five of 103,200 seeds failed at 67d760e.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 1130611, 2012254 | A resize during a migration. The destination kept the old size, so the guest could not reach what it had written beyond it | Such a resize is refused |
+| 1090746, 2142006 | The check did not expect a detach that its own client had sent before the guest existed | The check expects it |
+| 1150868 | An old disk image held a volume whose tombstone had been collected, and its space kept the small cluster full | Open. Nothing is deleted without a tombstone |
+
+One of 100,800 fresh seeds failed at 1548417: in 3121128 a metadata rebuild kept waiting for a member. It is not traced.

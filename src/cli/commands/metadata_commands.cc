@@ -111,10 +111,12 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
       output.text += fmt::format("  {} {}: {}\n", format_id(volume.id), volume.name, volume.reason);
     }
   }
-  add_list("Start the servers of these disks, or run `firn disk declare-lost`", required_ids);
-  output.text += report.deferred_volumes.empty()
-                     ? "The controllers and agents can be started.\n"
-                     : "Then repeat this command. --discard ID gives up the remains of a volume.\n";
+  add_list("Start the servers of these disks; declare lost only those that are gone", required_ids);
+  output.text +=
+      report.deferred_volumes.empty()
+          ? "The controllers and agents can be started.\n"
+          : "Then repeat this command. If the disks work, the volume may have been deleted "
+            "since the backup: --discard ID gives up its remains.\n";
   return output;
 }
 
