@@ -98,4 +98,6 @@ disk of a busy machine, one column got 72% of the mean. The least share in alter
 The gain on overloaded servers of unequal speed was measured with 20 ms and not repeated.
 
 The same busy machine showed that an overload which reaches servers in turn made the first one an outlier, and cost
-its copies. With several slow servers, the slowest must now have waited for a second.
+its copies. Requiring the slowest of several slow servers to have waited for a second was not enough: the same test failed
+again, apparently because that server's queue had grown to a second while it kept answering. It must now have answered
+nothing for a second.

@@ -20,8 +20,9 @@ constexpr Duration kRefreshIntervalMax = 10s;
 // After this time, slow disks may be stalled ones.
 constexpr Duration kCongestionDurationMax = 30s;
 constexpr int kOutlierFactor = 3;
-// An overload reaches servers one after the other, so the first looks like an outlier for a while.
-constexpr Duration kOverloadOnsetDuration = 1s;
+// An overload reaches servers one after the other and queues them unequally. So among several slow
+// servers, only one with a disk that has answered nothing for this long is an outlier.
+constexpr Duration kStallDurationMin = 1s;
 // Up to this many columns, they may overlap, and a few failed disks can leave none whole.
 constexpr size_t kNarrowColumnCountMax = 24;
 // A volume with fewer whole columns needs the others.
@@ -172,6 +173,7 @@ std::string ColumnMonitor::get_server_name(DiskId disk_id) const {
 std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) const {
   std::map<std::string, Duration> longest_waits;
   std::set<std::string> slow_servers;
+  std::set<std::string> stalled_servers;
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     for (const ColumnSet::Replica& replica : columns_.get_write_set(index)) {
       if (replica.is_operational()) {
@@ -179,6 +181,10 @@ std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) con
         longest_wait = std::max(longest_wait, replica.health->get_longest_wait(now));
         if (columns_.is_slow(*replica.health, now)) {
           slow_servers.insert(get_server_name(replica.disk_id));
+          if (std::max(replica.health->progress_time, replica.health->oldest_request_time) <=
+              now - kStallDurationMin) {
+            stalled_servers.insert(get_server_name(replica.disk_id));
+          }
         }
       }
     }
@@ -189,7 +195,7 @@ std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) con
     return entry.second * kOutlierFactor >= slowest->second;
   };
   if (std::ranges::count_if(longest_waits, is_comparable) != 1 ||
-      (slow_servers.size() > 1 && slowest->second < kOverloadOnsetDuration)) {
+      (slow_servers.size() > 1 && !stalled_servers.contains(slowest->first))) {
     return std::nullopt;
   }
   return slowest->first;
