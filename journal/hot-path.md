@@ -101,3 +101,5 @@ The same busy machine showed that an overload which reaches servers in turn made
 its copies. Requiring the slowest of several slow servers to have waited for a second was not enough: the same test failed
 again, apparently because that server's queue had grown to a second while it kept answering. It must now have answered
 nothing for a second.
+With that rule, one of nine runs of a staggered onset still dropped a copy; its log was not kept. A full queue can make a column
+unusable before its members are slow, so such a column now counts as overload too. Eight further runs dropped none.

@@ -194,8 +194,21 @@ std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) con
   const auto is_comparable = [&](const auto& entry) {
     return entry.second * kOutlierFactor >= slowest->second;
   };
-  if (std::ranges::count_if(longest_waits, is_comparable) != 1 ||
-      (slow_servers.size() > 1 && !stalled_servers.contains(slowest->first))) {
+  if (std::ranges::count_if(longest_waits, is_comparable) != 1) {
+    return std::nullopt;
+  }
+  // Full queues also make a column unusable, before its members count as slow.
+  const auto is_other_working_member = [&](const ColumnSet::Replica& replica) {
+    return replica.is_operational() && get_server_name(replica.disk_id) != slowest->first;
+  };
+  bool is_overloaded = slow_servers.size() > 1;
+  for (uint32_t index = 0; index < columns_.size(); ++index) {
+    const std::vector<Replica>& write_set = columns_.get_write_set(index);
+    is_overloaded |= write_set.size() >= 2 &&
+                     std::ranges::all_of(write_set, is_other_working_member) &&
+                     columns_.get_grade(index, now) == ColumnGrade::Unusable;
+  }
+  if (is_overloaded && !stalled_servers.contains(slowest->first)) {
     return std::nullopt;
   }
   return slowest->first;
