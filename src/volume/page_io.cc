@@ -124,15 +124,6 @@ Task<> read_page_changes(const ExtentTable& extents, ExtentReader& reader,
   }
 }
 
-Task<Result<std::vector<Fragment>>> read_page_image(const ExtentTable& extents,
-                                                    ExtentReader& reader, uint32_t page_index,
-                                                    PageImage image) {
-  PageRead page{page_index, std::move(image)};
-  co_await read_page_changes(extents, reader, std::span(&page, 1));
-  FIRN_CO_RETURN_IF_ERROR(page.changes);
-  co_return merge_changes(*page.changes);
-}
-
 uint32_t get_map_record_bytes_max(const RecordWriter& writer) {
   return std::min(writer.get_payload_bytes_max(), kRecordBytesMax);
 }

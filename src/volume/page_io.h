@@ -30,11 +30,6 @@ Task<std::vector<Result<Buffer>>> read_chunks(const ExtentTable& extents, Extent
 Task<> read_page_changes(const ExtentTable& extents, ExtentReader& reader,
                          std::span<PageRead> pages, ChunkCache* cache = nullptr);
 
-// Returns the ascending, disjoint fragments of one image.
-Task<Result<std::vector<Fragment>>> read_page_image(const ExtentTable& extents,
-                                                    ExtentReader& reader, uint32_t page_index,
-                                                    PageImage image);
-
 // The payload limit of the records that hold pages and directories.
 uint32_t get_map_record_bytes_max(const RecordWriter& writer);
 
