@@ -17,12 +17,10 @@ constexpr Duration kScanInterval = 500ms;
 constexpr Duration kOutageScanInterval = 20ms;
 constexpr Duration kRefreshIntervalMin = 1s;
 constexpr Duration kRefreshIntervalMax = 10s;
-// After this time, slow disks may be stalled ones.
-constexpr Duration kCongestionDurationMax = 30s;
+// How long the writer waits for a congested column before it gives up copies in other columns.
+constexpr Duration kNarrowCongestionTimeout = 1s;
+constexpr Duration kWideCongestionTimeout = 30s;
 constexpr int kOutlierFactor = 3;
-// An overload reaches servers one after the other and queues them unequally. So among several slow
-// servers, only one with a disk that has answered nothing for this long is an outlier.
-constexpr Duration kStallDurationMin = 1s;
 // Up to this many columns, they may overlap, and a few failed disks can leave none whole.
 constexpr size_t kNarrowColumnCountMax = 24;
 // A volume with fewer whole columns needs the others.
@@ -88,7 +86,7 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
     if (now - *outage_start_time_ >= environment_.options.absent_delay &&
         now >= next_restore_time_) {
       next_restore_time_ = TimePoint::max();
-      tasks_.spawn(restore_columns(now, !slow_columns.empty()));
+      tasks_.spawn(restore_columns(now));
     }
     // Slow disks and disks without space still renew the lease.
     const std::vector<uint32_t>& indexes = usable_columns.empty() ? slow_columns : usable_columns;
@@ -169,55 +167,43 @@ std::string ColumnMonitor::get_server_name(DiskId disk_id) const {
   return record == records.end() ? "" : record->second.server_name;
 }
 
-// Returns the server whose requests wait far longer than those of every other working server.
-std::optional<std::string> ColumnMonitor::find_outlier_server(TimePoint now) const {
-  std::map<std::string, Duration> longest_waits;
-  std::set<std::string> slow_servers;
-  std::set<std::string> stalled_servers;
+// A slow disk is stalled if it has answered nothing for kOutlierFactor times as long as any request
+// to another server has recently waited. Any other slow disk is congested.
+std::set<DiskId> ColumnMonitor::find_stalled_disks(TimePoint now) const {
+  std::map<std::string, Duration> longest_waits;  // By server.
+  std::map<DiskId, Duration> silence_durations;
   for (uint32_t index = 0; index < columns_.size(); ++index) {
-    for (const ColumnSet::Replica& replica : columns_.get_write_set(index)) {
-      if (replica.is_operational()) {
-        Duration& longest_wait = longest_waits[get_server_name(replica.disk_id)];
-        longest_wait = std::max(longest_wait, replica.health->get_longest_wait(now));
-        if (columns_.is_slow(*replica.health, now)) {
-          slow_servers.insert(get_server_name(replica.disk_id));
-          if (std::max(replica.health->progress_time, replica.health->oldest_request_time) <=
-              now - kStallDurationMin) {
-            stalled_servers.insert(get_server_name(replica.disk_id));
-          }
-        }
+    for (const Replica& replica : columns_.get_write_set(index)) {
+      const DiskHealth& health = *replica.health;
+      if (!replica.is_operational()) {
+        continue;
+      }
+      Duration& longest_wait = longest_waits[get_server_name(replica.disk_id)];
+      longest_wait = std::max(longest_wait, health.get_longest_wait(now));
+      if (columns_.is_slow(health, now)) {
+        silence_durations[replica.disk_id] =
+            now - std::max(health.progress_time, health.oldest_request_time);
       }
     }
   }
-  const auto slowest =
-      std::ranges::max_element(longest_waits, {}, [](const auto& entry) { return entry.second; });
-  const auto is_comparable = [&](const auto& entry) {
-    return entry.second * kOutlierFactor >= slowest->second;
-  };
-  if (std::ranges::count_if(longest_waits, is_comparable) != 1) {
-    return std::nullopt;
+  std::set<DiskId> stalled_ids;
+  for (const auto& [disk_id, silence_duration] : silence_durations) {
+    const std::string server_name = get_server_name(disk_id);
+    const Duration wait_max = silence_duration / kOutlierFactor;
+    if (std::ranges::all_of(longest_waits, [&](const auto& entry) {
+          return entry.first == server_name || entry.second < wait_max;
+        })) {
+      stalled_ids.insert(disk_id);
+    }
   }
-  // Full queues also make a column unusable, before its members count as slow.
-  const auto is_other_working_member = [&](const ColumnSet::Replica& replica) {
-    return replica.is_operational() && get_server_name(replica.disk_id) != slowest->first;
-  };
-  bool is_overloaded = slow_servers.size() > 1;
-  for (uint32_t index = 0; index < columns_.size(); ++index) {
-    const std::vector<Replica>& write_set = columns_.get_write_set(index);
-    is_overloaded |= write_set.size() >= 2 &&
-                     std::ranges::all_of(write_set, is_other_working_member) &&
-                     columns_.get_grade(index, now) == ColumnGrade::Unusable;
-  }
-  if (is_overloaded && !stalled_servers.contains(slowest->first)) {
-    return std::nullopt;
-  }
-  return slowest->first;
+  return stalled_ids;
 }
 
-// Marks members absent where that leaves a usable column. Otherwise reads the metadata store, which
-// is the only source of a new membership or generation when no known member responds.
-Task<> ColumnMonitor::restore_columns(TimePoint now, bool has_slow_column) {
-  // A disk that refuses admitted data counts as silent, unless another column has space for it.
+// Marks failed members absent where that leaves a usable column, unless a column without failed
+// members is only congested. Otherwise reads the metadata store, which is the only source of a new
+// membership or generation when no known member responds.
+Task<> ColumnMonitor::restore_columns(TimePoint now) {
+  // A disk that refuses admitted data counts as failed, unless another column has space for it.
   bool is_out_of_space = columns_.is_log_blocked(now);
   for (uint32_t index = 0; index < columns_.size() && is_out_of_space; ++index) {
     is_out_of_space = !columns_.can_open_extent(index, SpaceUse::Data) ||
@@ -225,37 +211,40 @@ Task<> ColumnMonitor::restore_columns(TimePoint now, bool has_slow_column) {
                         return columns_.is_silent(replica, now);
                       });
   }
-  // Under general overload, dropping a copy would cost redundancy and gain nothing.
-  const std::optional<std::string> outlier_server = find_outlier_server(now);
-  // The whole columns return when the congestion ends, also if it has broken some connections.
-  const bool is_congested = is_wide() && has_slow_column && !outlier_server &&
-                            now - *outage_start_time_ < kCongestionDurationMax;
+  const std::set<DiskId> stalled_ids = find_stalled_disks(now);
+  bool has_congested_column = false;
   std::vector<SilentMembers> silent_members;
-  for (uint32_t index = 0; index < columns_.size() && !is_congested; ++index) {
+  for (uint32_t index = 0; index < columns_.size(); ++index) {
+    const std::vector<Replica>& write_set = columns_.get_write_set(index);
     ColumnMembership membership = columns_.get_membership(index);
     SilentMembers silent{index, membership.version};
-    bool restorable = true;
-    for (const ColumnSet::Replica& replica : columns_.get_write_set(index)) {
-      if (columns_.is_silent(replica, now) ||
+    bool is_restorable = true;
+    for (const Replica& replica : write_set) {
+      if (!replica.is_operational() || stalled_ids.contains(replica.disk_id) ||
           (is_out_of_space && replica.space_grant.first_allowed_use > SpaceUse::Data)) {
         silent.disk_ids.push_back(replica.disk_id);
-        const bool is_only_slow =
-            replica.is_operational() && columns_.is_slow(*replica.health, now);
-        restorable &= (!is_only_slow || outlier_server == get_server_name(replica.disk_id)) &&
-                      membership.mark_absent(replica.disk_id);
+        is_restorable &= membership.mark_absent(replica.disk_id);
+      } else {
+        is_restorable &= !columns_.is_silent(replica, now);
       }
     }
-    if (restorable && !silent.disk_ids.empty()) {
+    if (silent.disk_ids.empty()) {
+      has_congested_column |=
+          write_set.size() >= 2 && columns_.get_grade(index, now) == ColumnGrade::Unusable;
+    } else if (is_restorable) {
       silent_members.push_back(std::move(silent));
     }
   }
+  const bool is_congested =
+      has_congested_column &&
+      now - *outage_start_time_ < (is_wide() ? kWideCongestionTimeout : kNarrowCongestionTimeout);
   Duration retry_interval = kOutageScanInterval;
   // All volumes of a cluster can be in an outage at once.
   const Duration refresh_interval =
       is_congested
           ? kRefreshIntervalMax
           : std::clamp((now - *outage_start_time_) / 16, kRefreshIntervalMin, kRefreshIntervalMax);
-  if (!silent_members.empty()) {
+  if (!silent_members.empty() && !is_congested) {
     spdlog::warn("volume id {}: no column is whole; marking members absent: {}",
                  format_id(columns_.get_column_id(0).volume_id), columns_.describe_silent_disks());
     retry_interval = environment_.options.absent_delay;

@@ -28,8 +28,8 @@ class ColumnMonitor {
   Task<> probe_member(uint32_t index, DiskId disk_id);
   Task<> send_heartbeat(uint32_t index);
   std::string get_server_name(DiskId disk_id) const;
-  std::optional<std::string> find_outlier_server(TimePoint now) const;
-  Task<> restore_columns(TimePoint now, bool has_slow_column);
+  std::set<DiskId> find_stalled_disks(TimePoint now) const;
+  Task<> restore_columns(TimePoint now);
 
   VolumeEnvironment environment_;
   ColumnSet& columns_;

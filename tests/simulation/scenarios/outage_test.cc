@@ -58,6 +58,67 @@ TEST(MembershipTest, OverloadThatReachesServersInTurnDropsNoCopy) {
   }
 }
 
+// Submits one write per millisecond, and returns the number of membership changes so far.
+uint32_t write_and_count_changes(Scenario& scenario, Duration duration, uint32_t sector_count = 8) {
+  for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+    scenario.guest.submit_request({nbd::Command::Write, 0, sector_count});
+    scenario.world.run_for(1ms);
+  }
+  uint32_t change_count = 0;
+  for (const ColumnMembership& column : scenario.volume.read_record().columns) {
+    change_count += column.version - 1;
+  }
+  return change_count;
+}
+
+TEST(MembershipTest, SlowDisksDropNoCopyForAnyIntervalBetweenTheirOnsets) {
+  for (const Duration interval : {0ms, 30ms, 90ms, 150ms, 400ms, 1200ms}) {
+    Scenario scenario(Scenario::get_default_options(4));
+    write_and_count_changes(scenario, 100ms);
+    for (size_t index = 0; index < 4; ++index) {
+      scenario.get_server(index).disks[0]->get_conditions().latency = {300ms, 300ms};
+      write_and_count_changes(scenario, interval);
+    }
+    EXPECT_EQ(write_and_count_changes(scenario, 2s), 0) << "interval=" << to_seconds(interval);
+    EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+  }
+}
+
+// The other disks meet their deadline, but their queues are full.
+TEST(MembershipTest, AShortStallBesideFullQueuesDropsNoCopy) {
+  ClusterOptions options = Scenario::get_default_options(4);
+  options.server.extent_blocks = 2048;
+  options.volume.redirect_deadline_min = 200ms;
+  options.volume.space_slack_bytes = kGiB;
+  Scenario scenario(options);
+  for (size_t index = 1; index < 4; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency = {20ms, 20ms};
+  }
+  scenario.get_server(0).disks[0]->stall(700ms);
+  write_and_count_changes(scenario, 200ms, kSectorsPerMiB);
+  EXPECT_EQ(write_and_count_changes(scenario, 800ms), 0);
+  EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+}
+
+TEST(MembershipTest, AStalledServerOfThreeIsDroppedWithin150Milliseconds) {
+  Scenario scenario(Scenario::get_default_options(3));
+  ASSERT_EQ(write_and_count_changes(scenario, 100ms), 0);
+  scenario.get_server(1).disks[0]->stall(10s);
+  EXPECT_EQ(write_and_count_changes(scenario, 100ms), 0);
+  EXPECT_EQ(write_and_count_changes(scenario, 50ms), scenario.volume.read_record().columns.size());
+  EXPECT_LT(scenario.world.run(scenario.guest.get_status()).value().durability_lag_seconds, 0.15);
+}
+
+TEST(MembershipTest, ALongStallIsDroppedAfterTheWaitForACongestedColumn) {
+  Scenario scenario(Scenario::get_default_options(4));
+  scenario.get_server(0).disks[0]->stall(1min);
+  ASSERT_EQ(write_and_count_changes(scenario, 5s), 0);
+  scenario.get_server(1).disks[0]->stall(1min);
+  EXPECT_EQ(write_and_count_changes(scenario, 900ms), 0);
+  EXPECT_GT(write_and_count_changes(scenario, 400ms), 0);
+  EXPECT_LT(scenario.world.run(scenario.guest.get_status()).value().durability_lag_seconds, 0.1);
+}
+
 TEST(MembershipTest, ThreeServersKeepSavingWithOneDownAndCatchUp) {
   Scenario scenario(Scenario::get_default_options(3));
   ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
