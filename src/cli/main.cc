@@ -9,8 +9,7 @@
 
 #include "base/version.h"
 #include "bench/bench_command.h"
-#include "cli/commands/admin_commands.h"
-#include "cli/commands/command.h"
+#include "cli/commands/command_tree.h"
 
 // Options of jemalloc. By default, it returns free pages to the kernel inside malloc() and free(),
 // which blocks an event loop for milliseconds. journal/neighbours.md
@@ -67,14 +66,7 @@ int run_firn(std::span<char*> arguments) {
       ->multi_option_policy(CLI::MultiOptionPolicy::TakeLast)
       ->capture_default_str();
   app.add_flag("--json", context.json_output, "Print one JSON document on stdout");
-  add_volume_commands(app, context);
-  add_snapshot_commands(app, context);
-  add_cluster_commands(app, context);
-  add_daemon_commands(app, context);
-  add_evacuate_command(app, context);
-  add_admin_commands(app, context);
-  add_monitoring_commands(app, context);
-  add_dev_commands(app, context);
+  add_command_tree(app, context);
   add_bench_command(app, context.json_output, context.exit_status, confirm_benchmark);
   app.require_subcommand(1);
 

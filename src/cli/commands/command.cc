@@ -48,6 +48,10 @@ const char* format_error_code(ErrorCode code) {
 
 }  // namespace
 
+CommandOutput make_field_output(const Json& document) {
+  return {document, format_fields(document)};
+}
+
 void set_action(CLI::App& command, CommandContext& context,
                 std::function<Result<CommandOutput>()> action) {
   command.callback([&command, &context, action = std::move(action)] {
@@ -100,6 +104,10 @@ Result<void> confirm_action(const std::string& consequence, bool assume_yes) {
   }
   return make_error(ErrorCode::InvalidArgument, "{} Nothing was changed; pass --yes to confirm.",
                     consequence);
+}
+
+void add_yes_flag(CLI::App& command, bool& assume_yes) {
+  command.add_flag("--yes", assume_yes, "Do not ask for confirmation");
 }
 
 }  // namespace firn

@@ -23,6 +23,9 @@ struct CommandOutput {
   bool is_text_json = false;  // `text` is the formatted document, and `json` is unused.
 };
 
+// The text has one line per member of `document`.
+CommandOutput make_field_output(const Json& document);
+
 // Runs `action` when `command` is selected without a subcommand, prints its result and sets the
 // exit status.
 void set_action(CLI::App& command, CommandContext& context,
@@ -37,19 +40,6 @@ void report_error(CommandContext& context, const Error& error);
 
 // Prints `consequence`. Unless `assume_yes` is set, fails without the answer "yes" on a terminal.
 Result<void> confirm_action(const std::string& consequence, bool assume_yes);
-
-void add_key_commands(CLI::App& cluster, CommandContext& context);
-void add_setup_commands(CLI::App& cluster, CommandContext& context);
-void add_cluster_commands(CLI::App& app, CommandContext& context);
-void add_daemon_commands(CLI::App& app, CommandContext& context);
-void add_monitoring_commands(CLI::App& app, CommandContext& context);
-void add_dev_commands(CLI::App& app, CommandContext& context);
-// Extends the `agent` command of add_daemon_commands.
-void add_evacuate_command(CLI::App& app, CommandContext& context);
-void add_diff_command(CLI::App& snapshot_group, CommandContext& context);
-void add_transfer_commands(CLI::App& volume_group, CommandContext& context);
-void add_volume_commands(CLI::App& app, CommandContext& context);
-// Also extends the group of add_volume_commands().
-void add_snapshot_commands(CLI::App& app, CommandContext& context);
+void add_yes_flag(CLI::App& command, bool& assume_yes);
 
 }  // namespace firn

@@ -1,7 +1,7 @@
 // `firn server`, `firn agent` and `firn controller`.
 #include <CLI/CLI.hpp>
 
-#include "cli/commands/command.h"
+#include "cli/commands/command_tree.h"
 #include "cli/commands/config_flags.h"
 #include "cli/daemon/daemons.h"
 

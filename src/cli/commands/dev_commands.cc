@@ -3,7 +3,7 @@
 #include <random>
 
 #include "base/quantities.h"
-#include "cli/commands/command.h"
+#include "cli/commands/command_tree.h"
 #include "cli/commands/config_flags.h"
 #include "cli/dev/dev_cluster.h"
 #include "cli/dev/faults.h"

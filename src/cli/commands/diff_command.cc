@@ -3,6 +3,7 @@
 
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/snapshots.h"
 #include "volume/snapshot_reader.h"
@@ -58,7 +59,7 @@ std::string format_json_with_ranges(const Json& summary, const std::vector<Chang
   return text;
 }
 
-Task<Result<CommandOutput>> run_diff(ClusterClient& client, const DiffArguments& arguments) {
+CommandTask run_diff(ClusterClient& client, const DiffArguments& arguments) {
   const Result<SnapshotName> name = parse_snapshot_name(arguments.name);
   FIRN_CO_RETURN_IF_ERROR(name);
   const auto agent_name = co_await select_agent(client, arguments.agent_name);

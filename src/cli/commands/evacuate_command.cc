@@ -4,6 +4,7 @@
 
 #include "agent/ownership.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/operations/attachment.h"
 
 namespace firn {
@@ -126,8 +127,7 @@ Task<Result<void>> evacuate_volume(ClusterClient& client, const EvacuateArgument
   co_return Result<void>();
 }
 
-Task<Result<CommandOutput>> run_evacuate(ClusterClient& client,
-                                         const EvacuateArguments& arguments) {
+CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& arguments) {
   const auto agent = co_await find_record<AgentRecord>(*client.metadata, arguments.agent_name);
   FIRN_CO_RETURN_IF_ERROR(agent);
   if (!*agent) {
@@ -175,10 +175,10 @@ Task<Result<CommandOutput>> run_evacuate(ClusterClient& client,
 
 }  // namespace
 
-void add_evacuate_command(CLI::App& app, CommandContext& context) {
+void add_evacuate_command(CLI::App& agent, CommandContext& context) {
   const auto arguments = std::make_shared<EvacuateArguments>();
-  CLI::App& command = *app.get_subcommand("agent")->add_subcommand(
-      "evacuate", "Recover and detach all volumes of a dead hypervisor");
+  CLI::App& command =
+      *agent.add_subcommand("evacuate", "Recover and detach all volumes of a dead hypervisor");
   command.add_option("AGENT", arguments->agent_name, "The agent of that hypervisor")->required();
   command
       .add_option("--to", arguments->destination_names,
@@ -186,7 +186,7 @@ void add_evacuate_command(CLI::App& app, CommandContext& context) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_flag("--force", arguments->force, "Proceed although the agent responds");
-  command.add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+  add_yes_flag(command, arguments->assume_yes);
   set_cluster_action(command, context, arguments, run_evacuate);
 }
 

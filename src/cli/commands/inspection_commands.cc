@@ -5,11 +5,13 @@
 #include <map>
 
 #include "base/version.h"
-#include "cli/commands/admin_commands.h"
+#include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/operations/cluster_summary.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/disk_selection.h"
 #include "cli/operations/reports.h"
+#include "cli/support/progress_printer.h"
 #include "controller/scrub_request.h"
 
 namespace firn {
@@ -23,8 +25,6 @@ struct InspectionArguments {
   std::vector<std::string> volume_names;
   std::vector<std::string> disks;
 };
-
-using CommandTask = Task<Result<CommandOutput>>;
 
 CommandTask run_status(ClusterClient& client, const InspectionArguments& arguments) {
   const auto status = co_await report_cluster(client);

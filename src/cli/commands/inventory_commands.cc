@@ -2,7 +2,8 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
-#include "cli/commands/admin_commands.h"
+#include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/daemon_query.h"
 
@@ -12,8 +13,6 @@ namespace {
 struct InventoryArguments {
   std::string agent_name;
 };
-
-using CommandTask = Task<Result<CommandOutput>>;
 
 Task<Result<Json>> describe_daemons(ClusterClient& client, std::string role) {
   auto daemons = co_await query_daemons(client, role);
@@ -105,12 +104,10 @@ CommandTask run_forget(ClusterClient& client, const InventoryArguments& argument
 
 }  // namespace
 
-void add_inventory_commands(CLI::App& app, CommandContext& context) {
+void add_inventory_commands(CLI::App& server, CLI::App& agent, CommandContext& context) {
   const auto arguments = std::make_shared<InventoryArguments>();
-  CLI::App& server = *app.get_subcommand("server");
   set_cluster_action(*server.add_subcommand("list", "Probe and list all servers"), context,
                      arguments, run_server_list);
-  CLI::App& agent = *app.get_subcommand("agent")->require_subcommand(0, 1);
   set_cluster_action(*agent.add_subcommand("list", "Probe and list all agents"), context, arguments,
                      run_agent_list);
   CLI::App& forget = *agent.add_subcommand("forget", "Unregister the agent of a retired host");

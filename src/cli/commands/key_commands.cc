@@ -6,6 +6,7 @@
 #include <map>
 
 #include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/config/cluster_key.h"
 #include "cli/operations/cluster_summary.h"
 #include "cli/operations/daemon_list.h"
@@ -30,8 +31,6 @@ struct DaemonKeys {
   std::string address;
   Result<ListKeysRequest::Reply> reply;
 };
-
-using CommandTask = Task<Result<CommandOutput>>;
 
 Task<Result<void>> probe_daemon(ClusterClient& client, DaemonKeys& daemon) {
   const ListKeysRequest request;
@@ -155,7 +154,7 @@ void add_key_commands(CLI::App& cluster, CommandContext& context) {
              [&context] { return run_add(context.config_path); });
   CLI::App& retire =
       *key.add_subcommand("retire", "Delete all keys but the newest from this host's key file");
-  retire.add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+  add_yes_flag(retire, arguments->assume_yes);
   retire.add_flag("--ignore-unreachable", arguments->ignore_unreachable,
                   "Proceed although some daemons do not answer");
   set_cluster_action(retire, context, arguments, run_retire);

@@ -3,7 +3,8 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/commands/admin_commands.h"
+#include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/operations/cluster_summary.h"
 #include "controller/metadata_rebuild.h"
 
@@ -18,8 +19,6 @@ struct MetadataArguments {
   std::vector<std::string> discarded_ids;
   bool assume_yes = false;
 };
-
-using CommandTask = Task<Result<CommandOutput>>;
 
 size_t count_volumes(const MetadataBackup& backup) {
   return std::ranges::count_if(backup.content.entries, [](const KeyValue& entry) {
@@ -73,7 +72,7 @@ CommandTask run_backup(ClusterClient& client, const MetadataArguments& arguments
                          {"revision", backup->content.revision},
                          {"key_count", backup->content.entries.size()},
                          {"volume_count", count_volumes(*backup)}};
-  co_return CommandOutput{document, format_fields(document)};
+  co_return make_field_output(document);
 }
 
 CommandOutput describe_rebuild(const RebuildReport& report) {
@@ -165,7 +164,7 @@ void add_metadata_commands(CLI::App& app, CommandContext& context) {
     command->add_option("--discard", arguments->discarded_ids, "Delete this deferred volume's data")
         ->type_name("ID")
         ->allow_extra_args(false);
-    command->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+    add_yes_flag(*command, arguments->assume_yes);
     set_cluster_action(*command, context, arguments, run_rebuild);
   }
 }

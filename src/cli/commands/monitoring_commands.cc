@@ -5,6 +5,7 @@
 
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/commands/config_flags.h"
 #include "cli/daemon/exporter.h"
 #include "cli/monitoring/activity.h"
@@ -42,7 +43,7 @@ std::string format_activity(const Json& activity) {
                                        "p99_ms", "pending"}));
 }
 
-Task<Result<CommandOutput>> run_top(ClusterClient& client, const TopArguments& arguments) {
+CommandTask run_top(ClusterClient& client, const TopArguments& arguments) {
   const Result<Duration> interval = parse_duration(arguments.interval);
   FIRN_CO_RETURN_IF_ERROR(interval);
   if (*interval < 100ms || *interval > 1h) {

@@ -4,10 +4,12 @@
 #include <CLI/CLI.hpp>
 
 #include "base/quantities.h"
-#include "cli/commands/admin_commands.h"
+#include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/operations/cluster_summary.h"
 #include "cli/operations/disk_selection.h"
 #include "cli/operations/reports.h"
+#include "cli/support/progress_printer.h"
 #include "controller/disk_administration.h"
 #include "controller/stop_check.h"
 
@@ -30,8 +32,6 @@ struct SelectedServers {
   std::vector<DiskId> disk_ids;
   StopCheck check;
 };
-
-using CommandTask = Task<Result<CommandOutput>>;
 
 // Repeats the check for the duration of --wait while stopping is unsafe.
 Task<Result<SelectedServers>> check_servers(ClusterClient& client,
@@ -141,7 +141,7 @@ CommandTask run_maintenance_exit(ClusterClient& client, const ServerArguments& a
 
 }  // namespace
 
-void add_server_commands(CLI::App& app, CommandContext& context) {
+void add_server_commands(CLI::App& server, CommandContext& context) {
   const auto arguments = std::make_shared<ServerArguments>();
   const auto add_command = [&](CLI::App& parent, const char* name, const char* description,
                                auto action) -> CLI::App& {
@@ -151,7 +151,6 @@ void add_server_commands(CLI::App& app, CommandContext& context) {
     set_cluster_action(command, context, arguments, action);
     return command;
   };
-  CLI::App& server = *app.get_subcommand("server")->require_subcommand(0, 1);
   CLI::App& check = add_command(server, "ok-to-stop",
                                 "Check that every column would keep two copies", run_ok_to_stop);
   CLI::App& maintenance =

@@ -6,7 +6,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
-#include "cli/commands/command.h"
+#include "cli/commands/command_tree.h"
 #include "cli/commands/config_flags.h"
 #include "cli/config/cluster_key.h"
 #include "cli/config/etcd_setup.h"
@@ -69,7 +69,7 @@ Result<CommandOutput> run_issue_certificates(const Path& config_path, const Path
   const Json document = {{"certificate_file", config->etcd.certificate_file},
                          {"key_file", config->etcd.key_file},
                          {"etcd_directory", make_absolute(etcd_directory).string()}};
-  return CommandOutput{document, format_fields(document)};
+  return make_field_output(document);
 }
 
 Result<CommandOutput> run_check_config(const Path& config_path) {

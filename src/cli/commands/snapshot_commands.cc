@@ -1,20 +1,19 @@
 // `firn snapshot`, `firn volume clone` and `firn volume flatten`.
-#include "cli/commands/snapshot_commands.h"
-
 #include <absl/time/time.h>
 
 #include <CLI/CLI.hpp>
 
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/operations/reports.h"
+#include "cli/operations/snapshots.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kFlattenPollInterval = 100ms;
 constexpr Duration kProgressInterval = 2s;
-constexpr Duration kAgentStartTimeout = 3s;
 
 // Each subcommand uses some of these.
 struct SnapshotArguments {
@@ -24,8 +23,6 @@ struct SnapshotArguments {
   bool brief = false;
   bool assume_yes = false;
 };
-
-using CommandTask = Task<Result<CommandOutput>>;
 
 std::string format_creation_time(const SnapshotInfo& snapshot) {
   return absl::FormatTime(
@@ -65,7 +62,7 @@ CommandTask run_create(ClusterClient& client, const SnapshotArguments& arguments
   const auto snapshot = co_await create_snapshot(client, *name);
   FIRN_CO_RETURN_IF_ERROR(snapshot);
   const Json document = describe_snapshot(name->volume_name, *snapshot);
-  co_return CommandOutput{document, format_fields(document)};
+  co_return make_field_output(document);
 }
 
 CommandTask run_list(ClusterClient& client, const SnapshotArguments& arguments) {
@@ -153,7 +150,7 @@ CommandTask run_clone(ClusterClient& client, const SnapshotArguments& arguments)
   const auto record = co_await get_volume(*client.metadata, arguments.clone_name);
   FIRN_CO_RETURN_IF_ERROR(record);
   const Json document = describe_volume_settings(*record);
-  co_return CommandOutput{document, format_fields(document)};
+  co_return make_field_output(document);
 }
 
 CommandTask run_flatten(ClusterClient& client, const SnapshotArguments& arguments) {
@@ -192,56 +189,8 @@ CommandTask run_flatten(ClusterClient& client, const SnapshotArguments& argument
 
 }  // namespace
 
-Task<Result<AttachVolumeRequest::Reply>> attach_snapshot(ClusterClient& client, std::string name,
-                                                         std::string base_name,
-                                                         std::string agent_name,
-                                                         uint32_t max_connections) {
-  const Result<SnapshotName> parsed = parse_snapshot_name(name);
-  FIRN_CO_RETURN_IF_ERROR(parsed);
-  base_name = parsed->remove_volume_prefix(base_name);
-  const AttachSnapshotRequest request{parsed->volume_name, parsed->snapshot_name, base_name,
-                                      max_connections};
-  const auto attempt = [&] { return call_agent(client, agent_name, request.volume_name, request); };
-  co_return co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
-}
-
-Task<Result<CommandOutput>> detach_snapshot(ClusterClient& client, std::string name,
-                                            std::string agent_name,
-                                            std::optional<AttachmentId> attachment_id, bool force) {
-  const Result<SnapshotName> parsed = parse_snapshot_name(name);
-  FIRN_CO_RETURN_IF_ERROR(parsed);
-  const auto volume = co_await get_volume(*client.metadata, parsed->volume_name);
-  FIRN_CO_RETURN_IF_ERROR(volume);
-  size_t detached_count = 0;
-  for (const SnapshotAttachmentRecord& attachment : volume->snapshot_attachments) {
-    if (attachment.snapshot_name != parsed->snapshot_name ||
-        attachment_id.value_or(attachment.id) != attachment.id ||
-        (!agent_name.empty() && attachment.agent_name != agent_name)) {
-      continue;
-    }
-    const DetachSnapshotRequest request{volume->name, attachment.id, force};
-    const auto reply = co_await call_agent(client, attachment.agent_name, volume->name, request);
-    if (!reply && !force) {
-      co_return make_error(
-          reply.error().code, "{}{}", reply.error().message,
-          is_transient(reply.error()) ? "; use --force if that agent is gone" : "");
-    }
-    if (!reply) {
-      const Result<void> removed =
-          co_await remove_snapshot_attachment(*client.metadata, volume->name, attachment.id);
-      FIRN_CO_RETURN_IF_ERROR(removed);
-    }
-    ++detached_count;
-  }
-  co_return CommandOutput{
-      {{"name", name}, {"state", "detached"}, {"detached_count", detached_count}},
-      detached_count == 0 ? fmt::format("Snapshot '{}' was not attached.\n", name)
-                          : fmt::format("Detached snapshot '{}'.\n", name)};
-}
-
-void add_snapshot_commands(CLI::App& app, CommandContext& context) {
-  CLI::App& snapshots = add_command_group(app, "snapshot", "Keep and restore states of volumes");
-  CLI::App& volumes = *app.get_subcommand("volume");
+void add_snapshot_commands(CLI::App& snapshot_group, CLI::App& volume_group,
+                           CommandContext& context) {
   const auto arguments = std::make_shared<SnapshotArguments>();
   const auto add_command = [&](CLI::App& group, const char* name, const char* operand,
                                const char* description, auto action) {
@@ -253,26 +202,25 @@ void add_snapshot_commands(CLI::App& app, CommandContext& context) {
     set_cluster_action(*command, context, arguments, action);
     return command;
   };
-  const auto add_confirmation = [&](CLI::App* command) {
-    command->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
-  };
 
-  add_command(snapshots, "create", "SNAPSHOT", "Save every acknowledged write as a snapshot",
+  add_command(snapshot_group, "create", "SNAPSHOT", "Save every acknowledged write as a snapshot",
               run_create);
-  add_command(snapshots, "list", "VOLUME", "List the snapshots of a volume, oldest first", run_list)
+  add_command(snapshot_group, "list", "VOLUME", "List the snapshots of a volume, oldest first",
+              run_list)
       ->add_flag("--brief", arguments->brief, "Do not measure the space that they use");
-  add_confirmation(add_command(snapshots, "delete", "SNAPSHOT", "Destroy a snapshot", run_delete));
-  add_confirmation(add_command(snapshots, "rollback", "SNAPSHOT",
-                               "Replace the content of a detached volume", run_rollback));
-  add_diff_command(snapshots, context);
+  add_yes_flag(*add_command(snapshot_group, "delete", "SNAPSHOT", "Destroy a snapshot", run_delete),
+               arguments->assume_yes);
+  add_yes_flag(*add_command(snapshot_group, "rollback", "SNAPSHOT",
+                            "Replace the content of a detached volume", run_rollback),
+               arguments->assume_yes);
 
-  CLI::App* command =
-      add_command(volumes, "clone", "SNAPSHOT", "Create a thin volume from a snapshot", run_clone);
+  CLI::App* command = add_command(volume_group, "clone", "SNAPSHOT",
+                                  "Create a thin volume from a snapshot", run_clone);
   command->add_option("NEW", arguments->clone_name, "Name of the new volume")->required();
   command->add_option("--stripe-width", arguments->stripe_width, "Disks (default: up to 128)")
       ->check(CLI::Range(1, 65535));
-  add_command(volumes, "flatten", "NAME", "Copy the data that a clone inherits, also while in use",
-              run_flatten);
+  add_command(volume_group, "flatten", "NAME",
+              "Copy the data that a clone inherits, also while in use", run_flatten);
 }
 
 }  // namespace firn

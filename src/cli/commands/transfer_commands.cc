@@ -3,6 +3,7 @@
 
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/snapshots.h"
 #include "cli/support/image_input.h"
@@ -33,8 +34,6 @@ struct TransferArguments {
   bool assume_base = false;
   bool assume_yes = false;
 };
-
-using CommandTask = Task<Result<CommandOutput>>;
 
 TransferEnvironment make_environment(ClusterClient& client, const std::string& agent_name,
                                      ProgressBar& progress_bar) {
@@ -290,7 +289,7 @@ void add_transfer_commands(CLI::App& volume_group, CommandContext& context) {
     CLI::App* command = volume_group.add_subcommand(name, description);
     command->add_option("--agent", arguments->agent_name,
                         "Default: the agent of this host, or else any");
-    command->add_flag("--yes", arguments->assume_yes, "Do not ask for confirmation");
+    add_yes_flag(*command, arguments->assume_yes);
     set_cluster_action(*command, context, arguments, action);
     return command;
   };

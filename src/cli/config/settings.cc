@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/quantities.h"
 #include "base/text.h"
+#include "frontend/block_device.h"
 #include "metadata/records.h"
 
 namespace firn {
@@ -20,7 +21,6 @@ using Settings = std::map<std::string, Setting>;
 constexpr uint64_t kUnlimited = std::numeric_limits<int64_t>::max();
 constexpr Duration kDurationMax = 3650 * 24h;
 constexpr size_t kHostLengthMax = 253;
-constexpr uint64_t kRequestBytesMax = 32 * kMiB;
 
 template <typename Field, typename Parser>
 Setting bind_value(Field& field, Parser parse) {
@@ -94,17 +94,6 @@ Result<double> parse_space_ratio(const std::string& text) {
   }
   return make_error(ErrorCode::InvalidArgument,
                     "invalid ratio '{}': expected a number from 1.05 to 100", text);
-}
-
-Result<ReplicationMode> parse_replication_mode(const std::string& text) {
-  const std::map<std::string, ReplicationMode> modes = {{"auto", ReplicationMode::Auto},
-                                                        {"fan-out", ReplicationMode::FanOut},
-                                                        {"relay", ReplicationMode::Relay}};
-  if (const auto mode = modes.find(text); mode != modes.end()) {
-    return mode->second;
-  }
-  return make_error(ErrorCode::InvalidArgument,
-                    "invalid replication mode '{}': expected auto, fan-out or relay", text);
 }
 
 Result<std::string> parse_name(std::string_view kind, const std::string& text) {
@@ -244,7 +233,9 @@ Settings bind_agent_settings(Config& config, const Path& base_directory) {
        bind_integer(volume.undurable_operations_max, 64, defaults.undurable_operations_max)},
       {"entry_bytes_max", bind_size(volume.entry_bytes_max, 4 * kKiB, kMiB)},
       {"entry_delay", bind_duration(volume.entry_delay, 0s, 100ms)},
-      {"replication", bind_value(volume.replication, parse_replication_mode)},
+      {"replication", bind_choice(volume.replication, {{"auto", ReplicationMode::Auto},
+                                                       {"fan-out", ReplicationMode::FanOut},
+                                                       {"relay", ReplicationMode::Relay}})},
       {"relay_backlog_bytes_min", bind_size(volume.relay_backlog_bytes_min, 0)},
       {"durable_relay_backlog_bytes_min", bind_size(volume.durable_relay_backlog_bytes_min, 0)},
       {"redirect_deadline_min", bind_duration(volume.redirect_deadline_min, 1ms)},

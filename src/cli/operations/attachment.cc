@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/ownership.h"
+#include "cli/operations/snapshots.h"
 #include "cli/support/output.h"
 
 namespace firn {
@@ -172,6 +173,15 @@ bool is_used_by(const VolumeRecord& volume, const std::string& agent_name) {
                             &SnapshotAttachmentRecord::agent_name) != 0;
 }
 
+Result<void> check_not_attached(const VolumeRecord& record) {
+  if (record.is_attached()) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' is attached to agent '{}'; run `firn volume detach {}` first",
+                      record.name, record.attachment->agent_name, quote_shell_word(record.name));
+  }
+  return {};
+}
+
 Task<Result<VolumeStatus>> get_volume_status(ClusterClient& client, std::string address,
                                              std::string name) {
   return run_with_timeout(
@@ -288,6 +298,50 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     FIRN_CO_RETURN_IF_ERROR(cleared);
   }
   co_return attachment;
+}
+
+Task<Result<AttachVolumeRequest::Reply>> attach_snapshot(ClusterClient& client, std::string name,
+                                                         std::string base_name,
+                                                         std::string agent_name,
+                                                         uint32_t max_connections) {
+  const Result<SnapshotName> parsed = parse_snapshot_name(name);
+  FIRN_CO_RETURN_IF_ERROR(parsed);
+  base_name = parsed->remove_volume_prefix(base_name);
+  const AttachSnapshotRequest request{parsed->volume_name, parsed->snapshot_name, base_name,
+                                      max_connections};
+  const auto attempt = [&] { return call_agent(client, agent_name, request.volume_name, request); };
+  co_return co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
+}
+
+Task<Result<size_t>> detach_snapshot(ClusterClient& client, std::string name,
+                                     std::string agent_name,
+                                     std::optional<AttachmentId> attachment_id, bool force) {
+  const Result<SnapshotName> parsed = parse_snapshot_name(name);
+  FIRN_CO_RETURN_IF_ERROR(parsed);
+  const auto volume = co_await get_volume(*client.metadata, parsed->volume_name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  size_t detached_count = 0;
+  for (const SnapshotAttachmentRecord& attachment : volume->snapshot_attachments) {
+    if (attachment.snapshot_name != parsed->snapshot_name ||
+        attachment_id.value_or(attachment.id) != attachment.id ||
+        (!agent_name.empty() && attachment.agent_name != agent_name)) {
+      continue;
+    }
+    const DetachSnapshotRequest request{volume->name, attachment.id, force};
+    const auto reply = co_await call_agent(client, attachment.agent_name, volume->name, request);
+    if (!reply && !force) {
+      co_return make_error(
+          reply.error().code, "{}{}", reply.error().message,
+          is_transient(reply.error()) ? "; use --force if that agent is gone" : "");
+    }
+    if (!reply) {
+      const Result<void> removed =
+          co_await remove_snapshot_attachment(*client.metadata, volume->name, attachment.id);
+      FIRN_CO_RETURN_IF_ERROR(removed);
+    }
+    ++detached_count;
+  }
+  co_return detached_count;
 }
 
 }  // namespace firn

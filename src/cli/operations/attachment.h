@@ -23,6 +23,9 @@ bool is_owned_by(const VolumeRecord& volume, const std::string& agent_name);
 // Read-only and incoming attachments count too.
 bool is_used_by(const VolumeRecord& volume, const std::string& agent_name);
 
+// Fails with ErrorCode::Conflict for a live attachment.
+Result<void> check_not_attached(const VolumeRecord& record);
+
 // Asks the local agent and etcd concurrently. etcd decides, unless it is down or slow while the
 // local agent has the volume.
 Task<Result<VolumeLocation>> locate_volume(ClusterClient& client, std::string name);
@@ -43,6 +46,19 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
 Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     ClusterClient& client, std::string name, bool force,
     std::optional<AttachmentId> attachment_id = {});
+
+// `name` is VOLUME@NAME. `base_name` is empty, or selects the changes that the export reports.
+Task<Result<AttachVolumeRequest::Reply>> attach_snapshot(ClusterClient& client, std::string name,
+                                                         std::string base_name,
+                                                         std::string agent_name,
+                                                         uint32_t max_connections);
+
+// Ends the attachments on `agent_name`, or on every agent if that is empty, that match
+// `attachment_id`, and returns their count. With `force`, also removes the records of those whose
+// agents do not respond.
+Task<Result<size_t>> detach_snapshot(ClusterClient& client, std::string name,
+                                     std::string agent_name,
+                                     std::optional<AttachmentId> attachment_id, bool force);
 
 // Sends `request` to `agent_name`, and repeats it while that agent starts.
 template <typename Request>

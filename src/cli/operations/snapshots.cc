@@ -75,15 +75,4 @@ Task<Result<SnapshotInfo>> create_snapshot(ClusterClient& client, SnapshotName n
   co_return state->snapshot.value_or(SnapshotInfo{});
 }
 
-Task<Result<void>> delete_snapshot(ClusterClient& client, SnapshotName name) {
-  const auto volume = co_await get_volume(*client.metadata, name.volume_name);
-  FIRN_CO_RETURN_IF_ERROR(volume);
-  const auto snapshot = co_await find_snapshot(client, name);
-  FIRN_CO_RETURN_IF_ERROR(snapshot);
-  const SnapshotChange change{SnapshotAction::Delete, snapshot->id, snapshot->name};
-  const auto state = co_await change_snapshots(client, *volume, change);
-  FIRN_CO_RETURN_IF_ERROR(state);
-  co_return Result<void>();
-}
-
 }  // namespace firn

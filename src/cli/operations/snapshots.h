@@ -36,7 +36,5 @@ Task<Result<ListSnapshotsRequest::Reply>> list_snapshots(ClusterClient& client,
                                                          bool measure_usage = false);
 Task<Result<SnapshotInfo>> find_snapshot(ClusterClient& client, SnapshotName name);
 Task<Result<SnapshotInfo>> create_snapshot(ClusterClient& client, SnapshotName name);
-// Space is freed in the background.
-Task<Result<void>> delete_snapshot(ClusterClient& client, SnapshotName name);
 
 }  // namespace firn

@@ -73,7 +73,7 @@ TEST(ConfigTest, ErrorsNameFileLineAndKey) {
       {"[agent]\nthreads = 0", "agent.threads: invalid value '0'"},
       {"[agent]\nthreads = [1]", "agent.threads: expected a string or a number"},
       {"[agent]\nidle_delay = 5", "agent.idle_delay: invalid duration '5'"},
-      {"[agent]\nreplication = 'chain'", "agent.replication: invalid replication mode 'chain'"},
+      {"[agent]\nreplication = 'chain'", "agent.replication: invalid value 'chain'"},
       {"[agent]\nbusy_space_ratio = nan", "agent.busy_space_ratio: invalid ratio"},
       {"[agent]\ncleaning = 'off'", "agent.cleaning: invalid value 'off': expected one of agent"},
       {"[agent]\nlisten = '::1'", "agent.listen: invalid host"},

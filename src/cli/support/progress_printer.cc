@@ -1,4 +1,4 @@
-#include "cli/commands/admin_commands.h"
+#include "cli/support/progress_printer.h"
 
 #include <iostream>
 
@@ -11,14 +11,6 @@ void ProgressPrinter::print_line(const std::string& line) {
     last_line_ = line;
     std::cerr << line << '\n';
   }
-}
-
-void add_admin_commands(CLI::App& app, CommandContext& context) {
-  add_inspection_commands(app, context);
-  add_disk_commands(app, context);
-  add_server_commands(app, context);
-  add_inventory_commands(app, context);
-  add_metadata_commands(app, context);
 }
 
 }  // namespace firn

@@ -1,0 +1,103 @@
+// `firn volume salvage`.
+#include <CLI/CLI.hpp>
+
+#include "base/quantities.h"
+#include "cli/commands/cluster_action.h"
+#include "cli/commands/command_tree.h"
+#include "cli/operations/attachment.h"
+#include "cli/operations/daemon_query.h"
+#include "cli/operations/reports.h"
+
+namespace firn {
+namespace {
+
+struct SalvageArguments {
+  std::string name;
+  std::string destination_name;
+  std::string agent_name;
+};
+
+CommandOutput describe_salvage(const SalvageArguments& arguments,
+                               const SalvageVolumeRequest::Reply& reply) {
+  CommandOutput output{
+      {{"name", arguments.destination_name},
+       {"copied_bytes", reply.copied_bytes},
+       {"missing_ranges", describe_ranges(reply.missing_ranges)},
+       {"log_truncated", reply.log_truncated}},
+      fmt::format("Copied {} from volume '{}' to volume '{}'.\n", format_size(reply.copied_bytes),
+                  arguments.name, arguments.destination_name)};
+  if (reply.log_truncated) {
+    output.text += "The log has a gap: saved writes that follow it are missing.\n";
+  }
+  output.text += reply.missing_ranges.empty()
+                     ? "No range was unreadable.\n"
+                     : "These byte ranges were unreadable and now hold zeros:\n" +
+                           format_table(output.json["missing_ranges"], {"offset", "size"});
+  return output;
+}
+
+// Creates the destination of a salvage. Accepts an existing one only if it was never attached.
+Task<Result<void>> create_destination(ClusterClient& client, VolumeRecord source,
+                                      std::string name) {
+  const auto existing = co_await find_record<VolumeRecord>(*client.metadata, name);
+  FIRN_CO_RETURN_IF_ERROR(existing);
+  if (*existing && ((*existing)->generation != 0 || name == source.name)) {
+    co_return make_error(ErrorCode::AlreadyExists,
+                         "volume '{}' exists and may hold data; salvage to an unused name", name);
+  }
+  const CreateVolumeRequest request{name, source.size_bytes, 0, source.flush_mode};
+  const auto reply = co_await call_controller(client, request);
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  co_return Result<void>();
+}
+
+// The controller would fence a salvage while it frees the volume's space. On a damaged volume it
+// gives up and leaves the request in the record, so the wait is limited.
+Task<Result<VolumeRecord>> wait_for_reclaim(ClusterClient& client, std::string name) {
+  constexpr Duration kReclaimTimeout = 30s;
+  const TimePoint deadline = client.runtime->get_time() + kReclaimTimeout;
+  for (bool is_first = true;; is_first = false) {
+    auto record = co_await get_volume(*client.metadata, name);
+    if (!record || record->reclaim_request_count == 0 || record->is_attached() ||
+        client.runtime->get_time() >= deadline) {
+      co_return record;
+    }
+    if (is_first) {
+      fmt::print(stderr, "Waiting while the controller frees space of volume '{}'...\n", name);
+    }
+    co_await client.runtime->sleep_for(kRetryInterval);
+  }
+}
+
+CommandTask run_salvage(ClusterClient& client, const SalvageArguments& arguments) {
+  const auto source = co_await wait_for_reclaim(client, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(source);
+  FIRN_CO_RETURN_IF_ERROR(check_not_attached(*source));
+  const auto agent_name = co_await select_agent(client, arguments.agent_name);
+  FIRN_CO_RETURN_IF_ERROR(agent_name);
+  const auto created = co_await create_destination(client, *source, arguments.destination_name);
+  FIRN_CO_RETURN_IF_ERROR(created);
+  const SalvageVolumeRequest request{arguments.name, arguments.destination_name};
+  const auto reply = co_await call_agent(client, *agent_name, request.destination_name, request);
+  if (!reply) {
+    co_return make_error(reply.error().code,
+                         "{}; volume '{}' is incomplete: delete it before repeating the command",
+                         reply.error().message, arguments.destination_name);
+  }
+  co_return describe_salvage(arguments, *reply);
+}
+
+}  // namespace
+
+void add_salvage_command(CLI::App& volume_group, CommandContext& context) {
+  const auto arguments = std::make_shared<SalvageArguments>();
+  CLI::App& command =
+      *volume_group.add_subcommand("salvage", "Copy what is readable to a new volume");
+  command.add_option("NAME", arguments->name, "Name of the volume")->required();
+  command.add_option("NEW", arguments->destination_name, "Name of the new volume")->required();
+  command.add_option("--agent", arguments->agent_name,
+                     "Default: the agent of this host, or else any");
+  set_cluster_action(command, context, arguments, run_salvage);
+}
+
+}  // namespace firn
