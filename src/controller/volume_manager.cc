@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/label_publisher.h"
+#include "controller/snapshot_metadata.h"
 #include "controller/volume_size.h"
 #include "format/root.h"
 #include "metadata/rebuild_state.h"
@@ -380,7 +381,7 @@ Task<Result<void>> VolumeManager::finish_deletion(VolumeRecord volume) {
   if (!has_error_code(revision, ErrorCode::Conflict)) {
     FIRN_CO_RETURN_IF_ERROR(revision);
   }
-  const Result<void> requested = co_await snapshots_.request_parent_reclaim(volume);
+  const Result<void> requested = co_await request_parent_reclaim(context_.metadata, volume);
   FIRN_CO_RETURN_IF_ERROR(requested);
   const std::vector<ReplicaTarget> targets = list_replicas(volume);
   std::vector<bool> dropped(targets.size());

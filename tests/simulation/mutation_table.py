@@ -461,7 +461,7 @@ MUTATIONS = (
         (
             Substitution(
                 COORDINATOR,
-                "if (!volume.has_had_clones && !has_cached_clone(volume.id)) {",
+                "if (!volume.has_had_clones && !has_cached_clone(context_, volume.id)) {",
                 "if (true) {",
             ),
         ),
@@ -470,7 +470,7 @@ MUTATIONS = (
         "release_ended_clones",
         "A parent releases only clones that are deleted or flattened.",
         (
-            Substitution(COORDINATOR, "if (*ended) {", "if (true) {"),
+            Substitution("src/controller/space_reclaimer.cc", "if (*ended) {", "if (true) {"),
         ),
     ),
 )

@@ -1,0 +1,169 @@
+#include "controller/snapshot_dispatcher.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "controller/snapshot_metadata.h"
+
+namespace firn {
+namespace {
+
+// Lets a burst of requests, such as many clones of one template, share one recovery.
+constexpr Duration kWriterIdleTimeout = 1s;
+// Replaces an incomplete import until a rollback is saved. No image can continue it.
+constexpr ImportRecord kRollbackImport{.base_snapshot_id = std::numeric_limits<SnapshotId>::max()};
+
+}  // namespace
+
+Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, VolumeId volume_id,
+                                                             SnapshotChange change) {
+  const auto record = co_await get_volume_by_id(context_.metadata, name, volume_id);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  FIRN_CO_RETURN_IF_ERROR(check_identity(*record, volume_id));
+  FIRN_CO_RETURN_IF_ERROR(check_change(*record, change));
+  Task<Result<SnapshotState>> task =
+      record->is_attached() ? apply_on_agent(*record, change) : apply_locally(*record, change);
+  const Result<SnapshotState> state =
+      co_await run_with_timeout(context_.runtime, context_.options.create_timeout, std::move(task));
+  if (has_error_code(state, ErrorCode::Fenced) || has_error_code(state, ErrorCode::Closed)) {
+    co_return make_error(ErrorCode::Unavailable, "{}", state.error().message);
+  }
+  if (has_error_code(state, ErrorCode::Timeout)) {
+    co_return make_error(ErrorCode::Timeout, "volume '{}' has not saved the change yet: {}", name,
+                         state.error().message);
+  }
+  FIRN_CO_RETURN_IF_ERROR(state);
+  const Result<void> recorded = co_await record_state(*record, *state);
+  FIRN_CO_RETURN_IF_ERROR(recorded);
+  co_return state;
+}
+
+Task<Result<SnapshotState>> SnapshotDispatcher::apply_on_agent(VolumeRecord record,
+                                                               SnapshotChange change) {
+  const std::string& agent_name = record.attachment->agent_name;
+  const auto agent = co_await find_record<AgentRecord>(context_.metadata, agent_name);
+  FIRN_CO_RETURN_IF_ERROR(agent);
+  if (!*agent || (*agent)->shard_addresses.empty()) {
+    co_return make_error(ErrorCode::Unavailable, "agent '{}' is not registered", agent_name);
+  }
+  const std::vector<std::string>& addresses = (*agent)->shard_addresses;
+  const ChangeSnapshotsRequest request{record.name, record.id, change, record.generation};
+  auto state = co_await context_.rpc.call(addresses[get_shard_index(record.name, addresses.size())],
+                                          request);
+  if (has_error_code(state, ErrorCode::Unavailable)) {
+    state.error().message = fmt::format("agent '{}': {}", agent_name, state.error().message);
+  }
+  co_return state;
+}
+
+Task<Result<SnapshotState>> SnapshotDispatcher::apply_locally(VolumeRecord record,
+                                                              SnapshotChange change) {
+  WriterSlot& slot = slots_[record.id];
+  ++slot.user_count;
+  const absl::Cleanup end_use = [&] {
+    --slot.user_count;
+    slot.last_use_time = context_.runtime.get_time();
+  };
+  std::shared_ptr<DetachedVolume> writer;
+  {
+    const Semaphore::Permit permit = co_await slot.mutex.acquire();
+    // A writer of a higher generation was claimed after `record` was read.
+    if (!slot.writer || !slot.writer->get_failure() ||
+        slot.writer->get_generation() < record.generation ||
+        change.action == SnapshotAction::Rollback) {
+      const Result<void> opened = co_await open_writer(slot, record, change);
+      FIRN_CO_RETURN_IF_ERROR(opened);
+    }
+    writer = slot.writer;
+  }
+  const Result<SnapshotState> state = co_await writer->apply_change(change);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  const bool is_rollback = change.action == SnapshotAction::Rollback;
+  if (is_rollback || (change.action == SnapshotAction::GetState && !state->reclaiming)) {
+    const auto record_content = [&](VolumeRecord& current) -> Result<void> {
+      if (current.id == record.id && current.generation == writer->get_generation()) {
+        // An import may have begun since the claim.
+        if (is_rollback && current.import == kRollbackImport) {
+          current.import.reset();
+        }
+        current.live_bytes = writer->get_live_bytes();
+        current.stored_bytes = writer->get_stored_bytes();
+      }
+      return {};
+    };
+    const auto updated = co_await update_volume(context_.metadata, record.name, record_content);
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  co_return state;
+}
+
+Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecord record,
+                                                   SnapshotChange change) {
+  if (!disks_) {
+    disks_.emplace(context_.runtime, context_.metadata, data_rpc_);
+  }
+  while (!disks_->get_disk_records().is_loaded()) {
+    co_await disks_->get_disk_records().get_change_condition().wait();
+  }
+  const auto claim_generation = [&](VolumeRecord& current) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_identity(current, record.id));
+    FIRN_RETURN_IF_ERROR(check_change(current, change));
+    if (current.is_attached()) {
+      return make_error(ErrorCode::Unavailable, "volume '{}' was attached meanwhile", record.name);
+    }
+    ++current.generation;
+    // From here on the content may be that of no import, and none may continue on it.
+    if (change.action == SnapshotAction::Rollback && current.is_importing()) {
+      current.import = kRollbackImport;
+    } else if (change.action == SnapshotAction::Rollback) {
+      current.import.reset();
+    }
+    return {};
+  };
+  const auto claimed = co_await update_volume(context_.metadata, record.name, claim_generation);
+  if (!claimed) {
+    // The record may only have moved to its retired name.
+    const bool is_missing = claimed.error().code == ErrorCode::NotFound;
+    co_return make_error(is_missing ? ErrorCode::Unavailable : claimed.error().code, "{}",
+                         claimed.error().message);
+  }
+  if (const std::shared_ptr<DetachedVolume> previous = std::exchange(slot.writer, nullptr)) {
+    previous->fail({ErrorCode::Fenced, fmt::format("volume {} has a newer writer", record.name)});
+  }
+  const VolumeEnvironment environment{context_.runtime, context_.metadata, *disks_,
+                                      context_.options.volume};
+  const auto writer = std::make_shared<DetachedVolume>(environment, *claimed);
+  const Result<void> recovered = co_await writer->recover(change);
+  FIRN_CO_RETURN_IF_ERROR(recovered);
+  slot.writer = writer;
+  co_return Result<void>();
+}
+
+// A committed checkpoint without ancestors is final: no later one can refer to the parent again.
+Task<Result<void>> SnapshotDispatcher::record_state(VolumeRecord record, SnapshotState state) {
+  if (!record.origin || state.has_ancestors) {
+    co_return Result<void>();
+  }
+  const auto clear_origin = [&](VolumeRecord& current) -> Result<void> {
+    if (current.id == record.id) {
+      current.origin.reset();
+    }
+    return {};
+  };
+  // As for a change, one request precedes the update and one follows it.
+  const Result<void> requested = co_await request_parent_reclaim(context_.metadata, record);
+  FIRN_CO_RETURN_IF_ERROR(requested);
+  const auto updated = co_await update_volume(context_.metadata, record.name, clear_origin);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return co_await request_parent_reclaim(context_.metadata, record);
+}
+
+void SnapshotDispatcher::close_idle_writers(const std::function<bool(VolumeId)>& is_retained) {
+  const TimePoint now = context_.runtime.get_time();
+  std::erase_if(slots_, [&](const auto& entry) {
+    const WriterSlot& slot = entry.second;
+    return slot.user_count == 0 && !is_retained(entry.first) &&
+           now - slot.last_use_time >= kWriterIdleTimeout;
+  });
+}
+
+}  // namespace firn

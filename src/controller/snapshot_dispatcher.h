@@ -1,0 +1,48 @@
+// Routes a snapshot change to the volume's writer. The controller itself is the writer of a
+// detached volume: it claims a generation without an attachment, so any attach preempts it and a
+// crash leaves nothing to clean up.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "controller/cluster_context.h"
+#include "rpc/snapshot_messages.h"
+#include "volume/detached_volume.h"
+
+namespace firn {
+
+class SnapshotDispatcher {
+ public:
+  explicit SnapshotDispatcher(ClusterContext& context)
+      : context_(context), data_rpc_(context.runtime, context.options.credentials) {}
+
+  // On success the change is saved. After ErrorCode::Unavailable or ErrorCode::Timeout its outcome
+  // is unknown.
+  Task<Result<SnapshotState>> apply_change(std::string name, VolumeId volume_id,
+                                           SnapshotChange change);
+  // Closing a writer also stops its sweep.
+  void close_idle_writers(const std::function<bool(VolumeId)>& is_retained);
+
+ private:
+  struct WriterSlot {
+    Semaphore mutex{1};  // Held while the writer is replaced.
+    std::shared_ptr<DetachedVolume> writer;
+    TimePoint last_use_time;
+    size_t user_count = 0;
+  };
+
+  Task<Result<SnapshotState>> apply_on_agent(VolumeRecord record, SnapshotChange change);
+  Task<Result<SnapshotState>> apply_locally(VolumeRecord record, SnapshotChange change);
+  Task<Result<void>> open_writer(WriterSlot& slot, VolumeRecord record, SnapshotChange change);
+  Task<Result<void>> record_state(VolumeRecord record, SnapshotState state);
+
+  ClusterContext& context_;
+  // Sweeps move data, which must not delay the probes that share `context_.rpc`.
+  RpcClient data_rpc_;
+  std::optional<DiskClient> disks_;  // Created with the first writer.
+  std::map<VolumeId, WriterSlot> slots_;
+};
+
+}  // namespace firn

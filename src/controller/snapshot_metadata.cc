@@ -1,0 +1,94 @@
+#include "controller/snapshot_metadata.h"
+
+#include <algorithm>
+
+#include "metadata/rebuild_state.h"
+
+namespace firn {
+
+Result<void> check_identity(const VolumeRecord& record, VolumeId volume_id) {
+  if (record.id != volume_id) {
+    return make_error(ErrorCode::NotFound, "volume '{}' was deleted", record.name);
+  }
+  if (record.lifecycle != VolumeLifecycle::Ready) {
+    return make_error(ErrorCode::Unavailable, "volume '{}' is being {}", record.name,
+                      record.lifecycle == VolumeLifecycle::Creating ? "created" : "deleted");
+  }
+  return {};
+}
+
+Result<void> check_change(const VolumeRecord& record, const SnapshotChange& change) {
+  if (change.action == SnapshotAction::Rollback && record.attachment) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{0}' is attached to agent '{1}'; run `firn volume detach {0}` first",
+                      record.name, record.attachment->agent_name);
+  }
+  if (change.action == SnapshotAction::Rollback &&
+      change.last_attachment_id != record.get_last_attachment_id()) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' was attached after the rollback was requested; repeat the "
+                      "command to discard those writes too",
+                      record.name);
+  }
+  if (change.action == SnapshotAction::Create && record.is_importing()) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' holds an incomplete import; repeat the import first",
+                      record.name);
+  }
+  const auto reader = std::ranges::find_if(record.snapshot_attachments, [&](const auto& attached) {
+    return attached.snapshot_id == change.snapshot_id ||
+           attached.base_snapshot_id == change.snapshot_id;
+  });
+  if (change.action == SnapshotAction::Delete && reader != record.snapshot_attachments.end()) {
+    return make_error(ErrorCode::Conflict,
+                      "snapshot '{0}@{1}' is in use on agent '{2}'; run `firn volume detach "
+                      "{0}@{3}` first",
+                      record.name, change.snapshot_name, reader->agent_name, reader->snapshot_name);
+  }
+  return {};
+}
+
+Task<Result<void>> check_records_complete(MetadataStore& metadata) {
+  const Result<bool> is_incomplete = co_await is_rebuild_incomplete(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_incomplete);
+  if (*is_incomplete) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "a clone may lack its record until `firn metadata rebuild` is complete");
+  }
+  co_return Result<void>();
+}
+
+bool is_clone_of(const VolumeRecord& record, VolumeId parent_id) {
+  return record.origin && record.origin->volume_id == parent_id;
+}
+
+bool has_cached_clone(const ClusterContext& context, VolumeId parent_id) {
+  return std::ranges::any_of(context.volumes.get_records(), [&](const auto& entry) {
+    return is_clone_of(entry.second, parent_id);
+  });
+}
+
+Task<Result<void>> request_reclaim(MetadataStore& metadata, std::string name, VolumeId volume_id) {
+  const auto volume = co_await find_volume_by_id(metadata, name, volume_id);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  if (!*volume) {
+    co_return make_error(ErrorCode::NotFound, "volume '{}' does not exist", name);
+  }
+  const auto add_request = [&](VolumeRecord& record) -> Result<void> {
+    record.reclaim_request_count += record.id == volume_id ? 1 : 0;
+    return {};
+  };
+  const auto updated = co_await update_volume(metadata, (*volume)->name, add_request);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return Result<void>();
+}
+
+Task<Result<void>> request_parent_reclaim(MetadataStore& metadata, VolumeRecord clone) {
+  Result<void> result;
+  if (clone.origin) {
+    result = co_await request_reclaim(metadata, clone.origin->volume_name, clone.origin->volume_id);
+  }
+  co_return has_error_code(result, ErrorCode::NotFound) ? Result<void>() : result;
+}
+
+}  // namespace firn

@@ -1,0 +1,26 @@
+// Checks and updates of volume records that snapshot changes and the reclamation of space share.
+#pragma once
+
+#include <string>
+
+#include "controller/cluster_context.h"
+#include "rpc/snapshot_messages.h"
+
+namespace firn {
+
+// Fails unless `record` is Ready and belongs to `volume_id`.
+Result<void> check_identity(const VolumeRecord& record, VolumeId volume_id);
+// Fails with ErrorCode::Conflict if an attachment or an import forbids `change`.
+Result<void> check_change(const VolumeRecord& record, const SnapshotChange& change);
+// Fails while a rebuild of the metadata is incomplete.
+Task<Result<void>> check_records_complete(MetadataStore& metadata);
+
+bool is_clone_of(const VolumeRecord& record, VolumeId parent_id);
+bool has_cached_clone(const ClusterContext& context, VolumeId parent_id);
+
+// Records that the SpaceReclaimer has work on the volume.
+Task<Result<void>> request_reclaim(MetadataStore& metadata, std::string name, VolumeId volume_id);
+// Has the parent of `clone`, if any, release the clones that no longer need it.
+Task<Result<void>> request_parent_reclaim(MetadataStore& metadata, VolumeRecord clone);
+
+}  // namespace firn

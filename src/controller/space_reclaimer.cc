@@ -1,0 +1,145 @@
+#include "controller/space_reclaimer.h"
+
+#include <algorithm>
+
+#include "controller/snapshot_metadata.h"
+
+namespace firn {
+namespace {
+
+// Limits the detached volumes whose data the controller moves at one time.
+constexpr uint64_t kReclaimCountMax = 4;
+constexpr Duration kReclaimPollInterval = 100ms;
+
+}  // namespace
+
+SpaceReclaimer::SpaceReclaimer(ClusterContext& context, SnapshotDispatcher& dispatcher)
+    : context_(context), dispatcher_(dispatcher), reclaim_permits_(kReclaimCountMax) {
+  tasks_.spawn(run_reconciliation());
+}
+
+Task<> SpaceReclaimer::run_reconciliation() {
+  while (true) {
+    std::erase_if(reclaim_tasks_, [](const auto& entry) { return entry.second.empty(); });
+    dispatcher_.close_idle_writers(
+        [this](VolumeId volume_id) { return reclaim_tasks_.contains(volume_id); });
+    for (const auto& [name, volume] : context_.volumes.get_records()) {
+      if (volume.lifecycle == VolumeLifecycle::Ready &&
+          (volume.reclaim_request_count != 0 ||
+           (volume.is_retired() && !has_cached_clone(context_, volume.id)))) {
+        if (TaskScope& task = reclaim_tasks_[volume.id]; task.empty()) {
+          task.spawn(run_reclaim(name, volume.id));
+        }
+      }
+    }
+    co_await context_.runtime.sleep_for(context_.options.reconcile_interval);
+  }
+}
+
+Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
+  const ControllerOptions& options = context_.options;
+  Duration retry_delay = options.retry_delay_min;
+  Semaphore::Permit permit;
+  bool has_permit = false;
+  uint64_t failed_request_count = 0;  // The reclaim request that found the volume damaged.
+  while (true) {
+    const auto record = co_await get_volume(context_.metadata, name);
+    if (has_error_code(record, ErrorCode::NotFound) ||
+        (record && !check_identity(*record, volume_id))) {
+      co_return;
+    }
+    Result<bool> finished = record ? Result<bool>(false) : forward_error(record);
+    if (record && record->is_attached()) {
+      permit = {};
+      has_permit = false;
+    } else if (record && !std::exchange(has_permit, true)) {
+      permit = co_await reclaim_permits_.acquire();
+      continue;
+    }
+    // Each attempt on a damaged volume would fence its salvage.
+    const bool is_damaged = record && record->reclaim_request_count == failed_request_count &&
+                            failed_request_count != 0 && !record->is_retired();
+    if (record && !is_damaged) {
+      finished = co_await advance_reclaim(*record);
+    }
+    if (finished && *finished) {
+      co_return;
+    }
+    if (finished && !is_damaged) {
+      retry_delay = options.retry_delay_min;
+      co_await context_.runtime.sleep_for(record->is_attached() ? options.reconcile_interval
+                                                                : kReclaimPollInterval);
+      continue;
+    }
+    if (!finished) {
+      spdlog::warn("volume {}: cannot free space yet: {}", name, finished.error().message);
+    }
+    if (has_error_code(finished, ErrorCode::DataLoss)) {
+      failed_request_count = record->reclaim_request_count;
+    }
+    permit = {};
+    has_permit = false;
+    co_await context_.runtime.sleep_for(retry_delay);
+    retry_delay = std::min(2 * retry_delay, options.retry_delay_max);
+  }
+}
+
+Task<Result<bool>> SpaceReclaimer::advance_reclaim(VolumeRecord record) {
+  const bool is_unused = record.is_retired() && !has_cached_clone(context_, record.id);
+  if (is_unused) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(context_.metadata));
+  } else if (record.reclaim_request_count != 0) {
+    SnapshotChange change;
+    const auto state = co_await dispatcher_.apply_change(record.name, record.id, change);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    for (const VolumeId clone_id : state->clone_ids) {
+      const Result<bool> ended = co_await has_clone_ended(clone_id);
+      FIRN_CO_RETURN_IF_ERROR(ended);
+      if (*ended) {
+        change.clone_ids.push_back(clone_id);
+      }
+    }
+    if (!change.clone_ids.empty()) {
+      change.action = SnapshotAction::ReleaseClones;
+      const auto released = co_await dispatcher_.apply_change(record.name, record.id, change);
+      FIRN_CO_RETURN_IF_ERROR(released);
+      co_return false;
+    }
+    if (!state->sweep_error.empty()) {
+      co_return make_error(ErrorCode::Unavailable, "{}", state->sweep_error);
+    }
+    if (state->reclaiming) {
+      co_return false;
+    }
+  }
+  const auto finish = [&](VolumeRecord& current) -> Result<void> {
+    if (current.id == record.id && is_unused) {
+      // The deletion checks for clones again, without the cache.
+      current.lifecycle = VolumeLifecycle::Deleting;
+      ++current.generation;
+    } else if (current.id == record.id &&
+               current.reclaim_request_count == record.reclaim_request_count) {
+      current.reclaim_request_count = 0;
+    }
+    return {};
+  };
+  const auto updated = co_await update_volume(context_.metadata, record.name, finish);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return is_unused || updated->reclaim_request_count == 0;
+}
+
+// A missing record is no proof: the metadata store may be wiped or outdated.
+Task<Result<bool>> SpaceReclaimer::has_clone_ended(VolumeId clone_id) {
+  const auto& records = context_.volumes.get_records();
+  const auto cached =
+      std::ranges::find(records, clone_id, [](const auto& entry) { return entry.second.id; });
+  if (cached != records.end() && cached->second.lifecycle != VolumeLifecycle::Deleting) {
+    // An origin is never set again, so a stale record without one is still right.
+    co_return !cached->second.origin;
+  }
+  const Result<KeyValue> tombstone = co_await context_.metadata.get(get_tombstone_key(clone_id));
+  FIRN_CO_RETURN_IF_ERROR(tombstone);
+  co_return tombstone->value.has_value();
+}
+
+}  // namespace firn

@@ -1,0 +1,29 @@
+// Finishes in the background what a record's `reclaim_request_count` asks for: releases the clones
+// that have ended, and waits for the sweep. Deletes a retired volume after its last clone.
+#pragma once
+
+#include <map>
+
+#include "controller/snapshot_dispatcher.h"
+
+namespace firn {
+
+class SpaceReclaimer {
+ public:
+  SpaceReclaimer(ClusterContext& context, SnapshotDispatcher& dispatcher);
+
+ private:
+  Task<> run_reconciliation();
+  Task<> run_reclaim(std::string name, VolumeId volume_id);
+  // Returns true if nothing remains to be done.
+  Task<Result<bool>> advance_reclaim(VolumeRecord record);
+  Task<Result<bool>> has_clone_ended(VolumeId clone_id);
+
+  ClusterContext& context_;
+  SnapshotDispatcher& dispatcher_;
+  Semaphore reclaim_permits_;
+  std::map<VolumeId, TaskScope> reclaim_tasks_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn
