@@ -2,29 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
+#include "agent/client_connections.h"
 #include "agent/ownership.h"
 
 namespace firn {
 namespace {
 
-constexpr Duration kRetryInterval = 200ms;
-constexpr Duration kPermanentErrorRetryInterval = 10s;
 constexpr Duration kCleanDetachTimeout = 1s;
 constexpr Duration kFinalCheckpointTimeout = 10s;
-// A client that has just exited may not have been noticed yet.
-constexpr Duration kDisconnectTimeout = 300ms;
 // How long an attach waits for the agent to start. Covers the check of its name after a reboot.
 constexpr Duration kStartTimeout = 5s;
 constexpr Duration kStartPollInterval = 20ms;
-constexpr uint32_t kConnectionCountMax = 64;
-
-// Returns true if repeating a resume cannot succeed without an action by the operator.
-bool is_permanent(const Error& error) {
-  return error.code == ErrorCode::DataLoss || error.code == ErrorCode::Corrupt ||
-         error.code == ErrorCode::UnsupportedVersion;
-}
 
 // A repeated attach must have the options of the first.
 Result<void> check_same_options(const AttachmentRecord& current,
@@ -52,14 +40,6 @@ bool AttachmentManager::is_owner(const VolumeRecord& record) const {
 
 bool AttachmentManager::is_destination(const VolumeRecord& record) const {
   return record.is_attached() && record.incoming && record.incoming->agent_name == options_.name;
-}
-
-Result<void> AttachmentManager::validate_max_connections(uint32_t max_connections) {
-  if (max_connections == 0 || max_connections > kConnectionCountMax) {
-    return make_error(ErrorCode::InvalidArgument, "max_connections={} is not between 1 and {}",
-                      max_connections, kConnectionCountMax);
-  }
-  return {};
 }
 
 Task<> AttachmentManager::wait_until_listed() const {
@@ -103,92 +83,6 @@ std::unique_ptr<Endpoint> AttachmentManager::make_endpoint(const VolumeRecord& r
   return endpoint;
 }
 
-Task<std::vector<VolumeRecord>> AttachmentManager::begin_resume() {
-  Runtime& runtime = environment_.runtime;
-  Result<std::vector<VolumeRecord>> records =
-      co_await list_records<VolumeRecord>(environment_.metadata);
-  while (!records) {
-    spdlog::warn("cannot list volumes: {}", records.error().message);
-    co_await runtime.sleep_for(kRetryInterval);
-    records = co_await list_records<VolumeRecord>(environment_.metadata);
-  }
-  std::set<AttachmentId> owned_ids;
-  for (const VolumeRecord& record : *records) {
-    if ((is_owner(record) || is_destination(record)) && buffers_.is_in_shard(record.name)) {
-      owned_ids.insert(is_owner(record) ? record.attachment->id : record.incoming->id);
-      tasks_.spawn(resume_until_settled(record.name));
-    }
-  }
-  for (const BufferDirectory::File& file : buffers_.list_files()) {
-    if (!owned_ids.contains(file.attachment_id)) {
-      tasks_.spawn(buffers_.remove_file_if_ended(file));
-    }
-  }
-  listed_ = true;
-  co_return std::move(*records);
-}
-
-Task<Result<void>> AttachmentManager::stop() {
-  stopping_ = true;
-  if (!listed_) {
-    co_return check_buffers_saved();
-  }
-  for (auto& [name, slot] : slots_) {
-    close_incoming(slot);
-  }
-  const NamedAttachments attachments = list_attachments();
-  for (const auto& [name, attachment] : attachments) {
-    attachment->stop_serving();
-  }
-  Result<void> outcome;
-  for (const auto& [name, attachment] : attachments) {
-    const Result<void> drained = co_await attachment->get_volume().drain();
-    if (!drained) {
-      outcome = drained;
-    }
-  }
-  // A buffer that is still to be resumed may hold writes that are not saved.
-  const auto is_resuming = [](const auto& entry) { return entry.second.resume_error.has_value(); };
-  while (std::ranges::any_of(slots_, is_resuming)) {
-    co_await environment_.runtime.sleep_for(kRetryInterval);
-  }
-  co_return outcome;
-}
-
-Result<void> AttachmentManager::check_buffers_saved() const {
-  for (const BufferDirectory::File& file : buffers_.list_files()) {
-    if (buffers_.may_hold_undurable_writes(file)) {
-      return make_error(ErrorCode::Unavailable,
-                        "write buffer {} may hold unsaved writes; start the agent again, with "
-                        "etcd reachable, before rebooting this host",
-                        buffers_.get_path(file));
-    }
-  }
-  return {};
-}
-
-Task<Result<void>> AttachmentManager::mark_stopped_attachments() {
-  const auto attachments = list_attachments();
-  const auto mark_stopped = [&](size_t index) -> Task<Result<void>> {
-    const auto& [name, attachment] = attachments[index];
-    const Result<void> drained = co_await attachment->get_volume().drain();
-    FIRN_CO_RETURN_IF_ERROR(drained);
-    co_return co_await mark_attachment_stopped(environment_.metadata, name,
-                                               attachment->get_volume().get_status());
-  };
-  co_return co_await run_in_parallel(attachments.size(), attachments.size(), mark_stopped);
-}
-
-AttachmentManager::NamedAttachments AttachmentManager::list_attachments() const {
-  NamedAttachments attachments;
-  for (const auto& [name, slot] : slots_) {
-    if (slot.attachment) {
-      attachments.emplace_back(name, slot.attachment);
-    }
-  }
-  return attachments;
-}
-
 Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeRequest request) {
   FIRN_CO_RETURN_IF_ERROR(validate_max_connections(request.max_connections));
   if (!request.export_alias.empty()) {
@@ -225,7 +119,7 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
     Result<VolumeRecord> record = co_await reconcile_slot(request.name, *slot);
     FIRN_CO_RETURN_IF_ERROR(record);
     if (slot->incoming && request.attachment_id == slot->incoming->record.id) {
-      const Result<void> disconnected = co_await wait_for_disconnect(*slot, request);
+      const Result<void> disconnected = co_await wait_for_clients(*slot, request);
       FIRN_CO_RETURN_IF_ERROR(disconnected);
       const Result<void> cancelled =
           co_await cancel_incoming(environment_.metadata, request.name, *request.attachment_id);
@@ -241,7 +135,7 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   const auto found = find_attachment(request.name, request.attachment_id);
   FIRN_CO_RETURN_IF_ERROR(found);
   Attachment& attachment = **found;
-  const Result<void> disconnected = co_await wait_for_disconnect(*slot, request);
+  const Result<void> disconnected = co_await wait_for_clients(*slot, request);
   FIRN_CO_RETURN_IF_ERROR(disconnected);
 
   attachment.stop_serving();
@@ -271,25 +165,20 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   co_return Result<void>{};
 }
 
-Task<Result<void>> AttachmentManager::wait_for_disconnect(const Slot& slot,
-                                                          DetachVolumeRequest request) const {
-  Runtime& runtime = environment_.runtime;
-  const auto count_connections = [&]() -> uint32_t {
+Task<Result<void>> AttachmentManager::wait_for_clients(const Slot& slot,
+                                                       DetachVolumeRequest request) const {
+  const std::function<uint32_t()> count_connections = [&]() -> uint32_t {
     if (slot.incoming) {
       return slot.incoming->endpoint->get_connection_count();
     }
     return slot.attachment ? slot.attachment->get_connection_count() : 0;
   };
-  for (const TimePoint deadline = runtime.get_time() + kDisconnectTimeout;
-       !request.force && count_connections() > 0;) {
-    if (runtime.get_time() >= deadline) {
-      co_return make_error(ErrorCode::Conflict,
-                           "volume {} has {} connected client(s); disconnect them or use --force",
-                           request.name, count_connections());
-    }
-    co_await runtime.sleep_for(kDisconnectTimeout / 30);
+  if (request.force) {
+    co_return Result<void>{};
   }
-  co_return Result<void>{};
+  const std::string export_description = "volume " + request.name;
+  co_return co_await wait_for_disconnect(environment_.runtime, export_description,
+                                         count_connections);
 }
 
 Result<std::shared_ptr<Attachment>> AttachmentManager::find_attachment(
@@ -313,83 +202,6 @@ Result<std::shared_ptr<Attachment>> AttachmentManager::find_attachment(
   }
   return make_error(ErrorCode::NotFound, "volume {} is not attached to agent {}", name,
                     options_.name);
-}
-
-Task<> AttachmentManager::resume_until_settled(std::string name) {
-  const SlotReference slot(*this, name);
-  slot->resume_error = Error{ErrorCode::Unavailable, "recovery is in progress"};
-  while (true) {
-    Semaphore::Permit permit = co_await slot->mutex.acquire();
-    const Result<VolumeRecord> record = co_await reconcile_slot(name, *slot);
-    if (record || record.error().code == ErrorCode::NotFound) {
-      break;
-    }
-    permit = {};
-    spdlog::error("volume {}: cannot resume: {}", name, record.error().message);
-    slot->resume_error = record.error();
-    const Duration delay =
-        is_permanent(record.error()) ? kPermanentErrorRetryInterval : kRetryInterval;
-    co_await environment_.runtime.sleep_for(delay);
-  }
-  if (const std::shared_ptr<Attachment> attachment = slot->attachment; attachment && stopping_) {
-    co_await attachment->get_volume().drain();
-  }
-  slot->resume_error.reset();
-}
-
-Task<Result<VolumeRecord>> AttachmentManager::reconcile_slot(std::string name, Slot& slot) {
-  Result<VolumeRecord> record = co_await get_volume(environment_.metadata, name);
-  FIRN_CO_RETURN_IF_ERROR(record);
-  if (slot.attachment && !has_live_attachment(*record, slot.attachment->get_record().id)) {
-    remove_attachment(name, slot,
-                      {ErrorCode::Fenced, fmt::format("volume {} was attached elsewhere", name)});
-  }
-  const Result<void> reconciled = co_await reconcile_incoming(*record, slot);
-  FIRN_CO_RETURN_IF_ERROR(reconciled);
-  if (slot.attachment || !is_owner(*record)) {
-    co_return record;
-  }
-  const Result<void> resumed = co_await resume(std::move(*record), slot);
-  FIRN_CO_RETURN_IF_ERROR(resumed);
-  co_return co_await get_volume(environment_.metadata, name);
-}
-
-// Succeeds if the attachment serves again, has ended for good, or has its buffer elsewhere.
-Task<Result<void>> AttachmentManager::resume(VolumeRecord record, Slot& slot) {
-  const AttachmentId attachment_id = record.attachment->id;
-  const std::string path = buffers_.get_path({record.name, attachment_id});
-  // Recovery checks the size. A record that is too small must not end the attachment.
-  auto buffer =
-      WriteBuffer::open(environment_.runtime, path, record.id, attachment_id, kVolumeBytesMax);
-  if (has_error_code(buffer, ErrorCode::NotFound) &&
-      record.attachment->buffer_location != buffers_.get_location()) {
-    spdlog::error(
-        "volume {}: attachment {} has its write buffer at {}, not at {}; start the agent "
-        "there, or give up its undurable writes with `firn volume attach --force`",
-        record.name, format_id(attachment_id), record.attachment->buffer_location,
-        buffers_.get_location());
-    co_return Result<void>{};
-  }
-  Result<void> result;
-  if (has_error_code(buffer, ErrorCode::NotFound) || has_error_code(buffer, ErrorCode::Corrupt)) {
-    spdlog::warn("volume {}: attachment {} cannot resume: {}", record.name,
-                 format_id(attachment_id), buffer.error().message);
-    result = co_await end_unbuffered_attachment(environment_.metadata, record.name, attachment_id);
-    FIRN_CO_RETURN_IF_ERROR(result);
-  } else {
-    FIRN_CO_RETURN_IF_ERROR(buffer);
-    Result<VolumeRecord> claimed = co_await reclaim_volume(environment_.metadata, record.name,
-                                                           attachment_id, buffers_.get_location());
-    if (claimed) {
-      co_return co_await start_attachment(std::move(*claimed), std::move(*buffer), slot);
-    }
-    if (claimed.error().code != ErrorCode::Fenced) {
-      co_return forward_error(claimed);
-    }
-  }
-  const BufferDirectory::File file{record.name, attachment_id};
-  tasks_.spawn(buffers_.remove_file_if_ended(file));
-  co_return Result<void>{};
 }
 
 Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
@@ -461,12 +273,6 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
   buffers_.remove_file({record.name, attachment.id});
   reconcile_later(record.name, slot);
   co_return result;
-}
-
-void AttachmentManager::reconcile_later(const std::string& name, const Slot& slot) {
-  if (!slot.resume_error) {
-    tasks_.spawn(resume_until_settled(name));
-  }
 }
 
 Task<Result<void>> AttachmentManager::request_clean_detach(VolumeRecord record) const {

@@ -19,6 +19,13 @@ class AttachmentManager {
         options_(options),
         buffers_(environment.runtime, environment.metadata, options) {}
 
+  Task<Result<AttachVolumeRequest::Reply>> attach(AttachVolumeRequest request);
+  Task<Result<void>> detach(DetachVolumeRequest request);
+  // Fails unless the volume is attached here, with `attachment_id` if that is set.
+  Result<std::shared_ptr<Attachment>> find_attachment(
+      const std::string& name, std::optional<AttachmentId> attachment_id) const;
+
+  // In attachment_manager_resume.cc.
   // Finds the attachments that an earlier process left, and resumes them in the background.
   // Returns the volume records that it read.
   Task<std::vector<VolumeRecord>> begin_resume();
@@ -27,17 +34,10 @@ class AttachmentManager {
   // After stop(), records which attachments have saved everything and can lose nothing in a reboot.
   Task<Result<void>> mark_stopped_attachments();
 
-  Task<Result<AttachVolumeRequest::Reply>> attach(AttachVolumeRequest request);
-  Task<Result<void>> detach(DetachVolumeRequest request);
-
   // In attachment_manager_migration.cc.
   Task<Result<AttachVolumeRequest::Reply>> open_incoming(OpenIncomingRequest request);
   Task<Result<Buffer>> read_for_destination(ForwardReadRequest request) const;
   Task<Result<void>> hand_over(HandOverRequest request);
-
-  // Fails unless the volume is attached here, with `attachment_id` if that is set.
-  Result<std::shared_ptr<Attachment>> find_attachment(
-      const std::string& name, std::optional<AttachmentId> attachment_id) const;
 
  private:
   // An attachment that is open, but does not serve the volume itself yet.
@@ -61,11 +61,10 @@ class AttachmentManager {
   class SlotReference;
   using NamedAttachments = std::vector<std::pair<std::string, std::shared_ptr<Attachment>>>;
 
-  NamedAttachments list_attachments() const;
-  Result<void> check_buffers_saved() const;
+  static constexpr Duration kRetryInterval = 200ms;
+
   bool is_owner(const VolumeRecord& record) const;
   bool is_destination(const VolumeRecord& record) const;
-  static Result<void> validate_max_connections(uint32_t max_connections);
   Task<> wait_until_listed() const;
   Result<void> check_running() const;
   AttachmentRecord make_attachment_record(uint32_t max_connections) const;
@@ -73,24 +72,32 @@ class AttachmentManager {
                                                      AttachmentId attachment_id);
   std::unique_ptr<Endpoint> make_endpoint(const VolumeRecord& record,
                                           const AttachmentRecord& attachment);
-  Task<Result<void>> wait_for_disconnect(const Slot& slot, DetachVolumeRequest request) const;
-  void reconcile_later(const std::string& name, const Slot& slot);
-  Task<> resume_until_settled(std::string name);
-  // Makes `slot` agree with the metadata store by resuming or dropping its attachment.
-  Task<Result<VolumeRecord>> reconcile_slot(std::string name, Slot& slot);
-  // Opens, closes or cancels the incoming attachment, as `record` requires.
-  Task<Result<void>> reconcile_incoming(VolumeRecord record, Slot& slot);
-  static void close_incoming(Slot& slot);
-  Task<> preload_periodically(Incoming& incoming);
-  Task<> probe_periodically(Incoming& incoming);
-  Task<> follow_source(std::string name, std::shared_ptr<Incoming> incoming);
-  Task<Result<void>> resume(VolumeRecord record, Slot& slot);
+  Task<Result<void>> wait_for_clients(const Slot& slot, DetachVolumeRequest request) const;
   Task<Result<void>> start_attachment(VolumeRecord record, std::unique_ptr<WriteBuffer> buffer,
                                       Slot& slot);
   Task<Result<void>> claim_and_start(AttachVolumeRequest request, VolumeRecord record, Slot& slot);
   Task<Result<void>> request_clean_detach(VolumeRecord record) const;
   Task<> remove_after_failure(std::string name, std::shared_ptr<Attachment> attachment);
   void remove_attachment(const std::string& name, Slot& slot, Error reason);
+
+  // In attachment_manager_resume.cc.
+  // Returns true if repeating a resume cannot succeed without an action by the operator.
+  static bool is_permanent(const Error& error);
+  Result<void> check_buffers_saved() const;
+  NamedAttachments list_attachments() const;
+  void reconcile_later(const std::string& name, const Slot& slot);
+  Task<> resume_until_settled(std::string name);
+  // Makes `slot` agree with the metadata store by resuming or dropping its attachment.
+  Task<Result<VolumeRecord>> reconcile_slot(std::string name, Slot& slot);
+  Task<Result<void>> resume(VolumeRecord record, Slot& slot);
+
+  // In attachment_manager_migration.cc.
+  // Opens, closes or cancels the incoming attachment, as `record` requires.
+  Task<Result<void>> reconcile_incoming(VolumeRecord record, Slot& slot);
+  static void close_incoming(Slot& slot);
+  Task<> preload_periodically(Incoming& incoming);
+  Task<> probe_periodically(Incoming& incoming);
+  Task<> follow_source(std::string name, std::shared_ptr<Incoming> incoming);
 
   VolumeEnvironment environment_;
   RpcClient& rpc_;

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/attachment_manager.h"
+#include "agent/client_connections.h"
 #include "agent/ownership.h"
 #include "volume/map_preloader.h"
 

@@ -4,18 +4,17 @@
 
 #include <algorithm>
 
+#include "agent/client_connections.h"
+
 namespace firn {
 namespace {
 
-constexpr uint32_t kConnectionCountMax = 64;
 constexpr size_t kAttachmentCountMax = 128;
 constexpr size_t kChangedRangeCountMax = 256 * 1024;
 constexpr uint64_t kComparedBytesPerSlice = 512 * kMiB;
 // Reads wait for unreachable disks, and a handler outlives its client.
 constexpr Duration kScanTimeout = 10min;
 constexpr Duration kRetryInterval = 1s;
-// A client that has just exited may not have been noticed yet.
-constexpr Duration kDisconnectTimeout = 300ms;
 
 }  // namespace
 
@@ -93,10 +92,7 @@ Task<Result<ListChangedRangesRequest::Reply>> SnapshotService::handle_request(
 
 Task<Result<AttachVolumeRequest::Reply>> SnapshotService::handle_request(
     AttachSnapshotRequest request) {
-  if (request.max_connections == 0 || request.max_connections > kConnectionCountMax) {
-    co_return make_error(ErrorCode::InvalidArgument, "max_connections={} is not between 1 and {}",
-                         request.max_connections, kConnectionCountMax);
-  }
+  FIRN_CO_RETURN_IF_ERROR(validate_max_connections(request.max_connections));
   const TimePoint start_time = environment_.runtime.get_time();
   const Result<VolumeRecord> volume = co_await get_ready_volume(request.volume_name);
   FIRN_CO_RETURN_IF_ERROR(volume);
@@ -169,19 +165,16 @@ Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
 }
 
 Task<Result<EmptyReply>> SnapshotService::handle_request(DetachSnapshotRequest request) {
-  Runtime& runtime = environment_.runtime;
   const Semaphore::Permit permit = co_await export_mutex_.acquire();
   const auto served = exports_.find(request.attachment_id);
-  for (const TimePoint deadline = runtime.get_time() + kDisconnectTimeout;
-       !request.force && served != exports_.end() &&
-       served->second.server->get_connection_count() > 0;) {
-    if (runtime.get_time() >= deadline) {
-      co_return make_error(
-          ErrorCode::Conflict,
-          "the snapshot has {} connected client(s); disconnect them or use --force",
-          served->second.server->get_connection_count());
-    }
-    co_await runtime.sleep_for(kDisconnectTimeout / 30);
+  if (!request.force && served != exports_.end()) {
+    const std::function<uint32_t()> count_connections = [&] {
+      return served->second.server->get_connection_count();
+    };
+    const std::string export_description = "the snapshot";
+    const Result<void> disconnected =
+        co_await wait_for_disconnect(environment_.runtime, export_description, count_connections);
+    FIRN_CO_RETURN_IF_ERROR(disconnected);
   }
   exports_.erase(request.attachment_id);
   const Result<void> removed = co_await remove_snapshot_attachment(

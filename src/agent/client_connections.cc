@@ -1,0 +1,33 @@
+#include "agent/client_connections.h"
+
+namespace firn {
+namespace {
+
+constexpr uint32_t kConnectionCountMax = 64;
+constexpr Duration kDisconnectTimeout = 300ms;
+constexpr Duration kDisconnectPollInterval = 10ms;
+
+}  // namespace
+
+Result<void> validate_max_connections(uint32_t max_connections) {
+  if (max_connections == 0 || max_connections > kConnectionCountMax) {
+    return make_error(ErrorCode::InvalidArgument, "max_connections={} is not between 1 and {}",
+                      max_connections, kConnectionCountMax);
+  }
+  return {};
+}
+
+Task<Result<void>> wait_for_disconnect(Clock& clock, std::string export_description,
+                                       std::function<uint32_t()> count_connections) {
+  for (const TimePoint deadline = clock.get_time() + kDisconnectTimeout; count_connections() > 0;) {
+    if (clock.get_time() >= deadline) {
+      co_return make_error(ErrorCode::Conflict,
+                           "{} has {} connected client(s); disconnect them or use --force",
+                           export_description, count_connections());
+    }
+    co_await clock.sleep_for(kDisconnectPollInterval);
+  }
+  co_return Result<void>{};
+}
+
+}  // namespace firn
