@@ -83,6 +83,8 @@ class SharedMemory {
   // Backs a range with memory. Access only ranges that this or an earlier process allocated.
   // Returns ErrorCode::NoSpace if the file system is full. Ranges are multiples of 4096.
   virtual Result<void> allocate(uint64_t offset, uint64_t size) = 0;
+  // Does the slow part of a later allocate() of the range on another thread, as far as it can.
+  virtual Task<> prefault(uint64_t offset, uint64_t size) = 0;
   // Returns the memory of a range to the host.
   virtual void deallocate(uint64_t offset, uint64_t size) = 0;
 };

@@ -38,6 +38,8 @@ class Checkpointer {
   const Root& get_committed_root() const { return committed_root_; }
   // An estimate of the bytes that a checkpoint would write now.
   uint64_t estimate_checkpoint_bytes() const;
+  // The estimated thread time of all checkpoints so far.
+  Duration get_total_cost() const { return pacer_.get_total_cost(); }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
   bool is_running() const { return running_; }
 

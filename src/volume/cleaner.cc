@@ -37,7 +37,8 @@ WorkPace Cleaner::get_pace() const {
     return WorkPace::Unpaced;
   }
   const uint64_t lag_bytes_max = store_.extents.get_occupied_bytes() / kUrgentLagDivisor;
-  return std::cmp_greater(get_lag_bytes(), lag_bytes_max) ? WorkPace::Urgent : WorkPace::Paced;
+  return !yields_to_writes_ && std::cmp_greater(get_lag_bytes(), lag_bytes_max) ? WorkPace::Urgent
+                                                                                : WorkPace::Paced;
 }
 
 bool Cleaner::can_keep_open_extents(uint32_t count) const {
@@ -53,7 +54,9 @@ Task<> Cleaner::wait_for_demand() {
   }
 }
 
-Task<Result<bool>> Cleaner::run_pass(uint64_t excess_bytes, CleaningPolicy policy) {
+Task<Result<bool>> Cleaner::run_pass(uint64_t excess_bytes, CleaningPolicy policy,
+                                     bool yields_to_writes) {
+  yields_to_writes_ = yields_to_writes;
   scheduled_log_bytes_ = static_cast<int64_t>(log_.get_appended_position().byte_count) -
                          static_cast<int64_t>(excess_bytes);
   const bool was_full = store_.columns.is_full();
@@ -83,6 +86,9 @@ Task<Result<bool>> Cleaner::run_pass(uint64_t excess_bytes, CleaningPolicy polic
   for (SourceExtent& victim : victims) {
     co_await wait_for_demand();
     Semaphore::Permit permit = co_await permits.acquire();
+    if (yields_to_writes && log_.is_busy()) {
+      break;
+    }
     const Extent& extent = store_.extents.get(victim.index);
     scheduled_log_bytes_ +=
         static_cast<int64_t>(store_.extents.get_occupied_bytes(extent) - extent.live_bytes);

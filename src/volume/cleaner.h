@@ -13,7 +13,9 @@ class Cleaner {
 
   // Selects victims and copies their live data. `excess_bytes` is by how much the volume exceeds
   // its space target. Returns whether it found a victim, or the first read error.
-  Task<Result<bool>> run_pass(uint64_t excess_bytes, CleaningPolicy policy);
+  // With `yields_to_writes`, it skips its remaining victims when writes arrive.
+  Task<Result<bool>> run_pass(uint64_t excess_bytes, CleaningPolicy policy,
+                              bool yields_to_writes = false);
 
   // Whether a pass has victims.
   bool is_running() const { return running_; }
@@ -36,6 +38,7 @@ class Cleaner {
   Compactor compactor_;
   int64_t scheduled_log_bytes_ = 0;  // The log position up to which the pass has freed space.
   uint64_t relocated_bytes_ = 0;
+  bool yields_to_writes_ = false;
   bool running_ = false;
 };
 

@@ -9,9 +9,6 @@ namespace {
 
 // Keeps the header of an entry below a quarter of the payload limit.
 constexpr uint32_t kPayloadBytesPerPiece = 256;
-// The buffer has memory for the writes of this long, which outlasts a redirect.
-constexpr Duration kBufferedDuration = 64ms;
-constexpr Duration kAllocationSliceInterval = 500us;
 
 // Replay costs time per piece as well as per byte.
 uint64_t get_replay_cost(const OperationPiece& piece) {
@@ -39,7 +36,6 @@ LogWriter::LogWriter(VolumeStore& store, WriteBuffer& buffer, Watermark durable_
       appended_{durable_watermark},
       last_append_time_(store.environment.runtime.get_time()) {
   tasks_.spawn(run_entry_timer());
-  tasks_.spawn(run_buffer_allocation());
 }
 
 void LogWriter::append(BufferedPiece buffered, TimePoint acknowledgement_time) {
@@ -53,7 +49,6 @@ void LogWriter::append(BufferedPiece buffered, TimePoint acknowledgement_time) {
   }
   open_payload_bytes_ += payload_bytes;
   undurable_bytes_ += payload_bytes;
-  appended_payload_bytes_ += payload_bytes;
   last_append_time_ = acknowledgement_time;
   advance_position(appended_, buffered.piece);
   pieces_.push_back({std::move(buffered), acknowledgement_time, appended_.entry_index});
@@ -100,22 +95,6 @@ Task<> LogWriter::run_entry_timer() {
       co_await runtime.wait_until(open_entry_changed_, open_entry_deadline_);
     } else {
       send_open_entry();
-    }
-  }
-}
-
-// New memory costs as much as the writes that fill it, so a buffer that grew only during a stall
-// would saturate the thread then.
-Task<> LogWriter::run_buffer_allocation() {
-  Runtime& runtime = store_.environment.runtime;
-  while (true) {
-    co_await durable_advanced_.wait();
-    const uint64_t start_bytes = appended_payload_bytes_;
-    co_await runtime.sleep_for(kBufferedDuration);
-    const uint64_t target_bytes = std::min(appended_payload_bytes_ - start_bytes,
-                                           store_.environment.options.undurable_bytes_max / 2);
-    while (buffer_.allocate_ahead(target_bytes)) {
-      co_await runtime.sleep_for(kAllocationSliceInterval);
     }
   }
 }

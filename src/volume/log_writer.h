@@ -61,7 +61,6 @@ class LogWriter {
   };
 
   Task<> run_entry_timer();
-  Task<> run_buffer_allocation();
   void send_open_entry();
   Task<> store_entry(OutgoingRecord record);
   void advance_watermark();
@@ -73,7 +72,6 @@ class LogWriter {
   LogPosition durable_;
   LogPosition appended_;
   uint64_t undurable_bytes_ = 0;
-  uint64_t appended_payload_bytes_ = 0;
   TimePoint last_append_time_;
   LagHistogram lag_histogram_;
 

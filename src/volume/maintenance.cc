@@ -11,19 +11,18 @@ namespace {
 
 // A busy volume spends at most this fraction of its writes on checkpoints.
 constexpr uint64_t kCheckpointCostDivisor = 20;
+// And at most this fraction of its thread's time, which each checkpoint needs per extent.
+constexpr int kCheckpointTimeDivisor = 50;
 constexpr Duration kBusyPollInterval = 5ms;
 constexpr Duration kRetryInterval = 100ms;
-// Releasing a write buffer in one call blocks the thread for tens of milliseconds.
-constexpr Duration kReleaseSliceInterval = 250us;
 
 }  // namespace
 
-Maintenance::Maintenance(VolumeStore& store, LogWriter& log, WriteBuffer& buffer,
-                         Checkpointer& checkpointer, const ColumnMonitor& monitor)
+Maintenance::Maintenance(VolumeStore& store, LogWriter& log, Checkpointer& checkpointer,
+                         const ColumnMonitor& monitor)
     : store_(store),
       options_(store.environment.options),
       log_(log),
-      buffer_(buffer),
       checkpointer_(checkpointer),
       monitor_(monitor),
       cleaner_(store, LogView(log)) {
@@ -111,15 +110,16 @@ Task<> Maintenance::wait_for_work() {
 Task<> Maintenance::run_checkpoints() {
   while (true) {
     if (!is_checkpoint_due()) {
-      while (is_idle() && buffer_.release_slice()) {
-        co_await store_.environment.runtime.sleep_for(kReleaseSliceInterval);
-      }
       co_await wait_for_work();
       continue;
     }
     const uint64_t previous_position = checkpointer_.get_committed_position().byte_count;
     const uint64_t previous_dead_bytes = store_.extents.get_dead_bytes();
+    const TimePoint start_time = store_.environment.runtime.get_time();
+    const Duration previous_cost = checkpointer_.get_total_cost();
     co_await checkpointer_.write_checkpoint();
+    postpone_checkpoints(
+        start_time + (kCheckpointTimeDivisor * (checkpointer_.get_total_cost() - previous_cost)));
     progressed_.notify_all();
     // Dead extents that are still in the tail become deletable only when the log advances.
     if (checkpointer_.get_committed_position().byte_count == previous_position &&
@@ -142,7 +142,10 @@ Task<> Maintenance::run_cleaner() {
     // Age predicts future writes. Without them, the emptiest extents are the cheapest.
     const CleaningPolicy policy =
         is_idle() || store_.columns.is_full() ? CleaningPolicy::Greedy : options_.cleaning_policy;
-    const Result<bool> result = co_await cleaner_.run_pass(used_bytes - target_bytes, policy);
+    // The excess over the idle target is no backlog once writes resume.
+    const bool yields_to_writes = is_idle() && !monitor_.is_low_on_space();
+    const Result<bool> result =
+        co_await cleaner_.run_pass(used_bytes - target_bytes, policy, yields_to_writes);
     if (result && !*result) {
       co_await runtime.sleep_for(kBusyPollInterval * 4);
       co_await wait_for_work();

@@ -10,7 +10,7 @@ namespace firn {
 
 class Maintenance {
  public:
-  Maintenance(VolumeStore& store, LogWriter& log, WriteBuffer& buffer, Checkpointer& checkpointer,
+  Maintenance(VolumeStore& store, LogWriter& log, Checkpointer& checkpointer,
               const ColumnMonitor& monitor);
 
   // Whether the log after the committed checkpoint has reached its bound.
@@ -20,7 +20,9 @@ class Maintenance {
   // Ends cleaning. Checkpoints continue.
   void stop_cleaning();
   // Until `end_time`, only the tail bound or a lack of space starts a checkpoint of a busy volume.
-  void postpone_checkpoints(TimePoint end_time) { postponement_end_time_ = end_time; }
+  void postpone_checkpoints(TimePoint end_time) {
+    postponement_end_time_ = std::max(postponement_end_time_, end_time);
+  }
 
   const Cleaner& get_cleaner() const { return cleaner_; }
   // Notified after each checkpoint and cleaning pass.
@@ -38,7 +40,6 @@ class Maintenance {
   VolumeStore& store_;
   const VolumeOptions& options_;
   LogWriter& log_;
-  WriteBuffer& buffer_;
   Checkpointer& checkpointer_;
   const ColumnMonitor& monitor_;
   Cleaner cleaner_;

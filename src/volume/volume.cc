@@ -93,7 +93,7 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
     }
   }
   snapshots_.emplace(store_, LogView(*log_), *checkpointer_).get_sweeper().start();
-  maintenance_.emplace(store_, *log_, *buffer_, *checkpointer_, *monitor_);
+  maintenance_.emplace(store_, *log_, *checkpointer_, *monitor_);
   memory_.emplace(store_, *log_, *buffer_, *monitor_);
   tasks_.spawn(forward_notifications(store_.columns.get_lease_condition()));
   tasks_.spawn(forward_notifications(maintenance_->get_progress_condition()));

@@ -10,7 +10,14 @@ namespace {
 constexpr Duration kBusyUpdateInterval = 100ms;
 constexpr Duration kIdleUpdateInterval = 1s;
 constexpr Duration kRequestInterval = 5ms;
+constexpr Duration kGrowthInterval = 500us;
+// Releasing a write buffer in one call blocks the thread for tens of milliseconds.
+constexpr Duration kReleaseSliceInterval = 250us;
+// A burst is often followed by another one, so the buffer outlasts this many idle delays.
+constexpr int kBufferRetentionFactor = 12;
 constexpr Duration kRetryInterval = 10s;
+// The buffer has memory for the writes of this long, which outlasts a redirect.
+constexpr Duration kBufferedDuration = 64ms;
 // More than a map grows between two updates. An idle volume with less than this is not polled.
 constexpr uint64_t kMapHeadroomBytes = 4 * kMiB;
 // Replaced data that still counts as live is limited to this fraction of the live bytes.
@@ -30,7 +37,9 @@ VolumeMemory::VolumeMemory(VolumeStore& store, LogWriter& log, WriteBuffer& buff
              [&log] { return log.is_busy() ? WorkPace::Paced : WorkPace::Unpaced; }) {
   update_map_allowance();
   tasks_.spawn(run_settling());
+  tasks_.spawn(run_buffer_release());
   tasks_.spawn(run_updates());
+  tasks_.spawn(run_buffer_growth());
 }
 
 bool VolumeMemory::admit_write(uint64_t payload_bytes, TimePoint now) {
@@ -40,17 +49,60 @@ bool VolumeMemory::admit_write(uint64_t payload_bytes, TimePoint now) {
     update_buffer_allowance();
     next_request_time_ = required_bytes > buffer_allowance_bytes_ ? now + kRequestInterval : now;
   }
+  request_buffer_growth(payload_bytes, now);
   // One write at a time proceeds with any share, and so does what fits the permanent segment.
   return required_bytes <= std::max({buffer_allowance_bytes_, payload_bytes,
                                      store_.environment.options.buffer_segment_bytes});
 }
 
+// New memory costs as much as the writes that fill it, so a buffer that grew only on demand would
+// saturate the thread at the start of a burst or a stall.
+void VolumeMemory::request_buffer_growth(uint64_t payload_bytes, TimePoint now) {
+  if (now >= recent_end_time_) {
+    recent_end_time_ = now + kBufferedDuration;
+    recent_bytes_ = 0;
+  }
+  recent_bytes_ += payload_bytes;
+  if (get_buffer_target() >=
+      buffer_.get_allocated_bytes() + store_.environment.options.buffer_segment_bytes) {
+    growth_due_.notify_all();
+  }
+}
+
+uint64_t VolumeMemory::get_buffer_target() const {
+  return std::max(std::min(recent_bytes_, store_.environment.options.undurable_bytes_max / 2),
+                  2 * required_buffer_bytes_);
+}
+
+Task<> VolumeMemory::run_buffer_growth() {
+  while (true) {
+    co_await growth_due_.wait();
+    update_buffer_allowance();
+    const uint64_t target_bytes = std::min({get_buffer_target(), buffer_allowance_bytes_,
+                                            store_.environment.options.undurable_bytes_max});
+    co_await buffer_.allocate_ahead(target_bytes);
+    co_await store_.environment.runtime.sleep_for(kGrowthInterval);
+  }
+}
+
 void VolumeMemory::update_buffer_allowance() {
   const uint64_t allocated_bytes = buffer_.get_allocated_bytes();
-  buffer_allowance_bytes_ = buffer_account_.update(
-      allocated_bytes, std::max(allocated_bytes, 2 * required_buffer_bytes_));
-  if (allocated_bytes > buffer_allowance_bytes_) {
-    buffer_.release_free_segments();
+  buffer_allowance_bytes_ =
+      buffer_account_.update(allocated_bytes, std::max(allocated_bytes, get_buffer_target()));
+}
+
+bool VolumeMemory::is_buffer_release_due() const {
+  return buffer_.get_allocated_bytes() > buffer_allowance_bytes_ ||
+         store_.environment.runtime.get_time() - log_.get_last_append_time() >=
+             kBufferRetentionFactor * store_.environment.options.idle_delay;
+}
+
+Task<> VolumeMemory::run_buffer_release() {
+  while (true) {
+    co_await release_due_.wait();
+    while (is_buffer_release_due() && buffer_.release_slice()) {
+      co_await store_.environment.runtime.sleep_for(kReleaseSliceInterval);
+    }
   }
 }
 
@@ -76,7 +128,11 @@ Task<> VolumeMemory::run_updates() {
   while (true) {
     update_map_allowance();
     update_buffer_allowance();
+    if (is_buffer_release_due()) {
+      release_due_.notify_all();
+    }
     required_buffer_bytes_ = 0;
+    recent_bytes_ = runtime.get_time() < recent_end_time_ ? recent_bytes_ : 0;
     if (is_settling_due()) {
       settling_due_.notify_all();
     }

@@ -17,7 +17,12 @@ class VolumeMemory {
   bool admit_write(uint64_t payload_bytes, TimePoint now);
 
  private:
+  void request_buffer_growth(uint64_t payload_bytes, TimePoint now);
+  uint64_t get_buffer_target() const;
+  Task<> run_buffer_growth();
   void update_buffer_allowance();
+  bool is_buffer_release_due() const;
+  Task<> run_buffer_release();
   void update_map_allowance();
   bool is_settling_due() const;
   Task<> run_updates();
@@ -33,6 +38,10 @@ class VolumeMemory {
   uint64_t buffer_allowance_bytes_ = 0;
   TimePoint next_request_time_;
   WorkPacer pacer_;
+  uint64_t recent_bytes_ = 0;  // Offered in the interval that ends at `recent_end_time_`.
+  TimePoint recent_end_time_;
+  Condition growth_due_;
+  Condition release_due_;
   Condition settling_due_;
   TaskScope tasks_;
 };

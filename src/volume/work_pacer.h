@@ -25,16 +25,19 @@ class WorkPacer {
 
   // Returns whether the slice is used up. The caller then awaits wait_for_slice().
   bool add_cost(Duration cost) {
+    total_cost_ += cost;
     budget_ -= cost;
     return budget_ <= 0ns;
   }
   Task<> wait_for_slice();
+  Duration get_total_cost() const { return total_cost_; }
 
  private:
   Clock& clock_;
   Duration slice_;
   std::function<WorkPace()> get_pace_;
   Duration budget_;
+  Duration total_cost_ = 0ns;
   Semaphore mutex_{1};
 };
 

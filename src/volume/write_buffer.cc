@@ -14,7 +14,9 @@ namespace {
 // them.
 constexpr size_t kStreamedBytesMin = 4 * kKiB;
 // Takes about 30 µs.
-constexpr uint64_t kAllocationSliceBytes = 64 * kKiB;
+constexpr uint64_t kReleaseSliceBytes = 64 * kKiB;
+// On a virtual machine, one thread gets new memory more slowly than a burst fills it.
+constexpr size_t kPrefaultCountMax = 4;
 
 }  // namespace
 
@@ -124,7 +126,7 @@ Result<std::unique_ptr<WriteBuffer>> WriteBuffer::open(Runtime& runtime, const s
   // Segments without an undurable piece become free when this vector is destroyed.
   std::vector<Buffer> segments(header.segment_count);
   for (uint32_t index = header.segment_count; index-- > 0;) {
-    if (buffer->file_[BufferFileHeader::kSegmentFlagsOffset + index] != 0) {
+    if (buffer->is_allocated(index)) {
       segments[index] = buffer->mapping_->reference_segment(index);
     } else {
       buffer->unallocated_segments_.push_back(index);
@@ -163,7 +165,7 @@ bool WriteBuffer::reserve(uint64_t payload_bytes, uint32_t piece_bytes_max) {
   const uint64_t segment_count = divide_rounding_up(required_bytes + kSplitBytes - current_bytes,
                                                     header_.segment_bytes - kSplitBytes);
   while (mapping_->free_segments.size() < segment_count) {
-    if (!allocate_part(header_.segment_bytes)) {
+    if (!allocate_segment()) {
       return false;
     }
   }
@@ -216,25 +218,33 @@ void WriteBuffer::set_durable_sequence(uint64_t sequence) {
   store_mark(BufferFileHeader::kDurableMarkOffset, sequence);
 }
 
-bool WriteBuffer::allocate_ahead(uint64_t target_bytes) {
-  const uint64_t allocated_bytes =
-      (header_.segment_count - unallocated_segments_.size()) * header_.segment_bytes;
-  if (allocated_bytes >= target_bytes || unallocated_segments_.empty()) {
-    return false;
-  }
-  return allocate_part(kAllocationSliceBytes);
-}
-
-void WriteBuffer::release_free_segments() {
-  while (release_part(header_.segment_bytes)) {
+// Writes may allocate the same segments during their prefault.
+Task<> WriteBuffer::allocate_ahead(uint64_t target_bytes) {
+  SharedMemory& memory = *mapping_->memory;
+  for (bool has_room = true; has_room && !unallocated_segments_.empty() &&
+                             get_allocated_bytes() + header_.segment_bytes <= target_bytes;) {
+    const size_t count = std::min({kPrefaultCountMax, unallocated_segments_.size(),
+                                   (target_bytes - get_allocated_bytes()) / header_.segment_bytes});
+    const std::vector<uint32_t> indexes(
+        unallocated_segments_.rbegin(),
+        unallocated_segments_.rbegin() + static_cast<ptrdiff_t>(count));
+    TaskScope prefaults;
+    for (const uint32_t index : indexes) {
+      prefaults.spawn(memory.prefault(header_.get_segment_offset(index), header_.segment_bytes));
+    }
+    co_await prefaults.join();
+    for (const uint32_t index : indexes) {
+      while (has_room && !is_allocated(index)) {
+        has_room = allocate_segment();
+      }
+      if (!is_allocated(index)) {
+        memory.deallocate(header_.get_segment_offset(index), header_.segment_bytes);
+      }
+    }
   }
 }
 
 bool WriteBuffer::release_slice() {
-  return release_part(kAllocationSliceBytes);
-}
-
-bool WriteBuffer::release_part(uint64_t size_max) {
   if (partial_segment_bytes_ == 0) {
     std::vector<uint32_t>& free = mapping_->free_segments;
     // One segment stays, so that small writes proceed when the file system is full.
@@ -247,27 +257,22 @@ bool WriteBuffer::release_part(uint64_t size_max) {
     free.pop_back();
     partial_segment_bytes_ = header_.segment_bytes;
   }
-  const uint64_t size = std::min(size_max, partial_segment_bytes_);
+  const uint64_t size = std::min(kReleaseSliceBytes, partial_segment_bytes_);
   partial_segment_bytes_ -= size;
   mapping_->memory->deallocate(
       header_.get_segment_offset(unallocated_segments_.back()) + partial_segment_bytes_, size);
   return true;
 }
 
-bool WriteBuffer::allocate_part(uint64_t size_max) {
+bool WriteBuffer::allocate_segment() {
   if (unallocated_segments_.empty()) {
     return false;
   }
   const uint32_t index = unallocated_segments_.back();
-  const uint64_t size = std::min(size_max, header_.segment_bytes - partial_segment_bytes_);
-  if (!mapping_->memory->allocate(header_.get_segment_offset(index) + partial_segment_bytes_,
-                                  size)) {
+  if (!mapping_->memory->allocate(header_.get_segment_offset(index), header_.segment_bytes)) {
     return false;
   }
-  partial_segment_bytes_ = (partial_segment_bytes_ + size) % header_.segment_bytes;
-  if (partial_segment_bytes_ != 0) {
-    return true;
-  }
+  partial_segment_bytes_ = 0;
   unallocated_segments_.pop_back();
   std::memset(&file_[header_.get_segment_offset(index)], 0, kBufferRecordHeaderBytes);
   file_[BufferFileHeader::kSegmentFlagsOffset + index] = 1;

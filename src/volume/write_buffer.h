@@ -57,12 +57,10 @@ class WriteBuffer {
   void set_durable_sequence(uint64_t sequence);
   // Makes every later open() fail with ErrorCode::Corrupt, so that the attachment cannot resume.
   void invalidate_file() { file_.front() = 0; }
-  // Does a short slice of the work that backs `target_bytes` of the file with memory. Returns false
-  // if nothing is left to do, or if there is no room.
-  bool allocate_ahead(uint64_t target_bytes);
-  // Returns unused segments to the host.
-  void release_free_segments();
-  // Does a short slice of release_free_segments(). Returns false if nothing is left to do.
+  // Backs up to `target_bytes` of the file with memory, as far as there is room. Another thread
+  // does most of the work.
+  Task<> allocate_ahead(uint64_t target_bytes);
+  // Returns a small part of the unused segments to the host. Returns false if none is left.
   bool release_slice();
 
  private:
@@ -70,9 +68,11 @@ class WriteBuffer {
 
   WriteBuffer(std::unique_ptr<SharedMemory> memory, const BufferFileHeader& header);
   uint64_t get_piece_capacity() const;
-  // Backs more of the next unallocated segment, which becomes free when it is complete.
-  bool allocate_part(uint64_t size_max);
-  bool release_part(uint64_t size_max);
+  bool is_allocated(uint32_t segment_index) const {
+    return file_[BufferFileHeader::kSegmentFlagsOffset + segment_index] != 0;
+  }
+  // Makes the next unallocated segment free.
+  bool allocate_segment();
   void open_next_segment();
   void store_mark(size_t offset, uint64_t sequence);
 

@@ -14,9 +14,14 @@ namespace {
 
 class MappedFile final : public SharedMemory {
  public:
-  MappedFile(std::string path, FileDescriptor file, std::span<uint8_t> bytes)
-      : path_(std::move(path)), file_(std::move(file)), bytes_(bytes) {}
-  ~MappedFile() override { ::munmap(bytes_.data(), bytes_.size()); }
+  MappedFile(Ring& ring, std::string path, FileDescriptor file, std::span<uint8_t> bytes)
+      : ring_(ring),
+        path_(std::move(path)),
+        file_(std::move(file)),
+        bytes_(bytes),
+        mapping_(bytes.data(), [size = bytes.size()](void* address) { ::munmap(address, size); }) {}
+  // A prefault in flight keeps the mapping, which would keep the lock.
+  ~MappedFile() override { ::flock(file_.get(), LOCK_UN); }
 
   std::span<uint8_t> get_bytes() override { return bytes_; }
 
@@ -30,6 +35,14 @@ class MappedFile final : public SharedMemory {
     // One call replaces a page fault per 4 KiB. If it fails, the faults map the pages.
     ::madvise(bytes_.data() + offset, size, MADV_POPULATE_WRITE);
     return {};
+  }
+
+  // Unlike fallocate, page faults do not take the inode's lock, on which allocate() would block.
+  Task<> prefault(uint64_t offset, uint64_t size) override {
+    Ring::Operation operation(ring_, CancelPolicy::Finish, mapping_);
+    io_uring_prep_madvise(operation.get_entry(), bytes_.subspan(offset, size).data(),
+                          static_cast<off_t>(size), MADV_POPULATE_WRITE);
+    co_await operation;
   }
 
   void deallocate(uint64_t offset, uint64_t size) override {
@@ -49,9 +62,11 @@ class MappedFile final : public SharedMemory {
     return 0;
   }
 
+  Ring& ring_;
   std::string path_;
   FileDescriptor file_;
   std::span<uint8_t> bytes_;
+  std::shared_ptr<void> mapping_;
 };
 
 Result<FileDescriptor> open_locked_file(const std::string& path, bool create) {
@@ -75,7 +90,7 @@ Result<FileDescriptor> open_locked_file(const std::string& path, bool create) {
 
 }  // namespace
 
-Result<std::unique_ptr<SharedMemory>> open_mapped_file(const std::string& path,
+Result<std::unique_ptr<SharedMemory>> open_mapped_file(Ring& ring, const std::string& path,
                                                        uint64_t create_size) {
   Result<FileDescriptor> file = open_locked_file(path, create_size != 0);
   FIRN_RETURN_IF_ERROR(file);
@@ -101,7 +116,7 @@ Result<std::unique_ptr<SharedMemory>> open_mapped_file(const std::string& path,
   if (address == MAP_FAILED) {
     return make_system_error(errno, "map shared memory file", path);
   }
-  return std::make_unique<MappedFile>(path, std::move(*file),
+  return std::make_unique<MappedFile>(ring, path, std::move(*file),
                                       std::span(static_cast<uint8_t*>(address), size));
 }
 

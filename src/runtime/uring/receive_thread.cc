@@ -4,7 +4,9 @@ namespace firn {
 namespace {
 
 // Outlasts a sender's wake-up.
-constexpr Duration kPollTimeMax = 2ms;
+constexpr Duration kInitialPollTime = 2ms;
+// Outlasts a delay of the event loop, which would otherwise have to catch up without this thread.
+constexpr Duration kPollTimeMax = 32ms;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ ReceiveThread::~ReceiveThread() {
 void ReceiveThread::add_queue(ReceiveQueue& queue, uint64_t user_data) {
   {
     const std::scoped_lock lock(mutex_);
-    added_jobs_.push_back({&queue, user_data, RateCredit(kPollTimeMax, kPollTimeMax)});
+    added_jobs_.push_back({&queue, user_data, RateCredit(kInitialPollTime, kPollTimeMax)});
     ++job_count_;
     is_changed_ = true;
   }

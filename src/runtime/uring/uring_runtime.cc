@@ -124,7 +124,7 @@ Result<std::unique_ptr<DiskFile>> UringRuntime::open_disk(const std::string& pat
 
 Result<std::unique_ptr<SharedMemory>> UringRuntime::open_shared_memory(const std::string& path,
                                                                        uint64_t create_size) {
-  return open_mapped_file(path, create_size);
+  return open_mapped_file(*state_->ring, path, create_size);
 }
 
 void UringRuntime::remove_shared_memory(const std::string& path) {

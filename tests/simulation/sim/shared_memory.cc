@@ -43,7 +43,7 @@ struct SharedMemoryFileSystem::File {
 
 class SharedMemoryFileSystem::Mapping : public SharedMemory {
  public:
-  Mapping(const Process& process, std::shared_ptr<File> file)
+  Mapping(Process& process, std::shared_ptr<File> file)
       : process_(process), file_(std::move(file)) {
     file_->is_locked = true;
   }
@@ -65,6 +65,11 @@ class SharedMemoryFileSystem::Mapping : public SharedMemory {
     return {};
   }
 
+  // Suspends, so that writes can take the range meanwhile.
+  Task<> prefault(uint64_t /*offset*/, uint64_t /*size*/) override {
+    co_await process_.sleep_for(200us);
+  }
+
   void deallocate(uint64_t offset, uint64_t size) override {
     if (process_.is_being_killed()) {
       return;
@@ -79,11 +84,11 @@ class SharedMemoryFileSystem::Mapping : public SharedMemory {
   }
 
  private:
-  const Process& process_;
+  Process& process_;
   std::shared_ptr<File> file_;
 };
 
-Result<std::unique_ptr<SharedMemory>> SharedMemoryFileSystem::open_file(const Process& process,
+Result<std::unique_ptr<SharedMemory>> SharedMemoryFileSystem::open_file(Process& process,
                                                                         const std::string& path,
                                                                         uint64_t create_size) {
   const auto existing = files_.find(path);

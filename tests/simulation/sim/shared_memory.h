@@ -16,7 +16,7 @@ class Process;
 class SharedMemoryFileSystem {
  public:
   // The contract of Runtime::open_shared_memory. Creating replaces an unlocked file.
-  Result<std::unique_ptr<SharedMemory>> open_file(const Process& process, const std::string& path,
+  Result<std::unique_ptr<SharedMemory>> open_file(Process& process, const std::string& path,
                                                   uint64_t create_size);
   void remove_file(const std::string& path) { files_.erase(path); }
   void remove_all_files() { files_.clear(); }

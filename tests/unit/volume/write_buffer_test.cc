@@ -25,6 +25,11 @@ class WriteBufferTest : public testing::Test {
     buffer_ = WriteBuffer::create(process_, kPath, kVolumeId, kAttachmentId, options).value();
   }
 
+  void release_free_segments() {
+    while (buffer_->release_slice()) {
+    }
+  }
+
   // Returns no pieces if the buffer is full.
   BufferedPieces append_write(uint32_t sector_count) {
     std::vector<uint8_t> payload(sector_count * kSectorBytes);
@@ -69,7 +74,7 @@ TEST_F(WriteBufferTest, RecoversExactlyTheUndurableOperations) {
         return buffered.piece.sequence <= buffer_->get_durable_sequence();
       });
     }
-    buffer_->release_free_segments();
+    release_free_segments();
     pending.clear();
     ASSERT_TRUE(reopen());
     std::vector<std::vector<uint8_t>> actual(payloads_.size());
@@ -102,15 +107,35 @@ TEST_F(WriteBufferTest, MemoryAllocatedAheadServesWritesAndIsReleased) {
   const uint64_t initial_bytes = file_system.get_allocated_bytes();
   // Ends inside the fourth segment.
   file_system.set_capacity(initial_bytes + (640 * kKiB));
-  while (buffer_->allocate_ahead(kGiB)) {
-  }
-  EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes + (640 * kKiB));
-  EXPECT_FALSE(buffer_->allocate_ahead(768 * kKiB));
+  world_.run(buffer_->allocate_ahead(700 * kKiB));
+  EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes + (256 * kKiB));
+  world_.run(buffer_->allocate_ahead(kGiB));
+  EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes + (512 * kKiB));
   EXPECT_TRUE(append_write(1600).empty());
   EXPECT_FALSE(append_write(1400).empty());
   buffer_->set_durable_sequence(1);
-  buffer_->release_free_segments();
+  release_free_segments();
   EXPECT_EQ(file_system.get_allocated_bytes(), initial_bytes);
+}
+
+TEST_F(WriteBufferTest, WriteTakesSegmentsDuringTheirPrefault) {
+  const uint64_t target_bytes = buffer_->get_allocated_bytes() + (64 * kKiB);
+  BufferedPieces pieces;
+  const auto write_during_prefault = [&]() -> Task<> {
+    TaskScope allocation;
+    allocation.spawn(buffer_->allocate_ahead(target_bytes));
+    pieces = append_write(40);
+    co_await allocation.join();
+  };
+  world_.run(write_during_prefault());
+  EXPECT_EQ(buffer_->get_allocated_bytes(), target_bytes);
+  pieces.clear();
+  ASSERT_TRUE(reopen());
+  std::vector<uint8_t> actual;
+  for (const BufferedPiece& buffered : buffer_->take_recovered_pieces()) {
+    std::ranges::copy(buffered.payload.get_span(), std::back_inserter(actual));
+  }
+  EXPECT_EQ(actual, payloads_.at(0));
 }
 
 TEST_F(WriteBufferTest, PartlyReleasedSegmentIsReusedAndRecovered) {
