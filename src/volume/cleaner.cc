@@ -8,6 +8,7 @@ namespace firn {
 namespace {
 
 constexpr size_t kVictimsInFlightMax = 32;
+constexpr size_t kUrgentVictimsInFlightMax = 128;
 // An open extent is half empty on average, so each kind of them wastes at most 1/16 of the volume.
 constexpr uint64_t kLiveExtentsPerOpenExtentMin = 8;
 // The cleaner is urgent when it lags by this fraction of the volume's space.
@@ -32,13 +33,15 @@ int64_t Cleaner::get_lag_bytes() const {
   return static_cast<int64_t>(log_.get_appended_position().byte_count) - scheduled_log_bytes_;
 }
 
+bool Cleaner::is_lagging() const {
+  return std::cmp_greater(get_lag_bytes(), store_.extents.get_occupied_bytes() / kUrgentLagDivisor);
+}
+
 WorkPace Cleaner::get_pace() const {
   if (!log_.is_busy()) {
     return WorkPace::Unpaced;
   }
-  const uint64_t lag_bytes_max = store_.extents.get_occupied_bytes() / kUrgentLagDivisor;
-  return !yields_to_writes_ && std::cmp_greater(get_lag_bytes(), lag_bytes_max) ? WorkPace::Urgent
-                                                                                : WorkPace::Paced;
+  return cause_ != CleaningCause::Idleness && is_lagging() ? WorkPace::Urgent : WorkPace::Paced;
 }
 
 bool Cleaner::can_keep_open_extents(uint32_t count) const {
@@ -55,12 +58,14 @@ Task<> Cleaner::wait_for_demand() {
 }
 
 Task<Result<bool>> Cleaner::run_pass(uint64_t excess_bytes, CleaningPolicy policy,
-                                     bool yields_to_writes) {
-  yields_to_writes_ = yields_to_writes;
+                                     CleaningCause cause) {
+  cause_ = cause;
   scheduled_log_bytes_ = static_cast<int64_t>(log_.get_appended_position().byte_count) -
                          static_cast<int64_t>(excess_bytes);
+  const bool is_behind_writes = cause == CleaningCause::Writes && is_lagging();
   const bool was_full = store_.columns.is_full();
-  std::vector<SourceExtent> victims = co_await select_victims(store_, policy, pacer_);
+  std::vector<SourceExtent> victims =
+      co_await select_victims(store_, policy, is_behind_writes ? excess_bytes : 0, pacer_);
   if (victims.empty()) {
     co_return false;
   }
@@ -81,12 +86,12 @@ Task<Result<bool>> Cleaner::run_pass(uint64_t excess_bytes, CleaningPolicy polic
     // A pass that was sized for free disks would exhaust the reserve.
     relocator.stop_when_full();
   }
-  Semaphore permits(kVictimsInFlightMax);
+  Semaphore permits(is_behind_writes ? kUrgentVictimsInFlightMax : kVictimsInFlightMax);
   TaskScope copies;
   for (SourceExtent& victim : victims) {
     co_await wait_for_demand();
     Semaphore::Permit permit = co_await permits.acquire();
-    if (yields_to_writes && log_.is_busy()) {
+    if (cause == CleaningCause::Idleness && log_.is_busy()) {
       break;
     }
     const Extent& extent = store_.extents.get(victim.index);

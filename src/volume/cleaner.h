@@ -7,15 +7,19 @@
 
 namespace firn {
 
+enum class CleaningCause : uint8_t {
+  Writes,    // A pass that lags behind them grows.
+  Idleness,  // A pass ends when writes resume, because they raise the space target.
+  LowSpace,
+};
+
 class Cleaner {
  public:
   Cleaner(VolumeStore& store, LogView log);
 
   // Selects victims and copies their live data. `excess_bytes` is by how much the volume exceeds
   // its space target. Returns whether it found a victim, or the first read error.
-  // With `yields_to_writes`, it skips its remaining victims when writes arrive.
-  Task<Result<bool>> run_pass(uint64_t excess_bytes, CleaningPolicy policy,
-                              bool yields_to_writes = false);
+  Task<Result<bool>> run_pass(uint64_t excess_bytes, CleaningPolicy policy, CleaningCause cause);
 
   // Whether a pass has victims.
   bool is_running() const { return running_; }
@@ -26,6 +30,7 @@ class Cleaner {
  private:
   // The bytes that the pass should have freed by now, less those that it has begun to free.
   int64_t get_lag_bytes() const;
+  bool is_lagging() const;
   WorkPace get_pace() const;
   // Whether the volume is large enough for `count` partly filled extents in every column.
   bool can_keep_open_extents(uint32_t count) const;
@@ -38,7 +43,7 @@ class Cleaner {
   Compactor compactor_;
   int64_t scheduled_log_bytes_ = 0;  // The log position up to which the pass has freed space.
   uint64_t relocated_bytes_ = 0;
-  bool yields_to_writes_ = false;
+  CleaningCause cause_ = CleaningCause::Writes;
   bool running_ = false;
 };
 

@@ -104,7 +104,8 @@ Task<> DetachedVolume::free_space() {
     if (used_bytes <= target_bytes || used_bytes >= std::exchange(previous_bytes, used_bytes)) {
       break;
     }
-    co_await cleaner.run_pass(used_bytes - target_bytes, CleaningPolicy::Greedy);
+    co_await cleaner.run_pass(used_bytes - target_bytes, CleaningPolicy::Greedy,
+                              CleaningCause::Idleness);
   }
   co_await checkpointer_->wait_for_manifests();
   is_space_freed_ = true;

@@ -142,10 +142,11 @@ Task<> Maintenance::run_cleaner() {
     // Age predicts future writes. Without them, the emptiest extents are the cheapest.
     const CleaningPolicy policy =
         is_idle() || store_.columns.is_full() ? CleaningPolicy::Greedy : options_.cleaning_policy;
-    // The excess over the idle target is no backlog once writes resume.
-    const bool yields_to_writes = is_idle() && !monitor_.is_low_on_space();
+    const CleaningCause cause = monitor_.is_low_on_space() ? CleaningCause::LowSpace
+                                : is_idle()                ? CleaningCause::Idleness
+                                                           : CleaningCause::Writes;
     const Result<bool> result =
-        co_await cleaner_.run_pass(used_bytes - target_bytes, policy, yields_to_writes);
+        co_await cleaner_.run_pass(used_bytes - target_bytes, policy, cause);
     if (result && !*result) {
       co_await runtime.sleep_for(kBusyPollInterval * 4);
       co_await wait_for_work();

@@ -7,6 +7,8 @@ namespace {
 
 // One pass frees about this fraction of the volume's space, so that the map scan is amortized.
 constexpr uint64_t kPassSizeDivisor = 64;
+// A pass takes several round trips, so only larger ones catch up on a network with high latency.
+constexpr uint64_t kBacklogPassSizeDivisor = 8;
 // Copying a fuller extent would free too little.
 constexpr double kVictimUtilizationMax = 0.9;
 constexpr Duration kCandidateCost = 40ns;
@@ -40,17 +42,19 @@ float compute_cost(const VolumeStore& store, CleaningPolicy policy, const Extent
 }
 
 // Space is freed only by a checkpoint, so a pass on nearly full disks copies little.
-uint64_t get_pass_bytes(const VolumeStore& store) {
+uint64_t get_pass_bytes(const VolumeStore& store, uint64_t backlog_bytes) {
   const uint64_t slot_bytes = uint64_t{store.extents.get_extent_blocks()} * kBlockBytes;
+  const uint64_t space_bytes = store.extents.get_cleanable_bytes();
   return store.columns.is_full()
              ? slot_bytes
-             : std::max(4 * slot_bytes, store.extents.get_cleanable_bytes() / kPassSizeDivisor);
+             : std::max({4 * slot_bytes, space_bytes / kPassSizeDivisor,
+                         std::min(backlog_bytes, space_bytes / kBacklogPassSizeDivisor)});
 }
 
 }  // namespace
 
 Task<std::vector<SourceExtent>> select_victims(VolumeStore& store, CleaningPolicy policy,
-                                               WorkPacer& pacer) {
+                                               uint64_t backlog_bytes, WorkPacer& pacer) {
   ExtentTable& extents = store.extents;
   std::vector<std::pair<float, uint32_t>> candidates;  // A heap, by cost.
   candidates.reserve(extents.get_extents().size());
@@ -64,7 +68,7 @@ Task<std::vector<SourceExtent>> select_victims(VolumeStore& store, CleaningPolic
     }
   }
 
-  const uint64_t pass_bytes = get_pass_bytes(store);
+  const uint64_t pass_bytes = get_pass_bytes(store, backlog_bytes);
   std::vector<SourceExtent> victims;
   for (uint64_t freed_bytes = 0, copied_bytes = 0;
        freed_bytes < pass_bytes && copied_bytes < 2 * pass_bytes && !candidates.empty();

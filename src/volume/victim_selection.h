@@ -6,8 +6,8 @@
 namespace firn {
 
 // Returns the victims, best first, closed and pinned. The result is empty if nothing is worth
-// cleaning.
+// cleaning. The pass grows with `backlog_bytes`, by which the cleaner lags behind writes.
 Task<std::vector<SourceExtent>> select_victims(VolumeStore& store, CleaningPolicy policy,
-                                               WorkPacer& pacer);
+                                               uint64_t backlog_bytes, WorkPacer& pacer);
 
 }  // namespace firn
