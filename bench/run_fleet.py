@@ -74,13 +74,15 @@ def parse_arguments() -> Namespace:
     step.add_argument("--part-index", type=int, default=0)
     step.add_argument("--part-count", type=int, default=1)
 
-    step = add_step("link-receive", lambda _, arguments: link.discard_streams(arguments),
-                    "accept TCP connections and discard their bytes")
+    step = add_step("link-receive", lambda _, arguments: link.relay_messages(arguments),
+                    "forward the messages of `link-send` to their followers")
     step.add_argument("address", help="HOST:PORT")
-    step = add_step("link-send", lambda _, arguments: link.send_streams(arguments),
-                    "measure the TCP throughput to hosts that run `link-receive`")
+    step = add_step("link-send", lambda _, arguments: link.send_messages(arguments),
+                    "measure three-way replication over plain TCP to hosts that run `link-receive`")
     step.add_argument("addresses", nargs="+", help="HOST:PORT")
     step.add_argument("--duration", type=float, default=10, help="seconds")
+    step.add_argument("--start-time", type=float, default=0, help="Unix time")
+    step.add_argument("--depth", type=int, default=96, help="messages of 512 KiB in flight")
 
     step = add_step("monitor", lambda _, arguments: monitor.monitor_daemons(arguments),
                     "sample the daemons named by the files ROLE.pid in a directory")

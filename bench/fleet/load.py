@@ -11,6 +11,7 @@ from targets.processes import BenchmarkError, Json, format_command
 WINDOW_SECONDS = 5
 # The durability lag is read from every bursting volume and from this many others.
 _LAG_SAMPLE_COUNT = 8
+_BURST_COUNTERS = ("written_bytes", "appended_bytes", "relayed_bytes", "redirect_count")
 
 
 def round_latency_up(latency_us: float) -> int:
@@ -47,9 +48,11 @@ def run_load(client: Client, arguments: Namespace) -> Json:
     uris = map_in_parallel(client.attach_volume, names, 4)
     sampled_names = names[:arguments.burst_count + _LAG_SAMPLE_COUNT]
 
-    def read_lag_counts() -> list[Counter[int]]:
-        return [Counter(dict(client.get_status(name)["durability_lag_buckets"] or []))
-                for name in sampled_names]
+    def read_counts() -> tuple[list[Counter[int]], Counter[str]]:
+        statuses = [client.get_status(name) for name in sampled_names]
+        return ([Counter(dict(status["durability_lag_buckets"] or [])) for status in statuses],
+                Counter({key: sum(status[key] or 0 for status in statuses[:arguments.burst_count])
+                         for key in _BURST_COUNTERS}))
 
     def run_bench(index: int) -> Json:
         if index < arguments.burst_count:
@@ -67,11 +70,12 @@ def run_load(client: Client, arguments: Namespace) -> Json:
         except BenchmarkError as error:
             return {"error": str(error)[-300:]}
 
-    first_lag_counts = read_lag_counts()
+    first_lag_counts, first_counters = read_counts()
     time.sleep(max(0, arguments.start_time - time.time()))
     start_time = time.time()
     reports = map_in_parallel(run_bench, range(len(names)), len(names))
-    lag_counts = [last - first for first, last in zip(first_lag_counts, read_lag_counts())]
+    last_lag_counts, last_counters = read_counts()
+    lag_counts = [last - first for first, last in zip(first_lag_counts, last_lag_counts)]
     bursts, trickles = ([report for report in part if "error" not in report] for part in
                         (reports[:arguments.burst_count], reports[arguments.burst_count:]))
     return {
@@ -80,6 +84,7 @@ def run_load(client: Client, arguments: Namespace) -> Json:
         "verified_bytes": sum(report["verification"]["checked_bytes"]
                               for report in bursts + trickles),
         "bursts": [_summarize_burst(report) for report in bursts],
+        "burst_counters": last_counters - first_counters,
         "trickle_windows": _count_trickle_latencies(trickles),
         "burst_lag": sorted(sum(lag_counts[:arguments.burst_count], Counter()).items()),
         "trickle_lag": sorted(sum(lag_counts[arguments.burst_count:], Counter()).items()),

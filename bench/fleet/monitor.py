@@ -28,12 +28,17 @@ def _count_sockets(pid: int) -> int:
     return socket_count
 
 
-def _count_opened_connections() -> int:
-    """Of the whole host, in both directions."""
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines()
-                     if line.startswith("Tcp:"))
-    counters = dict(zip(names, values))
-    return int(counters["ActiveOpens"]) + int(counters["PassiveOpens"])
+def _read_tcp_counters() -> dict[str, int]:
+    """Of the whole host."""
+    counters: dict[str, str] = {}
+    for path in (Path("/proc/net/snmp"), Path("/proc/net/netstat")):
+        names, values = (line.split() for line in path.read_text().splitlines()
+                         if line.startswith(("Tcp:", "IpExt:")))
+        counters.update(zip(names, values))
+    return {"opened_connection_count": int(counters["ActiveOpens"]) + int(counters["PassiveOpens"]),
+            "received_segment_count": int(counters["InSegs"]),
+            "retransmitted_segment_count": int(counters["RetransSegs"]),
+            "received_bytes": int(counters["InOctets"])}
 
 
 def _read_host_cpu_seconds() -> float:
@@ -54,8 +59,7 @@ def _sample_daemon(role: str, pid: int, etcd_url: str | None) -> Json | None:
     if not fields or fields[0] == "Z":
         return None
     counters = {"cpu_seconds": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
-                "host_cpu_seconds": _read_host_cpu_seconds(),
-                "opened_connection_count": _count_opened_connections()}
+                "host_cpu_seconds": _read_host_cpu_seconds()} | _read_tcp_counters()
     gauges: Json = {"resident_bytes": int(fields[21]) * os.sysconf("SC_PAGE_SIZE"),
                     "socket_count": _count_sockets(pid)}
     if role == "etcd" and etcd_url:

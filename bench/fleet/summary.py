@@ -25,7 +25,7 @@ def summarize_histograms(histograms: Iterable[list[list[int]]]) -> Json:
 
 
 def summarize_loads(arguments: Namespace) -> Json:
-    """The durability lag always covers the whole run."""
+    """The durability lag and the counters always cover the whole run."""
     loads = [json.loads(path.read_text()) for path in arguments.files]
     bursts = [burst for load in loads for burst in load["bursts"]]
     if arguments.start_time > 0:
@@ -44,6 +44,7 @@ def summarize_loads(arguments: Namespace) -> Json:
             for selection in selections if selection) / 1e6),
         "burst_worst_p99.9_ms": max((part["p99.9_us"] / 1000 for part in parts), default=None),
         "burst_max_ms": max((part["max_us"] / 1000 for part in parts), default=None),
+        "burst_counters": sum((Counter(load["burst_counters"]) for load in loads), Counter()),
         "trickle_write_flush": summarize_histograms(
             rows for load in loads for start_time, rows in load["trickle_windows"].items()
             if arguments.start_time <= int(start_time) < arguments.end_time),
