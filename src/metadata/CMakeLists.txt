@@ -1,3 +1,5 @@
 find_package(nlohmann_json REQUIRED GLOBAL)
 find_package(CURL REQUIRED GLOBAL)
+find_path(PROTOZERO_INCLUDE_DIRECTORY protozero/pbf_reader.hpp REQUIRED)
 firn_add_library(metadata firn_runtime nlohmann_json::nlohmann_json CURL::libcurl)
+target_include_directories(firn_metadata SYSTEM PRIVATE ${PROTOZERO_INCLUDE_DIRECTORY})

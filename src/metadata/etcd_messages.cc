@@ -4,7 +4,10 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <boost/endian/conversion.hpp>
 #include <nlohmann/json.hpp>
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
 
 #include "base/text.h"
 
@@ -20,6 +23,29 @@ constexpr int kInvalidArgumentStatus = 3;
 constexpr int kPermissionDeniedStatus = 7;
 constexpr int kOutOfRangeStatus = 11;
 constexpr int kUnauthenticatedStatus = 16;
+
+// A gRPC message follows a compression flag and its big-endian size.
+constexpr size_t kGrpcHeaderBytes = 5;
+
+// Field numbers of the messages in etcd's rpc.proto and kv.proto.
+enum RangeRequestField : uint8_t {
+  kFirstKey = 1,
+  kRangeEnd = 2,
+  kLimit = 3,
+  kRevision = 4,
+  kKeysOnly = 8
+};
+enum RangeResponseField : uint8_t { kHeader = 1, kEntry = 2, kMore = 3 };
+enum ResponseHeaderField : uint8_t { kStoreRevision = 3 };
+enum KeyValueField : uint8_t { kKey = 1, kModificationRevision = 3, kValue = 5 };
+constexpr auto kVarint = protozero::pbf_wire_type::varint;
+constexpr auto kBytes = protozero::pbf_wire_type::length_delimited;
+
+std::string encode_grpc_header(size_t message_bytes) {
+  std::string header(kGrpcHeaderBytes, '\0');
+  boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&header[1]), message_bytes);
+  return header;
+}
 
 std::string encode_base64(std::string_view bytes) {
   return absl::Base64Escape({bytes.data(), bytes.size()});
@@ -70,15 +96,76 @@ Error decode_error(const Json& status, const std::string& message) {
   return {code, message};
 }
 
-Result<KeyValue> decode_entry(const Json& json, std::string_view key_prefix) {
-  KeyValue entry{.revision = get_revision(json, "mod_revision")};
-  if (!absl::Base64Unescape(get_string(json, "key"), &entry.key) ||
-      !absl::Base64Unescape(get_string(json, "value"), &entry.value.emplace()) ||
-      !entry.key.starts_with(key_prefix) || entry.revision <= 0) {
-    return make_error(ErrorCode::Unavailable, "etcd response has an invalid key-value entry");
+std::unexpected<Error> make_invalid_entry_error() {
+  return make_error(ErrorCode::Unavailable, "etcd response has an invalid key-value entry");
+}
+
+Result<KeyValue> remove_key_prefix(KeyValue entry, std::string_view key_prefix) {
+  if (!entry.key.starts_with(key_prefix) || entry.revision <= 0) {
+    return make_invalid_entry_error();
   }
   entry.key.erase(0, key_prefix.size());
   return entry;
+}
+
+Result<KeyValue> decode_entry(const Json& json, std::string_view key_prefix) {
+  KeyValue entry{.revision = get_revision(json, "mod_revision")};
+  if (!absl::Base64Unescape(get_string(json, "key"), &entry.key) ||
+      !absl::Base64Unescape(get_string(json, "value"), &entry.value.emplace())) {
+    return make_invalid_entry_error();
+  }
+  return remove_key_prefix(std::move(entry), key_prefix);
+}
+
+// This function and the next throw protozero::exception for a malformed message.
+KeyValue read_entry(protozero::pbf_reader message) {
+  KeyValue entry{.value = ""};
+  while (message.next()) {
+    switch (message.tag_and_type()) {
+      case protozero::tag_and_type(kKey, kBytes):
+        entry.key = message.get_string();
+        break;
+      case protozero::tag_and_type(kModificationRevision, kVarint):
+        entry.revision = message.get_int64();
+        break;
+      case protozero::tag_and_type(kValue, kBytes):
+        entry.value = message.get_string();
+        break;
+      default:
+        message.skip();
+    }
+  }
+  return entry;
+}
+
+Result<EtcdResponse> read_range_response(protozero::pbf_reader message,
+                                         std::string_view key_prefix) {
+  EtcdResponse response;
+  while (message.next()) {
+    switch (message.tag_and_type()) {
+      case protozero::tag_and_type(kHeader, kBytes):
+        if (protozero::pbf_reader header = message.get_message();
+            header.next(kStoreRevision, kVarint)) {
+          response.revision = header.get_int64();
+        }
+        break;
+      case protozero::tag_and_type(kEntry, kBytes): {
+        Result<KeyValue> entry = remove_key_prefix(read_entry(message.get_message()), key_prefix);
+        FIRN_RETURN_IF_ERROR(entry);
+        response.entries.push_back(std::move(*entry));
+        break;
+      }
+      case protozero::tag_and_type(kMore, kVarint):
+        response.more = message.get_uint64() != 0;
+        break;
+      default:
+        message.skip();
+    }
+  }
+  if (response.revision <= 0) {
+    return make_error(ErrorCode::Unavailable, "etcd sent a listing without a revision");
+  }
+  return response;
 }
 
 }  // namespace
@@ -89,12 +176,14 @@ std::string encode_etcd_get(std::string_view key) {
 
 std::string encode_etcd_list(std::string_view prefix, std::string_view first_key,
                              uint32_t key_count_max, Revision revision, bool keys_only) {
-  return Json{{"key", encode_base64(first_key)},
-              {"range_end", encode_base64(get_prefix_end(prefix))},
-              {"limit", key_count_max},
-              {"keys_only", keys_only},
-              {"revision", std::to_string(revision)}}
-      .dump();
+  std::string message;
+  protozero::pbf_writer writer(message);
+  writer.add_bytes(kFirstKey, first_key.data(), first_key.size());
+  writer.add_bytes(kRangeEnd, get_prefix_end(prefix));
+  writer.add_int64(kLimit, key_count_max);
+  writer.add_int64(kRevision, revision);
+  writer.add_bool(kKeysOnly, keys_only);
+  return encode_grpc_header(message.size()) + message;
 }
 
 std::string encode_etcd_compare_and_swap(std::string_view key, Revision expected_revision,
@@ -139,7 +228,6 @@ Result<EtcdResponse> decode_etcd_response(std::string_view body, std::string_vie
                       compacted_revision, get_string(json, "cancel_reason"));
   }
   EtcdResponse response{.revision = get_revision(get_field(json, "header"), "revision"),
-                        .more = get_field(json, "more") == true,
                         .succeeded = get_field(json, "succeeded") == true,
                         .created = get_field(json, "created") == true};
   if (response.revision <= 0) {
@@ -160,6 +248,29 @@ Result<EtcdResponse> decode_etcd_response(std::string_view body, std::string_vie
     response.entries.push_back(std::move(*entry));
   }
   return response;
+}
+
+Result<EtcdResponse> decode_etcd_list(std::string_view body, std::string_view grpc_status,
+                                      const std::string& grpc_message,
+                                      std::string_view key_prefix) {
+  int status = 0;
+  if (!absl::SimpleAtoi({grpc_status.data(), grpc_status.size()}, &status)) {
+    return make_error(ErrorCode::Unavailable, "not a gRPC response: {}",
+                      quote_text(body.substr(0, kQuotedBodyBytesMax)));
+  }
+  if (status != 0) {
+    return std::unexpected(decode_error(status, grpc_message));
+  }
+  const std::string_view message = body.substr(std::min(body.size(), kGrpcHeaderBytes));
+  if (!body.starts_with(encode_grpc_header(message.size()))) {
+    return make_error(ErrorCode::Unavailable, "etcd sent an incomplete listing: size={}",
+                      body.size());
+  }
+  try {
+    return read_range_response({message.data(), message.size()}, key_prefix);
+  } catch (const protozero::exception& error) {
+    return make_error(ErrorCode::Unavailable, "etcd sent a malformed listing: {}", error.what());
+  }
 }
 
 }  // namespace firn

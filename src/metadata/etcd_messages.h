@@ -1,5 +1,6 @@
-// Request and response bodies of etcd's JSON gateway. Keys include the cluster's prefix.
-// Decoders accept arbitrary input.
+// Request and response bodies of etcd. Listings use gRPC, because the JSON gateway, which serves
+// all other requests, encodes them five times slower. Keys include the cluster's prefix. Decoders
+// accept arbitrary input.
 #pragma once
 
 #include <optional>
@@ -11,6 +12,7 @@
 namespace firn {
 
 inline constexpr std::string_view kEtcdRangePath = "/v3/kv/range";
+inline constexpr std::string_view kEtcdListPath = "/etcdserverpb.KV/Range";
 inline constexpr std::string_view kEtcdTransactionPath = "/v3/kv/txn";
 inline constexpr std::string_view kEtcdWatchPath = "/v3/watch";
 
@@ -34,5 +36,8 @@ struct EtcdResponse {
 // response becomes an error: ErrorCode::Busy if the member refused the request before executing it,
 // and ErrorCode::Unavailable if another attempt may succeed.
 Result<EtcdResponse> decode_etcd_response(std::string_view body, std::string_view key_prefix);
+// Likewise for the response to encode_etcd_list(), with its trailers.
+Result<EtcdResponse> decode_etcd_list(std::string_view body, std::string_view grpc_status,
+                                      const std::string& grpc_message, std::string_view key_prefix);
 
 }  // namespace firn

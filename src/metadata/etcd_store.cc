@@ -18,7 +18,7 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 // How soon a silent watch follows other requests to a new endpoint. Causes no request.
 constexpr Duration kWatchWakeInterval = 1s;
-constexpr size_t kConcurrentPageCountMax = 4;
+constexpr size_t kConcurrentPageCountMax = 6;
 constexpr uint32_t kPagesPerKeyListing = 32;
 
 struct Watch {
@@ -69,6 +69,7 @@ struct EtcdStore::State {
         // With "hasleader", a member that has lost its quorum refuses requests and ends watches.
         http(runtime,
              {{"Content-Type: application/json", "Grpc-Metadata-hasleader: true", "Expect:"},
+              {"Content-Type: application/grpc", "TE: trailers", "hasleader: true"},
               options.ca_file,
               options.certificate_file,
               options.key_file}) {}
@@ -83,7 +84,7 @@ struct EtcdStore::State {
 
   HttpRequest make_request(size_t index, std::string_view path, std::string body) const {
     return {options.endpoints[index] + std::string(path), std::move(body),
-            path != kEtcdTransactionPath};
+            path != kEtcdTransactionPath, path == kEtcdListPath};
   }
 
   // Fails with ErrorCode::Busy if the request certainly had no effect.
@@ -103,6 +104,10 @@ struct EtcdStore::State {
     if (!outcome->transport_error.empty()) {
       co_return make_error(outcome->request_sent ? ErrorCode::Unavailable : ErrorCode::Busy, "{}",
                            outcome->transport_error);
+    }
+    if (path == kEtcdListPath) {
+      co_return decode_etcd_list(transfer.get_body(), outcome->grpc_status, outcome->grpc_message,
+                                 options.key_prefix);
     }
     co_return decode_etcd_response(transfer.get_body(), options.key_prefix);
   }
@@ -132,7 +137,7 @@ struct EtcdStore::State {
   Task<Result<EtcdResponse>> list_page(std::string prefix, std::string first_key, Revision revision,
                                        bool keys_only) {
     Result<EtcdResponse> page = co_await call_cluster(
-        kEtcdRangePath,
+        kEtcdListPath,
         encode_etcd_list(options.key_prefix + prefix, options.key_prefix + first_key,
                          options.page_key_count * (keys_only ? kPagesPerKeyListing : 1), revision,
                          keys_only));
@@ -257,8 +262,8 @@ Task<Result<KeyValue>> EtcdStore::get(std::string key) {
   co_return std::move(response->entries.front());
 }
 
-// etcd encodes one response on one core, so the pages after the first are requested concurrently.
-// A listing of the keys alone gives their boundaries.
+// One core and one connection limit a response, so the pages after the first are requested
+// concurrently. A listing of the keys alone gives their boundaries.
 Task<Result<KeyValueList>> EtcdStore::list(std::string prefix) {
   const uint32_t page_key_count = state_->options.page_key_count;
   Result<EtcdResponse> first_page = co_await state_->list_page(prefix, prefix, 0, false);

@@ -1,4 +1,4 @@
-// The production MetadataStore: a client of etcd's JSON gateway.
+// The production MetadataStore: a client of etcd.
 #pragma once
 
 #include <functional>

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <mutex>
@@ -17,6 +18,8 @@ namespace {
 
 constexpr size_t kUnprocessedBodyBytesMax = 256 * kMiB;
 constexpr int kPollTimeoutMilliseconds = 60'000;
+// libcurl 7.88 can read the end of an HTTP/2 stream and then wait for the socket again.
+constexpr int kGrpcPollTimeoutMilliseconds = 1;
 // NOLINTBEGIN(google-runtime-int): libcurl options have the type long.
 constexpr long kConnectTimeoutMilliseconds = 1000;
 constexpr long kKeepaliveSeconds = 10;
@@ -33,6 +36,22 @@ size_t append_bytes(char* bytes, size_t /*element_size*/, size_t size, void* out
   return size;
 }
 
+// Returns the value of a response's header or trailer, or an empty string.
+std::string get_header(CURL* handle, const char* name) {
+  curl_header* header = nullptr;
+  return curl_easy_header(handle, name, 0, CURLH_HEADER | CURLH_TRAILER, -1, &header) == CURLHE_OK
+             ? header->value
+             : "";
+}
+
+curl_slist* make_header_list(const std::vector<std::string>& headers) {
+  curl_slist* list = nullptr;
+  for (const std::string& header : headers) {
+    list = curl_slist_append(list, header.c_str());
+  }
+  return list;
+}
+
 }  // namespace
 
 class HttpClient::Worker {
@@ -44,9 +63,9 @@ class HttpClient::Worker {
     multi_ = curl_multi_init();
     FIRN_CHECK(multi_ != nullptr);
     curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kKeptConnectionCountMax);
-    for (const std::string& header : options_.headers) {
-      headers_ = curl_slist_append(headers_, header.c_str());
-    }
+    curl_multi_setopt(multi_, CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
+    headers_ = make_header_list(options_.headers);
+    grpc_headers_ = make_header_list(options_.grpc_headers);
     // The thread inherits a full signal mask, so that it never receives the process's signals.
     sigset_t all_signals;
     sigset_t previous_signals;
@@ -64,6 +83,7 @@ class HttpClient::Worker {
     thread_.join();
     curl_multi_cleanup(multi_);
     curl_slist_free_all(headers_);
+    curl_slist_free_all(grpc_headers_);
   }
 
   // Starts transfer `id`, or cancels it if `request` is empty.
@@ -92,7 +112,11 @@ class HttpClient::Worker {
       int running_count = 0;
       curl_multi_perform(multi_, &running_count);
       post_events();
-      curl_multi_poll(multi_, nullptr, 0, kPollTimeoutMilliseconds, nullptr);
+      const bool has_grpc_transfer = std::ranges::any_of(
+          active_, [](const auto& entry) { return entry.second.request.is_grpc; });
+      curl_multi_poll(multi_, nullptr, 0,
+                      has_grpc_transfer ? kGrpcPollTimeoutMilliseconds : kPollTimeoutMilliseconds,
+                      nullptr);
     }
     while (!active_.empty()) {
       remove_transfer(active_.begin()->first);
@@ -121,9 +145,14 @@ class HttpClient::Worker {
     curl_easy_setopt(handle, CURLOPT_PRIVATE, &transfer);
     curl_easy_setopt(handle, CURLOPT_URL, transfer.request.url.c_str());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, transfer.request.body.c_str());
-    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers_);
-    // HTTP/2 would put all requests on one connection, and keep it after a timeout.
-    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
+                     static_cast<curl_off_t>(transfer.request.body.size()));
+    const bool is_grpc = transfer.request.is_grpc;
+    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, is_grpc ? grpc_headers_ : headers_);
+    // A shared HTTP/2 connection would carry all requests, and remain in use after a timeout.
+    const bool shares_connection = transfer.request.idempotent && !is_grpc;
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION,
+                     is_grpc ? CURL_HTTP_VERSION_2_PRIOR_KNOWLEDGE : CURL_HTTP_VERSION_1_1);
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);  // Cancellation does not wait for DNS.
@@ -131,8 +160,8 @@ class HttpClient::Worker {
     curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
     curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, kKeepaliveSeconds);
     curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, kKeepaliveSeconds);
-    curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, transfer.request.idempotent ? 0L : 1L);
-    curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, transfer.request.idempotent ? 0L : 1L);
+    curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, shares_connection ? 0L : 1L);
+    curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, shares_connection ? 0L : 1L);
     curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, set_close_on_exec);
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_bytes);
     curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer.received_bytes);
@@ -162,7 +191,9 @@ class HttpClient::Worker {
       curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &transfer);
       long request_bytes = 0;  // NOLINT(google-runtime-int)
       curl_easy_getinfo(message->easy_handle, CURLINFO_REQUEST_SIZE, &request_bytes);
-      HttpOutcome outcome{.request_sent = request_bytes > 0};
+      HttpOutcome outcome{.request_sent = request_bytes > 0,
+                          .grpc_status = get_header(message->easy_handle, "grpc-status"),
+                          .grpc_message = get_header(message->easy_handle, "grpc-message")};
       if (const CURLcode code = message->data.result; code != CURLE_OK) {
         outcome.transport_error = transfer->error_text.front() != '\0' ? transfer->error_text.data()
                                                                        : curl_easy_strerror(code);
@@ -191,6 +222,7 @@ class HttpClient::Worker {
   std::weak_ptr<TransferTable> transfers_;
   CURLM* multi_ = nullptr;
   curl_slist* headers_ = nullptr;
+  curl_slist* grpc_headers_ = nullptr;
   std::map<uint64_t, ActiveTransfer> active_;  // Only the helper thread uses it.
   std::mutex mutex_;
   std::vector<Command> commands_;  // Guarded by mutex_.

@@ -18,6 +18,7 @@ class UringRuntime;
 
 struct HttpOptions {
   std::vector<std::string> headers;
+  std::vector<std::string> grpc_headers;  // Replace `headers` in a gRPC request.
   std::string ca_file;
   std::string certificate_file;
   std::string key_file;
@@ -28,11 +29,16 @@ struct HttpRequest {
   std::string body;
   // libcurl repeats a request whose reused connection closes. Other requests get a new connection.
   bool idempotent = true;
+  // Uses HTTP/2 on a new connection. `body` is a framed message.
+  bool is_grpc = false;
 };
 
 struct HttpOutcome {
   std::string transport_error;  // Empty if the whole response arrived.
   bool request_sent = false;    // If false, the server has not seen the request.
+  // The trailers of a gRPC response.
+  std::string grpc_status;
+  std::string grpc_message;
 };
 
 // Must outlive its transfers. Proxy environment variables are ignored.

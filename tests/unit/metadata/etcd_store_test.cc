@@ -214,6 +214,7 @@ TEST_F(EtcdStoreTest, FailsWithoutAQuorumAndRecovers) {
   const Result<KeyValue> entry = runtime_->run(watcher->get("key"));
   ASSERT_TRUE(has_error_code(entry, ErrorCode::Unavailable));
   EXPECT_THAT(entry.error().message, HasSubstr(options_.endpoints[2]));
+  EXPECT_TRUE(has_error_code(runtime_->run(watcher->list("")), ErrorCode::Unavailable));
   cluster_->start_member(1);
   expect_propagation(cache, "after");
 }
@@ -285,6 +286,26 @@ TEST(EtcdMessagesTest, DecodesErrorsOfBothGatewayVersions) {
         R"({"code":11,"message":"compacted"})", R"({"error":{"code":11,"message":"compacted"}})"}) {
     EXPECT_TRUE(has_error_code(decode_etcd_response(body, "/"), ErrorCode::Compacted)) << body;
   }
+}
+
+TEST(EtcdMessagesTest, DecodesAListingAndRejectsEachTruncation) {
+  // Revision 7, and the key "/k" with revision 5 and the value "v".
+  const std::string message = "\x0a\x02\x18\x07\x12\x09\x0a\x02/k\x18\x05\x2a\x01v";
+  const auto add_header = [](const std::string& bytes) {
+    return std::string(4, '\0') + static_cast<char>(bytes.size()) + bytes;
+  };
+  const std::string body = add_header(message);
+  const EtcdResponse response = decode_etcd_list(body, "0", "", "/").value();
+  EXPECT_EQ(response.revision, 7);
+  const KeyValue& entry = response.entries.at(0);
+  EXPECT_EQ(std::tie(entry.key, entry.value, entry.revision), std::tuple("k", "v", 5));
+  for (size_t size = 0; size < body.size(); ++size) {
+    EXPECT_FALSE(decode_etcd_list(body.substr(0, size), "0", "", "/")) << size;
+  }
+  EXPECT_FALSE(decode_etcd_list(add_header(message.substr(0, message.size() - 1)), "0", "", "/"));
+  EXPECT_FALSE(decode_etcd_list(body, "0", "", "/other"));
+  EXPECT_TRUE(has_error_code(decode_etcd_list(body, "", "", "/"), ErrorCode::Unavailable));
+  EXPECT_TRUE(has_error_code(decode_etcd_list("", "11", "compacted", "/"), ErrorCode::Compacted));
 }
 
 TEST(EtcdMessagesTest, RejectsMalformedResponses) {
