@@ -28,7 +28,7 @@ constexpr size_t kWholeColumnCountMin = 2;
 constexpr Duration kHeartbeatRetryIntervalMin = 50ms;
 constexpr Duration kHeartbeatRetryIntervalMax = 200ms;
 // Leaves time for many heartbeat attempts before the lease expires.
-constexpr Duration kLeaseRemainderMin = kLeaseDuration * 5 / 8;
+constexpr Duration kLeaseRemainderMin = kLeaseDuration / 2;
 
 }  // namespace
 

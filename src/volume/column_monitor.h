@@ -13,7 +13,7 @@ class ColumnMonitor {
  public:
   ColumnMonitor(VolumeEnvironment environment, ColumnSet& columns);
 
-  // As of the latest scan, which is less than a second old.
+  // As of the latest scan, which is at most a second old.
   bool is_low_on_space() const { return low_on_space_; }
 
  private:

@@ -5,7 +5,7 @@
 
 namespace firn {
 
-inline constexpr Duration kIdleTimerPeriod = 250ms;
+inline constexpr Duration kIdleTimerPeriod = 500ms;
 
 // Returns the latest multiple of kIdleTimerPeriod that is not after `time`.
 inline TimePoint align_idle_time(TimePoint time) {
