@@ -41,6 +41,21 @@ Every move lowers the sum of capacity times squared fill, so plans end. Against 
 at 8% and end at 4%, two checks in a row, and a column larger than the band moves only if the gap is three quarters
 of its effect, where half would be a gain. A test lets four large columns fluctuate by 7% and expects no move.
 
+Those margins do not hold for columns of a few extents, whose sizes change severalfold with every checkpoint. The argument
+assumes constant sizes, and a rebalancing ended only with an empty plan. In seed 286 of d96a349, column 6 went from one disk
+of a server to the other and back within 170 ms, and plans followed each other for as long as the guest wrote.
+
+| Option | Verdict |
+|---|---|
+| Require a gain of several extents per move | The noise of a disk grows with its columns, and a busy column swings between 1.2 and 2 times its data. No bound |
+| Freeze the sizes during one rebalancing | Ends that one, but the next starts two intervals later |
+| Plan with each column's highest size so far | Converges, because the sizes are monotone and bounded. But a discard never rebalances, unless the marks expire |
+| Never return a column to a disk that it has left | Bounded only by the number of disks |
+| **Hold a member that rebalancing has added** | Chosen. Three moves per column and day for any sizes, and the old argument for constant ones |
+
+These were compared on paper. Holds are in the leader's memory, and a new disk ends them, so that servers can be added one
+after the other. `MovePlanTest` runs its balance tests with holds, under the same limits.
+
 ## Not measured
 
 Foreground latency during a move. A move uses the copy path and the throttle of a repair, with less concurrency.

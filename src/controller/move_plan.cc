@@ -209,6 +209,7 @@ class MovePlanner {
     for (MovableColumn* column : group) {
       const auto bytes = static_cast<double>(column->used_bytes);
       if (column->is_pinned || !has_room(*column, target) ||
+          input_.held_members.contains({column->id, source.id}) ||
           adds_server_dependency(*column, source, target)) {
         continue;
       }

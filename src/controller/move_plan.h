@@ -20,6 +20,9 @@ inline constexpr double kMeanFillMin = 0.025;
 // No move fills a disk beyond this fraction.
 inline constexpr double kTargetFillMax = 0.9;
 inline constexpr size_t kPlannedMoveCountMax = 8192;
+// A member that rebalancing has added is held for this many rebalancing intervals, or until the
+// cluster gains a disk. A column therefore moves at most three times in that period.
+inline constexpr int kHoldIntervalCount = 24 * 60;
 
 using DiskTriple = std::array<DiskId, kReplicaCount>;
 
@@ -36,6 +39,7 @@ struct MovePlanInput {
   std::set<DiskId> draining_ids;       // A subset of `disks`.
   std::vector<MovableColumn> columns;  // In id order.
   bool rebalances = true;
+  std::set<std::pair<ColumnId, DiskId>> held_members;  // Only a drain moves these.
 };
 
 struct ColumnMove {
@@ -50,7 +54,8 @@ struct MovePlan {
   std::set<DiskId> blocked_disk_ids;  // Draining disks with a column that no disk can take.
 };
 
-// Each rebalancing move lowers the sum of capacity times squared fill, so repeated plans end. It
+// Each rebalancing move lowers the sum of capacity times squared fill, so repeated plans end while
+// the sizes are constant; `held_members` ends them otherwise. It
 // raises the number of distinct disk triples only up to get_copyset_count_max().
 MovePlan plan_moves(const MovePlanInput& input);
 

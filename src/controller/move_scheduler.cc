@@ -73,6 +73,10 @@ void MoveScheduler::observe_disks() {
     }
   }
   if (target_ids != target_ids_ || draining_ids != draining_ids_) {
+    if (!std::ranges::includes(known_disk_ids_, target_ids)) {
+      known_disk_ids_.insert(target_ids.begin(), target_ids.end());
+      hold_end_times_.clear();
+    }
     target_ids_ = std::move(target_ids);
     draining_ids_ = std::move(draining_ids);
     queued_moves_.clear();
@@ -166,6 +170,11 @@ Task<> MoveScheduler::compute_plan() {
 
   MovePlanInput input{.rebalances =
                           is_rebalancing_ && running_moves_.empty() && !has_running_repair()};
+  std::erase_if(hold_end_times_,
+                [this](const auto& entry) { return entry.second <= context_.runtime.get_time(); });
+  for (const auto& [member, end_time] : hold_end_times_) {
+    input.held_members.insert(input.held_members.end(), member);
+  }
   const Topology topology(context_.list_disks());
   for (const DiskId disk_id : disk_ids) {
     const DiskRecord* disk = context_.find_disk(disk_id);
@@ -256,6 +265,10 @@ void MoveScheduler::start_moves() {
     if (may_start) {
       ++source_count;
       ++target_count;
+      if (!draining_ids_.contains(move->source_id)) {
+        hold_end_times_[{move->column_id, move->target_id}] =
+            context_.runtime.get_time() + kHoldIntervalCount * options.rebalance_interval;
+      }
       running_moves_.splice(running_moves_.end(), queued_moves_, move);
       repair_.set_move_source(move->column_id, move->source_id);
       move->start.spawn(start_move(*move));

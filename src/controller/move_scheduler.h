@@ -45,6 +45,8 @@ class MoveScheduler {
   // The healthy disks. The queue is discarded when these two change.
   std::set<DiskId> target_ids_;
   std::set<DiskId> draining_ids_;
+  std::set<DiskId> known_disk_ids_;  // Every disk that has been in `target_ids_`.
+  std::map<std::pair<ColumnId, DiskId>, TimePoint> hold_end_times_;
   bool is_rebalancing_ = false;  // From the start deviation until a plan is empty.
   bool was_imbalanced_ = false;
   TimePoint next_check_time_;

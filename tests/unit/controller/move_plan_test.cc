@@ -18,6 +18,7 @@ class MovePlanTest : public testing::Test {
   // Each server is a failure domain, unless `rack_count` is nonzero.
   void add_servers(size_t count, size_t disks_per_server, uint64_t capacity_bytes,
                    uint32_t rack_count = 0) {
+    input_.held_members.clear();
     for (size_t index = 0; index < count; ++index, ++server_count_) {
       for (size_t disk = 0; disk < disks_per_server; ++disk) {
         input_.disks.push_back({random_.generate(),
@@ -62,6 +63,9 @@ class MovePlanTest : public testing::Test {
         EXPECT_EQ(std::ranges::count(disk_ids, move.source_id), 1);
         std::ranges::replace(disk_ids, move.source_id, move.target_id);
         moved_bytes += move.used_bytes;
+        if (!input_.draining_ids.contains(move.source_id)) {
+          input_.held_members.insert({move.column_id, move.target_id});
+        }
       }
     }
     ADD_FAILURE() << "the plans do not end";
@@ -178,6 +182,7 @@ TEST_F(MovePlanTest, FluctuatingColumnsDoNotMoveBackAndForth) {
   add_volumes(1, 4, 100 * kGiB);
   add_servers(1, 1, kTiB);
   EXPECT_GT(apply_plans(), 0);
+  input_.held_members.clear();
   const uint64_t column_bytes = input_.columns[0].used_bytes;
   for (int round = 0; round < 200; ++round) {
     for (MovableColumn& column : input_.columns) {
@@ -185,6 +190,22 @@ TEST_F(MovePlanTest, FluctuatingColumnsDoNotMoveBackAndForth) {
     }
     ASSERT_EQ(apply_plans(), 0) << round;
   }
+}
+
+TEST_F(MovePlanTest, ArbitrarySizeChangesMoveEachMemberAtMostOnce) {
+  add_servers(4, 2, kTiB);
+  add_volumes(1, 8, 100 * kGiB);
+  std::map<ColumnId, size_t> move_counts;
+  for (int round = 0; round < 200; ++round) {
+    for (MovableColumn& column : input_.columns) {
+      column.used_bytes = (1 + random_.generate_below(100)) * kGiB;
+    }
+    for (const ColumnMove& move : plan_moves(input_).moves) {
+      ASSERT_LE(++move_counts[move.column_id], kReplicaCount) << round;
+    }
+    apply_plans();
+  }
+  EXPECT_FALSE(move_counts.empty());
 }
 
 TEST_F(MovePlanTest, DrainOntoANewDiskAddsNoCopyset) {
