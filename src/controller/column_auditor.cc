@@ -1,6 +1,11 @@
 #include "controller/column_auditor.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+
+#include "controller/placeholder_disk.h"
+#include "controller/tombstone_archive.h"
 
 namespace firn {
 namespace {
@@ -14,6 +19,70 @@ ColumnAuditor::ColumnAuditor(ClusterContext& context, const DiskMonitor& monitor
                              RepairScheduler& repair)
     : context_(context), monitor_(monitor), repair_(repair) {
   tasks_.spawn(run_audits());
+  tasks_.spawn(run_member_checks());
+}
+
+std::vector<VolumeId> ColumnAuditor::list_unrecorded_volumes() const {
+  std::set<VolumeId> volume_ids;
+  for (const auto& [disk_id, disk] : disks_) {
+    if (!disk.unrecorded_ids.empty() && monitor_.find_status(disk_id) != nullptr) {
+      volume_ids.insert(disk.unrecorded_ids.begin(), disk.unrecorded_ids.end());
+    }
+  }
+  for (const auto& [name, volume] : context_.volumes.get_records()) {
+    volume_ids.erase(volume.id);
+  }
+  return {volume_ids.begin(), volume_ids.end()};
+}
+
+// A controller that runs through a loss of the store can add a member from its outdated cache.
+Task<> ColumnAuditor::run_member_checks() {
+  std::pair<Revision, Revision> checked_revisions;
+  while (true) {
+    co_await context_.runtime.sleep_for(context_.options.retry_delay_max);
+    const std::pair revisions(context_.volumes.get_revision(), context_.disks.get_revision());
+    if (std::exchange(checked_revisions, revisions) == revisions) {
+      continue;
+    }
+    absl::flat_hash_set<DiskId> disk_ids;  // Never iterated.
+    for (const auto& [key, disk] : context_.disks.get_records()) {
+      disk_ids.insert(disk.id);
+    }
+    const auto has_unknown_member = [&](const ColumnMembership& column) {
+      return std::ranges::any_of(column.members, [&](const ColumnMember& member) {
+        return !disk_ids.contains(member.disk_id);
+      });
+    };
+    std::vector<std::string> volume_names;
+    for (const auto& [name, volume] : context_.volumes.get_records()) {
+      if (volume.lifecycle == VolumeLifecycle::Ready &&
+          std::ranges::any_of(volume.columns, has_unknown_member)) {
+        volume_names.push_back(name);
+        checked_revisions = {};
+      }
+    }
+    for (const std::string& name : volume_names) {
+      const Result<void> registered = co_await register_unknown_members(name);
+      if (!registered) {
+        break;
+      }
+    }
+  }
+}
+
+Task<Result<void>> ColumnAuditor::register_unknown_members(std::string volume_name) {
+  const Result<VolumeRecord> volume = co_await get_volume(context_.metadata, volume_name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  for (const ColumnMembership& column : volume->columns) {
+    for (const ColumnMember& member : column.members) {
+      if (context_.find_disk(member.disk_id) == nullptr) {
+        const Result<void> registered =
+            co_await register_placeholder_disk(context_.metadata, member.disk_id);
+        FIRN_CO_RETURN_IF_ERROR(registered);
+      }
+    }
+  }
+  co_return {};
 }
 
 Task<> ColumnAuditor::run_audits() {
@@ -61,7 +130,8 @@ std::vector<ColumnAuditor::Listing> ColumnAuditor::select_due_disks() {
       disk.due_time = {};
     } else if ((disk.due_time <= now || disk.incarnation != status->incarnation) &&
                listings.size() < kBatchDiskCountMax) {
-      disk = {status->incarnation, now + context_.options.audit_interval};
+      disk.incarnation = status->incarnation;
+      disk.due_time = now + context_.options.audit_interval;
       listings.push_back({record.id});
     }
   }
@@ -106,10 +176,10 @@ void ColumnAuditor::remove_member_columns(std::vector<Listing>& listings) {
   }
 }
 
-Task<Result<void>> ColumnAuditor::drop_orphan_columns(const Listing& listing) {
+Task<Result<void>> ColumnAuditor::drop_orphan_columns(Listing& listing) {
   Result<void> last_failure;
   for (const auto& [column_id, state] : listing.columns) {
-    const Result<void> result = co_await drop_orphan_column(listing.disk_id, column_id);
+    const Result<void> result = co_await drop_orphan_column(listing, column_id);
     if (!result) {
       last_failure = result;
     }
@@ -118,7 +188,25 @@ Task<Result<void>> ColumnAuditor::drop_orphan_columns(const Listing& listing) {
       break;
     }
   }
+  if (last_failure) {
+    record_unrecorded_volumes(listing);
+  }
   co_return last_failure;
+}
+
+void ColumnAuditor::record_unrecorded_volumes(Listing& listing) {
+  AuditedDisk& disk = disks_[listing.disk_id];
+  for (const VolumeId volume_id : listing.unrecorded_ids) {
+    if (!disk.unrecorded_ids.contains(volume_id)) {
+      spdlog::warn("disk {} keeps volume {}, which has no record and is not known to be deleted",
+                   context_.describe_disk(listing.disk_id), format_id(volume_id));
+    }
+  }
+  disk.unrecorded_ids = std::move(listing.unrecorded_ids);
+  if (!disk.unrecorded_ids.empty()) {  // The operator may discard them.
+    disk.due_time =
+        std::min(disk.due_time, context_.runtime.get_time() + context_.options.retry_delay_max);
+  }
 }
 
 // Otherwise a rebuild of the metadata could find only a version in which the dropped copy is
@@ -143,7 +231,11 @@ Task<Result<void>> ColumnAuditor::install_membership(VolumeRecord volume, uint32
 
 // Decides from linearizable reads that follow the listing. If the disk joins the column after the
 // read, it has a newer state and rejects the request, or has not yet received any data.
-Task<Result<void>> ColumnAuditor::drop_orphan_column(DiskId disk_id, ColumnId column_id) {
+Task<Result<void>> ColumnAuditor::drop_orphan_column(Listing& listing, ColumnId column_id) {
+  if (listing.unrecorded_ids.contains(column_id.volume_id)) {
+    co_return {};
+  }
+  const DiskId disk_id = listing.disk_id;
   DropColumnRequest request{make_deletion_target(column_id, disk_id)};
   const Result<KeyValue> tombstone =
       co_await context_.metadata.get(get_tombstone_key(column_id.volume_id));
@@ -153,9 +245,13 @@ Task<Result<void>> ColumnAuditor::drop_orphan_column(DiskId disk_id, ColumnId co
     const auto cached = std::ranges::find(records, column_id.volume_id,
                                           [](const auto& entry) { return entry.second.id; });
     if (cached == records.end()) {
-      spdlog::warn("disk {} keeps column {} of volume {}, which has no record and was not deleted",
-                   context_.describe_disk(disk_id), column_id.index,
-                   format_id(column_id.volume_id));
+      const Result<bool> is_archived =
+          co_await is_volume_archived(context_.metadata, column_id.volume_id);
+      FIRN_CO_RETURN_IF_ERROR(is_archived);
+      if (*is_archived) {
+        co_return co_await context_.call_replica(request, context_.options.request_timeout);
+      }
+      listing.unrecorded_ids.insert(column_id.volume_id);
       co_return {};
     }
     const Result<VolumeRecord> volume = co_await get_volume(context_.metadata, cached->first);

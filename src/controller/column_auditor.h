@@ -1,8 +1,10 @@
 // Compares the columns that each disk has with the volume records. Drops the columns of deleted
-// volumes and of replaced members, and reports members whose column is missing or out of date.
+// volumes and of replaced members, and reports members whose column is missing or out of date, and
+// volumes without a record. Gives unregistered members a placeholder record.
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "controller/cluster_context.h"
@@ -17,24 +19,31 @@ class ColumnAuditor {
 
   // Audits the disk as soon as it is healthy.
   void request_audit(DiskId disk_id) { disks_[disk_id].due_time = {}; }
+  // The volumes on the disks that have no record and are not known to be deleted.
+  std::vector<VolumeId> list_unrecorded_volumes() const;
 
  private:
   struct AuditedDisk {
     uint64_t incarnation = 0;
     TimePoint due_time;
+    std::set<VolumeId> unrecorded_ids;
   };
   struct Listing {
     DiskId disk_id = 0;
     std::map<ColumnId, ColumnState> columns;
+    std::set<VolumeId> unrecorded_ids;
   };
 
   Task<> run_audits();
   std::vector<Listing> select_due_disks();
   Task<Result<void>> list_columns(Listing& listing);
   void remove_member_columns(std::vector<Listing>& listings);
-  Task<Result<void>> drop_orphan_columns(const Listing& listing);
+  Task<Result<void>> drop_orphan_columns(Listing& listing);
   Task<Result<void>> install_membership(VolumeRecord volume, uint32_t column_index);
-  Task<Result<void>> drop_orphan_column(DiskId disk_id, ColumnId column_id);
+  Task<Result<void>> drop_orphan_column(Listing& listing, ColumnId column_id);
+  void record_unrecorded_volumes(Listing& listing);
+  Task<> run_member_checks();
+  Task<Result<void>> register_unknown_members(std::string volume_name);
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;

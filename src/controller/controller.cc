@@ -112,6 +112,7 @@ struct Controller::State {
     }
     ControllerProgress progress = leader->moves.get_progress();
     progress.outdated_label_count = leader->labels.count_outdated_labels();
+    progress.unrecorded_volume_ids = leader->auditor.list_unrecorded_volumes();
     co_return progress;
   }
 

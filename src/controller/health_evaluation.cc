@@ -75,6 +75,10 @@ constexpr ProblemType kMetadataIncomplete{
     Health::Error, "metadata_incomplete",
     "the disks hold volumes that have no record; repeat `firn metadata restore` or `rebuild`, "
     "which names them"};
+constexpr ProblemType kVolumeUnrecorded{
+    Health::Degraded, "volume_unrecorded",
+    "disks hold volumes that etcd knows neither as existing nor as deleted; run `firn metadata "
+    "rebuild`, which restores them or says how to discard them"};
 
 // Only such disks are reported with the names of their volumes.
 bool may_have_problem(const DiskReport& disk) {
@@ -108,6 +112,12 @@ class HealthEvaluator {
     }
     if (cluster_.is_rebuild_incomplete) {
       add_problem(kMetadataIncomplete, {}, {});
+    } else {
+      for (const VolumeId volume_id : cluster_.progress.unrecorded_volume_ids) {
+        if (!volume_names_.contains(volume_id)) {
+          add_problem(kVolumeUnrecorded, {}, {format_id(volume_id)});
+        }
+      }
     }
     if (!cluster_.progress.blocked_disk_ids.empty()) {
       add_problem(kDrainBlocked, cluster_.progress.blocked_disk_ids, {});

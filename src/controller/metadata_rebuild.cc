@@ -4,6 +4,8 @@
 #include <map>
 
 #include "controller/label_publisher.h"
+#include "controller/placeholder_disk.h"
+#include "controller/tombstone_archive.h"
 #include "controller/unrecorded_clones.h"
 #include "controller/volume_evidence.h"
 #include "metadata/rebuild_state.h"
@@ -97,8 +99,11 @@ class MetadataRebuilder {
     if (report_.deferred_volumes.empty()) {
       FIRN_CO_RETURN_IF_ERROR(co_await defer_unrecorded_clones());
     }
-    if (report_.deferred_volumes.empty()) {
-      FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, false));
+    const Result<bool> awaits_disks = co_await require_silent_disks();
+    FIRN_CO_RETURN_IF_ERROR(awaits_disks);
+    report_.is_complete = report_.deferred_volumes.empty() && !*awaits_disks;
+    if (report_.is_complete || *awaits_disks) {
+      FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, !report_.is_complete));
     }
     co_return std::move(report_);
   }
@@ -164,6 +169,13 @@ class MetadataRebuilder {
     }
     const Step survey = [&](size_t index) { return survey_disk((*records)[index]); };
     co_await run_in_parallel(records->size(), kDiskConcurrency, survey);
+    for (const DiskRecord& record : *records) {
+      if (availability_.responding_ids.contains(record.id)) {
+        report_.responding_server_names.insert(record.server_name);
+      } else if (record.state != DiskState::Lost) {
+        report_.silent_disk_ids.insert(record.id);
+      }
+    }
     if (availability_.responding_ids.empty()) {
       co_return make_error(ErrorCode::Conflict,
                            "no disk is registered and responds; restart the storage servers with "
@@ -249,8 +261,10 @@ class MetadataRebuilder {
       FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, key, "discarded"));
       keys.insert(key);
     }
-    std::erase_if(volumes_,
-                  [&](const auto& entry) { return keys.contains(get_tombstone_key(entry.first)); });
+    const std::set<VolumeId> archived_ids = decode_archived_ids(content->entries);
+    std::erase_if(volumes_, [&](const auto& entry) {
+      return keys.contains(get_tombstone_key(entry.first)) || archived_ids.contains(entry.first);
+    });
     co_return {};
   }
 
@@ -276,14 +290,10 @@ class MetadataRebuilder {
   // For a volume that no responding disk has.
   bool is_deleted_from_disks(const VolumeRecord& record) const {
     return std::ranges::any_of(record.columns, [this](const ColumnMembership& column) {
-      return std::ranges::count_if(column.members, [this](const ColumnMember& member) {
-               return member.state == MemberState::Active &&
-                      availability_.responding_ids.contains(member.disk_id);
-             }) >= 2;
+      return is_column_dropped(column, {}, availability_);
     });
   }
 
-  // A record lets the operator declare such a disk lost, and the controller replace it.
   Task<Result<void>> register_unknown_members() {
     std::set<DiskId> unknown_ids;
     for (const auto& [volume_id, evidence] : volumes_) {
@@ -296,14 +306,33 @@ class MetadataRebuilder {
       }
     }
     for (const DiskId disk_id : unknown_ids) {
-      const DiskRecord record{.id = disk_id,
-                              .name = "unknown/" + format_id(disk_id),
-                              .server_name = "unknown",
-                              .state = DiskState::Missing};
-      const std::string key = get_record_key<DiskRecord>(format_id(disk_id));
-      FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, key, encode_record(record)));
+      FIRN_CO_RETURN_IF_ERROR(co_await register_placeholder_disk(metadata_, disk_id));
+      report_.silent_disk_ids.insert(disk_id);
     }
     co_return {};
+  }
+
+  // A write set spans two servers, so silent disks of two servers may hold a volume of which no
+  // responding disk knows. A store that is marked complete has no such volume.
+  Task<Result<bool>> require_silent_disks() {
+    std::set<std::string> server_names;
+    for (const DiskId disk_id : report_.silent_disk_ids) {
+      const auto disk = disks_.find(disk_id);
+      const bool is_placeholder =
+          disk == disks_.end() || disk->second.server_name == kPlaceholderServerName;
+      server_names.insert(is_placeholder ? format_id(disk_id) : disk->second.server_name);
+    }
+    if (server_names.size() < 2) {
+      co_return false;
+    }
+    const Result<KeyValue> state = co_await metadata_.get(kRebuildStateKey);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    if (state->value && state->value != kRebuildIncomplete) {
+      co_return false;
+    }
+    report_.required_disk_ids.insert(report_.silent_disk_ids.begin(),
+                                     report_.silent_disk_ids.end());
+    co_return true;
   }
 
   Task<Result<void>> restore_or_defer_volume(VolumeId volume_id) {

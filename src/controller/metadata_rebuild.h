@@ -30,13 +30,18 @@ struct RebuildReport {
   std::vector<VolumeRecord> restored_volumes;
   std::vector<DeferredVolume> deferred_volumes;
   std::vector<std::string> deleted_volume_names;  // In the backup, but on none of their disks.
-  std::set<DiskId> required_disk_ids;             // Deferred volumes wait for these.
+  std::set<DiskId> required_disk_ids;             // The completion waits for these.
   size_t current_volume_count = 0;                // Their records needed no change.
+  // A volume whose disks are all outside these servers cannot be found.
+  std::set<std::string> responding_server_names;
+  std::set<DiskId> silent_disk_ids;  // Registered or named by a column, and not lost.
+  // False while a volume is deferred, or `silent_disk_ids` could hold a whole write set.
+  bool is_complete = false;
 };
 
 // Surveys the registered disks, and restores each volume whose record is missing or older than the
 // disks. Every writer of such a volume is fenced first. Other volumes are not touched. Safe to
-// interrupt and to repeat; repeat it until no volume is deferred.
+// interrupt and to repeat; repeat it until the report `is_complete`.
 Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
                                              RpcClient& rpc, RebuildOptions options);
 

@@ -1,6 +1,8 @@
 #include "controller/tombstone_collector.h"
 
 #include <algorithm>
+
+#include "controller/tombstone_archive.h"
 #include "metadata/rebuild_state.h"
 
 namespace firn {
@@ -39,6 +41,11 @@ Task<Result<void>> TombstoneCollector::collect_tombstones() {
     co_return {};
   }
   FIRN_CO_RETURN_IF_ERROR(co_await exclude_stored_volumes(tombstones));
+  std::set<VolumeId> volume_ids;
+  for (const auto& [volume_id, revision] : tombstones) {
+    volume_ids.insert(volume_id);
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await archive_volume_ids(context_.metadata, volume_ids));
   const std::optional<std::string> deletion;
   for (const auto& [volume_id, revision] : tombstones) {
     const Result<Revision> removed = co_await context_.metadata.compare_and_swap(

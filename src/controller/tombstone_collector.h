@@ -1,5 +1,5 @@
-// Bounds the tombstones of deleted volumes. Disks drop a volume only on the evidence of its
-// tombstone, so a removal can leak space but cannot lose data.
+// Bounds the tombstones of deleted volumes by moving the ids of old ones to the archive
+// (tombstone_archive.h).
 #pragma once
 
 #include <map>

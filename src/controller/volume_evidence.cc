@@ -86,16 +86,39 @@ void VolumeEvidence::add_root(const Root& other) {
   }
 }
 
+bool is_column_dropped(const ColumnMembership& membership, const std::set<DiskId>& replicas,
+                       const DiskAvailability& disks) {
+  return std::ranges::count_if(membership.members, [&](const ColumnMember& member) {
+           return member.state == MemberState::Active && !replicas.contains(member.disk_id) &&
+                  disks.responding_ids.contains(member.disk_id);
+         }) >= 2;
+}
+
 Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailability& disks,
                             std::set<DiskId>& required_ids) {
   const std::set<DiskId> no_replicas;
   size_t incomplete_count = 0;
+  bool appears_deleted = false;
+  std::set<DiskId> awaited_ids;
   for (const auto& [index, membership] : evidence.memberships) {
     const auto replicas = evidence.replicas.find(index);
-    const bool is_complete =
-        has_quorum(membership, replicas == evidence.replicas.end() ? no_replicas : replicas->second,
-                   disks, required_ids);
-    incomplete_count += is_complete ? 0 : 1;
+    const std::set<DiskId>& holder_ids =
+        replicas == evidence.replicas.end() ? no_replicas : replicas->second;
+    incomplete_count += has_quorum(membership, holder_ids, disks, awaited_ids) ? 0 : 1;
+    appears_deleted |= is_column_dropped(membership, holder_ids, disks);
+  }
+  // Declaring a working disk lost would not bring such a volume back.
+  if (appears_deleted || evidence.replicas.empty()) {
+    appears_deleted |= awaited_ids.empty();
+    appears_deleted |= std::erase_if(awaited_ids, [&](DiskId id) {
+                         return disks.responding_ids.contains(id);
+                       }) > 0;
+  }
+  required_ids.merge(awaited_ids);
+  if (appears_deleted) {
+    return make_error(ErrorCode::NotFound,
+                      "its members are lost or no longer have its columns; if it was deleted, "
+                      "--discard its id, and otherwise start the servers that are missing");
   }
   if (!evidence.label) {
     return make_error(ErrorCode::NotFound, "no responding disk has the volume's label");

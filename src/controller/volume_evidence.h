@@ -34,6 +34,11 @@ struct DiskAvailability {
   std::set<DiskId> lost_ids;
 };
 
+// True if two active members respond and are not among `replicas`. One may be an old image, so the
+// other has dropped the column: its volume was deleted, or `membership` is outdated.
+bool is_column_dropped(const ColumnMembership& membership, const std::set<DiskId>& replicas,
+                       const DiskAvailability& disks);
+
 // Succeeds if no newer membership of any column can have stored data. Otherwise adds the disks that
 // must respond, or be declared lost, to `required_ids`.
 Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailability& disks,

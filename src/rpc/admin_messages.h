@@ -57,8 +57,9 @@ struct ControllerProgress {
   uint64_t copied_bytes_per_second = 0;  // By repairs and moves on all disks.
   std::vector<DiskId> blocked_disk_ids;  // Draining disks with a column that no disk can take.
   uint32_t outdated_label_count = 0;     // Volumes whose current record is on fewer than two disks.
+  std::vector<VolumeId> unrecorded_volume_ids;  // On a disk, but neither recorded nor deleted.
   FIRN_FIELDS(queued_column_count, queued_bytes, copied_bytes_per_second, blocked_disk_ids,
-              outdated_label_count)
+              outdated_label_count, unrecorded_volume_ids)
 };
 
 // Answered by the leading controller.

@@ -84,6 +84,8 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
       lost_names.push_back(volume.name);
     }
   }
+  std::vector<std::string> silent_ids;
+  std::ranges::transform(report.silent_disk_ids, std::back_inserter(silent_ids), format_id);
   std::vector<std::string> required_ids;
   std::ranges::transform(report.required_disk_ids, std::back_inserter(required_ids), format_id);
   CommandOutput output{{{"restored_volumes", restored_names},
@@ -91,11 +93,14 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
                         {"lost_attachments", lost_names},
                         {"deleted_volumes", report.deleted_volume_names},
                         {"deferred_volumes", Json::array()},
-                        {"required_disks", required_ids}},
+                        {"required_disks", required_ids},
+                        {"silent_disks", silent_ids},
+                        {"responding_servers", report.responding_server_names},
+                        {"complete", report.is_complete}},
                        fmt::format("Restored {} volumes; {} needed no change; {} are deferred.\n",
                                    restored_names.size(), report.current_volume_count,
                                    report.deferred_volumes.size()),
-                       report.deferred_volumes.empty() ? 0 : 1};
+                       report.is_complete ? 0 : 1};
   const auto add_list = [&](std::string_view heading, const std::vector<std::string>& names) {
     if (!names.empty()) {
       output.text += fmt::format("{}: {}\n", heading, format_name_list(names, kListedNameCountMax));
@@ -111,11 +116,19 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
     }
   }
   add_list("Start the servers of these disks; declare lost only those that are gone", required_ids);
-  output.text +=
-      report.deferred_volumes.empty()
-          ? "The controllers and agents can be started.\n"
-          : "Then repeat this command. If the disks work, the volume may have been deleted "
-            "since the backup: --discard ID gives up its remains.\n";
+  output.text += fmt::format(
+      "Disks of {} servers responded; {} known disks did not. If the cluster has more servers, "
+      "start them and repeat this command: a volume that is stored only there cannot be found.\n",
+      report.responding_server_names.size(), silent_ids.size());
+  if (report.is_complete) {
+    output.text += "The controllers and agents can be started.\n";
+  } else if (report.deferred_volumes.empty()) {
+    output.text += "The silent disks may hold further volumes, so the rebuild is incomplete.\n";
+  } else {
+    output.text +=
+        "Then repeat this command. If a deferred volume was deleted, --discard ID destroys its "
+        "remains.\n";
+  }
   return output;
 }
 

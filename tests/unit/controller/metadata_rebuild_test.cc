@@ -4,6 +4,7 @@
 
 #include "controller/cluster_context.h"
 #include "controller/disk_administration.h"
+#include "controller/tombstone_archive.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace firn {
@@ -190,6 +191,100 @@ TEST_F(MetadataRebuildTest, DiscardsTheRemainsOfADeletedVolumeOnRequest) {
   EXPECT_THAT(run_rebuild({.discarded_ids = {volume_id}}).deferred_volumes, IsEmpty());
   start_controller(controller_process_);
   EXPECT_TRUE(wait_until([&] { return count_columns(get_disk_id(0)) == 0; }, 60s));
+}
+
+TEST_F(MetadataRebuildTest, RequiresNoWorkingDiskForTheRemainsOfADeletedVolume) {
+  kill_server(0);
+  ASSERT_TRUE(delete_volume("volume"));
+  erase_metadata();
+  const RebuildReport report = run_rebuild();
+  EXPECT_THAT(report.deferred_volumes.at(0).reason, testing::HasSubstr("--discard"));
+  EXPECT_THAT(report.required_disk_ids, IsEmpty());
+}
+
+TEST_F(MetadataRebuildTest, RequiresNoWorkingDiskForAVolumeThatOnlyTheBackupHas) {
+  const MetadataBackup backup = create_backup();
+  ASSERT_TRUE(delete_volume("volume"));
+  erase_metadata({0});
+  for (const size_t index : {1, 2}) {
+    run_rebuild({backup});
+    ASSERT_TRUE(world_.run(declare_disk_lost(get_store(), get_disk_id(index))));
+  }
+  const RebuildReport report = run_rebuild({backup});
+  EXPECT_THAT(report.deferred_volumes.at(0).reason, testing::HasSubstr("--discard"));
+  EXPECT_THAT(report.required_disk_ids, IsEmpty());
+}
+
+TEST_F(MetadataRebuildTest, IgnoresTheRemainsOfAVolumeInTheArchiveOfTheBackup) {
+  const VolumeId volume_id = read_volume().id;
+  kill_server(0);
+  ASSERT_TRUE(delete_volume("volume"));
+  erase_metadata();
+  ASSERT_TRUE(world_.run(archive_volume_ids(get_store(), {volume_id})));
+  const MetadataBackup backup = create_backup();
+  erase_metadata();
+  EXPECT_TRUE(run_rebuild({backup}).is_complete);
+  start_controller(controller_process_);
+  EXPECT_TRUE(wait_until([&] { return count_columns(get_disk_id(0)) == 0; }, 60s));
+}
+
+TEST_F(MetadataRebuildTest, ControllerRegistersAMemberWithoutADiskRecord) {
+  constexpr DiskId kUnregisteredId = 7;
+  kill_server(0);
+  change_volume([&](VolumeRecord& volume) {
+    ColumnMembership& column = volume.columns[0];
+    *std::ranges::find(column.members, get_disk_id(0), &ColumnMember::disk_id) = {
+        kUnregisteredId, MemberState::Absent};
+    ++column.version;
+  });
+  start_server(0);
+  ASSERT_TRUE(wait_until_repaired(3 * options_.lost_grace_period, {kUnregisteredId}));
+  EXPECT_EQ(read_disk(kUnregisteredId).server_name, "unknown");
+}
+
+// The volume is on three of six servers, and shares no disk with another one.
+class SilentVolumeTest : public MetadataRebuildTest {
+ protected:
+  void SetUp() override {
+    start_cluster(6, 1);
+    ASSERT_TRUE(create_volume("volume", 3));
+    world_.run_for(2s);
+    ASSERT_THAT(read_volume().columns, SizeIs(1));
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      const bool is_member = read_volume().columns[0].find_member(get_disk_id(index)) != nullptr;
+      (is_member ? member_indexes_ : other_indexes_).push_back(index);
+    }
+  }
+
+  void start_members() {
+    std::ranges::for_each(member_indexes_, [this](size_t index) { start_server(index); });
+  }
+
+  std::vector<size_t> member_indexes_;
+  std::vector<size_t> other_indexes_;
+};
+
+TEST_F(SilentVolumeTest, RebuildWaitsForRegisteredDisks) {
+  erase_metadata({0, 1, 2, 3, 4, 5});
+  std::ranges::for_each(member_indexes_, [this](size_t index) { kill_server(index); });
+  const RebuildReport report = run_rebuild();
+  EXPECT_FALSE(report.is_complete);
+  EXPECT_THAT(report.required_disk_ids, SizeIs(3));
+  EXPECT_THAT(get_problem_codes(), Contains("metadata_incomplete"));
+  start_members();
+  EXPECT_TRUE(run_rebuild().is_complete);
+  EXPECT_EQ(read_volume().lifecycle, VolumeLifecycle::Ready);
+}
+
+TEST_F(SilentVolumeTest, StatusReportsTheVolumeWhenUnregisteredServersStart) {
+  erase_metadata(other_indexes_);
+  EXPECT_THAT(run_rebuild().responding_server_names, SizeIs(3));
+  start_controller(controller_process_);
+  start_members();
+  world_.run_for(5s);
+  EXPECT_THAT(get_problem_codes(), ElementsAre("volume_unrecorded"));
+  EXPECT_THAT(run_rebuild().restored_volumes, SizeIs(1));
+  EXPECT_TRUE(wait_until([&] { return get_problem_codes().empty(); }, 10s));
 }
 
 TEST(MetadataBackupTest, RejectsEveryTruncationAndChangedByte) {

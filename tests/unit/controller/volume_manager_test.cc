@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/cluster_context.h"
+#include "controller/tombstone_archive.h"
 #include "format/root.h"
 #include "unit/controller/cluster_fixture.h"
 
@@ -176,6 +177,37 @@ TEST_F(VolumeManagerTest, RemovesOldTombstonesOnlyAfterEveryDiskHasDroppedTheVol
   EXPECT_EQ(count_columns(get_disk_id(0)), 0);
   EXPECT_FALSE(has_tombstone(older_id));
   EXPECT_TRUE(has_tombstone(newer_id));
+}
+
+TEST_F(VolumeManagerTest, OldDiskImageDropsAVolumeWhoseTombstoneWasCollected) {
+  options_.audit_interval = 2s;
+  options_.kept_tombstone_count = 0;
+  start_cluster(3, 1);
+  ASSERT_TRUE(create_volume("volume"));
+  append_extents();
+  const std::string key = get_tombstone_key(read_volume().id);
+  const sim::Disk::Image image = get_disk(0).take_snapshot();
+  ASSERT_TRUE(delete_volume("volume"));
+  ASSERT_TRUE(wait_until([&] { return !world_.get_metadata_service().get_value(key).value; }, 10s));
+  kill_server(0);
+  world_.run_for(1s);
+  get_disk(0).restore_snapshot(image);
+  start_server(0);
+  ASSERT_EQ(count_columns(get_disk_id(0)), 1);
+  EXPECT_TRUE(wait_until([&] { return count_columns(get_disk_id(0)) == 0; }, 10s));
+}
+
+TEST_F(VolumeManagerTest, FullArchiveKeyDropsItsOldestId) {
+  MetadataStore& metadata = client_.get_metadata_store();
+  std::set<VolumeId> volume_ids;
+  for (VolumeId volume_id = 2; volume_ids.size() < kArchivedIdsPerKeyMax; ++volume_id) {
+    volume_ids.insert(volume_id);
+  }
+  ASSERT_TRUE(world_.run(archive_volume_ids(metadata, volume_ids)));
+  ASSERT_TRUE(world_.run(archive_volume_ids(metadata, {1, 4, UINT64_MAX})));
+  volume_ids.erase(2);
+  volume_ids.insert({1, UINT64_MAX});
+  EXPECT_EQ(decode_archived_ids(world_.get_metadata_service().list_values("").entries), volume_ids);
 }
 
 TEST_F(VolumeManagerTest, DiskWithAVolumeOlderThanEveryTombstoneFinishesCatchingUp) {

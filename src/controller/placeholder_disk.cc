@@ -1,0 +1,20 @@
+#include "controller/placeholder_disk.h"
+
+namespace firn {
+
+Task<Result<void>> register_placeholder_disk(MetadataStore& metadata, DiskId disk_id) {
+  const RecordMutation<DiskRecord> create = [disk_id](std::optional<DiskRecord>& record) {
+    if (!record) {
+      record = {.id = disk_id,
+                .name = fmt::format("{}/{}", kPlaceholderServerName, format_id(disk_id)),
+                .server_name = std::string(kPlaceholderServerName),
+                .state = DiskState::Missing};
+    }
+    return Result<void>();
+  };
+  const auto record = co_await update_record(metadata, format_id(disk_id), create);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  co_return {};
+}
+
+}  // namespace firn
