@@ -154,7 +154,7 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
   }
   for (const Attempt& attempt : read.attempts) {
     if (attempt.state == AttemptState::NoValidCopy && !repair_permits_.has_waiters()) {
-      repair_requests_.spawn(request_repair(attempt.disk_id, range));
+      repair_requests_.spawn(request_repair(attempt.disk_id, range, attempt.error_code));
     }
   }
   co_return Result<void>{};
@@ -243,6 +243,7 @@ void ExtentReader::finish_attempt(Read& read, DiskId disk_id, const Result<Buffe
     read.succeeded = true;
   } else if (is_final_error(disk_id, result.error().code)) {
     attempt.state = AttemptState::NoValidCopy;
+    attempt.error_code = result.error().code;
   } else {
     attempt.retry_time = environment_.runtime.get_time() + kRetryInterval;
   }
@@ -262,7 +263,7 @@ bool ExtentReader::is_final_error(DiskId disk_id, ErrorCode code) {
          (record != records.end() && record->second.state == DiskState::Lost);
 }
 
-Task<> ExtentReader::request_repair(DiskId disk_id, StoredRange range) {
+Task<> ExtentReader::request_repair(DiskId disk_id, StoredRange range, ErrorCode error_code) {
   const auto is_active = [&] {
     const ColumnMember* member = columns_.get_membership(range.column_index).find_member(disk_id);
     return member != nullptr && member->state == MemberState::Active;
@@ -271,20 +272,25 @@ Task<> ExtentReader::request_repair(DiskId disk_id, StoredRange range) {
     co_return;
   }
   const Semaphore::Permit permit = co_await repair_permits_.acquire();
-  // No reply tells a follower that the column has moved off this disk.
-  if (columns_.get_role() == ColumnRole::Follower) {
+  // No reply to a read says that the column has moved off this disk.
+  const bool is_follower = columns_.get_role() == ColumnRole::Follower;
+  if (is_follower || error_code == ErrorCode::UnknownColumn) {
     const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
     if (environment_.runtime.get_time() >= refresh_time_) {
       co_await columns_.refresh_memberships();
       refresh_time_ = environment_.runtime.get_time() + kMembershipRefreshInterval;
     }
   }
-  if (!is_active()) {
+  // If a current member lacks the whole column, the controller replaces it.
+  if (!is_active() || error_code == ErrorCode::UnknownColumn) {
     co_return;
   }
-  spdlog::warn("disk {} has no valid copy of column {} extent {}.{} offset {}; requesting repair",
-               environment_.disks.describe_disk(disk_id), range.column_index,
-               range.extent_id.generation, range.extent_id.counter, range.offset);
+  // The writer may be deleting a follower's extent, on one member after the other.
+  const bool may_be_deleted = is_follower && error_code == ErrorCode::NotFound;
+  spdlog::log(may_be_deleted ? spdlog::level::debug : spdlog::level::warn,
+              "disk {} has no valid copy of column {} extent {}.{} offset {}; requesting repair",
+              environment_.disks.describe_disk(disk_id), range.column_index,
+              range.extent_id.generation, range.extent_id.counter, range.offset);
   const RepairExtentRequest request{
       disk_id,
       columns_.get_column_id(range.column_index),

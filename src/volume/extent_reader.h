@@ -41,6 +41,7 @@ class ExtentReader {
     DiskId disk_id = 0;
     AttemptState state = AttemptState::InFlight;
     TimePoint retry_time;
+    ErrorCode error_code{};  // Set with NoValidCopy.
   };
   struct Batch {
     DiskId disk_id = 0;
@@ -74,7 +75,7 @@ class ExtentReader {
   void finish_attempt(Read& read, DiskId disk_id, const Result<Buffer>& blocks);
   Task<> wait_for_batch(Read& read);
   bool is_final_error(DiskId disk_id, ErrorCode code);
-  Task<> request_repair(DiskId disk_id, StoredRange range);
+  Task<> request_repair(DiskId disk_id, StoredRange range, ErrorCode error_code);
 
   VolumeEnvironment environment_;
   ColumnSet& columns_;
