@@ -74,12 +74,16 @@ Task<Result<void>> MapHistory::add_map(StoredBlob blob) {
       versions.emplace_back();
     }
     if (versions.empty() ? !image.empty() : versions.back().image != image) {
+      // The factor allows for the spare capacity of the vector.
+      version_bytes_ += (3 * sizeof(Version) / 2) + (image.capacity() * sizeof(ChunkLocation));
       versions.push_back({map_index, std::move(image)});
     }
     if (pacer_.add_cost(kPageCost)) {
       co_await pacer_.wait_for_slice();
     }
   }
+  const uint64_t used_bytes = version_bytes_ + (pages_.capacity() * sizeof(std::vector<Version>));
+  account_.update(used_bytes, used_bytes);
   if (!rows.empty()) {
     co_return make_error(ErrorCode::Corrupt,
                          "page {} of a snapshot is out of order or has an invalid location",
@@ -105,7 +109,42 @@ Task<Directory> MapHistory::build_directory(uint32_t map_index) const {
   co_return directory;
 }
 
+Result<void> MapHistory::validate_fragments(uint32_t page_index,
+                                            std::span<const Fragment> fragments) const {
+  const auto is_valid = [&](Fragment fragment) {
+    return store_.extents.contains(fragment.get_location(),
+                                   fragment.get_sector_count() * kSectorBytes);
+  };
+  if (!std::ranges::all_of(fragments, is_valid)) {
+    return make_error(ErrorCode::Corrupt, "page {} of a snapshot refers to an unknown extent",
+                      page_index);
+  }
+  return {};
+}
+
 Task<Result<void>> MapHistory::scan_pages(ScanOptions options, PageVisitor visit) {
+  const StoredPageVisitor merge_versions =
+      [&](uint32_t page_index, std::span<StoredVersion> stored_versions) -> Task<Result<void>> {
+    std::vector<std::vector<Fragment>> versions;
+    for (StoredVersion& stored : stored_versions) {
+      if (stored.is_delta) {
+        stored.changes.insert(stored.changes.begin(), versions.back().begin(),
+                              versions.back().end());
+      }
+      const std::vector<Fragment> changes = std::move(stored.changes);
+      versions.push_back(merge_changes(changes));
+      FIRN_CO_RETURN_IF_ERROR(validate_fragments(page_index, versions.back()));
+      if (pacer_.add_cost(std::ssize(changes) * kFragmentCost)) {
+        co_await pacer_.wait_for_slice();
+      }
+    }
+    co_await visit(page_index, versions);
+    co_return Result<void>{};
+  };
+  co_return co_await scan_stored_pages(options, merge_versions);
+}
+
+Task<Result<void>> MapHistory::scan_stored_pages(ScanOptions options, StoredPageVisitor visit) {
   const uint32_t current_count = options.include_current_map ? store_.map.get_page_count() : 0;
   const uint32_t end_index =
       std::min(options.end_page_index, std::max<uint32_t>(pages_.size(), current_count));
@@ -133,7 +172,8 @@ Task<Result<void>> MapHistory::scan_pages(ScanOptions options, PageVisitor visit
 }
 
 Task<Result<void>> MapHistory::scan_batch(std::vector<uint32_t> page_indexes,
-                                          bool include_current_map, const PageVisitor& visit) {
+                                          bool include_current_map,
+                                          const StoredPageVisitor& visit) {
   std::vector<uint32_t> current_indexes;
   std::vector<PageRead> reads;  // One per version.
   for (const uint32_t page_index : page_indexes) {
@@ -155,41 +195,18 @@ Task<Result<void>> MapHistory::scan_batch(std::vector<uint32_t> page_indexes,
       co_await store_.pager.wait_for_loads(pins.get_page_indexes(), TimePoint::max());
   FIRN_CO_RETURN_IF_ERROR(loaded);
 
-  std::span<const PageRead> remainder = reads;
+  auto read = reads.begin();
   for (const uint32_t page_index : page_indexes) {
-    const size_t version_count = get_versions(page_index).size();
-    auto versions = co_await merge_versions(page_index, remainder.first(version_count));
-    FIRN_CO_RETURN_IF_ERROR(versions);
-    remainder = remainder.subspan(version_count);
-    co_await visit(page_index, *versions);
+    std::vector<StoredVersion> versions;
+    for (const Version& version : get_versions(page_index)) {
+      FIRN_CO_RETURN_IF_ERROR(read->changes);
+      versions.push_back({std::move(*read->changes), read->image.size() < version.image.size()});
+      ++read;
+    }
+    const Result<void> visited = co_await visit(page_index, versions);
+    FIRN_CO_RETURN_IF_ERROR(visited);
   }
   co_return Result<void>{};
-}
-
-Task<Result<std::vector<std::vector<Fragment>>>> MapHistory::merge_versions(
-    uint32_t page_index, std::span<const PageRead> reads) {
-  const auto is_valid = [&](Fragment fragment) {
-    return store_.extents.contains(fragment.get_location(),
-                                   fragment.get_sector_count() * kSectorBytes);
-  };
-  std::vector<std::vector<Fragment>> versions;
-  for (const PageRead& read : reads) {
-    FIRN_CO_RETURN_IF_ERROR(read.changes);
-    std::vector<Fragment> changes;
-    if (read.image.size() < get_versions(page_index)[versions.size()].image.size()) {
-      changes = versions.back();
-    }
-    changes.insert(changes.end(), read.changes->begin(), read.changes->end());
-    versions.push_back(merge_changes(changes));
-    if (!std::ranges::all_of(versions.back(), is_valid)) {
-      co_return make_error(ErrorCode::Corrupt, "page {} of a snapshot refers to an unknown extent",
-                           page_index);
-    }
-    if (pacer_.add_cost(std::ssize(changes) * kFragmentCost)) {
-      co_await pacer_.wait_for_slice();
-    }
-  }
-  co_return versions;
 }
 
 }  // namespace firn

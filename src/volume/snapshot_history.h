@@ -30,8 +30,17 @@ class MapHistory {
   // Receives the fragments of each version, and may modify them.
   using PageVisitor =
       std::function<Task<>(uint32_t page_index, std::span<std::vector<Fragment>> versions)>;
+  // What a version stores: changes in their order, on top of the previous version or of nothing.
+  struct StoredVersion {
+    std::vector<Fragment> changes;
+    bool is_delta = false;
+  };
+  using StoredPageVisitor =
+      std::function<Task<Result<void>>(uint32_t page_index, std::span<StoredVersion> versions)>;
 
-  MapHistory(VolumeStore& store, WorkPacer& pacer) : store_(store), pacer_(pacer) {}
+  // The page lists count towards the memory budget of `store`, and cannot be evicted.
+  MapHistory(VolumeStore& store, WorkPacer& pacer)
+      : store_(store), pacer_(pacer), account_(*store.environment.options.memory_budget) {}
 
   // Reads a stored directory as the next map. The caller keeps its extents from being deleted.
   Task<Result<void>> add_map(StoredBlob blob);
@@ -44,17 +53,21 @@ class MapHistory {
 
   // Visits the pages in ascending order. Fails if one is unreadable or invalid.
   Task<Result<void>> scan_pages(ScanOptions options, PageVisitor visit);
+  // Like scan_pages(), in time proportional to the stored bytes and not to the number of versions.
+  // The visitor passes the fragments that it uses to validate_fragments().
+  Task<Result<void>> scan_stored_pages(ScanOptions options, StoredPageVisitor visit);
+  Result<void> validate_fragments(uint32_t page_index, std::span<const Fragment> fragments) const;
 
  private:
   Task<Result<void>> scan_batch(std::vector<uint32_t> page_indexes, bool include_current_map,
-                                const PageVisitor& visit);
-  Task<Result<std::vector<std::vector<Fragment>>>> merge_versions(uint32_t page_index,
-                                                                  std::span<const PageRead> reads);
+                                const StoredPageVisitor& visit);
 
   VolumeStore& store_;
   WorkPacer& pacer_;
   std::vector<std::vector<Version>> pages_;
   std::vector<uint64_t> live_bytes_;  // By map.
+  uint64_t version_bytes_ = 0;
+  MemoryBudget::Account account_;
 };
 
 }  // namespace firn

@@ -78,6 +78,9 @@ std::vector<Fragment> MoveTable::find_changes(std::span<const Fragment> fragment
 }
 
 bool MoveTable::translate(std::vector<Fragment>& fragments) const {
+  if (list_.moves.empty()) {
+    return false;
+  }
   const std::vector<Fragment> changes = find_changes(fragments);
   if (!changes.empty()) {
     fragments.insert(fragments.end(), changes.begin(), changes.end());

@@ -25,10 +25,12 @@ bool keeps_snapshots(const SnapshotCatalog& newer, const SnapshotCatalog& older)
   return std::ranges::all_of(older.snapshots, is_kept);
 }
 
-uint64_t count_bytes(std::span<const Fragment> fragments, auto is_counted) {
+uint64_t count_own_bytes(const ExtentTable& extents, std::span<const Fragment> fragments) {
   uint64_t sector_count = 0;
   for (const Fragment fragment : fragments) {
-    sector_count += is_counted(fragment) ? fragment.get_sector_count() : 0;
+    const bool is_inherited =
+        extents.is_inherited(extents.get(fragment.get_location().extent_index));
+    sector_count += is_inherited ? 0 : fragment.get_sector_count();
   }
   return sector_count * kSectorBytes;
 }
@@ -39,27 +41,28 @@ Task<Result<std::vector<SnapshotUsage>>> measure_snapshots(SnapshotView& view) {
   const Result<void> loaded = co_await load_snapshot_maps(history, view.store.catalog.snapshots);
   FIRN_CO_RETURN_IF_ERROR(loaded);
   std::vector<SnapshotUsage> usages(view.store.catalog.snapshots.size());
-  const auto is_own = [&](Fragment part) {
-    return !extents.is_inherited(extents.get(part.get_location().extent_index));
-  };
   // `referenced_bytes` first holds the difference from the previous snapshot, modulo 2^64.
-  const MapHistory::PageVisitor measure_page =
-      [&](uint32_t page_index, std::span<std::vector<Fragment>> versions) -> Task<> {
-    PageReferences references;
+  const MapHistory::StoredPageVisitor measure_page =
+      [&](uint32_t page_index,
+          std::span<MapHistory::StoredVersion> versions) -> Task<Result<void>> {
+    PageReferences references(&view.moves);
     uint64_t previous_bytes = 0;
     for (size_t index = 0; index < versions.size(); ++index) {
-      view.moves.translate(versions[index]);
+      const MapHistory::StoredVersion& version = versions[index];
+      const std::vector<Fragment> parts = references.add_version(version.changes, version.is_delta);
+      FIRN_CO_RETURN_IF_ERROR(history.validate_fragments(page_index, parts));
       SnapshotUsage& usage = usages[history.get_versions(page_index)[index].first_map_index];
-      const uint64_t size = count_bytes(versions[index], [](Fragment /*part*/) { return true; });
+      const uint64_t size = uint64_t{references.get_mapped_sector_count()} * kSectorBytes;
       usage.referenced_bytes += size - std::exchange(previous_bytes, size);
-      usage.used_bytes += count_bytes(references.add_version(versions[index]), is_own);
-      if (view.pacer.add_cost(std::ssize(versions[index]) * PageReferences::kFragmentCost)) {
+      usage.used_bytes += count_own_bytes(extents, parts);
+      if (view.pacer.add_cost(std::ssize(version.changes) * PageReferences::kFragmentCost)) {
         co_await view.pacer.wait_for_slice();
       }
     }
+    co_return Result<void>{};
   };
   const MapHistory::ScanOptions options;
-  const Result<void> scanned = co_await history.scan_pages(options, measure_page);
+  const Result<void> scanned = co_await history.scan_stored_pages(options, measure_page);
   FIRN_CO_RETURN_IF_ERROR(scanned);
   for (size_t index = 1; index < usages.size(); ++index) {
     usages[index].referenced_bytes += usages[index - 1].referenced_bytes;

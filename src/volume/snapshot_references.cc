@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "volume/fragment_merge.h"
+
 namespace firn {
 namespace {
 
@@ -13,10 +15,31 @@ std::pair<uint32_t, uint32_t> get_end_key(Fragment fragment) {
   return {end.extent_index, end.offset};
 }
 
+// Returns the parts of `after` that `before` does not map to the same location. Both ascend.
 std::vector<Fragment> find_added_parts(std::span<const Fragment> before,
                                        std::span<const Fragment> after) {
-  std::vector<Fragment> parts = compare_fragments(before, after);
-  std::erase_if(parts, [](Fragment part) { return part.is_hole(); });
+  std::vector<Fragment> parts;
+  size_t index = 0;
+  for (const Fragment fragment : after) {
+    if (index < before.size() && before[index] == fragment) {
+      ++index;
+      continue;
+    }
+    uint32_t start = fragment.get_start();
+    for (index = find_first_overlap(before, start);
+         index < before.size() && before[index].get_start() < fragment.get_end(); ++index) {
+      const Fragment old = before[index].clip(fragment.get_start(), fragment.get_end());
+      if (old == fragment.slice(old.get_start(), old.get_end())) {
+        if (start < old.get_start()) {
+          parts.push_back(fragment.slice(start, old.get_start()));
+        }
+        start = old.get_end();
+      }
+    }
+    if (start < fragment.get_end()) {
+      parts.push_back(fragment.slice(start, fragment.get_end()));
+    }
+  }
   return parts;
 }
 
@@ -97,14 +120,36 @@ class ReferenceCounter {
 
 }  // namespace
 
-std::vector<Fragment> PageReferences::add_version(std::span<const Fragment> fragments) {
-  const std::span<const Fragment> previous = std::exchange(previous_, fragments);
+std::vector<Fragment> PageReferences::add_version(std::span<const Fragment> changes,
+                                                  bool is_delta) {
+  // Includes all parts that the previous version lacks.
+  std::vector<Fragment> candidates = merge_changes(changes);
+  if (is_delta) {
+    for (const Fragment change : changes) {
+      mapped_sector_count_ += change.is_hole() ? 0 : change.get_sector_count();
+      apply_change(latest_, change, [this](Fragment replaced) {
+        mapped_sector_count_ -= replaced.get_sector_count();
+      });
+    }
+  } else {
+    const std::vector<Fragment> previous = std::exchange(latest_, candidates);
+    if (!previous.empty()) {
+      candidates = find_added_parts(previous, latest_);
+    }
+    mapped_sector_count_ = 0;
+    for (const Fragment fragment : latest_) {
+      mapped_sector_count_ += fragment.get_sector_count();
+    }
+  }
+  if (moves_ != nullptr) {
+    moves_->translate(candidates);
+  }
   if (version_count_++ == 0) {
-    first_ = fragments;
-    return {fragments.begin(), fragments.end()};
+    first_ = candidates;
+    return candidates;
   }
   std::vector<Fragment> parts;
-  for (const Fragment part : find_added_parts(first_, find_added_parts(previous, fragments))) {
+  for (const Fragment part : find_added_parts(first_, candidates)) {
     add_unseen_parts(part, parts);
   }
   return parts;
@@ -146,13 +191,15 @@ Task<Result<void>> load_snapshot_maps(MapHistory& history, std::vector<SnapshotE
 Task<Result<void>> visit_references(VolumeStore& store, MapHistory& history,
                                     bool include_current_map, WorkPacer& pacer,
                                     ReferenceVisitor visit) {
-  const MapHistory::PageVisitor visit_page =
-      [&](uint32_t page_index, std::span<std::vector<Fragment>> versions) -> Task<> {
+  const MapHistory::StoredPageVisitor visit_page =
+      [&](uint32_t page_index,
+          std::span<MapHistory::StoredVersion> versions) -> Task<Result<void>> {
     PageReferences references;
-    for (const std::vector<Fragment>& fragments : versions) {
-      const std::vector<Fragment> parts = references.add_version(fragments);
+    for (const MapHistory::StoredVersion& version : versions) {
+      const std::vector<Fragment> parts = references.add_version(version.changes, version.is_delta);
+      FIRN_CO_RETURN_IF_ERROR(history.validate_fragments(page_index, parts));
       co_await visit(page_index, parts, false);
-      if (pacer.add_cost((std::ssize(fragments) * PageReferences::kFragmentCost) +
+      if (pacer.add_cost((std::ssize(version.changes) * PageReferences::kFragmentCost) +
                          (std::ssize(parts) * kPartCost))) {
         co_await pacer.wait_for_slice();
       }
@@ -163,15 +210,16 @@ Task<Result<void>> visit_references(VolumeStore& store, MapHistory& history,
     // A page that was first written during the scan may not be resident.
     if (page != nullptr && page->resident) {
       const Duration cost = std::ssize(page->fragments) * PageReferences::kFragmentCost;
-      const std::vector<Fragment> parts = references.add_version(page->fragments);
+      const std::vector<Fragment> parts = references.add_version(page->fragments, false);
       co_await visit(page_index, parts, true);
       if (pacer.add_cost(cost)) {
         co_await pacer.wait_for_slice();
       }
     }
+    co_return Result<void>{};
   };
   const MapHistory::ScanOptions options{.include_current_map = include_current_map};
-  co_return co_await history.scan_pages(options, visit_page);
+  co_return co_await history.scan_stored_pages(options, visit_page);
 }
 
 Task<Result<std::vector<ExtentReferences>>> count_references(VolumeStore& store,

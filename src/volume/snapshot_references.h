@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "volume/snapshot_history.h"
+#include "volume/snapshot_moves.h"
 
 namespace firn {
 
@@ -13,18 +14,25 @@ namespace firn {
 // good, so the unions of different pages are disjoint.
 class PageReferences {
  public:
-  // Returns the parts of `fragments` that no earlier version had. The first and the previous
-  // version must still exist.
-  std::vector<Fragment> add_version(std::span<const Fragment> fragments);
-  // The time that add_version() takes per fragment.
-  static constexpr Duration kFragmentCost = 20ns;
+  // Sectors are compared by their locations after `moves`, if that is not null.
+  explicit PageReferences(const MoveTable* moves = nullptr) : moves_(moves) {}
+
+  // Adds the next version, which is `changes` on top of the previous one or of an empty page.
+  // Returns its parts that no earlier version had.
+  std::vector<Fragment> add_version(std::span<const Fragment> changes, bool is_delta);
+  // Of the latest version.
+  uint32_t get_mapped_sector_count() const { return mapped_sector_count_; }
+  // The time that add_version() takes per change.
+  static constexpr Duration kFragmentCost = 35ns;
 
  private:
   void add_unseen_parts(Fragment fragment, std::vector<Fragment>& output);
 
+  const MoveTable* moves_;
   size_t version_count_ = 0;
-  std::span<const Fragment> first_;
-  std::span<const Fragment> previous_;
+  std::vector<Fragment> first_;
+  std::vector<Fragment> latest_;  // Without `moves_` applied.
+  uint32_t mapped_sector_count_ = 0;
   // Of the later versions, whose data a rollback may bring back. By extent index and end offset.
   std::map<std::pair<uint32_t, uint32_t>, Fragment> seen_;
 };

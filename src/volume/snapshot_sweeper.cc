@@ -14,8 +14,13 @@ namespace {
 constexpr uint64_t kPassSizeDivisor = 8;
 constexpr uint64_t kLowSpacePassSizeDivisor = 64;
 constexpr uint64_t kPassExtentCountMin = 4;
-// Bounds the memory of a pass, at 20 bytes per move.
 constexpr uint64_t kMoveCountMax = uint64_t{1} << 20;
+// A move exists up to three times: by extent with spare capacity, in the list, and encoded.
+constexpr uint64_t kBytesPerMove = 3 * sizeof(Move);
+// With any share of the memory, a pass may use `map_change_bytes_max` divided by this.
+constexpr uint64_t kPassMemoryDivisor = 4;
+// Other consumers of the memory budget release what exceeds their new shares within this time.
+constexpr Duration kMemoryReleaseDelay = 250ms;
 constexpr double kVictimUtilizationMax = 0.9;
 constexpr Duration kExtentCost = 40ns;
 constexpr Duration kRetryIntervalMin = 1s;
@@ -124,6 +129,9 @@ Task<Result<void>> SnapshotSweeper::sweep() {
   if (store_.catalog.moves) {
     const Result<MoveTable> moves = co_await MoveTable::load(store_);
     FIRN_CO_RETURN_IF_ERROR(moves);
+    const uint64_t used_bytes = moves->get_list().moves.size() * sizeof(Move);
+    MemoryBudget::Account account(*store_.environment.options.memory_budget);
+    account.update(used_bytes, used_bytes);
     const Result<void> applied = co_await apply_moves(*moves);
     FIRN_CO_RETURN_IF_ERROR(applied);
   }
@@ -158,7 +166,8 @@ Task<Result<void>> SnapshotSweeper::sweep() {
     previous_garbage_bytes =
         is_flattening ? std::numeric_limits<uint64_t>::max() : get_garbage_bytes(extents);
     previous_snapshot_count = snapshot_count;
-    std::vector<uint32_t> victim_indexes = co_await select_victims(*references);
+    MemoryBudget::Account account(*store_.environment.options.memory_budget);
+    std::vector<uint32_t> victim_indexes = co_await plan_pass(*references, account);
     if (victim_indexes.empty() && !is_flattening) {
       break;
     }
@@ -213,8 +222,29 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_census() {
   co_return references;
 }
 
+Task<std::vector<uint32_t>> SnapshotSweeper::plan_pass(std::span<const ExtentReferences> references,
+                                                       MemoryBudget::Account& account) {
+  std::vector<uint32_t> victim_indexes = co_await select_victims(references, kMoveCountMax);
+  const auto get_pass_bytes = [&] {
+    uint64_t move_count = 0;
+    for (const uint32_t index : victim_indexes) {
+      move_count += references[index].range_count;
+    }
+    return move_count * kBytesPerMove;
+  };
+  const uint64_t bytes_min = store_.environment.options.map_change_bytes_max / kPassMemoryDivisor;
+  const uint64_t demand_bytes = get_pass_bytes();
+  if (std::max(bytes_min, account.update(0, demand_bytes)) < demand_bytes) {
+    co_await store_.environment.runtime.sleep_for(kMemoryReleaseDelay);
+    const uint64_t allowance_bytes = std::max(bytes_min, account.update(0, demand_bytes));
+    victim_indexes = co_await select_victims(references, allowance_bytes / kBytesPerMove);
+  }
+  account.update(get_pass_bytes(), get_pass_bytes());
+  co_return victim_indexes;
+}
+
 Task<std::vector<uint32_t>> SnapshotSweeper::select_victims(
-    std::span<const ExtentReferences> references) {
+    std::span<const ExtentReferences> references, uint64_t move_count_max) {
   const ExtentTable& extents = store_.extents;
   const uint64_t slot_bytes = get_slot_bytes(extents);
   std::vector<std::pair<uint32_t, uint32_t>> candidates;  // A heap, by the bytes to copy.
@@ -246,7 +276,8 @@ Task<std::vector<uint32_t>> SnapshotSweeper::select_victims(
   bool has_inherited_victim = false;
   uint64_t freed_bytes = 0;
   for (uint64_t copied_bytes = 0, move_count = 0;
-       !candidates.empty() && copied_bytes < pass_bytes && move_count < kMoveCountMax;
+       !candidates.empty() && copied_bytes < pass_bytes &&
+       (move_count < move_count_max || (!has_inherited_victim && freed_bytes < 2 * slot_bytes));
        candidates.pop_back()) {
     std::ranges::pop_heap(candidates, std::greater{});
     const auto [cost, index] = candidates.back();

@@ -34,7 +34,12 @@ class SnapshotSweeper {
   Task<SnapshotCatalog> get_committed_catalog();
   // Releases the extents that no snapshot refers to, and returns the references.
   Task<Result<std::vector<ExtentReferences>>> run_census();
-  Task<std::vector<uint32_t>> select_victims(std::span<const ExtentReferences> references);
+  // Selects the victims whose moves fit the share of `account`, and charges those to it.
+  Task<std::vector<uint32_t>> plan_pass(std::span<const ExtentReferences> references,
+                                        MemoryBudget::Account& account);
+  // Exceeds `move_count_max` by one victim, or by as many as it takes to free two extents.
+  Task<std::vector<uint32_t>> select_victims(std::span<const ExtentReferences> references,
+                                             uint64_t move_count_max);
   Task<Result<void>> empty_victims(std::vector<uint32_t> victim_indexes);
   Task<Result<void>> apply_moves(const MoveTable& moves);
 

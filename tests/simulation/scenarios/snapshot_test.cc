@@ -1,11 +1,14 @@
 // Snapshots and clones of volumes with several map pages, under named faults.
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
 
 #include "controller/disk_administration.h"
 #include "controller/metadata_rebuild.h"
 #include "format/map_page.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/scenario.h"
+#include "volume/snapshot_reader.h"
+#include "volume/snapshot_references.h"
 
 namespace firn::sim {
 namespace {
@@ -32,8 +35,8 @@ ClusterOptions get_options(uint64_t disk_bytes) {
 
 class SnapshotTest : public testing::Test {
  protected:
-  explicit SnapshotTest(uint64_t disk_bytes = kGiB)
-      : scenario_(get_options(disk_bytes), kVolumeBytes) {}
+  explicit SnapshotTest(uint64_t disk_bytes = kGiB) : SnapshotTest(get_options(disk_bytes)) {}
+  explicit SnapshotTest(const ClusterOptions& options) : scenario_(options, kVolumeBytes) {}
 
   void write_slot(Guest& guest, uint32_t slot, nbd::Command command = nbd::Command::Write) {
     ASSERT_TRUE(is_success(world_.run(guest.wait_until_idle(20s))));
@@ -164,6 +167,96 @@ TEST_F(SnapshotTest, ReaderFollowsMovedDataWhileAServerIsDown) {
   ASSERT_TRUE(wait_for_space(1.4, 3 * kMiB));
   Cluster::kill_node(scenario_.get_server(0));
   EXPECT_TRUE(is_success(world_.run(kept.verify_content(scenario_.get_agent(1)))));
+}
+
+TEST_F(SnapshotTest, ReadersReportNoDamageAfterColumnsHaveMoved) {
+  fill_volume();
+  SnapshotClient& snapshot = take_snapshot(volume_);
+  ASSERT_TRUE(is_success(world_.run(volume_.detach_volume())));
+  Guest& guest = *world_.run(volume_.attach_volume(scenario_.get_agent(0), false)).value();
+  ASSERT_TRUE(is_success(world_.run(guest.wait_until_idle(20s))));
+  const auto warnings = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", warnings));
+  spdlog::set_level(spdlog::level::warn);
+  MetadataStore& metadata = cluster_.get_client().get_metadata_store();
+  for (size_t index = 0; index < cluster_.count_nodes(Role::Server); ++index) {
+    const Node& server = scenario_.get_server(index);
+    ASSERT_TRUE(world_.run(set_disk_draining(metadata, server.disk_ids[0], true)));
+    const ListColumnsRequest request{server.disk_ids[0]};
+    for (int count = 0; !world_.run(cluster_.call(server, request))->columns.empty(); ++count) {
+      ASSERT_LT(count, 1000);
+      guest.submit_request({nbd::Command::Read, 0, kSlotsPerPage * kRequestSectors});
+      ASSERT_TRUE(is_success(world_.run(snapshot.verify_content(scenario_.get_agent(1)))));
+      world_.run_for(100ms);
+    }
+    ASSERT_TRUE(world_.run(set_disk_draining(metadata, server.disk_ids[0], false)));
+  }
+  EXPECT_TRUE(scenario_.verify_and_sync(guest));
+  EXPECT_THAT(warnings->last_formatted(),
+              testing::Each(testing::Not(testing::HasSubstr("no valid copy"))));
+}
+
+TEST_F(SnapshotTest, PageListsCountTowardsTheMemoryLimit) {
+  fill_volume();
+  take_snapshot(volume_);
+  Process& process = cluster_.get_client();
+  DiskClient disks(process, process.get_metadata_store(), cluster_.get_rpc());
+  world_.run_for(1s);
+  VolumeOptions options;
+  options.memory_budget = std::make_shared<MemoryBudget>(kMiB);
+  const auto get_free_bytes = [&] {
+    return MemoryBudget::Account(*options.memory_budget).update(0, kMiB);
+  };
+  SnapshotReader reader({process, process.get_metadata_store(), disks, options},
+                        volume_.read_record());
+  ASSERT_TRUE(is_success(world_.run(reader.open())));
+  const auto load_maps = [&](SnapshotView& view) -> Task<Result<void>> {
+    MapHistory history(view.store, view.pacer);
+    const Result<void> loaded = co_await load_snapshot_maps(history, view.store.catalog.snapshots);
+    EXPECT_LT(get_free_bytes(), kMiB);
+    co_return loaded;
+  };
+  EXPECT_TRUE(is_success(world_.run(reader.run_operation(load_maps))));
+  EXPECT_EQ(get_free_bytes(), kMiB);
+}
+
+// Sweeps half of a snapshot's data away under `memory_limit_bytes`.
+class SweepRun : public SnapshotTest {
+ public:
+  explicit SweepRun(uint64_t memory_limit_bytes)
+      : SnapshotTest(get_limited_options(memory_limit_bytes)) {}
+
+  // Each pass writes the same number of checkpoints.
+  uint64_t count_checkpoints() {
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+      write_slot(scenario_.guest, slot * 37 % kSlotCount);
+    }
+    SnapshotClient& first = take_snapshot(volume_);
+    for (uint32_t slot = 0; slot < kSlotCount; slot += 2) {
+      write_slot(scenario_.guest, slot, nbd::Command::Trim);
+    }
+    take_snapshot(volume_);
+    const uint64_t initial_count = world_.run(scenario_.guest.get_status())->checkpoint_count;
+    EXPECT_TRUE(is_success(world_.run(first.delete_snapshot())));
+    world_.run_for(1min);
+    EXPECT_TRUE(wait_for_space(1.2, kSlotCount / 2 * kRequestSectors * kSectorBytes));
+    verify_snapshots();
+    return world_.run(scenario_.guest.get_status())->checkpoint_count - initial_count;
+  }
+
+ private:
+  static ClusterOptions get_limited_options(uint64_t memory_limit_bytes) {
+    ClusterOptions options = get_options(kGiB);
+    options.volume.memory_budget = std::make_shared<MemoryBudget>(memory_limit_bytes);
+    options.volume.map_change_bytes_max = kKiB;
+    return options;
+  }
+  void TestBody() override {}
+};
+
+TEST(SweepMemoryTest, SmallShareSplitsTheSweepIntoMorePasses) {
+  const uint64_t unlimited_count = SweepRun(kGiB).count_checkpoints();
+  EXPECT_GT(SweepRun(0).count_checkpoints(), unlimited_count + 2);
 }
 
 TEST_F(SnapshotTest, LateRollbackRequestDoesNotDestroyNewerWrites) {
