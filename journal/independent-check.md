@@ -176,7 +176,7 @@ stale writer, so the script now provokes both. The failures:
   script then declared such an old id lost instead of the wiped disk's (eight timeouts), and did not follow the procedure for
   deferred volumes (one). Both steps were changed afterwards and tried once. The run's final check of free space was not reached.
 
-**Open:** a restore from a backup that was 47 minutes and many disk replacements old deferred the volumes that had been deleted
+**Since fixed ([known-faults.md](known-faults.md)):** a restore from a backup that was 47 minutes and many disk replacements old deferred the volumes that had been deleted
 since, and named two working disks as ones to start or declare lost. The right remedy is `--discard`. The live volumes were
 restored.
 
@@ -184,9 +184,10 @@ Heaps stayed below 92 MB in agents, 67 MB in servers and 17 MB in the controller
 files. None grew over time, also without restarts. The uncompacted etcd of the development cluster grew to about 100 MB.
 
 On f0d7c6e the 29 tests of agent, migration, snapshot and random faults passed with a new seed. The simulator ran about 22,000
-fresh seeds on three commits, 7,000 of them on f0d7c6e. One of those still fails: in seed 73001863, after two losses of etcd
+fresh seeds on three commits, 7,000 of them on f0d7c6e. One of those failed: in seed 73001863, after two losses of etcd
 and four wipes, a column keeps an absent member beyond the check's 90 s, because the
-simulated operator does not declare that wiped disk lost. The grace period of that run is 600 s.
+simulated operator does not declare that wiped disk lost. The grace period of that run is 600 s. That reading
+was wrong; [known-faults.md](known-faults.md) has the cause.
 
 ### Findings
 
@@ -205,9 +206,9 @@ No read returned wrong data, and no saved write was lost.
    71004930 of 9d832b2 failed its replica audit with the same record size, probably for this reason; that was not confirmed.
 4. **Snapshot readers and clones kept reading from former members** (soak logs), and reported damage 16,000 times in 26 minutes.
    A failed copy now makes them refresh the membership first. A run without corruption still logged 4,600 such
-   warnings in 23 minutes, probably from readers of extents that a sweep has moved; that is open.
+   warnings in 23 minutes, probably from readers of extents that a sweep has moved. That guess was wrong too.
 5. **A disk image older than every tombstone kept the cluster degraded** (two seeds): it waited for peers that had dropped the
-   column. It now stops comparing. The column's space stays in use.
+   column. It now stops comparing. The column's space stayed in use until collected ids were archived.
 6. **Skipped columns catch up only partly; not changed.** With 8 of 128 disks stalled during half of 1 GiB, the emptiest disk had
    67% of the mean, against 60% without `ColumnBalance`. The balance only avoids columns above their share. Preferring those
    below it would send consecutive entries to a disk that has just stalled, to recover at most 16 MiB.

@@ -138,6 +138,6 @@ Five of 103,200 seeds failed at 67d760e.
 |---|---|---|
 | 1130611, 2012254 | A resize during a migration. The destination kept the old size, so the guest could not reach what it had written beyond it | Such a resize is refused |
 | 1090746, 2142006 | The check did not expect a detach that its own client had sent before the guest existed | The check expects it |
-| 1150868 | An old disk image held a volume whose tombstone had been collected, and its space kept the small cluster full | Open. Nothing is deleted without a tombstone |
+| 1150868 | An old disk image held a volume whose tombstone had been collected, and its space kept the small cluster full | Collected ids are archived; see [known-faults.md](known-faults.md) |
 
-One of 100,800 fresh seeds failed at 1548417: in 3121128 a metadata rebuild kept waiting for a member. It is not traced.
+One of 100,800 fresh seeds failed at 1548417: in 3121128 a metadata rebuild kept waiting for a member. [known-faults.md](known-faults.md) has the cause.

@@ -16,6 +16,8 @@ would make the check exact. The rolled-back disk is exempt even for volumes that
 
 ## Weaker, and not changed
 
+All three were restored later, as was the exemption for rolled-back disks: see [known-faults.md](known-faults.md#checks).
+
 | Test | Lost strictness | What remains |
 |---|---|---|
 | `FREQUENT_MAINTENANCE` with `relay` | With `auto`, these tests relayed under load and fanned out otherwise. `auto` no longer relays on loopback, so forcing one mode is right. But the targeted server and disk faults that use these settings now only relay, and no fault test on real processes switches modes by backlog | Fan-out runs in two of the four random fault mixes, in the soak test, and in the fault tests with default settings. The simulator draws all three modes |

@@ -13,6 +13,11 @@ def cluster(start_cluster):
     return start_cluster(settings=FREQUENT_MAINTENANCE)
 
 
+@pytest.fixture(params=["relay", "fan-out"])
+def replication_settings(request):
+    return {**FREQUENT_MAINTENANCE, "agent.replication": request.param}
+
+
 @pytest.fixture(params=["fast", "durable"])
 def flush_mode(request):
     return request.param

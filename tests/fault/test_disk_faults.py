@@ -62,7 +62,10 @@ def test_rolled_back_disk_loses_no_saved_write(
     volume.check_history_after_power_loss()
 
 
-def test_corrupt_disk_under_load(cluster, create_volume, flush_mode):
+def test_corrupt_disk_under_load(
+    start_cluster, replication_settings, create_volume, flush_mode
+):
+    cluster = start_cluster(settings=replication_settings)
     volume = create_volume(cluster, flush_mode=flush_mode)
     recorder = volume.start_load()
     for _ in range(3):
@@ -156,7 +159,10 @@ def test_data_without_intact_copy_is_reported_and_salvaged(start_cluster):
         assert matches, "the salvaged volume differs outside the listed ranges"
 
 
-def test_failing_disk_is_reported_and_replaced(cluster, create_volume, flush_mode):
+def test_failing_disk_is_reported_and_replaced(
+    start_cluster, replication_settings, create_volume, flush_mode
+):
+    cluster = start_cluster(settings=replication_settings)
     volume = create_volume(cluster, flush_mode=flush_mode)
     recorder = volume.start_load()
     cluster.inject_fault("fail", "server1/disk0")

@@ -122,6 +122,23 @@ def test_rejects_change_of_served_prefix(writes, length):
     )
 
 
+def test_unknown_recovered_attachment_must_be_a_failed_attach(writes):
+    def make_result(generation, recovered_epoch):
+        session = make_recovery(writes[:2], recovered_epoch, generation)
+        session.recovered_attachment_id = "unknown"
+        return session
+
+    check_history([make_session(writes), make_result(3, 0)])
+    assert_violation("P2", make_session(writes), make_result(2, 0))
+    assert_violation("P2", make_session(writes), make_result(3, 1))
+
+
+def test_rejects_recovered_attachment_that_precedes_the_last_one(writes):
+    last = make_recovery(writes, generation=4, attach_time=2000)
+    last.recovered_attachment_id = 1
+    assert_violation("P2", make_session(writes), make_recovery(writes), last)
+
+
 def test_rejects_recovered_epoch_that_contradicts_data(writes):
     session = make_session([writes[0], Request("flush"), writes[1], Request("flush"), writes[2]])
     check_history([session, make_recovery(writes[:2], recovered_epoch=1)])

@@ -24,7 +24,10 @@ SERVER_FAULTS = {
 
 
 @pytest.mark.parametrize("fault", SERVER_FAULTS)
-def test_volume_serves_during_server_fault(cluster, create_volume, fault):
+def test_volume_serves_during_server_fault(
+    start_cluster, replication_settings, create_volume, fault
+):
+    cluster = start_cluster(settings=replication_settings)
     volumes = [create_volume(cluster, mode, flush_mode=mode) for mode in ("fast", "durable")]
     recorders = [volume.start_load() for volume in volumes]
     for arguments in SERVER_FAULTS[fault]:
@@ -42,8 +45,9 @@ def test_volume_serves_during_server_fault(cluster, create_volume, fault):
 
 
 def test_power_loss_of_every_node_with_one_disk_wiped(
-    cluster, create_volume, flush_mode, random_source
+    start_cluster, replication_settings, create_volume, flush_mode, random_source
 ):
+    cluster = start_cluster(settings=replication_settings)
     volume = create_volume(cluster, flush_mode=flush_mode)
     for disk_name in random_source.sample(cluster.disk_names, 3):
         volume.start_load().wait_for_saved_writes()
@@ -58,8 +62,9 @@ def test_power_loss_of_every_node_with_one_disk_wiped(
     assert volume.check_history().unclean_recovery_count == 3
 
 
-def test_equally_slow_disks_keep_three_copies(cluster, create_volume):
+def test_equally_slow_disks_keep_three_copies(start_cluster, replication_settings, create_volume):
     """Otherwise overload and one later disk loss would leave columns with one active member."""
+    cluster = start_cluster(settings=replication_settings)
     volume = create_volume(cluster)
     recorder = volume.start_load()
     for _ in range(3):
@@ -72,8 +77,10 @@ def test_equally_slow_disks_keep_three_copies(cluster, create_volume):
     volume.check_history()
 
 
-def test_three_servers_keep_writing_with_one_down(start_cluster, create_volume, flush_mode):
-    cluster = start_cluster(server_count=3, settings=FREQUENT_MAINTENANCE)
+def test_three_servers_keep_writing_with_one_down(
+    start_cluster, replication_settings, create_volume, flush_mode
+):
+    cluster = start_cluster(server_count=3, settings=replication_settings)
     volume = create_volume(cluster, flush_mode=flush_mode)
     recorder = volume.start_load()
     for server in cluster.server_names:
@@ -128,8 +135,10 @@ LIMIT_WORKLOADS = {
 
 @pytest.mark.parametrize("limit", LIMIT_WORKLOADS)
 @pytest.mark.parametrize("fault", ["partition", "stall"])
-def test_acknowledgements_stop_at_limit_and_resume(start_cluster, create_volume, limit, fault):
-    cluster = start_cluster(disk_size="2G", settings=FREQUENT_MAINTENANCE)
+def test_acknowledgements_stop_at_limit_and_resume(
+    start_cluster, replication_settings, create_volume, limit, fault
+):
+    cluster = start_cluster(disk_size="2G", settings=replication_settings)
     volume = create_volume(cluster, workload=LIMIT_WORKLOADS[limit])
     recorder = volume.start_load()
     if fault == "stall":

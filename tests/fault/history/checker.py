@@ -84,6 +84,7 @@ def check_history(
             timeline.append_session(session, _check_reconnect(timeline, session))
             report.reconnect_count += 1
         else:
+            _check_recovered_attachments(timeline, attempts, sessions)
             _check_recovery(timeline, attempts, report)
             timeline = Timeline(session)
         attempts = []
@@ -206,6 +207,31 @@ def _check_recovery(timeline: Timeline, attempts: list[Session], report: Report)
     report.lost_write_count += len(lost_writes)
     report.lost_bytes_max = max(report.lost_bytes_max, lost_bytes)
     report.lost_seconds_max = max(report.lost_seconds_max, lost_seconds)
+
+
+def _check_recovered_attachments(
+    timeline: Timeline, attempts: list[Session], sessions: list[Session]
+) -> None:
+    """P2: a result names the attachment of `timeline`, or a later one that served no request."""
+    previous = timeline.session
+    generations = {session.attachment_id: session.generation for session in sessions}
+    # The destination of a migration may end before its first root, and then has saved nothing.
+    may_name_source = previous.source_id and not _select_writes(timeline.operations, math.inf)
+    for attempt in attempts:
+        recovered_id = attempt.recovered_attachment_id
+        if attempt.recovered_epoch is None or recovered_id == previous.attachment_id:
+            continue
+        # The recorder cannot see the id of a failed attach, which has a generation of its own.
+        generation = generations.get(recovered_id, previous.generation + 1)
+        if may_name_source and generation < previous.generation:
+            continue
+        if not previous.generation < generation < attempt.generation or attempt.recovered_epoch:
+            raise Violation(
+                "P2", attempt,
+                f"recovered_attachment_id={recovered_id} with recovered_epoch="
+                f"{attempt.recovered_epoch} in generation {attempt.generation}, but attachment "
+                f"{previous.attachment_id} of generation {previous.generation} served last",
+            )
 
 
 def _check_recovered_epoch(timeline: Timeline, session: Session, positions: list[int]) -> None:

@@ -19,7 +19,8 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from fault.soak.cluster_faults import ClusterFaults
-from fault.soak.volume_driver import add_counts
+from fault.soak.operation_lock import OperationLock
+from fault.soak.volume_driver import RETRY_TIMEOUT_SECONDS, add_counts
 from fault.soak.volume_process import VOLUMES, configure_logging, drive_volume
 from support.command_line import CommandLine
 from support.dev_cluster import FREQUENT_MAINTENANCE, DevCluster
@@ -31,10 +32,14 @@ _SETTINGS = {
     "server.discard_delay": "2s", "controller.rebalance_interval": "5s",
 }
 _PROCESSES = multiprocessing.get_context("spawn")
+# On a loaded machine, faults can interrupt every attempt of an operation. They therefore pause
+# while one takes longer than this, and it must succeed in the rest of its timeout.
+_FAULTY_OPERATION_SECONDS_MAX = 45
 
 
 def supervise_drivers(
-    firn: CommandLine, arguments: argparse.Namespace, index: int, lock: Any, stop_event: Any
+    firn: CommandLine, arguments: argparse.Namespace, index: int, lock: OperationLock,
+    stop_event: Any,
 ) -> int:
     """Starts a new volume after each failure. Returns the number of failures."""
     failure_count = 0
@@ -69,8 +74,25 @@ def sample_resources(cluster: DevCluster) -> dict[str, Any]:
     return sample
 
 
+def wait_for_slow_operations(
+    cluster: DevCluster, locks: list[OperationLock], counts: Counter[str]
+) -> None:
+    def has_slow_operation() -> bool:
+        return any(lock.get_held_seconds() > _FAULTY_OPERATION_SECONDS_MAX for lock in locks)
+
+    if has_slow_operation():
+        logging.info("pausing the faults for a slow operation")
+        counts["fault_pause_count"] += 1
+        cluster.inject_fault("heal")
+        wait_until(
+            lambda: not has_slow_operation(), "the slow operations end",
+            timeout_seconds=2 * RETRY_TIMEOUT_SECONDS,
+        )
+
+
 def inject_faults(
-    cluster: DevCluster, arguments: argparse.Namespace, locks: list[Any], counts: Counter[str]
+    cluster: DevCluster, arguments: argparse.Namespace, locks: list[OperationLock],
+    counts: Counter[str],
 ) -> None:
     @contextlib.contextmanager
     def suspend_operations() -> Iterator[None]:
@@ -88,6 +110,7 @@ def inject_faults(
             time.sleep(random_source.uniform(0, 2 * arguments.fault_gap_seconds))
             fault = faults.choose_fault(arguments.keep_processes)
             try:
+                wait_for_slow_operations(cluster, locks, counts)
                 print(json.dumps(sample_resources(cluster)), file=samples)
                 logging.info("%s", fault.__name__)
                 fault()
@@ -102,7 +125,7 @@ def inject_faults(
 def run_soak(cluster: DevCluster, arguments: argparse.Namespace) -> Counter[str]:
     counts = Counter(failure_count=0)
     stop_event = _PROCESSES.Event()
-    locks = [_PROCESSES.Lock() for _ in VOLUMES]
+    locks = [OperationLock(_PROCESSES) for _ in VOLUMES]
     with ThreadPoolExecutor(len(locks)) as executor:
         futures = [
             executor.submit(supervise_drivers, cluster, arguments, index, lock, stop_event)

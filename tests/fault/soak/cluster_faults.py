@@ -1,6 +1,7 @@
 """Faults and cluster operations of the soak test. At most one replica is damaged at a time."""
 
 import contextlib
+import json
 import logging
 import random
 import shutil
@@ -160,6 +161,7 @@ class ClusterFaults:
                 lambda: cluster.get_cluster_status()["outdated_label_count"] == 0,
                 "outdated_label_count is 0",
             )
+            volume_names = {volume["name"] for volume in cluster.run_command("volume", "list")}
             names = ["controller0", *cluster.agent_names, "etcd0", *cluster.server_names]
             cluster.inject_faults("kill", names)
             shutil.rmtree(cluster.directory / "etcd0")
@@ -175,7 +177,15 @@ class ClusterFaults:
 
             def repeat_recovery() -> None:
                 self._declare_missing_disks_lost()
-                cluster.run_command("metadata", *arguments, "--yes")
+                command = cluster.start_command("metadata", *arguments, "--yes")
+                exit_status, stdout, stderr = command.wait_for_output()
+                if exit_status == 0:
+                    return
+                for volume in json.loads(stdout or "{}").get("deferred_volumes", []):
+                    if "--discard" in volume["reason"]:
+                        assert volume["name"] not in volume_names, f"{volume} is not deleted"
+                        arguments.extend(["--discard", volume["id"]])
+                raise CommandError(command, exit_status, stderr + stdout)
 
             try:
                 retry_until_success(repeat_recovery)
@@ -190,11 +200,12 @@ class ClusterFaults:
         self._cluster.wait_for_redundancy()
 
     def _declare_missing_disks_lost(self) -> None:
-        """Selects those with a successor. A restore brings back the disks lost since its backup."""
+        """Selects placeholders, and disks with a successor, which a restore also brings back."""
         disks = self._cluster.list_disks()
         up_names = {disk["name"] for disk in disks if disk["state"] == "up"}
         for disk in disks:
-            if disk["state"] == "missing" and disk["name"] in up_names:
+            is_gone = disk["name"] in up_names or disk["name"].startswith("unknown/")
+            if disk["state"] == "missing" and is_gone:
                 self._cluster.run_command("disk", "declare-lost", disk["id"], "--yes")
 
     def _run_command(self, *arguments: object) -> None:

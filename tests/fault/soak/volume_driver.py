@@ -8,6 +8,7 @@ import itertools
 import logging
 import random
 import shutil
+import threading
 import time
 from collections import Counter
 from pathlib import Path
@@ -27,22 +28,23 @@ from support.command_line import CommandError, CommandLine
 
 AGENT_NAMES = ("agent0", "agent1")
 _TRANSIENT_ERRORS = (CommandError, ConnectionError, nbd.Error)
-_RETRY_TIMEOUT_SECONDS = 180
+RETRY_TIMEOUT_SECONDS = 180
 _SNAPSHOT_COUNT_MAX = 4
 _KILL_PROBABILITY = 0.3
+_PARTITION_SECONDS_MAX = 10
 
 Value = TypeVar("Value")
 
 
 def retry_until_success(action: Callable[[], Value]) -> Value:
-    deadline = time.monotonic() + _RETRY_TIMEOUT_SECONDS
+    deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
     while True:
         try:
             return action()
         except _TRANSIENT_ERRORS as error:
             logging.info("retrying after: %s", str(error).partition("\n")[0])
             if time.monotonic() > deadline:
-                raise TimeoutError(f"no success in {_RETRY_TIMEOUT_SECONDS} s") from error
+                raise TimeoutError(f"no success in {RETRY_TIMEOUT_SECONDS} s") from error
             time.sleep(0.5)
 
 
@@ -215,8 +217,18 @@ class VolumeDriver:
         if self._random.random() < 0.5:  # Prevents the clean detach.
             with contextlib.suppress(CommandError):
                 self._firn.run_command("dev", "fault", "partition", recorder.attachment["agent"])
-        self._start_load(retry_until_success(lambda: self._open_session(agent)))
-        self._run_command("dev", "fault", "heal")
+        # Another driver may have partitioned `agent`, and wait for the partitioned one itself.
+        timer = threading.Timer(_PARTITION_SECONDS_MAX, self._heal_partitions)
+        timer.start()
+        try:
+            self._start_load(retry_until_success(lambda: self._open_session(agent)))
+        finally:
+            timer.cancel()
+            timer.join()
+            self._heal_partitions()
+
+    def _heal_partitions(self) -> None:
+        retry_until_success(lambda: self._firn.run_command("dev", "fault", "heal"))
 
     def migrate_volume(self) -> None:
         source = self.ensure_load()

@@ -11,6 +11,7 @@ from typing import Any
 
 from fault.history.layout import Layout, make_dense_layout
 from fault.history.workload import Workload
+from fault.soak.operation_lock import OperationLock
 from fault.soak.volume_driver import VolumeDriver
 from support.command_line import CommandLine
 from support.units import KIB, MIB
@@ -41,7 +42,8 @@ def configure_logging(path: Path) -> None:
 
 
 def drive_volume(
-    firn: CommandLine, directory: Path, index: int, seed: int, lock: Any, stop_event: Any
+    firn: CommandLine, directory: Path, index: int, seed: int, lock: OperationLock,
+    stop_event: Any,
 ) -> None:
     """Runs in its own process. Holds `lock` during each operation."""
     configure_logging(directory.with_suffix(".log"))

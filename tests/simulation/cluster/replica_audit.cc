@@ -112,11 +112,11 @@ Task<Result<void>> audit_disk_space(Cluster& cluster, uint64_t used_bytes_max) {
   co_return Result<void>();
 }
 
-Task<Result<void>> audit_deleted_volumes(Cluster& cluster, std::set<DiskId> rolled_back_ids) {
+Task<Result<void>> audit_deleted_volumes(Cluster& cluster) {
   const Result<ClusterHealth> health = co_await cluster.get_health();
   FIRN_CO_RETURN_IF_ERROR(health);
   for (const DiskReport& disk : health->disks) {
-    if (!disk.status || rolled_back_ids.contains(disk.record.id)) {
+    if (!disk.status) {
       continue;
     }
     const ListColumnsRequest request{disk.record.id};

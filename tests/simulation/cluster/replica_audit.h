@@ -12,10 +12,8 @@ Task<Result<void>> audit_replicas(Cluster& cluster);
 // Succeeds if the disks, taken together, use at most `used_bytes_max` for extents.
 Task<Result<void>> audit_disk_space(Cluster& cluster, uint64_t used_bytes_max);
 
-// Succeeds if no disk has a column of a deleted volume, and no tombstone is left. The disks
-// `rolled_back_ids` may keep one, because an image may be older than every tombstone. While the
-// tombstone exists, they must drop it for that to be removed.
-Task<Result<void>> audit_deleted_volumes(Cluster& cluster, std::set<DiskId> rolled_back_ids);
+// Succeeds if no disk has a column of a deleted volume, and no tombstone is left.
+Task<Result<void>> audit_deleted_volumes(Cluster& cluster);
 
 // Repeats `check` until it succeeds. Returns its last error after `timeout`.
 Task<Result<void>> retry_until_success(Cluster& cluster, Duration timeout,

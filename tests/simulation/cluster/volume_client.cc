@@ -180,6 +180,14 @@ void VolumeClient::check_recovered_epoch(const AttachVolumeRequest::Reply& reply
   }
   AttachmentHistory* previous = history_.find_attachment(reply.recovered_attachment_id);
   if (previous == nullptr) {
+    // An attach whose reply was lost has a generation of its own, and has served no request.
+    if (*reply.recovered_epoch != 0 ||
+        (current_guest_ != nullptr && reply.generation == current_generation_ + 1)) {
+      cluster_.get_report().add_violation(
+          "P2: generation={} reports recovered_epoch={} of the unknown attachment={:x}",
+          reply.generation, *reply.recovered_epoch, reply.recovered_attachment_id);
+    }
+    cluster_.get_report().increment_counter("attach.recovered_unknown_attachment");
     return;
   }
   if (*reply.recovered_epoch < previous->get_durable_epoch()) {

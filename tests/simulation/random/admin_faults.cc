@@ -3,6 +3,7 @@
 
 #include "controller/disk_administration.h"
 #include "controller/metadata_rebuild.h"
+#include "controller/tombstone_archive.h"
 #include "simulation/cluster/replica_audit.h"
 #include "simulation/random/fault_injector.h"
 
@@ -15,10 +16,14 @@ constexpr Duration kOperatorTimeout = 4min;
 struct VolumeInventory {
   std::set<VolumeId> required_ids;   // Not restored yet.
   std::set<VolumeId> discarded_ids;  // Deleted, or never confirmed as created.
+  // Deleted long ago. These are discarded when a rebuild defers them, or after it has succeeded.
+  std::set<VolumeId> archived_ids;
 };
 
 VolumeInventory take_inventory(Cluster& cluster) {
   VolumeInventory inventory;
+  inventory.archived_ids =
+      decode_archived_ids(cluster.get_world().get_metadata_service().list_values("").entries);
   const std::string prefix(kTombstonePrefix);
   for (const KeyValue& entry :
        cluster.get_world().get_metadata_service().list_values(prefix).entries) {
@@ -93,10 +98,20 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
       FIRN_CO_RETURN_IF_ERROR(co_await declare_disk_lost(client.get_metadata_store(), disk.id));
     }
   }
+  for (const DeferredVolume& volume : report->deferred_volumes) {
+    if (auto volume_id = inventory.archived_ids.extract(volume.id)) {
+      cluster.get_report().increment_counter("rebuild.archived_volume_deferred");
+      inventory.discarded_ids.insert(std::move(volume_id));
+    }
+  }
   if (!report->deferred_volumes.empty()) {
     cluster.get_report().increment_counter("rebuild.deferred");
     spdlog::info("deferred: {}", report->deferred_volumes.front().reason);
     co_return make_error(ErrorCode::Unavailable, "{}", report->deferred_volumes.front().reason);
+  }
+  if (!report->is_complete) {
+    cluster.get_report().increment_counter("rebuild.silent_disks_awaited");
+    co_return make_error(ErrorCode::Unavailable, "disks do not respond");
   }
   // A running deletion may also have finished without a record.
   std::erase_if(inventory.required_ids, [&](VolumeId volume_id) {
@@ -104,6 +119,11 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
   });
   if (!inventory.required_ids.empty()) {
     co_return make_error(ErrorCode::NotFound, "a volume was not found");
+  }
+  // A disk may be rolled back to an image with one of these later.
+  if (!inventory.archived_ids.empty()) {
+    inventory.discarded_ids.merge(std::exchange(inventory.archived_ids, {}));
+    co_return make_error(ErrorCode::Busy, "deleted volumes remain to be discarded");
   }
   co_return Result<void>();
 }

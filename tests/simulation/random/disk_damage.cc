@@ -55,11 +55,6 @@ void DiskDamage::roll_back_disk() {
   Node& server = select_server();
   Cluster::cut_power(server);
   Disk& disk = draw_disk(server);
-  for (size_t index = 0; index < server.disk_ids.size(); ++index) {
-    if (&*server.disks[index] == &disk) {
-      rolled_back_ids_.insert(server.disk_ids[index]);
-    }
-  }
   const std::vector<Disk::Image>& images = snapshots_.at(&disk);
   disk.restore_snapshot(images[world_.draw_integer(0, images.size() - 1)]);
 }

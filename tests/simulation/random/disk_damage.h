@@ -5,7 +5,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "simulation/cluster/cluster.h"
 
@@ -20,7 +19,6 @@ class DiskDamage {
   // Returns false if a server is already damaged.
   bool select_server_if_none(Node& server);
   bool is_damaged(const Node& server) const { return &server == damaged_server_; }
-  const std::set<DiskId>& get_rolled_back_ids() const { return rolled_back_ids_; }
   // These three leave the server stopped.
   void wipe_disk();
   void wipe_server();
@@ -47,7 +45,6 @@ class DiskDamage {
   // No audit can show that bit rot or a failed sync has left no damage.
   bool has_latent_damage_ = false;
   std::map<const Disk*, std::vector<Disk::Image>> snapshots_;  // Never iterated.
-  std::set<DiskId> rolled_back_ids_;
   TaskScope tasks_;
 };
 

@@ -5,6 +5,7 @@
 #include "simulation/random/fault_injector.h"
 #include "simulation/random/metadata_observer.h"
 #include "simulation/random/random_options.h"
+#include "simulation/random/rebalancing_check.h"
 #include "simulation/random/replica_invariant.h"
 #include "simulation/random/snapshot_workload.h"
 #include "simulation/sim/simulated_log.h"
@@ -15,6 +16,7 @@ namespace {
 // For each step after the faults have stopped.
 constexpr Duration kLivenessTimeout = 90s;
 constexpr Duration kRunTimeout = 30min;
+constexpr Duration kConvergenceCheckDuration = 4s;
 constexpr uint64_t kSnapshotSeedInterval = 3;
 
 class RandomRun {
@@ -55,7 +57,18 @@ class RandomRun {
     }
     co_await faults_->wait_for_requests();
     co_await verify_healing();
+    // Some seeds keep their snapshots for the loss of a server, and reclaim the space after it.
+    const bool keeps_snapshots = snapshots_ && world_.draw_boolean(0.4);
+    if (keeps_snapshots) {
+      co_await verify_space_beside_snapshots();
+    } else {
+      co_await verify_reclamation();
+    }
     co_await verify_server_loss();
+    if (keeps_snapshots) {
+      co_await require_complete_replicas();
+      co_await verify_reclamation();
+    }
     has_ended_ = true;
   }
 
@@ -126,7 +139,7 @@ class RandomRun {
   }
 
   // An idle volume keeps its live data at the idle ratio, and a few partly filled extents per
-  // column.
+  // column. The same holds for the data of its snapshots, with one extent for each directory.
   Task<Result<void>> check_space() {
     const uint64_t extent_bytes = uint64_t{options_.cluster.server.extent_blocks} * kBlockBytes;
     uint64_t used_bytes_max = 0;
@@ -149,6 +162,13 @@ class RandomRun {
       const uint64_t column_count = std::max(volume.get_volume().stripe_width, 4U);
       const uint64_t padding_factor = get_padding_factor(options_.cluster.volume);
       used_bytes_max += 3 * ((padding_factor + 1) * live_bytes + 3 * column_count * extent_bytes);
+      if (snapshots_) {
+        const auto list = co_await list_snapshots(cluster_, volume.get_volume().name, true);
+        FIRN_CO_RETURN_IF_ERROR(list);
+        for (const SnapshotUsage& usage : list->usages) {
+          used_bytes_max += 3 * ((padding_factor + 1) * usage.used_bytes + extent_bytes);
+        }
+      }
     }
     co_return co_await audit_disk_space(cluster_, used_bytes_max);
   }
@@ -169,15 +189,36 @@ class RandomRun {
     co_return Result<void>();
   }
 
+  Task<> require_complete_replicas() {
+    return require_success("all replicas are complete",
+                           [this] { return audit_replicas(cluster_); });
+  }
+
   Task<> verify_healing() {
     co_await require_service();
-    const auto audit = [this] { return audit_replicas(cluster_); };
-    co_await require_success("all replicas are complete", audit);
-    if (snapshots_) {
-      // The others keep their snapshots for the loss of a server.
-      if (world_.draw_boolean(0.4)) {
-        co_return;
+    co_await require_complete_replicas();
+    if (options_.cluster.controller.rebalance_interval != 0s && world_.draw_boolean(0.25)) {
+      for (VolumeClient& volume : volumes_) {
+        volume.start_workloads(options_.workload);
       }
+      co_await check_moves_converge(cluster_, kConvergenceCheckDuration);
+      co_await require_service();
+      co_await require_complete_replicas();
+    }
+  }
+
+  // The extents of a clone base keep any garbage, so a cluster with clones has no bound.
+  Task<> verify_space_beside_snapshots() {
+    if (std::ranges::none_of(cluster_.list_records<VolumeRecord>(),
+                             &VolumeRecord::has_had_clones)) {
+      const auto space = [this] { return check_space(); };
+      co_await require_success("idle volumes with snapshots shrink", space);
+      cluster_.get_report().increment_counter("snapshot.space_checked");
+    }
+  }
+
+  Task<> verify_reclamation() {
+    if (snapshots_) {
       const auto delete_all = [this] { return snapshots_->delete_all(); };
       co_await require_success("all snapshots and clones are deleted", delete_all);
     }
@@ -185,9 +226,7 @@ class RandomRun {
     co_await require_success("idle volumes shrink", space);
     const auto checkpoints = [this] { return check_checkpoints_stopped(volumes_.front()); };
     co_await require_success("an idle volume writes no checkpoints", checkpoints);
-    const auto deletions = [this] {
-      return audit_deleted_volumes(cluster_, damage_->get_rolled_back_ids());
-    };
+    const auto deletions = [this] { return audit_deleted_volumes(cluster_); };
     co_await require_success("deleted volumes leave nothing behind", deletions);
   }
 

@@ -1,0 +1,61 @@
+# Three failing seeds, false warnings and weakened checks
+
+All three seeds reproduce on d96a349. None lost data. The analysis is model-labelled.
+
+## A deleted volume on an old disk image (seeds 1150868 and 3121128)
+
+Both seeds have one cause. A tombstone was removed once no disk had the volume, and a disk was then rolled back to an image
+that had it. In 1150868 its columns kept the cluster full. In 3121128 etcd was lost as well. The rebuild deferred the volume
+for ever, and named the two working members that had dropped it as disks to start or declare lost.
+
+| Option | Verdict |
+|---|---|
+| Drop every volume without a record, once the store is marked complete | An etcd snapshot is marked complete too, and lacks the volumes created since. Loses data |
+| A revision below which unrecorded volumes count as deleted | Revisions repeat after a snapshot is restored. Loses data |
+| Drop a column that two of its members lack | The image's membership is old, so the column may only have moved. Not a proof |
+| Keep all tombstones | Exact, but the collector lists them all every ten minutes |
+| **Pack collected ids into 256 keys** | Chosen. Exact, 16 bytes per deletion, and one read per lookup |
+
+The archive is lost with etcd unless there is a backup. The rebuild then still defers such a volume, because "deleted" and
+"moved to servers that have not registered" look the same, and destroying it needs consent. But it now says so, names
+`--discard`, and requires no working disk. The same holds for a volume that only an old backup has, which the soak had met.
+
+## A member without a disk record (seed 73001863)
+
+The first reading was that the simulated operator had missed a wiped disk. It could not have seen it. The controller ran through
+the loss of etcd, and added a replacement from its outdated cache of disks. That disk had been wiped, so it never registered again.
+Without a record it was not probed, had no grace period, and `disk declare-lost` refused its id: the column stayed degraded for
+good. The controller now gives such a member the placeholder record that a rebuild does.
+
+## A volume whose disks are all silent
+
+The survey left out a disk that did not answer, and the rebuild marked the store complete. Now silent disks of two or more servers
+keep it incomplete, since they could hold a write set. Waiting for a single server would block volume creation in a
+three-server cluster with one server down.
+
+Servers that never registered cannot be known. A list of all disks on every disk would close that gap; it was not built, because
+it adds a stored format, and nothing is lost meanwhile. The command prints how many servers it saw, and the
+auditor's finding, formerly a log line, is the problem `volume_unrecorded`.
+
+## "No valid copy" warnings
+
+Wrong guess: snapshot readers of extents that a sweep had moved. In the first 7 minutes of a soak without corruption there were 1,164. The
+bursts that were traced followed a rebalancing move of the same column off the named disk, and came from a **writer** that was only reading. No
+reply to a read carries the membership. Followers had the same fault for 2 s after each refresh.
+
+A disk that lacks the whole column now makes any reader refresh its membership, and gets no warning or repair request: the
+controller replaces such a member. A follower that misses one extent logs at debug level, because deletions reach the members
+one after the other.
+
+## Checks
+
+| Check | Now |
+|---|---|
+| Targeted server faults | Run with relay and with fan-out, as do the corrupt and the failing disk. No process test switches modes within a run |
+| Space in seeds that keep snapshots | They run all reclamation checks after the loss of the server. Without clones, they also check the space beside the snapshots |
+| Deleted volumes | A rolled-back disk is no longer exempt |
+| Unknown `recovered_attachment_id` | It needs a generation between the two known ones, and epoch 0, because it served no request. An older known id fails. The simulator checks unknown ids likewise |
+
+The soak's script could starve itself in three ways. Two drivers could partition each other's destination while the fault
+process waited for their locks; a partition now ends after 10 s. Faults came at a fixed rate however slow the machine; they now
+pause for an operation that has taken 45 s. And it never passed `--discard`.
