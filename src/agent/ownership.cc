@@ -71,7 +71,7 @@ Result<void> check_attachable(const VolumeRecord& record, bool force, uint64_t t
     return make_error(
         ErrorCode::Conflict,
         "volume {} is attached to agent {}; detach it, or attach with --force if that "
-        "agent is down",
+        "agent is down, which discards its undurable writes",
         record.name, record.attachment->agent_name);
   }
   return {};
