@@ -104,9 +104,11 @@ class DevCluster(CommandLine):
         lines = Path(f"/proc/{self.list_processes()[name]['pid']}/status").read_text().splitlines()
         return next(int(line.split()[1]) * KIB for line in lines if line.startswith(f"{field}:"))
 
+    def read_config(self) -> dict[str, Any]:
+        return tomllib.loads(self.config_path.read_text())
+
     def get_local_buffer_directory(self) -> Path:
-        with self.config_path.open("rb") as file:
-            return Path(tomllib.load(file)["agent"]["buffer_directory"])
+        return Path(self.read_config()["agent"]["buffer_directory"])
 
     def get_disk_path(self, disk_name: str) -> Path:
         return self.directory / f"{disk_name}.img"

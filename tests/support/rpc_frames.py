@@ -5,24 +5,17 @@ import os
 import socket
 import struct
 
+from support.checksums import compute_crc32c
+
 HELLO, CHALLENGE, CLIENT_PROOF, SERVER_PROOF, REQUEST, REPLY, ERROR = range(7)
 LIST_KEYS_METHOD = 136
 _PREFIX = b"FIRN" + struct.pack("<H", 1)
 _HEADER_BYTES = 32
 
 
-def _compute_crc32c(data: bytes) -> int:
-    checksum = 0xFFFFFFFF
-    for byte in data:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = (checksum >> 1) ^ (0x82F63B78 * (checksum & 1))
-    return checksum ^ 0xFFFFFFFF
-
-
 def encode_frame(frame_type: int, body: bytes = b"", method: int = 0) -> bytes:
     header = _PREFIX + struct.pack("<HQHHII", frame_type, 1, method, 0, len(body), 0)
-    return header + struct.pack("<I", _compute_crc32c(header + body)) + body
+    return header + struct.pack("<I", compute_crc32c(header + body)) + body
 
 
 def exchange_frame(connection: socket.socket, frame: bytes) -> tuple[int, bytes]:

@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <gmock/gmock.h>
 
 #include <set>
@@ -6,6 +7,7 @@
 #include "format/layout.h"
 #include "format/map_page.h"
 #include "format/root.h"
+#include "format/snapshot_catalog.h"
 
 namespace firn {
 namespace {
@@ -16,6 +18,26 @@ TEST(EnvelopeTest, NamesUnknownVersion) {
   const Result<Root> root = decode_envelope<Root>(bytes.get_span());
   ASSERT_TRUE(has_error_code(root, ErrorCode::UnsupportedVersion));
   EXPECT_THAT(root.error().message, testing::HasSubstr("checkpoint root has format version 9"));
+}
+
+// The fixtures in tests/formats have no sweep and no import in progress.
+TEST(FrozenFormatTest, KeepsTheLayoutOfTransientStructures) {
+  const auto encode_as_hex = [](const auto& value) {
+    return absl::BytesToHexString(std::string(as_string_view(encode_value(value).get_span())));
+  };
+  const MoveList moves{{{.source = {1, 2}, .destination = {3, 4}, .sector_count = 5}}, {6}};
+  EXPECT_EQ(encode_as_hex(moves),
+            "0100000001000000020000000300000004000000050000000100000006000000");
+  const RootSettings settings{
+      .size_bytes = 1, .import = {{.base_snapshot_id = 2, .snapshot_id = 3}}, .is_retired = true};
+  EXPECT_EQ(encode_as_hex(settings), "010000000000000001020000000000000003000000000000000001");
+
+  const Buffer bytes = encode_envelope(moves);
+  write_envelope_header({"FMOV", 1}, bytes.get_span());
+  EXPECT_TRUE(decode_envelope<MoveList>(bytes.get_span()));
+  write_envelope_header({"FMOV", 2}, bytes.get_span());
+  EXPECT_TRUE(
+      has_error_code(decode_envelope<MoveList>(bytes.get_span()), ErrorCode::UnsupportedVersion));
 }
 
 TEST(EnvelopeTest, DetectsChangeOfEveryByte) {
