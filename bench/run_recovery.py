@@ -14,17 +14,17 @@ from typing import TypeVar
 
 import nbd
 
-from targets.firn_cluster import FirnCluster
+from targets.firn_cluster import AGED_FRAGMENT_SECTORS, FULL_VOLUME_SIZE, FirnCluster
 from targets.processes import BenchmarkError, Json, run_command, wait_until
 from targets.session import create_data_directory, log_progress
+from targets.workloads import NO_CLEANING_SETTINGS
 
 KIB = 1024
 MARKER_BYTES = 4 * KIB
 FRAGMENT_BYTES_MAX = 256 * KIB
 TIMEOUT_SECONDS = 300
-# Nothing is cleaned, because the synthetic fragments have no data. Checkpoints are deferred, so
-# that the whole load is in the tail.
-SETTINGS = ("agent.busy_space_ratio=100", "agent.idle_space_ratio=100", "agent.idle_delay=1d",
+# Checkpoints are deferred, so that the whole load is in the tail.
+SETTINGS = (*NO_CLEANING_SETTINGS, "agent.idle_delay=1d",
             "agent.checkpoint_bytes_min=1T", "agent.tail_bytes_max=1T",
             "agent.tail_entries_max=1000000", "server.discard_delay=1s")
 
@@ -82,10 +82,8 @@ class RecoveryBenchmark:
             return list(executor.map(action, self._names))
 
     def _create_volume(self, name: str) -> None:
-        self._cluster.run_firn("volume", "create", name, f"--size={self._arguments.volume_size}")
-        run_command([self._arguments.build_directory / "firn_synthetic_map", name,
-                     f"--config={self._directory / 'firn.toml'}",
-                     f"--fragment-sectors={self._arguments.fragment_sectors}"])
+        self._cluster.create_synthetic_volume(name, self._arguments.volume_size,
+                                              self._arguments.fragment_sectors)
 
     def _attach_volume(self, name: str) -> None:
         self._uris[name] = self._cluster.run_firn("volume", "attach", name, "--force",
@@ -107,14 +105,10 @@ class RecoveryBenchmark:
         yield handle
         handle.shutdown()
 
-    def _get_status(self, name: str) -> Json:
+    def _wait_for_map(self, name: str) -> Json:
+        self._cluster.wait_for_map(name)
         status: Json = self._cluster.run_firn("volume", "status", name)
         return status
-
-    def _wait_for_map(self, name: str) -> Json:
-        wait_until(lambda: not self._get_status(name)["map_counting"], f"the map of {name}",
-                   TIMEOUT_SECONDS)
-        return self._get_status(name)
 
     def _write_tail(self, name: str) -> None:
         self._wait_for_map(name)
@@ -161,8 +155,8 @@ def parse_arguments() -> Namespace:
                         default=Path(__file__).parent.parent / "build/release")
     parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--volumes", type=int, default=1)
-    parser.add_argument("--volume-size", default="500GB")
-    parser.add_argument("--fragment-sectors", type=int, default=37,
+    parser.add_argument("--volume-size", default=FULL_VOLUME_SIZE)
+    parser.add_argument("--fragment-sectors", type=int, default=AGED_FRAGMENT_SECTORS,
                         help="37 gives 26 million fragments in 500 GB; 8 gives 4 KiB fragments")
     parser.add_argument("--tail-size", default="8G", help="written to each volume before a crash")
     parser.add_argument("--write-sizes", default="16K,32K,64K")

@@ -12,6 +12,8 @@ from targets.processes import Json, format_command, run_command, wait_until
 from targets.workloads import MIB, Setup
 
 VOLUME_NAME = "bench"
+FULL_VOLUME_SIZE = "466G"  # 500 GB.
+AGED_FRAGMENT_SECTORS = 37  # Gives 26 million fragments.
 # Three replicas of twice the live data, and free space above the cleaner's threshold.
 RAW_CAPACITY_FACTOR = 8
 DISK_RESERVE_BYTES = 128 * MIB
@@ -23,9 +25,12 @@ KEEP_ALLOCATION_SETTING = "server.discard_delay=1d"
 
 
 class FirnCluster:
-    def __init__(self, firn_path: Path, directory: Path, volume_bytes: int) -> None:
+    def __init__(self, firn_path: Path, directory: Path, volume_bytes: int,
+                 has_synthetic_map: bool = False) -> None:
         self.volume_bytes = volume_bytes
         self.uri = ""
+        self._firn_path = firn_path
+        self._has_synthetic_map = has_synthetic_map
         self._directory = directory
         self._prefix = [str(firn_path), "--config", str(directory / "firn.toml")]
 
@@ -53,10 +58,25 @@ class FirnCluster:
         return [process["pid"] for process in self.run_firn("dev", "ps")
                 if process["role"] == role and process["running"]]
 
+    def create_synthetic_volume(self, name: str, size: str, fragment_sectors: int) -> None:
+        self.run_firn("volume", "create", name, f"--size={size}")
+        run_command([self._firn_path.with_name("firn_synthetic_map"), name,
+                     f"--config={self._directory / 'firn.toml'}",
+                     f"--fragment-sectors={fragment_sectors}"])
+
+    def wait_for_map(self, name: str) -> None:
+        wait_until(lambda: not self.run_firn("volume", "status", name)["map_counting"],
+                   f"the map of {name}", RECOVERY_TIMEOUT_SECONDS)
+
     def create_volume(self) -> None:
-        self.run_firn("volume", "create", VOLUME_NAME, f"--size={self.volume_bytes}")
+        if self._has_synthetic_map:
+            self.create_synthetic_volume(VOLUME_NAME, FULL_VOLUME_SIZE, AGED_FRAGMENT_SECTORS)
+        else:
+            self.run_firn("volume", "create", VOLUME_NAME, f"--size={self.volume_bytes}")
         self.uri = self.run_firn("volume", "attach", VOLUME_NAME,
                                  f"--max-connections={CONNECTION_COUNT_MAX}")["uri"]
+        if self._has_synthetic_map:
+            self.wait_for_map(VOLUME_NAME)
 
     def replace_volume(self) -> None:
         self.run_firn("volume", "detach", VOLUME_NAME)
@@ -92,7 +112,7 @@ def compute_disk_bytes(setup: Setup, volume_bytes: int) -> int:
 def run_firn_cluster(firn_path: Path, setup: Setup, directory: Path, volume_bytes: int,
                      log_directory: Path) -> Iterator[FirnCluster]:
     """Yields a cluster with an empty volume. On exit, copies its logs to `log_directory`."""
-    cluster = FirnCluster(firn_path, directory, volume_bytes)
+    cluster = FirnCluster(firn_path, directory, volume_bytes, setup.has_synthetic_map)
     try:
         run_command([
             firn_path, "dev", "up", "--dir", directory, "--agents=1",

@@ -36,6 +36,8 @@ class Setup:
     settings: tuple[str, ...] = ()
     overwrite_pattern: str = "uniform"
     disk_bytes_min: int = 0
+    # The volume has 500 GB, and the block map of a full one without its data.
+    has_synthetic_map: bool = False
 
     def add_settings(self, settings: list[str]) -> "Setup":
         return replace(self, settings=(*self.settings, *settings))
@@ -85,7 +87,12 @@ class Workload:
     measures_idle_space: bool = False
 
 
+# Synthetic fragments have no data, so they must not be cleaned.
+NO_CLEANING_SETTINGS = ("agent.busy_space_ratio=100", "agent.idle_space_ratio=100")
+
 WIDE = Setup("wide")
+WIDE_LARGE_MAP = Setup("wide-large-map", settings=NO_CLEANING_SETTINGS, disk_bytes_min=256 * GIB,
+                       has_synthetic_map=True)
 WIDE_WITH_FAULTS = Setup("wide-faults", has_fault_wrapper=True)
 WIDE_ZIPF = Setup("wide-zipf", overwrite_pattern="zipf", settings=("agent.busy_space_ratio=1.25",))
 SIX_DISKS = Setup("six-disks", server_count=6, disks_per_server=1, is_shared_with_peers=True)
@@ -117,6 +124,7 @@ def make_comparison(name: str, load: Load, setup: Setup = SIX_DISKS) -> Workload
 WORKLOADS = (
     Workload("t1-uniform", WIDE, PEAK, compares_nbdkit=True),
     Workload("t1-zipf", WIDE, replace(PEAK, pattern="zipf"), compares_nbdkit=True),
+    Workload("t1-large-map", WIDE_LARGE_MAP, PEAK, compares_nbdkit=True, uses_empty_volume=True),
     Workload("t2-wrapper-baseline", WIDE_WITH_FAULTS, PEAK),
     *(Workload(f"t2-{fault.value}", setup, PEAK, fault=fault)
       for fault, setup in FAULT_SETUPS.items()),
