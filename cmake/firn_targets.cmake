@@ -9,11 +9,22 @@ function(firn_add_library name)
 endfunction()
 
 # Defines the GoogleTest executable <name>_test from the sources below the current directory.
-# The remaining arguments are its dependencies.
+# With SHARDS N, ctest divides its tests among N processes. The other arguments are its dependencies.
 function(firn_add_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" SHARDS "")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name}_test COMMAND ${name}_test)
+  target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock
+                        GTest::gtest_main)
+  if(NOT test_SHARDS)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+    return()
+  endif()
+  math(EXPR last_index "${test_SHARDS} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_test_${index} COMMAND ${name}_test)
+    set_tests_properties(${name}_test_${index} PROPERTIES ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=${test_SHARDS};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()

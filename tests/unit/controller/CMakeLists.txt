@@ -1,1 +1,1 @@
-firn_add_test(controller firn_controller firn_storage firn_simulator)
+firn_add_test(controller firn_controller firn_storage firn_simulator SHARDS 6)
