@@ -9,8 +9,6 @@ namespace {
 
 // Keeps the header of an entry below a quarter of the payload limit.
 constexpr uint32_t kPayloadBytesPerPiece = 256;
-// In entry delays. Longer than an append to a disk takes.
-constexpr int kLoneFlushDelayFactor = 5;
 
 // Replay costs time per piece as well as per byte.
 uint64_t get_replay_cost(const OperationPiece& piece) {
@@ -49,10 +47,6 @@ void LogWriter::append(BufferedPiece buffered, TimePoint acknowledgement_time) {
     open_entry_deadline_ = acknowledgement_time + store_.environment.options.entry_delay;
     open_entry_changed_.notify_all();
   }
-  if (buffered.piece.kind != OperationKind::Flush) {
-    last_write_sequence_ = buffered.piece.sequence;
-    open_entry_has_write_ = true;
-  }
   open_payload_bytes_ += payload_bytes;
   undurable_bytes_ += payload_bytes;
   last_append_time_ = acknowledgement_time;
@@ -67,15 +61,6 @@ void LogWriter::append(BufferedPiece buffered, TimePoint acknowledgement_time) {
 void LogWriter::request_send() {
   open_entry_deadline_ = TimePoint::min();
   open_entry_changed_.notify_all();
-}
-
-void LogWriter::request_write_send() {
-  if (open_entry_has_write_) {
-    request_send();
-  } else if (open_piece_count_ == 1 && open_entry_deadline_ != TimePoint::min()) {
-    open_entry_deadline_ =
-        last_append_time_ + (kLoneFlushDelayFactor * store_.environment.options.entry_delay);
-  }
 }
 
 // Each entry is padded to whole blocks. Extents may be only half full, or hold redirected copies.
@@ -118,7 +103,6 @@ void LogWriter::send_open_entry() {
   if (open_piece_count_ == 0) {
     return;
   }
-  open_entry_has_write_ = false;
   EntryHeader header{store_.id, store_.columns.get_generation(), appended_.entry_index++,
                      durable_.watermark.sequence};
   header.pieces.reserve(open_piece_count_);

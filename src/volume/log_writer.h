@@ -28,16 +28,10 @@ class LogWriter {
   void append(BufferedPiece buffered, TimePoint acknowledgement_time);
   // Sends the open entry after the operations that are ready now have been added to it.
   void request_send();
-  // Like request_send(), but only if the open entry has a write. Otherwise a lone flush in it waits
-  // for the next write, which saves an append per commit.
-  void request_write_send();
 
   const LogPosition& get_durable_position() const { return durable_; }
   // Like get_durable_position(), but covering every appended operation.
   const LogPosition& get_appended_position() const { return appended_; }
-  // Of the last appended operation that is not a flush.
-  uint64_t get_last_write_sequence() const { return last_write_sequence_; }
-  bool has_undurable_write() const { return last_write_sequence_ > durable_.watermark.sequence; }
   uint64_t get_undurable_bytes() const { return undurable_bytes_; }
   // An upper bound of the disk space that the undurable operations need after appending one more
   // with `payload_bytes`.
@@ -79,7 +73,6 @@ class LogWriter {
   LogPosition appended_;
   uint64_t undurable_bytes_ = 0;
   TimePoint last_append_time_;
-  uint64_t last_write_sequence_ = 0;
   LagHistogram lag_histogram_;
 
   // The undurable pieces. Prefixes of it are located and indexed; a suffix is the open entry.
@@ -88,7 +81,6 @@ class LogWriter {
   size_t indexed_piece_count_ = 0;
   size_t open_piece_count_ = 0;
   uint64_t open_payload_bytes_ = 0;
-  bool open_entry_has_write_ = false;
   TimePoint open_entry_deadline_;
   PendingIndex pending_index_;
 

@@ -161,8 +161,7 @@ Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t 
   ActiveRequest request(*this);
   const RequestTimer timer(runtime_, kind == OperationKind::Flush ? flushes_ : writes_,
                            payload.size());
-  const bool is_durable_mode = flush_mode_ == FlushMode::Durable;
-  bool must_drain = false;
+  bool must_drain = flush && flush_mode_ == FlushMode::Durable;
   {
     const Semaphore::Permit permit = co_await admission_queue_.acquire();
     TimePoint now;
@@ -177,25 +176,17 @@ Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t 
       co_await runtime_.wait_for(log_->get_durable_condition(), kAdmissionPollInterval);
     }
     // Only reserved space is certain, so any other operation is acknowledged once it is stored.
-    must_drain = log_->estimate_required_space(payload.size()) >
-                 store_.columns.get_space_offer().reserved_bytes;
-    // A write to an idle log is sent at once, so the disks work while the client sends its flush.
-    const bool sends_writes = is_durable_mode && (flush || !log_->has_undurable_write());
+    must_drain |= log_->estimate_required_space(payload.size()) >
+                  store_.columns.get_space_offer().reserved_bytes;
     const OperationPiece operation{.sector = offset / kSectorBytes,
                                    .sector_count = static_cast<uint32_t>(size / kSectorBytes),
                                    .kind = kind,
                                    .ends_epoch = flush};
     append_operation(operation, payload.get_span(), now);
     payload = {};
-    if (sends_writes) {
-      log_->request_write_send();
-    }
   }
-  if (must_drain || (flush && is_durable_mode)) {
-    // Recovery keeps every stored write, whether or not the flush after it is stored.
-    Task<Result<void>> wait =
-        must_drain ? drain() : wait_until_durable(log_->get_last_write_sequence());
-    const Result<void> saved = co_await wait;
+  if (must_drain) {
+    const Result<void> saved = co_await drain();
     FIRN_CO_RETURN_IF_ERROR(record_refusal(saved));
   }
   co_return record_refusal(co_await wait_for_lease());
@@ -297,11 +288,8 @@ Task<Result<void>> Volume::wait_for_epoch(uint64_t epoch) {
 }
 
 Task<Result<void>> Volume::drain() {
+  const uint64_t sequence = log_->get_appended_position().watermark.sequence;
   log_->request_send();
-  co_return co_await wait_until_durable(log_->get_appended_position().watermark.sequence);
-}
-
-Task<Result<void>> Volume::wait_until_durable(uint64_t sequence) {
   while (log_->get_durable_position().watermark.sequence < sequence) {
     FIRN_CO_RETURN_IF_ERROR(get_failure());
     co_await log_->get_durable_condition().wait();

@@ -80,7 +80,6 @@ class Volume final : public BlockDevice {
                             bool flush);
   Result<void> record_refusal(Result<void> result);
   // Returns why the operation cannot be acknowledged now, or null. Reserves its buffer space.
-  Task<Result<void>> wait_until_durable(uint64_t sequence);
   const char* check_admission(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   const char* check_space(OperationKind kind, uint64_t payload_bytes, TimePoint now);
   void append_operation(OperationPiece operation, ByteSpan payload, TimePoint now);
