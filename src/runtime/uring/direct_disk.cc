@@ -2,10 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <sys/statfs.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -36,12 +34,7 @@ class DirectDisk final : public DiskFile {
       : ring_(ring),
         path_(std::move(path)),
         file_(std::make_shared<LockedFile>(std::move(file))),
-        size_(size) {
-    struct stat status{};
-    struct statfs file_system{};
-    is_in_memory_ = ::fstat(file_->get(), &status) == 0 && S_ISREG(status.st_mode) &&
-                    ::fstatfs(file_->get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
-  }
+        size_(size) {}
 
   uint64_t get_size() const override { return size_; }
 
@@ -103,16 +96,6 @@ class DirectDisk final : public DiskFile {
                            "disk_size={}",
                            action, path_, offset, bytes.size(), size_);
     }
-    // tmpfs copies on the calling thread, which for io_uring is a kernel worker on another core.
-    if (is_in_memory_) {
-      const auto position = static_cast<off_t>(offset);
-      const ssize_t result = opcode == IORING_OP_READ
-                                 ? ::pread(file_->get(), bytes.data(), bytes.size(), position)
-                                 : ::pwrite(file_->get(), bytes.data(), bytes.size(), position);
-      if (result == static_cast<ssize_t>(bytes.size())) {
-        co_return Result<void>{};
-      }
-    }
     // A write that is not durable is followed by a sync, so nobody waits for it alone.
     DiskPollPolicy& policy = ring_.get_disk_poll_policy();
     DiskPollPolicy::History& history = opcode == IORING_OP_READ ? read_history_ : write_history_;
@@ -144,7 +127,6 @@ class DirectDisk final : public DiskFile {
   std::string path_;
   std::shared_ptr<LockedFile> file_;
   uint64_t size_;
-  bool is_in_memory_ = false;
   DiskPollPolicy::History read_history_;
   DiskPollPolicy::History write_history_;
 };
