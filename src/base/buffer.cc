@@ -1,10 +1,14 @@
 #include "base/buffer.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <new>
 
 namespace firn {
 namespace {
+
+constexpr size_t kPageBytes = 4096;
 
 // Shares one allocation with the bytes that follow it.
 class InlineOwner final : public BufferOwner {
@@ -16,14 +20,15 @@ class InlineOwner final : public BufferOwner {
 
 class AlignedOwner final : public BufferOwner {
  public:
-  explicit AlignedOwner(size_t size)
-      : bytes_(static_cast<uint8_t*>(::operator new(size, kAlignment))) {}
-  ~AlignedOwner() override { ::operator delete(bytes_, kAlignment); }
+  AlignedOwner(size_t size, size_t alignment)
+      : alignment_(std::align_val_t{alignment}),
+        bytes_(static_cast<uint8_t*>(::operator new(size, alignment_))) {}
+  ~AlignedOwner() override { ::operator delete(bytes_, alignment_); }
   uint8_t* get_bytes() const { return bytes_; }
 
  private:
-  static constexpr std::align_val_t kAlignment{4096};
   void release() override { delete this; }
+  std::align_val_t alignment_;
   uint8_t* bytes_;
 };
 
@@ -35,7 +40,15 @@ Buffer Buffer::allocate(size_t size) {
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
-  auto* owner = new AlignedOwner(size);
+  auto* owner = new AlignedOwner(size, kPageBytes);
+  return {*owner, {owner->get_bytes(), size}};
+}
+
+Buffer Buffer::allocate_huge_pages(size_t size) {
+  auto* owner = new AlignedOwner(size, kHugePageBytes);
+  {
+    ::madvise(owner->get_bytes(), size, MADV_HUGEPAGE);
+  }
   return {*owner, {owner->get_bytes(), size}};
 }
 

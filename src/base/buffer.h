@@ -16,6 +16,8 @@ namespace firn {
 
 using ByteSpan = std::span<const uint8_t>;
 
+inline constexpr size_t kHugePageBytes = size_t{2} << 20;
+
 // Owner of the memory behind one or more Buffers.
 class BufferOwner {
  public:
@@ -59,6 +61,9 @@ class Buffer {
   static Buffer allocate(size_t size);
   // The content is uninitialized and starts at a multiple of 4096, as O_DIRECT requires.
   static Buffer allocate_aligned(size_t size);
+  // Likewise, and physically contiguous where the kernel has huge pages to spare. `size` is a
+  // multiple of kHugePageBytes.
+  static Buffer allocate_huge_pages(size_t size);
   static Buffer allocate_zeroed(size_t size);
   static Buffer copy_from(ByteSpan bytes);
 

@@ -11,18 +11,34 @@ namespace {
 
 constexpr size_t kCachedBytesMax = 32 * kMiB;
 constexpr size_t kSizeClassCount = std::bit_width(kExtentBlocksMax);
+// Direct I/O pins each page of a buffer and passes it to the device as a segment of its own, which
+// huge pages avoid (journal/server-cost.md). A smaller buffer would keep too much of one allocated.
+constexpr size_t kHugePageBufferBytesMin = 256 * kKiB;
 
 }  // namespace
 
 struct AlignedBufferPool::FreeLists {
   std::array<std::vector<std::unique_ptr<Owner>>, kSizeClassCount> owners;
   size_t cached_bytes = 0;
+  Buffer huge_page_remainder;
+
+  Buffer allocate_memory(size_t size) {
+    if (size < kHugePageBufferBytesMin) {
+      return Buffer::allocate_aligned(size);
+    }
+    if (size >= kHugePageBytes) {
+      return Buffer::allocate_huge_pages(size);
+    }
+    if (huge_page_remainder.size() < size) {
+      huge_page_remainder = Buffer::allocate_huge_pages(kHugePageBytes);
+    }
+    return std::exchange(huge_page_remainder, huge_page_remainder.slice(size)).slice(0, size);
+  }
 };
 
 class AlignedBufferPool::Owner final : public BufferOwner {
  public:
-  explicit Owner(size_t size_class)
-      : size_class_(size_class), memory_(Buffer::allocate_aligned(kBlockBytes << size_class)) {}
+  Owner(size_t size_class, Buffer memory) : size_class_(size_class), memory_(std::move(memory)) {}
 
   Buffer acquire(std::shared_ptr<FreeLists> free_lists, size_t size) {
     free_lists_ = std::move(free_lists);
@@ -52,7 +68,8 @@ Buffer AlignedBufferPool::allocate_blocks(uint32_t block_count) {
   auto& owners = free_lists_->owners[size_class];
   std::unique_ptr<Owner> owner;
   if (owners.empty()) {
-    owner = std::make_unique<Owner>(size_class);
+    owner = std::make_unique<Owner>(size_class,
+                                    free_lists_->allocate_memory(kBlockBytes << size_class));
   } else {
     owner = std::move(owners.back());
     owners.pop_back();
