@@ -14,30 +14,68 @@ uint32_t compute_trailer_checksum(ByteSpan block) {
   return compute_checksum(block.subspan(kBlockDataBytes, kTrailerFieldBytes));
 }
 
+// The data of block i is at `source` + i * `source_stride`, which may be the block itself.
+uint32_t write_blocks(const uint8_t* source, size_t source_stride, BlockTrailer trailer,
+                      std::span<uint8_t> blocks) {
+  FIRN_CHECK(blocks.size() == size_t{get_record_block_count(trailer.record_bytes)} * kBlockBytes);
+  for (size_t index = 0; index < blocks.size() / kBlockBytes; ++index) {
+    const std::span<uint8_t> block = blocks.subspan(index * kBlockBytes, kBlockBytes);
+    const ByteSpan data(
+        source + (index * source_stride),
+        std::min<size_t>(trailer.record_bytes - (index * kBlockDataBytes), kBlockDataBytes));
+    trailer.checksum_before = trailer.checksum_after;
+    trailer.checksum_after = extend_checksum(trailer.checksum_before, data);
+    // The checksum has loaded `data` into the L1 cache. Reading the copy would wait for its stores.
+    if (data.data() != block.data()) {
+      copy_bytes(data, block.data());
+    }
+    std::fill(block.data() + data.size(), block.data() + kBlockDataBytes, 0);
+    encode_into(trailer, block.data() + kBlockDataBytes);
+    encode_into(compute_trailer_checksum(block),
+                block.data() + kBlockDataBytes + kTrailerFieldBytes);
+    ++trailer.block_index;
+    ++trailer.index_in_record;
+  }
+  return trailer.checksum_after;
+}
+
+// Returns the bytes from data byte `offset` of `blocks` to the end of that block's data.
+template <typename Byte>
+std::span<Byte> get_block_data(std::span<Byte> blocks, size_t offset) {
+  const size_t end = (offset / kBlockDataBytes * kBlockBytes) + kBlockDataBytes;
+  FIRN_CHECK(end <= blocks.size());
+  return blocks.first(end).last(kBlockDataBytes - (offset % kBlockDataBytes));
+}
+
 }  // namespace
 
 uint32_t frame_record(ByteSpan record, uint32_t header_bytes, uint64_t nonce, uint32_t first_block,
                       std::span<uint8_t> blocks) {
-  const size_t block_count = get_record_block_count(record.size());
-  FIRN_CHECK(blocks.size() == block_count * kBlockBytes);
-  BlockTrailer trailer{.nonce = nonce,
-                       .record_bytes = static_cast<uint32_t>(record.size()),
-                       .header_bytes = header_bytes};
-  for (size_t index = 0; index < block_count; ++index) {
-    const std::span<uint8_t> block = blocks.subspan(index * kBlockBytes, kBlockBytes);
-    const ByteSpan data = record.first(std::min<size_t>(record.size(), kBlockDataBytes));
-    record = record.subspan(data.size());
-    trailer.block_index = static_cast<uint16_t>(first_block + index);
-    trailer.index_in_record = static_cast<uint16_t>(index);
-    trailer.checksum_before = trailer.checksum_after;
-    trailer.checksum_after = extend_checksum(trailer.checksum_before, data);
-    // The checksum has loaded `data` into the L1 cache. Reading the copy would wait for its stores.
-    std::fill(copy_bytes(data, block.data()), block.data() + kBlockDataBytes, 0);
-    encode_into(trailer, block.data() + kBlockDataBytes);
-    encode_into(compute_trailer_checksum(block),
-                block.data() + kBlockDataBytes + kTrailerFieldBytes);
+  const BlockTrailer trailer{.nonce = nonce,
+                             .block_index = static_cast<uint16_t>(first_block),
+                             .record_bytes = static_cast<uint32_t>(record.size()),
+                             .header_bytes = header_bytes};
+  return write_blocks(record.data(), kBlockDataBytes, trailer, blocks);
+}
+
+uint32_t frame_record_in_place(uint32_t record_bytes, uint64_t nonce, uint32_t first_block,
+                               std::span<uint8_t> blocks) {
+  const BlockTrailer trailer{.nonce = nonce,
+                             .block_index = static_cast<uint16_t>(first_block),
+                             .record_bytes = record_bytes};
+  return write_blocks(blocks.data(), kBlockBytes, trailer, blocks);
+}
+
+void copy_block_data(ByteSpan source_blocks, size_t source_offset,
+                     std::span<uint8_t> destination_blocks, size_t destination_offset,
+                     size_t size) {
+  for (size_t copied_bytes = 0; copied_bytes < size;) {
+    const ByteSpan source = get_block_data(source_blocks, source_offset + copied_bytes);
+    const auto destination = get_block_data(destination_blocks, destination_offset + copied_bytes);
+    const size_t part_bytes = std::min({source.size(), destination.size(), size - copied_bytes});
+    copy_bytes(source.first(part_bytes), destination.data());
+    copied_bytes += part_bytes;
   }
-  return trailer.checksum_after;
 }
 
 Result<BlockTrailer> verify_block(ByteSpan block, uint64_t nonce, uint32_t block_index) {

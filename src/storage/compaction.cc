@@ -43,13 +43,16 @@ Task<Result<void>> execute_read(Disk& disk, const Extent& extent, const Coalesce
   const Buffer blocks = disk.allocate_blocks(read.blocks.get_block_count());
   FIRN_CO_RETURN_IF_ERROR(
       co_await disk.read_blocks(extent, read.blocks.begin, blocks, IoClass::Cleaning));
-  output = output.subspan(read.output_offset);
+  size_t output_offset = read.output_offset;
   for (const SourceRange& range : read.ranges) {
     const BlockRange covering = get_covering_blocks(range);
-    FIRN_CO_RETURN_IF_ERROR(extract_data(slice_blocks(blocks, read.blocks, covering).get_span(),
-                                         extent.identity.nonce, covering.begin,
-                                         range.offset % kBlockDataBytes, output.first(range.size)));
-    output = output.subspan(range.size);
+    const ByteSpan source = slice_blocks(blocks, read.blocks, covering).get_span();
+    for (uint32_t index = 0; index < covering.get_block_count(); ++index) {
+      FIRN_CO_RETURN_IF_ERROR(verify_block(source.subspan(size_t{index} * kBlockBytes, kBlockBytes),
+                                           extent.identity.nonce, covering.begin + index));
+    }
+    copy_block_data(source, range.offset % kBlockDataBytes, output, output_offset, range.size);
+    output_offset += range.size;
   }
   co_return Result<void>();
 }

@@ -10,8 +10,9 @@ namespace firn::storage {
 // ErrorCode::InvalidArgument.
 Result<uint32_t> validate_source(const CompactionSource& source, uint32_t extent_blocks);
 
-// Fills `output` with the ranges of a validated `source`, with few, large reads. Fails if the disk
-// lacks the extent, or if a block that a range touches is unreadable or invalid.
+// Fills the data bytes of the blocks in `output` with the ranges of a validated `source`, with few,
+// large reads. Fails if the disk lacks the extent, or if a block that a range touches is unreadable
+// or invalid.
 Task<Result<void>> read_source(Disk& disk, const Column& column, const CompactionSource& source,
                                Buffer output);
 

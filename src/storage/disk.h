@@ -22,6 +22,13 @@ struct DiskCounters {
   uint64_t repaired_block_count = 0;
 };
 
+// An append carries the bytes of a record, or its blocks with their trailers.
+enum class RecordForm : uint8_t { Plain, Framed };
+
+constexpr uint32_t get_append_block_count(size_t size, RecordForm form) {
+  return form == RecordForm::Framed ? size / kBlockBytes : get_record_block_count(size);
+}
+
 class Disk {
  public:
   Disk(Runtime& runtime, std::unique_ptr<DiskFile> file, const Superblock& superblock,
@@ -68,7 +75,8 @@ class Disk {
   Task<Result<void>> sync() { return journal_.sync(); }
 
   // Admits the append before its first suspension, and returns when it is synced.
-  Task<Result<void>> append(Column& column, const AppendRequest& request, Buffer payload);
+  Task<Result<void>> append(Column& column, const AppendRequest& request, Buffer payload,
+                            RecordForm form);
   Task<Result<void>> write_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
                                   IoClass io_class, bool durable = false);
   // `blocks` is nonempty, aligned, and ends within the slot.

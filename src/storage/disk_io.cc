@@ -61,8 +61,9 @@ Result<std::shared_ptr<Extent>> Disk::admit_append(Column& column, const AppendR
   return result;
 }
 
-Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Buffer payload) {
-  const uint32_t block_count = get_record_block_count(payload.size());
+Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Buffer payload,
+                                RecordForm form) {
+  const uint32_t block_count = get_append_block_count(payload.size(), form);
   if (payload.empty() || request.header_bytes > payload.size() ||
       uint64_t{request.first_block} + block_count > superblock_.extent_blocks) {
     co_return make_error(ErrorCode::InvalidArgument,
@@ -72,14 +73,17 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   }
   const BlockRange range{request.first_block, request.first_block + block_count};
   const SpaceUse use = get_space_use(request.kind, payload.size() > request.header_bytes);
-  Buffer blocks = buffers_.allocate_blocks(block_count);
-  const uint32_t checksum = frame_record(payload.get_span(), request.header_bytes, request.nonce,
-                                         range.begin, blocks.get_span());
-  payload = {};
-  if (checksum != request.checksum) {
-    co_return make_error(ErrorCode::Corrupt, "append checksum mismatch: sent={:#x} computed={:#x}",
-                         request.checksum, checksum);
+  Buffer blocks = form == RecordForm::Framed ? payload : buffers_.allocate_blocks(block_count);
+  if (form == RecordForm::Plain) {
+    const uint32_t checksum = frame_record(payload.get_span(), request.header_bytes, request.nonce,
+                                           range.begin, blocks.get_span());
+    if (checksum != request.checksum) {
+      co_return make_error(ErrorCode::Corrupt,
+                           "append checksum mismatch: sent={:#x} computed={:#x}", request.checksum,
+                           checksum);
+    }
   }
+  payload = {};
   const Result<std::shared_ptr<Extent>> admitted = admit_append(column, request, range.end, use);
   FIRN_CO_RETURN_IF_ERROR(admitted);
   Extent& extent = **admitted;

@@ -85,8 +85,9 @@ Result<DiskService::ColumnPointer> DiskService::admit_request(const DropColumnRe
   return disk_->find_column(target.column_id).value_or(nullptr);
 }
 
-Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, Buffer payload) {
-  const uint64_t bytes = uint64_t{get_record_block_count(payload.size())} * kBlockBytes;
+Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, Buffer payload,
+                                                        RecordForm form) {
+  const uint64_t bytes = uint64_t{get_append_block_count(payload.size(), form)} * kBlockBytes;
   FIRN_CO_RETURN_IF_ERROR(append_queue_.check_capacity(bytes));
   const RequestQueue::Reservation reservation(append_queue_, bytes);
   const RequestTimer timer(clock_, appends_, bytes);
@@ -96,7 +97,7 @@ Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, B
   if (is_newer_state((*column)->state, request.target.state)) {
     reply.fields.status.newer_state = (*column)->state;
   } else {
-    FIRN_CO_RETURN_IF_ERROR(co_await disk_->append(**column, request, std::move(payload)));
+    FIRN_CO_RETURN_IF_ERROR(co_await disk_->append(**column, request, std::move(payload), form));
   }
   disk_->describe_space(column->get(), reply.fields.status);
   co_return reply;

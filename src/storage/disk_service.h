@@ -26,7 +26,8 @@ class DiskService {
     disk_->describe_space(disk_->find_column(column_id).value_or(nullptr).get(), status);
   }
 
-  Task<Result<Message<ReplicaReply>>> append(AppendRequest request, Buffer payload);
+  Task<Result<Message<ReplicaReply>>> append(AppendRequest request, Buffer payload,
+                                             RecordForm form = RecordForm::Plain);
   Task<Result<Message<EmptyReply>>> read_batch(ReadBatchRequest request);
   Task<Result<DiskStatus>> handle_request(ProbeDiskRequest request);
   Task<Result<ListColumnsRequest::Reply>> handle_request(ListColumnsRequest request);

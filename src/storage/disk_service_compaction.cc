@@ -1,7 +1,6 @@
 // The CompactRequest handler of DiskService.
 #include <spdlog/spdlog.h>
 
-#include "base/checksum.h"
 #include "storage/compaction.h"
 #include "storage/disk_service.h"
 
@@ -24,13 +23,13 @@ Task<Result<CompactRequest::Reply>> DiskService::handle_request(CompactRequest r
   }
   const RequestQueue::Reservation reservation(read_queue_, *size);
 
-  Buffer payload = disk_->allocate_blocks(divide_rounding_up(*size, kBlockBytes)).slice(0, *size);
+  Buffer blocks = disk_->allocate_blocks(get_record_block_count(*size));
   std::optional<Result<void>> gathered;
   std::optional<Result<Message<ReplicaReply>>> appended;
   Condition finished;
   TaskScope steps;
   steps.spawn(
-      store_result(read_source(*disk_, **column, request.source, payload), gathered, finished));
+      store_result(read_source(*disk_, **column, request.source, blocks), gathered, finished));
   uint32_t checksum = 0;
   {
     const Semaphore::Permit permit = co_await (*column)->compaction_order.acquire();
@@ -40,7 +39,7 @@ Task<Result<CompactRequest::Reply>> DiskService::handle_request(CompactRequest r
                     gathered->error().message);
       co_return reply;
     }
-    checksum = compute_checksum(payload.get_span());
+    checksum = frame_record_in_place(*size, request.nonce, request.first_block, blocks.get_span());
     // The state may have changed during the reads, so append() checks it again.
     const AppendRequest append_request{.target = request.target,
                                        .extent_id = request.extent_id,
@@ -48,7 +47,8 @@ Task<Result<CompactRequest::Reply>> DiskService::handle_request(CompactRequest r
                                        .kind = ExtentKind::Cold,
                                        .first_block = request.first_block,
                                        .checksum = checksum};
-    steps.spawn(store_result(append(append_request, std::move(payload)), appended, finished));
+    steps.spawn(store_result(append(append_request, std::move(blocks), RecordForm::Framed),
+                             appended, finished));
   }
   co_await steps.join();
   FIRN_CO_RETURN_IF_ERROR(*appended);

@@ -35,6 +35,20 @@ TEST_F(BlockTest, ExtractsRangeAcrossBlocks) {
   EXPECT_TRUE(std::ranges::equal(output, ByteSpan(record_).subspan(kBlockDataBytes + 32, 5000)));
 }
 
+TEST_F(BlockTest, FramesCopiedRangesLikeTheirConcatenation) {
+  std::vector<uint8_t> record(7000);
+  copy_bytes(ByteSpan(record_).subspan(96, 5000), record.data());
+  copy_bytes(ByteSpan(record_).subspan(8000), record.data() + 5000);
+  std::vector<uint8_t> expected(size_t{2} * kBlockBytes);
+  const uint32_t expected_checksum = frame_record(record, 0, kNonce + 1, 3, expected);
+
+  std::vector<uint8_t> actual(expected.size(), 0xff);
+  copy_block_data(blocks_, 96, actual, 0, 5000);
+  copy_block_data(blocks_, 8000, actual, 5000, 2000);
+  EXPECT_EQ(frame_record_in_place(record.size(), kNonce + 1, 3, actual), expected_checksum);
+  EXPECT_EQ(actual, expected);
+}
+
 TEST_F(BlockTest, DetectsChangeOfEveryByte) {
   for (uint8_t& byte : get_block(1)) {
     byte ^= 1;
