@@ -13,14 +13,14 @@ from targets.ceph_cluster import compute_ceph_bytes, run_ceph_cluster
 from targets.firn_cluster import compute_firn_bytes, run_firn_cluster
 from targets.firn_run import FirnSystem
 from targets.nbd_load import LoadGenerator
-from targets.peers import FioSystem, NbdkitSystem, run_nbd_server
+from targets.peers import FioSystem, NbdkitSystem, RawDiskSystem, run_nbd_server
 from targets.processes import BenchmarkError, Json
 from targets.session import (create_data_directory, create_log_directory, log_progress, record_run,
                              record_setup_failure, run_session)
 from targets.tables import format_tables
 from targets.workloads import Setup, Storage, Workload
 
-System = FirnSystem | NbdkitSystem | FioSystem
+System = FirnSystem | NbdkitSystem | FioSystem | RawDiskSystem
 
 
 def start_systems(stack: ExitStack, arguments: Namespace, setup: Setup,
@@ -60,8 +60,10 @@ def start_systems(stack: ExitStack, arguments: Namespace, setup: Setup,
         command = ["fio", "--name=external", *shlex.split(arguments.external_fio_arguments)]
         systems.append(FioSystem(arguments.external_name, command, arguments.external_pids,
                                  volume_bytes, peer_seconds))
+    if any(workload.compares_raw_disk for workload in workloads):
+        systems.append(RawDiskSystem(directory / "raw-disk.img", volume_bytes, peer_seconds))
     for system in systems:
-        if isinstance(system, FioSystem):
+        if isinstance(system, FioSystem | RawDiskSystem):
             log_progress(f"{setup.name}: filling {system.name}")
             system.fill_volume()
     return systems

@@ -1,4 +1,4 @@
-"""The systems that Firn is compared with: nbdkit's null plugin, and any fio engine."""
+"""The systems that Firn is compared with: nbdkit's null plugin, any fio engine, and the disk."""
 
 import json
 import resource
@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import mean
 from tempfile import NamedTemporaryFile
 from urllib.parse import quote
 
@@ -15,6 +16,8 @@ from targets.processes import (COMMAND_TIMEOUT_SECONDS, Json, ProcessGroupMeter,
 from targets.workloads import Load, Workload
 
 FILL_TIMEOUT_SECONDS = 3600
+REPLICA_COUNT = 3
+SEQUENTIAL_WRITE_ARGUMENTS = ["--rw=write", "--bs=1M", "--iodepth=32"]
 
 
 @dataclass(frozen=True)
@@ -74,6 +77,31 @@ def build_fio_arguments(load: Load) -> list[str]:
     return arguments
 
 
+def build_duration_arguments(duration_seconds: float) -> list[str]:
+    return ["--time_based", f"--runtime={round(1000 * duration_seconds)}ms"]
+
+
+def run_fio(command: list[str], size_bytes: int, timeout_seconds: float) -> Json:
+    with NamedTemporaryFile("r") as output:
+        run_command([*command, f"--size={size_bytes}", "--refill_buffers", "--end_fsync=1",
+                     "--lat_percentiles=1", "--output-format=json", f"--output={output.name}"],
+                    timeout_seconds)
+        text = output.read()
+    # fio writes its notices before the JSON document.
+    job: Json = json.loads(text[text.index("{"):])["jobs"][0]
+    return job
+
+
+def summarize_fio_totals(totals: Json) -> Json:
+    return {
+        "elapsed_seconds": totals["runtime"] / 1000,
+        "requests_per_second": totals["iops"],
+        "megabytes_per_second": totals["bw_bytes"] / 1e6,
+        "p99.9_ms": totals["lat_ns"]["percentile"]["99.900000"] / 1e6,
+        "max_ms": totals["lat_ns"]["max"] / 1e6,
+    }
+
+
 def get_children_cpu_seconds() -> float:
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     return usage.ru_utime + usage.ru_stime
@@ -90,7 +118,7 @@ class FioSystem:
     duration_seconds: float
 
     def fill_volume(self) -> None:
-        self._run_fio(["--rw=write", "--bs=1M", "--iodepth=32"], FILL_TIMEOUT_SECONDS)
+        self._run_fio(SEQUENTIAL_WRITE_ARGUMENTS, FILL_TIMEOUT_SECONDS)
 
     def supports_workload(self, workload: Workload) -> bool:
         return workload.compares_fio_peers
@@ -98,17 +126,12 @@ class FioSystem:
     def measure_workload(self, workload: Workload) -> Json:
         meter = ProcessGroupMeter(self.pids)
         start_cpu_seconds = get_children_cpu_seconds()
-        job = self._run_fio([*build_fio_arguments(workload.load), "--time_based",
-                             f"--runtime={round(1000 * self.duration_seconds)}ms"],
+        job = self._run_fio([*build_fio_arguments(workload.load),
+                             *build_duration_arguments(self.duration_seconds)],
                             self.duration_seconds + COMMAND_TIMEOUT_SECONDS)
-        totals = job["read" if workload.load.is_read else "write"]
-        elapsed_seconds = totals["runtime"] / 1000
-        summary = {
-            "elapsed_seconds": elapsed_seconds,
-            "requests_per_second": totals["iops"],
-            "megabytes_per_second": totals["bw_bytes"] / 1e6,
-            "p99.9_ms": totals["lat_ns"]["percentile"]["99.900000"] / 1e6,
-            "max_ms": totals["lat_ns"]["max"] / 1e6,
+        summary = summarize_fio_totals(job["read" if workload.load.is_read else "write"])
+        elapsed_seconds = summary["elapsed_seconds"]
+        summary |= {
             "cores": meter.measure_cpu_seconds() / elapsed_seconds,
             "client_cores": (get_children_cpu_seconds() - start_cpu_seconds) / elapsed_seconds,
         }
@@ -120,11 +143,39 @@ class FioSystem:
         return {"summary": summary, "fio_job": job}
 
     def _run_fio(self, arguments: list[str], timeout_seconds: float) -> Json:
-        with NamedTemporaryFile("r") as output:
-            run_command([*self.command, *arguments, f"--size={self.volume_bytes}",
-                         "--refill_buffers", "--end_fsync=1", "--lat_percentiles=1",
-                         "--output-format=json", f"--output={output.name}"], timeout_seconds)
-            text = output.read()
-        # fio writes its notices before the JSON document.
-        job: Json = json.loads(text[text.index("{"):])["jobs"][0]
-        return job
+        return run_fio([*self.command, *arguments], self.volume_bytes, timeout_seconds)
+
+
+@dataclass(frozen=True)
+class RawDiskSystem:
+    """Writes sequentially to a file beside Firn's disks.
+
+    Its rate is that of a store that writes each request three times and nothing else.
+    """
+
+    path: Path
+    file_bytes: int
+    duration_seconds: float
+    name: str = "raw-disk"
+
+    def fill_volume(self) -> None:
+        self._write_file([], FILL_TIMEOUT_SECONDS)
+
+    def supports_workload(self, workload: Workload) -> bool:
+        return workload.compares_raw_disk
+
+    def measure_workload(self, workload: Workload) -> Json:
+        job = self._write_file(build_duration_arguments(self.duration_seconds),
+                               self.duration_seconds + COMMAND_TIMEOUT_SECONDS)
+        summary = summarize_fio_totals(job["write"])
+        summary["requests_per_second"] = (
+            job["write"]["bw_bytes"] / REPLICA_COUNT / mean(workload.load.sizes))
+        return {"summary": summary, "fio_job": job}
+
+    def _write_file(self, arguments: list[str], timeout_seconds: float) -> Json:
+        # fio reads a colon as a separator of file names.
+        filename = str(self.path).replace(":", "\\:")
+        # Like Firn's, fio's buffers are huge pages. Small pages can lower a disk's bandwidth.
+        return run_fio(["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1", "fio", "--name=raw-disk",
+                        f"--filename={filename}", "--ioengine=io_uring", "--direct=1",
+                        *SEQUENTIAL_WRITE_ARGUMENTS, *arguments], self.file_bytes, timeout_seconds)

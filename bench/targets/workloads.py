@@ -82,6 +82,7 @@ class Workload:
     concurrent_reads: Load | None = None
     compares_nbdkit: bool = False
     compares_fio_peers: bool = False
+    compares_raw_disk: bool = False
     # Replaces the volume with an empty one, and stops after writing its size once.
     uses_empty_volume: bool = False
     measures_idle_space: bool = False
@@ -132,7 +133,8 @@ WORKLOADS = (
     Workload("t3-durable", SIX_DISKS_ON_DISK, COMMITS, flush_mode="durable",
              compares_fio_peers=True),
     make_comparison("t4-memory", SATURATION),
-    Workload("t4-disk", SIX_DISKS_ON_DISK, SATURATION, compares_fio_peers=True),
+    Workload("t4-disk", SIX_DISKS_ON_DISK, SATURATION, compares_fio_peers=True,
+             compares_raw_disk=True),
     Workload("t5-peak", WIDE_WITH_FAULTS, PEAK, fault=Fault.JITTER),
     Workload("t5-write-1m-baseline", WIDE_WITH_FAULTS, LARGE_WRITES),
     Workload("t5-write-1m", WIDE_WITH_FAULTS, LARGE_WRITES, fault=Fault.JITTER),
