@@ -41,7 +41,8 @@ BufferChain FrameStream::send_frame_by_reference(FrameHeader header, Buffer body
 Task<Result<Frame>> FrameStream::receive_frame(FrameLimits limits) {
   if (get_buffered_size() < kFrameHeaderBytes) {
     reserve_buffer(kSmallFrameBytesMax);
-    // Large frames come in runs, and what is received of the next one here would be copied.
+    // Large frames come in runs, and what is received of the next one here would be copied. A
+    // frame that fits the shared buffer needs only this receive.
     const size_t end_max = previous_frame_was_large_ ? end_ + kReadAheadBytes : buffer_.size();
     const Result<void> filled = co_await fill_buffer(kFrameHeaderBytes, end_max);
     FIRN_CO_RETURN_IF_ERROR(filled);
@@ -50,8 +51,8 @@ Task<Result<Frame>> FrameStream::receive_frame(FrameLimits limits) {
       decode_frame_header(buffer_.get_span().subspan(begin_, kFrameHeaderBytes), limits);
   FIRN_CO_RETURN_IF_ERROR(header);
   const size_t frame_size = header->get_frame_size();
-  previous_frame_was_large_ = frame_size > kSmallFrameBytesMax;
-  const bool uses_own_buffer = previous_frame_was_large_ && get_buffered_size() < frame_size;
+  previous_frame_was_large_ = frame_size > kSharedBufferBytes;
+  const bool uses_own_buffer = frame_size > kSmallFrameBytesMax && get_buffered_size() < frame_size;
   if (get_buffered_size() < frame_size) {
     if (uses_own_buffer) {
       shared_buffer_ = buffer_;
