@@ -113,6 +113,10 @@ class Runtime : public Clock {
   // Changes when the host restarts.
   virtual uint64_t get_boot_id() const = 0;
 
+  // Advisory: a client is blocked on an operation that usually takes `latency`, so the event loop
+  // may poll for it instead of sleeping.
+  virtual void expect_completion(Duration /*latency*/) {}
+
   // Cryptographically secure in production.
   virtual uint64_t generate_random() = 0;
 };

@@ -186,6 +186,7 @@ Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t 
     payload = {};
   }
   if (must_drain) {
+    runtime_.expect_completion(store_.columns.get_typical_latency());
     const Result<void> saved = co_await drain();
     FIRN_CO_RETURN_IF_ERROR(record_refusal(saved));
   }

@@ -37,6 +37,7 @@ class FaultRuntime : public Runtime {
     return base_.list_shared_memory(directory);
   }
   uint64_t get_boot_id() const override { return base_.get_boot_id(); }
+  void expect_completion(Duration latency) override { base_.expect_completion(latency); }
   uint64_t generate_random() override { return base_.generate_random(); }
 
  private:

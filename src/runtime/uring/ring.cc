@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kPollCreditMax = 16;
 constexpr int kLongWaitPenalty = 8;
+// In poll durations. The wake-ups are less than a tenth of a longer operation.
+constexpr int kExpectedLatencyFactorMax = 5;
 
 }  // namespace
 
@@ -150,8 +152,9 @@ void Ring::submit_and_wait(std::optional<Duration> timeout) {
 void Ring::poll_and_wait(const Clock& clock, TimePoint deadline) {
   const TimePoint start_time = clock.get_time();
   TimePoint now = start_time;
-  const TimePoint poll_end_time = std::max(disk_poll_policy_.get_poll_end_time(now),
-                                           now + (poll_credit_ > 0 ? options_.poll_duration : 0ns));
+  const TimePoint poll_end_time =
+      std::max({disk_poll_policy_.get_poll_end_time(now), expected_completion_time_,
+                now + (poll_credit_ > 0 ? options_.poll_duration : 0ns)});
   const bool polls = poll_end_time > now;
   if (polls) {
     submit_and_wait(0ns);
@@ -169,8 +172,16 @@ void Ring::poll_and_wait(const Clock& clock, TimePoint deadline) {
                                                  : std::optional(std::max(deadline, now) - now));
     now = clock.get_time();
   }
-  const int change = now - start_time < options_.poll_duration ? 1 : -kLongWaitPenalty;
+  const int change = now < std::max(start_time + options_.poll_duration, expected_completion_time_)
+                         ? 1
+                         : -kLongWaitPenalty;
   poll_credit_ = std::clamp(poll_credit_ + change, -kLongWaitPenalty, kPollCreditMax);
+}
+
+void Ring::expect_completion(TimePoint now, Duration latency) {
+  if (latency < kExpectedLatencyFactorMax * options_.poll_duration) {
+    expected_completion_time_ = std::max(expected_completion_time_, now + (2 * latency));
+  }
 }
 
 bool Ring::has_completions() const {

@@ -95,6 +95,8 @@ class Ring {
   void submit_and_wait(std::optional<Duration> timeout);
   // Like submit_and_wait, but polls first if a completion is likely to arrive soon.
   void poll_and_wait(const Clock& clock, TimePoint deadline);
+  // See Runtime::expect_completion.
+  void expect_completion(TimePoint now, Duration latency);
 
  private:
   Ring(const io_uring& ring, const UringOptions& options);
@@ -111,6 +113,7 @@ class Ring {
   SendPool send_pool_;
   std::optional<ReceiveThread> receive_thread_;  // Starts when it is first needed.
   int poll_credit_ = 0;                          // Short waits add to it and long waits consume it.
+  TimePoint expected_completion_time_;
   std::deque<Request> requests_;
   std::vector<Request*> free_requests_;
   Condition iteration_ended_;

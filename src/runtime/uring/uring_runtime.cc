@@ -148,6 +148,10 @@ uint64_t UringRuntime::get_boot_id() const {
   return state_->boot_id;
 }
 
+void UringRuntime::expect_completion(Duration latency) {
+  state_->ring->expect_completion(get_time(), latency);
+}
+
 uint64_t UringRuntime::generate_random() {
   auto& values = state_->random_values;
   if (state_->random_value_count == 0) {

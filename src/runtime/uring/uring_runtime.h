@@ -53,6 +53,7 @@ class UringRuntime : public Runtime {
   void remove_shared_memory(const std::string& path) override;
   std::vector<std::string> list_shared_memory(const std::string& directory) override;
   uint64_t get_boot_id() const override;
+  void expect_completion(Duration latency) override;
   uint64_t generate_random() override;
 
  private:
