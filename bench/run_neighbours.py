@@ -35,6 +35,9 @@ BUSY_LOADS = {
     "read": ["--read-percent=100"],
 }
 REBUILD = "rebuild"
+# The commands that watch a rebuild, without one. They share the processors with the cluster.
+COMMANDS = "commands"
+COMMAND_INTERVAL_SECONDS = 0.2
 RAMP_SECONDS = 0.5
 
 
@@ -62,8 +65,8 @@ def measure_pair(arguments: argparse.Namespace, quiet_uri: str, quiet_name: str,
 
 
 def measure_during_rebuilds(arguments: argparse.Namespace, quiet_uri: str, quiet_name: str,
-                            cluster: FirnCluster) -> tuple[float, float]:
-    """Declares one disk after another lost, each when the previous one is rebuilt.
+                            cluster: FirnCluster, loses_disks: bool) -> tuple[float, float]:
+    """With `loses_disks`, declares each next disk lost when the previous one is rebuilt.
 
     Returns the quiet volume's p99.9 latency and the MiB copied per second.
     """
@@ -75,7 +78,10 @@ def measure_during_rebuilds(arguments: argparse.Namespace, quiet_uri: str, quiet
             disks = [disk for disk in cluster.run_firn("disk", "list") if disk["state"] == "up"]
             disk_id = max(disks, key=lambda disk: disk["used_bytes"])["id"]
             copied_bytes -= count_copied_bytes(cluster, disk_id)
-            cluster.run_firn("disk", "declare-lost", disk_id, "--yes")
+            if loses_disks:
+                cluster.run_firn("disk", "declare-lost", disk_id, "--yes")
+            else:
+                time.sleep(COMMAND_INTERVAL_SECONDS)
             cluster.wait_until_redundant()
             copied_bytes += count_copied_bytes(cluster, disk_id)
     return latency.result(), copied_bytes / MIB / (time.monotonic() - start_time)
@@ -88,7 +94,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--firn", type=parse_path, default="build/release/firn")
     add("--data-directory", type=parse_path, default="/dev/shm")
     add("--quiet", nargs="+", choices=QUIET_LOADS, default=list(QUIET_LOADS))
-    add("--busy", nargs="+", choices=[*BUSY_LOADS, REBUILD], default=list(BUSY_LOADS),
+    add("--busy", nargs="+", choices=[*BUSY_LOADS, REBUILD, COMMANDS], default=list(BUSY_LOADS),
         help="busy_rate is in requests per second, or in MiB per second for a rebuild")
     add("--other-thread", action="store_true", help="put the volumes on different agent threads")
     add("--volume-gib", type=int, default=1, help="of the busy volume")
@@ -123,8 +129,9 @@ def main() -> None:
                 alone_us.append(measure_quiet_volume(arguments, quiet_uri, quiet_name))
                 for busy_name, results in pairs.items():
                     results.append(
-                        measure_during_rebuilds(arguments, quiet_uri, quiet_name, cluster)
-                        if busy_name == REBUILD else
+                        measure_during_rebuilds(arguments, quiet_uri, quiet_name, cluster,
+                                                busy_name == REBUILD)
+                        if busy_name in (REBUILD, COMMANDS) else
                         measure_pair(arguments, quiet_uri, quiet_name, cluster.uri, busy_name))
             print(f"{quiet_name} alone: p99.9_us={[round(value) for value in alone_us]}")
             for busy_name, results in pairs.items():
