@@ -1,6 +1,7 @@
 // Identity, timing and limits of the controller. The defaults are the production values.
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/units.h"
@@ -62,6 +63,10 @@ struct ControllerOptions {
   uint64_t undurable_bytes_max = 256'000'000;
   // For changing the snapshots of detached volumes.
   VolumeOptions volume;
+
+  Duration increase_retry_delay(Duration delay) const {
+    return std::min(std::max(2 * delay, retry_delay_min), retry_delay_max);
+  }
 };
 
 }  // namespace firn

@@ -106,8 +106,7 @@ Task<> LabelPublisher::send_label(Replica& replica, PutLabelRequest request, uin
                  format_id(request.column_id.volume_id), context_.describe_disk(request.disk_id),
                  reply.error().message);
   }
-  replica.retry_delay =
-      std::min(std::max(2 * replica.retry_delay, options.retry_delay_min), options.retry_delay_max);
+  replica.retry_delay = options.increase_retry_delay(replica.retry_delay);
   replica.retry_time = context_.runtime.get_time() + replica.retry_delay;
 }
 

@@ -125,7 +125,7 @@ void RepairScheduler::track_members(const ColumnMembership& membership, Column& 
     Replica& replica = column.replicas[member.disk_id];
     if (member.state == MemberState::Absent && replica.state != MemberState::Absent) {
       replica.rejoin_time = context_.runtime.get_time() + replica.rejoin_delay;
-      replica.rejoin_delay = increase_delay(replica.rejoin_delay);
+      replica.rejoin_delay = context_.options.increase_retry_delay(replica.rejoin_delay);
     }
     replica.state = member.state;
     const DiskStatus* status = monitor_.find_status(member.disk_id);
@@ -403,17 +403,12 @@ void RepairScheduler::handle_failure(Replica& replica, const ReplicaTarget& targ
   if (error.code == ErrorCode::NoSpace && replica.state == MemberState::Joining) {
     replica.no_space_time = now + context_.options.retry_delay_max;
   }
-  replica.retry_delay = increase_delay(replica.retry_delay);
+  replica.retry_delay = context_.options.increase_retry_delay(replica.retry_delay);
   replica.retry_time = now + replica.retry_delay;
   spdlog::warn("repair of volume {} column {} on disk {} failed, retrying in {:g} s: {}",
                format_id(target.column_id.volume_id), target.column_id.index,
                context_.describe_disk(target.disk_id), to_seconds(replica.retry_delay),
                error.message);
-}
-
-Duration RepairScheduler::increase_delay(Duration delay) const {
-  return std::min(std::max(2 * delay, context_.options.retry_delay_min),
-                  context_.options.retry_delay_max);
 }
 
 }  // namespace firn

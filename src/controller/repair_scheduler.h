@@ -88,7 +88,6 @@ class RepairScheduler {
   Task<> send_state(Replica& replica, ReplicaTarget target, uint64_t reserve_bytes);
   Task<> send_copy(Replica& replica, ReplicaTarget target);
   void handle_failure(Replica& replica, const ReplicaTarget& target, const Error& error);
-  Duration increase_delay(Duration delay) const;
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;

@@ -80,7 +80,7 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
     permit = {};
     has_permit = false;
     co_await context_.runtime.sleep_for(retry_delay);
-    retry_delay = std::min(2 * retry_delay, options.retry_delay_max);
+    retry_delay = options.increase_retry_delay(retry_delay);
   }
 }
 
