@@ -9,6 +9,7 @@
 #include "cli/commands/command_tree.h"
 #include "cli/commands/config_flags.h"
 #include "cli/config/cluster_key.h"
+#include "cli/config/cluster_setup.h"
 #include "cli/config/etcd_setup.h"
 #include "cli/config/host_check.h"
 

@@ -10,7 +10,6 @@
 #include <cerrno>
 
 #include "base/ids.h"
-#include "cli/config/etcd_setup.h"
 #include "cli/support/output.h"
 
 namespace firn {
@@ -23,16 +22,6 @@ std::string generate_hexadecimal(size_t byte_count) {
   std::vector<uint8_t> bytes(byte_count);
   FIRN_CHECK(RAND_bytes(bytes.data(), static_cast<int>(bytes.size())) == 1);
   return fmt::format("{:02x}", fmt::join(bytes, ""));
-}
-
-Result<void> check_absent(const Path& path) {
-  if (path_exists(path)) {
-    return make_error(ErrorCode::AlreadyExists,
-                      "'{}' already exists, and a cluster may depend on it; choose another "
-                      "directory for a new cluster",
-                      path.string());
-  }
-  return {};
 }
 
 Result<std::string> read_private_file(std::string_view key, const Path& path) {
@@ -101,6 +90,10 @@ std::string generate_cluster_key() {
   return generate_hexadecimal(32);
 }
 
+std::string generate_cluster_id() {
+  return generate_hexadecimal(sizeof(uint64_t));
+}
+
 Result<RpcCredentials> load_credentials(const Config& config) {
   const auto keys = read_cluster_keys(config.key_file);
   FIRN_RETURN_IF_ERROR(keys);
@@ -110,36 +103,6 @@ Result<RpcCredentials> load_credentials(const Config& config) {
   RpcCredentials credentials{.cluster_id = config.cluster_id, .requires_tls = config.requires_tls};
   credentials.keys.set_keys(*keys);
   return credentials;
-}
-
-Result<Config> initialize_cluster(const Path& config_path, std::vector<ConfigOverride> overrides,
-                                  const Path& etcd_directory) {
-  FIRN_RETURN_IF_ERROR(check_absent(config_path));
-  overrides.insert(overrides.begin(), {{"cluster.id", {generate_hexadecimal(sizeof(uint64_t))}},
-                                       {"cluster.key_file", {"cluster.key"}}});
-  if (!etcd_directory.empty()) {
-    overrides.insert(overrides.begin(), {{"etcd.ca_file", {"etcd-ca.pem"}},
-                                         {"etcd.certificate_file", {"etcd-client.pem"}},
-                                         {"etcd.key_file", {"etcd-client.key"}}});
-  }
-  const auto text = edit_config("", config_path, overrides);
-  FIRN_RETURN_IF_ERROR(text);
-  auto config = parse_config(*text, config_path);
-  FIRN_RETURN_IF_ERROR(config);
-  FIRN_RETURN_IF_ERROR(check_absent(config->key_file));
-  FIRN_RETURN_IF_ERROR(ensure_directory(make_absolute(config_path).parent_path()));
-  if (!etcd_directory.empty()) {
-    const EtcdOptions& etcd = config->etcd;
-    for (const Path& path :
-         std::vector<Path>{etcd_directory, etcd.ca_file, etcd.certificate_file, etcd.key_file}) {
-      FIRN_RETURN_IF_ERROR(check_absent(path));
-    }
-    FIRN_RETURN_IF_ERROR(create_etcd_authority(*config, etcd_directory));
-    FIRN_RETURN_IF_ERROR(issue_etcd_certificates(*config, etcd_directory));
-  }
-  FIRN_RETURN_IF_ERROR(write_private_file(config->key_file, generate_cluster_key() + "\n"));
-  FIRN_RETURN_IF_ERROR(write_file(config_path, *text));
-  return config;
 }
 
 }  // namespace firn

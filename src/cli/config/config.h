@@ -32,6 +32,8 @@ struct DaemonConfig {
 struct Config {
   uint64_t cluster_id = 0;
   std::string key_file;
+  // Encrypts and authenticates all traffic between daemons. Off because it halves the throughput of
+  // one volume. For networks that others can read or alter. journal/tls-and-key-rotation.md
   bool requires_tls = false;
   std::string log_level = "info";
   EtcdOptions etcd;
@@ -46,7 +48,7 @@ struct Config {
   std::string socket_directory = "/run/firn";
   Duration stop_timeout = 30s;
   uint64_t memory_limit = 0;  // 0 selects the default.
-  // The defaults of these two depend on the number of processors.
+  // The defaults of these three depend on the number of processors.
   std::optional<uint32_t> send_thread_count;
   std::optional<Duration> poll_duration;
   std::optional<Duration> disk_poll_duration;

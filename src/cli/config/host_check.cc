@@ -27,7 +27,7 @@ Result<void> check_listen_host(std::string_view role, const DaemonConfig& daemon
   if (::getaddrinfo(host.c_str(), nullptr, &hints, &address) != 0) {
     return {};
   }
-  const Descriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const FileDescriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
   const bool is_foreign =
       ::bind(socket.get(), address->ai_addr, address->ai_addrlen) != 0 && errno == EADDRNOTAVAIL;
   ::freeaddrinfo(address);

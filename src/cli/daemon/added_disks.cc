@@ -1,6 +1,5 @@
 #include "cli/daemon/added_disks.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -44,15 +43,6 @@ Result<std::vector<StorageDiskOptions>> list_links(const Path& directory) {
   }
   std::ranges::sort(disks, {}, &StorageDiskOptions::name);
   return disks;
-}
-
-Result<void> sync_directory(const Path& path) {
-  const Result<Descriptor> directory = open_file(path, O_RDONLY | O_DIRECTORY);
-  FIRN_RETURN_IF_ERROR(directory);
-  if (::fsync(directory->get()) != 0) {
-    return make_file_error("sync", path, errno);
-  }
-  return {};
 }
 
 }  // namespace

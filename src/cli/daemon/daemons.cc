@@ -96,7 +96,7 @@ Result<void> begin_daemon(const Config& config, std::string_view role, const Dae
 }
 
 // Creates and locks a directory of the agent.
-Result<Descriptor> acquire_directory(std::string_view key, const Path& path, mode_t mode) {
+Result<FileDescriptor> acquire_directory(std::string_view key, const Path& path, mode_t mode) {
   const auto created = ensure_directory(path, mode);
   auto lock = created ? lock_directory(path, LockMode::FailIfLocked) : forward_error(created);
   struct stat status{};

@@ -143,7 +143,7 @@ class ShardGroup {
     spdlog::info("ready");
     ::sd_notify(0, "READY=1");
     ready_line_ += '\n';
-    const Descriptor ready_pipe(development_.ready_descriptor);
+    const FileDescriptor ready_pipe(development_.ready_descriptor);
     if (ready_pipe.get() >= 0 &&
         ::write(ready_pipe.get(), ready_line_.data(), ready_line_.size()) < 0) {
       spdlog::debug("no process waits for the ready notification");

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cli/config/cluster_key.h"
+#include "cli/config/cluster_setup.h"
 #include "cli/dev/faults.h"
 #include "cli/dev/port_block.h"
 #include "cli/dev/supervisor.h"

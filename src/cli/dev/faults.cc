@@ -109,7 +109,7 @@ Result<PowerLossSummary> revert_unsynced_writes(const DevProcess& server, uint64
 }
 
 // Changes one byte in every `block_interval`-th block of the range that holds data.
-Result<uint64_t> corrupt_range(const Descriptor& file, const Path& path, off_t offset,
+Result<uint64_t> corrupt_range(const FileDescriptor& file, const Path& path, off_t offset,
                                off_t end_offset, uint32_t block_interval) {
   const Buffer block = Buffer::allocate_aligned(kBlockBytes);
   uint64_t corrupted_count = 0;

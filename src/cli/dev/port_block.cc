@@ -75,7 +75,7 @@ Result<void> check_not_a_running_copy(const DevLayout& layout) {
 
 bool are_ports_free(uint32_t first_port, uint32_t port_count) {
   for (uint32_t port = first_port; port < first_port + port_count; ++port) {
-    const Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
     const int enabled = 1;
     ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
     const sockaddr_in address{.sin_family = AF_INET,

@@ -35,7 +35,7 @@ std::string get_identity(pid_t pid) {
                      read_file("/proc/sys/kernel/random/boot_id").value_or(""));
 }
 
-bool wait_until_readable(const Descriptor& descriptor, Duration timeout) {
+bool wait_until_readable(const FileDescriptor& descriptor, Duration timeout) {
   pollfd request{.fd = descriptor.get(), .events = POLLIN};
   const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
   return ::poll(&request, 1, static_cast<int>(std::max<int64_t>(milliseconds, 0))) > 0;
@@ -53,8 +53,8 @@ std::vector<char*> get_child_environment() {
   return variables;
 }
 
-Result<pid_t> spawn_detached(std::vector<std::string> arguments, const Descriptor& log,
-                             const Descriptor& ready_pipe) {
+Result<pid_t> spawn_detached(std::vector<std::string> arguments, const FileDescriptor& log,
+                             const FileDescriptor& ready_pipe) {
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, log.get(), STDOUT_FILENO);
@@ -113,8 +113,8 @@ Result<Process> Process::start(const std::vector<std::string>& arguments, const 
   if (::pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
     return make_file_error("create a pipe for", arguments.at(0), errno);
   }
-  Descriptor reading_end(pipe_ends[0]);
-  const auto pid = spawn_detached(arguments, *log, Descriptor(pipe_ends[1]));
+  FileDescriptor reading_end(pipe_ends[0]);
+  const auto pid = spawn_detached(arguments, *log, FileDescriptor(pipe_ends[1]));
   FIRN_RETURN_IF_ERROR(pid);
   Process process(*pid);
   process.ready_pipe_ = std::move(reading_end);

@@ -36,8 +36,8 @@ class Process {
   explicit Process(pid_t pid);
 
   pid_t pid_;
-  Descriptor pid_descriptor_;
-  Descriptor ready_pipe_;
+  FileDescriptor pid_descriptor_;
+  FileDescriptor ready_pipe_;
 };
 
 }  // namespace firn

@@ -197,7 +197,7 @@ std::optional<Process> find_running(const DevLayout& layout, const DevProcess& p
 }
 
 Result<void> start_processes(const DevLayout& layout, const std::vector<DevProcess>& processes,
-                             Descriptor directory_lock) {
+                             FileDescriptor directory_lock) {
   auto client = ClusterClient::create(layout.get_config_path());
   FIRN_RETURN_IF_ERROR(client);
   std::vector<StartedProcess> started_processes;
@@ -214,7 +214,7 @@ Result<void> start_processes(const DevLayout& layout, const std::vector<DevProce
     }
     started_processes.push_back({description, std::move(*process)});
   }
-  directory_lock = Descriptor();
+  directory_lock = FileDescriptor();
   return client->runtime->run(wait_until_ready(layout, *client, started_processes));
 }
 

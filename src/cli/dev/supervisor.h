@@ -15,7 +15,7 @@ std::optional<Process> find_running(const DevLayout& layout, const DevProcess& p
 // the controller is down, it does not wait for the steps that need them. The caller has acquired
 // the port block. `directory_lock` is released once the processes exist.
 Result<void> start_processes(const DevLayout& layout, const std::vector<DevProcess>& processes,
-                             Descriptor directory_lock);
+                             FileDescriptor directory_lock);
 
 // Sends SIGKILL, and returns when the process has released its ports and disks.
 Result<void> kill_process(const DevLayout& layout, const DevProcess& process);

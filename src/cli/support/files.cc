@@ -21,7 +21,8 @@ Path get_temporary_path(const Path& path) {
   return Path(path).concat(kTemporaryExtension);
 }
 
-Result<Descriptor> write_temporary_file(const Path& path, std::string_view content, mode_t mode) {
+Result<FileDescriptor> write_temporary_file(const Path& path, std::string_view content,
+                                            mode_t mode) {
   FIRN_RETURN_IF_ERROR(remove_path(get_temporary_path(path)));
   auto file = open_file(get_temporary_path(path), O_WRONLY | O_CREAT | O_EXCL, mode);
   FIRN_RETURN_IF_ERROR(file);
@@ -59,12 +60,6 @@ Result<void> copy_sparse_file(const Path& source_path, const Path& destination_p
 
 }  // namespace
 
-Descriptor::~Descriptor() {
-  if (number_ >= 0) {
-    ::close(number_);
-  }
-}
-
 std::unexpected<Error> make_file_error(std::string_view action, const Path& path,
                                        int error_number) {
   return make_error(error_number == ENOENT ? ErrorCode::NotFound : ErrorCode::Io,
@@ -72,12 +67,12 @@ std::unexpected<Error> make_file_error(std::string_view action, const Path& path
                     std::generic_category().message(error_number));
 }
 
-Result<Descriptor> open_file(const Path& path, int flags, mode_t mode) {
+Result<FileDescriptor> open_file(const Path& path, int flags, mode_t mode) {
   const int number = ::open(path.c_str(), flags | O_CLOEXEC, mode);
   if (number < 0) {
     return make_file_error("open", path, errno);
   }
-  return Descriptor(number);
+  return FileDescriptor(number);
 }
 
 Result<std::string> read_file(const Path& path, size_t bytes_max) {
@@ -105,7 +100,7 @@ Result<void> write_file(const Path& path, std::string_view content, mode_t mode,
   return commit_file(*file, get_temporary_path(path), path, sync_mode);
 }
 
-Result<void> commit_file(const Descriptor& file, const Path& temporary_path, const Path& path,
+Result<void> commit_file(const FileDescriptor& file, const Path& temporary_path, const Path& path,
                          SyncMode sync_mode) {
   if ((sync_mode == SyncMode::Synced && ::fsync(file.get()) != 0) ||
       ::rename(temporary_path.c_str(), path.c_str()) != 0) {
@@ -114,10 +109,14 @@ Result<void> commit_file(const Descriptor& file, const Path& temporary_path, con
   if (sync_mode == SyncMode::Unsynced) {
     return {};
   }
-  const auto directory = open_file(make_absolute(path).parent_path(), O_RDONLY | O_DIRECTORY);
+  return sync_directory(make_absolute(path).parent_path());
+}
+
+Result<void> sync_directory(const Path& path) {
+  const Result<FileDescriptor> directory = open_file(path, O_RDONLY | O_DIRECTORY);
   FIRN_RETURN_IF_ERROR(directory);
   if (::fsync(directory->get()) != 0) {
-    return make_file_error("sync the directory of", path, errno);
+    return make_file_error("sync", path, errno);
   }
   return {};
 }
@@ -179,7 +178,7 @@ Result<void> move_sparse_files(const Path& source, const Path& destination) {
   return {};
 }
 
-Result<Descriptor> lock_directory(const Path& path, LockMode mode) {
+Result<FileDescriptor> lock_directory(const Path& path, LockMode mode) {
   auto directory = open_file(path, O_RDONLY | O_DIRECTORY);
   FIRN_RETURN_IF_ERROR(directory);
   if (::flock(directory->get(), mode == LockMode::Wait ? LOCK_EX : LOCK_EX | LOCK_NB) == 0) {

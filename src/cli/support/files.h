@@ -6,35 +6,19 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/result.h"
+#include "runtime/uring/posix.h"
 
 namespace firn {
 
 using Path = std::filesystem::path;
 
-// Owns a file descriptor. Closing it releases any lock that it holds.
-class Descriptor {
- public:
-  explicit Descriptor(int number = -1) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
-  }
-  ~Descriptor();
-  int get() const { return number_; }
-
- private:
-  int number_;
-};
-
 // Returns "cannot <action> '<path>': <errno text>". ENOENT maps to ErrorCode::NotFound.
 std::unexpected<Error> make_file_error(std::string_view action, const Path& path, int error_number);
 
 // Always adds O_CLOEXEC.
-Result<Descriptor> open_file(const Path& path, int flags, mode_t mode = 0644);
+Result<FileDescriptor> open_file(const Path& path, int flags, mode_t mode = 0644);
 // Fails for a file of more than `bytes_max`.
 Result<std::string> read_file(const Path& path, size_t bytes_max = size_t{16} << 20);
 enum class SyncMode : uint8_t { Synced, Unsynced };
@@ -45,8 +29,9 @@ Result<void> write_file(const Path& path, std::string_view content, mode_t mode 
 // or else of its directory, so that an unprivileged daemon can read it.
 Result<void> write_private_file(const Path& path, std::string_view content);
 // Renames `temporary_path`, which is open as `file`, to `path`.
-Result<void> commit_file(const Descriptor& file, const Path& temporary_path, const Path& path,
+Result<void> commit_file(const FileDescriptor& file, const Path& temporary_path, const Path& path,
                          SyncMode sync_mode = SyncMode::Synced);
+Result<void> sync_directory(const Path& path);
 bool path_exists(const Path& path);
 Path make_absolute(const Path& path);
 // Creates missing parents too. `mode` applies only to a newly created last component.
@@ -58,7 +43,7 @@ Result<void> remove_path(const Path& path);
 Result<void> move_sparse_files(const Path& source, const Path& destination);
 
 enum class LockMode : uint8_t { Wait, FailIfLocked };
-// Takes an exclusive lock. FailIfLocked returns ErrorCode::Conflict.
-Result<Descriptor> lock_directory(const Path& path, LockMode mode);
+// Takes an exclusive lock, until the result is closed. FailIfLocked returns ErrorCode::Conflict.
+Result<FileDescriptor> lock_directory(const Path& path, LockMode mode);
 
 }  // namespace firn

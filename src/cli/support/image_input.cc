@@ -43,8 +43,9 @@ void remove_zero_blocks(Chunk& chunk, uint64_t offset) {
 }  // namespace
 
 Result<ImageInput> ImageInput::open(const Path& path) {
-  Result<Descriptor> file = path == "-" ? Descriptor(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))
-                                        : open_file(path, O_RDONLY);
+  Result<FileDescriptor> file = path == "-"
+                                    ? FileDescriptor(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))
+                                    : open_file(path, O_RDONLY);
   FIRN_RETURN_IF_ERROR(file);
   struct stat status{};
   if (::fstat(file->get(), &status) != 0) {

@@ -29,11 +29,11 @@ class ImageInput {
   Result<Chunk> read_raw_chunk(uint64_t image_bytes);
 
  private:
-  ImageInput(Path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {}
+  ImageInput(Path path, FileDescriptor file) : path_(std::move(path)), file_(std::move(file)) {}
   Result<void> skip_hole();
 
   Path path_;
-  Descriptor file_;
+  FileDescriptor file_;
   std::optional<uint64_t> size_;
   std::string prefix_;
   uint64_t offset_ = 0;

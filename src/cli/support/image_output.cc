@@ -28,8 +28,8 @@ Result<void> ImageOutput::open(uint64_t device_bytes_min) {
     return open_partial_file();
   }
   // O_EXCL refuses a block device that is mounted.
-  Result<Descriptor> file =
-      path_ == "-" ? Descriptor(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0))
+  Result<FileDescriptor> file =
+      path_ == "-" ? FileDescriptor(::fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0))
                    : open_file(path_, O_WRONLY | (S_ISBLK(status.st_mode) ? O_EXCL : 0));
   FIRN_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
@@ -53,7 +53,7 @@ Result<void> ImageOutput::open_partial_file() {
     path_ = target;
   }
   const Path partial_path = Path(path_).concat(".partial");
-  Result<Descriptor> file = open_file(partial_path, O_WRONLY | O_CREAT | O_NOFOLLOW, 0600);
+  Result<FileDescriptor> file = open_file(partial_path, O_WRONLY | O_CREAT | O_NOFOLLOW, 0600);
   FIRN_RETURN_IF_ERROR(file);
   // Another export may have renamed the file before it released the lock.
   struct stat opened{};

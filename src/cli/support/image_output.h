@@ -30,7 +30,7 @@ class ImageOutput {
 
   Path path_;
   Path partial_path_;  // Empty unless a regular file is being written.
-  Descriptor file_;
+  FileDescriptor file_;
   uint64_t offset_ = 0;
   uint64_t dirty_bytes_ = 0;  // Written since start_writeback().
 };

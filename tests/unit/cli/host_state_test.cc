@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "cli/config/cluster_key.h"
+#include "cli/config/cluster_setup.h"
 #include "cli/dev/port_block.h"
 #include "cli/dev/process.h"
 
@@ -68,7 +69,7 @@ TEST_F(HostStateTest, MovesFileWithItsHoles) {
   ASSERT_TRUE(ensure_directory(directory / "source"));
   std::string expected_content(8 * kMiB, '\0');
   {
-    const Descriptor file = open_file(directory / "source/buffer", O_WRONLY | O_CREAT).value();
+    const FileDescriptor file = open_file(directory / "source/buffer", O_WRONLY | O_CREAT).value();
     ASSERT_EQ(::ftruncate(file.get(), 8 * kMiB), 0);
     for (const off_t offset : {0L, 5'000'000L}) {
       ASSERT_EQ(::pwrite(file.get(), "data", 4, offset), 4);
@@ -88,7 +89,7 @@ TEST_F(HostStateTest, DirectoryLockIsExclusive) {
   ASSERT_TRUE(lock);
   EXPECT_TRUE(
       has_error_code(lock_directory(directory, LockMode::FailIfLocked), ErrorCode::Conflict));
-  *lock = Descriptor();
+  *lock = FileDescriptor();
   EXPECT_TRUE(lock_directory(directory, LockMode::FailIfLocked));
 }
 
