@@ -12,6 +12,7 @@ install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION share/
 install(FILES firn.8 DESTINATION share/man/man8)
 install(FILES firn.toml DESTINATION share/doc/firn/examples)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/firn)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/firn)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Firn")
