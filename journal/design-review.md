@@ -8,7 +8,7 @@ Many features had been added side by side, and nobody had read the result as a w
 
 | Depth | Code |
 |---|---|
-| Read | `format`, `transfer`, most of `agent`, `cli`, `controller` and `base`; the paths of `volume`, `storage` and `metadata` that open stored data |
+| Read | `format`, `transfer`, most of `agent`, `cli`, `controller` and `base`; in `volume`, `storage` and `metadata` the paths that open stored data, admission, cleaning and repair |
 | Searched by script only | The rest, and the tests: includes between layers, repeated runs of six lines, repeated function names and constants, declarations without a use, the first word of every function name |
 
 No layer imports a higher one, also inside `cli`. Of 120 repeated runs, 117 only share a shape, such as lists of constants or
@@ -57,6 +57,9 @@ The refusal without `--force` now says what it discards, as the option's help do
 | The parser of sizes and durations | The contract has `G` as 2^30 beside `GB` as 10^9, and durations in days; neither CLI11 nor Abseil parses both |
 | `bench` has its own socket class and error helper | It blocks, on purpose, and shares no I/O code with what it measures |
 | `nbd_protocol` has an encoder and a constant that only tests use | They sit beside their decoders, and the fuzzer needs both directions |
+| `get_failure()`, `failure_` and `first_failure_` in `volume` are a `Result`, so they are true while nothing has failed | The worst name found. It should become `check_health()`, in files that were being changed at the same time |
+| `Volume` also holds the admission rules, and their reasons are strings that `health_evaluation.cc` compares | An `Admission` class and an enumeration would be clearer. It is the hot path, which was being measured |
+| Two quorum rules, in `column_survey.cc` and `membership_plan.cc`, and a literal 3 in `Volume::get_status` | They are one line each, and their shared place is `base/ids.h`, which every file includes |
 | `ExtentTable::account`, and the properties `acknowledged` and `refused` of the history checker | Vague names, in code that was being changed at the same time |
 | One etcd record of a newer format stops a starting agent from resuming any volume | It cannot tell whose volume that is. The compatibility policy writes such a record only after every daemon reads it |
 | Tombstones, their archive, the rebuild state and the scrub position have no version field | Their values are a word or a list of ids. Another layout gets another key |
