@@ -1,6 +1,7 @@
 # Three failing seeds, false warnings and weakened checks
 
-All three seeds reproduce on d96a349. None lost data. The analysis is model-labelled.
+All three seeds reproduce on d96a349. None lost data. The analysis is model-labelled. Each regression test was also run with its fix
+removed, and failed.
 
 ## A deleted volume on an old disk image (seeds 1150868 and 3121128)
 
@@ -46,6 +47,9 @@ reply to a read carries the membership. Followers had the same fault for 2 s aft
 A disk that lacks the whole column now makes any reader refresh its membership, and gets no warning or repair request: the
 controller replaces such a member. A follower that misses one extent logs at debug level, because deletions reach the members
 one after the other.
+
+The next 10-minute soak logged one warning instead of 1,164. It came from a recovery after a power loss, in an extent of the
+previous generation, whose last entries may be on only some members.
 
 ## Checks
 

@@ -54,7 +54,8 @@ of a server to the other and back within 170 ms, and plans followed each other f
 | **Hold a member that rebalancing has added** | Chosen. Three moves per column and day for any sizes, and the old argument for constant ones |
 
 These were compared on paper. Holds are in the leader's memory, and a new disk ends them, so that servers can be added one
-after the other. `MovePlanTest` runs its balance tests with holds, under the same limits.
+after the other. `MovePlanTest` runs its balance tests with holds, under the same limits. Without holds, 10 of the seeds 1 to 500
+fail the new check of the simulator.
 
 ## Not measured
 

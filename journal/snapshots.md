@@ -108,6 +108,27 @@ and no parent is deleted during an incomplete rebuild.
 | Fencing | A change is saved by a committed root, which a fenced writer cannot obtain |
 | Space bound | Retained extents do not count towards `cleaner_backlog`. Released ones are exempt until they are cleaned, or a deletion would stall writes |
 
+## Cost of the space figures
+
+`snapshot list` merged, validated and compared every version of every page in full, although most versions add a few changes
+to the previous one. Six snapshots of a 26-million-fragment map, 41,000 writes apart; all runs gave the same figures:
+
+| Version | Seconds |
+|---|---|
+| d96a349 | 10.3, 9.5, 7.1, 8.9 |
+| Only the stored changes of a version are compared | 2.9 (one run) |
+| Also: validated offsets are remembered per extent, because 30% of the time was cache misses in the extent table | 1.6, 2.2, 2.0 |
+
+The census uses the same code; its gain was not measured. The rest is reading and decoding 210 MB on one thread. Storing the
+figures in the catalog would make the command instant, but each deletion changes them, so they would be stale until a census.
+
+## Memory of a sweep
+
+A pass now asks the agent's budget for its moves, and takes fewer victims if its share is smaller. The page lists are charged
+too, so that maps and buffers shrink, but nothing bounds them: 1,024 snapshots of 500 GB that differ in every page need about
+4 GB by calculation. Loading one window of pages at a time would bound the census, at the cost of reading every directory once per window.
+The translation of snapshots needs whole directories, so that was not built.
+
 ## Checks and open points
 
 - 7,500 seeds, a third of them with snapshots, gave one failure: an old disk image brought back a column of

@@ -110,10 +110,19 @@ Task<Directory> MapHistory::build_directory(uint32_t map_index) const {
 }
 
 Result<void> MapHistory::validate_fragments(uint32_t page_index,
-                                            std::span<const Fragment> fragments) const {
+                                            std::span<const Fragment> fragments) {
+  validated_end_offsets_.resize(
+      std::max(validated_end_offsets_.size(), store_.extents.get_extents().size()));
   const auto is_valid = [&](Fragment fragment) {
-    return store_.extents.contains(fragment.get_location(),
-                                   fragment.get_sector_count() * kSectorBytes);
+    const Location end = fragment.get_location().skip_sectors(fragment.get_sector_count());
+    if (end.extent_index >= validated_end_offsets_.size()) {
+      return false;
+    }
+    uint32_t& validated_end_offset = validated_end_offsets_[end.extent_index];
+    if (end.offset > validated_end_offset && store_.extents.contains(end, 0)) {
+      validated_end_offset = end.offset;
+    }
+    return end.offset <= validated_end_offset;
   };
   if (!std::ranges::all_of(fragments, is_valid)) {
     return make_error(ErrorCode::Corrupt, "page {} of a snapshot refers to an unknown extent",

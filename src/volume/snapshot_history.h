@@ -56,7 +56,7 @@ class MapHistory {
   // Like scan_pages(), in time proportional to the stored bytes and not to the number of versions.
   // The visitor passes the fragments that it uses to validate_fragments().
   Task<Result<void>> scan_stored_pages(ScanOptions options, StoredPageVisitor visit);
-  Result<void> validate_fragments(uint32_t page_index, std::span<const Fragment> fragments) const;
+  Result<void> validate_fragments(uint32_t page_index, std::span<const Fragment> fragments);
 
  private:
   Task<Result<void>> scan_batch(std::vector<uint32_t> page_indexes, bool include_current_map,
@@ -66,6 +66,8 @@ class MapHistory {
   WorkPacer& pacer_;
   std::vector<std::vector<Version>> pages_;
   std::vector<uint64_t> live_bytes_;  // By map.
+  // By extent index. Far smaller than the extent table, in which each lookup is a cache miss.
+  std::vector<uint32_t> validated_end_offsets_;
   uint64_t version_bytes_ = 0;
   MemoryBudget::Account account_;
 };

@@ -25,18 +25,19 @@ bool keeps_snapshots(const SnapshotCatalog& newer, const SnapshotCatalog& older)
   return std::ranges::all_of(older.snapshots, is_kept);
 }
 
-uint64_t count_own_bytes(const ExtentTable& extents, std::span<const Fragment> fragments) {
+uint64_t count_own_bytes(const VolumeStore& store, std::span<const Fragment> fragments) {
+  const ExtentTable& extents = store.extents;
+  const bool is_clone = !store.catalog.ancestors.empty();
   uint64_t sector_count = 0;
   for (const Fragment fragment : fragments) {
     const bool is_inherited =
-        extents.is_inherited(extents.get(fragment.get_location().extent_index));
+        is_clone && extents.is_inherited(extents.get(fragment.get_location().extent_index));
     sector_count += is_inherited ? 0 : fragment.get_sector_count();
   }
   return sector_count * kSectorBytes;
 }
 
 Task<Result<std::vector<SnapshotUsage>>> measure_snapshots(SnapshotView& view) {
-  const ExtentTable& extents = view.store.extents;
   MapHistory history(view.store, view.pacer);
   const Result<void> loaded = co_await load_snapshot_maps(history, view.store.catalog.snapshots);
   FIRN_CO_RETURN_IF_ERROR(loaded);
@@ -54,7 +55,7 @@ Task<Result<std::vector<SnapshotUsage>>> measure_snapshots(SnapshotView& view) {
       SnapshotUsage& usage = usages[history.get_versions(page_index)[index].first_map_index];
       const uint64_t size = uint64_t{references.get_mapped_sector_count()} * kSectorBytes;
       usage.referenced_bytes += size - std::exchange(previous_bytes, size);
-      usage.used_bytes += count_own_bytes(extents, parts);
+      usage.used_bytes += count_own_bytes(view.store, parts);
       if (view.pacer.add_cost(std::ssize(version.changes) * PageReferences::kFragmentCost)) {
         co_await view.pacer.wait_for_slice();
       }

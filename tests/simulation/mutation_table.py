@@ -473,4 +473,15 @@ MUTATIONS = (
             Substitution("src/controller/space_reclaimer.cc", "if (*ended) {", "if (true) {"),
         ),
     ),
+    Mutation(
+        "hold_moved_members",
+        "Rebalancing does not move a member that it has recently added.",
+        (
+            Substitution(
+                "src/controller/move_plan.cc",
+                "input_.held_members.contains({column->id, source.id})",
+                "false",
+            ),
+        ),
+    ),
 )
