@@ -44,8 +44,10 @@ Wrong guess: snapshot readers of extents that a sweep had moved. In the first 7 
 bursts that were traced followed a rebalancing move of the same column off the named disk, and came from a **writer** that was only reading. No
 reply to a read carries the membership. Followers had the same fault for 2 s after each refresh.
 
-A disk that lacks the whole column now makes any reader refresh its membership, and gets no warning or repair request: the
-controller replaces such a member. A follower that misses one extent logs at debug level, because deletions reach the members
+The first fix refreshed the membership only for a disk that lacked the whole column. Its test then failed after an unrelated change
+of timing, presumably because a column had moved off a disk and was being copied back. Now every failed copy waits for a refresh
+that starts after the failure, at most ten a second, and is reported only if the version has not changed since the read began. A
+member without the column gets no repair request, because the controller replaces it. A follower that misses one extent logs at debug level, because deletions reach the members
 one after the other.
 
 The next 10-minute soak logged one warning instead of 1,164. It came from a recovery after a power loss, in an extent of the
@@ -62,4 +64,5 @@ previous generation, whose last entries may be on only some members.
 
 The soak's script could starve itself in three ways. Two drivers could partition each other's destination while the fault
 process waited for their locks; a partition now ends after 10 s. Faults came at a fixed rate however slow the machine; they now
-pause for an operation that has taken 45 s. And it never passed `--discard`.
+pause for an operation that has taken 45 s. And it never passed `--discard`, which a run with more rebuilds needed for a clone
+that was deleted just before the loss of etcd.

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMembershipRefreshInterval = 2s;
+constexpr Duration kRepairRefreshInterval = 100ms;
 // A larger batch would leave the other members idle, and delay the parts that are read first.
 constexpr uint64_t kBatchBytesMax = 256 * kKiB;
 // A request that follows another this soon shares its send and its wake-up of the server, which is
@@ -120,6 +121,7 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
                                               Batch* batch, size_t batch_offset) {
   Runtime& runtime = environment_.runtime;
   Read read{range, output, batch, batch_offset};
+  const uint32_t version = columns_.get_membership(range.column_index).version;
   TaskScope member_reads;
   if (batch != nullptr) {
     FIRN_CO_RETURN_IF_ERROR(columns_.get_failure());
@@ -154,7 +156,7 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
   }
   for (const Attempt& attempt : read.attempts) {
     if (attempt.state == AttemptState::NoValidCopy && !repair_permits_.has_waiters()) {
-      repair_requests_.spawn(request_repair(attempt.disk_id, range, attempt.error_code));
+      repair_requests_.spawn(request_repair(attempt, range, version));
     }
   }
   co_return Result<void>{};
@@ -263,30 +265,35 @@ bool ExtentReader::is_final_error(DiskId disk_id, ErrorCode code) {
          (record != records.end() && record->second.state == DiskState::Lost);
 }
 
-Task<> ExtentReader::request_repair(DiskId disk_id, StoredRange range, ErrorCode error_code) {
-  const auto is_active = [&] {
-    const ColumnMember* member = columns_.get_membership(range.column_index).find_member(disk_id);
-    return member != nullptr && member->state == MemberState::Active;
+Task<> ExtentReader::request_repair(Attempt attempt, StoredRange range, uint32_t version) {
+  const DiskId disk_id = attempt.disk_id;
+  const auto was_active = [&] {
+    const ColumnMembership& membership = columns_.get_membership(range.column_index);
+    const ColumnMember* member = membership.find_member(disk_id);
+    return membership.version == version && member != nullptr &&
+           member->state == MemberState::Active;
   };
-  if (!is_active()) {
+  if (!was_active()) {
     co_return;
   }
+  const uint64_t earlier_refresh_count = refresh_count_;
   const Semaphore::Permit permit = co_await repair_permits_.acquire();
-  // No reply to a read says that the column has moved off this disk.
-  const bool is_follower = columns_.get_role() == ColumnRole::Follower;
-  if (is_follower || error_code == ErrorCode::UnknownColumn) {
-    const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
-    if (environment_.runtime.get_time() >= refresh_time_) {
-      co_await columns_.refresh_memberships();
-      refresh_time_ = environment_.runtime.get_time() + kMembershipRefreshInterval;
-    }
+  // No reply to a read says that the column has moved off this disk, or is being copied back to it.
+  Semaphore::Permit lock = co_await refresh_mutex_.acquire();
+  if (refresh_count_ == earlier_refresh_count) {
+    co_await environment_.runtime.sleep_until(next_refresh_time_);
+    ++refresh_count_;
+    co_await columns_.refresh_memberships();
+    next_refresh_time_ = environment_.runtime.get_time() + kRepairRefreshInterval;
   }
+  lock = {};
   // If a current member lacks the whole column, the controller replaces it.
-  if (!is_active() || error_code == ErrorCode::UnknownColumn) {
+  if (!was_active() || attempt.error_code == ErrorCode::UnknownColumn) {
     co_return;
   }
   // The writer may be deleting a follower's extent, on one member after the other.
-  const bool may_be_deleted = is_follower && error_code == ErrorCode::NotFound;
+  const bool may_be_deleted =
+      columns_.get_role() == ColumnRole::Follower && attempt.error_code == ErrorCode::NotFound;
   spdlog::log(may_be_deleted ? spdlog::level::debug : spdlog::level::warn,
               "disk {} has no valid copy of column {} extent {}.{} offset {}; requesting repair",
               environment_.disks.describe_disk(disk_id), range.column_index,

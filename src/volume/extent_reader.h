@@ -75,7 +75,8 @@ class ExtentReader {
   void finish_attempt(Read& read, DiskId disk_id, const Result<Buffer>& blocks);
   Task<> wait_for_batch(Read& read);
   bool is_final_error(DiskId disk_id, ErrorCode code);
-  Task<> request_repair(DiskId disk_id, StoredRange range, ErrorCode error_code);
+  // `version` is that of the column's membership when the read began.
+  Task<> request_repair(Attempt attempt, StoredRange range, uint32_t version);
 
   VolumeEnvironment environment_;
   ColumnSet& columns_;
@@ -85,7 +86,8 @@ class ExtentReader {
   uint64_t hedged_read_count_ = 0;
   Semaphore repair_permits_{16};
   Semaphore refresh_mutex_{1};
-  TimePoint refresh_time_;  // Until then, a repair request trusts the memberships.
+  uint64_t refresh_count_ = 0;  // Of those that repair requests have started.
+  TimePoint next_refresh_time_;
   TaskScope repair_requests_;
 };
 

@@ -181,8 +181,11 @@ class ClusterFaults:
                 exit_status, stdout, stderr = command.wait_for_output()
                 if exit_status == 0:
                     return
-                for volume in json.loads(stdout or "{}").get("deferred_volumes", []):
-                    if "--discard" in volume["reason"]:
+                report = json.loads(stdout or "{}")
+                for volume in report.get("deferred_volumes", []):
+                    # Only its parent knows a clone that was deleted just before the loss.
+                    is_deleted = "--discard" in volume["reason"] or not volume["name"]
+                    if is_deleted and not report["silent_disks"]:
                         assert volume["name"] not in volume_names, f"{volume} is not deleted"
                         arguments.extend(["--discard", volume["id"]])
                 raise CommandError(command, exit_status, stderr + stdout)
