@@ -74,6 +74,11 @@ class FaultInjector:
                 self._run_fault_command("heal")
         return start_time, time.time()
 
+    def end_jitter(self) -> None:
+        """Call after the timed window, so that reading the data back is not delayed."""
+        if self._fault is Fault.JITTER:
+            self._run_fault_command("heal")
+
     def _start_jitter(self) -> None:
         self._run_fault_command("jitter", "all", f"--max-ms={JITTER_MS}")
 

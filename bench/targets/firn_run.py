@@ -96,6 +96,7 @@ class FirnSystem:
                 run["cpu_seconds"] = {role: meter.measure_cpu_seconds()
                                       for role, meter in meters.items()}
                 run["status_after"] = self._get_status()
+            injector.end_jitter()
             run |= {key: bench.wait_for_report() for key, bench in benches.items()}
         run["disk_growth_bytes"] = self.cluster.measure_allocated_bytes() - start_allocated_bytes
         return run
