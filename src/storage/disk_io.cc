@@ -14,10 +14,25 @@ namespace {
 // journal writes, and a longer scan after a crash.
 constexpr uint32_t kAppendLimitStepMin = 64;
 constexpr uint32_t kAppendLimitStepMax = 512;
+// A step also covers this many appends of the current size (journal/server-cost.md).
+constexpr uint32_t kAppendCountPerStepMin = 8;
+constexpr size_t kRerecordedExtentCountMax = 8;
 constexpr uint32_t kDurableWriteCountMax = 4;
 constexpr uint32_t kSpaceProbeBlocks = 256;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr size_t kDiscardsPerIntervalMax = 128;
+
+// Shortens the scan after a crash. Needs no write of its own while another record is pending.
+void record_recent_extents(const Column& column, const Extent& excluded, Journal& journal) {
+  auto entry = column.extents.rbegin();
+  for (size_t count = std::min(column.extents.size(), kRerecordedExtentCountMax); count > 0;
+       --count) {
+    const Extent& extent = *(entry++)->second;
+    if (extent.append_limit != 0 && &extent != &excluded) {
+      journal.add_record(extent.make_record());
+    }
+  }
+}
 
 }  // namespace
 
@@ -52,8 +67,11 @@ Result<std::shared_ptr<Extent>> Disk::admit_append(Column& column, const AppendR
   if (end_block > extent.append_limit) {
     extent.append_limit_step =
         std::clamp(2 * extent.append_limit_step, kAppendLimitStepMin, kAppendLimitStepMax);
-    extent.append_limit = std::min(end_block + extent.append_limit_step, superblock_.extent_blocks);
+    const uint32_t step = std::max(extent.append_limit_step,
+                                   kAppendCountPerStepMin * (end_block - request.first_block));
+    extent.append_limit = std::min(end_block + step, superblock_.extent_blocks);
     journal_.add_record(extent.make_record());
+    record_recent_extents(column, extent, journal_);
     if (!extent.is_linked()) {
       open_extents_.push_back(extent);
     }

@@ -185,6 +185,33 @@ TEST(CrashTest, AcknowledgementCoversEarlierAppendsOfTheExtent) {
   }
 }
 
+TEST(CrashTest, LargeAppendsWriteOneBatchPerExtentAndLeaveOneExtentToScan) {
+  constexpr uint32_t kExtentCount = 3;
+  constexpr uint32_t kRecordBlocks = 256;
+  TestCluster cluster;
+  const sim::DiskCounters& counters =
+      cluster.add_server(kGiB, kExtentBlocksMax).disk.get_counters();
+  cluster.create_column(1);
+  const uint64_t earlier_write_count = counters.write_count;
+  std::vector<TestRecord> records;
+  for (uint32_t counter = 1; counter <= kExtentCount; ++counter) {
+    for (uint32_t block = 0; block < kExtentBlocksMax; block += kRecordBlocks) {
+      records.push_back({counter, block, kRecordBlocks});
+      cluster.append_to_servers({0}, records.back());
+    }
+  }
+  EXPECT_EQ(counters.write_count - earlier_write_count,
+            records.size() + (size_t{kExtentCount} * kJournalMirrorCount));
+
+  cluster.servers[0].process.get_host().lose_power(sim::UnsyncedWrites::Drop);
+  const uint64_t earlier_written_bytes = counters.written_bytes;
+  cluster.restart_server(0);
+  // Opening rewrites the blocks that it scans.
+  EXPECT_LT(counters.written_bytes - earlier_written_bytes,
+            (kExtentBlocksMax * kBlockBytes) + kMiB);
+  EXPECT_EQ(cluster.list_records(0), records);
+}
+
 // The second open finds a segment that is readable but not durable, and overwrites the other area.
 TEST(CrashTest, PowerLossWhileOpeningAfterAFailedSnapshotSync) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
