@@ -37,7 +37,7 @@ def make_run(system, repeat, rate):
 
 def test_selects_targets_and_single_workloads():
     names = [workload.name for workload in select_workloads(["t4-disk", "T1", "t1-zipf"])]
-    assert names == ["t1-uniform", "t1-zipf", "t4-disk"]
+    assert names == ["t1-uniform", "t1-zipf", "t1-large-map", "t4-disk"]
     assert len({workload.name for workload in select_workloads(["all"])}) == len(WORKLOADS)
 
 
