@@ -127,3 +127,37 @@ extent now records when it died. Without that comparison, simulator seed 42 lost
 
 No status sample of any closed-loop run showed `cleaner_backlog`. The highest rate that the machine gave
 was 67,000 writes/s of 4 KiB; 100,000 is untested.
+
+## A second search for a Zipf policy
+
+A new model, with one record per 4 KiB block, has the benchmark's generator, 8 GiB, 43 columns, open extents, and space held at
+exactly 1.25x. It gives 2.52 for the present cleaner, and 1.29 for uniform writes at 2x. The figures are for the fourth overwrite.
+
+| Policy | Amplification |
+|---|---|
+| Present: cost over the root of the age, two cold tiers | 2.52 |
+| Two tiers chosen by a write counter per 32 KiB | 2.50 (2.44 in the tenth overwrite) |
+| Four such tiers | 2.51 |
+| Two tiers chosen by the true write rate | 2.40 |
+| Four such tiers, and victims ranked by their true rate of decay | 2.41 |
+| Recently overwritten blocks go to separate log extents | 2.36 |
+| Separate log extents, tiers and ranking, all from the true rates | 2.10 |
+| Present, at 1.35x, 1.4x and 1.45x space | 2.15, 1.98, 1.85 |
+
+With log extents only 89% full, the present policy gave 2.57. Against that, exponents of 0.3 and 0.7 for the age gave 2.65 and 2.59, one and three
+tiers 2.63 and 2.56, and a ranking by each extent's observed decay 2.67 and 2.74.
+
+Nothing reaches 2.0, even with rates that no cleaner can know, so the policy is unchanged. Separate log extents are the only
+usable gain above 5%. They need entries whose writes are not consecutive, and thus another recovery rule; they were not built.
+
+The real cluster (48 disks, 4 GiB, `agent.space_slack_bytes=0`, three or four successive overwrites) agrees:
+
+| `agent.busy_space_ratio` | Writes/s | Mean stored bytes per live byte | Amplification | Of it, cleaning |
+|---|---|---|---|---|
+| 1.25, on a loaded machine | 7,300 to 7,700 | 1.26 | 2.63 to 2.66 | 1.60 to 1.62 |
+| 1.25 | 40,200 to 43,400 | 1.37 to 1.38 | 2.43 to 2.44 | 1.39 to 1.41 |
+| 1.4 | 32,200 to 42,500 | 1.49 to 1.52 | 1.99 to 2.11 | 0.89 to 0.99 |
+| 2, uniform (6 disks, 3 GiB, loaded machine) | 8,500 to 10,200 | 1.94 to 1.95 | 1.31 to 1.33 | 0.30 to 0.31 |
+
+Headers, trailers and checkpoints are 0.03 at a ratio of 1.25. **At full speed the volume holds more than its ratio**, so 2.4 is the figure
+for about 1.37x; at a true 1.25x it is 2.64.

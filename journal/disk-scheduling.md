@@ -64,3 +64,15 @@ then four volumes of 1792 MiB were filled. Figures are the ranges over the three
 
 The first quarter includes the I/O buffer pool, at most 32 MiB per thread. The peak of a restart is the replay
 of the journal, 81 to 86 MB above an empty server.
+
+## A quiet volume during a rebuild
+
+The first figures, 2.1 to 3.3x, rested on six requests per run. With 30,000 requests per run the ratios are below 2
+([Scaling](../docs/scaling.md#neighbours)), without a change to repair. Single runs still exceed it.
+
+The benchmark runs `firn status` and `firn disk list` throughout a rebuild, on the cluster's cores. Those commands alone
+(`--busy commands`) gave 1.2x for reads and 3.8x for durable writes, in a series where rebuilds gave 1.9x and 1.2x. In a scheduler
+trace of a rebuild, most waits for a core above 0.7 ms were behind etcd or one of those commands, and lasted up to 4.5 ms.
+
+Repair in chunks of 256 KiB instead of 1 MiB showed no gain (48 disks on six servers, two runs of 2.5 s each): p99.9 of reads
+was 1.3 and 1.6 ms against 1.0 and 5.1, and of durable writes 4.7 and 23 ms against 5.4 and 11.
