@@ -7,7 +7,7 @@
 #include "frontend/block_device.h"
 #include "metadata/metadata_store.h"
 #include "rpc/message.h"
-#include "runtime/runtime.h"
+#include "runtime/worker_loop.h"
 #include "volume/volume_options.h"
 
 namespace firn {
@@ -23,6 +23,8 @@ struct AgentOptions {
   std::string buffer_directory;  // On tmpfs. Exists, and belongs to this agent alone.
   std::string socket_directory;  // Likewise exists.
   VolumeOptions volume;
+  size_t read_worker_count = 0;
+  WorkerLoopFactory start_worker_loop;  // Required for read workers.
 };
 
 // Destroying an Agent is equivalent to a crash: write buffers stay for the next process.

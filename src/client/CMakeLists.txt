@@ -1,1 +1,1 @@
-firn_add_library(client firn_rpc firn_metadata)
+firn_add_library(client firn_rpc firn_format firn_metadata)

@@ -24,11 +24,19 @@ bool is_append_method(RpcMethod method) {
 
 bool is_data_path_method(RpcMethod method) {
   return is_append_method(method) || method == RpcMethod::ReadBlocks ||
-         method == RpcMethod::ReadBatch || method == RpcMethod::Heartbeat;
+         method == RpcMethod::Heartbeat;
 }
 
 struct OutstandingRequest : ListHook {
   TimePoint send_time;
+};
+
+// A request to the data path of a disk, while that disk's health counts it.
+struct TrackedRequest {
+  RequestOrigin origin;
+  RpcLane lane = RpcLane::Normal;
+  OutstandingRequest entry;
+  OutstandingRequest normal_entry;
 };
 
 struct Disk {
@@ -42,6 +50,7 @@ struct Disk {
   DiskHealth health;
   std::string address;  // Empty while the disk has no record.
   uint64_t address_version = 0;
+  size_t address_index = 0;  // The same for all disks with this address.
   bool lost = false;
   std::string unreachable_reason;
   // The server answered ErrorCode::Unavailable: a probe decides whether it has the disk at all.
@@ -66,12 +75,13 @@ struct ReplySlot : ListHook {
 
 struct DiskClient::State {
   State(Runtime& client_runtime, MetadataStore& metadata, RpcClient& rpc_client,
-        uint64_t bulk_backlog_bytes_min)
+        uint64_t bulk_backlog_bytes_min, ReadWorkerOptions worker_options)
       : runtime(client_runtime),
         rpc(rpc_client),
         lanes(bulk_backlog_bytes_min),
         records(client_runtime, metadata),
-        load_deadline(client_runtime.get_time() + kRecordLoadTimeout) {
+        load_deadline(client_runtime.get_time() + kRecordLoadTimeout),
+        read_workers(client_runtime, std::move(worker_options)) {
     tasks.spawn(follow_records());
   }
 
@@ -116,6 +126,8 @@ struct DiskClient::State {
       disk.address = record->address;
       disk.health.is_local = is_loopback_address(disk.address);
       ++disk.address_version;
+      disk.address_index =
+          address_indexes.try_emplace(disk.address, address_indexes.size()).first->second;
       disk.probe_event.notify_all();
     }
     disk.lost = record->state == DiskState::Lost;
@@ -152,41 +164,82 @@ struct DiskClient::State {
                      RequestOrigin origin, ReplySlot& slot) {
     IntrusiveList<ReplySlot> caller;
     caller.push_back(slot);
-    OutstandingRequest request;
-    OutstandingRequest normal_request;
-    RpcLane lane = RpcLane::Normal;
+    TrackedRequest request{origin};
     if (is_data_path_method(method)) {
-      add_outstanding_request(disk, request, origin.load_bytes);
-      lane = lanes.begin_request(origin, request.send_time);
-      if (lane == RpcLane::Normal) {
-        normal_request.send_time = request.send_time;
-        disk.normal_requests.push_back(normal_request);
-        disk.health.normal_outstanding_bytes += origin.load_bytes;
-        update_oldest_normal_request(disk);
-      }
+      begin_request(disk, request);
     }
-    if (disk.address.empty() && disk.health.reachable && !disk.waiting_for_record) {
-      disk.waiting_for_record = true;
-      tasks.spawn(wait_for_record(disk));
-    }
-    if (disk.waiting_for_record || disk.waiting_call_count != 0) {
+    if (must_wait_for_record(disk)) {
       co_await wait_for_earlier_calls(disk);
     }
-    Task<EncodedReply> task = send_request(disk, lane, method, std::move(body), std::move(payload));
+    Task<EncodedReply> task =
+        send_request(disk, request.lane, method, std::move(body), std::move(payload));
     EncodedReply reply = co_await task;
-    if (request.is_linked()) {
-      remove_outstanding_request(disk, request, origin.load_bytes);
-      lanes.end_request(origin);
-    }
-    if (normal_request.is_linked()) {
-      normal_request.unlink();
-      disk.health.normal_outstanding_bytes -= origin.load_bytes;
-      update_oldest_normal_request(disk);
+    if (request.entry.is_linked()) {
+      end_request(disk, request);
     }
     if (!caller.empty()) {
       slot.reply.emplace(std::move(reply));
       slot.filled.notify_all();
     }
+  }
+
+  Task<> run_read(Disk& disk, std::shared_ptr<BlockRead> read, bool prefers_worker) {
+    TrackedRequest request{
+        {read->get_request().reads.front().column_id.volume_id, read->get_reply_bytes()}};
+    begin_request(disk, request);
+    if (must_wait_for_record(disk)) {
+      co_await wait_for_earlier_calls(disk);
+    }
+    if (disk.health.reachable) {
+      const uint64_t address_version = disk.address_version;
+      read->address = disk.address;
+      read->lane = request.lane;
+      Condition executed;
+      if (prefers_worker && read_workers.submit_read(disk.address_index, *read, executed)) {
+        co_await executed.wait();
+      } else {
+        co_await read->execute(rpc);
+      }
+      if (!read->blocks) {
+        handle_error(disk, ReadBatchRequest::kMethod, read->blocks.error(),
+                     read->connection_failed && address_version == disk.address_version);
+      }
+    } else {
+      read->blocks = make_unreachable_error(disk);
+    }
+    end_request(disk, request);
+    read->is_finished = true;
+    read->finished.notify_all();
+  }
+
+  void begin_request(Disk& disk, TrackedRequest& request) {
+    add_outstanding_request(disk, request.entry, request.origin.load_bytes);
+    request.lane = lanes.begin_request(request.origin, request.entry.send_time);
+    if (request.lane == RpcLane::Normal) {
+      request.normal_entry.send_time = request.entry.send_time;
+      disk.normal_requests.push_back(request.normal_entry);
+      disk.health.normal_outstanding_bytes += request.origin.load_bytes;
+      update_oldest_normal_request(disk);
+    }
+  }
+
+  void end_request(Disk& disk, TrackedRequest& request) {
+    remove_outstanding_request(disk, request.entry, request.origin.load_bytes);
+    lanes.end_request(request.origin);
+    if (request.normal_entry.is_linked()) {
+      request.normal_entry.unlink();
+      disk.health.normal_outstanding_bytes -= request.origin.load_bytes;
+      update_oldest_normal_request(disk);
+    }
+  }
+
+  // Starts the wait for a missing record.
+  bool must_wait_for_record(Disk& disk) {
+    if (disk.address.empty() && disk.health.reachable && !disk.waiting_for_record) {
+      disk.waiting_for_record = true;
+      tasks.spawn(wait_for_record(disk));
+    }
+    return disk.waiting_for_record || disk.waiting_call_count != 0;
   }
 
   // Each call that leaves the queue wakes the calls that joined it after the record arrived.
@@ -202,28 +255,35 @@ struct DiskClient::State {
   Task<EncodedReply> send_request(Disk& disk, RpcLane lane, RpcMethod method, Buffer body,
                                   BufferChain payload) {
     if (!disk.health.reachable) {
-      co_return make_error(ErrorCode::Unavailable, "disk {} is unreachable: {}",
-                           describe_disk(disk.id), disk.unreachable_reason);
+      co_return make_unreachable_error(disk);
     }
     const uint64_t address_version = disk.address_version;
     bool connection_failed = false;
     Task<EncodedReply> task = rpc.call_encoded(disk.address, method, std::move(body),
                                                std::move(payload), &connection_failed, lane);
     EncodedReply reply = co_await task;
-    if (reply) {
-      co_return reply;
+    if (!reply) {
+      handle_error(disk, method, reply.error(),
+                   connection_failed && address_version == disk.address_version);
     }
-    const ErrorCode code = reply.error().code;
-    if (connection_failed && address_version == disk.address_version) {
-      mark_unreachable(disk, reply.error().message);
-    } else if (code == ErrorCode::Unavailable) {
+    co_return reply;
+  }
+
+  std::unexpected<Error> make_unreachable_error(const Disk& disk) const {
+    return make_error(ErrorCode::Unavailable, "disk {} is unreachable: {}", describe_disk(disk.id),
+                      disk.unreachable_reason);
+  }
+
+  void handle_error(Disk& disk, RpcMethod method, const Error& error, bool is_address_unreachable) {
+    if (is_address_unreachable) {
+      mark_unreachable(disk, error.message);
+    } else if (error.code == ErrorCode::Unavailable) {
       disk.suspected = true;
-    } else if (code == ErrorCode::Io &&
+    } else if (error.code == ErrorCode::Io &&
                (is_append_method(method) || method == RpcMethod::WriteRoot)) {
       disk.health.writable = false;
     }
     start_probing(disk);
-    co_return reply;
   }
 
   void add_outstanding_request(Disk& disk, OutstandingRequest& request, uint64_t load_bytes) const {
@@ -314,14 +374,26 @@ struct DiskClient::State {
   TimePoint load_deadline;
   absl::node_hash_map<DiskId, Disk> disks;
   std::vector<Disk*> disks_in_creation_order;  // Hash order would not be deterministic.
+  absl::flat_hash_map<std::string, size_t> address_indexes;
   TaskScope tasks;
+  ReadWorkers read_workers;  // Stops before `tasks` release the reads that it executes.
 };
 
 DiskClient::DiskClient(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
-                       uint64_t bulk_backlog_bytes_min)
-    : state_(std::make_unique<State>(runtime, metadata, rpc, bulk_backlog_bytes_min)) {}
+                       uint64_t bulk_backlog_bytes_min, ReadWorkerOptions read_workers)
+    : state_(std::make_unique<State>(runtime, metadata, rpc, bulk_backlog_bytes_min,
+                                     std::move(read_workers))) {}
 
 DiskClient::~DiskClient() = default;
+
+void DiskClient::start_read(std::shared_ptr<BlockRead> read, bool prefers_worker) {
+  Disk& disk = state_->get_disk(read->get_request().disk_id);
+  state_->tasks.spawn(state_->run_read(disk, std::move(read), prefers_worker));
+}
+
+bool DiskClient::has_read_workers() const {
+  return state_->read_workers.is_enabled();
+}
 
 const DiskHealth& DiskClient::get_health(DiskId disk_id) {
   return state_->get_disk(disk_id).health;

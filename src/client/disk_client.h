@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/lane_selector.h"
+#include "client/read_workers.h"
 #include "metadata/record_cache.h"
 #include "rpc/rpc_client.h"
 #include "rpc/storage_messages.h"
@@ -46,7 +47,7 @@ struct DiskHealth {
 class DiskClient {
  public:
   DiskClient(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
-             uint64_t bulk_backlog_bytes_min = UINT64_MAX);
+             uint64_t bulk_backlog_bytes_min = UINT64_MAX, ReadWorkerOptions read_workers = {});
   ~DiskClient();
 
   // Requests to one disk are sent in the order in which their tasks start, within the lanes of
@@ -64,11 +65,6 @@ class DiskClient {
     }
     if constexpr (requires { request.block_count; }) {
       load_bytes += uint64_t{request.block_count} * 4096;
-    }
-    if constexpr (requires { request.reads; }) {
-      for (const ReadBlocksRequest& read : request.reads) {
-        load_bytes += uint64_t{read.block_count} * 4096;
-      }
     }
     if constexpr (requires { request.relay; }) {
       load_bytes = request.relay.record_bytes;
@@ -94,6 +90,12 @@ class DiskClient {
     co_return std::move(reply->fields);
   }
 
+  // Executes `read`, which has at least one part, and then sets its `is_finished`. It fails like a
+  // call, but is not ordered with calls. It runs on a read worker if `prefers_worker` is set and
+  // there is one.
+  void start_read(std::shared_ptr<BlockRead> read, bool prefers_worker);
+  bool has_read_workers() const;
+
   // The reference stays valid, and current, for the lifetime of this client.
   const DiskHealth& get_health(DiskId disk_id);
   // Likewise.
@@ -111,8 +113,6 @@ class DiskClient {
       return {request.target.column_id.volume_id, load_bytes};
     } else if constexpr (requires { request.column_id; }) {
       return {request.column_id.volume_id, load_bytes};
-    } else if constexpr (requires { request.reads; }) {
-      return {request.reads.empty() ? 0 : request.reads.front().column_id.volume_id, load_bytes};
     } else {
       return {0, load_bytes};
     }

@@ -1,5 +1,6 @@
 #include "volume/extent_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -15,6 +16,8 @@ constexpr Duration kMembershipRefreshInterval = 2s;
 constexpr Duration kRepairRefreshInterval = 100ms;
 // A larger batch would leave the other members idle, and delay the parts that are read first.
 constexpr uint64_t kBatchBytesMax = 256 * kKiB;
+constexpr uint64_t kLightLoadBytesMax = 256 * kKiB;
+constexpr Duration kHedgeDelayMax = 250ms;
 // A request that follows another this soon shares its send and its wake-up of the server, which is
 // worth this much imbalance between members.
 constexpr Duration kSharedSendInterval = 50us;
@@ -36,100 +39,132 @@ ExtentReader::Attempt* ExtentReader::Read::find_attempt(DiskId disk_id) {
 
 Task<Result<void>> ExtentReader::read(StoredRange range, std::span<uint8_t> output) {
   return is_inherited(range) ? inherited_read_({{range, output}})
-                             : execute_read(range, output, nullptr, 0);
+                             : execute_read(range, output, std::nullopt);
 }
 
 Task<Result<void>> ExtentReader::read_parts(std::span<const ReadPart> parts) {
   FIRN_CHECK(parts.size() <= kReadBatchCountMax);
-  if (parts.size() == 1) {
-    co_return co_await read(parts[0].range, parts[0].output);
+  const bool has_inherited_part =
+      std::ranges::any_of(parts, [this](const ReadPart& part) { return is_inherited(part.range); });
+  return has_inherited_part ? read_mixed_parts(parts) : read_own_parts(parts);
+}
+
+Task<Result<void>> ExtentReader::read_mixed_parts(std::span<const ReadPart> parts) {
+  std::vector<ReadPart> inherited_parts;
+  std::vector<ReadPart> own_parts;
+  for (const ReadPart& part : parts) {
+    (is_inherited(part.range) ? inherited_parts : own_parts).push_back(part);
   }
+  const auto read_kind = [&](size_t index) {
+    return index == 0 ? inherited_read_(std::move(inherited_parts)) : read_own_parts(own_parts);
+  };
+  co_return co_await run_in_parallel(own_parts.empty() ? 1 : 2, 2, read_kind);
+}
+
+// While every reply is valid and in time, a part needs no coroutine or timer of its own.
+Task<Result<void>> ExtentReader::read_own_parts(std::span<const ReadPart> parts) {
+  FIRN_CO_RETURN_IF_ERROR(columns_.get_failure());
   PartList remaining_parts;
+  uint64_t part_bytes = 0;
   for (const ReadPart& part : parts) {
     remaining_parts.push_back(&part);
+    part_bytes += part.range.size;
   }
-  Result<void> first_failure;
-  const auto record_failure = [&](Task<Result<void>> batch) -> Task<> {
-    Result<void> result = co_await batch;
-    if (!result && first_failure) {
-      first_failure = std::move(result);
+  absl::InlinedVector<Batch, 2> batches;
+  outstanding_part_bytes_ += part_bytes;
+  const absl::Cleanup end_batches = [&] {
+    outstanding_part_bytes_ -= part_bytes;
+    for (const Batch& batch : batches) {
+      batch.read->revoke_outputs();
     }
   };
-  TaskScope batches;
+  const bool prefers_worker = outstanding_part_bytes_ >= environment_.options.worker_read_bytes_min;
   while (!remaining_parts.empty()) {
-    batches.spawn(record_failure(start_batch(remaining_parts)));
+    environment_.disks.start_read(batches.emplace_back(take_batch(remaining_parts)).read,
+                                  prefers_worker);
   }
-  co_await batches.join();
-  co_return first_failure;
-}
-
-Task<Result<void>> ExtentReader::start_batch(PartList& parts) {
-  const ReadPart& first = *parts.front();
-  if (is_inherited(first.range)) {
-    std::vector<ReadPart> inherited_parts;
-    for (const ReadPart* part : parts) {
-      if (is_inherited(part->range)) {
-        inherited_parts.push_back(*part);
-      }
+  // Under a heavy load, a slow read waits in the volume's own queues, which a hedge would lengthen.
+  const bool is_light_load = outstanding_part_bytes_ <= kLightLoadBytesMax;
+  HedgePolicy& policy = is_light_load ? light_hedge_policy_ : heavy_hedge_policy_;
+  const Duration hedge_delay = std::max(std::min(policy.get_delay(), kHedgeDelayMax),
+                                        is_light_load ? 0ns : columns_.get_deadline());
+  const TimePoint start_time = environment_.runtime.get_time();
+  for (const Batch& batch : batches) {
+    BlockRead& read = *batch.read;
+    if (!read.is_finished) {
+      co_await environment_.runtime.wait_until(read.finished, start_time + hedge_delay);
     }
-    std::erase_if(parts, [this](const ReadPart* part) { return is_inherited(part->range); });
-    return inherited_read_(std::move(inherited_parts));
-  }
-  Read first_read{first.range};
-  const DiskId disk_id = parts.size() == 1 ? 0 : select_member(first_read).value_or(0);
-  PartList batch_parts;
-  PartList other_parts;
-  uint64_t batch_bytes = 0;
-  for (const ReadPart* part : parts) {
-    const ColumnMember* member =
-        is_inherited(part->range)
-            ? nullptr
-            : columns_.get_membership(part->range.column_index).find_member(disk_id);
-    if (part == &first || (member != nullptr && member->state == MemberState::Active &&
-                           batch_bytes + part->range.size <= kBatchBytesMax)) {
-      batch_parts.push_back(part);
-      batch_bytes += part->range.size;
-    } else {
-      other_parts.push_back(part);
+    if (!read.is_finished || !read.has_filled_outputs) {
+      FIRN_CO_RETURN_IF_ERROR(co_await finish_batches(batches, start_time, hedge_delay));
+      break;
     }
   }
-  parts = std::move(other_parts);
-  return batch_parts.size() == 1 ? read(first.range, first.output)
-                                 : read_batch(disk_id, std::move(batch_parts));
+  policy.record_latency(environment_.runtime.get_time() - start_time);
+  co_return Result<void>{};
 }
 
-Task<Result<void>> ExtentReader::read_batch(DiskId disk_id, PartList parts) {
-  ReadBatchRequest request{disk_id};
-  absl::InlinedVector<size_t, 8> offsets;
-  size_t reply_bytes = 0;
-  for (const ReadPart* part : parts) {
-    offsets.push_back(reply_bytes);
-    request.reads.push_back(make_request(disk_id, part->range));
-    reply_bytes += size_t{request.reads.back().block_count} * kBlockBytes;
-  }
-  Batch batch{disk_id};
-  TaskScope call;
-  call.spawn(store_result(environment_.disks.call_with_payload(std::move(request), {}), batch.reply,
-                          batch.answered));
-  const auto read_part = [&](size_t index) {
-    return execute_read(parts[index]->range, parts[index]->output, &batch, offsets[index]);
+ExtentReader::Batch ExtentReader::take_batch(PartList& parts) {
+  const ReadPart* first = parts.front();
+  Read first_read{first->range};
+  const DiskId disk_id = select_member(first_read).value_or(0);
+  Batch batch{std::make_shared<BlockRead>(disk_id)};
+  const auto fits_batch = [&](const StoredRange& range) {
+    const ColumnMember* member = columns_.get_membership(range.column_index).find_member(disk_id);
+    return member != nullptr && member->state == MemberState::Active &&
+           batch.read->get_reply_bytes() + range.size <= kBatchBytesMax;
   };
-  co_return co_await run_in_parallel(parts.size(), parts.size(), read_part);
+  size_t remaining_count = 0;
+  for (const ReadPart* part : parts) {
+    const StoredRange& range = part->range;
+    if (part == first || fits_batch(range)) {
+      batch.parts.push_back({part, columns_.get_membership(range.column_index).version});
+      batch.read->add_part(make_request(disk_id, range), range.nonce,
+                           range.offset % kBlockDataBytes, part->output);
+    } else {
+      parts[remaining_count++] = part;
+    }
+  }
+  parts.resize(remaining_count);
+  return batch;
+}
+
+Task<Result<void>> ExtentReader::finish_batches(std::span<const Batch> batches,
+                                                TimePoint start_time, Duration hedge_delay) {
+  std::vector<std::pair<const ReadPart*, FirstAttempt>> unread_parts;
+  for (const Batch& batch : batches) {
+    if (batch.read->revoke_outputs()) {
+      continue;
+    }
+    FirstAttempt attempt{batch.read.get(), 0, start_time, hedge_delay};
+    for (size_t index = 0; index < batch.parts.size(); ++index) {
+      attempt.membership_version = batch.parts[index].membership_version;
+      unread_parts.emplace_back(batch.parts[index].part, attempt);
+      attempt.reply_offset +=
+          size_t{batch.read->get_request().reads[index].block_count} * kBlockBytes;
+    }
+  }
+  const auto read_part = [&](size_t index) {
+    const auto& [part, attempt] = unread_parts[index];
+    return execute_read(part->range, part->output, attempt);
+  };
+  co_return co_await run_in_parallel(unread_parts.size(), unread_parts.size(), read_part);
 }
 
 Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8_t> output,
-                                              Batch* batch, size_t batch_offset) {
+                                              std::optional<FirstAttempt> first_attempt) {
   Runtime& runtime = environment_.runtime;
-  Read read{range, output, batch, batch_offset};
-  const uint32_t version = columns_.get_membership(range.column_index).version;
+  Read read{range, output};
+  const uint32_t version = first_attempt ? first_attempt->membership_version
+                                         : columns_.get_membership(range.column_index).version;
   TaskScope member_reads;
-  if (batch != nullptr) {
-    FIRN_CO_RETURN_IF_ERROR(columns_.get_failure());
-    member_reads.spawn(wait_for_batch(read));
+  if (first_attempt) {
+    member_reads.spawn(wait_for_batch(read, *first_attempt));
     if (!member_reads.empty()) {
-      co_await runtime.wait_for(read.attempt_finished, columns_.get_deadline());
+      co_await runtime.wait_until(read.attempt_finished,
+                                  first_attempt->start_time + first_attempt->hedge_delay);
     }
   }
+  Duration hedge_delay = first_attempt ? first_attempt->hedge_delay : columns_.get_deadline();
   TimePoint refresh_time = runtime.get_time() + kMembershipRefreshInterval;
   while (!read.succeeded) {
     FIRN_CO_RETURN_IF_ERROR(columns_.get_failure());
@@ -151,7 +186,8 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
       }
     }
     if (!read.succeeded) {
-      co_await runtime.wait_for(read.attempt_finished, columns_.get_deadline());
+      co_await runtime.wait_for(read.attempt_finished, hedge_delay);
+      hedge_delay = columns_.get_deadline();
     }
   }
   for (const Attempt& attempt : read.attempts) {
@@ -215,18 +251,21 @@ Task<> ExtentReader::read_member(Read& read, DiskId disk_id) {
   finish_attempt(read, disk_id, reply ? Result<Buffer>(reply->payload) : forward_error(reply));
 }
 
-Task<> ExtentReader::wait_for_batch(Read& read) {
-  Batch& batch = *read.batch;
-  read.attempts.push_back({batch.disk_id});
-  while (!batch.reply) {
-    co_await batch.answered.wait();
+Task<> ExtentReader::wait_for_batch(Read& read, FirstAttempt attempt) {
+  BlockRead& batch = *attempt.batch;
+  const DiskId disk_id = batch.get_request().disk_id;
+  read.attempts.push_back({disk_id});
+  while (!batch.is_finished) {
+    co_await batch.finished.wait();
   }
-  const size_t size = size_t{make_request(batch.disk_id, read.range).block_count} * kBlockBytes;
-  if (*batch.reply && read.batch_offset + size <= (*batch.reply)->payload.size()) {
-    finish_attempt(read, batch.disk_id, (*batch.reply)->payload.slice(read.batch_offset, size));
+  const size_t size = size_t{make_request(disk_id, read.range).block_count} * kBlockBytes;
+  if (batch.get_request().reads.size() == 1) {
+    finish_attempt(read, disk_id, batch.blocks);
+  } else if (batch.blocks && attempt.reply_offset + size <= batch.blocks->size()) {
+    finish_attempt(read, disk_id, batch.blocks->slice(attempt.reply_offset, size));
   } else if (!read.succeeded) {
     // The error may be that of another part, and a damaged replica must be found to be repaired.
-    co_await read_member(read, batch.disk_id);
+    co_await read_member(read, disk_id);
   }
 }
 

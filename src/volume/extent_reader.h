@@ -4,9 +4,10 @@
 #include <functional>
 #include <vector>
 
+#include "client/block_read.h"
 #include "format/root.h"
-#include "rpc/read_batch_messages.h"
 #include "volume/column_set.h"
+#include "volume/hedge_policy.h"
 
 namespace firn {
 
@@ -24,7 +25,8 @@ class ExtentReader {
   // unreachable. Fails with ErrorCode::DataLoss if no member has a valid copy.
   Task<Result<void>> read(StoredRange range, std::span<uint8_t> output);
   // Like read() for each of at most kReadBatchCountMax parts. Parts that one disk can serve share
-  // their first request; each is hedged and retried by itself.
+  // their first request; each is hedged and retried by itself. Another thread may write the outputs
+  // until the task has ended or is destroyed.
   Task<Result<void>> read_parts(std::span<const ReadPart> parts);
 
   // Sets what reads the parts whose column index is past the volume's own columns.
@@ -35,7 +37,7 @@ class ExtentReader {
   uint64_t get_hedged_read_count() const { return hedged_read_count_; }
 
  private:
-  using PartList = std::vector<const ReadPart*>;
+  using PartList = absl::InlinedVector<const ReadPart*, 4>;
   enum class AttemptState : uint8_t { InFlight, Retryable, NoValidCopy };
   struct Attempt {
     DiskId disk_id = 0;
@@ -43,16 +45,25 @@ class ExtentReader {
     TimePoint retry_time;
     ErrorCode error_code{};  // Set with NoValidCopy.
   };
+  struct BatchPart {
+    const ReadPart* part = nullptr;
+    uint32_t membership_version = 0;  // Of its column, when the request was sent.
+  };
   struct Batch {
-    DiskId disk_id = 0;
-    std::optional<Result<Message<EmptyReply>>> reply;
-    Condition answered;
+    std::shared_ptr<BlockRead> read;
+    absl::InlinedVector<BatchPart, 2> parts;
+  };
+  // The attempt that a batch has started for a part.
+  struct FirstAttempt {
+    BlockRead* batch = nullptr;
+    size_t reply_offset = 0;
+    TimePoint start_time;
+    Duration hedge_delay{};
+    uint32_t membership_version = 0;
   };
   struct Read {
     StoredRange range;
     std::span<uint8_t> output;
-    Batch* batch = nullptr;   // Carries the first attempt.
-    size_t batch_offset = 0;  // Within the payload of its reply.
     absl::InlinedVector<Attempt, 3> attempts;
     bool succeeded = false;
     Condition attempt_finished;
@@ -60,11 +71,15 @@ class ExtentReader {
     Attempt* find_attempt(DiskId disk_id);
   };
 
-  Task<Result<void>> execute_read(StoredRange range, std::span<uint8_t> output, Batch* batch,
-                                  size_t batch_offset);
+  Task<Result<void>> read_own_parts(std::span<const ReadPart> parts);
+  Task<Result<void>> read_mixed_parts(std::span<const ReadPart> parts);
   // Removes the first of `parts`, and all others that fit into one request with it.
-  Task<Result<void>> start_batch(PartList& parts);
-  Task<Result<void>> read_batch(DiskId disk_id, PartList parts);
+  Batch take_batch(PartList& parts);
+  // Reads each part that its batch has not filled by itself.
+  Task<Result<void>> finish_batches(std::span<const Batch> batches, TimePoint start_time,
+                                    Duration hedge_delay);
+  Task<Result<void>> execute_read(StoredRange range, std::span<uint8_t> output,
+                                  std::optional<FirstAttempt> first_attempt);
   bool is_inherited(const StoredRange& range) const {
     return range.column_index >= columns_.size();
   }
@@ -73,7 +88,7 @@ class ExtentReader {
   bool is_exhausted(Read& read) const;
   Task<> read_member(Read& read, DiskId disk_id);
   void finish_attempt(Read& read, DiskId disk_id, const Result<Buffer>& blocks);
-  Task<> wait_for_batch(Read& read);
+  Task<> wait_for_batch(Read& read, FirstAttempt attempt);
   bool is_final_error(DiskId disk_id, ErrorCode code);
   // `version` is that of the column's membership when the read began.
   Task<> request_repair(Attempt attempt, StoredRange range, uint32_t version);
@@ -82,8 +97,11 @@ class ExtentReader {
   ColumnSet& columns_;
   InheritedRead inherited_read_;
   bool skip_unreachable_members_ = false;
+  HedgePolicy light_hedge_policy_;
+  HedgePolicy heavy_hedge_policy_;
   uint32_t rotation_ = 0;
   uint64_t hedged_read_count_ = 0;
+  uint64_t outstanding_part_bytes_ = 0;
   Semaphore repair_permits_{16};
   Semaphore refresh_mutex_{1};
   uint64_t refresh_count_ = 0;  // Of those that repair requests have started.

@@ -6,10 +6,9 @@ namespace firn {
 namespace {
 
 // Parts are read in groups, whose requests leave together.
-constexpr size_t kGroupCostBytesMax = 1 * kMiB;
 constexpr size_t kGroupsInFlightMax = 8;
 constexpr uint64_t kSmallReadBytesMax = 128 * kKiB;
-constexpr size_t kPartCostBytesMin = kGroupCostBytesMax / kReadBatchCountMax;
+constexpr size_t kPartCostBytesMin = 16 * kKiB;
 
 // Splits the range into buffered, stored and zero parts, and visits them in ascending order.
 template <typename BufferedVisitor, typename StoredVisitor, typename ZeroVisitor>
@@ -49,11 +48,12 @@ struct PartGroup {
   size_t cost_bytes = 0;
 };
 
-std::vector<PartGroup> group_parts(std::span<const ReadPart> parts) {
+std::vector<PartGroup> group_parts(std::span<const ReadPart> parts, size_t cost_bytes_max) {
   std::vector<PartGroup> groups;
   for (const ReadPart& part : parts) {
     const size_t cost_bytes = std::max(part.output.size(), kPartCostBytesMin);
-    if (groups.empty() || groups.back().cost_bytes + cost_bytes > kGroupCostBytesMax) {
+    if (groups.empty() || groups.back().parts.size() == kReadBatchCountMax ||
+        groups.back().cost_bytes + cost_bytes > cost_bytes_max) {
       groups.push_back({{&part, 1}, cost_bytes});
     } else {
       groups.back() = {{groups.back().parts.data(), &part + 1},
@@ -63,14 +63,30 @@ std::vector<PartGroup> group_parts(std::span<const ReadPart> parts) {
   return groups;
 }
 
+Task<Result<void>> read_groups(VolumeStore& store, std::span<const ReadPart> parts, bool is_large) {
+  LargeReadLimiter& limiter = store.large_reads;
+  limiter.update_write_rate(store.environment.runtime.get_time(),
+                            store.writer.get_appended_bytes());
+  const std::vector<PartGroup> groups = group_parts(parts, limiter.get_group_bytes_max());
+  const auto read_group = [&](size_t index) -> Task<Result<void>> {
+    Semaphore::Permit permit;
+    if (is_large) {
+      permit = co_await limiter.acquire(groups[index].cost_bytes);
+    }
+    co_return co_await store.reader.read_parts(groups[index].parts);
+  };
+  co_return co_await run_in_parallel(groups.size(), kGroupsInFlightMax, read_group);
+}
+
 }  // namespace
 
 Task<Result<Buffer>> read_volume(VolumeStore& store, const PendingIndex& pending, uint64_t offset,
                                  uint64_t size) {
   Buffer content = Buffer::allocate(size);
   uint8_t* output = content.data();
-  std::vector<ReadPart> parts;
-  std::vector<ExtentTable::Pin> pins;  // A read can therefore never race with a deletion.
+  absl::InlinedVector<ReadPart, 2> parts;
+  absl::InlinedVector<ExtentTable::Pin, 2>
+      pins;  // A read can therefore never race with a deletion.
   visit_parts(
       store.map, pending, offset, size,
       [&](const uint8_t* data, uint64_t part_size) {
@@ -84,17 +100,10 @@ Task<Result<Buffer>> read_volume(VolumeStore& store, const PendingIndex& pending
       [&](uint64_t part_size) {
         std::memset(std::exchange(output, output + part_size), 0, part_size);
       });
-  const std::vector<PartGroup> groups = group_parts(parts);
-  const auto read_group = [&](size_t index) -> Task<Result<void>> {
-    Semaphore::Permit permit;
-    if (size > kSmallReadBytesMax) {
-      permit = co_await store.large_read_permits.acquire(groups[index].cost_bytes);
-    }
-    co_return co_await store.reader.read_parts(groups[index].parts);
-  };
-  Task<Result<void>> reads = groups.size() == 1
-                                 ? read_group(0)
-                                 : run_in_parallel(groups.size(), kGroupsInFlightMax, read_group);
+  const bool is_large = size > kSmallReadBytesMax;
+  Task<Result<void>> reads = is_large || parts.size() > kReadBatchCountMax
+                                 ? read_groups(store, parts, is_large)
+                                 : store.reader.read_parts(parts);
   const Result<void> result = co_await reads;
   FIRN_CO_RETURN_IF_ERROR(result);
   co_return content;

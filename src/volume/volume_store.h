@@ -6,6 +6,7 @@
 #include "volume/column_set.h"
 #include "volume/extent_reader.h"
 #include "volume/extent_table.h"
+#include "volume/large_read_limiter.h"
 #include "volume/map_pager.h"
 #include "volume/record_writer.h"
 
@@ -56,8 +57,7 @@ struct VolumeStore {
   CloneAncestors ancestors;
   MapPager pager;
   SnapshotCatalog catalog;  // The next checkpoint stores it.
-  // In bytes. Keeps a scan from filling the queues that writes and small reads share with it.
-  Semaphore large_read_permits{3 * kMiB};
+  LargeReadLimiter large_reads{environment.disks.has_read_workers()};
 };
 
 }  // namespace firn

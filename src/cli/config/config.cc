@@ -314,6 +314,10 @@ uint32_t get_agent_thread_count(const Config& config) {
   return std::clamp<uint32_t>(get_processor_count() / 2, 1, kDefaultAgentThreadCountMax);
 }
 
+uint32_t get_read_thread_count(const Config& config) {
+  return config.read_thread_count.value_or(has_spare_processors() ? 2 : 0);
+}
+
 uint64_t get_agent_memory_limit(const Config& config) {
   // The guests need the rest.
   constexpr uint64_t kHostMemoryDivisor = 8;

@@ -48,8 +48,9 @@ struct Config {
   std::string socket_directory = "/run/firn";
   Duration stop_timeout = 30s;
   uint64_t memory_limit = 0;  // 0 selects the default.
-  // The defaults of these three depend on the number of processors.
+  // The defaults of these depend on the number of processors.
   std::optional<uint32_t> send_thread_count;
+  std::optional<uint32_t> read_thread_count;
   std::optional<Duration> poll_duration;
   std::optional<Duration> disk_poll_duration;
   VolumeOptions volume;
@@ -84,6 +85,7 @@ std::string get_default_disk_name(const Path& path);
 
 uint32_t get_server_thread_count(const Config& config, size_t disk_count);
 uint32_t get_agent_thread_count(const Config& config);
+uint32_t get_read_thread_count(const Config& config);
 uint64_t get_agent_memory_limit(const Config& config);
 UringOptions get_server_loop_options(const Config& config);
 UringOptions get_agent_loop_options(const Config& config);

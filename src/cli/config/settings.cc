@@ -219,6 +219,7 @@ Settings bind_agent_settings(Config& config, const Path& base_directory) {
   return {
       {"threads", bind_integer(config.agent.thread_count, 1, kThreadCountMax)},
       {"send_threads", bind_integer(config.send_thread_count, 0, kThreadCountMax)},
+      {"read_threads", bind_integer(config.read_thread_count, 0, kThreadCountMax)},
       {"poll_duration", bind_duration(config.poll_duration, 0s, 10ms)},
       {"buffer_directory", bind_path(config.buffer_directory, base_directory)},
       {"socket_directory", bind_path(config.socket_directory, base_directory)},

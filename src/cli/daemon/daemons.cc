@@ -235,7 +235,9 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
                              .listen_address = config.agent.get_listen_address(context.index),
                              .buffer_directory = config.buffer_directory,
                              .socket_directory = config.socket_directory,
-                             .volume = volume_options};
+                             .volume = volume_options,
+                             .read_worker_count = get_read_thread_count(config),
+                             .start_worker_loop = context.start_worker_loop};
         return std::make_unique<AgentShard>(context, std::move(options), config.stop_timeout);
       });
 }

@@ -8,7 +8,7 @@
 
 #include "base/ids.h"
 #include "cli/config/config.h"
-#include "runtime/runtime.h"
+#include "runtime/worker_loop.h"
 
 namespace firn {
 
@@ -37,6 +37,7 @@ struct ShardContext {
   UringRuntime& event_loop;  // `runtime` without injected faults.
   MetadataStore& metadata;
   const RpcCredentials& credentials;
+  WorkerLoopFactory start_worker_loop;
 };
 
 using ShardFactory = std::function<std::unique_ptr<Shard>(const ShardContext&)>;

@@ -21,6 +21,8 @@ constexpr size_t kSendBatchBytesMax = 2 * kMiB;
 constexpr size_t kReceiveBytesMax = kGiB;
 // A smaller send takes less time than handing it to another thread.
 constexpr size_t kPooledBytesMin = 96 * kKiB;
+// Small read replies leave sooner from the event loop than from a thread that it must wake.
+constexpr size_t kPooledUnixBytesMin = 512 * kKiB;
 // A burst of 4 MB, which costs more CPU time than a needless start of the receive thread.
 constexpr Duration kReceiveAheadCredit = 8ms;
 // More than a client at depth 1 usually sends at once.
@@ -162,7 +164,8 @@ class SocketStream final : public Stream {
 
   // A TCP send of any size costs as much as serving a write, which a saturated loop cannot spare.
   bool should_use_send_pool() const {
-    return queued_bytes_ >= kPooledBytesMin || (is_tcp_ && ring_.is_receiving_ahead());
+    return queued_bytes_ >= (is_tcp_ ? kPooledBytesMin : kPooledUnixBytesMin) ||
+           (is_tcp_ && ring_.is_receiving_ahead());
   }
 
   Task<> send_queued_bytes() {

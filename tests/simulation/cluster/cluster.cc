@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/sim/worker_loop.h"
+
 namespace firn::sim {
 namespace {
 
@@ -161,7 +163,9 @@ AgentOptions Cluster::get_agent_options(const Node& node) const {
           .listen_address = node.get_address(),
           .buffer_directory = "/dev/shm/firn",
           .socket_directory = "/run/firn",
-          .volume = options_.volume};
+          .volume = options_.volume,
+          .read_worker_count = options_.read_worker_count,
+          .start_worker_loop = make_worker_loop_factory(node.process)};
 }
 
 Task<> Cluster::run_agent(Node& node) {

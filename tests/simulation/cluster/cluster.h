@@ -31,6 +31,7 @@ struct ClusterOptions {
   StorageServerOptions server;
   ControllerOptions controller;
   VolumeOptions volume;
+  size_t read_worker_count = 2;
 };
 
 enum class Role : uint8_t { Server, Controller, Agent };

@@ -5,7 +5,9 @@
 
 #include <deque>
 
+#include "format/block.h"
 #include "rpc/rpc_server.h"
+#include "simulation/sim/worker_loop.h"
 #include "simulation/sim/world.h"
 #include "unit/runtime/background_task.h"
 
@@ -24,6 +26,7 @@ struct MockDisk {
   Duration append_delay = 0ns;
   std::vector<uint32_t> appended_blocks;
   int probe_count = 0;
+  Buffer blocks;  // The reply to every read.
 };
 
 class DiskClientTest : public testing::Test {
@@ -39,6 +42,10 @@ class DiskClientTest : public testing::Test {
         [this](ProbeDiskRequest /*request*/) { return handle_probe(); });
     server.add_handler<AppendRequest>(
         [this](const AppendRequest& request) { return handle_append(request.first_block); });
+    server.add_payload_handler<ReadBatchRequest>(
+        [this](const ReadBatchRequest& /*request*/, const Buffer& /*payload*/) {
+          return handle_read();
+        });
     EXPECT_TRUE(server.listen(address));
   }
 
@@ -58,6 +65,11 @@ class DiskClientTest : public testing::Test {
     }
     ReplicaReply reply;
     reply.status.space_state = disk.status.space_state;
+    co_return reply;
+  }
+
+  Task<Result<Message<EmptyReply>>> handle_read() {
+    Message<EmptyReply> reply{{}, disk.blocks};
     co_return reply;
   }
 
@@ -88,9 +100,69 @@ class DiskClientTest : public testing::Test {
   sim::Process& server_process = world.add_process("server");
   sim::Process& process = world.add_process("client");
   RpcClient rpc{process, credentials};
-  DiskClient client{process, process.get_metadata_store(), rpc};
+  DiskClient client{process,
+                    process.get_metadata_store(),
+                    rpc,
+                    UINT64_MAX,
+                    {2, sim::make_worker_loop_factory(process), credentials}};
   const DiskHealth& health = client.get_health(kDiskId);
 };
+
+// The parameter selects a read worker.
+class BlockReadTest : public DiskClientTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr uint64_t kNonce = 7;
+  static constexpr uint32_t kSkippedBytes = 3;
+
+  BlockReadTest() {
+    disk.blocks = Buffer::allocate(kBlockBytes);
+    frame_record(as_byte_span("header"), 0, kNonce, 0, disk.blocks.get_span());
+    read->add_part({.disk_id = kDiskId, .block_count = 1}, kNonce, kSkippedBytes, output);
+  }
+
+  void run_read() {
+    client.start_read(read, GetParam());
+    EXPECT_EQ(health.outstanding_bytes, kBlockBytes);
+    world.run_for(10s);
+    EXPECT_TRUE(read->is_finished);
+    EXPECT_EQ(health.outstanding_bytes, 0U);
+  }
+
+  std::array<uint8_t, 3> output{'-', '-', '-'};
+  std::shared_ptr<BlockRead> read = std::make_shared<BlockRead>(kDiskId);
+};
+
+TEST_P(BlockReadTest, FillsItsOutput) {
+  run_read();
+  EXPECT_TRUE(read->revoke_outputs());
+  EXPECT_EQ(as_string_view(output), "der");
+}
+
+TEST_P(BlockReadTest, ReturnsACorruptBlockWithoutCopyingIt) {
+  disk.blocks.data()[0] ^= 1;
+  run_read();
+  EXPECT_FALSE(read->has_filled_outputs);
+  EXPECT_EQ(as_string_view(output), "---");
+  ASSERT_TRUE(read->blocks);
+  EXPECT_EQ(as_string_view(read->blocks->get_span()), as_string_view(disk.blocks.get_span()));
+}
+
+TEST_P(BlockReadTest, LeavesARevokedOutputUnchanged) {
+  EXPECT_FALSE(read->revoke_outputs());
+  run_read();
+  EXPECT_EQ(as_string_view(output), "---");
+  ASSERT_TRUE(read->blocks);
+  EXPECT_EQ(read->blocks->size(), kBlockBytes);
+}
+
+TEST_P(BlockReadTest, AFailedConnectionMarksTheDiskUnreachable) {
+  server_process.kill();
+  run_read();
+  EXPECT_TRUE(has_error_code(read->blocks, ErrorCode::Unavailable));
+  EXPECT_FALSE(health.reachable);
+}
+
+INSTANTIATE_TEST_SUITE_P(OnEitherLoop, BlockReadTest, testing::Bool());
 
 TEST_F(DiskClientTest, OnlyALoopbackAddressIsLocal) {
   world.run_for(1s);
