@@ -18,7 +18,7 @@ import nbd
 from fault.history.checker import Violation, check_history
 from fault.history.recorder import SessionRecorder
 from fault.history.session import load_sessions
-from fault.history.workload import Workload
+from fault.history.workload import NAMED_WORKLOADS
 from support.command_line import CommandError, CommandLine
 
 _RETRY_SECONDS = 1.0
@@ -28,7 +28,9 @@ def record_history(arguments: argparse.Namespace) -> int:
     """Records sessions until the duration has passed, and attaches again after each failure."""
     arguments.history_directory.mkdir(parents=True, exist_ok=True)
     firn = CommandLine(arguments.config)
-    workload = Workload(requests_per_second=arguments.requests_per_second)
+    workload = NAMED_WORKLOADS[arguments.workload]
+    if arguments.requests_per_second:
+        workload = dataclasses.replace(workload, requests_per_second=arguments.requests_per_second)
     seeds = random.Random(arguments.seed)
     deadline = time.monotonic() + arguments.duration_seconds
     connected = False
@@ -81,7 +83,8 @@ def parse_arguments() -> argparse.Namespace:
     record.add_argument("--history-directory", type=Path, required=True)
     record.add_argument("--duration-seconds", type=float, default=60,
                         help="0 only reads the volume, which completes a history")
-    record.add_argument("--requests-per-second", type=float, default=Workload.requests_per_second)
+    record.add_argument("--workload", choices=NAMED_WORKLOADS, default="mixed")
+    record.add_argument("--requests-per-second", type=float, help="default: that of the workload")
     record.add_argument("--force", action="store_true", help="force the first attach")
     record.add_argument("--single-session", action="store_true",
                         help="exit when the first connection ends")

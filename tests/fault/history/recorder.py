@@ -187,7 +187,7 @@ class SessionRecorder:
         if self.session.source_id:
             # A flush before the first write of a migration's destination would close no epoch.
             connection.issue_request(Request("write", 0, 1))
-        next_issue_time = last_issue_time = get_time()
+        start_time = next_issue_time = last_issue_time = get_time()
         while not self._stop_event.is_set():
             if not connection.is_open():
                 return "the connection closed"
@@ -196,7 +196,9 @@ class SessionRecorder:
             now = get_time()
             burst_seconds = workload.queue_depth / workload.requests_per_second
             next_issue_time = max(next_issue_time, now - burst_seconds)
-            if connection.in_flight_count < workload.queue_depth and next_issue_time <= now:
+            if workload.is_idle(now - start_time):
+                connection.poll_socket(_POLL_SECONDS)
+            elif connection.in_flight_count < workload.queue_depth and next_issue_time <= now:
                 connection.issue_request(generator.generate_request())
                 next_issue_time += 1 / workload.requests_per_second
                 last_issue_time = now

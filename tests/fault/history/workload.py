@@ -30,6 +30,34 @@ class Workload:
     overlap_probability: float = 0.4
     status_interval_seconds: float = 0.1
     sync_interval_seconds: float = 0.7
+    # Each `active_seconds` of requests are followed by `idle_seconds` without any.
+    active_seconds: float = 1.0
+    idle_seconds: float = 0.0
+
+    def is_idle(self, elapsed_seconds: float) -> bool:
+        return elapsed_seconds % (self.active_seconds + self.idle_seconds) >= self.active_seconds
+
+
+NAMED_WORKLOADS = {
+    "mixed": Workload(),
+    # Enough bytes in flight for the agent's read threads and its limit on large reads.
+    "large-reads": Workload(
+        queue_depth=64,
+        kinds=(("write", 15), ("read", 81), ("flush", 2), ("trim", 1), ("zero", 1)),
+        sizes=((512, 16 * KIB, 400), (16 * KIB, 1 * MIB, 580), (1 * MIB, 8 * MIB, 20)),
+        overlap_probability=0.2,
+    ),
+    # The pauses exceed `agent.idle_delay`.
+    "bursts": Workload(
+        requests_per_second=20_000, queue_depth=64, active_seconds=1.5, idle_seconds=6,
+        sync_interval_seconds=15,
+    ),
+    # Small writes with frequent flushes, as from a database.
+    "commits": Workload(
+        queue_depth=2, kinds=(("write", 50), ("read", 10), ("flush", 40)),
+        sizes=((512, 64 * KIB, 1),),
+    ),
+}
 
 
 class RequestGenerator:
