@@ -53,6 +53,13 @@ one after the other.
 The next 10-minute soak logged one warning instead of 1,164. It came from a recovery after a power loss, in an extent of the
 previous generation, whose last entries may be on only some members.
 
+## A parent that never released its clones (seed 8002071 of 81c6fb6)
+
+One of 11,700 fresh seeds kept its retained extents after all snapshots and clones were deleted. The controller's watch had stalled for
+over a second. The reclaimer read the parent's request from etcd, but the clones from the cache, where they still existed, and cleared
+the request. Nothing repeated it. It now waits until the cache has reached the parent's revision. Reading each clone from etcd
+would cost up to 65,536 requests per snapshot.
+
 ## Checks
 
 | Check | Now |

@@ -92,6 +92,15 @@ Task<Result<bool>> SpaceReclaimer::advance_reclaim(VolumeRecord record) {
     SnapshotChange change;
     const auto state = co_await dispatcher_.apply_change(record.name, record.id, change);
     FIRN_CO_RETURN_IF_ERROR(state);
+    if (!state->clone_ids.empty()) {
+      // The cache must include the deletion or flatten that preceded the request in `record`.
+      const Result<KeyValue> entry =
+          co_await context_.metadata.get(get_record_key<VolumeRecord>(record.name));
+      FIRN_CO_RETURN_IF_ERROR(entry);
+      if (context_.volumes.get_revision() < entry->revision) {
+        co_return false;
+      }
+    }
     for (const VolumeId clone_id : state->clone_ids) {
       const Result<bool> ended = co_await has_clone_ended(clone_id);
       FIRN_CO_RETURN_IF_ERROR(ended);

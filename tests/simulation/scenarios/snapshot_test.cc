@@ -297,6 +297,31 @@ TEST_F(SnapshotTest, ChainOfClonesOutlivesItsAncestorsAndThenFreesThem) {
   EXPECT_TRUE(scenario_.verify_and_sync(*parent->get_guest()));
 }
 
+TEST_F(SnapshotTest, ParentReleasesACloneThatIsDeletedWhileTheControllerCacheLags) {
+  write_slot(scenario_.guest, 0);
+  VolumeClient& clone = create_clone(take_snapshot(volume_));
+  world_.run_for(2200ms);
+  MetadataService& service = world_.get_metadata_service();
+  service.get_conditions().request_timeout = 5s;
+  const auto request_reclaim = [&] {
+    const std::string key = get_record_key<VolumeRecord>("volume");
+    VolumeRecord record = volume_.read_record();
+    ++record.reclaim_request_count;
+    ASSERT_TRUE(
+        service.compare_and_swap(key, service.get_value(key).revision, encode_record(record)));
+    world_.run_for(10ms);
+  };
+  request_reclaim();
+  // The watch for the second change is lost, and is repeated only after its timeout.
+  service.set_available(false);
+  request_reclaim();
+  service.set_available(true);
+  delete_volume(clone);
+  world_.run_for(30s);
+  const auto list = world_.run(list_snapshots(cluster_, "volume"));
+  EXPECT_EQ(list.value().snapshots.at(0).clone_count, 0);
+}
+
 TEST_F(SnapshotTest, CloneReadsItsDeletedParentAfterEveryDiskWasReplaced) {
   fill_volume();
   VolumeClient& clone = create_clone(take_snapshot(volume_));
