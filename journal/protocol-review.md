@@ -78,3 +78,42 @@ rollback and clone bases; the handover's reuse of a directory; cancelled handove
 - Random runs rarely let a label lag behind a resize: 700 seeds that may lose etcd did not detect a rebuild that ignores
   the root's size. Only the scenarios cover that rule. Findings 10, 13 and 14 have no scenario, and a replayed seed
   proves little, because each fix also changes its random draws.
+
+## Second reading: the changes after d96a349
+
+Another model, which wrote none of the code, read these changes, so this part is model-labelled too. Every verdict comes
+from reading; no cluster was run. It found nothing that loses data, returns wrong data or hangs.
+
+| Finding | State |
+|---|---|
+| Listings use gRPC and all other requests the gateway, so one URL must serve both. `--listen-client-http-urls`, which etcd recommends for production (its issue 15402), separates them. Formerly the HTTP port would have sufficed | Stated in `docs/install.md`. The settings that `cluster init` writes use one port |
+| A writer now reads its record after a read that met one bad copy. If an emptied etcd answers at that moment, the writer is fenced although the read succeeded. Formerly that took an outage or a read that no member answered | Not changed. The buffer is kept, and the procedure stops the agents first |
+| On a nearly full tmpfs, four parallel prefaults can take the rest of the space and release it again, every 0.5 ms of a burst. Another volume's allocation can fail meanwhile, and its write then waits | Not changed, not reproduced |
+
+| Read without a finding | Why it holds |
+|---|---|
+| Prefault against writes, release and reopen | Populating changes no byte. Only a segment whose flag is clear is punched out. The operation owns the mapping, and the lock is released explicitly |
+| Read workers | Outputs are revoked under a mutex before their buffer is freed, also on cancellation. The only `Buffer` that crosses threads is a fresh copy. Workers are joined before their reads are released |
+| Reference counts from deltas | Each part of a version is either among its changes or in the previous version |
+| The archive of deleted volumes | An id is archived before its tombstone is removed, and the auditor reads them in the opposite order |
+| Compaction into framed blocks | Each source block is verified before the copy, and the size limit counts data bytes |
+| Larger append limits | The added records list only synced blocks |
+| Spacing of checkpoints | The tail bound, the space bound and low space precede it |
+
+### Specifications
+
+The NBD front end has not changed since the first reading.
+
+| Area | Result |
+|---|---|
+| nbd-tester-client `-o` | No mismatch. The client uses `NBD_OPT_EXPORT_NAME`, so it sees no block sizes, and reads 1,048,590 bytes at offset 1. Alignment 1 is only a SHOULD for such clients; a stricter server must return a clean error, as Firn does. The client then waits for data, which a simple reply with an error must not carry |
+| Its huge trace | No mismatch. 66 of the 251 requests exceed 32 MiB, up to 49,865,728 bytes. A server need not accept more than 32 MiB from a client that has not negotiated sizes |
+| etcd listings | The field numbers and the `hasleader` key match etcd's definitions. A reply without `grpc-status`, a short or compressed message, and a second message are errors. Status 11 is a compaction. Later pages name the first page's revision, and ignore their own header. Tested against 3.4 only |
+| `IORING_OP_MADVISE` | It exists since Linux 5.6 and `MADV_POPULATE_WRITE` since 5.14, so the minimum stays 6.1. It always runs on a kernel worker. Its 32-bit length covers a 1 MiB segment. Ignoring its result is right: a full tmpfs gives an error and no `SIGBUS`, and `fallocate` follows |
+| Sockets | Only the threshold for the send threads changed. Short sends and receives, `EINTR` and `EAGAIN` are repeated |
+
+### The remaining points above
+
+The first is narrower: silent disks of two servers now keep a rebuild incomplete, and a volume that appears later is
+reported as `volume_unrecorded`. The other four stand. So do the untested paths: a failed `MSG_RING`, a thread that cannot
+start, and an etcd 3.6 server.

@@ -38,3 +38,25 @@ All three were restored later, as was the exemption for rolled-back disks: see [
 | `guest_init.sh` | The verifying loop moved to `guest_blocks.sh` |
 | `host_state_test`, `handshake_test`, the session and record fuzzers | They follow new types or add inputs |
 | `check_model.py`, the snapshot and migration checks of both history checkers, `metadata_observer.cc` | They add checks. A history without the new operations is checked as before |
+
+## Changes after d96a349
+
+A model that wrote none of these changes read them, so the verdicts are model-labelled. No test was removed, and no timeout or
+limit of a fault test was raised. `mutations.py --match-only` passes; nothing else was run.
+
+| Test | Verdict |
+|---|---|
+| Targeted server and disk faults | Stricter: each runs with relay and with fan-out |
+| Unknown `recovered_attachment_id`, in both history checkers | Stricter. It needs a generation in between and epoch 0 |
+| `audit_deleted_volumes` | Stricter: rolled-back disks are not exempt. After a loss of etcd the simulated operator discards the archived ids, which a real one knows only from a backup or the rebuild's report |
+| Reclamation in random runs | Stricter: every seed checks it. The allowance for snapshots is 0 in the former check, which follows their deletion |
+| The simulated rebuild must be complete; moves must converge | Added checks |
+| New draws for read workers and the convergence check | As strict, but every seed has a new schedule. So the three formerly failing seeds prove nothing by passing; their unit tests do |
+| Soak: a partition ends after 10 s | The original was wrong, because two drivers could block each other. P6 is checked as before. **Weaker** in one point: a forced attach that needed the partition to end would pass. `test_stale_writer_is_fenced` covers that |
+| Soak: faults pause for an operation of 45 s | **Weaker** for liveness: an operation need not finish under unending faults, which no promise requires. Its timeout and all checks of data are unchanged, and `fault_pause_count` shows the pauses |
+| Soak: `--discard`, and placeholders declared lost | These are steps of the documented procedure. The assertion that the volume was deleted compares names, so it cannot fail for a deferred volume without a name. Discarding a live one would fail only later, in its driver |
+| `MovePlanTest::apply_plans` | It holds moved members, as the controller does. The balance checks are as strict. "The plans do not end" now follows from the holds, and no longer tests that each move lowers the sum of squared fills |
+| `MemoryAllocatedAheadServesWritesAndIsReleased` | As strict: exact sizes in whole segments, which are now the unit of growth |
+| The simulated prefault | It only suspends and takes no memory, so no test has a prefault on a full tmpfs |
+| Shards of three executables, and the ThreadSanitizer exclusion | The same tests run, and the same ones are excluded |
+| Two mutations, `config_test`, `host_state_test`, `test_targets.py`, `rpc_frames.py`, the record fuzzer | They follow moved code, a message, a type, a new workload and a new decoder |
