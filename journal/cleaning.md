@@ -161,3 +161,6 @@ The real cluster (48 disks, 4 GiB, `agent.space_slack_bytes=0`, three or four su
 
 Headers, trailers and checkpoints are 0.03 at a ratio of 1.25. **At full speed the volume holds more than its ratio**, so 2.4 is the figure
 for about 1.37x; at a true 1.25x it is 2.64.
+
+At commit `69668e6`, whose passes grow when the cleaner lags, three overwrites at full speed gave 2.36, 2.46 and 2.45 for Zipf with 1.35x
+stored, and 1.32, 1.32 and 1.34 for uniform writes (48 disks, 3 GiB).
