@@ -57,6 +57,8 @@ It is off below 8 cores, and for a disk that is usually slower than the poll.
 
 ## What limits them now
 
+[Read workers](read-workers.md) later took the reads off the volume's thread.
+
 A server's time per write is about 21% receiving, 17% framing and checksums, 25% tmpfs and 20% scheduling. Receiving
 directly into the block layout would save one of its three copies.
 
