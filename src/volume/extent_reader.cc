@@ -63,6 +63,9 @@ Task<Result<void>> ExtentReader::read_mixed_parts(std::span<const ReadPart> part
 
 // While every reply is valid and in time, a part needs no coroutine or timer of its own.
 Task<Result<void>> ExtentReader::read_own_parts(std::span<const ReadPart> parts) {
+  if (parts.empty()) {
+    co_return Result<void>{};  // Its latency would make the hedge delay too short.
+  }
   FIRN_CO_RETURN_IF_ERROR(columns_.get_failure());
   PartList remaining_parts;
   uint64_t part_bytes = 0;

@@ -1,0 +1,57 @@
+// Reads are hedged when one member is slow, and not when all are.
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+class HedgingTest : public testing::Test {
+ protected:
+  HedgingTest() {
+    guest.submit_request({nbd::Command::Write, 0, kSectorsPerMiB});
+    EXPECT_TRUE(scenario.verify_and_sync(guest));
+  }
+
+  // Makes `read_count` reads, one at a time, and returns the number of hedged requests.
+  uint64_t count_hedges(int read_count, uint32_t sector, uint32_t sector_count) {
+    const uint64_t previous_count = world.run(guest.get_status()).value().hedged_read_count;
+    for (int index = 0; index < read_count; ++index) {
+      guest.submit_request({nbd::Command::Read, sector, sector_count});
+      EXPECT_TRUE(world.run(guest.wait_until_idle(10s)));
+      world.run_for(2ms);  // Ends the preference for the previous member.
+    }
+    return world.run(guest.get_status()).value().hedged_read_count - previous_count;
+  }
+
+  Scenario scenario{Scenario::get_default_options(4)};
+  World& world = scenario.world;
+  Guest& guest = scenario.guest;
+};
+
+TEST_F(HedgingTest, ReadsOfUnwrittenSectorsDoNotShortenTheDelay) {
+  count_hedges(1000, 2 * kSectorsPerMiB, 8);
+  EXPECT_LE(count_hedges(20, 0, 8), 2U);
+}
+
+TEST_F(HedgingTest, SlowLinksDoNotDuplicateLargeReads) {
+  world.get_network().get_conditions().latency = {15ms, 16ms};
+  EXPECT_GT(count_hedges(200, 0, kSectorsPerMiB), 0U);
+  // A read has at least 4 requests, so this is 6% of them.
+  EXPECT_LE(count_hedges(100, 0, kSectorsPerMiB), 24U);
+}
+
+TEST_F(HedgingTest, ASmallReadAvoidsAPausedServerBeforeTheRedirectDeadline) {
+  count_hedges(500, 0, 8);
+  guest.take_latency_max();
+  uint64_t hedge_count = 0;
+  for (size_t index = 0; index < 4; ++index) {
+    scenario.get_server(index).process.pause();
+    hedge_count += count_hedges(5, 0, 8);
+    scenario.get_server(index).process.resume();
+    world.run_for(100ms);
+  }
+  EXPECT_GT(hedge_count, 0U);
+  EXPECT_LT(guest.take_latency_max(), VolumeOptions().redirect_deadline_min);
+}
+
+}  // namespace
+}  // namespace firn::sim
