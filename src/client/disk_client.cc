@@ -175,7 +175,8 @@ struct DiskClient::State {
         send_request(disk, request.lane, method, std::move(body), std::move(payload));
     EncodedReply reply = co_await task;
     if (request.entry.is_linked()) {
-      end_request(disk, request);
+      // The reply to a relayed append may be a timeout.
+      end_request(disk, request, reply && method != RpcMethod::RelayAppend);
     }
     if (!caller.empty()) {
       slot.reply.emplace(std::move(reply));
@@ -207,7 +208,7 @@ struct DiskClient::State {
     } else {
       read->blocks = make_unreachable_error(disk);
     }
-    end_request(disk, request);
+    end_request(disk, request, read->blocks.has_value());
     read->is_finished = true;
     read->finished.notify_all();
   }
@@ -223,7 +224,11 @@ struct DiskClient::State {
     }
   }
 
-  void end_request(Disk& disk, TrackedRequest& request) {
+  void end_request(Disk& disk, TrackedRequest& request, bool is_completed) {
+    if (is_completed && request.origin.load_bytes != 0) {
+      const TimePoint now = runtime.get_time();
+      congestion.add_sample(request.lane, now - request.entry.send_time, now);
+    }
     remove_outstanding_request(disk, request.entry, request.origin.load_bytes);
     lanes.end_request(request.origin);
     if (request.normal_entry.is_linked()) {
@@ -370,6 +375,7 @@ struct DiskClient::State {
   Runtime& runtime;
   RpcClient& rpc;
   LaneSelector lanes;
+  CongestionTracker congestion;
   RecordCache<DiskRecord> records;
   TimePoint load_deadline;
   absl::node_hash_map<DiskId, Disk> disks;
@@ -401,6 +407,10 @@ const DiskHealth& DiskClient::get_health(DiskId disk_id) {
 
 const VolumeTraffic& DiskClient::get_traffic(VolumeId volume_id) {
   return state_->lanes.get_traffic(volume_id);
+}
+
+CongestionTracker& DiskClient::get_congestion() {
+  return state_->congestion;
 }
 
 std::string DiskClient::describe_disk(DiskId disk_id) const {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "client/congestion_tracker.h"
 #include "client/lane_selector.h"
 #include "client/read_workers.h"
 #include "metadata/record_cache.h"
@@ -100,6 +101,7 @@ class DiskClient {
   const DiskHealth& get_health(DiskId disk_id);
   // Likewise.
   const VolumeTraffic& get_traffic(VolumeId volume_id);
+  CongestionTracker& get_congestion();
   // Returns "<name> (<id>)", or the id alone for an unregistered disk.
   std::string describe_disk(DiskId disk_id) const;
   RecordCache<DiskRecord>& get_disk_records();

@@ -11,6 +11,7 @@ namespace {
 
 // Bounds the memory that one unresponsive disk can pin, on both sides of the connection.
 constexpr uint64_t kOutstandingBytesPerDiskMax = 16 * kMiB;
+constexpr int kDeadlineFactor = 3;
 constexpr Duration kDeadlineMax = 1s;
 constexpr Duration kBlockedLogMargin = 50ms;
 // A heartbeat succeeds on a disk that receives corrupt appends, and each refused append costs the
@@ -29,6 +30,7 @@ ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, 
       volume_id_(record.id),
       role_(role),
       traffic_(environment.disks.get_traffic(record.id)),
+      congestion_(environment.disks.get_congestion()),
       generation_(record.generation),
       columns_(record.columns.size()) {
   for (uint32_t index = 0; index < size(); ++index) {
@@ -36,27 +38,37 @@ ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, 
   }
 }
 
-Duration ColumnSet::get_deadline() const {
+Duration ColumnSet::get_deadline(TimePoint now) const {
+  const Duration latency = std::max(get_typical_latency(), get_shared_latency(now));
   return std::max(environment_.options.redirect_deadline_min,
-                  std::min(3 * get_typical_latency(), kDeadlineMax));
+                  std::min(kDeadlineFactor * latency, kDeadlineMax));
+}
+
+Duration ColumnSet::get_shared_latency(TimePoint now) const {
+  return std::max(congestion_.get_latency(RpcLane::Normal, now),
+                  traffic_.is_bulk(now) ? congestion_.get_latency(RpcLane::Bulk, now) : 0ns);
+}
+
+bool ColumnSet::is_thread_congested() const {
+  return kDeadlineFactor * get_shared_latency(environment_.runtime.get_time()) >
+         environment_.options.redirect_deadline_min;
 }
 
 Duration ColumnSet::get_typical_latency() const {
-  return std::max(median_latency_, std::ranges::min(recent_latencies_));
+  return std::max(median_latency_.get_value(), std::ranges::min(recent_latencies_));
 }
 
 // A median follows general overload but ignores a minority of slow disks. So does the minimum of
 // the latest samples, which keeps up with a growing queue.
 void ColumnSet::record_append_latency(Duration latency) {
   recent_latencies_[latency_count_++ % recent_latencies_.size()] = latency;
-  const Duration step = median_latency_ / 16;
-  median_latency_ += latency > median_latency_ ? step + 1us : -step;
+  median_latency_.add_sample(latency);
 }
 
 bool ColumnSet::is_slow(const DiskHealth& health, TimePoint now) const {
   // The backlog of another volume does not delay this one's requests.
   return (traffic_.is_bulk(now) ? health.oldest_request_time : health.oldest_normal_request_time) <
-         now - get_deadline();
+         now - get_deadline(now);
 }
 
 bool ColumnSet::is_silent(const Replica& replica, TimePoint now) const {

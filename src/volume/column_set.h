@@ -139,7 +139,11 @@ class ColumnSet {
   }
 
   // A request that is unanswered for this long is sent elsewhere, and its disk counts as slow.
-  Duration get_deadline() const;
+  Duration get_deadline() const { return get_deadline(environment_.runtime.get_time()); }
+  Duration get_deadline(TimePoint now) const;
+  // Whether the typical request of this thread, to any disk, needs more than the least deadline
+  // allows.
+  bool is_thread_congested() const;
   Duration get_typical_latency() const;
   void record_append_latency(Duration latency);
   bool is_slow(const DiskHealth& health, TimePoint now) const;
@@ -185,6 +189,7 @@ class ColumnSet {
     std::vector<Replica> write_set;
   };
 
+  Duration get_shared_latency(TimePoint now) const;
   void set_membership(uint32_t index, const ColumnMembership& membership);
   void adopt_membership(uint32_t index, const ColumnMembership& membership);
   Task<Result<void>> follow_record();
@@ -201,11 +206,12 @@ class ColumnSet {
   VolumeId volume_id_;
   ColumnRole role_;
   const VolumeTraffic& traffic_;
+  const CongestionTracker& congestion_;
   Generation generation_;
   std::vector<Column> columns_;
   std::optional<SpaceOffer> space_offer_;  // Reset when a grant changes.
   TimePoint log_blocked_end_time_ = TimePoint::min();
-  Duration median_latency_ = 1ms;
+  LatencyMedian median_latency_;
   std::array<Duration, 4> recent_latencies_{};
   uint64_t latency_count_ = 0;
   TimePoint lease_expiry_ = TimePoint::min();

@@ -14,10 +14,8 @@ namespace {
 constexpr uint64_t kColdLaneCount = 4;
 constexpr Duration kColumnPollIntervalMin = 200us;
 constexpr Duration kColumnPollIntervalMax = 20ms;
-// Prompt redirects are limited to a burst of a quarter of the undurable limit, and then to 5% of
-// the bytes sent.
+// A volume's burst of prompt redirects is a quarter of the undurable limit.
 constexpr uint64_t kRedirectBurstDivisor = 4;
-constexpr int64_t kRedirectShareDivisor = 20;
 constexpr int kUnbudgetedRedirectDeadlines = 8;
 constexpr int kRedirectDeferralsMax = 4;
 constexpr Duration kAppendLimitDuration = 10s;
@@ -40,8 +38,7 @@ RecordWriter::RecordWriter(VolumeEnvironment environment, ColumnSet& columns, Ex
       payload_bytes_max_(std::min<uint64_t>(environment.options.record_payload_bytes_max,
                                             extents.get_record_payload_limit())),
       open_extents_(columns.size()),
-      redirect_budget_bytes_(
-          static_cast<int64_t>(environment.options.undurable_bytes_max / kRedirectBurstDivisor)),
+      redirect_budget_(environment.options.undurable_bytes_max / kRedirectBurstDivisor),
       append_windows_(columns.size()) {}
 
 Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
@@ -56,14 +53,13 @@ Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
     } else {
       columns_.report_slow_column();
       const Duration age = environment_.runtime.get_time() - send_time;
-      if (redirect_budget_bytes_ > 0 ||
-          age >= kUnbudgetedRedirectDeadlines * columns_.get_deadline()) {
+      if (has_redirect_budget() || age >= kUnbudgetedRedirectDeadlines * columns_.get_deadline()) {
         column_index = select_column(record, position, attempts);
       }
     }
     if (column_index) {
       redirect_count_ += copy_count++ > 0 ? 1 : 0;
-      update_redirect_budget(get_total_size(record.bytes), !attempts.destinations.empty());
+      update_redirect_budgets(get_total_size(record.bytes), !attempts.destinations.empty());
       send_time = environment_.runtime.get_time();
       copies.spawn(append_copy(record, *column_index, attempts));
     }
@@ -75,12 +71,19 @@ Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
 }
 
 // A stall needs one burst of redirects. Continual stalls of varying disks would need them forever.
-void RecordWriter::update_redirect_budget(uint64_t record_bytes, bool is_redirect) {
-  const auto size = static_cast<int64_t>(record_bytes);
-  const auto budget_max =
-      static_cast<int64_t>(environment_.options.undurable_bytes_max / kRedirectBurstDivisor);
-  redirect_budget_bytes_ = std::clamp<int64_t>(
-      redirect_budget_bytes_ + (is_redirect ? -size : size / kRedirectShareDivisor), 0, budget_max);
+// Under congestion, the bursts of all volumes together would saturate the servers.
+bool RecordWriter::has_redirect_budget() const {
+  return !redirect_budget_.is_exhausted() &&
+         !(columns_.is_thread_congested() &&
+           environment_.disks.get_congestion().get_redirect_budget().is_exhausted());
+}
+
+void RecordWriter::update_redirect_budgets(uint64_t record_bytes, bool is_redirect) {
+  redirect_budget_.record_copy(record_bytes, is_redirect);
+  if (!is_redirect || columns_.is_thread_congested()) {
+    environment_.disks.get_congestion().get_redirect_budget().record_copy(record_bytes,
+                                                                          is_redirect);
+  }
 }
 
 // Returns when a copy has finished, or when another copy is worth its load. On a saturated link

@@ -101,7 +101,8 @@ class RecordWriter {
     Condition finished;
   };
 
-  void update_redirect_budget(uint64_t record_bytes, bool is_redirect);
+  bool has_redirect_budget() const;
+  void update_redirect_budgets(uint64_t record_bytes, bool is_redirect);
   uint64_t get_log_window_bytes() const;
   uint64_t assign_position(const OutgoingRecord& record);
   std::optional<uint32_t> select_column(const OutgoingRecord& record, uint64_t position,
@@ -129,7 +130,7 @@ class RecordWriter {
   Condition log_append_ended_;
   uint32_t payload_bytes_max_;
   std::vector<std::array<std::optional<OpenExtent>, kStreamCount>> open_extents_;  // By column.
-  int64_t redirect_budget_bytes_;
+  RedirectBudget redirect_budget_;
   std::vector<AppendWindow> append_windows_;  // By column.
   uint32_t next_extent_counter_ = 1;
   std::array<uint64_t, 2> cold_record_counts_{};  // By tier.
