@@ -48,6 +48,10 @@ def parse_arguments() -> Namespace:
 
     step = add_step("take-over", volumes.take_over_volumes, "force volumes onto this host at once")
     step.add_argument("volumes", nargs="+")
+    step = add_step("migrate", volumes.migrate_volumes,
+                    "migrate idle volumes to this host in turn, and overwrite one block of each")
+    step.add_argument("volumes", nargs="+")
+    step.add_argument("--copy-seconds", type=float, default=2, help="QEMU's copy of the memory")
     step = add_step("time-commands", commands.time_commands, "time commands; needs a local agent")
     step.add_argument("--repeats", type=int, default=3)
     step = add_step("rebuild", rebuild.rebuild_server,

@@ -27,6 +27,7 @@ _COMMANDS = (
     "volume attach {volume}",
     "volume status {volume}",
     "volume sync {volume}",
+    "volume wait {volume} --attachment {attachment} --epoch 1",
     "volume set {volume} --flush-mode durable",
     "volume resize {volume} --size 1TB",
     "snapshot create {volume}@first",
@@ -59,6 +60,8 @@ def time_commands(client: Client, arguments: Namespace) -> Json:
             values = {"volume": f"timing-{secrets.token_hex(4)}", "directory": directory,
                       "server": disk["server"], "disk": disk["id"]}
             for command in _COMMANDS:
+                if "{attachment}" in command:
+                    values["attachment"] = client.get_status(values["volume"])["attachment_id"]
                 words = [word.format(**values) for word in shlex.split(command)]
                 seconds[command].append(round(client.time_command(*words), 2))
     return seconds
