@@ -50,8 +50,8 @@ Duration ColumnSet::get_shared_latency(TimePoint now) const {
 }
 
 bool ColumnSet::is_thread_congested() const {
-  return kDeadlineFactor * get_shared_latency(environment_.runtime.get_time()) >
-         environment_.options.redirect_deadline_min;
+  return is_overloaded() || kDeadlineFactor * get_shared_latency(environment_.runtime.get_time()) >
+                                environment_.options.redirect_deadline_min;
 }
 
 Duration ColumnSet::get_typical_latency() const {

@@ -21,6 +21,9 @@ struct VolumeEnvironment {
   const VolumeOptions& options;
 };
 
+// journal/fleet-congestion.md has the measurements.
+inline constexpr Duration kOverloadLatency = 50ms;
+
 // How suitable a column is for a new record, best first.
 enum class ColumnGrade : uint8_t { Whole, TwoCopies, Full, Unusable };
 
@@ -141,10 +144,11 @@ class ColumnSet {
   // A request that is unanswered for this long is sent elsewhere, and its disk counts as slow.
   Duration get_deadline() const { return get_deadline(environment_.runtime.get_time()); }
   Duration get_deadline(TimePoint now) const;
-  // Whether the typical request of this thread, to any disk, needs more than the least deadline
-  // allows.
+  // Whether a redirect competes with the other volumes of this thread for busy servers.
   bool is_thread_congested() const;
   Duration get_typical_latency() const;
+  // Whether this volume's appends typically wait in long queues.
+  bool is_overloaded() const { return get_typical_latency() > kOverloadLatency; }
   void record_append_latency(Duration latency);
   bool is_slow(const DiskHealth& health, TimePoint now) const;
   // Whether the replica is unreachable, slow, or refuses requests for a reason other than load.

@@ -21,8 +21,7 @@ constexpr int kRedirectDeferralsMax = 4;
 constexpr Duration kAppendLimitDuration = 10s;
 // Below this latency, even shares matter more than throughput (journal/hot-path.md, "Even shares").
 constexpr Duration kCongestionLatency = 100ms;
-// journal/fleet-congestion.md has the measurements for these two.
-constexpr Duration kUnlimitedWindowLatencyMax = 50ms;
+// journal/fleet-congestion.md has the measurements.
 constexpr double kWindowFractionMin = 1.0 / 8;
 
 }  // namespace
@@ -109,11 +108,10 @@ Task<StoredRecord> RecordWriter::write_bytes(ExtentKind kind, Buffer bytes, Cold
 // The bytes of log entries that may be in flight. The others wait in the write buffer, where they
 // delay no other volume and can still go to whichever column answers first.
 uint64_t RecordWriter::get_log_window_bytes() const {
-  const Duration latency = columns_.get_typical_latency();
-  if (latency <= kUnlimitedWindowLatencyMax) {
+  if (!columns_.is_overloaded()) {
     return UINT64_MAX;
   }
-  const double ratio = to_seconds(kUnlimitedWindowLatencyMax) / to_seconds(latency);
+  const double ratio = to_seconds(kOverloadLatency) / to_seconds(columns_.get_typical_latency());
   return static_cast<uint64_t>(std::max(ratio * ratio, kWindowFractionMin) *
                                static_cast<double>(environment_.options.undurable_bytes_max));
 }

@@ -13,6 +13,7 @@ namespace {
 // A member that waits for another server answers after this fraction of the deadline, so that only
 // a member that is itself slow has a request past the deadline.
 constexpr int kRelayTimeoutsPerDeadline = 3;
+constexpr int kOverloadedPayloadTimeouts = 6;
 // The interval doubles with each failed retry, so that one late payload has little effect.
 constexpr Duration kLinkRetryIntervalMin = 50ms;
 constexpr Duration kLinkRetryIntervalMax = 5s;
@@ -124,7 +125,10 @@ Task<Result<void>> Replicator::append_to_member(Transfer& transfer, DiskId disk_
 bool Replicator::detect_lost_payload(const Transfer& transfer, DiskId follower_id,
                                      Duration timeout) {
   const TimePoint now = environment_.runtime.get_time();
-  if (!transfer.relay_reply_time || now - *transfer.relay_reply_time < timeout / 2) {
+  // Under overload, the payload is most likely in the queue between the two servers.
+  const Duration delay_max =
+      columns_.is_overloaded() ? kOverloadedPayloadTimeouts * timeout : timeout / 2;
+  if (!transfer.relay_reply_time || now - *transfer.relay_reply_time < delay_max) {
     return false;
   }
   FailedLink& link = failed_links_[{*transfer.relay_id, follower_id}];
