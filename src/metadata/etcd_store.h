@@ -28,7 +28,7 @@ struct EtcdOptions {
   // A watch that is silent for this long is verified with one linearizable read.
   Duration watch_check_interval = 30s;
   // The number of keys that list() requests at a time.
-  uint32_t page_key_count = 256;
+  uint32_t page_key_count = 512;
   // The endpoint that is tried first, modulo their number.
   size_t first_endpoint_index = 0;
   // Development clusters only. While it returns true, no request is sent and no reply is delivered.

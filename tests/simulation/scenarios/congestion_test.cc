@@ -28,6 +28,32 @@ TEST(CongestionTest, AnIdleVolumeProbesTheColumnsOfAFailedRackInTurn) {
   EXPECT_LT(measure_sent_bytes(scenario, 30s), 3 * healthy_bytes);
 }
 
+// Each volume alone has too few samples to raise its deadline before the congestion ends.
+TEST(CongestionTest, QuietVolumesOfOneAgentRedirectLittleWhenAllDisksBecomeSlow) {
+  constexpr size_t kVolumeCount = 24;
+  constexpr size_t kWriteCount = 4 * kVolumeCount;
+  Scenario scenario(get_wide_options());
+  std::deque<VolumeClient> volumes;
+  for (size_t index = 0; index < kVolumeCount; ++index) {
+    const CreateVolumeRequest request{.name = fmt::format("quiet{}", index), .size_bytes = kMiB};
+    scenario.attach_new_volume(volumes.emplace_back(scenario.cluster, request));
+  }
+  for (Node& node : scenario.cluster.get_nodes()) {
+    for (Disk* disk : node.disks) {
+      disk->get_conditions().latency = {20ms, 40ms};
+    }
+  }
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    volumes[index % kVolumeCount].get_guest()->submit_request({nbd::Command::Write, 0, 8});
+    scenario.world.run_for(20ms);
+  }
+  uint64_t redirect_count = 0;
+  for (VolumeClient& volume : volumes) {
+    redirect_count += scenario.world.run(volume.get_guest()->get_status()).value().redirect_count;
+  }
+  EXPECT_LT(redirect_count, kWriteCount / 2);
+}
+
 TEST(CongestionTest, SlowDisksLimitTheBytesInFlight) {
   ClusterOptions options = Scenario::get_default_options(4);
   options.volume.undurable_bytes_max = 8 * kMiB;
