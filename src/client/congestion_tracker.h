@@ -29,7 +29,7 @@ class RedirectBudget {
  public:
   explicit RedirectBudget(uint64_t bytes_max) : bytes_max_(bytes_max), bytes_(bytes_max) {}
 
-  bool is_exhausted() const { return bytes_ == 0; }
+  bool covers(uint64_t size) const { return bytes_ >= std::min(size, bytes_max_); }
   void record_copy(uint64_t size, bool is_redirect) {
     bytes_ = is_redirect ? bytes_ - std::min(size, bytes_)
                          : std::min(bytes_ + (size / kShareDivisor), bytes_max_);

@@ -52,7 +52,8 @@ Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
     } else {
       columns_.report_slow_column();
       const Duration age = environment_.runtime.get_time() - send_time;
-      if (has_redirect_budget() || age >= kUnbudgetedRedirectDeadlines * columns_.get_deadline()) {
+      if (has_redirect_budget(get_total_size(record.bytes)) ||
+          age >= kUnbudgetedRedirectDeadlines * columns_.get_deadline()) {
         column_index = select_column(record, position, attempts);
       }
     }
@@ -70,16 +71,23 @@ Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
 }
 
 // A stall needs one burst of redirects. Continual stalls of varying disks would need them forever.
-// Under congestion, the bursts of all volumes together would saturate the servers.
-bool RecordWriter::has_redirect_budget() const {
-  return !redirect_budget_.is_exhausted() &&
-         !(columns_.is_thread_congested() &&
-           environment_.disks.get_congestion().get_redirect_budget().is_exhausted());
+bool RecordWriter::has_redirect_budget(uint64_t record_bytes) const {
+  return redirect_budget_.covers(record_bytes) &&
+         (!needs_shared_budget() ||
+          environment_.disks.get_congestion().get_redirect_budget().covers(record_bytes));
+}
+
+// Under congestion, the bursts of all volumes together would saturate the servers. At its onset,
+// the bytes in flight rise before any reply shows the latency.
+bool RecordWriter::needs_shared_budget() const {
+  return columns_.is_thread_congested() ||
+         static_cast<double>(log_bytes_in_flight_) >
+             kWindowFractionMin * static_cast<double>(environment_.options.undurable_bytes_max);
 }
 
 void RecordWriter::update_redirect_budgets(uint64_t record_bytes, bool is_redirect) {
   redirect_budget_.record_copy(record_bytes, is_redirect);
-  if (!is_redirect || columns_.is_thread_congested()) {
+  if (!is_redirect || needs_shared_budget()) {
     environment_.disks.get_congestion().get_redirect_budget().record_copy(record_bytes,
                                                                           is_redirect);
   }

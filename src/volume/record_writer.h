@@ -101,7 +101,8 @@ class RecordWriter {
     Condition finished;
   };
 
-  bool has_redirect_budget() const;
+  bool needs_shared_budget() const;
+  bool has_redirect_budget(uint64_t record_bytes) const;
   void update_redirect_budgets(uint64_t record_bytes, bool is_redirect);
   uint64_t get_log_window_bytes() const;
   uint64_t assign_position(const OutgoingRecord& record);
