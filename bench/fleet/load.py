@@ -11,7 +11,7 @@ from targets.processes import BenchmarkError, Json, format_command
 WINDOW_SECONDS = 5
 # The durability lag is read from every bursting volume and from this many others.
 _LAG_SAMPLE_COUNT = 8
-_BURST_COUNTERS = ("written_bytes", "appended_bytes", "relayed_bytes", "redirect_count")
+_BURST_COUNTERS = ("written_bytes", "appended_bytes", "cleaned_bytes", "redirect_count")
 
 
 def round_latency_up(latency_us: float) -> int:
