@@ -73,8 +73,16 @@ were in the kernel, freeing the socket buffers of an NBD connection.
 
 ## Results
 
-[Scaling](../docs/scaling.md#neighbours) has the figures from an idle VM: the stalls of 30 to 46 ms are gone, and
-the target is still missed. One run there without the three changes, on the same thread and 4 GiB disks, gave
+On an idle VM of 32 cores, in runs of 2 s, the stalls of 30 to 46 ms were gone, and the target was still missed. In ms:
+
+| Quiet load | Thread | Alone | Beside 16 to 64 KiB writes | Beside 1 MiB writes |
+|---|---|---|---|---|
+| Write and flush | same | 2.7, 0.6, 2.6 | 4.3, 4.1, 3.3 (1.6x) | 6.6, 8.1, 4.7 (2.6x) |
+| Read | same | 0.9, 0.7, 2.0 | 4.7, 4.9, 5.2 (5.2x) | 10.9, 5.0, 5.9 (6.3x) |
+| Write and flush | other | 0.5, 0.5 | 1.2, 1.6 (3.0x) | 2.0, 1.8 (4.1x) |
+| Read | other | 2.7, 0.9 | 4.7, 3.0 (2.2x) | 3.0, 4.5 (2.1x) |
+
+One run there without the three changes, on the same thread and 4 GiB disks, gave
 these p99.9 in ms:
 
 | Quiet load | Alone | Beside 16 to 64 KiB writes | Beside 1 MiB writes |
@@ -98,3 +106,42 @@ It helps beside 1 MiB writes and is within the noise otherwise; the halved media
 
 Open: the 2 to 4x across threads, and the 2 to 3x during rebuilds, have no profile from an idle machine. All processes
 share 32 cores there, and the loaded host's scheduling hid delays of that size.
+
+## Waiting for a core
+
+The next series had 16 cores of a VM whose other 16 were compiling; [Scaling](../docs/scaling.md#neighbours) has its figures.
+A quiet volume on *another* thread did worse than one on the same thread, where the gate slows the neighbour. Scheduler
+statistics showed why. The agent's two loops were runnable but waiting for 0.3 to 0.5 s per second, and the servers' loops for
+2 to 4 s per second.
+
+As a control, the busy volume ran on a second cluster, which shares nothing with the quiet one but the cores. Runs alternated,
+with 9,000 requests each. The quiet volume's p99.9 in ms:
+
+| Quiet load | Neighbour on another thread | On another cluster |
+|---|---|---|
+| Write and flush | 12.7, 12.8, 14.8 | 16.1, 6.0, 5.1 |
+| Read | 17.8, 11.7, 23.1 | 13.0, 10.1, 14.0 |
+
+So Firn's own queues add 1.4x to 2.2x there, and no change to them could meet the target on that machine. These were tried, in
+two runs of 4,500 requests each unless one is shown, beside 16 to 64 KiB writes:
+
+| Change | Quiet load | p99.9 in ms, without | With | Kept |
+|---|---|---|---|---|
+| Agent and servers on 8 cores each (one run) | Write and flush, same thread | 5.6 | 2.5 | A control |
+| | Write and flush, other thread | 4.4 | 1.8 | |
+| | Read, other thread; the servers' cores were then saturated | 7.7 | 29 | |
+| Scheduler slices of 100 µs for agent and servers | Read, other thread | 9.3, 10.9 | 5.4, 6.7 | no |
+| | Write and flush, same thread | 4.6, 4.8 | 3.3, 6.0 | |
+| The agent at nice -10 | Read, other thread | 9.3, 10.9 | 10.5, 11.5 | no |
+| Hedging a light load's slowest 6% of reads | Read, other thread | 8.3, 6.1 | 6.2, 10.2 | yes |
+| | Read, same thread | 8.7, 5.4 | 9.8, 7.3 | |
+
+Short slices helped one of three loads, also slowed the neighbour there, and need Linux 6.12.
+
+I expected hedging to remove the servers' share of the tail. It showed no gain, because the agent and the client wait for a core
+too. It stays because a stalled disk or server no longer costs a small read the redirect deadline of 20 ms (`HedgingTest`), and because the same
+estimate stops the duplication of every read on a slow link. A review found that reads of unwritten sectors drove the estimate to zero.
+
+On a shared thread, a profile at 10 kHz attributed the phases above 0.7 ms beside 1 MiB writes to the checksum and copy of one
+write, to joining a request that spans receive blocks, and to cleaning. Removing them needs a
+volume that can move to another thread. That is still not built.
