@@ -55,7 +55,8 @@ of a server to the other and back within 170 ms, and plans followed each other f
 
 These were compared on paper. Holds are in the leader's memory, and a new disk ends them, so that servers can be added one
 after the other. `MovePlanTest` runs its balance tests with holds, under the same limits. Without holds, 10 of the seeds 1 to 500
-fail the new check of the simulator.
+fail the new check of the simulator. Its first version was wrong in seed 8100593 of 415adf5: the controller had not yet seen that
+a drain was cancelled, and a member that a drain adds is not held. The check now starts 5 s later.
 
 ## Not measured
 

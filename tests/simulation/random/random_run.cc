@@ -16,6 +16,8 @@ namespace {
 // For each step after the faults have stopped.
 constexpr Duration kLivenessTimeout = 90s;
 constexpr Duration kRunTimeout = 30min;
+// After an outage of the metadata service, a controller may see the end of a drain this late.
+constexpr Duration kWatchDelayMax = 5s;
 constexpr Duration kConvergenceCheckDuration = 4s;
 constexpr uint64_t kSnapshotSeedInterval = 3;
 
@@ -198,6 +200,7 @@ class RandomRun {
     co_await require_service();
     co_await require_complete_replicas();
     if (options_.cluster.controller.rebalance_interval != 0s && world_.draw_boolean(0.25)) {
+      co_await cluster_.get_client().sleep_for(kWatchDelayMax);
       for (VolumeClient& volume : volumes_) {
         volume.start_workloads(options_.workload);
       }
