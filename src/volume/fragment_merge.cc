@@ -127,9 +127,11 @@ std::vector<Fragment> merge_changes(std::span<const Fragment> changes, Replaceme
     count += joined ? 0 : 1;
     fragments[count - 1] = joined.value_or(fragment);
   }
-  fragments.resize(count);
-  fragments.shrink_to_fit();
-  return fragments;
+  // Without spare capacity, the first write to each page would move it to new memory.
+  std::vector<Fragment> page;
+  page.reserve(count + (count / 32));
+  page.assign(fragments.begin(), fragments.begin() + static_cast<ptrdiff_t>(count));
+  return page;
 }
 
 }  // namespace firn
