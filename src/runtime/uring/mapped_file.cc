@@ -6,7 +6,6 @@
 #include <sys/stat.h>
 
 #include <cerrno>
-#include <set>
 
 #include "runtime/uring/posix.h"
 
@@ -27,9 +26,6 @@ class MappedFile final : public SharedMemory {
   std::span<uint8_t> get_bytes() override { return bytes_; }
 
   Result<void> allocate(uint64_t offset, uint64_t size) override {
-    if (prefaulted_ranges_.erase({offset, size}) != 0) {
-      return {};
-    }
     if (const int error_number = change_allocation(0, offset, size); error_number != 0) {
       return make_error(ErrorCode::NoSpace,
                         "cannot allocate {} bytes in {}: {}; enlarge that tmpfs with `mount -o "
@@ -46,16 +42,10 @@ class MappedFile final : public SharedMemory {
     Ring::Operation operation(ring_, CancelPolicy::Finish, mapping_);
     io_uring_prep_madvise(operation.get_entry(), bytes_.subspan(offset, size).data(),
                           static_cast<off_t>(size), MADV_POPULATE_WRITE);
-    const uint64_t deallocation_count = deallocation_count_;
-    const int result = co_await operation;
-    if (result == 0 && deallocation_count == deallocation_count_) {
-      prefaulted_ranges_.emplace(offset, size);
-    }
+    co_await operation;
   }
 
   void deallocate(uint64_t offset, uint64_t size) override {
-    ++deallocation_count_;
-    prefaulted_ranges_.clear();
     change_allocation(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
   }
 
@@ -77,8 +67,6 @@ class MappedFile final : public SharedMemory {
   FileDescriptor file_;
   std::span<uint8_t> bytes_;
   std::shared_ptr<void> mapping_;
-  std::set<std::pair<uint64_t, uint64_t>> prefaulted_ranges_;  // By offset and size.
-  uint64_t deallocation_count_ = 0;
 };
 
 Result<FileDescriptor> open_locked_file(const std::string& path, bool create) {
