@@ -64,7 +64,4 @@ The recovery figures are in `docs/scaling.md`.
 - Counting a 26-million-fragment map takes about 1.7 s of one thread, mostly cache misses in the extent
   table. It runs in paced slices after the attach.
 - A cleaning pass reads the whole map. With a map far above its share, that is the cost of each pass.
-- On a synthetic 500 GB map, checkpoints come every 170 MB of log, because 5% of that pays for the directory. Each one also
-  sorts and sends manifests of 100,000 extents, which the cost estimate leaves out. In one profile on a busy machine, that was the
-  largest item of the volume's thread outside the kernel. Such a volume carried 18,000 writes/s where an 8 GiB one carries 30,000.
-  Whether this is the cause is not established; a longer interval or incremental manifests would be the next things to try.
+- Checkpoints of a full-size map were too frequent; `bursts-and-large-maps.md` has the fix.

@@ -81,10 +81,7 @@ rate per core is lower than without the thread. The gain is the headroom at 30,0
 
 ## What remains
 
-- A burst at full rate after 5 s of idleness is 10 to 47 ms late in its first half second, which decides
-  the p99.9 of a 60 s run. Two suspects: the buffer's memory is allocated again, and a cleaning pass that
-  began while idle counts the whole excess over 1.2x as lag, and so runs as urgent.
-- Writes at 30,000/s do not keep up beside a backup scan on the same volume.
+- The start of a burst and writes beside a scan were taken up in `bursts-and-large-maps.md` and `read-workers.md`.
 - A shared-memory front end (vhost-user-blk) removes the socket, which is the cost of two of the three
   stages.
 - The receive thread could checksum and copy while the bytes are in its cache, which would take 6 to
