@@ -51,7 +51,8 @@ member without the column gets no repair request, because the controller replace
 one after the other.
 
 The next 10-minute soak logged one warning instead of 1,164. It came from a recovery after a power loss, in an extent of the
-previous generation, whose last entries may be on only some members.
+previous generation, whose last entries may be on only some members. A later soak had 17 such warnings from one recovery; they
+remain. Its other warnings named a disk that it had corrupted.
 
 ## A parent that never released its clones (seed 8002071 of 81c6fb6)
 
