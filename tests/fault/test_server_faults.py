@@ -1,5 +1,6 @@
 """Faults of servers, of the network and of the control plane under load."""
 
+import contextlib
 import time
 
 import pytest
@@ -171,7 +172,9 @@ def test_power_loss_at_limit_loses_bounded_data(
     cluster = start_cluster(disk_size="2G", settings=settings)
     volume = create_volume(cluster, workload=LIMIT_WORKLOADS[limit])
     recorder = volume.start_load()
-    cluster.inject_faults("stall", cluster.disk_names[:stalled_disk_count], "--seconds", 300)
+    # The stalls begin one by one. Reaching a limit before the last would leave no write to lose.
+    with recorder.suspend_requests() if stalled_disk_count > 1 else contextlib.nullcontext():
+        cluster.inject_faults("stall", cluster.disk_names[:stalled_disk_count], "--seconds", 300)
     wait_until_acknowledgements_stop(recorder)
     status = volume.get_status()
     cluster.cut_all_power()

@@ -1,10 +1,11 @@
 """Records one session: attach, read the volume, then run requests, syncs and status samples."""
 
+import contextlib
 import secrets
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, Optional
+from typing import Any, Iterator, Optional
 
 from fault.history.connection import RecordingConnection, get_time
 from fault.history.layout import Layout
@@ -38,6 +39,7 @@ class SessionRecorder:
         self._volume_name = volume_name
         self._log = SessionLog(directory / f"{get_time():.3f}-{secrets.token_hex(2)}.jsonl")
         self._log.append_event("session", start_time=get_time(), durable_flush=durable_flush)
+        self._is_suspended = False
         self._stop_event = threading.Event()
         self._executor = ThreadPoolExecutor(3)
         self._futures: list[Future] = []
@@ -105,6 +107,15 @@ class SessionRecorder:
             self._executor.submit(self._sample_status, workload.status_interval_seconds),
             self._executor.submit(self._issue_syncs, workload.sync_interval_seconds),
         ]
+
+    @contextlib.contextmanager
+    def suspend_requests(self) -> Iterator[None]:
+        """Issues no request inside the block. Those in flight continue."""
+        self._is_suspended = True
+        try:
+            yield
+        finally:
+            self._is_suspended = False
 
     def is_running(self) -> bool:
         """Returns False once the connection has closed or the server refuses requests."""
@@ -196,7 +207,7 @@ class SessionRecorder:
             now = get_time()
             burst_seconds = workload.queue_depth / workload.requests_per_second
             next_issue_time = max(next_issue_time, now - burst_seconds)
-            if workload.is_idle(now - start_time):
+            if self._is_suspended or workload.is_idle(now - start_time):
                 connection.poll_socket(_POLL_SECONDS)
             elif connection.in_flight_count < workload.queue_depth and next_issue_time <= now:
                 connection.issue_request(generator.generate_request())
