@@ -28,16 +28,23 @@ constexpr int kUnauthenticatedStatus = 16;
 constexpr size_t kGrpcHeaderBytes = 5;
 
 // Field numbers of the messages in etcd's rpc.proto and kv.proto.
-enum RangeRequestField : uint8_t {
-  kFirstKey = 1,
-  kRangeEnd = 2,
-  kLimit = 3,
-  kRevision = 4,
-  kKeysOnly = 8
-};
-enum RangeResponseField : uint8_t { kHeader = 1, kEntry = 2, kMore = 3 };
-enum ResponseHeaderField : uint8_t { kStoreRevision = 3 };
-enum KeyValueField : uint8_t { kKey = 1, kModificationRevision = 3, kValue = 5 };
+// RangeRequest
+constexpr protozero::pbf_tag_type kFirstKeyField = 1;
+constexpr protozero::pbf_tag_type kRangeEndField = 2;
+constexpr protozero::pbf_tag_type kLimitField = 3;
+constexpr protozero::pbf_tag_type kRevisionField = 4;
+constexpr protozero::pbf_tag_type kKeysOnlyField = 8;
+// RangeResponse
+constexpr protozero::pbf_tag_type kHeaderField = 1;
+constexpr protozero::pbf_tag_type kEntryField = 2;
+constexpr protozero::pbf_tag_type kMoreField = 3;
+// ResponseHeader
+constexpr protozero::pbf_tag_type kStoreRevisionField = 3;
+// KeyValue
+constexpr protozero::pbf_tag_type kKeyField = 1;
+constexpr protozero::pbf_tag_type kModificationRevisionField = 3;
+constexpr protozero::pbf_tag_type kValueField = 5;
+
 constexpr auto kVarint = protozero::pbf_wire_type::varint;
 constexpr auto kBytes = protozero::pbf_wire_type::length_delimited;
 
@@ -122,13 +129,13 @@ KeyValue read_entry(protozero::pbf_reader message) {
   KeyValue entry{.value = ""};
   while (message.next()) {
     switch (message.tag_and_type()) {
-      case protozero::tag_and_type(kKey, kBytes):
+      case protozero::tag_and_type(kKeyField, kBytes):
         entry.key = message.get_string();
         break;
-      case protozero::tag_and_type(kModificationRevision, kVarint):
+      case protozero::tag_and_type(kModificationRevisionField, kVarint):
         entry.revision = message.get_int64();
         break;
-      case protozero::tag_and_type(kValue, kBytes):
+      case protozero::tag_and_type(kValueField, kBytes):
         entry.value = message.get_string();
         break;
       default:
@@ -143,19 +150,19 @@ Result<EtcdResponse> read_range_response(protozero::pbf_reader message,
   EtcdResponse response;
   while (message.next()) {
     switch (message.tag_and_type()) {
-      case protozero::tag_and_type(kHeader, kBytes):
+      case protozero::tag_and_type(kHeaderField, kBytes):
         if (protozero::pbf_reader header = message.get_message();
-            header.next(kStoreRevision, kVarint)) {
+            header.next(kStoreRevisionField, kVarint)) {
           response.revision = header.get_int64();
         }
         break;
-      case protozero::tag_and_type(kEntry, kBytes): {
+      case protozero::tag_and_type(kEntryField, kBytes): {
         Result<KeyValue> entry = remove_key_prefix(read_entry(message.get_message()), key_prefix);
         FIRN_RETURN_IF_ERROR(entry);
         response.entries.push_back(std::move(*entry));
         break;
       }
-      case protozero::tag_and_type(kMore, kVarint):
+      case protozero::tag_and_type(kMoreField, kVarint):
         response.more = message.get_uint64() != 0;
         break;
       default:
@@ -178,11 +185,11 @@ std::string encode_etcd_list(std::string_view prefix, std::string_view first_key
                              uint32_t key_count_max, Revision revision, bool keys_only) {
   std::string message;
   protozero::pbf_writer writer(message);
-  writer.add_bytes(kFirstKey, first_key.data(), first_key.size());
-  writer.add_bytes(kRangeEnd, get_prefix_end(prefix));
-  writer.add_int64(kLimit, key_count_max);
-  writer.add_int64(kRevision, revision);
-  writer.add_bool(kKeysOnly, keys_only);
+  writer.add_bytes(kFirstKeyField, first_key.data(), first_key.size());
+  writer.add_bytes(kRangeEndField, get_prefix_end(prefix));
+  writer.add_int64(kLimitField, key_count_max);
+  writer.add_int64(kRevisionField, revision);
+  writer.add_bool(kKeysOnlyField, keys_only);
   return encode_grpc_header(message.size()) + message;
 }
 
