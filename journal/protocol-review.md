@@ -89,6 +89,8 @@ from reading; no cluster was run. It found nothing that loses data, returns wron
 | Listings use gRPC and all other requests the gateway, so one URL must serve both. `--listen-client-http-urls`, which etcd recommends for production (its issue 15402), separates them. Formerly the HTTP port would have sufficed | Stated in `docs/install.md`. The settings that `cluster init` writes use one port |
 | A writer now reads its record after a read that met one bad copy. If an emptied etcd answers at that moment, the writer is fenced although the read succeeded. Formerly that took an outage or a read that no member answered | Not changed. The buffer is kept, and the procedure stops the agents first |
 | On a nearly full tmpfs, four parallel prefaults can take the rest of the space and release it again, every 0.5 ms of a burst. Another volume's allocation can fail meanwhile, and its write then waits | Not changed, not reproduced |
+| Reads without a stored part recorded a latency of 0, which shortened the hedge delay until nearly every read was hedged | Fixed in 71837d3, with a test |
+| Entries that wait for a paused server count towards the 32 MB in flight above which redirects need the thread's budget of 4 MiB. The rest then waits 8 deadlines. At T2's 1.15 GB/s, one deadline of 20 ms holds 23 MB, so this needs a higher rate or a longer deadline | Not changed, not measured |
 
 | Read without a finding | Why it holds |
 |---|---|

@@ -60,3 +60,5 @@ limit of a fault test was raised. `mutations.py --match-only` passes; nothing el
 | The simulated prefault | It only suspends and takes no memory, so no test has a prefault on a full tmpfs |
 | Shards of three executables, and the ThreadSanitizer exclusion | The same tests run, and the same ones are excluded |
 | Two mutations, `config_test`, `host_state_test`, `test_targets.py`, `rpc_frames.py`, the record fuzzer | They follow moved code, a message, a type, a new workload and a new decoder |
+| The convergence check starts 5 s later | The original was wrong: it requires that no drain is in effect, and the controller could still see one. Its duration and rule are unchanged. The count of seeds that detect `hold_moved_members` predates the delay |
+| `test_power_loss_at_limit_loses_bounded_data` with 8 disks | The original was wrong: a limit could be reached while some disks still stored every write, so `lost_write_count > 0` failed with no promise broken. The load now pauses while the stalls are injected. All assertions are unchanged. The failed run stopped at 71 MB; the age limit would explain that, but the reason was not recorded |
