@@ -177,7 +177,7 @@ def test_newer_record_is_neither_changed_nor_taken_for_a_deletion(stopped_cluste
     replace_keys(cluster, values | {key: newer_value})
     cluster.inject_faults("restart", [*cluster.server_names, "controller0"])
     controller_log_path = cluster.directory / "logs/controller0.log"
-    wait_until(lambda: "keeps column" in controller_log_path.read_text(), "an audit has run")
+    wait_until(lambda: "keeps volume" in controller_log_path.read_text(), "an audit has run")
     assert REFUSAL in controller_log_path.read_text()
     for command in [
         ["volume", "delete", "template", "--yes"],
