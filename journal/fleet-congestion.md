@@ -41,6 +41,75 @@ On 128 machines the chosen variant gives 20.1 to 21.1 MB/s per server against 26
 81% busy against 89%, and store about 26 MB per busy second against 30. Neither cause is established. Candidates are the
 pipeline that empties each time the 2 s age limit stops admission, redirected copies, and the tunnel's cost with more peers.
 
+## One rule for dropping a copy
+
+Three attempts had left three overload conditions and a fourth for wide volumes. They answered two questions: has this member
+failed, and is a copy worth giving up? A slow member has now failed if it is silent for three times as long as any other
+server's requests wait. Silence, unlike the age of the oldest request, stays short on a server that works through a long
+queue. A column without a failed member is only congested, and is awaited for 1 s, or 30 s on a wide volume. One timeout
+for both was rejected: two stalled servers of four would stop a narrow volume for 30 s. `MembershipTest` covers six onset
+intervals, full queues, a stalled server of three, and two stalls.
+
+## The stall during a rack's power loss
+
+The guess was an entry that waits for the 5 s connection timeout. Traces of slow records on the fleet showed otherwise:
+appends to healthy columns took 1 to 2 s, on all agents at once. The same happened without any fault, when the load started.
+
+| Per server | Steady | During a stall |
+|---|---|---|
+| Core, with the tunnel | 45 to 50% | 78 to 90% |
+| Received bytes, relative | 1 | 1.9 |
+| TCP segments per second | 5,000 | 12,000 to 14,000 |
+
+A volume that writes twice a second needs seconds to raise its deadline from 20 ms, and never uses up its burst of 64 MB. So
+any disturbance made 3,000 volumes redirect, which kept the servers saturated. The volumes of a thread now share a median, and
+under congestion a budget of 4 MiB plus 5% (`5db6b5b`). The two were not measured apart on the fleet. In the simulator, 96
+writes of 24 quiet volumes on slow disks cause 36 redirects, and 227 without either.
+
+| Build, one run each | Longest write at the loss and takeover | At the return |
+|---|---|---|
+| Earlier machines | 4.3 s | 3.4 s |
+| Before the change (3 hypervisors' reports) | 1.6 s | 2.4 s |
+| `5db6b5b` (admission waits above 200 ms) | none | 0.25 s |
+| `df21f31` | 59 ms | 0.51 s |
+
+Reads feed the median too. Before, reading all volumes back broke thousands of connections; the last run broke too few to
+mark a member absent. Idle cleaning still runs at full speed on a congested cluster.
+
+## What the large cluster loses
+
+Plain TCP with the same relay pattern and ideal balancing reaches 88 to 92% of linear with 98% busy cores, so the tunnel alone
+costs a tenth. Firn's counters then showed 1.34 to 1.39 bytes appended per byte written on 128 servers, with 30,000 redirects
+in 20 s, against 1.09 and 3,200 on 8.
+
+One cause was a bug. The budget allowed a redirect whenever it was above zero, and every first copy raised it above zero, so
+the limit of 5% did not hold. It must now cover the record (`052027f`).
+
+| 128 servers, 20 s, one run each | GB/s | Redirects |
+|---|---|---|
+| Shared budget under overload, and a longer wait for relayed payloads (`cd12d3b`) | 2.39 | 29,000 |
+| The same; the member with the shortest recent wait relays | 2.44 | 31,000 |
+| The same as the first; window down to 16 MB | 2.10 | 30,000 |
+| Budget covers the record (31 of 32 hypervisors) | 2.69 | 18,000 |
+| The same; the member with the shortest recent wait relays (31 of 32) | 2.64 | 22,000 |
+
+In the first and fourth run some hypervisors started 12 s late, so differences of a few percent mean nothing. The longer wait for
+payloads was not measured by itself. The relay choice and the smaller window were temporary one-line changes, and were dropped.
+
+The final code reaches 71%, less than the earlier 75 to 79%, on other machines: the large cluster went from 2.6 to 2.7 GB/s
+and the small ones from 3.4 to 3.9. Two last experiments, of 30 s and from 15 of the hypervisors, locate the remaining redirects:
+
+| Variant | GB/s | Appended per written | p99 lag |
+|---|---|---|---|
+| `df21f31`, three runs | 1.26 to 1.28 | 1.19 to 1.20 | 12 s |
+| No redirect outside the budget before 5 s | 1.30 | 1.14 | |
+| No redirect before 5 s | 1.41 | 1.03 | 9.3 s |
+
+So under general overload redirects cost a tenth of the throughput and do not shorten the lag. Without them the ratio would be
+about 77%. The next design to try is to redirect an overloaded volume's record only if a member has stalled. It needs progress per
+server, because one agent sends too little to each of 512 disks to see it there. The idle 6 to 9% of the servers' cores is not
+explained; the stop of admission at the 2 s age limit is still the suspect.
+
 ## Longer entries
 
 At 500 writes/s each write is its own entry, so keeping entries open for a quarter of the median latency looked like a way

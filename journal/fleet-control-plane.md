@@ -30,6 +30,32 @@ retries, where 1.5 s did. On the fleet the idle cost is 2.2 to 2.9%, with two th
 - The watches of the disk records are quadratic: 1.3 million events at the first start. That is 20 s on one etcd member,
   and was left. Fetching addresses on demand would remove it.
 
+## Listings over gRPC
+
+`status` took 0.7 to 1.8 s. One range request for 3,000 volume records took 340 to 410 ms through the JSON gateway
+(11.2 MB) and 68 ms over gRPC (8.3 MB). The client also spent 37% of its time in the JSON lexer, half of it on the envelope.
+
+| Option | Outcome |
+|---|---|
+| Listings over gRPC, with libcurl and protozero (chosen) | One busy machine, alternating: `status` 0.68 to 0.80 s before, 0.35 to 0.49 s after. Fleet: 0.5 to 0.8 s |
+| All requests over gRPC | Not built. libcurl 7.88 fails on the second request of a cleartext HTTP/2 connection, so every read would need a handshake |
+| Binary columns, or a faster JSON parser for records | Not built. The records' lexer is about a fifth of what remains |
+
+The first version was sometimes slower than the gateway, and one test timed out. A loop in C showed that libcurl 7.88 can
+hold a complete HTTP/2 response and still wait for the socket: 54 requests in 12 s with a poll timeout of 1 s, and 698
+with 10 ms. The timeout is now 1 ms while a listing runs.
+
+Creating and attaching 3,000 volumes took 76 and 79 s afterwards, against 41 to 61 s before. The machines were others, and
+the controller had two cores in place of four. Each batch of creations lists the disks, now over new connections;
+the causes were not separated.
+
+## Idle cost
+
+Half of an idle agent's time is in the kernel, for three messages per heartbeat; column scans are about a tenth. A heartbeat
+every second in place of 750 ms, with timers aligned to 500 ms, took 2.2 to 2.9% of a core to 1.1 to 2.0% and, in a second
+run, 1.3 to 2.2% (30 agents, mean 1.7%). The two changes were not measured apart. One second of the lease remains for retries.
+Ending the heartbeats of idle volumes would remove the cost, but the next request would wait for a round trip.
+
 ## Tombstones
 
 A disk drops a volume only on the evidence of its tombstone, so removing one can leak space but cannot lose data.
