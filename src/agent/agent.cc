@@ -12,6 +12,20 @@
 
 namespace firn {
 
+bool AgentOptions::is_in_shard(std::string_view volume_name) const {
+  return get_shard_index(volume_name, shard_addresses.size()) == shard_index;
+}
+
+Result<void> AgentOptions::check_shard(std::string_view volume_name) const {
+  if (!is_in_shard(volume_name)) {
+    return make_error(ErrorCode::Unavailable,
+                      "volume {} belongs to another thread of agent {}, which has restarted with "
+                      "agent.threads={}; repeat the command",
+                      volume_name, name, shard_addresses.size());
+  }
+  return {};
+}
+
 struct Agent::State {
   State(Runtime& runtime, MetadataStore& metadata, AgentOptions agent_options)
       : options(std::move(agent_options)),
@@ -32,17 +46,20 @@ struct Agent::State {
   }
 
   Task<Result<AttachVolumeRequest::Reply>> handle_request(AttachVolumeRequest request) {
-    return attachments.attach(std::move(request));
+    FIRN_CO_RETURN_IF_ERROR(options.check_shard(request.name));
+    co_return co_await attachments.attach(std::move(request));
   }
 
   Task<Result<EmptyReply>> handle_request(DetachVolumeRequest request) {
+    FIRN_CO_RETURN_IF_ERROR(options.check_shard(request.name));
     const Result<void> result = co_await attachments.detach(std::move(request));
     FIRN_CO_RETURN_IF_ERROR(result);
     co_return EmptyReply{};
   }
 
   Task<Result<OpenIncomingRequest::Reply>> handle_request(OpenIncomingRequest request) {
-    return attachments.open_incoming(std::move(request));
+    FIRN_CO_RETURN_IF_ERROR(options.check_shard(request.name));
+    co_return co_await attachments.open_incoming(std::move(request));
   }
 
   Task<Result<GetCheckpointRootRequest::Reply>> handle_request(

@@ -25,6 +25,11 @@ struct AgentOptions {
   VolumeOptions volume;
   size_t read_worker_count = 0;
   WorkerLoopFactory start_worker_loop;  // Required for read workers.
+
+  bool is_in_shard(std::string_view volume_name) const;
+  // Fails with ErrorCode::Unavailable for a volume of another shard. A client sends such a request
+  // if it read the agent's record before a restart with another number of shards.
+  Result<void> check_shard(std::string_view volume_name) const;
 };
 
 // Destroying an Agent is equivalent to a crash: write buffers stay for the next process.

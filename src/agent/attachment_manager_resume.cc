@@ -29,7 +29,7 @@ Task<std::vector<VolumeRecord>> AttachmentManager::begin_resume() {
   }
   std::set<AttachmentId> owned_ids;
   for (const VolumeRecord& record : *records) {
-    if ((is_owner(record) || is_destination(record)) && buffers_.is_in_shard(record.name)) {
+    if ((is_owner(record) || is_destination(record)) && options_.is_in_shard(record.name)) {
       owned_ids.insert(is_owner(record) ? record.attachment->id : record.incoming->id);
       tasks_.spawn(resume_until_settled(record.name));
     }

@@ -13,10 +13,6 @@ constexpr Duration kRetryInterval = 1s;
 
 }  // namespace
 
-bool BufferDirectory::is_in_shard(std::string_view volume_name) const {
-  return get_shard_index(volume_name, options_.shard_addresses.size()) == options_.shard_index;
-}
-
 std::string BufferDirectory::get_path(const File& file) const {
   return fmt::format("{}/{}.{}", options_.buffer_directory, file.volume_name,
                      format_id(file.attachment_id));
@@ -32,7 +28,7 @@ std::vector<BufferDirectory::File> BufferDirectory::list_files() const {
     const std::string file_name = path.substr(path.rfind('/') + 1);
     const std::string volume_name = file_name.substr(0, file_name.rfind('.'));
     const Result<AttachmentId> id = parse_id(file_name.substr(file_name.rfind('.') + 1));
-    if (id && is_in_shard(volume_name)) {
+    if (id && options_.is_in_shard(volume_name)) {
       files.push_back({volume_name, *id});
     }
   }

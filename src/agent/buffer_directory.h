@@ -19,7 +19,6 @@ class BufferDirectory {
   BufferDirectory(Runtime& runtime, MetadataStore& metadata, const AgentOptions& options)
       : runtime_(runtime), metadata_(metadata), options_(options) {}
 
-  bool is_in_shard(std::string_view volume_name) const;
   std::string get_path(const File& file) const;
   // Identifies the directory among those of all agents.
   std::string get_location() const;

@@ -92,6 +92,7 @@ Task<Result<ListChangedRangesRequest::Reply>> SnapshotService::handle_request(
 
 Task<Result<AttachVolumeRequest::Reply>> SnapshotService::handle_request(
     AttachSnapshotRequest request) {
+  FIRN_CO_RETURN_IF_ERROR(options_.check_shard(request.volume_name));
   FIRN_CO_RETURN_IF_ERROR(validate_max_connections(request.max_connections));
   const TimePoint start_time = environment_.runtime.get_time();
   const Result<VolumeRecord> volume = co_await get_ready_volume(request.volume_name);
@@ -165,6 +166,7 @@ Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
 }
 
 Task<Result<EmptyReply>> SnapshotService::handle_request(DetachSnapshotRequest request) {
+  FIRN_CO_RETURN_IF_ERROR(options_.check_shard(request.volume_name));
   const Semaphore::Permit permit = co_await export_mutex_.acquire();
   const auto served = exports_.find(request.attachment_id);
   if (!request.force && served != exports_.end()) {
@@ -185,8 +187,7 @@ Task<Result<EmptyReply>> SnapshotService::handle_request(DetachSnapshotRequest r
 
 void SnapshotService::resume_attachments(const VolumeRecord& record) {
   for (const SnapshotAttachmentRecord& attachment : record.snapshot_attachments) {
-    if (attachment.agent_name == options_.name &&
-        get_shard_index(record.name, options_.shard_addresses.size()) == options_.shard_index) {
+    if (attachment.agent_name == options_.name && options_.is_in_shard(record.name)) {
       tasks_.spawn(resume_attachment(record.name, attachment.id));
     }
   }

@@ -3,6 +3,8 @@
 
 #include "format/envelope.h"
 #include "metadata/record_store.h"
+#include "rpc/migration_messages.h"
+#include "rpc/snapshot_messages.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -115,6 +117,28 @@ TEST_F(AgentTest, ResumesAtANewAddressAndDetectsALaterReboot) {
   Cluster::cut_power(owner);
   ASSERT_TRUE(is_success(restart_agent(owner, options)));
   EXPECT_TRUE(read_volume().attachment->lost);
+}
+
+TEST_F(AgentTest, RefusesTheVolumeOfAnotherShard) {
+  kill_owner_with_undurable_writes();
+  const Generation generation = read_volume().generation;
+  AgentOptions options = cluster.get_agent_options(owner);
+  options.shard_addresses.push_back(options.listen_address);
+  options.shard_index = 1 - get_shard_index("volume", 2);
+  ASSERT_TRUE(is_success(restart_agent(owner, options)));
+  const auto expect_refusal = [&](const auto& request) {
+    const auto reply = world.run(cluster.call(owner, request));
+    ASSERT_TRUE(has_error_code(reply, ErrorCode::Unavailable));
+    EXPECT_THAT(reply.error().message, HasSubstr("agent.threads=2"));
+  };
+  expect_refusal(AttachVolumeRequest{"volume"});
+  expect_refusal(DetachVolumeRequest{"volume"});
+  expect_refusal(OpenIncomingRequest{"volume"});
+  expect_refusal(AttachSnapshotRequest{"volume", "snapshot"});
+  expect_refusal(DetachSnapshotRequest{"volume"});
+  EXPECT_EQ(read_volume().generation, generation);
+  ASSERT_TRUE(is_success(restart_owner()));
+  EXPECT_TRUE(verify_and_sync(guest));
 }
 
 TEST_F(AgentTest, RecordsTheSavedEpochOfADetachedAttachment) {
