@@ -64,6 +64,7 @@ Task<Result<void>> Migration::probe_destination() {
   if (source_.get_history().get_base_image().empty() || !destination_.get_host().is_powered()) {
     co_return make_error(ErrorCode::Unavailable, "a guest has not started");
   }
+  volume_.expect_probe_flush(incoming_.attachment_id);
   const Result<void> result = co_await run_with_timeout(
       cluster_.get_client(), kStepTimeout, read_and_flush(source_, destination_, incoming_));
   if (has_error_code(result, ErrorCode::Corrupt)) {

@@ -181,7 +181,8 @@ void VolumeClient::check_recovered_epoch(const AttachVolumeRequest::Reply& reply
   AttachmentHistory* previous = history_.find_attachment(reply.recovered_attachment_id);
   if (previous == nullptr) {
     // An attach whose reply was lost has a generation of its own, and has served no request.
-    if (*reply.recovered_epoch != 0 ||
+    // A destination without a guest has served at most the flush of its probe.
+    if (*reply.recovered_epoch > probed_ids_.count(reply.recovered_attachment_id) ||
         (current_guest_ != nullptr && reply.generation == current_generation_ + 1)) {
       cluster_.get_report().add_violation(
           "P2: generation={} reports recovered_epoch={} of the unknown attachment={:x}",

@@ -47,6 +47,9 @@ class VolumeClient {
   void adopt_handover();
   // The client has asked to detach this attachment, which may not have a guest yet.
   void expect_detach(AttachmentId attachment_id) { detached_ids_.insert(attachment_id); }
+  // The client sends a flush to this incoming attachment, which closes an epoch if it has become
+  // the owner meanwhile.
+  void expect_probe_flush(AttachmentId attachment_id) { probed_ids_.insert(attachment_id); }
   void forget_incoming_guest() { incoming_guest_ = nullptr; }
 
   // Runs a workload on get_guest() and on the guest of every later attachment.
@@ -78,6 +81,7 @@ class VolumeClient {
   // Forced attach requests that are in flight or failed, and so may still take effect.
   size_t unresolved_attach_count_ = 0;
   std::set<AttachmentId> detached_ids_;
+  std::set<AttachmentId> probed_ids_;
   std::optional<WorkloadOptions> workload_options_;
   std::deque<Workload> workloads_;
 };
