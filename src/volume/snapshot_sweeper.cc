@@ -116,7 +116,8 @@ Task<> SnapshotSweeper::run_sweeps() {
       const bool is_damaged = result.error().code == ErrorCode::DataLoss;
       retry_interval =
           std::min(2 * retry_interval, is_damaged ? kDamageRetryIntervalMax : kRetryIntervalMax);
-    } else if (has_excess_garbage(0)) {
+    } else if (store_.extents.get_retained_space().occupied_bytes > 0) {
+      // Garbage grows without a notification when a retained extent is extended or closed.
       co_await runtime.wait_for(work_added_, store_.environment.options.idle_delay);
     } else {
       co_await work_added_.wait();

@@ -137,6 +137,35 @@ TEST_F(SnapshotTest, RollingSnapshotsUseLittleMoreSpaceThanTheyReferTo) {
   EXPECT_TRUE(scenario_.verify_and_sync(scenario_.guest));
 }
 
+class LargeExtentSnapshotTest : public SnapshotTest {
+ protected:
+  LargeExtentSnapshotTest() : SnapshotTest(get_large_extent_options()) {}
+
+  static ClusterOptions get_large_extent_options() {
+    ClusterOptions options = get_options(kGiB);
+    options.server.extent_blocks = kMiB / kBlockBytes;
+    return options;
+  }
+};
+
+TEST_F(LargeExtentSnapshotTest, SweepsExtentsThatFillAfterTheSnapshot) {
+  Guest& guest = scenario_.guest;
+  for (uint32_t slot = 0; slot < 8; ++slot) {
+    write_slot(guest, slot);
+    ASSERT_TRUE(is_success(world_.run(guest.sync_volume())));
+  }
+  take_snapshot(volume_);
+  fill_volume();
+  fill_volume();
+  for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+    write_slot(guest, slot, nbd::Command::Trim);
+  }
+  world_.run_for(20s);
+  // Without a sweep, each of the four columns keeps one full extent.
+  EXPECT_LT(world_.run(guest.get_status()).value().stored_bytes, 3 * kMiB);
+  verify_snapshots();
+}
+
 TEST_F(SnapshotTest, SweepsSurviveRestartsAndKeepChangedRangesExact) {
   fill_volume();
   take_snapshot(volume_);
