@@ -240,3 +240,112 @@ Three checks were wrong. Their changes still need another reviewer.
 | Simulator: flushes of a migration's source, suspended guests, losses of metadata | Accepted. Such a flush must prove a clean end, and the other exceptions cover only the new faults |
 | `mutation_table.py` | Accepted by reading; the mutations were not run |
 | Spread over 128 disks | Added seeded stalls of 0.1 to 0.5 s on random disks, with the same 20% limit. It passes without `ColumnBalance` too; the equally slow case then fails |
+
+## Release check
+
+A third model, which wrote none of the product, repeated the whole check. The review is model-labelled.
+
+### All promises
+
+P1 to P6 are in [guarantees.md](../docs/guarantees.md#promises), and [Further promises](#further-promises) still apply. The design,
+the README and the manual also promise the following. "Machines" is the recorded load on separate machines, and a file name is a
+suite of process tests. Speed and scale figures belong to the benchmarks.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| README, guarantees.md | A crash or upgrade of the agent alone loses nothing, and keeps the URI | Machines, soak, simulator |
+| | In `durable` mode an answered flush or FUA write is saved; in both modes a finished `volume sync` is | Machines, soak, simulator |
+| | With four or more servers, new writes keep three copies while one is down; with three, they continue on two | Machines (service only); `test_server_faults.py` |
+| | With damage beyond P2, a read fails and an attach refuses; neither guesses | `test_disk_faults.py`, scenarios |
+| Design, architecture.md | Attached volumes run without etcd and the controller | Machines, soak |
+| | A stalled disk or server blocks no other, and overload drops no copy | Soak; `test_server_faults.py` |
+| | A full cluster holds writes back before it acknowledges them, and can be attached to and emptied | Simulator; `test_space_exhaustion.py` |
+| | Space stays within twice the live data, shrinks when idle, and is freed by deletion | Soak, simulator; `test_space_reuse.py` |
+| | Hedged reads, and reads on other threads, return verified and current data | Machines with `large-reads`, soak |
+| | Memory and descriptors are bounded | Soak without restarts |
+| nbd.md | The export of a lost attachment is refused for good | Simulator; `test_agent_faults.py` |
+| | A write of a closed connection never takes effect after one of its successor | Machines and soak: the image at each reconnect |
+| | A rejected request changes nothing; connections share one history | `test_nbd_export.py` |
+| repair.md | A returning, empty or old disk catches up before it counts; every column returns to three copies | Machines, soak, simulator |
+| | Scrub repairs damaged copies; a disk that was down drops deleted volumes | Soak, simulator |
+| | Another controller takes over; a controller that is cut off replaces nothing | Simulator, unit tests |
+| configuration.md | An agent keeps a buffer that etcd does not account for; two agents cannot share a name | Scenarios; `test_metadata_recovery.py` |
+| operations.md | Drain, maintenance and rolling upgrades interrupt no I/O; destructive commands refuse the last copy | `test_disk_administration.py`, `test_rolling_upgrade.py`, `test_operator_mistakes.py` |
+| snapshots.md | Changed ranges and space figures are exact | Simulator; `test_snapshots.py` |
+| backup.md | A damaged or truncated stream is refused | `test_backup.py`, `test_import_export.py` |
+| security.md | A peer without the key calls nothing; no volume reads another's data | `test_security.py` |
+| compatibility.md | Version 1 opens, and a newer version is refused without damage | `test_stored_formats.py` |
+| guests.md | Evacuation recovers all volumes of a dead agent | `test_evacuation.py` |
+| guests.md, install.md | QEMU, libvirt and systemd behave as described | Not in this check; CI runs QEMU and libvirt |
+
+### Runs
+
+All ran on virtual machines with 8 cores, except the servers, the controller and the 2-core tests. "c98e2b9+" is that commit with
+one later change, which grows the write buffer at most 8 MiB beyond its undurable bytes (`volume_memory.cc`, blob 2479f67).
+
+| | Soak | Dense soak | Soak without restarts | Dense soak | Eight machines | Eight machines |
+|---|---|---|---|---|---|---|
+| Commit | 215409e | 215409e | 215409e | c98e2b9+ | 215409e, then c98e2b9 | c98e2b9+ |
+| Minutes | 60 | 60 | 60 | 20 | 25 | 18 |
+| Faults and cluster operations | 565 | 817 | 577 | 271 | 98 | 37 |
+| Recoveries after an unclean end | 265 | 378 | 77 | 114 | 132 | 84 |
+| Acknowledged writes | 2,227,337 | 1,974,963 | 2,400,801 | 737,411 | 800,142 | 628,067 |
+| Checked reads | 783,289 | 696,086 | 846,742 | 260,442 | 600,067 | 492,200 |
+| Requests to fenced writers, none answered | 237 | 146 | 289 | 31 | 678 | 364 |
+| Largest loss, MB and seconds | 9.3, 1.89 | 9.9, 1.89 | 1.0, 1.90 | 5.5, 1.89 | 8.4, 1.56 | 10.8, 0.47 |
+| Largest heap of an agent and a server, MB | 110, 133 | 107, 116 | 138, 117 | 97, 96 | | |
+| Most descriptors | 129 | 128 | 121 | 293 | | |
+| Disk files, GB | 3.0 | 3.3 | 2.8 | 2.7 | | |
+| Failures | 0 | 0 | 0 | Finding 7 | Finding 1 | 0 |
+
+Without restarts, the agents' largest heap in each 10 minutes was 83, 92, 103, 91, 90 and 138 MB, and 62 MB in the last sample.
+The 293 descriptors were an agent's in the first 10 minutes, and were not investigated; the maximum after that was 127.
+
+The eight machines recorded six volumes at once: `mixed` and `large-reads` in both flush modes, `bursts` in `fast` and `commits` in
+`durable`. Two more volumes ran `firn bench --verify`, which checked 54 GB. Each start of an agent drew its thread count, replication
+and cleaning. Sender, receive and read threads existed in most samples. The faults were power cuts of every role and 12 of all
+machines, kills, partitions, pauses, lossy and reordering links, a slow disk, a deleted disk, two destroyed servers, and a working server
+that was declared lost. The disks were small, so `reserve_limit` applied and no loss came near 256 MB.
+
+Soaks of 10 minutes under ThreadSanitizer (215409e) and 15 minutes under AddressSanitizer and UBSan (c98e2b9) gave no failure or report.
+
+On 215409e, the unit tests and scenarios passed on 2 cores. Of 234 process tests on 8 cores, 225 passed. Five lacked Prometheus or a
+build tree, two had an outdated copy of the recorder, one waited for an old log text (fixed by 2a2d15e), and one is finding 3. The last
+four passed on 2 cores on c98e2b9+, as 86 others had on 215409e. Tests that need root or a guest, and `test_migration.py`, were not run.
+
+| Simulator | Fresh seeds | Failed |
+|---|---|---|
+| 215409e | 105,600 | 8: findings 2 and 4, and the three wrong checks below |
+| c98e2b9 | 4,000 | 0 |
+| c98e2b9+ | 100,000 | 3: findings 4 and 5 |
+
+### Findings
+
+No read returned wrong data, and no saved write was lost.
+
+1. **An attach reached the wrong thread** (machines; fixed in 36b0a68). A command read the agent's record just before a restart with
+   another `agent.threads`. That thread served the volume, but status and sync reported that it was not attached. Threads now
+   refuse the volumes of others, and the command retries.
+2. **A sweep missed its wake-up** (seeds 910200282 and 910232337; fixed in c98e2b9). A retained extent that filled after its snapshot
+   added garbage without a notification.
+3. **The write buffer grew to twice its undurable bytes**, so `test_twenty_overwrites_keep_space_and_memory_bounded` measured 148 MiB
+   against 144. It passes with the change that c98e2b9+ has.
+4. **A sweep gives up after one pass that frees nothing; not fixed.** The garbage stays until it has grown further, a snapshot
+   is deleted or the volume is attached again. In seed 910260897, an append queue of four refused 29 copies, and each refusal abandons an extent;
+   that seed now passes only because its timing changed. In 930503025 and 930552021, the memory share limited passes to three extents,
+   probably less than their rewritten maps occupy.
+5. **A clone was created between the loss of etcd and the rebuild; not fixed** (seed 930444567). It took the name of an earlier
+   clone, which the rebuild kept as `NAME-ID`, and which the simulated operator therefore never deleted. Why
+   `check_names_available` admitted it was not traced.
+6. **Recovery logs false "no valid copy" warnings; not fixed.** All 252 on the machines fell in recoveries after an unclean end, which
+   read entries that only some members had received.
+7. **A `volume sync` that retries can close two epochs; not fixed.** One took 5.2 s during a pause, beyond the RPC timeout. The checker
+   allows one epoch per command, and reported a violation of P2 for an `acknowledged_epoch` that was one too high. With a second epoch for that
+   command, the session's samples and reads pass; the rest of that history was not checked. The failed volume stays, so the soak's
+   final check of free space failed too.
+
+| Wrong check | Seeds | State |
+|---|---|---|
+| An attachment without a guest had to recover epoch 0, but the flush of a migration's probe closes one | 910283897, 910343458, 910390047 | 5911bd5 allows one epoch for probed attachments. It needs another reviewer |
+| P6 counts a destination as started at the handover's transaction. etcd was lost 1 ms later, before the destination had served, and the rebuild resumed the source | 910190691 | Unchanged |
+| The disks were too small for 1 KiB records: a write needed 1,967,040 bytes, 1,957,888 were offered, and it waited with `cluster_full` | 910333730 | Unchanged |
