@@ -18,6 +18,8 @@ constexpr int kBufferRetentionFactor = 12;
 constexpr Duration kRetryInterval = 10s;
 // The buffer has memory for the writes of this long, which outlasts a redirect.
 constexpr Duration kBufferedDuration = 64ms;
+// And this much beyond its undurable bytes, which outlasts a prefault.
+constexpr uint64_t kBufferLeadBytesMax = 8 * kMiB;
 // More than a map grows between two updates. An idle volume with less than this is not polled.
 constexpr uint64_t kMapHeadroomBytes = 4 * kMiB;
 // Replaced data that still counts as live is limited to this fraction of the live bytes.
@@ -71,7 +73,7 @@ void VolumeMemory::request_buffer_growth(uint64_t payload_bytes, TimePoint now) 
 
 uint64_t VolumeMemory::get_buffer_target() const {
   return std::max(std::min(recent_bytes_, store_.environment.options.undurable_bytes_max / 2),
-                  2 * required_buffer_bytes_);
+                  required_buffer_bytes_ + std::min(required_buffer_bytes_, kBufferLeadBytesMax));
 }
 
 Task<> VolumeMemory::run_buffer_growth() {
@@ -87,8 +89,9 @@ Task<> VolumeMemory::run_buffer_growth() {
 
 void VolumeMemory::update_buffer_allowance() {
   const uint64_t allocated_bytes = buffer_.get_allocated_bytes();
-  buffer_allowance_bytes_ =
-      buffer_account_.update(allocated_bytes, std::max(allocated_bytes, get_buffer_target()));
+  buffer_allowance_bytes_ = buffer_account_.update(
+      allocated_bytes,
+      std::max({allocated_bytes, 2 * required_buffer_bytes_, get_buffer_target()}));
 }
 
 bool VolumeMemory::is_buffer_release_due() const {
