@@ -102,11 +102,16 @@ class MetadataRebuilder {
     const Result<bool> awaits_disks = co_await require_silent_disks();
     FIRN_CO_RETURN_IF_ERROR(awaits_disks);
     report_.is_complete = report_.deferred_volumes.empty() && !*awaits_disks;
-    if (report_.is_complete || *awaits_disks) {
-      FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, !report_.is_complete));
+    if (report_.is_complete) {
+      FIRN_CO_RETURN_IF_ERROR(co_await mark_complete());
+    } else if (*awaits_disks) {
+      FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
     }
     co_return std::move(report_);
   }
+
+  // True if rebuild() would have completed, but a disk has registered since its survey.
+  bool has_unsurveyed_disks() const { return has_unsurveyed_disks_; }
 
  private:
   template <typename Request>
@@ -176,6 +181,8 @@ class MetadataRebuilder {
         report_.silent_disk_ids.insert(record.id);
       }
     }
+    // A single server may have only old images.
+    is_survey_conclusive_ = !volumes_.empty() && report_.responding_server_names.size() >= 2;
     if (availability_.responding_ids.empty()) {
       co_return make_error(ErrorCode::Conflict,
                            "no disk is registered and responds; restart the storage servers with "
@@ -335,6 +342,25 @@ class MetadataRebuilder {
     co_return true;
   }
 
+  // The mark lets creations take any name that has no record.
+  Task<Result<void>> mark_complete() {
+    const auto records = co_await list_records<DiskRecord>(metadata_);
+    FIRN_CO_RETURN_IF_ERROR(records);
+    has_unsurveyed_disks_ = std::ranges::any_of(*records, [this](const DiskRecord& record) {
+      return !disks_.contains(record.id) && record.server_name != kPlaceholderServerName;
+    });
+    if (has_unsurveyed_disks_) {
+      co_return {};
+    }
+    const Result<bool> is_incomplete = co_await is_rebuild_incomplete(metadata_);
+    FIRN_CO_RETURN_IF_ERROR(is_incomplete);
+    // Without any mark, the next creation asks the disks that have registered by then.
+    if (!*is_incomplete && !is_survey_conclusive_) {
+      co_return {};
+    }
+    co_return co_await set_rebuild_incomplete(metadata_, false);
+  }
+
   Task<Result<void>> restore_or_defer_volume(VolumeId volume_id) {
     VolumeEvidence& evidence = volumes_.at(volume_id);
     const Result<VolumeRecord> record = co_await fence_volume(volume_id, evidence);
@@ -447,6 +473,8 @@ class MetadataRebuilder {
   std::map<std::string, VolumeId> name_owners_;
   std::map<VolumeId, std::string> outdated_names_;
   std::set<VolumeId> parent_ids_;  // The origins of clones.
+  bool is_survey_conclusive_ = false;
+  bool has_unsurveyed_disks_ = false;
   RebuildReport report_;
 };
 
@@ -454,8 +482,18 @@ class MetadataRebuilder {
 
 Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
                                              RpcClient& rpc, RebuildOptions options) {
-  MetadataRebuilder rebuilder(runtime, metadata, rpc, std::move(options));
-  co_return co_await rebuilder.rebuild();
+  std::vector<VolumeRecord> restored_volumes;
+  while (true) {
+    MetadataRebuilder rebuilder(runtime, metadata, rpc, options);
+    Result<RebuildReport> report = co_await rebuilder.rebuild();
+    FIRN_CO_RETURN_IF_ERROR(report);
+    report->current_volume_count -= std::min(report->current_volume_count, restored_volumes.size());
+    std::ranges::move(report->restored_volumes, std::back_inserter(restored_volumes));
+    if (!rebuilder.has_unsurveyed_disks()) {
+      report->restored_volumes = std::move(restored_volumes);
+      co_return report;
+    }
+  }
 }
 
 }  // namespace firn

@@ -39,9 +39,9 @@ struct RebuildReport {
   bool is_complete = false;
 };
 
-// Surveys the registered disks, and restores each volume whose record is missing or older than the
-// disks. Every writer of such a volume is fenced first. Other volumes are not touched. Safe to
-// interrupt and to repeat; repeat it until the report `is_complete`.
+// Surveys the disks, also those that register meanwhile, and restores each volume whose record is
+// missing or older than the disks. Every writer of such a volume is fenced first. Other volumes are
+// not touched. Safe to interrupt and to repeat; repeat it until the report `is_complete`.
 Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
                                              RpcClient& rpc, RebuildOptions options);
 

@@ -159,6 +159,13 @@ auto VolumeManager::get_placement_snapshot() -> Task<Result<std::shared_ptr<Plac
 
 // Returns the existing record instead, if there is one.
 Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest request) {
+  // This read precedes check_names_available(), so that a loss of the store after that check cannot
+  // make the name of an existing volume appear unused.
+  auto existing = co_await find_record<VolumeRecord>(context_.metadata, request.name);
+  FIRN_CO_RETURN_IF_ERROR(existing);
+  if (*existing) {
+    co_return std::move(**existing);
+  }
   const auto snapshot = co_await get_placement_snapshot();
   FIRN_CO_RETURN_IF_ERROR(snapshot);
   const RecordMutation<VolumeRecord> mutate =

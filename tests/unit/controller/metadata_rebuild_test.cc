@@ -242,6 +242,43 @@ TEST_F(MetadataRebuildTest, ControllerRegistersAMemberWithoutADiskRecord) {
   EXPECT_EQ(read_disk(kUnregisteredId).server_name, "unknown");
 }
 
+TEST_F(MetadataRebuildTest, CreationSucceedsAfterTheRebuildOfAnEmptyCluster) {
+  ASSERT_TRUE(delete_volume("volume"));
+  erase_metadata();
+  EXPECT_TRUE(run_rebuild().is_complete);
+  start_controller(controller_process_);
+  world_.run_for(5s);
+  EXPECT_TRUE(create_volume("volume"));
+}
+
+TEST_F(MetadataRebuildTest, RepeatedCreationThatOverlapsTheLossWritesNoRecord) {
+  sim::MetadataService& service = world_.get_metadata_service();
+  const KeyValueList content = service.list_values("");
+  const auto erase_after = [&](Duration delay) -> Task<> {
+    co_await client_.sleep_for(delay);
+    service.erase_values();
+  };
+  for (Duration delay = 1ms; delay < 15ms; delay += 250us) {
+    TaskScope scope;
+    scope.spawn(erase_after(delay));
+    std::ignore = create_volume("volume");
+    world_.run_for(100ms);
+    ASSERT_FALSE(service.get_value(get_record_key<VolumeRecord>("volume")).value)
+        << "delay=" << to_seconds(delay);
+    controller_process_.kill();
+    world_.run_for(100ms);
+    service.erase_values();
+    for (const KeyValue& entry : content.entries) {
+      if (!entry.key.starts_with(ControllerRecord::kPrefix)) {
+        ASSERT_TRUE(service.compare_and_swap(entry.key, 0, entry.value));
+      }
+    }
+    start_controller(controller_process_);
+    world_.run_for(2s);
+    ASSERT_TRUE(create_volume("volume"));
+  }
+}
+
 // The volume is on three of six servers, and shares no disk with another one.
 class SilentVolumeTest : public MetadataRebuildTest {
  protected:
@@ -285,6 +322,33 @@ TEST_F(SilentVolumeTest, StatusReportsTheVolumeWhenUnregisteredServersStart) {
   EXPECT_THAT(get_problem_codes(), ElementsAre("volume_unrecorded"));
   EXPECT_THAT(run_rebuild().restored_volumes, SizeIs(1));
   EXPECT_TRUE(wait_until([&] { return get_problem_codes().empty(); }, 10s));
+}
+
+TEST_F(SilentVolumeTest, RebuildThatSawOnlyEmptyDisksReleasesNoName) {
+  erase_metadata(other_indexes_);
+  EXPECT_THAT(run_rebuild().restored_volumes, IsEmpty());
+  start_members();
+  start_controller(controller_process_);
+  world_.run_for(5s);
+  EXPECT_TRUE(has_error_code(create_volume("volume", 3), ErrorCode::Unavailable));
+  EXPECT_EQ(run_rebuild().restored_volumes.at(0).name, "volume");
+  EXPECT_TRUE(create_volume("other"));
+}
+
+TEST_F(SilentVolumeTest, RebuildIncludesDisksThatRegisterWhileItRuns) {
+  erase_metadata(other_indexes_);
+  // The survey waits for this server, so the members register before it ends.
+  servers_[other_indexes_[0]].process->pause();
+  const auto start_members_later = [this]() -> Task<> {
+    co_await client_.sleep_for(100ms);
+    start_members();
+  };
+  TaskScope scope;
+  scope.spawn(start_members_later());
+  const RebuildReport report = run_rebuild();
+  EXPECT_TRUE(report.is_complete);
+  EXPECT_THAT(report.restored_volumes, SizeIs(1));
+  EXPECT_THAT(report.responding_server_names, SizeIs(5));
 }
 
 TEST(MetadataBackupTest, RejectsEveryTruncationAndChangedByte) {
