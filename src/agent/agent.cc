@@ -94,7 +94,7 @@ struct Agent::State {
   Task<Result<DurableEpochReply>> handle_request(SyncVolumeRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    const Result<void> result = co_await (*attachment)->get_volume().sync();
+    const Result<void> result = co_await (*attachment)->get_volume().sync(request.sync_id);
     FIRN_CO_RETURN_IF_ERROR(result);
     co_return get_durable_epoch(**attachment);
   }

@@ -133,7 +133,9 @@ struct SyncVolumeRequest {
   using Reply = DurableEpochReply;
   std::string name;
   std::optional<AttachmentId> attachment_id;
+  std::optional<uint64_t> sync_id;  // Random. Requests with the same id close one epoch together.
   FIRN_FIELDS(name, attachment_id)
+  FIRN_ADDED_FIELDS(sync_id)
 };
 
 struct WaitForEpochRequest {

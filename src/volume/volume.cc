@@ -14,6 +14,7 @@ namespace {
 // Free space on disks and in the buffer's file system appears without a notification.
 constexpr Duration kAdmissionPollInterval = 20ms;
 constexpr size_t kUnreadableRangeCountMax = 64;
+constexpr size_t kRecentSyncCountMax = 1024;
 // Longer than the interval at which the destination of a migration asks for the root.
 constexpr Duration kHandoverExpectationDuration = 10s;
 
@@ -268,12 +269,20 @@ void Volume::append_operation(OperationPiece operation, ByteSpan payload, TimePo
   zeroed_bytes_ += operation.sector_count * kSectorBytes - payload.size();
 }
 
-Task<Result<void>> Volume::sync() {
+Task<Result<void>> Volume::sync(std::optional<uint64_t> sync_id) {
   while (true) {
     FIRN_CO_RETURN_IF_ERROR(get_failure());
+    // A request and its retry may both be waiting for admission.
+    if (sync_id && std::ranges::count(recent_sync_ids_, *sync_id) != 0) {
+      co_return co_await drain();
+    }
     const TimePoint now = runtime_.get_time();
     if (check_admission(OperationKind::Flush, 0, now) == nullptr) {
       append_operation({.kind = OperationKind::Flush, .ends_epoch = true}, {}, now);
+      if (sync_id) {
+        recent_sync_ids_.push_front(*sync_id);
+        recent_sync_ids_.resize(std::min(recent_sync_ids_.size(), kRecentSyncCountMax));
+      }
       co_return co_await drain();
     }
     co_await runtime_.wait_for(log_->get_durable_condition(), kAdmissionPollInterval);

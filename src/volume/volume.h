@@ -2,6 +2,7 @@
 // is acknowledged.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 
@@ -40,7 +41,8 @@ class Volume final : public BlockDevice {
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t size) override;
 
   // Closes an epoch, ahead of writes that wait for admission, and returns when it is durable.
-  Task<Result<void>> sync();
+  // If a recent call with the same `sync_id` has closed one, this is drain().
+  Task<Result<void>> sync(std::optional<uint64_t> sync_id);
   Task<Result<void>> wait_for_epoch(uint64_t epoch);
   // Returns when every acknowledged operation is durable.
   Task<Result<void>> drain();
@@ -103,6 +105,7 @@ class Volume final : public BlockDevice {
   RequestStatistics flushes_;
   uint64_t zeroed_bytes_ = 0;
   std::vector<ByteRange> unreadable_ranges_;
+  std::deque<uint64_t> recent_sync_ids_;
   Condition final_checkpoint_written_;
   // Set by recover().
   std::optional<ColumnMonitor> monitor_;

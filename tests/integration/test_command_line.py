@@ -1,6 +1,7 @@
 """The documented commands, their JSON keys and their refusals."""
 
 import os
+import time
 
 import nbd
 import pytest
@@ -8,6 +9,8 @@ import pytest
 from support.block_io import open_export, verify_pattern, write_pattern
 from support.polling import wait_until
 from support.units import GIB, KIB, MIB
+
+RPC_SILENCE_TIMEOUT_SECONDS = 5
 
 
 def list_volume_names(cluster):
@@ -156,6 +159,22 @@ def test_epochs_sync_and_wait(cluster):
     cluster.run_refused_command("volume", "sync", "volume", *attachment_option)
     cluster.run_command("volume", "wait", "volume", *attachment_option, "--epoch", 5)
     cluster.run_refused_command("volume", "wait", "volume", *attachment_option, "--epoch", 6)
+
+
+def test_sync_that_retries_closes_one_epoch(cluster):
+    cluster.attach_new_volume("volume", "64M")
+    cluster.inject_faults("slow", cluster.disk_names, "--delay-ms", 1500)
+    sync = cluster.start_command("volume", "sync", "volume")
+    wait_until(
+        lambda: cluster.get_volume_status("volume")["acknowledged_epoch"] == 1,
+        "the agent has received the request",
+    )
+    cluster.pause_processes(cluster.agent_names)
+    time.sleep(RPC_SILENCE_TIMEOUT_SECONDS + 2)
+    assert sync.is_running()
+    cluster.inject_faults("resume", cluster.agent_names)
+    assert sync.wait_for_result()["durable_epoch"] == 1
+    assert cluster.run_command("volume", "sync", "volume")["durable_epoch"] == 2
 
 
 def test_set_changes_flush_mode_of_attached_volume(cluster):

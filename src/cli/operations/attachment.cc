@@ -86,13 +86,14 @@ std::optional<DurableEpochReply> find_recorded_reply(const VolumeLocation& locat
 // cannot reach the disks neither completes the request nor learns that it is fenced.
 Task<Result<DurableEpochReply>> request_durability(ClusterClient& client, std::string address,
                                                    std::string name, AttachmentId attachment_id,
-                                                   std::optional<uint64_t> epoch) {
+                                                   std::optional<uint64_t> epoch,
+                                                   uint64_t sync_id) {
   std::optional<Result<DurableEpochReply>> reply;
   Condition replied;
   TaskScope scope;
   scope.spawn(store_result(
       epoch ? client.rpc->call(address, WaitForEpochRequest{name, attachment_id, *epoch})
-            : client.rpc->call(address, SyncVolumeRequest{name, attachment_id}),
+            : client.rpc->call(address, SyncVolumeRequest{name, attachment_id, sync_id}),
       reply, replied));
   while (!reply) {
     co_await client.runtime->wait_for(replied, kAttachmentCheckInterval);
@@ -212,6 +213,7 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
                                                    std::optional<AttachmentId> attachment_id,
                                                    std::optional<uint64_t> epoch) {
   Clock& clock = *client.runtime;
+  const uint64_t sync_id = client.runtime->generate_random();
   std::optional<TimePoint> deadline;
   while (true) {
     const auto location = co_await locate_volume(client, name);
@@ -225,8 +227,8 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
       }
       FIRN_CO_RETURN_IF_ERROR(check_attachment(name, *location, attachment_id));
       attachment_id = location->attachment->id;
-      auto reply =
-          co_await request_durability(client, location->address, name, *attachment_id, epoch);
+      auto reply = co_await request_durability(client, location->address, name, *attachment_id,
+                                               epoch, sync_id);
       if (reply || !(may_be_restarting(reply.error()) || has_attachment_ended(reply.error()))) {
         co_return reply;
       }

@@ -297,5 +297,25 @@ TEST_F(AgentTest, StopBeforeTheResumeReportsUnsavedWrites) {
   EXPECT_THAT(stopped.error().message, HasSubstr("unsaved writes"));
 }
 
+TEST_F(AgentTest, RequestsWithOneSyncIdCloseOneEpoch) {
+  const auto sync_volume = [this](uint64_t sync_id) {
+    const SyncVolumeRequest request{.name = "volume", .sync_id = sync_id};
+    return world.run(cluster.call(owner, request, 1s));
+  };
+  // Both requests wait for admission, because the lease has expired.
+  for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
+    world.get_network().block_link(owner.get_host(), get_server(index).get_host());
+  }
+  world.run_for(3s);
+  EXPECT_TRUE(has_error_code(sync_volume(1), ErrorCode::Timeout));
+  EXPECT_TRUE(has_error_code(sync_volume(1), ErrorCode::Timeout));
+  EXPECT_EQ(world.run(guest.get_status()).value().acknowledged_epoch, 0);
+  world.get_network().heal_partitions();
+  world.run_for(10s);
+  EXPECT_EQ(sync_volume(1).value().durable_epoch, 1);
+  EXPECT_EQ(sync_volume(2).value().durable_epoch, 2);
+  EXPECT_EQ(sync_volume(1).value().durable_epoch, 2);
+}
+
 }  // namespace
 }  // namespace firn::sim
