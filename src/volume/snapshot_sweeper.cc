@@ -6,6 +6,7 @@
 
 #include "volume/checkpoint_writer.h"
 #include "volume/snapshot_mover.h"
+#include "volume/sweep_progress.h"
 
 namespace firn {
 namespace {
@@ -137,12 +138,14 @@ Task<Result<void>> SnapshotSweeper::sweep() {
     FIRN_CO_RETURN_IF_ERROR(applied);
   }
   const uint64_t request_count = request_count_;
-  uint64_t previous_garbage_bytes = std::numeric_limits<uint64_t>::max();
+  SweepProgress progress(get_slot_bytes(extents));
+  uint64_t previous_request_count = request_count_;
   uint64_t previous_snapshot_count = new_snapshot_count_;
   bool was_flat = false;
   Result<void> outcome;
   while (true) {
     const uint64_t snapshot_count = new_snapshot_count_;
+    const uint64_t census_request_count = request_count_;
     const bool is_flattening = store_.catalog.flatten_requested;
     const auto references = co_await run_census();
     FIRN_CO_RETURN_IF_ERROR(references);
@@ -158,17 +161,21 @@ Task<Result<void>> SnapshotSweeper::sweep() {
       }
       continue;
     }
-    // Padding and rewritten directories can outweigh what a pass frees.
-    const bool has_stalled = get_garbage_bytes(extents) >= previous_garbage_bytes &&
-                             previous_snapshot_count == new_snapshot_count_;
-    if (!is_flattening && has_stalled) {
-      break;
+    if (is_flattening || previous_snapshot_count != new_snapshot_count_ ||
+        previous_request_count != request_count_) {
+      progress.reset_baseline();
     }
-    previous_garbage_bytes =
-        is_flattening ? std::numeric_limits<uint64_t>::max() : get_garbage_bytes(extents);
+    if (!is_flattening) {
+      progress.record_census(get_garbage_bytes(extents));
+      if (progress.has_stalled()) {
+        break;
+      }
+    }
+    previous_request_count = census_request_count;
     previous_snapshot_count = snapshot_count;
     MemoryBudget::Account account(*store_.environment.options.memory_budget);
-    std::vector<uint32_t> victim_indexes = co_await plan_pass(*references, account);
+    std::vector<uint32_t> victim_indexes =
+        co_await plan_pass(*references, progress.get_freed_bytes_min(), account);
     if (victim_indexes.empty() && !is_flattening) {
       break;
     }
@@ -224,8 +231,10 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_census() {
 }
 
 Task<std::vector<uint32_t>> SnapshotSweeper::plan_pass(std::span<const ExtentReferences> references,
+                                                       uint64_t freed_bytes_min,
                                                        MemoryBudget::Account& account) {
-  std::vector<uint32_t> victim_indexes = co_await select_victims(references, kMoveCountMax);
+  std::vector<uint32_t> victim_indexes =
+      co_await select_victims(references, freed_bytes_min, kMoveCountMax);
   const auto get_pass_bytes = [&] {
     uint64_t move_count = 0;
     for (const uint32_t index : victim_indexes) {
@@ -238,14 +247,16 @@ Task<std::vector<uint32_t>> SnapshotSweeper::plan_pass(std::span<const ExtentRef
   if (std::max(bytes_min, account.update(0, demand_bytes)) < demand_bytes) {
     co_await store_.environment.runtime.sleep_for(kMemoryReleaseDelay);
     const uint64_t allowance_bytes = std::max(bytes_min, account.update(0, demand_bytes));
-    victim_indexes = co_await select_victims(references, allowance_bytes / kBytesPerMove);
+    victim_indexes =
+        co_await select_victims(references, freed_bytes_min, allowance_bytes / kBytesPerMove);
   }
   account.update(get_pass_bytes(), get_pass_bytes());
   co_return victim_indexes;
 }
 
 Task<std::vector<uint32_t>> SnapshotSweeper::select_victims(
-    std::span<const ExtentReferences> references, uint64_t move_count_max) {
+    std::span<const ExtentReferences> references, uint64_t freed_bytes_min,
+    uint64_t move_count_max) {
   const ExtentTable& extents = store_.extents;
   const uint64_t slot_bytes = get_slot_bytes(extents);
   std::vector<std::pair<uint32_t, uint32_t>> candidates;  // A heap, by the bytes to copy.
@@ -277,12 +288,12 @@ Task<std::vector<uint32_t>> SnapshotSweeper::select_victims(
   bool has_inherited_victim = false;
   uint64_t freed_bytes = 0;
   for (uint64_t copied_bytes = 0, move_count = 0;
-       !candidates.empty() && copied_bytes < pass_bytes &&
-       (move_count < move_count_max || (!has_inherited_victim && freed_bytes < 2 * slot_bytes));
+       !candidates.empty() && copied_bytes < pass_bytes && move_count < kMoveCountMax &&
+       (move_count < move_count_max || (!has_inherited_victim && freed_bytes < freed_bytes_min));
        candidates.pop_back()) {
     std::ranges::pop_heap(candidates, std::greater{});
     const auto [cost, index] = candidates.back();
-    if (cost > 0 && freed_bytes >= std::max(excess_bytes, excess_bytes > 0 ? 2 * slot_bytes : 0)) {
+    if (cost > 0 && freed_bytes >= std::max(excess_bytes, excess_bytes > 0 ? freed_bytes_min : 0)) {
       break;
     }
     victim_indexes.push_back(index);

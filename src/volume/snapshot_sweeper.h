@@ -36,10 +36,10 @@ class SnapshotSweeper {
   Task<Result<std::vector<ExtentReferences>>> run_census();
   // Selects the victims whose moves fit the share of `account`, and charges those to it.
   Task<std::vector<uint32_t>> plan_pass(std::span<const ExtentReferences> references,
-                                        MemoryBudget::Account& account);
-  // Exceeds `move_count_max` by one victim, or by as many as it takes to free two extents.
+                                        uint64_t freed_bytes_min, MemoryBudget::Account& account);
+  // Exceeds `move_count_max` by one victim, or by as many as it takes to free `freed_bytes_min`.
   Task<std::vector<uint32_t>> select_victims(std::span<const ExtentReferences> references,
-                                             uint64_t move_count_max);
+                                             uint64_t freed_bytes_min, uint64_t move_count_max);
   Task<Result<void>> empty_victims(std::vector<uint32_t> victim_indexes);
   Task<Result<void>> apply_moves(const MoveTable& moves);
 

@@ -288,6 +288,43 @@ TEST(SweepMemoryTest, SmallShareSplitsTheSweepIntoMorePasses) {
   EXPECT_GT(SweepRun(0).count_checkpoints(), unlimited_count + 2);
 }
 
+// Each record of 1 KiB occupies a block, so the maps that a pass rewrites fill several extents.
+class PaddedSweepTest : public SnapshotTest {
+ protected:
+  PaddedSweepTest() : SnapshotTest(get_padded_options()) {}
+
+  static ClusterOptions get_padded_options() {
+    ClusterOptions options = get_options(kGiB);
+    options.volume.record_payload_bytes_max = kKiB;
+    options.volume.entry_bytes_max = kKiB;
+    options.volume.memory_budget = std::make_shared<MemoryBudget>(0);
+    options.volume.map_change_bytes_max = kKiB;
+    return options;
+  }
+};
+
+TEST_F(PaddedSweepTest, PassesGrowUntilOnlyPaddingRemainsAndThenStop) {
+  constexpr uint32_t kWrittenSlotCount = 64;
+  for (uint32_t slot = 0; slot < kWrittenSlotCount; ++slot) {
+    write_slot(scenario_.guest, slot);
+  }
+  SnapshotClient& first = take_snapshot(volume_);
+  for (uint32_t slot = 0; slot < kWrittenSlotCount; slot += 4) {
+    write_slot(scenario_.guest, slot, nbd::Command::Trim);
+  }
+  for (int index = 0; index < 8; ++index) {
+    take_snapshot(volume_);
+  }
+  world_.run_for(1min);
+  ASSERT_TRUE(is_success(world_.run(first.delete_snapshot())));
+  world_.run_for(1min);
+  const VolumeStatus status = world_.run(scenario_.guest.get_status()).value();
+  EXPECT_TRUE(wait_for_space(1, status.live_bytes * kBlockBytes / kKiB));
+  world_.run_for(1min);
+  EXPECT_EQ(world_.run(scenario_.guest.get_status())->checkpoint_count, status.checkpoint_count);
+  verify_snapshots();
+}
+
 TEST_F(SnapshotTest, LateRollbackRequestDoesNotDestroyNewerWrites) {
   fill_volume();
   const SnapshotClient& snapshot = take_snapshot(volume_);

@@ -1,0 +1,44 @@
+// Decides how much the next pass of a sweep must free, and when the sweep gives up.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+
+namespace firn {
+
+// Padding, rewritten maps, and extents that a failed append leaves partly filled can outweigh what
+// a pass frees. Each such pass in a row doubles the minimum. Only a new lowest amount of garbage
+// counts as progress, so a sweep ends also if the amount oscillates.
+class SweepProgress {
+ public:
+  explicit SweepProgress(uint64_t slot_bytes) : slot_bytes_(slot_bytes) {}
+
+  // For when something other than a pass has added garbage.
+  void reset_baseline() { lowest_garbage_bytes_ = std::numeric_limits<uint64_t>::max(); }
+
+  void record_census(uint64_t garbage_bytes) {
+    if (garbage_bytes + (slot_bytes_ / 2) <= lowest_garbage_bytes_) {
+      lowest_garbage_bytes_ = garbage_bytes;
+      stalled_pass_count_ = 0;
+    } else {
+      doubling_count_ = std::max(doubling_count_, ++stalled_pass_count_);
+    }
+  }
+
+  bool has_stalled() const { return stalled_pass_count_ >= kStalledPassCountMax; }
+  uint64_t get_freed_bytes_min() const {
+    return (kFreedExtentCountMin * slot_bytes_) << doubling_count_;
+  }
+
+ private:
+  static constexpr uint32_t kStalledPassCountMax = 5;
+  static constexpr uint64_t kFreedExtentCountMin = 2;
+
+  uint64_t slot_bytes_;
+  uint64_t lowest_garbage_bytes_ = std::numeric_limits<uint64_t>::max();
+  uint32_t stalled_pass_count_ = 0;
+  uint32_t doubling_count_ = 0;
+};
+
+}  // namespace firn
