@@ -307,6 +307,11 @@ bool ExtentReader::is_final_error(DiskId disk_id, ErrorCode code) {
          (record != records.end() && record->second.state == DiskState::Lost);
 }
 
+void ExtentReader::allow_missing_copies(ExtentId extent_id, uint32_t offset) {
+  uint32_t& first_offset = in_flight_offsets_.try_emplace(extent_id, offset).first->second;
+  first_offset = std::min(first_offset, offset);
+}
+
 Task<> ExtentReader::request_repair(Attempt attempt, StoredRange range, uint32_t version) {
   const DiskId disk_id = attempt.disk_id;
   const auto was_active = [&] {
@@ -315,7 +320,9 @@ Task<> ExtentReader::request_repair(Attempt attempt, StoredRange range, uint32_t
     return membership.version == version && member != nullptr &&
            member->state == MemberState::Active;
   };
-  if (!was_active()) {
+  const auto in_flight = in_flight_offsets_.find(range.extent_id);
+  if (!was_active() ||
+      (in_flight != in_flight_offsets_.end() && range.offset >= in_flight->second)) {
     co_return;
   }
   const uint64_t earlier_refresh_count = refresh_count_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "client/block_read.h"
@@ -34,6 +35,9 @@ class ExtentReader {
   void set_inherited_read(InheritedRead read) { inherited_read_ = std::move(read); }
   // For salvage: an unreachable member counts as having no copy.
   void skip_unreachable_members() { skip_unreachable_members_ = true; }
+  // The appends from `offset` on were in flight when their writer ended, so a member that lacks
+  // them is neither reported nor repaired.
+  void allow_missing_copies(ExtentId extent_id, uint32_t offset);
   uint64_t get_hedged_read_count() const { return hedged_read_count_; }
 
  private:
@@ -97,6 +101,7 @@ class ExtentReader {
   ColumnSet& columns_;
   InheritedRead inherited_read_;
   bool skip_unreachable_members_ = false;
+  std::map<ExtentId, uint32_t> in_flight_offsets_;
   HedgePolicy light_hedge_policy_;
   HedgePolicy heavy_hedge_policy_;
   uint32_t rotation_ = 0;

@@ -36,6 +36,7 @@ struct EntryCopy {
   EntryHeader header;
   Location payload_location;
   bool replicated = false;
+  bool in_corrupt_extent = false;  // On any member.
 };
 
 std::map<ExtentId, MergedExtent> merge_listings(const ColumnTail& tail) {
@@ -148,7 +149,8 @@ class LogReplay {
             extent_index,
             static_cast<uint32_t>((first_block * kBlockDataBytes) + listed.header.size())};
         entries_[entry_index] = {std::move(*header), location,
-                                 end_block <= store_.extents.get(extent_index).stored_blocks};
+                                 end_block <= store_.extents.get(extent_index).stored_blocks,
+                                 merged.corrupt_count > 0};
       }
     }
     return {};
@@ -161,6 +163,13 @@ class LogReplay {
       offsets.resize(store_.extents.get_extents().size(), kRelocateNothing);
       offsets[location.extent_index] =
           store_.extents.get(location.extent_index).stored_blocks * kBlockDataBytes;
+      const auto is_saved = [this](const OperationPiece& piece) {
+        return piece.sequence <= saved_sequence_;
+      };
+      if (!entry.in_corrupt_extent && !std::ranges::all_of(entry.header.pieces, is_saved)) {
+        store_.reader.allow_missing_copies(store_.extents.get(location.extent_index).id,
+                                           location.offset);
+      }
     }
     for (const OperationPiece& piece : entry.header.pieces) {
       if (piece.sequence > root_.start.sequence) {

@@ -1,5 +1,6 @@
-// Damage beyond the promises: no replica has a valid copy of one sector.
+// Missing and corrupt copies: in the log's tail on one replica, and beyond the promises on all.
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
 
 #include <algorithm>
 
@@ -10,6 +11,22 @@ namespace {
 
 constexpr uint32_t kDamagedSector = 3001;
 
+// Returns the number of copies that it found.
+size_t corrupt_sector(Disk& disk, const SectorImage& image, uint32_t sector) {
+  const Buffer pattern = encode_sectors(image[sector], sector, 1).slice(0, 16);
+  size_t copy_count = 0;
+  for (const uint64_t offset : disk.list_written_offsets()) {
+    const Buffer block = disk.read_bytes(offset, Disk::kBlockBytes);
+    if (const size_t position =
+            as_string_view(block.get_span()).find(as_string_view(pattern.get_span()));
+        position != std::string_view::npos) {
+      disk.corrupt_byte(offset + position);
+      ++copy_count;
+    }
+  }
+  return copy_count;
+}
+
 class UnreadableSectorTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -17,24 +34,8 @@ class UnreadableSectorTest : public testing::Test {
     ASSERT_TRUE(is_success(world_.run(scenario_.volume.detach_volume())));
     image_ = scenario_.guest.get_history().get_applied_image();
     for (size_t index = 0; index < 3; ++index) {
-      ASSERT_GE(corrupt_sector(*scenario_.get_server(index).disks[0]), 1);
+      ASSERT_GE(corrupt_sector(*scenario_.get_server(index).disks[0], image_, kDamagedSector), 1);
     }
-  }
-
-  // Returns the number of copies that it found.
-  size_t corrupt_sector(Disk& disk) const {
-    const Buffer pattern = encode_sectors(image_[kDamagedSector], kDamagedSector, 1).slice(0, 16);
-    size_t copy_count = 0;
-    for (const uint64_t offset : disk.list_written_offsets()) {
-      const Buffer block = disk.read_bytes(offset, Disk::kBlockBytes);
-      if (const size_t position =
-              as_string_view(block.get_span()).find(as_string_view(pattern.get_span()));
-          position != std::string_view::npos) {
-        disk.corrupt_byte(offset + position);
-        ++copy_count;
-      }
-    }
-    return copy_count;
   }
 
   // Bypasses the history, for which an unreadable sector is a violation.
@@ -86,6 +87,65 @@ TEST_F(UnreadableSectorTest, SalvageCopiesTheRestAndListsWhatIsMissing) {
   std::fill_n(image_.begin() + missing.offset / kSectorBytes, missing.size / kSectorBytes, 0);
   const NbdReply content = read_sectors(*attach_and_connect("copy"), 0, image_.size());
   EXPECT_EQ(decode_sectors(content.data.get_span(), 0), image_);
+}
+
+// Recovery rewrites the entries that server0 does not list, and reads them from any member.
+class IncompleteTailTest : public testing::Test, protected Scenario {
+ protected:
+  static constexpr uint32_t kWriteCount = 24;
+  static constexpr uint32_t kWriteSectors = 8;
+
+  IncompleteTailTest() : Scenario(get_tail_options()) {}
+
+  static ClusterOptions get_tail_options() {
+    ClusterOptions options = get_default_options(3);
+    options.volume.replication = ReplicationMode::FanOut;
+    options.volume.redirect_deadline_min = 1s;
+    return options;
+  }
+
+  void write_tail() {
+    for (uint32_t index = 0; index < kWriteCount; ++index) {
+      guest.submit_request({nbd::Command::Write, index * kWriteSectors, kWriteSectors});
+      ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(1s))));
+      world.run_for(5ms);
+    }
+  }
+
+  std::vector<std::string> recover_and_list_damage_warnings() {
+    const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", sink));
+    spdlog::set_level(spdlog::level::warn);
+    EXPECT_TRUE(verify_recovery());
+    EXPECT_EQ(volume.get_guest()->get_history().get_base_image(),
+              guest.get_history().get_applied_image());
+    world.run_for(1s);
+    std::vector<std::string> warnings = sink->last_formatted();
+    std::erase_if(warnings,
+                  [](const std::string& line) { return !line.contains("no valid copy"); });
+    return warnings;
+  }
+};
+
+TEST_F(IncompleteTailTest, EntriesInFlightAreNotReportedAsDamage) {
+  world.get_network().block_link(get_agent(0).get_host(), get_server(0).get_host());
+  write_tail();
+  EXPECT_THAT(recover_and_list_damage_warnings(), testing::IsEmpty());
+}
+
+TEST_F(IncompleteTailTest, CorruptEntriesAreReportedAndRewritten) {
+  // Without the replies of server0, no entry's watermark shows that an earlier one was saved.
+  world.get_network().block_link(get_server(0).get_host(), get_agent(0).get_host());
+  write_tail();
+  for (uint32_t index = 0; index < kWriteCount; ++index) {
+    ASSERT_GE(corrupt_sector(*get_server(0).disks[0], guest.get_history().get_applied_image(),
+                             index * kWriteSectors),
+              1);
+  }
+  EXPECT_THAT(recover_and_list_damage_warnings(),
+              testing::AllOf(testing::Not(testing::IsEmpty()),
+                             testing::Each(testing::HasSubstr("server0"))));
+  EXPECT_TRUE(wait_until_repaired());
 }
 
 }  // namespace
