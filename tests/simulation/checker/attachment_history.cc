@@ -17,6 +17,10 @@ void AttachmentHistory::record_acknowledgement(size_t index) {
     report_.add_violation("P5: attachment={:x} acknowledged operation={} after refusing {}", id_,
                           index, *first_refused_index_);
   }
+  if (is_revoked_) {
+    check_revoked_operation(record);
+    return;
+  }
   if (record.sector_count == 0 && is_migration_source_ &&
       is_sent_after_successor(record.sent_time)) {
     record_clean_end();
@@ -115,6 +119,27 @@ void AttachmentHistory::record_durable_epoch(uint64_t epoch) {
 
 void AttachmentHistory::record_successor_start(Duration time) {
   successor_start_time_ = std::min(time, successor_start_time_.value_or(time));
+}
+
+void AttachmentHistory::record_revocation() {
+  is_revoked_ = true;
+  record_successor_start(report_.get_time());
+  for (const Record& record : records_) {
+    check_revoked_operation(record);
+  }
+}
+
+// A destination acknowledges flushes without owning the volume.
+void AttachmentHistory::check_revoked_operation(const Record& record) {
+  if (record.acknowledged_time && record.sector_count != 0) {
+    report_.add_violation("P6: attachment={:x} acknowledged a write, but its source resumed", id_);
+  }
+}
+
+void AttachmentHistory::revert_end() {
+  successor_start_time_.reset();
+  recovered_count_.reset();
+  has_ended_cleanly_ = false;
 }
 
 std::vector<size_t> AttachmentHistory::compare_prefixes(const SectorImage& image) const {

@@ -68,6 +68,9 @@ class AttachmentHistory {
   void record_durable_epoch(uint64_t epoch);
   uint64_t get_durable_epoch() const { return durable_epoch_; }
   void record_successor_start(Duration time);
+  // For the destination and the source of a handover that was undone. What was saved stays saved.
+  void record_revocation();
+  void revert_end();
   // After a handover the source still acknowledges flushes, which reports everything as saved.
   void mark_migration_source() { is_migration_source_ = true; }
   std::optional<Duration> get_successor_start_time() const { return successor_start_time_; }
@@ -97,6 +100,7 @@ class AttachmentHistory {
   // Returns, by prefix length, the number of sectors that differ from `image`.
   std::vector<size_t> compare_prefixes(const SectorImage& image) const;
   std::optional<size_t> find_longest_prefix(const SectorImage& image);
+  void check_revoked_operation(const Record& record);
   void check_saved_count();
   void check_loss_bounds();
 
@@ -110,6 +114,7 @@ class AttachmentHistory {
   size_t saved_count_ = 0;
   bool has_ended_cleanly_ = false;
   bool is_migration_source_ = false;
+  bool is_revoked_ = false;
   uint64_t durable_epoch_ = 0;
   std::optional<size_t> first_refused_index_;
   std::optional<size_t> recovered_count_;

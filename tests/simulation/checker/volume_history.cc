@@ -50,6 +50,15 @@ Generation VolumeHistory::record_handover(AttachmentHistory& source, AttachmentH
   return added.position->first;
 }
 
+Generation VolumeHistory::revert_handover(AttachmentHistory& source, AttachmentHistory& incoming) {
+  FIRN_CHECK(&attachments_.rbegin()->second == &incoming);
+  incoming_attachments_.insert(attachments_.extract(std::prev(attachments_.end())));
+  FIRN_CHECK(&attachments_.rbegin()->second == &source);
+  incoming.record_revocation();
+  source.revert_end();
+  return attachments_.rbegin()->first;
+}
+
 bool VolumeHistory::has_replacement(Generation previous, Generation next) const {
   return std::ranges::any_of(replacements_, [&](const Replacement& replacement) {
     return previous <= replacement.generation && replacement.generation < next;

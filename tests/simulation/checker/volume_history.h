@@ -27,6 +27,9 @@ class VolumeHistory {
   AttachmentHistory& add_incoming(AttachmentId id, const AttachmentHistory& source);
   // Makes `incoming` the successor of `source`, and returns a lower bound of its generation.
   Generation record_handover(AttachmentHistory& source, AttachmentHistory& incoming);
+  // Undoes the latest record_handover(), and returns the generation of `source`. That is valid only
+  // if `incoming` has acknowledged no write, and serves no data from now on.
+  Generation revert_handover(AttachmentHistory& source, AttachmentHistory& incoming);
   // Checks the whole-volume read that starts a connection.
   void check_image(AttachmentHistory& attachment, const SectorImage& image);
   Replacement& add_replacement(Generation generation, SectorImage image) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/ownership.h"
 #include "controller/volume_size.h"
 #include "metadata/record_store.h"
 
@@ -83,6 +84,10 @@ Task<Result<Guest*>> VolumeClient::attach_volume(Node& agent, bool force) {
                reply->attachment_id, reply->generation);
   unresolved_attach_count_ -= force ? 1 : 0;
   adopt_handover();
+  if (handover_source_ != nullptr && reply->generation >= current_generation_ &&
+      reply->attachment_id != handover_source_->get_history().get_id()) {
+    handover_source_ = nullptr;
+  }
   for (Guest& guest : guests_) {
     if (guest.get_history().get_id() == reply->attachment_id) {
       co_return &guest;
@@ -168,6 +173,19 @@ void VolumeClient::adopt_handover() {
       history_.record_handover(migration_source_->get_history(), current_guest_->get_history());
   migration_source_->allow_end();
   migration_source_->get_change_condition().notify_all();
+  handover_source_ = migration_source_;
+}
+
+void VolumeClient::revert_lost_handover() {
+  if (handover_source_ == nullptr ||
+      !has_live_attachment(read_record(), handover_source_->get_history().get_id())) {
+    return;
+  }
+  cluster_.get_report().increment_counter("rebuild.handover_reverted");
+  current_generation_ =
+      history_.revert_handover(handover_source_->get_history(), current_guest_->get_history());
+  current_guest_ = std::exchange(handover_source_, nullptr);
+  current_guest_->set_suspended(false);
 }
 
 void VolumeClient::check_recovered_epoch(const AttachVolumeRequest::Reply& reply) {

@@ -45,6 +45,9 @@ class VolumeClient {
   Guest& add_incoming_guest(Guest& source, Node& agent, const AttachVolumeRequest::Reply& reply);
   // Makes that guest get_guest() if its attachment has become the owner.
   void adopt_handover();
+  // Makes the source get_guest() again if a rebuild has restored it as the owner. The rebuild does
+  // so if the disks have no checkpoint of the destination.
+  void revert_lost_handover();
   // The client has asked to detach this attachment, which may not have a guest yet.
   void expect_detach(AttachmentId attachment_id) { detached_ids_.insert(attachment_id); }
   // The client sends a flush to this incoming attachment, which closes an epoch if it has become
@@ -77,6 +80,8 @@ class VolumeClient {
   Semaphore migration_mutex_{1};
   Guest* migration_source_ = nullptr;
   Guest* incoming_guest_ = nullptr;
+  // The source of get_guest(), until an attach shows that a later attachment has served.
+  Guest* handover_source_ = nullptr;
   uint64_t stored_size_bytes_ = 0;  // Of the latest confirmed resize.
   // Forced attach requests that are in flight or failed, and so may still take effect.
   size_t unresolved_attach_count_ = 0;

@@ -175,6 +175,8 @@ Task<> FaultInjector::erase_and_rebuild_metadata() {
     }
   }
   world_.get_metadata_service().erase_values();
+  world_.get_metadata_service().set_change_handler(
+      [this] { std::ranges::for_each(volumes_, &VolumeClient::revert_lost_handover); });
   co_await cluster_.get_client().sleep_for(world_.draw_delay({0ms, 500ms}));
   restart_nodes(cluster_, Role::Server);
   RebuildOptions options{.request_timeout = 1s};
@@ -188,6 +190,7 @@ Task<> FaultInjector::erase_and_rebuild_metadata() {
                                         rebuilt.error().message);
   }
   spdlog::info("the metadata is rebuilt");
+  world_.get_metadata_service().set_change_handler({});
   restart_nodes(cluster_, Role::Agent);
   for (VolumeClient& volume : volumes_) {
     requests_.spawn(request_attach(volume, draw_attached_agent(), true, draw_duration()));

@@ -1,6 +1,7 @@
 // Attachments whose metadata store is lost and rebuilt.
 #include "agent/ownership.h"
 #include "controller/metadata_rebuild.h"
+#include "simulation/cluster/migration.h"
 #include "simulation/scenarios/scenario.h"
 #include "volume/volume.h"
 
@@ -54,6 +55,27 @@ TEST_F(MetadataLossTest, RunningWriterIsFencedUntilItsAgentRestarts) {
   EXPECT_FALSE(guest.is_ready());
   restart_node(owner);
   EXPECT_TRUE(verify_and_sync(guest));
+  EXPECT_TRUE(verify_recovery());
+}
+
+TEST_F(MetadataLossTest, SourceResumesIfTheDestinationWroteNoCheckpoint) {
+  ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+  Migration migration(cluster, volume, guest, get_agent(1));
+  ASSERT_TRUE(is_success(world.run(migration.open_destination())));
+  Guest& successor = *world.run(migration.switch_over()).value();
+  ASSERT_TRUE(is_success(world.run(successor.wait_until_idle(1s))));
+  successor.submit_request({nbd::Command::Write, 8, 8});
+  ASSERT_TRUE(world.run_until([&] { return !migration.is_pending(); }, 5s));
+  ASSERT_EQ(volume.get_guest(), &successor);
+  volume.allow_ends();
+  Cluster::kill_node(owner);
+  erase_and_rebuild_metadata();
+  volume.revert_lost_handover();
+  cluster.start_node(owner);
+  ASSERT_EQ(volume.get_guest(), &guest);
+  ASSERT_TRUE(verify_and_sync(guest));
+  EXPECT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+  EXPECT_FALSE(world.run(successor.wait_until_idle(10s)));
   EXPECT_TRUE(verify_recovery());
 }
 

@@ -161,6 +161,9 @@ Result<Revision> MetadataService::compare_and_swap(const std::string& key,
       watch->process->notify(watch);
     }
   }
+  if (change_handler_) {
+    change_handler_();
+  }
   return revision_;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -42,6 +43,8 @@ class MetadataService {
   void compact();
   // Loses all keys and the history.
   void erase_values();
+  // `handler`, unless it is empty, runs at the instant of each change.
+  void set_change_handler(std::function<void()> handler) { change_handler_ = std::move(handler); }
 
   // Immediate access for tests, with the contracts of MetadataStore.
   Revision get_revision() const { return revision_; }
@@ -67,6 +70,7 @@ class MetadataService {
   std::map<std::string, KeyValue> values_;
   std::vector<KeyValue> history_;
   std::vector<std::weak_ptr<Watch>> watches_;
+  std::function<void()> change_handler_;
 };
 
 }  // namespace firn::sim

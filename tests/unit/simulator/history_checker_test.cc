@@ -119,6 +119,51 @@ TEST_F(HistoryCheckerTest, RejectsAnswerAfterSuccessorStarted) {
   expect_violation("P6");
 }
 
+class RevertedHandoverTest : public HistoryCheckerTest {
+ protected:
+  RevertedHandoverTest() { volume_.record_handover(writer_, destination_); }
+
+  AttachmentHistory& destination_ = volume_.add_incoming(2, writer_);
+};
+
+TEST_F(RevertedHandoverTest, RejectsAnswerOfSourceBeforeReversal) {
+  writer_.check_read(writer_.begin_read(0, 1), {1});
+  expect_violation("P6");
+}
+
+TEST_F(RevertedHandoverTest, AcceptsUnsavedWritesOfSource) {
+  volume_.revert_handover(writer_, destination_);
+  acknowledge_operation({0, 1, 4});
+  acknowledge_operation({1, 1, 5});
+  recover_image({4, 2, 2, 3});
+  EXPECT_THAT(report_.get_violations(), IsEmpty());
+}
+
+TEST_F(RevertedHandoverTest, RejectsLossOfWritesThatTheHandoverSaved) {
+  volume_.revert_handover(writer_, destination_);
+  recover_image({1, 2, 2, 0});
+  expect_violation("P2");
+}
+
+TEST_F(RevertedHandoverTest, RejectsEarlierWriteOfDestination) {
+  destination_.record_acknowledgement(destination_.record_request({0, 1, 4}));
+  volume_.revert_handover(writer_, destination_);
+  expect_violation("P6");
+}
+
+TEST_F(RevertedHandoverTest, RejectsLateAcknowledgementOfDestination) {
+  const size_t index = destination_.record_request({0, 1, 4});
+  volume_.revert_handover(writer_, destination_);
+  destination_.record_acknowledgement(index);
+  expect_violation("P6");
+}
+
+TEST_F(RevertedHandoverTest, RejectsLaterReadOfDestination) {
+  volume_.revert_handover(writer_, destination_);
+  destination_.check_read(destination_.begin_read(0, 1), {1});
+  expect_violation("P6");
+}
+
 TEST(SectorImageTest, DetectsCorruptAndMisplacedSectors) {
   const Buffer bytes = encode_sectors(7, 10, 2);
   EXPECT_THAT(decode_sectors(bytes.get_span(), 11), ElementsAre(kInvalidTag, kInvalidTag));
