@@ -8,7 +8,9 @@
 namespace firn::storage {
 namespace {
 
-constexpr uint64_t kListedExtentsInMemoryMax = 8;
+// One is read while the other is verified. More would exceed the buffer pool, and every read would
+// fault in new memory.
+constexpr uint64_t kListedExtentsInMemoryMax = 2;
 constexpr size_t kReplicaPageBytes = 2 * kMiB;  // Of extents; the manifest is additional.
 
 bool is_joining(const ReplicaTarget& target) {
