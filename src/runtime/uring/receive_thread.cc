@@ -50,7 +50,8 @@ void ReceiveThread::run_thread() {
     for (auto job = jobs.begin(); job != jobs.end();) {
       const size_t size = job->queue->fill(*poster_);
       received_bytes += size;
-      if (job->credit.add_bytes(size) > 0ns) {
+      // Each socket needs only its share of the rate that justifies this thread.
+      if (job->credit.add_bytes(size * jobs.size()) > 0ns) {
         ++job;
         continue;
       }

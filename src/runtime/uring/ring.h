@@ -82,6 +82,11 @@ class Ring {
   // Returns null if there is no such thread.
   std::shared_ptr<ReceiveQueue> start_receiving_ahead(std::shared_ptr<void> resources, int socket);
   bool is_receiving_ahead() const { return receive_thread_ && receive_thread_->is_active(); }
+  // Counts bytes that the event loop received. Returns whether the rate of all Unix sockets
+  // together justifies the receive thread.
+  bool record_unix_receive(size_t size) {
+    return unix_receive_credit_.add_bytes(size) >= kReceiveAheadCredit || is_receiving_ahead();
+  }
 
   DiskPollPolicy& get_disk_poll_policy() { return disk_poll_policy_; }
 
@@ -99,6 +104,9 @@ class Ring {
   void expect_completion(TimePoint now, Duration latency);
 
  private:
+  // A burst of 4 MB, which costs more CPU time than a needless start of the receive thread.
+  static constexpr Duration kReceiveAheadCredit = 8ms;
+
   Ring(const io_uring& ring, const UringOptions& options);
   // Makes no system call.
   bool has_completions() const;
@@ -111,6 +119,7 @@ class Ring {
   UringOptions options_;
   DiskPollPolicy disk_poll_policy_{options_.disk_poll_duration};
   SendPool send_pool_;
+  RateCredit unix_receive_credit_{0ns, kReceiveAheadCredit};
   std::optional<ReceiveThread> receive_thread_;  // Starts when it is first needed.
   int poll_credit_ = 0;                          // Short waits add to it and long waits consume it.
   TimePoint expected_completion_time_;

@@ -23,8 +23,6 @@ constexpr size_t kReceiveBytesMax = kGiB;
 constexpr size_t kPooledBytesMin = 96 * kKiB;
 // Small read replies leave sooner from the event loop than from a thread that it must wake.
 constexpr size_t kPooledUnixBytesMin = 512 * kKiB;
-// A burst of 4 MB, which costs more CPU time than a needless start of the receive thread.
-constexpr Duration kReceiveAheadCredit = 8ms;
 // More than a client at depth 1 usually sends at once.
 constexpr size_t kBacklogBytesMin = 96 * kKiB;
 
@@ -156,8 +154,7 @@ class SocketStream final : public Stream {
 
   // Hands the socket to the receive thread if requests queue up at a sustained high rate.
   void detect_backlog(size_t received_bytes) {
-    if (rate_credit_.add_bytes(received_bytes) >= kReceiveAheadCredit &&
-        received_bytes >= kBacklogBytesMin) {
+    if (ring_.record_unix_receive(received_bytes) && received_bytes >= kBacklogBytesMin) {
       receive_queue_ = ring_.start_receiving_ahead(resources_, get_socket());
     }
   }
@@ -237,7 +234,6 @@ class SocketStream final : public Stream {
   bool is_tcp_;
   std::shared_ptr<SocketResources> resources_;
   std::shared_ptr<ReceiveQueue> receive_queue_;  // Precedes the bytes in the socket.
-  RateCredit rate_credit_{0ns, kReceiveAheadCredit};
   size_t queued_bytes_ = 0;
   int send_error_number_ = 0;
   bool previous_send_was_pooled_ = false;
