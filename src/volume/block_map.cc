@@ -89,12 +89,12 @@ void BlockMap::add_change(uint32_t page_index, Fragment change) {
   freeze_page(page_index);
   if (page.resident) {
     bool replaced = false;
-    resident_bytes_ -= page.fragments.capacity() * sizeof(Fragment);
-    apply_change(page.fragments, change, [&](Fragment old) {
+    resident_bytes_ -= page.fragments.get_allocated_bytes();
+    page.fragments.apply_change(change, [&](Fragment old) {
       remove_live_bytes(old);
       replaced = true;
     });
-    resident_bytes_ += page.fragments.capacity() * sizeof(Fragment);
+    resident_bytes_ += page.fragments.get_allocated_bytes();
     page.fragment_count = page.fragments.size();
     page.referenced = true;
     if (change.is_hole() && !replaced) {

@@ -18,7 +18,7 @@
 
 #include "format/directory.h"
 #include "volume/extent_table.h"
-#include "volume/fragment_merge.h"
+#include "volume/fragment_list.h"
 
 namespace firn {
 
@@ -55,8 +55,8 @@ struct DeferredRemap {
 };
 
 struct MapPage {
-  std::vector<Fragment> fragments;  // Ascending and disjoint. Empty unless resident.
-  std::vector<Fragment> changes;    // Those that follow `image` and `update`, in order.
+  FragmentList fragments;         // Empty unless resident.
+  std::vector<Fragment> changes;  // Those that follow `image` and `update`, in order.
   bool resident = true;
   bool referenced = false;  // Spares the page from the next eviction.
   bool loading = false;
@@ -110,10 +110,9 @@ class BlockMap {
         return;
       }
       FIRN_CHECK(page->resident);
-      for (size_t index = find_first_overlap(page->fragments, start);
-           index < page->fragments.size() && page->fragments[index].get_start() < end; ++index) {
-        visit(get_mapped_range(page_index, page->fragments[index].clip(start, end)));
-      }
+      page->fragments.visit_range(start, end, [&](Fragment fragment) {
+        visit(get_mapped_range(page_index, fragment.clip(start, end)));
+      });
     });
   }
 

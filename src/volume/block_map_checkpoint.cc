@@ -87,7 +87,7 @@ void BlockMap::freeze_page(uint32_t page_index) {
     // The checkpoint that ends a recovery must not wait for the map.
     page.update->rewrite_due = rewrite_due && page.counted;
   } else if (rewrite_due || page.image.empty()) {
-    set_update_changes(*page.update, page.fragments);
+    set_update_changes(*page.update, page.fragments.copy_fragments());
   }
 }
 
@@ -123,11 +123,9 @@ void BlockMap::finish_page_update(uint32_t page_index, const PageImage& chunks) 
     page.image.clear();
     page.image_change_count = 0;
     page.delta_count = 0;
-    if (page.fragments.capacity() > 2 * page.fragments.size()) {
-      resident_bytes_ -= page.fragments.capacity() * sizeof(Fragment);
-      page.fragments.shrink_to_fit();
-      resident_bytes_ += page.fragments.capacity() * sizeof(Fragment);
-    }
+    resident_bytes_ -= page.fragments.get_allocated_bytes();
+    page.fragments.release_excess_capacity();
+    resident_bytes_ += page.fragments.get_allocated_bytes();
   } else if (!chunks.empty()) {
     ++page.delta_count;
   }

@@ -79,9 +79,9 @@ Result<void> BlockMap::validate_fragments(uint32_t page_index,
 void BlockMap::install_page(uint32_t page_index, std::vector<Fragment> fragments) {
   MapPage& page = *pages_[page_index];
   evicted_bytes_ -= page.fragment_count * sizeof(Fragment);
-  resident_bytes_ += fragments.capacity() * sizeof(Fragment);
   page.fragment_count = fragments.size();
-  page.fragments = std::move(fragments);
+  page.fragments = FragmentList(std::move(fragments));
+  resident_bytes_ += page.fragments.get_allocated_bytes();
   page.resident = true;
   page.blind_change_count = 0;
   resident_pages_.push_back(page_index);
@@ -120,9 +120,9 @@ void BlockMap::evict_pages() {
       resident_pages_.push_back(page_index);
       continue;
     }
-    resident_bytes_ -= page.fragments.capacity() * sizeof(Fragment);
+    resident_bytes_ -= page.fragments.get_allocated_bytes();
     evicted_bytes_ += page.fragment_count * sizeof(Fragment);
-    page.fragments = std::vector<Fragment>();
+    page.fragments = FragmentList();
     page.resident = false;
   }
 }

@@ -60,8 +60,8 @@ std::vector<Fragment> sort_changes(std::span<const Fragment> changes, Replacemen
 
 // Each step of a plain binary search is a cache miss. Fragments are usually spread evenly, so the
 // search widens a range around the interpolated index until that contains the result.
-size_t find_first_overlap(std::span<const Fragment> fragments, uint32_t start) {
-  size_t low = fragments.size() * start / kPageSectors;
+size_t find_first_overlap(std::span<const Fragment> fragments, uint32_t start, SectorRange range) {
+  size_t low = fragments.size() * (start - range.start) / (range.end - range.start);
   size_t high = low;
   for (size_t step = 8; low > 0 && fragments[low - 1].get_end() > start; step *= 2) {
     high = std::exchange(low, low - std::min(step, low));
@@ -74,10 +74,11 @@ size_t find_first_overlap(std::span<const Fragment> fragments, uint32_t start) {
          fragments.begin();
 }
 
-void apply_change(std::vector<Fragment>& fragments, Fragment change, ReplacementVisitor visit) {
+void apply_change(std::vector<Fragment>& fragments, Fragment change, ReplacementVisitor visit,
+                  SectorRange range) {
   const uint32_t start = change.get_start();
   const uint32_t end = change.get_end();
-  size_t first = find_first_overlap(fragments, start);
+  size_t first = find_first_overlap(fragments, start, range);
   size_t last = first;
   for (; last < fragments.size() && fragments[last].get_start() < end; ++last) {
     visit(fragments[last].clip(start, end));

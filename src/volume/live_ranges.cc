@@ -33,14 +33,14 @@ class SourceIndex {
 // Returns the number of ranges that it adds.
 size_t scan_fragments(uint32_t page_index, const MapPage& page, const SourceIndex& sources) {
   size_t range_count = 0;
-  for (const Fragment fragment : page.fragments) {
+  page.fragments.visit_range(0, kPageSectors, [&](Fragment fragment) {
     const Location end = fragment.get_location().skip_sectors(fragment.get_sector_count());
     if (SourceExtent* source = sources.find(end.extent_index);
         source != nullptr && end.offset > source->start_offset) {
       source->ranges.push_back(BlockMap::get_mapped_range(page_index, fragment));
       ++range_count;
     }
-  }
+  });
   return range_count;
 }
 

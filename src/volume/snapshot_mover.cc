@@ -158,7 +158,7 @@ Task<Result<void>> translate_current_map(VolumeStore& store, const MoveTable& mo
                                          WorkPacer& pacer) {
   const MapPager::PageVisitor translate_page = [&](uint32_t page_index) -> Task<bool> {
     const MapPage& page = *store.map.find_page(page_index);
-    const std::vector<Fragment> changes = moves.find_changes(page.fragments);
+    const std::vector<Fragment> changes = moves.find_changes(page.fragments.copy_fragments());
     for (const Fragment change : changes) {
       const MappedRange range = BlockMap::get_mapped_range(page_index, change);
       store.map.assign(range.sector, range.sector_count, range.location);

@@ -210,7 +210,8 @@ Task<Result<void>> visit_references(VolumeStore& store, MapHistory& history,
     // A page that was first written during the scan may not be resident.
     if (page != nullptr && page->resident) {
       const Duration cost = std::ssize(page->fragments) * PageReferences::kFragmentCost;
-      const std::vector<Fragment> parts = references.add_version(page->fragments, false);
+      const std::vector<Fragment> parts =
+          references.add_version(page->fragments.copy_fragments(), false);
       co_await visit(page_index, parts, true);
       if (pacer.add_cost(cost)) {
         co_await pacer.wait_for_slice();
