@@ -9,6 +9,7 @@ from argparse import ArgumentParser, Namespace
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from itertools import product
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,11 +18,11 @@ import nbd
 from targets.firn_cluster import AGED_FRAGMENT_SECTORS, FULL_VOLUME_SIZE, FirnCluster
 from targets.processes import BenchmarkError, Json, run_command, wait_until
 from targets.session import create_data_directory, log_progress
-from targets.workloads import NO_CLEANING_SETTINGS
+from targets.workloads import GIB, KIB, MIB, NO_CLEANING_SETTINGS
 
-KIB = 1024
 MARKER_BYTES = 4 * KIB
 FRAGMENT_BYTES_MAX = 256 * KIB
+SPACE_PER_TAIL_BYTE = 4  # Three replicas, with padding and redirected copies.
 TIMEOUT_SECONDS = 300
 # Checkpoints are deferred, so that the whole load is in the tail.
 SETTINGS = (*NO_CLEANING_SETTINGS, "agent.idle_delay=1d",
@@ -40,7 +41,7 @@ class RecoveryBenchmark:
         self._names = [f"volume{index}" for index in range(arguments.volumes)]
         self._uris: dict[str, str] = {}
         self._markers: dict[str, bytes] = {}
-        self._agent_index = 0
+        self._agent_name = "agent0"
 
     def start_cluster(self, stack: ExitStack) -> None:
         settings = (*SETTINGS, f"agent.entry_bytes_max={self._arguments.entry_size}",
@@ -52,26 +53,27 @@ class RecoveryBenchmark:
         self._run_for_volumes(self._create_volume, thread_count=8)
         self._run_for_volumes(self._attach_volume)
 
+    def write_tails(self) -> None:
+        self._run_for_volumes(self._write_tail, thread_count=4)
+        # The first read of a tmpfs page takes a kernel lock that all servers share. Direct reads of
+        # a device neither take it nor gain from this. tar skips the reads for /dev/null.
+        run_command(["tar", "--create", "--sparse", "--absolute-names", "--file=/dev/zero",
+                     "--warning=no-file-changed", "--ignore-failed-read",
+                     *self._cluster.list_disk_files()])
+
     def measure_failover(self) -> Json:
         """The agent loses power and one server is down. The other agent attaches every volume."""
-        self._run_for_volumes(self._write_tail, thread_count=4)
-        failed_agent = f"agent{self._agent_index}"
-        self._cluster.run_firn("dev", "fault", "power-loss", failed_agent)
+        self._cluster.run_firn("dev", "fault", "power-loss", self._agent_name)
         self._cluster.run_firn("dev", "fault", "kill", "server0")
-        self._agent_index ^= 1
-        result = self._time_recovery(self._attach_volume)
-        for process_name in (failed_agent, "server0"):
-            self._cluster.run_firn("dev", "fault", "restart", process_name)
-        self._cluster.wait_until_healthy()
-        return result
+        self._agent_name = "agent1"
+        return self._time_recovery(self._attach_volume)
 
     def measure_restart(self) -> Json:
         """The agent is killed and started again. Clients reconnect to the same exports."""
-        self._run_for_volumes(self._write_tail, thread_count=4)
-        agent_name = f"agent{self._agent_index}"
-        self._cluster.run_firn("dev", "fault", "kill", agent_name)
+        self._cluster.run_firn("dev", "fault", "kill", self._agent_name)
         with ThreadPoolExecutor(1) as executor:
-            restart = executor.submit(self._cluster.run_firn, "dev", "fault", "restart", agent_name)
+            restart = executor.submit(self._cluster.run_firn, "dev", "fault", "restart",
+                                      self._agent_name)
             result = self._time_recovery(self._wait_for_export)
             restart.result()
         return result
@@ -87,7 +89,7 @@ class RecoveryBenchmark:
 
     def _attach_volume(self, name: str) -> None:
         self._uris[name] = self._cluster.run_firn("volume", "attach", name, "--force",
-                                                  f"--agent=agent{self._agent_index}")["uri"]
+                                                  f"--agent={self._agent_name}")["uri"]
 
     def _wait_for_export(self, name: str) -> None:
         def is_serving() -> bool:
@@ -114,7 +116,7 @@ class RecoveryBenchmark:
         self._wait_for_map(name)
         run_command([self._firn_path, "bench", self._uris[name],
                      f"--sizes={self._arguments.write_sizes}",
-                     f"--bytes={self._arguments.tail_size}"])
+                     f"--bytes={self._arguments.tail_mib}M"])
         self._markers[name] = os.urandom(MARKER_BYTES)
         with self._connect(name) as connection:
             connection.pwrite(self._markers[name], 0)
@@ -145,7 +147,7 @@ class RecoveryBenchmark:
 
     def _measure_agent(self) -> int:
         pid = next(process["pid"] for process in self._cluster.run_firn("dev", "ps")
-                   if process["name"] == f"agent{self._agent_index}")
+                   if process["name"] == self._agent_name)
         return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
 
 
@@ -158,7 +160,8 @@ def parse_arguments() -> Namespace:
     parser.add_argument("--volume-size", default=FULL_VOLUME_SIZE)
     parser.add_argument("--fragment-sectors", type=int, default=AGED_FRAGMENT_SECTORS,
                         help="37 gives 26 million fragments in 500 GB; 8 gives 4 KiB fragments")
-    parser.add_argument("--tail-size", default="8G", help="written to each volume before a crash")
+    parser.add_argument("--tail-mib", type=int, default=8192,
+                        help="written to each volume before a crash")
     parser.add_argument("--write-sizes", default="16K,32K,64K")
     parser.add_argument("--entry-size", default="64K",
                         help="with the default tail, 64K reaches both limits of the tail")
@@ -169,14 +172,18 @@ def parse_arguments() -> Namespace:
 
 
 def run_benchmark(arguments: Namespace) -> None:
-    with ExitStack() as stack:
-        directory = create_data_directory(stack, arguments.data_directory, 0)
-        benchmark = RecoveryBenchmark(arguments, directory / "firn")
-        log_progress("writing the synthetic maps")
-        benchmark.start_cluster(stack)
-        for _ in range(arguments.runs):
-            print(json.dumps({"event": "failover"} | benchmark.measure_failover()), flush=True)
-            print(json.dumps({"event": "restart"} | benchmark.measure_restart()), flush=True)
+    events = {"failover": RecoveryBenchmark.measure_failover,
+              "restart": RecoveryBenchmark.measure_restart}
+    required_bytes = arguments.volumes * (arguments.tail_mib * MIB * SPACE_PER_TAIL_BYTE + GIB)
+    for _, (event, measure) in product(range(arguments.runs), events.items()):
+        # Nothing is cleaned, so a cluster that is used again would keep every earlier tail.
+        with ExitStack() as stack:
+            directory = create_data_directory(stack, arguments.data_directory, required_bytes)
+            benchmark = RecoveryBenchmark(arguments, directory / "firn")
+            log_progress("writing the synthetic maps")
+            benchmark.start_cluster(stack)
+            benchmark.write_tails()
+            print(json.dumps({"event": event} | measure(benchmark)), flush=True)
 
 
 if __name__ == "__main__":
