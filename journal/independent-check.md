@@ -321,7 +321,8 @@ four passed on 2 cores on c98e2b9+, as 86 others had on 215409e. Tests that need
 
 ### Findings
 
-No read returned wrong data, and no saved write was lost.
+No read returned wrong data, and no saved write was lost. [known-faults.md](known-faults.md#findings-of-the-release-check) has the fixes
+of findings 4 to 7, which are later than the runs above.
 
 1. **An attach reached the wrong thread** (machines; fixed in 36b0a68). A command read the agent's record just before a restart with
    another `agent.threads`. That thread served the volume, but status and sync reported that it was not attached. Threads now
@@ -330,16 +331,16 @@ No read returned wrong data, and no saved write was lost.
    added garbage without a notification.
 3. **The write buffer grew to twice its undurable bytes**, so `test_twenty_overwrites_keep_space_and_memory_bounded` measured 148 MiB
    against 144. It passes with the change that c98e2b9+ has.
-4. **A sweep gives up after one pass that frees nothing; not fixed.** The garbage stays until it has grown further, a snapshot
+4. **A sweep gives up after one pass that frees nothing; fixed in 43bbb15.** The garbage stays until it has grown further, a snapshot
    is deleted or the volume is attached again. In seed 910260897, an append queue of four refused 29 copies, and each refusal abandons an extent;
    that seed now passes only because its timing changed. In 930503025 and 930552021, the memory share limited passes to three extents,
    probably less than their rewritten maps occupy.
-5. **A clone was created between the loss of etcd and the rebuild; not fixed** (seed 930444567). It took the name of an earlier
-   clone, which the rebuild kept as `NAME-ID`, and which the simulated operator therefore never deleted. Why
-   `check_names_available` admitted it was not traced.
-6. **Recovery logs false "no valid copy" warnings; not fixed.** All 252 on the machines fell in recoveries after an unclean end, which
+5. **A clone was created between the loss of etcd and the rebuild; fixed in 2cff02d** (seed 930444567). It took the name of an earlier
+   clone, which the rebuild kept as `NAME-ID`, and which the simulated operator therefore never deleted. A rebuild
+   that had seen only one wiped disk had marked the store complete.
+6. **Recovery logs false "no valid copy" warnings; fixed in 479c6c9.** All 252 on the machines fell in recoveries after an unclean end, which
    read entries that only some members had received.
-7. **A `volume sync` that retries can close two epochs; not fixed.** One took 5.2 s during a pause, beyond the RPC timeout. The checker
+7. **A `volume sync` that retries can close two epochs; fixed in 9946942, except across a restart of the agent.** One took 5.2 s during a pause, beyond the RPC timeout. The checker
    allows one epoch per command, and reported a violation of P2 for an `acknowledged_epoch` that was one too high. With a second epoch for that
    command, the session's samples and reads pass; the rest of that history was not checked. The failed volume stays, so the soak's
    final check of free space failed too.
@@ -347,5 +348,5 @@ No read returned wrong data, and no saved write was lost.
 | Wrong check | Seeds | State |
 |---|---|---|
 | An attachment without a guest had to recover epoch 0, but the flush of a migration's probe closes one | 910283897, 910343458, 910390047 | 5911bd5 allows one epoch for probed attachments. It needs another reviewer |
-| P6 counts a destination as started at the handover's transaction. etcd was lost 1 ms later, before the destination had served, and the rebuild resumed the source | 910190691 | Unchanged |
-| The disks were too small for 1 KiB records: a write needed 1,967,040 bytes, 1,957,888 were offered, and it waited with `cluster_full` | 910333730 | Unchanged |
+| P6 counts a destination as started at the handover's transaction. etcd was lost 1 ms later, before the destination had served, and the rebuild resumed the source | 910190691 | 5698485 then applies P6 to the destination instead. It needs another reviewer |
+| The disks were too small for 1 KiB records: a write needed 1,967,040 bytes, 1,957,888 were offered, and it waited with `cluster_full` | 910333730 | 7cc1dff adds the space that the largest write needs. It needs another reviewer |

@@ -51,8 +51,8 @@ member without the column gets no repair request, because the controller replace
 one after the other.
 
 The next 10-minute soak logged one warning instead of 1,164. It came from a recovery after a power loss, in an extent of the
-previous generation, whose last entries may be on only some members. A later soak had 17 such warnings from one recovery; they
-remain. Its other warnings named a disk that it had corrupted.
+previous generation, whose last entries may be on only some members. A later soak had 17 such warnings from one recovery; see
+[Entries in flight](#entries-in-flight). Its other warnings named a disk that it had corrupted.
 
 ## A parent that never released its clones (seed 8002071 of 81c6fb6)
 
@@ -74,3 +74,74 @@ The soak's script could starve itself in three ways. Two drivers could partition
 process waited for their locks; a partition now ends after 10 s. Faults came at a fixed rate however slow the machine; they now
 pause for an operation that has taken 45 s. And it never passed `--discard`, which a run with more rebuilds needed for a clone
 that was deleted just before the loss of etcd.
+
+## Findings of the release check
+
+All six seeds below were first reproduced, three on 2af75af and three on 215409e. The analysis is model-labelled.
+
+### A rebuild that ran too early (seed 930444567)
+
+Wrong guess: the creation's own probe had heard only from empty disks. A trace of etcd's writes showed that it never probed. The
+first rebuild had listed the disks when only a wiped one had registered, found no volume, and marked the store complete. The other
+three disks had registered 13 ms before that mark.
+
+| Option | Verdict |
+|---|---|
+| Refuse creations while `volume_unrecorded` is reported | Covers every missed volume, but only after an audit, and one old disk image would stop all creations |
+| Count disks that register meanwhile as silent | The command would name working disks as ones to start or declare lost |
+| **Repeat the rebuild for such disks** | Chosen |
+| **Set no mark after a survey of only empty disks, or of one server** | Chosen too, for disks that register later still. The next creation probes the disks, so an empty cluster needs nothing more |
+
+Reading the code showed a second way. A repeated creation checked the mark, etcd was lost, and the creation then found its name
+unused. It now reads the record first, at the cost of one more read. A volume whose servers all register after a conclusive rebuild
+can still lose its name, as the manual says.
+
+### A sweep that gave up (seeds 930503025, 930552021 and 910260897)
+
+In 930552021, the three sparsest extents were always the maps that the previous pass had written, and the memory share allowed no
+fourth. In 930503025 a pass of three extents closed as many partly filled ones. In 910260897 refused appends raised the garbage
+from 1.23 to 1.55 MB in one pass.
+
+| Option | Verdict |
+|---|---|
+| Retry after a delay | The same three victims again, and no end on garbage that is padding |
+| Select no map extents | Their garbage would never be freed |
+| **Double the minimum of a pass after each that frees nothing; end after five in a row** | Chosen. Progress is a new minimum by half an extent, so oscillation ends too. It costs up to four more passes on garbage that cannot be freed, and can exceed the memory share, up to the existing limit of a million moves |
+
+With the fix the three seeds passed, but they diverged at earlier sweeps and never reached the failing check. So the fix was also
+enabled only from each seed's last stall on, with that check forced: all three pass with it and fail without.
+
+No scenario for the refused appends was kept. With connection resets and most short queues, the old sweep reached the bound, and the one
+configuration that told the versions apart did so by less than its open extents occupy. A unit test covers a pass that adds garbage.
+
+### Entries in flight
+
+A member answers a read of blocks that it never received with bytes that fail their checksum, so the reader cannot tell them from
+damage. Silencing the whole rewrite of the tail would hide real corruption there. The replay knows more, and exempts an entry only if no
+watermark shows it as saved and no member lists its extent as corrupt. In 400 seeds, such log lines before any disk was
+damaged fell from 80 to 2, which were a follower's at debug level. A saved last entry that an old image lacks looks like one in flight; it is
+rewritten without a warning.
+
+### A sync that retries
+
+| Option | Verdict |
+|---|---|
+| Close no epoch if nothing was written | A write between request and retry still gives two, and the checker would lose its lower bound |
+| Read the epoch first, and close the next one unless it is closed | Survives a restart, but adds a round trip to every sync and loses the same bound |
+| Store an id in the write buffer | Changes a stored format |
+| **A random id, of which a volume remembers 1,024** | Chosen. The checker is unchanged |
+
+A restarted agent has forgotten the ids, so a retry then closes another epoch. That loses nothing, and the checker already allows three
+more at the end of a connection.
+
+### Two wrong checks
+
+**Seed 910190691.** The check cannot wait for the destination's first answer, because the source must be silent from the
+handover on. So it still starts there, and is undone only at the instant at which a rebuild records the source as the owner. The
+destination must then never have acknowledged a write, nor do so later, nor answer a later read. What the handover saved stays
+saved. It cannot tell whether an earlier read was forwarded or served as the owner; both return the same data. None of 9,000 fresh seeds
+reached this case, so a scenario does.
+
+**Seed 910333730.** The volume occupied 3,878,912 bytes for 939,008 live ones in records of 1 KiB, so almost none of it was garbage.
+Three times the padded size would have added 4.5 MB per disk. The disks get only the 2 MB that the admission of the largest write
+requires, so that they stay as close to full as possible.
