@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Times the recovery of volumes with full-size synthetic block maps. See docs/bench.md."""
 
+import errno
 import json
 import os
 import sys
@@ -32,6 +33,18 @@ SETTINGS = (*NO_CLEANING_SETTINGS, "agent.idle_delay=1d",
 Outcome = TypeVar("Outcome")
 
 
+def read_allocated_ranges(path: Path) -> None:
+    buffer = bytearray(MIB)
+    with path.open("rb", buffering=0) as file:
+        try:
+            while True:
+                file.seek(file.tell(), os.SEEK_DATA)
+                file.readinto(buffer)
+        except OSError as error:
+            if error.errno != errno.ENXIO:  # No data follows.
+                raise
+
+
 class RecoveryBenchmark:
     def __init__(self, arguments: Namespace, directory: Path) -> None:
         self._arguments = arguments
@@ -56,10 +69,9 @@ class RecoveryBenchmark:
     def write_tails(self) -> None:
         self._run_for_volumes(self._write_tail, thread_count=4)
         # The first read of a tmpfs page takes a kernel lock that all servers share. Direct reads of
-        # a device neither take it nor gain from this. tar skips the reads for /dev/null.
-        run_command(["tar", "--create", "--sparse", "--absolute-names", "--file=/dev/zero",
-                     "--warning=no-file-changed", "--ignore-failed-read",
-                     *self._cluster.list_disk_files()])
+        # a device neither take it nor gain from this.
+        for path in self._cluster.list_disk_files():
+            read_allocated_ranges(path)
 
     def measure_failover(self) -> Json:
         """The agent loses power and one server is down. The other agent attaches every volume."""
