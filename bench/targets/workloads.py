@@ -136,6 +136,9 @@ WORKLOADS = (
     Workload("t4-disk", SIX_DISKS_ON_DISK, SATURATION, compares_fio_peers=True,
              compares_raw_disk=True),
     Workload("t5-peak", WIDE_WITH_FAULTS, PEAK, fault=Fault.JITTER),
+    # The depth covers the flushes that wait for the disks.
+    Workload("t5-durable", WIDE_WITH_FAULTS, replace(PEAK, depth=512), flush_mode="durable",
+             fault=Fault.JITTER),
     Workload("t5-write-1m-baseline", WIDE_WITH_FAULTS, LARGE_WRITES),
     Workload("t5-write-1m", WIDE_WITH_FAULTS, LARGE_WRITES, fault=Fault.JITTER),
     Workload("t5-read-16k", WIDE_WITH_FAULTS, replace(READS, depth=8), fault=Fault.JITTER),
