@@ -4,7 +4,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kSampleInterval = 50ms;
-// Writes before a pause of the large reads say nothing about the present.
+// Writes before a pause of the reads say nothing about the present.
 constexpr Duration kSampleAgeMax = 1s;
 // From this rate on, the writes need a large part of the volume's thread.
 constexpr double kHeavyWriteBytesPerSecond = 500e6;
@@ -21,12 +21,12 @@ constexpr uint64_t kGroupsInFlightMin = 3;
 LargeReadLimiter::LargeReadLimiter(bool has_read_workers)
     : limit_bytes_max_(has_read_workers ? kExclusiveLimitBytes : kSharedLimitBytes) {}
 
-void LargeReadLimiter::update_write_rate(TimePoint now, uint64_t appended_bytes) {
+void LargeReadLimiter::update_write_rate(TimePoint now, uint64_t written_bytes) {
   const Duration elapsed = now - sample_time_;
   if (elapsed < kSampleInterval) {
     return;
   }
-  const auto added_bytes = static_cast<double>(appended_bytes - sample_appended_bytes_);
+  const auto added_bytes = static_cast<double>(written_bytes - sample_written_bytes_);
   if (added_bytes == 0 || elapsed > kSampleAgeMax) {
     limit_bytes_ = limit_bytes_max_;
   } else if (added_bytes < kHeavyWriteBytesPerSecond * to_seconds(elapsed)) {
@@ -35,7 +35,7 @@ void LargeReadLimiter::update_write_rate(TimePoint now, uint64_t appended_bytes)
     limit_bytes_ = kHeavyWriteLimitBytes;
   }
   sample_time_ = now;
-  sample_appended_bytes_ = appended_bytes;
+  sample_written_bytes_ = written_bytes;
 }
 
 uint64_t LargeReadLimiter::get_group_bytes_max() const {

@@ -10,8 +10,8 @@ class LargeReadLimiter {
  public:
   explicit LargeReadLimiter(bool has_read_workers);
 
-  // Lowers the limit while the volume writes. `appended_bytes` never decreases.
-  void update_write_rate(TimePoint now, uint64_t appended_bytes);
+  // Lowers the limit while clients write. `written_bytes` never decreases.
+  void update_write_rate(TimePoint now, uint64_t written_bytes);
   // The most that one permit should cover under the current limit.
   uint64_t get_group_bytes_max() const;
   // Grants permits in request order.
@@ -22,7 +22,7 @@ class LargeReadLimiter {
   uint64_t limit_bytes_ = limit_bytes_max_;
   Semaphore permits_{limit_bytes_max_};
   TimePoint sample_time_;
-  uint64_t sample_appended_bytes_ = 0;
+  uint64_t sample_written_bytes_ = 0;
 };
 
 }  // namespace firn

@@ -118,6 +118,7 @@ Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size) {
   }
   Result<Buffer> content;
   if (pages) {
+    store_.large_reads.update_write_rate(runtime_.get_time(), written_bytes_);
     content = co_await read_volume(store_, log_->get_pending_index(), offset, size);
   } else {
     content = forward_error(pages);

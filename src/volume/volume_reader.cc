@@ -65,8 +65,6 @@ std::vector<PartGroup> group_parts(std::span<const ReadPart> parts, size_t cost_
 
 Task<Result<void>> read_groups(VolumeStore& store, std::span<const ReadPart> parts, bool is_large) {
   LargeReadLimiter& limiter = store.large_reads;
-  limiter.update_write_rate(store.environment.runtime.get_time(),
-                            store.writer.get_appended_bytes());
   const std::vector<PartGroup> groups = group_parts(parts, limiter.get_group_bytes_max());
   const auto read_group = [&](size_t index) -> Task<Result<void>> {
     Semaphore::Permit permit;
