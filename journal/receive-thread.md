@@ -86,4 +86,4 @@ rate per core is lower than without the thread. The gain is the headroom at 30,0
   stages.
 - The receive thread could checksum and copy while the bytes are in its cache, which would take 6 to
   10 µs from the loop. Admission would have to move to that thread.
-- With 512-byte writes, 18% of the loop moves fragments within map pages, which are flat arrays.
+- With 512-byte writes, 18% of the loop moved fragments within map pages; `release-measurements.md` has the fix.

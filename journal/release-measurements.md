@@ -1,0 +1,61 @@
+# What the measurements of the release found
+
+Measuring every figure again showed one regression and three gaps. The runs below used a 32-vCPU AMD Zen 5 VM, of which
+other jobs kept up to 12 cores busy. Variants ran one after the other on new clusters, so small differences mean nothing.
+
+## Recovery had slowed from 3.4 to 5.6 s
+
+The recovery code had not changed. A profile of all processes during a failover had two causes.
+
+| Change | Failover, s | Share of the profile |
+|---|---|---|
+| None | 5.96, 5.56, 5.69 | 36% zeroing pages, 30% waiting for a kernel lock |
+| A disk lists two extents at a time instead of eight | 4.87 | 8% and 50% |
+| The benchmark also reads its disk files once before the crash | 2.85 | |
+
+Four disks per thread had up to 256 MiB of buffers in flight, and the pool keeps 32 MiB. So the servers kept faulting in new memory, probably
+at a higher cost since disk buffers became huge pages (`server-cost.md`). A limit per thread would fit the pool exactly, but a stalled disk could then hold all of it.
+
+The lock belongs to the kernel's page lists, and the first read of a tmpfs page takes it. Sixteen servers in one kernel contend for it, and
+direct reads of a device never take it. **The last row therefore changes the benchmark, not the product.**
+
+The third run of that benchmark used to end with a reset connection, which looked like a crash of the agent. The machine was out of
+memory: nothing is cleaned, so every tail left 26 GB in tmpfs. Each measurement now has its own cluster.
+
+## Writes of 512 bytes slowed down as they went on
+
+A page of the map was one array, which such writes grow to 256 KiB. Moving its tail was 23% of the agent's profile.
+
+| Option | Writes/s in three consecutive runs of 3 s | Verdict |
+|---|---|---|
+| One array | 176,000, 139,000, 125,000; nbdkit 223,000 to 235,000 | |
+| Arrays of at most 1,024 fragments | 232,000, 265,000, 184,000; nbdkit 191,000 to 239,000 | Chosen |
+| Gaps within one array | | Every reader would have to skip them. Not built |
+| Fixed sector ranges | | Splits fragments, and so changes what is stored. Not built |
+
+A page with writes of 16 to 64 KiB has about 900 fragments, and stays one array.
+
+## Four connections were slower than one
+
+The receive thread started for a socket above 500 MB/s, which none of the four reached. The rates of a loop's sockets now add up.
+Writes/s rose from 30,800 (29,900 to 32,400) to 41,100 (38,300 to 42,200), while one connection stayed at 53,000.
+
+## Large reads under jitter
+
+Some windows had a p99.9 of 157 ms instead of 42, which is four round trips.
+
+**Wrong guess: the handshakes of a read worker that starts late.** A longer sample before starting one changed nothing. A longer run then showed
+the slow windows for six seconds in a row, as long as the idle volume was cleaning. The limit on large reads fell to 3 MiB for any append,
+although it exists to protect the writes of clients. It now follows those.
+
+| | p99.9 of 1 MiB reads, runs of 12 s, ms |
+|---|---|
+| The limit follows all appends | 245, 155, 147 |
+| It follows the writes of clients | 72, 51, 56 |
+
+## Left
+
+- Beside 30,000 writes/s, reads at depth 32 saturate the volume's thread, and the writes fall behind. Its profile is flat: the largest
+  item is checksum and copy, at 12%. A priority for writes would only move the delay to the reads of the same guest.
+- A cleaning pass waits up to 250 ms for a compaction on a stalled server. A volume whose spare space lasts less than that pauses.
+  Giving up sooner would abandon an extent for every brief delay.
