@@ -1,6 +1,6 @@
 # What the measurements of the release found
 
-Measuring every figure again showed one regression and three gaps. The runs below used a 32-vCPU AMD Zen 5 VM, of which
+Measuring every figure again showed one regression and four gaps. The runs below used a 32-vCPU AMD Zen 5 VM, of which
 other jobs kept up to 12 cores busy. Variants ran one after the other on new clusters, so small differences mean nothing.
 
 ## Recovery had slowed from 3.4 to 5.6 s
@@ -52,6 +52,13 @@ although it exists to protect the writes of clients. It now follows those.
 |---|---|
 | The limit follows all appends | 245, 155, 147 |
 | It follows the writes of clients | 72, 51, 56 |
+
+## Single pauses of 150 ms at full speed
+
+Some saturated runs on volumes of 2 GiB had one write of 147 to 176 ms. After a checkpoint that neither advanced the log nor lowered the
+dead bytes, the next one waited 100 ms. Both hold while `cleaner_backlog` stops the writes and the cleaner empties more than the checkpoint deleted.
+The wait is now 5 ms in that state. In the simulator the longest write fell from 109 to 49 ms (`CleanerBacklogTest`). Real runs show the pause
+too rarely to prove that it had no other cause.
 
 ## Left
 

@@ -124,7 +124,9 @@ Task<> Maintenance::run_checkpoints() {
     // Dead extents that are still in the tail become deletable only when the log advances.
     if (checkpointer_.get_committed_position().byte_count == previous_position &&
         store_.extents.get_dead_bytes() >= previous_dead_bytes) {
-      co_await store_.environment.runtime.sleep_for(kRetryInterval);
+      // The cleaner may only have emptied more than was deleted, while writes wait for that space.
+      co_await store_.environment.runtime.sleep_for(is_space_exceeded() ? kBusyPollInterval
+                                                                        : kRetryInterval);
     }
   }
 }

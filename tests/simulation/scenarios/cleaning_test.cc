@@ -42,6 +42,23 @@ void fill_volume(Scenario& scenario) {
   EXPECT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
 }
 
+TEST(CleanerBacklogTest, WritesDoNotWaitForTheRetryIntervalOfCheckpoints) {
+  Scenario scenario(get_cleaning_options(CleaningMode::Server), 16 * kMiB);
+  fill_volume(scenario);
+  World& world = scenario.world;
+  const uint32_t block_count = scenario.guest.get_sector_count() / kWriteSectors;
+  for (uint32_t count = 1; count <= 4 * block_count; ++count) {
+    const auto index = static_cast<uint32_t>(world.draw_integer(0, block_count - 1));
+    scenario.guest.submit_request({nbd::Command::Write, index * kWriteSectors, kWriteSectors});
+    ASSERT_TRUE(is_success(world.run(scenario.guest.wait_until_idle(5s))));
+  }
+  const Duration longest_wait = scenario.guest.take_latency_max();
+  // The lower bound shows that the writes outran the cleaner.
+  EXPECT_GT(longest_wait, 5ms);
+  EXPECT_LT(longest_wait, 100ms);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
 TEST(CleaningModeTest, AutoCompactsOnlyLargeVolumesOnServers) {
   for (const uint64_t size_bytes : {1 * kMiB, 4 * kMiB}) {
     Scenario scenario(get_cleaning_options(CleaningMode::Auto), size_bytes);
