@@ -347,6 +347,86 @@ of findings 4 to 7, which are later than the runs above.
 
 | Wrong check | Seeds | State |
 |---|---|---|
-| An attachment without a guest had to recover epoch 0, but the flush of a migration's probe closes one | 910283897, 910343458, 910390047 | 5911bd5 allows one epoch for probed attachments. It needs another reviewer |
-| P6 counts a destination as started at the handover's transaction. etcd was lost 1 ms later, before the destination had served, and the rebuild resumed the source | 910190691 | 5698485 then applies P6 to the destination instead. It needs another reviewer |
-| The disks were too small for 1 KiB records: a write needed 1,967,040 bytes, 1,957,888 were offered, and it waited with `cluster_full` | 910333730 | 7cc1dff adds the space that the largest write needs. It needs another reviewer |
+| An attachment without a guest had to recover epoch 0, but the flush of a migration's probe closes one | 910283897, 910343458, 910390047 | 5911bd5 allows one epoch for probed attachments. [Reviewed](test-changes.md#checks-changed-after-the-release-check) |
+| P6 counts a destination as started at the handover's transaction. etcd was lost 1 ms later, before the destination had served, and the rebuild resumed the source | 910190691 | 5698485 then applies P6 to the destination instead. [Reviewed](test-changes.md#checks-changed-after-the-release-check) |
+| The disks were too small for 1 KiB records: a write needed 1,967,040 bytes, 1,957,888 were offered, and it waited with `cluster_full` | 910333730 | 7cc1dff adds the space that the largest write needs. [Reviewed](test-changes.md#checks-changed-after-the-release-check) |
+
+## Check after the last fixes
+
+A fourth model, which wrote none of the product, repeated the runs against [the same promises](#all-promises). The analysis is
+model-labelled. It began on 11c996a. 81daf12, which shortens one retry interval of checkpoints, followed meanwhile, so the
+simulator, the verified benchmarks and shorter soaks ran on that commit too. The eight machines did not.
+
+### Soaks and machines
+
+All ran on virtual machines with 8 cores, except the five servers and the controller host, which had 2. A dense soak has a mean of 1 s
+between faults instead of 4 s.
+
+| | Soak | Dense soak | Dense, no restarts | Soak | Dense soak | Eight machines |
+|---|---|---|---|---|---|---|
+| Commit | 11c996a | 11c996a | 11c996a | 81daf12 | 81daf12 | 11c996a |
+| Minutes | 60 | 60 | 33 | 20 | 20 | 24 |
+| Faults and cluster operations | 554 | 1,018 | 568 | 184 | 348 | 76 |
+| Recoveries after an unclean end | 279 | 388 | 30 | 78 | 108 | 130 |
+| Acknowledged writes | 2,185,639 | 1,841,580 | 1,149,664 | 790,072 | 675,085 | 4,681,725 |
+| Checked reads | 768,093 | 650,244 | 405,066 | 278,848 | 237,210 | 2,177,581 |
+| Requests to fenced writers, none answered | 225 | 95 | 114 | 24 | 32 | 2,486 |
+| Largest loss, MB and seconds | 11.5, 1.89 | 11.0, 1.88 | 1.0, 1.87 | 4.3, 1.89 | 4.3, 1.88 | 12.1, 1.86 |
+| Largest heap of an agent and a server, MB | 120, 99 | 115, 133 | 126, 122 | 83, 107 | 98, 106 | |
+| Most descriptors between faults (see finding 3) | 131 | 125 | 130 | 130 | 119 | |
+| Disk files, GB | 2.8 | 2.8 | 3.0 | 2.5 | 2.6 | |
+| "No valid copy" warnings with a corrupted disk | 1,242 | 2,417 | | 800 | 448 | |
+| The same at other times | 0 | 2 | 0 | 0 | 0 | 0 |
+| Failures | 0 | 0 | 0 | 0 | 0 | 0 |
+
+Without restarts, the agents' largest heap in each 10 minutes was 100, 126, 107 and 91 MB. The two warnings at other times named
+a disk that had just been wiped. The rest were classified by their time alone.
+
+The eight machines recorded eight volumes at once: `mixed`, `large-reads` and a load of mostly 512-byte requests on one map page in
+both flush modes, `bursts` in `fast` and `commits` in `durable`. On two more volumes, 165 runs of `firn bench --verify` with 512-byte
+requests finished without a mismatch; faults interrupted 38 others. The faults were power cuts of every role, kills, pauses, partitions, lossy
+links, a slow disk, a deleted disk and a destroyed server. Three power cuts hit all machines, one role after the other within 1.3 s. Seven times,
+one agent took over the four volumes of the other, which was paused or cut off. Every column ended with three copies.
+The disks were small, so `reserve_limit` applied and no loss came near 256 MB. These power cuts keep completed `O_DIRECT` writes, so
+the loss of those before a sync is tested only by the soaks and the simulator.
+
+Not repeated: sanitizers, unit tests, scenarios, process tests and guests.
+
+### Dense map pages and several connections
+
+These ran on a development cluster on 8 cores. No sector mismatched, and no "no valid copy" warning was logged.
+
+| `firn bench --verify` | 11c996a | 81daf12 |
+|---|---|---|
+| Mostly 512-byte requests on 2 to 32 MiB, 40 runs: millions of writes and discards | 12.5, 1.8 | 16.3, 2.4 |
+| `--connections 4` without a rate limit, 14 runs: GB written and checked | 232, 39 | 262, 45 |
+
+The benchmark does not check discarded ranges. So each of 20 cycles per commit also applied 3,000 writes and trims to the volume and
+to a copy, and compared the whole volume after a SIGKILL of the agent, in a snapshot, and after further load, a sync and a power loss.
+Half of the cycles had `agent.memory_limit=1M`. The runs with four connections include two volumes on one thread, and a neighbour
+whose client was killed 30 times. On 11c996a the receive threads used over 100 CPU seconds per cluster, so they were in use.
+
+### Simulator
+
+| Commit | Fresh seeds | Failed |
+|---|---|---|
+| 11c996a | 240,000, from 1080000000 | 1: finding 1 |
+| 81daf12 | 120,000, from 1080240000 | 1: finding 2 |
+
+### Findings
+
+No read returned wrong data, and no saved write was lost. Reading the product's changes from c98e2b9 to 81daf12 found no fault.
+[test-changes.md](test-changes.md#checks-changed-after-the-release-check) reviews the three changed checks. 81daf12 fixes none of the following.
+
+1. **The simulated disks have no space for the backup volumes** (seed 1080227869; a wrong check). A disk had 62 slots, 15 of them
+   reserve. The two guest volumes held 35 extents with almost no garbage, and the two backup volumes 14, which
+   `draw_options` does not count. So the disks were full, and a snapshot was rightly refused 349 times in 6 minutes. The violation
+   names only the last error, which came from the controller that did not lead. On 81daf12 the seed passes, with other timing and the same disks.
+2. **A flush of a migration's source counts as a lost operation after a clock jump** (seed 1080245466, on both commits; a wrong check,
+   reported as P2). All 80 operations before a forced handover were recovered. The source then confirmed two flushes, as documented. The checker
+   exempts those only from the successor's start, which it had postponed by a lease period for the jump. The seed passes on 11c996a if
+   `record_acknowledgement` also exempts them once `recovered_count_` is set.
+3. **An agent opens hundreds of connections to etcd at once.** This probably explains the earlier 293 descriptors. Frequent samples showed
+   up to 653 descriptors; in a listing of 462, at least 327 were connections to etcd. One count fell from 479 to 72 within a
+   second, and nothing leaks. The probable cause, from reading alone: `ExtentReader::execute_read` refreshes the memberships
+   once for each waiting read, and the HTTP client does not limit its connections.

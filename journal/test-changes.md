@@ -62,3 +62,13 @@ limit of a fault test was raised. `mutations.py --match-only` passes; nothing el
 | Two mutations, `config_test`, `host_state_test`, `test_targets.py`, `rpc_frames.py`, the record fuzzer | They follow moved code, a message, a type, a new workload and a new decoder |
 | The convergence check starts 5 s later | The original was wrong: it requires that no drain is in effect, and the controller could still see one. Its duration and rule are unchanged. The count of seeds that detect `hold_moved_members` predates the delay |
 | `test_power_loss_at_limit_loses_bounded_data` with 8 disks | The original was wrong: a limit could be reached while some disks still stored every write, so `lost_write_count > 0` failed with no promise broken. The load now pauses while the stalls are injected. All assertions are unchanged. The failed run stopped at 71 MB; the age limit would explain that, but the reason was not recorded |
+
+## Checks changed after the release check
+
+A model that wrote none of these changes read them, so the verdicts are model-labelled. All three are accepted. The mutations were not rerun.
+
+| Commit | Verdict |
+|---|---|
+| 5911bd5, the probe's flush | As strict. The original was wrong. A migration probes once, with one flush, and only that attachment may report epoch 1. Every other unknown id still needs epoch 0, and each needs a generation in between. The allowance also holds if the probe fails before its flush; that can hide one spurious epoch, but no write |
+| 7cc1dff, larger disks | Every assertion is unchanged. The original was wrong: it required progress on a full cluster. Disks that are sized by their volumes grow by up to 2 MB, so those seeds have slightly less pressure on space. 2,314 of 360,000 seeds reached `cluster_full` (0.64%), against 1,330 of 205,600 before (0.65%). **Incomplete:** it omits the backup volumes ([finding 1](independent-check.md#check-after-the-last-fixes)) |
+| 5698485, an undone handover | As strict for data. The original was wrong. The source must be silent until a rebuild records it as the owner, and what the handover saved stays saved. Any acknowledged write of the destination, earlier or later, and any later read is a violation; five unit tests show rejections. The product's own record triggers the reversal, so a needless one passes if the destination acknowledged no write, which loses nothing. 14 of 360,000 seeds reached it, and passed |
