@@ -57,8 +57,8 @@ although it exists to protect the writes of clients. It now follows those.
 
 Some saturated runs on volumes of 2 GiB had one write of 147 to 176 ms. After a checkpoint that neither advanced the log nor lowered the
 dead bytes, the next one waited 100 ms. Both hold while `cleaner_backlog` stops the writes and the cleaner empties more than the checkpoint deleted.
-The wait is now 5 ms in that state. In the simulator the longest write fell from 109 to 49 ms (`CleanerBacklogTest`). Real runs show the pause
-too rarely to prove that it had no other cause.
+The wait is now 5 ms in that state. In the simulator the longest write fell from 109 to 49 ms (`CleanerBacklogTest`). It is not the only cause: a later run
+on a busy host had a write of 374 ms, which was not traced.
 
 ## Left
 
