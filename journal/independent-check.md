@@ -425,7 +425,7 @@ No read returned wrong data, and no saved write was lost. Reading the product's 
 2. **A flush of a migration's source counts as a lost operation after a clock jump** (seed 1080245466, on both commits; a wrong check,
    reported as P2). All 80 operations before a forced handover were recovered. The source then confirmed two flushes, as documented. The checker
    exempts those only from the successor's start, which it had postponed by a lease period for the jump. The seed passes on 11c996a if
-   `record_acknowledgement` also exempts them once `recovered_count_` is set.
+   `record_acknowledgement` also exempts them once `recovered_count_` is set. That change is applied and [reviewed](test-changes.md#checks-changed-after-the-release-check).
 3. **An agent opens hundreds of connections to etcd at once.** This probably explains the earlier 293 descriptors. Frequent samples showed
    up to 653 descriptors; in a listing of 462, at least 327 were connections to etcd. One count fell from 479 to 72 within a
    second, and nothing leaks. The probable cause, from reading alone: `ExtentReader::execute_read` refreshes the memberships

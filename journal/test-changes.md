@@ -72,3 +72,7 @@ A model that wrote none of these changes read them, so the verdicts are model-la
 | 5911bd5, the probe's flush | As strict. The original was wrong. A migration probes once, with one flush, and only that attachment may report epoch 1. Every other unknown id still needs epoch 0, and each needs a generation in between. The allowance also holds if the probe fails before its flush; that can hide one spurious epoch, but no write |
 | 7cc1dff, larger disks | Every assertion is unchanged. The original was wrong: it required progress on a full cluster. Disks that are sized by their volumes grow by up to 2 MB, so those seeds have slightly less pressure on space. 2,314 of 360,000 seeds reached `cluster_full` (0.64%), against 1,330 of 205,600 before (0.65%). **Incomplete:** it omits the backup volumes ([finding 1](independent-check.md#check-after-the-last-fixes)) |
 | 5698485, an undone handover | As strict for data. The original was wrong. The source must be silent until a rebuild records it as the owner, and what the handover saved stays saved. Any acknowledged write of the destination, earlier or later, and any later read is a violation; five unit tests show rejections. The product's own record triggers the reversal, so a needless one passes if the destination acknowledged no write, which loses nothing. 14 of 360,000 seeds reached it, and passed |
+
+That reviewer wrote one further change, for seed 1080245466, and another model read it. A flush of a migration's source is also exempt
+once the destination's image has been compared. It is as strict for data: the exemption records a clean end, so every operation
+applied before the flush must be in that image.

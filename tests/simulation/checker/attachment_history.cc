@@ -22,7 +22,7 @@ void AttachmentHistory::record_acknowledgement(size_t index) {
     return;
   }
   if (record.sector_count == 0 && is_migration_source_ &&
-      is_sent_after_successor(record.sent_time)) {
+      (is_sent_after_successor(record.sent_time) || recovered_count_)) {
     record_clean_end();
     return;
   }
