@@ -66,3 +66,5 @@ on a busy host had a write of 374 ms, which was not traced.
   item is checksum and copy, at 12%. A priority for writes would only move the delay to the reads of the same guest.
 - A cleaning pass waits up to 250 ms for a compaction on a stalled server. A volume whose spare space lasts less than that pauses.
   Giving up sooner would abandon an extent for every brief delay.
+- Waiting reads probably cause the bursts of connections to etcd, because each refreshes the memberships. Sharing one refresh is simple, but a
+  read would then wait for up to two etcd timeouts, and the fault runs had ended. Not built.
