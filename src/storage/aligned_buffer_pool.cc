@@ -1,7 +1,9 @@
 #include "storage/aligned_buffer_pool.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
+#include <list>
 #include <vector>
 
 #include "format/block.h"
@@ -9,7 +11,6 @@
 namespace firn::storage {
 namespace {
 
-constexpr size_t kCachedBytesMax = 32 * kMiB;
 constexpr size_t kSizeClassCount = std::bit_width(kExtentBlocksMax);
 // Direct I/O pins each page of a buffer and passes it to the device as a segment of its own, which
 // huge pages avoid (journal/server-cost.md). A smaller buffer would keep too much of one allocated.
@@ -17,65 +18,100 @@ constexpr size_t kHugePageBufferBytesMin = 256 * kKiB;
 
 }  // namespace
 
-struct AlignedBufferPool::FreeLists {
-  std::array<std::vector<std::unique_ptr<Owner>>, kSizeClassCount> owners;
-  size_t cached_bytes = 0;
-  Buffer huge_page_remainder;
-
-  Buffer allocate_memory(size_t size) {
-    if (size < kHugePageBufferBytesMin) {
-      return Buffer::allocate_aligned(size);
-    }
-    if (size >= kHugePageBytes) {
-      return Buffer::allocate_huge_pages(size);
-    }
-    if (huge_page_remainder.size() < size) {
-      huge_page_remainder = Buffer::allocate_huge_pages(kHugePageBytes);
-    }
-    return std::exchange(huge_page_remainder, huge_page_remainder.slice(size)).slice(0, size);
-  }
+// One allocation, which is divided into buffers of one size class and freed only as a whole.
+struct AlignedBufferPool::Slab {
+  size_t size_class = 0;
+  Buffer memory;
+  size_t used_count = 0;
 };
 
+// One buffer of a slab. It belongs to the pool's free list, or to itself while it is in use.
 class AlignedBufferPool::Owner final : public BufferOwner {
  public:
-  Owner(size_t size_class, Buffer memory) : size_class_(size_class), memory_(std::move(memory)) {}
+  Owner(std::list<Slab>::iterator slab, std::span<uint8_t> bytes) : slab_(slab), bytes_(bytes) {}
 
-  Buffer acquire(std::shared_ptr<FreeLists> free_lists, size_t size) {
-    free_lists_ = std::move(free_lists);
-    return {*this, memory_.get_span().first(size)};
-  }
+  Buffer acquire(std::shared_ptr<State> state, size_t size);
+  bool is_part_of(const Slab& slab) const { return &*slab_ == &slab; }
 
  private:
-  void release() override {
-    const std::shared_ptr<FreeLists> free_lists = std::move(free_lists_);
-    std::unique_ptr<Owner> self(this);
-    if (free_lists->cached_bytes + memory_.size() <= kCachedBytesMax) {
-      free_lists->cached_bytes += memory_.size();
-      free_lists->owners[size_class_].push_back(std::move(self));
-    }
-  }
+  void release() override;
 
-  size_t size_class_;
-  Buffer memory_;
-  std::shared_ptr<FreeLists> free_lists_;  // Set only while a Buffer refers to this owner.
+  std::list<Slab>::iterator slab_;
+  std::span<uint8_t> bytes_;
+  std::shared_ptr<State> state_;  // Set only while a Buffer refers to this owner.
 };
 
-AlignedBufferPool::AlignedBufferPool() : free_lists_(std::make_shared<FreeLists>()) {}
+struct AlignedBufferPool::State {
+  std::list<Slab> used_slabs;
+  std::list<Slab> unused_slabs;  // Least recently used first.
+  std::array<std::vector<std::unique_ptr<Owner>>, kSizeClassCount> free_owners;
+  size_t free_bytes = 0;
+
+  void add_slab(size_t size_class) {
+    const size_t buffer_bytes = size_t{kBlockBytes} << size_class;
+    const Buffer memory = buffer_bytes < kHugePageBufferBytesMin
+                              ? Buffer::allocate_aligned(buffer_bytes)
+                              : Buffer::allocate_huge_pages(std::max(buffer_bytes, kHugePageBytes));
+    const auto slab = unused_slabs.insert(unused_slabs.end(), Slab{size_class, memory});
+    for (size_t offset = 0; offset < memory.size(); offset += buffer_bytes) {
+      free_owners[size_class].push_back(
+          std::make_unique<Owner>(slab, memory.get_span().subspan(offset, buffer_bytes)));
+    }
+    free_bytes += memory.size();
+  }
+
+  void evict_slabs() {
+    while (free_bytes > kFreeBytesMax && !unused_slabs.empty()) {
+      const Slab& slab = unused_slabs.front();
+      std::erase_if(free_owners[slab.size_class],
+                    [&](const auto& owner) { return owner->is_part_of(slab); });
+      free_bytes -= slab.memory.size();
+      unused_slabs.pop_front();
+    }
+  }
+};
+
+Buffer AlignedBufferPool::Owner::acquire(std::shared_ptr<State> state, size_t size) {
+  state_ = std::move(state);
+  state_->free_bytes -= bytes_.size();
+  if (slab_->used_count++ == 0) {
+    state_->used_slabs.splice(state_->used_slabs.end(), state_->unused_slabs, slab_);
+  }
+  return {*this, bytes_.first(size)};
+}
+
+void AlignedBufferPool::Owner::release() {
+  const std::shared_ptr<State> state = std::move(state_);
+  state->free_bytes += bytes_.size();
+  state->free_owners[slab_->size_class].emplace_back(this);
+  if (--slab_->used_count == 0) {
+    state->unused_slabs.splice(state->unused_slabs.end(), state->used_slabs, slab_);
+  }
+  state->evict_slabs();  // May destroy this object.
+}
+
+AlignedBufferPool::AlignedBufferPool() : state_(std::make_shared<State>()) {}
 
 Buffer AlignedBufferPool::allocate_blocks(uint32_t block_count) {
   FIRN_CHECK(block_count >= 1 && block_count <= kExtentBlocksMax);
   const size_t size_class = std::bit_width(block_count - 1);
-  auto& owners = free_lists_->owners[size_class];
-  std::unique_ptr<Owner> owner;
+  auto& owners = state_->free_owners[size_class];
   if (owners.empty()) {
-    owner = std::make_unique<Owner>(size_class,
-                                    free_lists_->allocate_memory(kBlockBytes << size_class));
-  } else {
-    owner = std::move(owners.back());
-    owners.pop_back();
-    free_lists_->cached_bytes -= kBlockBytes << size_class;
+    state_->add_slab(size_class);
   }
-  return owner.release()->acquire(free_lists_, size_t{block_count} * kBlockBytes);
+  std::unique_ptr<Owner> owner = std::move(owners.back());
+  owners.pop_back();
+  return owner.release()->acquire(state_, size_t{block_count} * kBlockBytes);
+}
+
+size_t AlignedBufferPool::get_allocated_bytes() const {
+  size_t allocated_bytes = 0;
+  for (const std::list<Slab>* slabs : {&state_->used_slabs, &state_->unused_slabs}) {
+    for (const Slab& slab : *slabs) {
+      allocated_bytes += slab.memory.size();
+    }
+  }
+  return allocated_bytes;
 }
 
 }  // namespace firn::storage

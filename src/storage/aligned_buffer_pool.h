@@ -4,21 +4,28 @@
 #include <memory>
 
 #include "base/buffer.h"
+#include "base/units.h"
 
 namespace firn::storage {
 
 // Buffers may outlive the pool.
 class AlignedBufferPool {
  public:
+  // Bounds the memory that the pool keeps while no buffer is in use.
+  static constexpr size_t kFreeBytesMax = 32 * kMiB;
+
   AlignedBufferPool();
 
   // The content is uninitialized. `block_count` is in [1, kExtentBlocksMax].
   Buffer allocate_blocks(uint32_t block_count);
+  // Of all used and free buffers.
+  size_t get_allocated_bytes() const;
 
  private:
-  struct FreeLists;
+  struct State;
+  struct Slab;
   class Owner;
-  std::shared_ptr<FreeLists> free_lists_;
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace firn::storage

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <random>
 #include <vector>
 
 #include "format/block.h"
@@ -24,6 +25,30 @@ TEST(AlignedBufferPoolTest, BuffersOfMixedSizesAreAlignedDisjointAndOutliveThePo
   for (size_t index = 0; index < buffers.size(); ++index) {
     EXPECT_EQ(std::ranges::count(buffers[index].get_span(), index + 1), buffers[index].size());
   }
+}
+
+TEST(AlignedBufferPoolTest, KeepsBoundedMemoryAfterBuffersReturnInRandomOrder) {
+  AlignedBufferPool pool;
+  std::mt19937 random(1);
+  for (int burst_index = 0; burst_index < 4; ++burst_index) {
+    std::vector<Buffer> buffers(1000);
+    std::ranges::generate(buffers, [&] { return pool.allocate_blocks(1 + (random() % 128)); });
+    EXPECT_GT(pool.get_allocated_bytes(), 4 * AlignedBufferPool::kFreeBytesMax);
+    std::ranges::shuffle(buffers, random);
+    buffers.clear();
+    EXPECT_LE(pool.get_allocated_bytes(), AlignedBufferPool::kFreeBytesMax);
+  }
+}
+
+TEST(AlignedBufferPoolTest, KeepsANewSizeAfterAnotherHasFilledThePool) {
+  AlignedBufferPool pool;
+  std::vector<Buffer> buffers(AlignedBufferPool::kFreeBytesMax / kBlockBytes);
+  const auto allocate_one_block = [&] { return pool.allocate_blocks(1); };
+  std::ranges::generate(buffers, allocate_one_block);
+  std::ranges::fill(buffers, Buffer());
+  const size_t large_bytes = pool.allocate_blocks(kExtentBlocksMax).size();
+  std::ranges::generate(buffers, allocate_one_block);
+  EXPECT_EQ(pool.get_allocated_bytes(), AlignedBufferPool::kFreeBytesMax + large_bytes);
 }
 
 }  // namespace
