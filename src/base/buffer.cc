@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <memory>
 #include <new>
 
 namespace firn {
@@ -21,42 +20,16 @@ class InlineOwner final : public BufferOwner {
 
 class AlignedOwner final : public BufferOwner {
  public:
-  explicit AlignedOwner(size_t size)
-      : bytes_(static_cast<uint8_t*>(::operator new(size, kAlignment))) {}
-  ~AlignedOwner() override { ::operator delete(bytes_, kAlignment); }
+  AlignedOwner(size_t size, size_t alignment)
+      : alignment_(std::align_val_t{alignment}),
+        bytes_(static_cast<uint8_t*>(::operator new(size, alignment_))) {}
+  ~AlignedOwner() override { ::operator delete(bytes_, alignment_); }
   uint8_t* get_bytes() const { return bytes_; }
 
  private:
-  static constexpr std::align_val_t kAlignment{kPageBytes};
-
   void release() override { delete this; }
+  std::align_val_t alignment_;
   uint8_t* bytes_;
-};
-
-// Has its own mapping, because MADV_HUGEPAGE stays on a range of the heap after its deallocation.
-// Any small allocation there would make a whole huge page resident.
-class HugePageOwner final : public BufferOwner {
- public:
-  explicit HugePageOwner(size_t size)
-      : mapping_bytes_(size + kHugePageBytes),
-        mapping_(::mmap(nullptr, mapping_bytes_, PROT_READ | PROT_WRITE,
-                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
-    if (mapping_ == MAP_FAILED) {
-      throw std::bad_alloc();
-    }
-    void* start = mapping_;
-    size_t remaining_bytes = mapping_bytes_;
-    bytes_ = static_cast<uint8_t*>(std::align(kHugePageBytes, size, start, remaining_bytes));
-    ::madvise(bytes_, size, MADV_HUGEPAGE);
-  }
-  ~HugePageOwner() override { ::munmap(mapping_, mapping_bytes_); }
-  uint8_t* get_bytes() const { return bytes_; }
-
- private:
-  void release() override { delete this; }
-  size_t mapping_bytes_;
-  void* mapping_;
-  uint8_t* bytes_ = nullptr;
 };
 
 }  // namespace
@@ -67,12 +40,13 @@ Buffer Buffer::allocate(size_t size) {
 }
 
 Buffer Buffer::allocate_aligned(size_t size) {
-  auto* owner = new AlignedOwner(size);
+  auto* owner = new AlignedOwner(size, kPageBytes);
   return {*owner, {owner->get_bytes(), size}};
 }
 
 Buffer Buffer::allocate_huge_pages(size_t size) {
-  auto* owner = new HugePageOwner(size);
+  auto* owner = new AlignedOwner(size, kHugePageBytes);
+  ::madvise(owner->get_bytes(), size, MADV_HUGEPAGE);
   return {*owner, {owner->get_bytes(), size}};
 }
 
