@@ -168,7 +168,7 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
     }
   }
   Duration hedge_delay = first_attempt ? first_attempt->hedge_delay : columns_.get_deadline();
-  TimePoint refresh_time = runtime.get_time() + kMembershipRefreshInterval;
+  const TimePoint start_time = runtime.get_time();
   while (!read.succeeded) {
     FIRN_CO_RETURN_IF_ERROR(columns_.get_failure());
     if (const std::optional<DiskId> disk_id = select_member(read)) {
@@ -177,16 +177,20 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
       if (read.find_attempt(*disk_id)->state != AttemptState::InFlight) {
         continue;
       }
-    } else if (is_exhausted(read) || runtime.get_time() >= refresh_time) {
+    } else if (is_exhausted(read)) {
       // The column may have moved to disks that this writer does not know.
-      const Result<void> refreshed = co_await columns_.refresh_memberships();
-      refresh_time = runtime.get_time() + kMembershipRefreshInterval;
+      const Result<void> refreshed = co_await refresh_memberships(started_refresh_count_);
       if (refreshed && !read.succeeded && is_exhausted(read)) {
         co_return make_error(ErrorCode::DataLoss,
                              "no member has a valid copy: column={} extent={}.{} offset={} size={}",
                              range.column_index, range.extent_id.generation,
                              range.extent_id.counter, range.offset, range.size);
       }
+    } else if (runtime.get_time() >=
+                   std::max(start_time, refresh_start_time_) + kMembershipRefreshInterval &&
+               !refresh_mutex_.is_held()) {
+      // The read does not wait for it: a member may answer while the metadata store does not.
+      background_tasks_.spawn(refresh_in_background());
     }
     if (!read.succeeded) {
       co_await runtime.wait_for(read.attempt_finished, hedge_delay);
@@ -195,7 +199,7 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
   }
   for (const Attempt& attempt : read.attempts) {
     if (attempt.state == AttemptState::NoValidCopy && !repair_permits_.has_waiters()) {
-      repair_requests_.spawn(request_repair(attempt, range, version));
+      background_tasks_.spawn(request_repair(attempt, range, version));
     }
   }
   co_return Result<void>{};
@@ -312,6 +316,21 @@ void ExtentReader::allow_missing_copies(ExtentId extent_id, uint32_t offset) {
   first_offset = std::min(first_offset, offset);
 }
 
+Task<Result<void>> ExtentReader::refresh_memberships(uint64_t earlier_refresh_count) {
+  const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
+  if (finished_refresh_number_ <= earlier_refresh_count) {
+    ++started_refresh_count_;
+    refresh_start_time_ = environment_.runtime.get_time();
+    refresh_result_ = co_await columns_.refresh_memberships();
+    finished_refresh_number_ = started_refresh_count_;
+  }
+  co_return refresh_result_;
+}
+
+Task<> ExtentReader::refresh_in_background() {
+  co_await refresh_memberships(started_refresh_count_);
+}
+
 Task<> ExtentReader::request_repair(Attempt attempt, StoredRange range, uint32_t version) {
   const DiskId disk_id = attempt.disk_id;
   const auto was_active = [&] {
@@ -325,17 +344,13 @@ Task<> ExtentReader::request_repair(Attempt attempt, StoredRange range, uint32_t
       (in_flight != in_flight_offsets_.end() && range.offset >= in_flight->second)) {
     co_return;
   }
-  const uint64_t earlier_refresh_count = refresh_count_;
+  const uint64_t earlier_refresh_count = started_refresh_count_;
   const Semaphore::Permit permit = co_await repair_permits_.acquire();
   // No reply to a read says that the column has moved off this disk, or is being copied back to it.
-  Semaphore::Permit lock = co_await refresh_mutex_.acquire();
-  if (refresh_count_ == earlier_refresh_count) {
-    co_await environment_.runtime.sleep_until(next_refresh_time_);
-    ++refresh_count_;
-    co_await columns_.refresh_memberships();
-    next_refresh_time_ = environment_.runtime.get_time() + kRepairRefreshInterval;
+  if (started_refresh_count_ == earlier_refresh_count) {
+    co_await environment_.runtime.sleep_until(refresh_start_time_ + kRepairRefreshInterval);
   }
-  lock = {};
+  co_await refresh_memberships(earlier_refresh_count);
   // If a current member lacks the whole column, the controller replaces it.
   if (!was_active() || attempt.error_code == ErrorCode::UnknownColumn) {
     co_return;

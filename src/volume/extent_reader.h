@@ -94,6 +94,10 @@ class ExtentReader {
   void finish_attempt(Read& read, DiskId disk_id, const Result<Buffer>& blocks);
   Task<> wait_for_batch(Read& read, FirstAttempt attempt);
   bool is_final_error(DiskId disk_id, ErrorCode code);
+  // Returns the result of a refresh that started after the first `earlier_refresh_count` ones.
+  // Concurrent callers share it.
+  Task<Result<void>> refresh_memberships(uint64_t earlier_refresh_count);
+  Task<> refresh_in_background();
   // `version` is that of the column's membership when the read began.
   Task<> request_repair(Attempt attempt, StoredRange range, uint32_t version);
 
@@ -109,9 +113,11 @@ class ExtentReader {
   uint64_t outstanding_part_bytes_ = 0;
   Semaphore repair_permits_{16};
   Semaphore refresh_mutex_{1};
-  uint64_t refresh_count_ = 0;  // Of those that repair requests have started.
-  TimePoint next_refresh_time_;
-  TaskScope repair_requests_;
+  uint64_t started_refresh_count_ = 0;
+  uint64_t finished_refresh_number_ = 0;  // A cancelled refresh does not finish.
+  TimePoint refresh_start_time_;
+  Result<void> refresh_result_;
+  TaskScope background_tasks_;
 };
 
 }  // namespace firn

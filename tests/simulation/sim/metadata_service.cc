@@ -17,6 +17,7 @@ class MetadataService::Client : public MetadataStore {
       : service_(service), process_(process), world_(process.get_host().get_world()) {}
 
   Task<Result<KeyValue>> get(std::string key) override {
+    ++service_.read_counts_[key];
     return send_request<KeyValue>([this, key = std::move(key)] { return service_.get_value(key); });
   }
 

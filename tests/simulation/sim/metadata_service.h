@@ -45,6 +45,8 @@ class MetadataService {
   void erase_values();
   // `handler`, unless it is empty, runs at the instant of each change.
   void set_change_handler(std::function<void()> handler) { change_handler_ = std::move(handler); }
+  // Of the requests that clients have sent for this key alone.
+  size_t get_read_count(const std::string& key) { return read_counts_[key]; }
 
   // Immediate access for tests, with the contracts of MetadataStore.
   Revision get_revision() const { return revision_; }
@@ -68,6 +70,7 @@ class MetadataService {
   size_t erase_count_ = 0;
   Revision compacted_revision_ = 0;
   std::map<std::string, KeyValue> values_;
+  std::map<std::string, size_t> read_counts_;
   std::vector<KeyValue> history_;
   std::vector<std::weak_ptr<Watch>> watches_;
   std::function<void()> change_handler_;
