@@ -138,7 +138,10 @@ RandomOptions draw_options(World& world) {
   // The admission of a write requires twice its payload and a block per record to be free.
   const uint64_t admission_bytes = 2 * (get_padding_factor(cluster.volume) + 1) *
                                    options.workload.large_sectors_max * kSectorBytes;
-  cluster.disk_bytes = std::max(cluster.disk_bytes, (2 * padded_bytes) + admission_bytes);
+  // The two volumes of a backup run open new extents with each attach.
+  const uint64_t backup_bytes = 20 * extent_bytes;
+  cluster.disk_bytes =
+      std::max(cluster.disk_bytes, (2 * padded_bytes) + admission_bytes + backup_bytes);
   cluster.disk_bytes_step = world.draw_boolean(0.2) ? round_up(cluster.disk_bytes / 2, kMiB) : 0;
   options.network.latency = {20us, draw_choice(world, {100us, 500us, 3000us})};
   options.network.socket_buffer_bytes = draw_choice(world, {8, 64, 1024}) * kKiB;
