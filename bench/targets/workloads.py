@@ -90,13 +90,17 @@ class Workload:
 
 # Synthetic fragments have no data, so they must not be cleaned.
 NO_CLEANING_SETTINGS = ("agent.busy_space_ratio=100", "agent.idle_space_ratio=100")
+# Otherwise Firn cleans during the runs of its peers, and starts its own with less garbage.
+NO_IDLE_CLEANING_SETTINGS = ("agent.idle_space_ratio=2",)
 
-WIDE = Setup("wide")
+WIDE = Setup("wide", settings=NO_IDLE_CLEANING_SETTINGS)
+WIDE_IDLE = Setup("wide-idle")
 WIDE_LARGE_MAP = Setup("wide-large-map", settings=NO_CLEANING_SETTINGS, disk_bytes_min=256 * GIB,
                        has_synthetic_map=True)
 WIDE_WITH_FAULTS = Setup("wide-faults", has_fault_wrapper=True)
 WIDE_ZIPF = Setup("wide-zipf", overwrite_pattern="zipf", settings=("agent.busy_space_ratio=1.25",))
-SIX_DISKS = Setup("six-disks", server_count=6, disks_per_server=1, is_shared_with_peers=True)
+SIX_DISKS = Setup("six-disks", server_count=6, disks_per_server=1, is_shared_with_peers=True,
+                  settings=NO_IDLE_CLEANING_SETTINGS)
 SIX_DISKS_ON_DISK = replace(SIX_DISKS, name="six-disks-on-disk", storage=Storage.DISK)
 
 PEAK = Load(is_open_loop=True, flush_interval=8)
@@ -153,7 +157,7 @@ WORKLOADS = (
     Workload("untuned-backup-scan", WIDE, PEAK,
              concurrent_reads=replace(SEQUENTIAL_READS, depth=8)),
     Workload("t7-uniform", WIDE, SATURATION, overwrite_count=3),
-    Workload("t7-idle", WIDE, SATURATION, overwrite_count=3, measures_idle_space=True),
+    Workload("t7-idle", WIDE_IDLE, SATURATION, overwrite_count=3, measures_idle_space=True),
     # The last workload of its cluster, because it deletes the aged volume.
     Workload("t7-fresh", WIDE, SATURATION, uses_empty_volume=True),
     Workload("t7-zipf", WIDE_ZIPF, replace(SATURATION, pattern="zipf"), overwrite_count=3),
