@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kVictimsInFlightMax = 32;
 constexpr size_t kUrgentVictimsInFlightMax = 128;
+constexpr size_t kUrgentRecordsInFlightMax = 128;
+constexpr Duration kLatencyPerRecordInFlight = 200us;
 // An open extent is half empty on average, so each kind of them wastes at most 1/16 of the volume.
 constexpr uint64_t kLiveExtentsPerOpenExtentMin = 8;
 // The cleaner is urgent when it lags by this fraction of the volume's space.
@@ -50,6 +52,17 @@ bool Cleaner::can_keep_open_extents(uint32_t count) const {
                                                 store_.extents.get_extent_blocks() * kBlockBytes;
 }
 
+// More records hide the round trips of a slow network, but only lengthen the queues of overloaded
+// disks (journal/cleaner-backpressure.md).
+size_t Cleaner::get_relocation_concurrency(bool is_behind_writes) const {
+  if (!is_behind_writes ||
+      log_.get_durability_lag(store_.environment.runtime.get_time()) > 2 * kOverloadLatency) {
+    return Relocator::kRecordsInFlightMax;
+  }
+  return std::clamp<size_t>(store_.columns.get_typical_latency() / kLatencyPerRecordInFlight,
+                            Relocator::kRecordsInFlightMax, kUrgentRecordsInFlightMax);
+}
+
 Task<> Cleaner::wait_for_demand() {
   for (int count = 0; count < kDemandPollCountMax && get_lag_bytes() < 0 && log_.is_busy();
        ++count) {
@@ -81,7 +94,8 @@ Task<Result<bool>> Cleaner::run_pass(uint64_t excess_bytes, CleaningPolicy polic
     }
   }
 
-  Relocator relocator(store_, pacer_, relocated_bytes_);
+  Relocator relocator(store_, pacer_, relocated_bytes_,
+                      get_relocation_concurrency(is_behind_writes));
   if (!was_full) {
     // A pass that was sized for free disks would exhaust the reserve.
     relocator.stop_when_full();

@@ -32,6 +32,7 @@ class Cleaner {
   int64_t get_lag_bytes() const;
   bool is_lagging() const;
   WorkPace get_pace() const;
+  size_t get_relocation_concurrency(bool is_behind_writes) const;
   // Whether the volume is large enough for `count` partly filled extents in every column.
   bool can_keep_open_extents(uint32_t count) const;
   Task<> wait_for_demand();

@@ -30,24 +30,47 @@ Maintenance::Maintenance(VolumeStore& store, LogWriter& log, Checkpointer& check
   cleaner_task_.spawn(run_cleaner());
 }
 
-bool Maintenance::is_space_exceeded() const {
+int64_t Maintenance::get_space_headroom() const {
   const ExtentTable& extents = store_.extents;
-  if (extents.get_extent_count() >= kExtentCountMax / 8 * 7) {
-    return true;
-  }
   // The bound follows the volume's size and not its live bytes, so that a discard stalls no write.
-  const uint64_t open_bytes =
-      uint64_t{store_.columns.size()} * extents.get_extent_blocks() * kBlockBytes;
-  const auto bound = static_cast<uint64_t>(1.125 * options_.busy_space_ratio *
-                                           static_cast<double>(store_.size_bytes)) +
-                     (2 * options_.space_slack_bytes) + options_.checkpoint_bytes_min + open_bytes;
+  const uint64_t bound =
+      static_cast<uint64_t>(options_.busy_space_ratio * static_cast<double>(store_.size_bytes)) +
+      get_space_margin();
   const uint64_t used_bytes = extents.get_cleanable_bytes() + extents.get_dead_bytes();
   // Deleting snapshots stalls no write either.
   if (used_bytes <= bound) {
     absorbed_release_bytes_ = extents.get_released_bytes();
   }
-  return used_bytes > bound + (extents.get_released_bytes() - absorbed_release_bytes_) &&
-         (cleaner_.is_running() || extents.get_dead_bytes() > 0);
+  return static_cast<int64_t>(bound + (extents.get_released_bytes() - absorbed_release_bytes_)) -
+         static_cast<int64_t>(used_bytes);
+}
+
+uint64_t Maintenance::get_space_margin() const {
+  const uint64_t open_bytes =
+      uint64_t{store_.columns.size()} * store_.extents.get_extent_blocks() * kBlockBytes;
+  return static_cast<uint64_t>(options_.busy_space_ratio * static_cast<double>(store_.size_bytes) /
+                               8) +
+         (2 * options_.space_slack_bytes) + options_.checkpoint_bytes_min + open_bytes;
+}
+
+bool Maintenance::is_freeing_space() const {
+  return cleaner_.is_running() || store_.extents.get_dead_bytes() > 0;
+}
+
+bool Maintenance::is_space_exceeded() const {
+  return store_.extents.get_extent_count() >= kExtentCountMax / 8 * 7 ||
+         (get_space_headroom() < 0 && is_freeing_space());
+}
+
+// Cleaning and checkpoints queue behind the undurable writes on saturated disks. Shortening those
+// queues lets them catch up before the bound stops all writes (journal/cleaner-backpressure.md).
+bool Maintenance::must_delay_writes() const {
+  // At least 1 in the first half of the margin.
+  const double allowed_share =
+      2 * static_cast<double>(get_space_headroom()) / static_cast<double>(get_space_margin());
+  const double allowed_bytes = allowed_share * static_cast<double>(options_.undurable_bytes_max);
+  return is_space_exceeded() ||
+         (static_cast<double>(log_.get_undurable_bytes()) > allowed_bytes && is_freeing_space());
 }
 
 void Maintenance::stop_cleaning() {

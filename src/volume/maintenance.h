@@ -15,8 +15,9 @@ class Maintenance {
 
   // Whether the log after the committed checkpoint has reached its bound.
   bool is_tail_full() const { return has_tail_reached(1); }
-  // Whether the volume exceeds its space bound and waiting will reduce its size.
-  bool is_space_exceeded() const;
+  // Whether writes must wait for cleaning. The allowed undurable bytes fall to zero as the volume
+  // approaches its space bound.
+  bool must_delay_writes() const;
   // Ends cleaning. Checkpoints continue.
   void stop_cleaning();
   // Until `end_time`, only the tail bound or a lack of space starts a checkpoint of a busy volume.
@@ -29,6 +30,13 @@ class Maintenance {
   Condition& get_progress_condition() { return progressed_; }
 
  private:
+  // The distance from the space target of a busy, fully written volume to its space bound.
+  uint64_t get_space_margin() const;
+  // The bytes that are left below the space bound.
+  int64_t get_space_headroom() const;
+  bool is_freeing_space() const;
+  // Whether the volume exceeds its space bound and waiting will reduce its size.
+  bool is_space_exceeded() const;
   bool is_idle() const;
   bool has_tail_reached(uint64_t divisor) const;
   bool is_checkpoint_due() const;

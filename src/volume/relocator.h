@@ -19,9 +19,15 @@ Task<> remap_ranges(VolumeStore& store, std::span<const MappedRange> ranges, Loc
 // where it is.
 class Relocator {
  public:
+  static constexpr size_t kRecordsInFlightMax = 16;
+
   // Adds the size of the copies to `copied_bytes`.
-  Relocator(VolumeStore& store, WorkPacer& pacer, uint64_t& copied_bytes)
-      : store_(store), pacer_(pacer), copied_bytes_(copied_bytes) {}
+  Relocator(VolumeStore& store, WorkPacer& pacer, uint64_t& copied_bytes,
+            size_t records_in_flight_max = kRecordsInFlightMax)
+      : store_(store),
+        pacer_(pacer),
+        copied_bytes_(copied_bytes),
+        permits_(records_in_flight_max) {}
 
   // Returns when the ranges are queued. The caller pins their extents until then.
   Task<> add_ranges(std::span<const MappedRange> ranges, ColdTier tier);
@@ -46,8 +52,6 @@ class Relocator {
   Task<Result<void>> read_range(MappedRange range, std::span<uint8_t> output);
   Task<> copy_batch(Batch batch, Semaphore::Permit permit);
 
-  static constexpr size_t kRecordsInFlightMax = 16;
-
   VolumeStore& store_;
   WorkPacer& pacer_;
   uint64_t& copied_bytes_;
@@ -57,7 +61,7 @@ class Relocator {
   CopyHandler copy_handler_;
   bool stop_when_full_ = false;
   Result<void> first_failure_;
-  Semaphore permits_{kRecordsInFlightMax};
+  Semaphore permits_;
   TaskScope copies_;
 };
 

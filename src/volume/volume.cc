@@ -229,7 +229,7 @@ const char* Volume::check_admission(OperationKind kind, uint64_t payload_bytes, 
   if (const char* reason = check_space(kind, payload_bytes, now)) {
     return reason;
   }
-  if (kind == OperationKind::Write && maintenance_->is_space_exceeded()) {
+  if (kind == OperationKind::Write && maintenance_->must_delay_writes()) {
     return "cleaner_backlog";
   }
   return buffer_->reserve(payload_bytes, store_.writer.get_payload_bytes_max()) ? nullptr

@@ -42,20 +42,63 @@ void fill_volume(Scenario& scenario) {
   EXPECT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
 }
 
+// Overwrites the volume `pass_count` times at random, with `depth` requests in flight.
+void saturate_volume(Scenario& scenario, uint32_t pass_count, uint32_t depth) {
+  World& world = scenario.world;
+  const uint32_t block_count = scenario.guest.get_sector_count() / kWriteSectors;
+  for (uint32_t count = 1; count <= pass_count * block_count; ++count) {
+    const auto index = static_cast<uint32_t>(world.draw_integer(0, block_count - 1));
+    scenario.guest.submit_request({nbd::Command::Write, index * kWriteSectors, kWriteSectors});
+    if (count % depth == 0) {
+      ASSERT_TRUE(is_success(world.run(scenario.guest.wait_until_idle(5s))));
+    }
+  }
+}
+
 TEST(CleanerBacklogTest, WritesDoNotWaitForTheRetryIntervalOfCheckpoints) {
   Scenario scenario(get_cleaning_options(CleaningMode::Server), 16 * kMiB);
   fill_volume(scenario);
-  World& world = scenario.world;
-  const uint32_t block_count = scenario.guest.get_sector_count() / kWriteSectors;
-  for (uint32_t count = 1; count <= 4 * block_count; ++count) {
-    const auto index = static_cast<uint32_t>(world.draw_integer(0, block_count - 1));
-    scenario.guest.submit_request({nbd::Command::Write, index * kWriteSectors, kWriteSectors});
-    ASSERT_TRUE(is_success(world.run(scenario.guest.wait_until_idle(5s))));
-  }
+  saturate_volume(scenario, 4, 1);
   const Duration longest_wait = scenario.guest.take_latency_max();
   // The lower bound shows that the writes outran the cleaner.
   EXPECT_GT(longest_wait, 5ms);
   EXPECT_LT(longest_wait, 100ms);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(CleanerBacklogTest, WritesOnASaturatedLinkDoNotWaitForAllUndurableData) {
+  ClusterOptions options = get_cleaning_options(CleaningMode::Agent);
+  options.volume.busy_space_ratio = 2;
+  options.volume.space_slack_bytes = 8 * kMiB;
+  options.volume.undurable_bytes_max = 8 * kMiB;
+  options.volume.record_payload_bytes_max = 32 * kKiB;
+  Scenario scenario(options, 16 * kMiB);
+  fill_volume(scenario);
+  scenario.world.get_network().set_send_rate(scenario.get_agent(0).get_host(), 16 * kMiB);
+  saturate_volume(scenario, 2, 8);
+  scenario.guest.take_latency_max();
+  saturate_volume(scenario, 6, 8);
+  // The link needs 0.5 s for undurable_bytes_max.
+  EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 0.5);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(CleanerBacklogTest, CopiesThroughTheAgentOverlapOnSlowLinks) {
+  ClusterOptions options = get_cleaning_options(CleaningMode::Agent);
+  options.volume.record_payload_bytes_max = 7 * kKiB;
+  options.volume.space_slack_bytes = 4 * kMiB;
+  options.volume.undurable_bytes_max = 4 * kMiB;
+  options.volume.busy_space_ratio = 2;
+  options.disk_bytes = 512 * kMiB;
+  Scenario scenario(options, 32 * kMiB);
+  fill_volume(scenario);
+  saturate_volume(scenario, 2, 8);
+  scenario.world.get_network().get_conditions() = {.latency = {14ms, 15ms},
+                                                   .socket_buffer_bytes = 16 * kMiB};
+  const Duration start_time = scenario.world.get_elapsed_time();
+  saturate_volume(scenario, 1, 8);
+  // In simulated time. With 16 records in flight, it takes 4.8 s.
+  EXPECT_LT(to_seconds(scenario.world.get_elapsed_time() - start_time), 3.2);
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
