@@ -33,9 +33,9 @@ std::string describe_missing_state(const ListReplicaRequest::Reply& listing) {
   return "";
 }
 
-// A listing waits for earlier appends. Meanwhile the disk may become absent and then joining, and
+// A listing waits for earlier appends. Meanwhile the disk may become absent or joining, and
 // receive a manifest that requires blocks which it has not copied yet.
-Task<bool> has_newer_membership(Cluster& cluster, const Node& server, ReplicaTarget target) {
+Task<bool> may_have_been_inactive(Cluster& cluster, const Node& server, ReplicaTarget target) {
   const ListColumnsRequest request{target.disk_id};
   const auto reply = co_await cluster.call(server, request, kRequestTimeout);
   if (!reply) {
@@ -43,8 +43,13 @@ Task<bool> has_newer_membership(Cluster& cluster, const Node& server, ReplicaTar
   }
   const auto column =
       std::ranges::find(reply->columns, target.column_id, &ColumnSummary::column_id);
-  co_return column != reply->columns.end() &&
-      column->state.membership.version >= target.state.membership.version + 2;
+  if (column == reply->columns.end()) {
+    co_return false;
+  }
+  const ColumnMembership& membership = column->state.membership;
+  const ColumnMember* member = membership.find_member(target.disk_id);
+  co_return membership.version >= target.state.membership.version + 2 || member == nullptr ||
+      member->state != MemberState::Active;
 }
 
 Task<> check_disk(Cluster& cluster, const DiskDamage& damage, const Node& server, DiskId disk_id) {
@@ -67,8 +72,8 @@ Task<> check_disk(Cluster& cluster, const DiskDamage& damage, const Node& server
     if (missing.empty()) {
       continue;
     }
-    const bool has_rejoined = co_await has_newer_membership(cluster, server, request.target);
-    if (!has_rejoined) {
+    const bool is_exempt = co_await may_have_been_inactive(cluster, server, request.target);
+    if (!is_exempt) {
       cluster.get_report().add_violation(
           "invariant: active disk={:x} lacks {} in column={} version={}", disk_id, missing,
           column.column_id.index, column.state.membership.version);
