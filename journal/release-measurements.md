@@ -60,11 +60,18 @@ dead bytes, the next one waited 100 ms. Both hold while `cleaner_backlog` stops 
 The wait is now 5 ms in that state. In the simulator the longest write fell from 109 to 49 ms (`CleanerBacklogTest`). It is not the only cause: a later run
 on a busy host had a write of 374 ms, which was not traced.
 
+## Bursts of connections to etcd
+
+Each read that had waited 2 s refreshed the memberships by itself. Writing a scenario for that showed a worse effect: the read waited for its
+refresh, so without etcd it ended after 4.0 s although its disk had answered after 2.5 s.
+
+Sharing one refresh alone would have made that wait up to two etcd timeouts. So the periodic refresh now runs in the background, once per volume.
+Only a read that every member has refused waits, for a shared refresh that started after the last refusal. In `WaitingReadTest`, 100 reads
+caused 321 requests in 7 s before; it now allows 25.
+
 ## Left
 
 - Beside 30,000 writes/s, reads at depth 32 saturate the volume's thread, and the writes fall behind. Its profile is flat: the largest
   item is checksum and copy, at 12%. A priority for writes would only move the delay to the reads of the same guest.
 - A cleaning pass waits up to 250 ms for a compaction on a stalled server. A volume whose spare space lasts less than that pauses.
   Giving up sooner would abandon an extent for every brief delay.
-- Waiting reads probably cause the bursts of connections to etcd, because each refreshes the memberships. Sharing one refresh is simple, but a
-  read would then wait for up to two etcd timeouts, and the fault runs had ended. Not built.
