@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/tombstone_archive.h"
 #include "rpc/peer_messages.h"
 
 namespace firn::sim {
@@ -52,6 +53,13 @@ Task<bool> may_have_been_inactive(Cluster& cluster, const Node& server, ReplicaT
       member->state != MemberState::Active;
 }
 
+// An outdated repair request can create an empty replica of a deleted volume.
+bool is_volume_deleted(const MetadataService& metadata, VolumeId volume_id) {
+  const KeyValueList archive = metadata.list_values(std::string(kTombstoneArchivePrefix));
+  return metadata.get_value(get_tombstone_key(volume_id)).value ||
+         decode_archived_ids(archive.entries).contains(volume_id);
+}
+
 Task<> check_disk(Cluster& cluster, const DiskDamage& damage, const Node& server, DiskId disk_id) {
   const ListColumnsRequest columns_request{disk_id};
   const auto columns = co_await cluster.call(server, columns_request, kRequestTimeout);
@@ -69,7 +77,8 @@ Task<> check_disk(Cluster& cluster, const DiskDamage& damage, const Node& server
     }
     cluster.get_report().increment_counter("invariant.replica_checked");
     const std::string missing = describe_missing_state(*listing);
-    if (missing.empty()) {
+    if (missing.empty() ||
+        is_volume_deleted(cluster.get_world().get_metadata_service(), column.column_id.volume_id)) {
       continue;
     }
     const bool is_exempt = co_await may_have_been_inactive(cluster, server, request.target);
