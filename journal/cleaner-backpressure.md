@@ -60,3 +60,12 @@ Commits 42f157c and 36c7780 alternated on a 32-vCPU AMD Zen 3 VM, in runs of 10 
 
 **A small volume loses 11% of its rate on saturated disks**, for pauses that are a quarter as long. That moves T4 on disk further from its target, but tail latency
 is the figure that matters most. A 500 GB volume has a margin of 125 GB, so it is slowed only after its cleaner has fallen 62 GB behind.
+
+## Two faults that the independent check found
+
+**Writes could wait for a bound that nothing could reach** (seed 1090335066). Padding kept a tiny volume above its bound, and the cleaner had no victim. Dead bytes counted
+as coming progress, but a short append queue made each checkpoint abandon another extent. Without victims, writes now wait only if deleting the dead bytes would end the excess.
+Applying that rule whenever no pass runs would admit writes between all passes.
+
+**Deleting a snapshot could slow writes**, from reading the code. Its released bytes were exempt only until the volume was within its bound, which is where the new limit is zero. They now stay exempt until
+half of the margin is free.

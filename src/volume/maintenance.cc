@@ -38,7 +38,7 @@ int64_t Maintenance::get_space_headroom() const {
       get_space_margin();
   const uint64_t used_bytes = extents.get_cleanable_bytes() + extents.get_dead_bytes();
   // Deleting snapshots stalls no write either.
-  if (used_bytes <= bound) {
+  if (used_bytes <= bound - (get_space_margin() / 2)) {
     absorbed_release_bytes_ = extents.get_released_bytes();
   }
   return static_cast<int64_t>(bound + (extents.get_released_bytes() - absorbed_release_bytes_)) -
@@ -54,7 +54,10 @@ uint64_t Maintenance::get_space_margin() const {
 }
 
 bool Maintenance::is_freeing_space() const {
-  return cleaner_.is_running() || store_.extents.get_dead_bytes() > 0;
+  const auto dead_bytes = static_cast<int64_t>(store_.extents.get_dead_bytes());
+  // Each checkpoint may leave a new dead extent, so dead bytes alone do not promise progress.
+  return cleaner_.is_running() ||
+         (dead_bytes > 0 && (has_found_victims_ || dead_bytes + get_space_headroom() >= 0));
 }
 
 bool Maintenance::is_space_exceeded() const {
@@ -172,7 +175,8 @@ Task<> Maintenance::run_cleaner() {
                                                            : CleaningCause::Writes;
     const Result<bool> result =
         co_await cleaner_.run_pass(used_bytes - target_bytes, policy, cause);
-    if (result && !*result) {
+    has_found_victims_ = !result || *result;
+    if (!has_found_victims_) {
       co_await runtime.sleep_for(kBusyPollInterval * 4);
       co_await wait_for_work();
       continue;

@@ -52,7 +52,8 @@ class Maintenance {
   const ColumnMonitor& monitor_;
   Cleaner cleaner_;
   TimePoint postponement_end_time_ = TimePoint::min();
-  // The released bytes when the volume was last within its space bound.
+  bool has_found_victims_ = true;  // In the latest cleaning pass.
+  // The released bytes when the volume last had half of its space margin left.
   mutable uint64_t absorbed_release_bytes_ = 0;
   Condition progressed_;
   TaskScope checkpoint_task_;
