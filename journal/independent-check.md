@@ -430,3 +430,60 @@ No read returned wrong data, and no saved write was lost. Reading the product's 
    up to 653 descriptors; in a listing of 462, at least 327 were connections to etcd. One count fell from 479 to 72 within a
    second, and nothing leaks. The probable cause, from reading alone: `ExtentReader::execute_read` refreshes the memberships
    once for each waiting read, and the HTTP client does not limit its connections.
+
+## Check after the changes to memory and backpressure
+
+A fifth model, which wrote none of the product, checked 36c7780 against [the same promises](#all-promises). The analysis is model-labelled.
+bb25e8a, which fixes findings 1 and 2, then got a short soak and further seeds, but no run on separate machines.
+
+| | Soak | Dense, no restarts | Soak | Eight machines |
+|---|---|---|---|---|
+| Commit | 36c7780 | 36c7780 | bb25e8a | 36c7780 |
+| Minutes | 60 | 60 | 13 | 29 |
+| Faults and cluster operations | 557 | 1,109 | 122 | 61 |
+| Recoveries after an unclean end | 258 | 54 | 78 | 112 |
+| Acknowledged writes | 2,325,546 | 2,191,691 | 486,094 | 6,296,970 |
+| Checked reads | 820,007 | 776,919 | 170,981 | 1,473,837 |
+| Requests to fenced writers, none answered | 154 | 366 | 26 | 5,342 |
+| Largest loss, MB and seconds | 7.5, 1.88 | 1.0, 1.89 | 7.8, 1.87 | 33.6, 1.83 |
+| Largest heap of an agent and a server, MB | 121, 83 | 119, 93 | 94, 81 | 194, 122 |
+| Most descriptors, sampled every 50 ms | 132 | 137 | 132 | 338 |
+| Disk files, GB | 3.8 | 3.0 | 2.0 | |
+| Failures | 0 | 0 | 0 | 0 |
+
+Each soak had a virtual machine with 8 cores. Without restarts, the servers' median heap in each 10 minutes was 55, 58, 60, 60, 60 and 61 MB.
+
+The eight machines were five servers with 2 cores, two agents with 6, and one core for etcd and the controller. Round trips from the agents took
+20 to 40 ms. They recorded `mixed`, `large-reads` and small overwrites in both flush modes, on seven volumes of 32 MiB and one of 128 MiB, with
+`agent.space_slack_bytes=2M`. Of 7,022 status samples, 3,060 showed `cleaner_backlog`. The faults were power cuts, kills, pauses, partitions, slow
+disks, lossy links, a deleted disk and a destroyed server. Two power cuts hit all machines, the agents up to 6 s after the others. There were eight forced takeovers, and
+16 partitions or pauses that separated an agent from etcd and at least three servers at once. No read failed, and the cluster ended healthy.
+
+The bursts of connections to etcd did not recur. Every count above 140 descriptors followed a pause of the agent for 25 s. In four repetitions, over 360
+inbound connections were in its listen queue, and it had at most 5 to etcd.
+
+| Simulator | Fresh seeds | Failed |
+|---|---|---|
+| 36c7780 | 280,000, between 1090000000 and 1090360000; 21,822 reached `cleaner_backlog` | 5: findings 1 and 3 to 6 |
+| bb25e8a | 103,000, between 1090400000 and 1090700000 | 0 |
+
+Not repeated: sanitizers, unit tests, scenarios, mutations, process tests and guests.
+
+### Findings
+
+No read returned wrong data, and no saved write was lost. Reading the product's changes from 42f157c to bb25e8a found only finding 2.
+[test-changes.md](test-changes.md#changes-after-42f157c) reviews the tests.
+
+1. **Writes waited without end for `cleaner_backlog`; fixed in bb25e8a** (seed 1090335066). Records of 1 KiB, which only the simulator can configure,
+   kept a volume above its space bound with no victim. An append queue of four made every checkpoint abandon an extent, and those dead bytes counted as
+   progress. The rule predates 42f157c. With the fix, the seed again stays above the bound without victims, and its writes proceed.
+2. **Deleting a snapshot could throttle writes; fixed in bb25e8a.** The released bytes stopped being exempt at the bound, where no undurable bytes are
+   allowed. Neither the fault nor the fix was measured.
+3. **An idle volume keeps the padding of its cleaner's records** (seed 1090074047, which still fails; now a [documented limit](../docs/limits.md)).
+   Thirteen closed cold extents of 16 KiB held 2 to 4 KiB each, and were not cleanable because nothing in them was overwritten. The space exceeded the check's limit by 1.4%.
+4. **A disk became absent while its listing waited** (seed 1090005965; a wrong check, corrected in 779e66c). A scrub installed the newer membership and then its
+   manifest, and the checker judged the listing by the older membership.
+5. **An outdated repair created an empty replica of a deleted volume** (seed 1090347852; a wrong check, corrected in 1b595b0). A later request made it
+   active, but it was still catching up and refused that request.
+6. **The space check allows three open extents per column, and the writer has six streams** (seed 1090260948, which still fails; a wrong check).
+   All 15 extents of a volume with four columns were open.

@@ -76,3 +76,19 @@ A model that wrote none of these changes read them, so the verdicts are model-la
 That reviewer wrote one further change, for seed 1080245466, and another model read it. A flush of a migration's source is also exempt
 once the destination's image has been compared. It is as strict for data: the exemption records a clean end, so every operation
 applied before the flush must be in that image.
+
+## Changes after 42f157c
+
+A model that wrote none of these changes read them, so the verdicts are model-labelled. It had proposed the last two. All are accepted. The new tests and the mutations were not run.
+
+| Change | Verdict |
+|---|---|
+| 45f16b8, 20 extents for the backup volumes | Every assertion is unchanged. The original was wrong: those volumes held 14 extents that it did not count. Seeds without backups get the space too, but 1,794 of 280,000 seeds reached `cluster_full` (0.64%), the same share as before |
+| `CleanerBacklogTest`, `saturate_volume` | As strict: four passes at depth 1 make the same draws, requests and waits, with the same limits |
+| Two new `CleanerBacklogTest` scenarios | Added checks. They have only upper bounds on time, so they would also pass if their load stopped outrunning the cleaner |
+| `WaitingReadTest`, two `AlignedBufferPoolTest` cases, the read counter of the simulated etcd | Added checks. None cancels a read during a shared refresh |
+| `agent.idle_space_ratio=2` in benchmarks | No check changes. `t7-idle` keeps the default on its own cluster. The setting applies to every workload of `wide`, also those without a peer |
+| 779e66c, a disk that became inactive | The original was wrong. The exemption needs the disk's own state to show it inactive directly after the listing. It hides a real gap only if the disk becomes inactive in that interval. Seed 1090005965 logs the same events up to its former violation, and passes |
+| 1b595b0, deleted volumes | As strict for every volume with data. It needs a tombstone, which a deleted parent that is kept for its clones does not have. `audit_deleted_volumes` still requires that such replicas disappear. Seed 1090347852 logs the same events up to its former violation, and passes |
+
+bb25e8a adds no test for either of its fixes.
