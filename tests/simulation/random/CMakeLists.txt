@@ -7,3 +7,5 @@ if(NOT FIRN_SANITIZERS)
   target_link_libraries(firn_simulate PRIVATE PkgConfig::jemalloc)
 endif()
 add_test(NAME simulate_quick COMMAND firn_simulate --seeds 100 --jobs 2)
+# A volume that stays above its space bound without victims (journal/cleaner-backpressure.md).
+add_test(NAME simulate_space_bound COMMAND firn_simulate --seed 1090335066)
