@@ -24,7 +24,7 @@ on the servers were added; both spend server CPU to save the agent's link and th
 shares of this were not measured.
 
 The [release's comparison](../docs/performance.md#against-the-untuned-version) used the same method with runs of 10 s, `--verify`,
-and `--read-percent 100 --sizes 16K` for reads. The rate per core is still unchanged: polling and more threads bought the speed.
+and `--read-percent 100 --sizes 16K` for reads. The rate per core rose by at most a tenth: polling and more threads bought the speed.
 
 ## A cliff that only the wide stripe showed
 

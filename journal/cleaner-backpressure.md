@@ -69,3 +69,6 @@ Applying that rule whenever no pass runs would admit writes between all passes.
 
 **Deleting a snapshot could slow writes**, from reading the code. Its released bytes were exempt only until the volume was within its bound, which is where the new limit is zero. They now stay exempt until
 half of the margin is free.
+
+Sixteen small scenarios with short append queues passed without the first fix, so none was kept. The tests replay the seed instead, which
+reaches that state only while the simulated timing stays the same. The second fix has no test.

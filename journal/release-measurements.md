@@ -69,6 +69,19 @@ Sharing one refresh alone would have made that wait up to two etcd timeouts. So 
 Only a read that every member has refused waits, for a shared refresh that started after the last refusal. In `WaitingReadTest`, 100 reads
 caused 321 requests in 7 s before; it now allows 25.
 
+## A bias in Firn's favour
+
+An idle volume starts to clean after 5 s, which overlapped the peers' runs and gave Firn's next run less garbage. The benchmark now prevents that.
+nbdkit's p99.9 in T1 fell from 1.0 to 1.4 ms to 0.5 to 0.8 ms, though on another day, so twice nbdkit is now a harder target.
+
+Firn's own p99.9 was worse in those runs, so 42f157c and bb25e8a alternated on a Zen 3 VM for 30 s each. Its host withheld much of the CPU time in the first two rounds. No regression shows.
+
+| Round | Seconds that the vCPUs waited | Writes/s, uniform | p99.9 in ms, uniform | Zipf | nbdkit, uniform |
+|---|---|---|---|---|---|
+| 1, old and new | 1,191 and 971 | 24,011 and 26,057 | 7,481 and 4,692 | 18,469 and 3,489 | 216 and 106 |
+| 2 | 681 and 349 | 23,196 and 29,962 | 8,709 and 36 | 864 and 1,605 | 14 and 4.5 |
+| 3 | 19 and 5 | 29,974 and 29,958 | 1.4 and 1.9 | 10 and 7.1 | 4.0 and 3.4 |
+
 ## Left
 
 - Beside 30,000 writes/s, reads at depth 32 saturate the volume's thread, and the writes fall behind. Its profile is flat: the largest
