@@ -21,7 +21,7 @@ class LogView {
     return log_ != nullptr ? log_->get_last_append_time() : TimePoint::min();
   }
   Duration get_durability_lag(TimePoint now) const {
-    return log_ != nullptr ? now - log_->get_oldest_undurable_time().value_or(now) : 0ns;
+    return log_ != nullptr ? log_->get_durability_lag(now) : 0ns;
   }
   bool is_busy() const { return log_ != nullptr && log_->is_busy(); }
 

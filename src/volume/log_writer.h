@@ -38,6 +38,9 @@ class LogWriter {
   uint64_t estimate_required_space(uint64_t payload_bytes) const;
   // Empty if every operation is durable.
   std::optional<TimePoint> get_oldest_undurable_time() const;
+  Duration get_durability_lag(TimePoint now) const {
+    return now - get_oldest_undurable_time().value_or(now);
+  }
   TimePoint get_last_append_time() const { return last_append_time_; }
   // Whether operations arrive so often that background work would delay them.
   bool is_busy() const { return store_.environment.runtime.get_time() - last_append_time_ < 5ms; }

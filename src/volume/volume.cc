@@ -418,7 +418,7 @@ VolumeStatus Volume::get_status() const {
       .acknowledged_epoch = log_->get_appended_position().watermark.epoch,
       .durable_epoch = log_->get_durable_position().watermark.epoch,
       .undurable_bytes = log_->get_undurable_bytes(),
-      .durability_lag_seconds = to_seconds(now - log_->get_oldest_undurable_time().value_or(now)),
+      .durability_lag_seconds = to_seconds(log_->get_durability_lag(now)),
       .live_bytes = store_.map.get_live_bytes(),
       .stored_bytes = store_.extents.get_stored_bytes(),
       .unreadable_ranges = unreadable_ranges_,
