@@ -1,0 +1,24 @@
+// Expected failures of the bugs that the README lists as known issues.
+#pragma once
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <string_view>
+
+namespace firn::sim {
+
+// Calls `check_promise`, which must report at least one failure, and marks the test as skipped.
+// The setup belongs outside of it, so that a failure there still fails the test.
+template <typename Function>
+void expect_known_bug(std::string_view bug_id, Function check_promise) {
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    check_promise();
+  }
+  ASSERT_GT(failures.size(), 0) << "known issue " << bug_id << " no longer shows";
+  GTEST_SKIP() << "known issue " << bug_id << ": " << failures.GetTestPartResult(0).message();
+}
+
+}  // namespace firn::sim

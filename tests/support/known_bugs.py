@@ -1,0 +1,19 @@
+"""Expected failures of the bugs that the README lists as known issues."""
+
+import pytest
+
+
+class PromiseViolation(AssertionError):
+    """The product broke the promise that a test is about. Other exceptions are setup failures."""
+
+
+def check_promise(is_kept: object, message: str) -> None:
+    if not is_kept:
+        raise PromiseViolation(message)
+
+
+def mark_known_bug(bug_id: str, is_deterministic: bool) -> pytest.MarkDecorator:
+    """Expects a PromiseViolation. A test that is deterministic also fails if it passes."""
+    return pytest.mark.xfail(
+        reason=f"known issue {bug_id}", raises=PromiseViolation, strict=is_deterministic
+    )
