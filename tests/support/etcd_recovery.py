@@ -1,0 +1,65 @@
+"""Replaces the etcd of a development cluster with an empty or an older one."""
+
+import shutil
+from collections.abc import Collection
+from pathlib import Path
+from typing import Optional
+
+from support.dev_cluster import DevCluster
+from support.polling import wait_until
+
+
+def save_etcd_copy(cluster: DevCluster, name: str = "etcd-copy") -> Path:
+    """Copies the data directory of etcd, which is paused meanwhile. Returns the copy."""
+    cluster.inject_fault("pause", "etcd0")
+    try:
+        return Path(shutil.copytree(cluster.directory / "etcd0", cluster.directory / name))
+    finally:
+        cluster.inject_fault("resume", "etcd0")
+
+
+def replace_etcd(cluster: DevCluster, copy_directory: Optional[Path] = None) -> None:
+    """Restarts etcd from `copy_directory`, or empty. All other processes keep running."""
+    cluster.inject_fault("kill", "etcd0")
+    shutil.rmtree(cluster.directory / "etcd0")
+    if copy_directory:
+        shutil.copytree(copy_directory, cluster.directory / "etcd0")
+    cluster.inject_fault("restart", "etcd0")
+
+
+def begin_recovery(
+    cluster: DevCluster,
+    copy_directory: Optional[Path] = None,
+    stopped_server_names: Collection[str] = (),
+) -> None:
+    """Steps 1 to 3 of "Losing etcd" in docs/operations.md, without `stopped_server_names`."""
+    processes = cluster.list_processes()
+    for name in ["controller0", *cluster.agent_names]:
+        if processes[name]["running"]:
+            cluster.terminate_process(name)
+    cluster.inject_faults("kill", cluster.server_names)
+    replace_etcd(cluster, copy_directory)
+    for name in cluster.server_names:
+        if name not in stopped_server_names:
+            cluster.inject_fault("restart", name)
+            cluster.wait_for_disk(f"{name}/disk0", "up")
+
+
+def finish_recovery(cluster: DevCluster) -> None:
+    """Step 6."""
+    cluster.inject_faults("restart", ["controller0", *cluster.agent_names])
+
+
+def wait_for_labels(cluster: DevCluster) -> None:
+    wait_until(
+        lambda: cluster.get_cluster_status()["outdated_label_count"] == 0, "labels are current"
+    )
+
+
+def list_problem_codes(cluster: DevCluster) -> list[str]:
+    return [problem["code"] for problem in cluster.get_cluster_status()["problems"]]
+
+
+def list_volume_servers(cluster: DevCluster, volume_name: str) -> list[str]:
+    columns = cluster.get_volume_status(volume_name)["columns"]
+    return sorted({disk["name"].split("/")[0] for column in columns for disk in column["disks"]})
