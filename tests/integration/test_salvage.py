@@ -71,9 +71,6 @@ def test_damaged_rows_cost_only_their_pages_and_extents(cluster):
             verify_intact_or_missing(handle, report, offset, make_pattern(1, offset, 64 * KIB))
 
 
-# NO_CLEANING only raises the ceilings: a newly attached volume still cleans partly filled extents.
-# Two writes of 1 MiB fill 520 blocks to 98.5%, and the cleaner selects no extent above 97.5%.
-@pytest.mark.parametrize("cluster", [520], indirect=True)
 def test_log_of_all_generations_replaces_a_lost_directory(cluster):
     report = salvage_two_generations_without_directory(cluster)
     assert report["missing_ranges"] == [{"offset": 8 * MIB, "size": 56 * MIB}]

@@ -47,15 +47,11 @@ Task<Result<void>> Migration::open_destination() {
   const AttachmentId source_id = source_.get_history().get_id();
   spdlog::info("migrating attachment={:x} to {}", source_id, destination_.get_name());
   const bool had_successor = source_.get_history().get_successor_start_time().has_value();
-  const Generation newest_generation = volume_.get_generation();
   destination_boot_id_ = destination_.get_host().get_boot_id();
   const OpenIncomingRequest request{volume_.get_volume().name, source_id};
   const auto reply = co_await cluster_.call(destination_, request, kStepTimeout);
   FIRN_CO_RETURN_IF_ERROR(reply);
-  const bool was_replaced = cluster_.get_world().get_metadata_service().was_replaced();
-  if (cluster_.get_report().evaluate_check(
-          "P1_migration_source", had_successor,
-          {{"outdated_record", was_replaced && reply->generation < newest_generation}})) {
+  if (cluster_.get_report().evaluate_check("P1_migration_source", had_successor)) {
     cluster_.get_report().add_violation("P1: the guest of ended attachment={:x} may migrate",
                                         source_id);
   }

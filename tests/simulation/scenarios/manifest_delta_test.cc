@@ -28,7 +28,7 @@ TEST(ManifestDeltaTest, JournalsOnlyTheChangedRowsOfALargeColumn) {
   const uint64_t checkpoint_count =
       scenario.world.run(scenario.guest.get_status()).value().checkpoint_count;
   scenario.guest.submit_request({nbd::Command::Write, 0, kSectorsPerMiB / 4});
-  scenario.world.run_for(130s);
+  scenario.world.run_for(20s);
   ASSERT_GT(scenario.world.run(scenario.guest.get_status()).value().checkpoint_count,
             checkpoint_count);
 

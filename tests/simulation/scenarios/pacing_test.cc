@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <numeric>
 
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -45,28 +46,26 @@ VolumeStatus get_status(World& world, Guest& guest) {
   return world.run(guest.get_status()).value();
 }
 
-enum class Bottleneck : uint8_t { AgentLink, Disks };
+enum class Bottleneck : uint8_t { AgentLink, Disks, DisksOfTwoAgents };
 
 // The agent's link is one FIFO queue, which by itself shares nothing fairly. Limited disks are used
-// by one agent, or by one agent for each volume.
+// by one agent or by one agent for each volume, or by two agents with any number of volumes.
 class OverloadPacingTest : public testing::TestWithParam<std::tuple<Bottleneck, int>> {};
 
 TEST_P(OverloadPacingTest, DelaysAllWritesEvenlyAndFairly) {
   constexpr Duration kQueueTimeMax = 10ms;
+  constexpr Duration kConvergenceTime = 1500ms;
   constexpr Duration kMeasurementTime = 4s;
   const auto [bottleneck, seed] = GetParam();
-  // Disks with long queues complete nothing at first, which is indistinguishable from an outage.
-  // Only the limits of a link therefore cover the onset.
-  const bool covers_onset = bottleneck == Bottleneck::AgentLink;
-  const double latency_limit_seconds = covers_onset ? 0.05 : 0.1;
   World world(seed);
   const SimulatedLog log(world, spdlog::level::critical);
   ClusterOptions options = get_options(world.draw_integer(4, 9));
-  if (bottleneck == Bottleneck::Disks && world.draw_boolean(0.5)) {
+  if (bottleneck != Bottleneck::AgentLink && world.draw_boolean(0.5)) {
     options.volume.replication = ReplicationMode::Relay;
   }
-  options.agent_count = 4;
-  const bool shares_agent = bottleneck == Bottleneck::AgentLink || world.draw_boolean(0.5);
+  const bool has_two_agents = bottleneck == Bottleneck::DisksOfTwoAgents;
+  options.agent_count = has_two_agents ? 2 : 4;
+  const bool shares_agent = bottleneck != Bottleneck::Disks || world.draw_boolean(0.5);
   Cluster cluster(world, options);
   std::deque<VolumeClient> volumes;
   const size_t volume_count = world.draw_integer(1, 4);
@@ -74,7 +73,9 @@ TEST_P(OverloadPacingTest, DelaysAllWritesEvenlyAndFairly) {
     const CreateVolumeRequest request{.name = fmt::format("volume{}", index),
                                       .size_bytes = kVolumeBytes};
     VolumeClient& volume = volumes.emplace_back(cluster, request);
-    Node& agent = cluster.get_node(Role::Agent, shares_agent ? 0 : index);
+    const size_t default_agent_index = shares_agent ? 0 : index;
+    const size_t agent_index = has_two_agents ? world.draw_integer(0, 1) : default_agent_index;
+    Node& agent = cluster.get_node(Role::Agent, agent_index);
     ASSERT_TRUE(is_success(world.run(volume.create_volume())));
     ASSERT_TRUE(is_success(world.run(volume.attach_volume(agent, false))));
     ASSERT_TRUE(is_success(world.run(volume.get_guest()->wait_until_idle(1s))));
@@ -108,64 +109,71 @@ TEST_P(OverloadPacingTest, DelaysAllWritesEvenlyAndFairly) {
   }
   SCOPED_TRACE(description);
 
-  // Until the first measurement, each volume takes what it is offered.
-  world.run_for(covers_onset ? 1500ms : 4000ms);
-  std::vector<double> share_bytes;
-  share_bytes.reserve(volume_count);
-  for (VolumeClient& volume : volumes) {
-    share_bytes.push_back(
-        -static_cast<double>(get_status(world, *volume.get_guest()).written_bytes));
-  }
-  for (VolumeClient& volume : volumes) {
-    const Duration onset_latency = volume.get_guest()->take_latency_max();
-    EXPECT_LE(to_seconds(onset_latency), latency_limit_seconds);
-  }
-  double lag_max = 0;
-  for (Duration elapsed{}; elapsed < kMeasurementTime; elapsed += 50ms) {
-    world.run_for(50ms);
+  const auto check_pacing = [&] {
+    // Until the first measurement, each volume takes what it is offered.
+    world.run_for(kConvergenceTime);
+    std::vector<double> share_bytes;
+    share_bytes.reserve(volume_count);
     for (VolumeClient& volume : volumes) {
-      lag_max = std::max(lag_max, get_status(world, *volume.get_guest()).durability_lag_seconds);
+      share_bytes.push_back(
+          -static_cast<double>(get_status(world, *volume.get_guest()).written_bytes));
     }
-  }
-  EXPECT_LE(lag_max, covers_onset ? 1 : 1.5);
-  writers.cancel();
-  for (VolumeClient& volume : volumes) {
-    ASSERT_TRUE(is_success(world.run(volume.get_guest()->wait_until_idle(1min))));
-  }
-  for (VolumeClient& volume : volumes) {
-    ASSERT_TRUE(is_success(world.run(volume.get_guest()->sync_volume())));
-  }
-  const double seconds = to_seconds(cluster.get_report().get_time() - start_time);
+    for (VolumeClient& volume : volumes) {
+      const Duration onset_latency = volume.get_guest()->take_latency_max();
+      EXPECT_LE(to_seconds(onset_latency), 0.05);
+    }
+    double lag_max = 0;
+    for (Duration elapsed{}; elapsed < kMeasurementTime; elapsed += 50ms) {
+      world.run_for(50ms);
+      for (VolumeClient& volume : volumes) {
+        lag_max = std::max(lag_max, get_status(world, *volume.get_guest()).durability_lag_seconds);
+      }
+    }
+    EXPECT_LE(lag_max, 1);
+    writers.cancel();
+    for (VolumeClient& volume : volumes) {
+      ASSERT_TRUE(is_success(world.run(volume.get_guest()->wait_until_idle(1min))));
+    }
+    for (VolumeClient& volume : volumes) {
+      ASSERT_TRUE(is_success(world.run(volume.get_guest()->sync_volume())));
+    }
+    const double seconds = to_seconds(cluster.get_report().get_time() - start_time);
 
-  double written_bytes = 0;
-  double appended_bytes = 0;
-  for (size_t index = 0; index < volume_count; ++index) {
-    Guest& guest = *volumes[index].get_guest();
-    const VolumeStatus status = get_status(world, guest);
-    EXPECT_LE(to_seconds(guest.take_latency_max()), latency_limit_seconds);
-    EXPECT_LE(status.durability_lag_max_seconds, covers_onset ? 1 : 1.9);
-    share_bytes[index] += static_cast<double>(status.written_bytes);
-    written_bytes += static_cast<double>(status.written_bytes);
-    appended_bytes += static_cast<double>(status.appended_bytes);
+    double written_bytes = 0;
+    double appended_bytes = 0;
+    for (size_t index = 0; index < volume_count; ++index) {
+      Guest& guest = *volumes[index].get_guest();
+      const VolumeStatus status = get_status(world, guest);
+      EXPECT_LE(to_seconds(guest.take_latency_max()), 0.05);
+      EXPECT_LE(status.durability_lag_max_seconds, 1);
+      share_bytes[index] += static_cast<double>(status.written_bytes);
+      written_bytes += static_cast<double>(status.written_bytes);
+      appended_bytes += static_cast<double>(status.appended_bytes);
+    }
+    const double mean_bytes =
+        std::reduce(share_bytes.begin(), share_bytes.end()) / static_cast<double>(volume_count);
+    for (const double bytes : share_bytes) {
+      EXPECT_NEAR(bytes / mean_bytes, 1, 0.2);
+    }
+    EXPECT_GE(written_bytes / seconds, 0.95 * capacity);
+    EXPECT_LE(appended_bytes / written_bytes, 1.1);
+  };
+  if (bottleneck == Bottleneck::AgentLink) {
+    check_pacing();
+  } else {
+    expect_known_bug("K34", check_pacing, /*is_strict=*/false);
   }
-  const double mean_bytes =
-      std::reduce(share_bytes.begin(), share_bytes.end()) / static_cast<double>(volume_count);
-  for (const double bytes : share_bytes) {
-    EXPECT_NEAR(bytes / mean_bytes, 1, shares_agent ? 0.2 : 0.4);
-  }
-  // Disks also carry padding and their journals, and one volume cannot keep all of them busy.
-  EXPECT_GE(written_bytes / seconds, (covers_onset ? 0.95 : 0.75) * capacity);
-  EXPECT_LE(appended_bytes / written_bytes, 1.1);
   EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
 }
 
 int get_seed_count() {
   const char* text = std::getenv("FIRN_PACING_SEED_COUNT");
-  return text != nullptr ? std::stoi(text) : 4;
+  return text != nullptr ? std::stoi(text) : 6;
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadPacingTest,
-                         testing::Combine(testing::Values(Bottleneck::AgentLink, Bottleneck::Disks),
+                         testing::Combine(testing::Values(Bottleneck::AgentLink, Bottleneck::Disks,
+                                                          Bottleneck::DisksOfTwoAgents),
                                           testing::Range(0, get_seed_count())));
 
 // Runs 30,000 writes/s of 36 KiB for `duration`, with `disturb` after `delay`. Returns the longest

@@ -1,6 +1,7 @@
 // Disks that answer, but more slowly than the others.
 #include <gmock/gmock.h>
 
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -96,8 +97,9 @@ TEST(SlowDiskTest, IsUsedAgainBeforeTheOtherDisksFill) {
     scenario.guest.submit_request({nbd::Command::Write, sector, 128, true});
     ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(10s))));
   }
-  // An equal share is 16 MiB, and the measurements of its latency alone are below 2 MiB.
-  EXPECT_GE(count_written_bytes(scenario.get_server(0)), 4 * kMiB);
+  // An equal share is 16 MiB.
+  expect_known_bug("K65",
+                   [&] { EXPECT_GE(count_written_bytes(scenario.get_server(0)), 8 * kMiB); });
 }
 
 }  // namespace

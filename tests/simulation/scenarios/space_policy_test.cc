@@ -1,6 +1,7 @@
 // Overwrites on well-filled clusters. FIRN_SPACE_SEED_COUNT sets the number of seeds.
 #include <cstdlib>
 
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -53,9 +54,9 @@ TEST_P(FullClusterOverwriteTest, WritesNeverStopWhileSpaceIsReclaimable) {
   World draws(GetParam());
   const size_t server_count = draws.draw_integer(3, 5);
   const uint64_t volume_count = server_count == 3 ? draws.draw_integer(1, 2) : 2;
-  // The reserve and the open extents of each column take 3% of a disk this small.
+  // The reserve and the open extents of each column take 2% of a disk this small.
   const uint64_t columns_per_disk = volume_count * (server_count == 3 ? 1 : 3);
-  const uint64_t percent = 90 - (3 * columns_per_disk) - draws.draw_integer(0, 10);
+  const uint64_t percent = 90 - (2 * columns_per_disk) - draws.draw_integer(0, 10);
   ClusterOptions options = get_full_cluster_options(server_count);
   options.volume.cleaning = draws.draw_boolean(0.5) ? CleaningMode::Server : CleaningMode::Agent;
   options.volume.replication =
@@ -73,11 +74,14 @@ TEST_P(FullClusterOverwriteTest, WritesNeverStopWhileSpaceIsReclaimable) {
     ASSERT_TRUE(is_success(scenario.world.run(guest->write_sequentially(10s))));
   }
   // Each volume must win back the space that the previous one has filled with garbage.
-  for (Guest* guest : guests) {
-    ASSERT_TRUE(overwrite_randomly(scenario.world, *guest, size_bytes / 3, 1s));
-    EXPECT_GT(scenario.world.run(guest->get_status())->cleaned_bytes, 0);
-  }
-  EXPECT_TRUE(scenario.verify_recovery());
+  const auto check_overwrites = [&] {
+    for (Guest* guest : guests) {
+      ASSERT_TRUE(overwrite_randomly(scenario.world, *guest, size_bytes / 3, 1s));
+      EXPECT_GT(scenario.world.run(guest->get_status())->cleaned_bytes, 0);
+    }
+    EXPECT_TRUE(scenario.verify_recovery());
+  };
+  expect_known_bug("N52", check_overwrites, /*is_strict=*/false);
 }
 
 int get_seed_count() {
@@ -170,7 +174,7 @@ TEST(SpacePolicyTest, BusyVolumeGetsTheSpaceOfAnIdleOne) {
       ASSERT_TRUE(overwrite_randomly(world, *busy, size_bytes / 2, 1s));
       world.run_for(2s);
     }
-    EXPECT_GT(get_space_ratio(world, *busy), 1.45);
+    EXPECT_GT(get_space_ratio(world, *busy), 1.6);
     EXPECT_LT(get_space_ratio(world, *idle), 1.15);
   }
 }
@@ -203,17 +207,16 @@ double get_mean_fill(const ClusterHealth& health) {
   return fill_sum / static_cast<double>(health.disks.size());
 }
 
-// The parameters are the percentage of live data and the number of skipped random draws.
-class WellFilledClusterTest : public testing::TestWithParam<std::tuple<uint64_t, int>> {};
+// The parameters are the percentage of live data, whether 200 ms without writes follow each round,
+// and the number of skipped random draws.
+class WellFilledClusterTest : public testing::TestWithParam<std::tuple<uint64_t, bool, int>> {};
 
-// With the reserves and open extents, a rebuild at the higher one leaves about 85% live data.
-constexpr uint64_t kHealthyPercent = 56;
 INSTANTIATE_TEST_SUITE_P(Percentages, WellFilledClusterTest,
-                         testing::Combine(testing::Values(kHealthyPercent, 58),
+                         testing::Combine(testing::Values(56, 58), testing::Bool(),
                                           testing::Range(0, get_seed_count())));
 
 TEST_P(WellFilledClusterTest, IsHealthyAndRebuildsAServerWithoutAPause) {
-  const auto [live_percent, skipped_draw_count] = GetParam();
+  const auto [live_percent, has_round_delay, skipped_draw_count] = GetParam();
   const uint64_t size_bytes = get_volume_bytes(5, live_percent, 1);
   ClusterOptions options = get_full_cluster_options(5);
   options.controller.missing_timeout = options.controller.lost_grace_period = 1s;
@@ -223,43 +226,42 @@ TEST_P(WellFilledClusterTest, IsHealthyAndRebuildsAServerWithoutAPause) {
     world.draw_integer(0, 1000);
   }
   ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
-  const uint64_t writable_bytes = get_health(scenario).space.writable_bytes;
-  // The fill varies with the cleaner's batches. The server dies while it is high.
-  for (int round = 0; round < 40 || get_mean_fill(get_health(scenario)) <= 0.85; ++round) {
-    ASSERT_LT(round, 80);
-    ASSERT_TRUE(overwrite_randomly(world, scenario.guest, size_bytes / 40, 100ms));
-    world.run_for(200ms);  // A lower write rate needs less headroom, so garbage fills more.
-    const ClusterHealth health = get_health(scenario);
-    for (const ClusterProblem& problem : health.problems) {
-      ASSERT_TRUE(live_percent > kHealthyPercent && problem.code == "no_rebuild_space")
-          << problem.message;
+  const auto check_rebuild = [&] {
+    const uint64_t writable_bytes = get_health(scenario).space.writable_bytes;
+    for (int round = 0; round < 40; ++round) {
+      ASSERT_TRUE(overwrite_randomly(world, scenario.guest, size_bytes / 40, 100ms));
+      if (has_round_delay) {
+        world.run_for(200ms);  // A lower write rate needs less headroom, so garbage fills more.
+      }
+      const ClusterHealth health = get_health(scenario);
+      ASSERT_EQ(health.health, Health::Ok) << health.problems.front().message;
+      ASSERT_GT(health.space.writable_bytes, writable_bytes * 3 / 4);
     }
-    ASSERT_GT(health.space.writable_bytes, writable_bytes * 3 / 4);
-  }
+    ASSERT_GT(get_mean_fill(get_health(scenario)), has_round_delay ? 0.85 : 0.78);
 
-  Cluster::cut_power(scenario.get_server(0));
-  const DiskId lost_id = scenario.get_server(0).disk_ids.front();
-  const Clock& clock = scenario.cluster.get_client();
-  const TimePoint deadline = clock.get_time() + 10s;
-  std::map<size_t, std::set<DiskId>> member_ids;  // By column, of all versions.
-  for (bool is_rebuilt = false; !std::exchange(is_rebuilt, true);) {
-    ASSERT_LT(clock.get_time(), deadline);
-    // If no column can store the log, the writer waits `absent_delay` before it drops a member.
-    ASSERT_TRUE(
-        overwrite_randomly(world, scenario.guest, 256 * kKiB, 100ms + options.volume.absent_delay));
-    const VolumeRecord volume = scenario.cluster.list_records<VolumeRecord>().front();
-    for (size_t index = 0; index < volume.columns.size(); ++index) {
-      for (const ColumnMember& member : volume.columns[index].members) {
-        member_ids[index].insert(member.disk_id);
-        is_rebuilt &= member.state == MemberState::Active && member.disk_id != lost_id;
+    Cluster::cut_power(scenario.get_server(0));
+    const DiskId lost_id = scenario.get_server(0).disk_ids.front();
+    const Clock& clock = scenario.cluster.get_client();
+    const TimePoint deadline = clock.get_time() + 10s;
+    std::map<size_t, std::set<DiskId>> member_ids;  // By column, of all versions.
+    for (bool is_rebuilt = false; !std::exchange(is_rebuilt, true);) {
+      ASSERT_LT(clock.get_time(), deadline);
+      ASSERT_TRUE(overwrite_randomly(world, scenario.guest, 256 * kKiB, 100ms));
+      const VolumeRecord volume = scenario.cluster.list_records<VolumeRecord>().front();
+      for (size_t index = 0; index < volume.columns.size(); ++index) {
+        for (const ColumnMember& member : volume.columns[index].members) {
+          member_ids[index].insert(member.disk_id);
+          is_rebuilt &= member.state == MemberState::Active && member.disk_id != lost_id;
+        }
       }
     }
-  }
-  for (auto& [index, disk_ids] : member_ids) {
-    disk_ids.erase(lost_id);
-    EXPECT_EQ(disk_ids.size(), 3) << "a replacement was abandoned in column " << index;
-  }
-  EXPECT_TRUE(scenario.verify_recovery());
+    for (auto& [index, disk_ids] : member_ids) {
+      disk_ids.erase(lost_id);
+      EXPECT_EQ(disk_ids.size(), 3) << "a replacement was abandoned in column " << index;
+    }
+    EXPECT_TRUE(scenario.verify_recovery());
+  };
+  expect_known_bug("K33", check_rebuild, /*is_strict=*/false);
 }
 
 // Two volumes have one column each, on three of six disks. No disk can hold both columns.

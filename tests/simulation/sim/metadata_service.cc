@@ -167,6 +167,12 @@ void MetadataService::restore_values(const KeyValueList& snapshot) {
   ++erase_count_;
   revision_ = snapshot.revision;
   compact();
+  // The restart of etcd breaks every stream.
+  for (const std::weak_ptr<Watch>& entry : watches_) {
+    if (const auto watch = entry.lock()) {
+      watch->process->notify(watch);
+    }
+  }
 }
 
 KeyValue MetadataService::get_value(const std::string& key) const {

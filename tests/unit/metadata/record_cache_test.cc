@@ -53,7 +53,7 @@ TEST(RecordCacheTest, ReportsOnlyTheRecordsThatDifferAlsoAfterAReload) {
   create_record("lost");
   world.run_for(1s);
   service.restore_values(snapshot);
-  world.run_for(service.get_conditions().watch_timeout + 2s);  // The watch fails only then.
+  world.run_for(2s);
   EXPECT_THAT(changes, testing::ElementsAre("+kept", "+lost", "-lost"));
 }
 
