@@ -100,6 +100,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeR
   if (request.volume_id) {
     FIRN_CO_RETURN_IF_ERROR(record);
     FIRN_CO_RETURN_IF_ERROR(check_volume_id(*record, *request.volume_id));
+    FIRN_CO_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
   }
   if (!slot->attachment) {
     FIRN_CO_RETURN_IF_ERROR(record);

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "metadata/outdated_record.h"
+#include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
@@ -104,6 +105,11 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
     }
     if (has_live_attachment(record, attachment.id)) {
       return {};
+    }
+    // The request was authorized for the project of `expected`.
+    if (record.get_project() != expected.get_project()) {
+      return make_error(ErrorCode::Unavailable, "volume {} changed its project during the attach",
+                        record.name);
     }
     FIRN_RETURN_IF_ERROR(check_attachable(record, force, attachment.transfer_id));
     // Only the expected attachment was asked for a clean detach.
@@ -273,8 +279,10 @@ Result<void> check_migratable(const VolumeRecord& record, AttachmentId source_id
 }
 
 Task<Result<void>> add_incoming(MetadataStore& store, std::string name, AttachmentId source_id,
-                                AttachmentRecord incoming) {
+                                AttachmentRecord incoming,
+                                std::optional<ProjectIdentity> required_project) {
   const auto add = [&](VolumeRecord& record) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_volume_project(record, required_project));
     FIRN_RETURN_IF_ERROR(check_migratable(record, source_id, incoming.agent_name));
     record.incoming = record.incoming.value_or(incoming);
     return {};

@@ -60,7 +60,8 @@ Result<void> check_migratable(const VolumeRecord& record, AttachmentId source_id
                               const std::string& agent_name);
 // Makes `incoming` the destination of a migration from `source_id`.
 Task<Result<void>> add_incoming(MetadataStore& store, std::string name, AttachmentId source_id,
-                                AttachmentRecord incoming);
+                                AttachmentRecord incoming,
+                                std::optional<ProjectIdentity> required_project = {});
 // Does nothing unless `incoming_id` is still the incoming attachment.
 Task<Result<void>> cancel_incoming(MetadataStore& store, std::string name,
                                    AttachmentId incoming_id);

@@ -10,6 +10,7 @@
 #include "controller/unrecorded_clones.h"
 #include "controller/volume_evidence.h"
 #include "metadata/outdated_record.h"
+#include "metadata/project_records.h"
 #include "metadata/rebuild_state.h"
 #include "rpc/admin_messages.h"
 #include "rpc/peer_messages.h"
@@ -118,6 +119,7 @@ class MetadataRebuilder {
     const Step restore = [&](size_t index) { return restore_or_defer_volume(volume_ids[index]); };
     FIRN_CO_RETURN_IF_ERROR(
         co_await run_in_parallel(volume_ids.size(), kVolumeConcurrency.get(), restore));
+    FIRN_CO_RETURN_IF_ERROR(co_await restore_project_ids(metadata_));
     if (report_.deferred_volumes.empty()) {
       FIRN_CO_RETURN_IF_ERROR(co_await defer_unrecorded_clones());
     }

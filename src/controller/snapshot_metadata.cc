@@ -18,6 +18,7 @@ Result<void> check_identity(const VolumeRecord& record, VolumeId volume_id) {
 }
 
 Result<void> check_change(const VolumeRecord& record, const SnapshotChange& change) {
+  FIRN_RETURN_IF_ERROR(check_volume_project(record, change.required_project));
   if (change.action == SnapshotAction::Rollback && record.attachment) {
     return make_error(ErrorCode::Conflict,
                       "volume '{0}' is attached to agent '{1}'; run `firn volume detach {0}` first",

@@ -9,6 +9,7 @@
 #include "controller/volume_size.h"
 #include "format/root.h"
 #include "metadata/outdated_record.h"
+#include "metadata/project_records.h"
 #include "metadata/rebuild_state.h"
 #include "metadata/volume_identity.h"
 
@@ -24,7 +25,7 @@ Result<void> validate_request(const CreateVolumeRequest& request) {
 }
 
 Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolumeRequest& request) {
-  if (volume.project != request.project) {
+  if (!volume.is_in_project({request.project, request.project_id})) {
     return make_error(ErrorCode::AlreadyExists,
                       "the volume name '{}' is in use in another project; choose another name",
                       volume.name);
@@ -86,7 +87,7 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& 
     volume.import.emplace();
   }
   volume.origin = request.origin;
-  volume.project = request.project;
+  volume.set_project({request.project, request.project_id});
   volume.labels = request.labels;
   volume.stripe_width_max = request.stripe_width != 0 ? request.stripe_width : kDefaultStripeWidth;
   const auto columns =
@@ -183,6 +184,10 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
   if (*existing) {
     co_return std::move(**existing);
   }
+  if (request.origin) {
+    const VolumeRecord parent{.name = request.origin->volume_name, .id = request.origin->volume_id};
+    FIRN_CO_RETURN_IF_ERROR(co_await check_volume_exists(context_.metadata, parent));
+  }
   const auto snapshot = co_await get_placement_snapshot();
   FIRN_CO_RETURN_IF_ERROR(snapshot);
   FIRN_CO_RETURN_IF_ERROR(co_await auditor_.check_name_unused(request.name));
@@ -206,6 +211,7 @@ Task<Result<EmptyReply>> VolumeManager::delete_volume(DeleteVolumeRequest reques
   const Result<VolumeRecord> volume = co_await get_volume(context_.metadata, request.name);
   FIRN_CO_RETURN_IF_ERROR(volume);
   FIRN_CO_RETURN_IF_ERROR(check_volume_id(*volume, request.volume_id.value_or(volume->id)));
+  FIRN_CO_RETURN_IF_ERROR(check_volume_project(*volume, request.required_project));
   FIRN_CO_RETURN_IF_ERROR(check_deletable(*volume));
   Result<DeletionCheck> check = DeletionCheck::AwaitsDisks;
   if (volume->lifecycle != VolumeLifecycle::Deleting) {
@@ -224,6 +230,7 @@ Task<Result<EmptyReply>> VolumeManager::delete_volume(DeleteVolumeRequest reques
     if (!record || record->id != volume->id) {
       return {};
     }
+    FIRN_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
     FIRN_RETURN_IF_ERROR(check_deletable(*record));
     if (record->lifecycle == VolumeLifecycle::Ready) {
       // No writer may change the memberships after they are copied to a retired record.
@@ -356,6 +363,7 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
 }
 
 Task<Result<Buffer>> VolumeManager::get_first_root(VolumeRecord& volume) {
+  FIRN_CO_RETURN_IF_ERROR(co_await confirm_project(context_.metadata, volume.get_project()));
   if (volume.origin) {
     const Result<SnapshotState> parent = co_await snapshots_.add_clone(volume);
     FIRN_CO_RETURN_IF_ERROR(parent);

@@ -49,7 +49,7 @@ class VolumeManager {
   // Returns true if the volume needs no further step.
   Task<Result<bool>> advance_transition(std::string name, VolumeId volume_id);
   Task<Result<void>> finish_creation(VolumeRecord volume);
-  // Also sets the `live_bytes` of a clone.
+  // Also registers the volume with its project and parent, and sets the `live_bytes` of a clone.
   Task<Result<Buffer>> get_first_root(VolumeRecord& volume);
   Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target, Buffer root);
   void replace_dead_members(VolumeRecord& volume, const std::set<DiskId>& unregistered_ids) const;

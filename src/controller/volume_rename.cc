@@ -1,6 +1,7 @@
 #include "controller/volume_rename.h"
 
 #include "controller/snapshot_metadata.h"
+#include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
@@ -25,7 +26,8 @@ Result<void> check_renamable(const VolumeRecord& record, VolumeId volume_id) {
 }  // namespace
 
 Task<Result<VolumeRecord>> rename_volume(MetadataStore& metadata, VolumeRecord volume,
-                                         std::string new_name) {
+                                         std::string new_name,
+                                         std::optional<ProjectIdentity> required_project) {
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", new_name));
   const std::string key = get_record_key<VolumeRecord>(volume.name);
   const std::string new_key = get_record_key<VolumeRecord>(new_name);
@@ -37,6 +39,7 @@ Task<Result<VolumeRecord>> rename_volume(MetadataStore& metadata, VolumeRecord v
     const auto existing = co_await find_record<VolumeRecord>(metadata, new_name);
     FIRN_CO_RETURN_IF_ERROR(existing);
     if (*existing && (*existing)->id == volume.id) {
+      FIRN_CO_RETURN_IF_ERROR(check_volume_project(**existing, required_project));
       co_return **existing;
     }
     if (*existing) {
@@ -51,6 +54,7 @@ Task<Result<VolumeRecord>> rename_volume(MetadataStore& metadata, VolumeRecord v
       co_return make_error(ErrorCode::NotFound, "volume '{}' was deleted or renamed", volume.name);
     }
     VolumeRecord& record = **decoded;
+    FIRN_CO_RETURN_IF_ERROR(check_volume_project(record, required_project));
     FIRN_CO_RETURN_IF_ERROR(check_renamable(record, volume.id));
     record.name = new_name;
     ++record.generation;        // Replaces a writer in the controller, which has the old name.

@@ -15,10 +15,12 @@ Result<void> validate_volume_size(uint64_t size_bytes) {
 }
 
 Task<Result<VolumeRecord>> resize_volume(MetadataStore& metadata, std::string name,
-                                         uint64_t size_bytes, std::optional<VolumeId> volume_id) {
+                                         uint64_t size_bytes, std::optional<VolumeId> volume_id,
+                                         std::optional<ProjectIdentity> required_project) {
   FIRN_CO_RETURN_IF_ERROR(validate_volume_size(size_bytes));
   const auto set_size = [&](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume_id.value_or(record.id)));
+    FIRN_RETURN_IF_ERROR(check_volume_project(record, required_project));
     if (record.lifecycle != VolumeLifecycle::Ready) {
       return make_error(ErrorCode::Conflict,
                         "volume '{}' is being created or deleted; see `firn volume list`",

@@ -14,6 +14,7 @@ Result<void> validate_volume_size(uint64_t size_bytes);
 // volume with that name remains unchanged.
 Task<Result<VolumeRecord>> resize_volume(MetadataStore& metadata, std::string name,
                                          uint64_t size_bytes,
-                                         std::optional<VolumeId> volume_id = {});
+                                         std::optional<VolumeId> volume_id = {},
+                                         std::optional<ProjectIdentity> required_project = {});
 
 }  // namespace firn

@@ -139,6 +139,11 @@ void visit_fields(T& record, Visitor visit) {
     visit("project", Added{record.project});
     visit("labels", Added{record.labels});
     visit("shared", Added{record.is_shared});
+    visit("assigned_project", Added{record.assigned_project});
+    visit("deleting_snapshot_ids", Added{record.deleting_snapshot_ids});
+  } else if constexpr (std::is_same_v<Record, ProjectIdentity>) {
+    visit("name", record.name);
+    visit("id", Hexadecimal{record.id});
   } else if constexpr (std::is_same_v<Record, UserLabel>) {
     visit("key", record.key);
     visit("value", record.value);
@@ -370,6 +375,7 @@ void VolumeRecord::copy_settings(const VolumeRecord& source) {
   rate_limits_version = source.rate_limits_version;
   stripe_width_max = source.stripe_width_max;
   project = source.project;
+  assigned_project = source.assigned_project;
   labels = source.labels;
   is_shared = source.is_shared;
   has_had_clones = source.has_had_clones;

@@ -12,6 +12,7 @@
 #include "base/clone_origin.h"
 #include "base/frontend_protocol.h"
 #include "base/ids.h"
+#include "base/project_identity.h"
 #include "base/rate_limits.h"
 #include "base/settings_stamp.h"
 #include "base/user_label.h"
@@ -133,12 +134,29 @@ struct VolumeRecord {
   std::vector<UserLabel> labels;       // In key order.
   bool is_shared = false;              // Every project may list and clone its snapshots.
   std::optional<uint64_t> used_bytes;  // VolumeStatus::used_bytes, as of `stored_bytes`.
+  // An earlier release changes `project` alone, so this is valid only while it has that name.
+  ProjectIdentity assigned_project;
+  // Their deletion has begun, so they cannot be attached.
+  std::vector<SnapshotId> deleting_snapshot_ids;
   bool operator==(const VolumeRecord&) const = default;
 
   // A generation uses as many columns as this returned when it was claimed.
   uint32_t get_usable_column_count() const {
     return unlabeled_column_count < columns.size() ? columns.size() - unlabeled_column_count
                                                    : columns.size();
+  }
+  ProjectIdentity get_project() const {
+    return assigned_project.name == project ? assigned_project : ProjectIdentity{project};
+  }
+  void set_project(const ProjectIdentity& identity) {
+    project = identity.name;
+    assigned_project = identity;
+  }
+  // Compares the ids only if both are known.
+  bool is_in_project(const ProjectIdentity& identity) const {
+    const uint64_t project_id = get_project().id;
+    return project == identity.name &&
+           (project_id == 0 || identity.id == 0 || project_id == identity.id);
   }
   bool is_retired() const { return name == get_retired_name(id); }
   // The content is then incomplete.

@@ -17,6 +17,15 @@ inline Result<void> check_volume_id(const VolumeRecord& record, VolumeId expecte
   return {};
 }
 
+// Fails like a missing volume if `record` is outside `required_project`, which is that of a token.
+inline Result<void> check_volume_project(const VolumeRecord& record,
+                                         const std::optional<ProjectIdentity>& required_project) {
+  if (required_project && !record.is_in_project(*required_project)) {
+    return make_error(ErrorCode::NotFound, "volume {} does not exist", format_id(record.id));
+  }
+  return {};
+}
+
 // Reads the record of `volume` again. Fails with ErrorCode::NotFound if that volume was deleted.
 inline Task<Result<void>> check_volume_exists(MetadataStore& store, VolumeRecord volume) {
   const Result<VolumeRecord> current = co_await get_volume(store, volume.name);

@@ -8,6 +8,7 @@
 #include "base/clone_origin.h"
 #include "base/frontend_protocol.h"
 #include "base/ids.h"
+#include "base/project_identity.h"
 #include "base/rate_limits.h"
 #include "base/request_statistics.h"
 #include "base/user_label.h"
@@ -49,8 +50,9 @@ struct AttachVolumeRequest {
   std::optional<AttachmentId> replaced_attachment_id;
   std::optional<VolumeId> volume_id;  // If set, another volume with that name is not attached.
   FrontendProtocol protocol = FrontendProtocol::Nbd;
+  std::optional<ProjectIdentity> required_project;  // See check_volume_project().
   FIRN_FIELDS(name, force, max_connections, export_alias, transfer_id, replaced_attachment_id)
-  FIRN_ADDED_FIELDS(volume_id, protocol)
+  FIRN_ADDED_FIELDS(volume_id, protocol, required_project)
 };
 
 // Saves every acknowledged write, then ends the attachment. `force` disconnects clients. An
@@ -125,6 +127,7 @@ struct VolumeStatus {
   // Empty while `map_counting`.
   std::optional<uint64_t> used_bytes;
   uint64_t recovered_write_unix_us = 0;  // As in the reply to the attach.
+  std::optional<FlushMode> flush_mode;   // The one in effect, which may lag behind the record.
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
@@ -134,7 +137,7 @@ struct VolumeStatus {
               map_load_count, map_counting, reads, writes, flushes, throttled_seconds)
   FIRN_ADDED_FIELDS(multi_volume_client, last_write_unix_us, column_garbage_bytes,
                     backpressure_seconds, snapshot_bytes, slow_disk_ids, used_bytes,
-                    recovered_write_unix_us)
+                    recovered_write_unix_us, flush_mode)
 };
 
 // Like the following agent requests, fails with ErrorCode::NotFound if the agent does not have the
@@ -177,8 +180,10 @@ struct ReloadVolumeRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ReloadVolume;
   using Reply = EmptyReply;
   std::string name;
-  bool disconnect_clients = false;  // NBD states the size only in the handshake.
+  bool disconnect_clients = false;            // NBD states the size only in the handshake.
+  std::optional<AttachmentId> attachment_id;  // If set, no other attachment is changed.
   FIRN_FIELDS(name, disconnect_clients)
+  FIRN_ADDED_FIELDS(attachment_id)
 };
 
 // Copies what is readable of `name`, which must not have a live attachment, to the existing, empty
@@ -198,8 +203,11 @@ struct SalvageVolumeRequest {
   std::string name;
   std::string destination_name;
   uint32_t range_count_max = UINT32_MAX;  // Limits `missing_ranges`.
+  // If set, no other volume with the respective name is used.
+  std::optional<VolumeId> volume_id;
+  std::optional<VolumeId> destination_id;
   FIRN_FIELDS(name, destination_name)
-  FIRN_ADDED_FIELDS(range_count_max)
+  FIRN_ADDED_FIELDS(range_count_max, volume_id, destination_id)
 };
 
 // Continues the `missing_ranges` of the latest salvage to `destination_name`. Fails with
@@ -229,8 +237,10 @@ struct CreateVolumeRequest {
   bool importing = false;  // The new volume has VolumeRecord::is_importing().
   std::string project;
   std::vector<UserLabel> labels;  // In key order.
+  uint64_t project_id = 0;        // 0 if unknown.
+  uint64_t inherited_bytes = 0;   // What a clone is charged from the start.
   FIRN_FIELDS(name, size_bytes, stripe_width, flush_mode, origin, rate_limits, importing)
-  FIRN_ADDED_FIELDS(project, labels)
+  FIRN_ADDED_FIELDS(project, labels, project_id, inherited_bytes)
 };
 
 struct DeleteVolumeRequest {
@@ -239,8 +249,9 @@ struct DeleteVolumeRequest {
   std::string name;
   // If set, another volume with that name remains, and the request fails with ErrorCode::NotFound.
   std::optional<VolumeId> volume_id;
+  std::optional<ProjectIdentity> required_project;  // See check_volume_project().
   FIRN_FIELDS(name)
-  FIRN_ADDED_FIELDS(volume_id)
+  FIRN_ADDED_FIELDS(volume_id, required_project)
 };
 
 // Succeeds if the controller is the leader and serves requests.

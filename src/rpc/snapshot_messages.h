@@ -51,6 +51,8 @@ struct SnapshotChange {
   std::vector<VolumeId> clone_ids;
   // Rollback fails unless this is still the volume's, so that a late request destroys nothing new.
   AttachmentId last_attachment_id = 0;
+  // See check_volume_project(). Encoded by the request, because this struct cannot gain fields.
+  std::optional<ProjectIdentity> required_project;
   FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids,
               last_attachment_id)
 };
@@ -81,6 +83,7 @@ struct ChangeSnapshotsRequest {
   SnapshotChange change;
   Generation generation_min = 0;  // An agent with an older writer refuses the request.
   FIRN_FIELDS(volume_name, volume_id, change, generation_min)
+  FIRN_ADDED_FIELDS(change.required_project)
 };
 
 struct SnapshotUsage {

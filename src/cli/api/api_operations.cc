@@ -10,6 +10,8 @@
 #include "cli/operations/volumes.h"
 #include "cli/support/guest_config.h"
 #include "metadata/outdated_record.h"
+#include "metadata/project_records.h"
+#include "metadata/volume_identity.h"
 #include "rpc/migration_messages.h"
 
 namespace firn {
@@ -17,13 +19,15 @@ namespace {
 
 using ApiTask = Task<Result<Json>>;
 
+constexpr int kAttemptCountMax = 5;
+
 struct ApiCall {
   ClusterClient& client;
   VolumeIndex& index;
   const ApiToken& token;
   const std::map<std::string, std::string>& parameters;
   const Json& body;
-  // What the path names. The token may use both.
+  // What the path names, or the parent of a new clone. The token may use both.
   VolumeRecord volume{};
   SnapshotInfo snapshot{};
   AttachmentId attachment_id = 0;
@@ -59,7 +63,7 @@ Task<Result<VolumeRecord>> resolve_volume(ApiCall& call, std::string id_text, bo
   FIRN_CO_RETURN_IF_ERROR(volume_id);
   const auto record = co_await call.index.find_volume(*call.client.metadata, *volume_id);
   FIRN_CO_RETURN_IF_ERROR(record);
-  if (!*record || !(check_project_access(call.token, (*record)->project) ||
+  if (!*record || !(check_volume_project(**record, call.client.required_project) ||
                     (accepts_shared && (*record)->is_shared))) {
     co_return make_error(ErrorCode::NotFound, "volume {} does not exist", format_id(*volume_id));
   }
@@ -174,7 +178,7 @@ ApiTask serve_list_volumes(ApiCall& call) {
     selector.labels[label->key] = label->value;
   }
   const VolumeFilter filter = [&](const VolumeRecord& record) {
-    return check_project_access(call.token, record.project) &&
+    return check_volume_project(record, call.client.required_project) &&
            has_project_and_labels(record, selector) &&
            (!call.parameters.contains("name") || record.name == call.get_parameter("name"));
   };
@@ -193,6 +197,7 @@ ApiTask serve_create_volume(ApiCall& call) {
     const std::string snapshot_id = call.body.at("source").at("snapshot_id");
     const auto parent = co_await resolve_volume(call, volume_id, /*accepts_shared=*/true);
     FIRN_CO_RETURN_IF_ERROR(parent);
+    call.volume = *parent;
     const auto snapshot = co_await resolve_snapshot(call.client, *parent, snapshot_id);
     FIRN_CO_RETURN_IF_ERROR(snapshot);
     volume.source = {*parent, *snapshot};
@@ -268,7 +273,8 @@ ApiTask serve_attach_volume(ApiCall& call) {
                                     .max_connections = call.body.value("max_connections", 1U),
                                     .replaced_attachment_id = *replaced_id,
                                     .volume_id = call.volume.id,
-                                    .protocol = find_protocol(call.body.value("protocol", ""))};
+                                    .protocol = find_protocol(call.body.value("protocol", "")),
+                                    .required_project = call.client.required_project};
   const OpenIncomingRequest incoming_request{request.name, *source_id, request.max_connections};
   auto task = *source_id != 0 ? attach_volume(call.client, agent_name, incoming_request)
                               : attach_volume(call.client, agent_name, request);
@@ -300,7 +306,7 @@ ApiTask serve_sync_volume(ApiCall& call) {
 }
 
 ApiTask serve_list_snapshots(ApiCall& call) {
-  const bool is_own = check_project_access(call.token, call.volume.project).has_value();
+  const bool is_own = check_volume_project(call.volume, call.client.required_project).has_value();
   Result<Json> snapshots = co_await report_snapshots(
       call.client, call.volume, is_own && call.get_parameter("usage") == "true");
   FIRN_CO_RETURN_IF_ERROR(snapshots);
@@ -372,12 +378,43 @@ ApiTask serve_operation(const std::string& operation_id, ApiCall& call) {
 Task<Result<void>> check_token_project(MetadataStore& metadata, ApiToken token) {
   const auto project = co_await find_record<ProjectRecord>(metadata, token.project);
   FIRN_CO_RETURN_IF_ERROR(project);
-  if (!*project || (*project)->id != token.project_id) {
+  const Result<bool> is_deleted = co_await is_project_deleted(metadata, token.project_id);
+  FIRN_CO_RETURN_IF_ERROR(is_deleted);
+  if (*is_deleted || !*project || (*project)->id != token.project_id) {
     co_return make_error(ErrorCode::PermissionDenied,
                          "project '{}' of token '{}' was deleted, or etcd has lost it",
                          token.project, token.name);
   }
   co_return Result<void>();
+}
+
+ApiTask resolve_and_serve(ApiCall& call, const ApiRequest& request) {
+  const std::string volume_id = call.get_parameter("volume_id");
+  const bool accepts_shared = request.scope == "shared";
+  if (call.parameters.contains("volume_id")) {
+    const auto volume = co_await resolve_volume(call, volume_id, accepts_shared);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    call.volume = *volume;
+  }
+  if (call.parameters.contains("snapshot_id")) {
+    const std::string id_text = call.get_parameter("snapshot_id");
+    const auto snapshot = co_await resolve_snapshot(call.client, call.volume, id_text);
+    FIRN_CO_RETURN_IF_ERROR(snapshot);
+    call.snapshot = *snapshot;
+  }
+  if (call.parameters.contains("attachment_id")) {
+    const Result<AttachmentId> attachment_id = parse_id(call.get_parameter("attachment_id"));
+    FIRN_CO_RETURN_IF_ERROR(attachment_id);
+    call.attachment_id = *attachment_id;
+  }
+  const Result<Json> document = co_await serve_operation(request.operation_id, call);
+  // A report may show the volume after its move to another project.
+  if (document && call.client.required_project &&
+      (request.operation_id == "getVolume" || request.operation_id == "listSnapshots")) {
+    const auto volume = co_await resolve_volume(call, volume_id, accepts_shared);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+  }
+  co_return document;
 }
 
 }  // namespace
@@ -390,26 +427,24 @@ Task<Result<Json>> run_api_operation(ClusterClient& client, VolumeIndex& index, 
   if (!token.project.empty()) {
     const Result<void> valid = co_await check_token_project(*client.metadata, token);
     FIRN_CO_RETURN_IF_ERROR(valid);
+    client.required_project = ProjectIdentity{token.project, token.project_id};
   }
-  ApiCall call{client, index, token, request.parameters, request.body};
-  if (call.parameters.contains("volume_id")) {
-    const std::string id_text = call.get_parameter("volume_id");
-    const auto volume = co_await resolve_volume(call, id_text, request.scope == "shared");
-    FIRN_CO_RETURN_IF_ERROR(volume);
-    call.volume = *volume;
+  // The request has the volume's id, but the operations use its name, and fail after a rename.
+  for (int attempt_index = 0; attempt_index < kAttemptCountMax; ++attempt_index) {
+    ApiCall call{client, index, token, request.parameters, request.body};
+    const Result<Json> document = co_await resolve_and_serve(call, request);
+    if (call.volume.id == 0 || !(has_error_code(document, ErrorCode::NotFound) ||
+                                 has_error_code(document, ErrorCode::Conflict))) {
+      co_return document;
+    }
+    const auto current = co_await index.find_volume(*client.metadata, call.volume.id);
+    FIRN_CO_RETURN_IF_ERROR(current);
+    if (!*current || (*current)->settings_version == call.volume.settings_version) {
+      co_return document;
+    }
   }
-  if (call.parameters.contains("snapshot_id")) {
-    const std::string id_text = call.get_parameter("snapshot_id");
-    const auto snapshot = co_await resolve_snapshot(client, call.volume, id_text);
-    FIRN_CO_RETURN_IF_ERROR(snapshot);
-    call.snapshot = *snapshot;
-  }
-  if (call.parameters.contains("attachment_id")) {
-    const Result<AttachmentId> attachment_id = parse_id(call.get_parameter("attachment_id"));
-    FIRN_CO_RETURN_IF_ERROR(attachment_id);
-    call.attachment_id = *attachment_id;
-  }
-  co_return co_await serve_operation(request.operation_id, call);
+  co_return make_error(ErrorCode::Unavailable,
+                       "other requests keep changing the volume; try again");
 }
 
 }  // namespace firn

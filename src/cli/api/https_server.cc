@@ -36,6 +36,12 @@ void log_library_message(void* /*closure*/, const char* format, va_list argument
   spdlog::debug("libmicrohttpd: {}", last_library_message);
 }
 
+// The library passes the path as a C string, which a decoded NUL would truncate. Such a text
+// remains encoded, and is no valid name or id.
+size_t decode_percent_escapes(void* /*closure*/, MHD_Connection* /*connection*/, char* text) {
+  return std::strstr(text, "%00") != nullptr ? std::strlen(text) : MHD_http_unescape(text);
+}
+
 std::string get_header(MHD_Connection* connection, const char* name) {
   const char* value = MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name);
   return value != nullptr ? value : "";
@@ -130,6 +136,7 @@ Result<std::unique_ptr<HttpsServer>> HttpsServer::start(const std::string& addre
       MHD_OPTION_CONNECTION_MEMORY_LIMIT, kHeaderBytesMax,
       MHD_OPTION_CONNECTION_TIMEOUT, static_cast<unsigned>(to_seconds(kHttpIdleTimeout)),
       MHD_OPTION_NOTIFY_COMPLETED, end_exchange, nullptr,
+      MHD_OPTION_UNESCAPE_CALLBACK, decode_percent_escapes, nullptr,
       MHD_OPTION_END);
   // clang-format on
   if (server->daemon_ == nullptr) {

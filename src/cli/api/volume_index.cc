@@ -25,6 +25,17 @@ Task<Result<std::optional<VolumeRecord>>> VolumeIndex::find_volume(MetadataStore
     co_return std::optional(*record);
   }
   FIRN_CO_RETURN_IF_ERROR(complete);
+  if (!listing->decoding_errors.empty()) {
+    const Result<KeyValue> tombstone = co_await metadata.get(get_tombstone_key(volume_id));
+    FIRN_CO_RETURN_IF_ERROR(tombstone);
+    if (!tombstone->value) {
+      // The names may be those of other projects.
+      co_return make_error(listing->decoding_errors.begin()->second.code,
+                           "volume {} may have one of the {} records that cannot be decoded; `firn "
+                           "status` names them",
+                           format_id(volume_id), listing->decoding_errors.size());
+    }
+  }
   co_return std::optional<VolumeRecord>();
 }
 

@@ -27,6 +27,8 @@ struct ClusterClient {
   std::unique_ptr<UringRuntime> runtime;
   std::unique_ptr<MetadataStore> metadata;
   std::unique_ptr<RpcClient> rpc;
+  // That of an API token. Each change of a volume compares it where it takes effect.
+  std::optional<ProjectIdentity> required_project{};
 };
 
 // Repeats `attempt`, which returns Task<Result<T>>, after each transient error within `timeout`.

@@ -7,6 +7,7 @@
 #include "cli/operations/rpc_upgrade.h"
 #include "controller/cluster_health.h"
 #include "controller/snapshot_metadata.h"
+#include "metadata/project_records.h"
 #include "rpc/quota_messages.h"
 
 namespace firn {
@@ -76,13 +77,22 @@ Task<Result<void>> set_project(ClusterClient& client, std::string name,
   FIRN_CO_RETURN_IF_ERROR(validate_name("project", name));
   const Result<void> upgraded = co_await check_upgrade_complete(*client.metadata, "a project");
   FIRN_CO_RETURN_IF_ERROR(upgraded);
+  const auto existing = co_await find_record<ProjectRecord>(*client.metadata, name);
+  FIRN_CO_RETURN_IF_ERROR(existing);
+  uint64_t new_id = std::max<uint64_t>(client.runtime->generate_random(), 1);
+  if (!*existing) {
+    // A project whose record was lost continues with the id that its volumes have.
+    const auto assigned = co_await list_assigned_projects(*client.metadata);
+    FIRN_CO_RETURN_IF_ERROR(assigned);
+    new_id = assigned->count(name) == 1 ? assigned->find(name)->second : new_id;
+  }
   const RecordMutation<ProjectRecord> mutate =
       [&](std::optional<ProjectRecord>& project) -> Result<void> {
     if (!project && if_missing == MissingProject::Refuse) {
       return make_missing_project_error(name);
     }
     if (!project) {
-      project = {name, std::max<uint64_t>(client.runtime->generate_random(), 1)};
+      project = {name, new_id};
     }
     project->quota_bytes = quota_bytes.value_or(project->quota_bytes);
     return {};
@@ -97,23 +107,8 @@ Task<Result<void>> delete_project(ClusterClient& client, std::string name) {
   FIRN_CO_RETURN_IF_ERROR(expected);
   const Result<void> complete = co_await check_records_complete(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(complete);
-  auto usages = co_await measure_projects(client, name);
-  FIRN_CO_RETURN_IF_ERROR(usages);
-  if (const uint64_t volume_count = (*usages)[name].volume_count; volume_count != 0) {
-    co_return make_error(ErrorCode::Conflict,
-                         "project '{}' has {} volumes; delete them, or move them with `firn volume "
-                         "set --project`",
-                         name, volume_count);
-  }
-  const RecordMutation<ProjectRecord> remove = [&](std::optional<ProjectRecord>& project) {
-    if (project && project->id == expected->id) {
-      project.reset();
-    }
-    return Result<void>();
-  };
-  const auto removed = co_await update_record(*client.metadata, name, remove);
-  FIRN_CO_RETURN_IF_ERROR(removed);
-  co_return Result<void>();
+  const ProjectIdentity project{name, expected->id};
+  co_return co_await delete_project_record(*client.metadata, project);
 }
 
 Task<Result<Json>> report_projects(ClusterClient& client, std::string name) {

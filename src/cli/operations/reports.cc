@@ -102,6 +102,9 @@ Json describe_volume(const VolumeReport& volume, bool has_metadata) {
   };
   if (has_metadata) {
     document.update(describe_volume_settings(volume.record));
+    if (volume.status && volume.status->flush_mode) {
+      document["flush_mode"] = format_flush_mode(*volume.status->flush_mode);
+    }
     const std::optional<AttachmentRecord>& incoming = volume.record.incoming;
     const AttachmentId last_id = volume.record.get_last_attachment_id();
     document["last_attachment_id"] = last_id != 0 ? Json(format_id(last_id)) : Json();

@@ -46,6 +46,7 @@ Result<SnapshotName> parse_snapshot_name(std::string_view text) {
 
 Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord volume,
                                              SnapshotChange change) {
+  change.required_project = client.required_project;
   return call_controller(client, ChangeSnapshotsRequest{volume.name, volume.id, std::move(change)});
 }
 

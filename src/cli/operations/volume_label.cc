@@ -7,16 +7,13 @@
 
 namespace firn {
 
-Task<Result<void>> store_volume_label(ClusterClient& client, std::string name) {
-  const Result<KeyValue> entry = co_await client.metadata->get(get_record_key<VolumeRecord>(name));
-  FIRN_CO_RETURN_IF_ERROR(entry);
-  const auto record = decode_optional_record<VolumeRecord>(*entry);
-  FIRN_CO_RETURN_IF_ERROR(record);
-  if (!*record || (*record)->lifecycle != VolumeLifecycle::Ready) {
-    co_return {};
-  }
-  const VolumeRecord& volume = **record;
-  const VolumeLabel label = make_volume_label(volume, entry->revision);
+namespace {
+
+constexpr int kAttemptCountMax = 8;
+
+Task<Result<void>> send_label(ClusterClient& client, VolumeRecord volume, Revision revision) {
+  const std::string& name = volume.name;
+  const VolumeLabel label = make_volume_label(volume, revision);
   std::vector<PutLabelRequest> requests;
   for (uint32_t index = 0; index < std::min(kLabeledColumnCount, volume.columns.size()); ++index) {
     for (const ColumnMember& member : volume.columns[index].members) {
@@ -56,6 +53,43 @@ Task<Result<void>> store_volume_label(ClusterClient& client, std::string name) {
                          name, labeled_ids.size());
   }
   co_return {};
+}
+
+}  // namespace
+
+Task<Result<void>> store_volume_label(ClusterClient& client, VolumeRecord volume) {
+  Result<void> stored;
+  for (int attempt_index = 0; attempt_index < kAttemptCountMax; ++attempt_index) {
+    const auto found = co_await find_volume_by_id(*client.metadata, volume.name, volume.id);
+    if (has_error_code(found, ErrorCode::NotFound) || (found && !*found)) {
+      co_return {};
+    }
+    FIRN_CO_RETURN_IF_ERROR(found);
+    // A disk may also have later settings because of a concurrent change, which etcd shows now.
+    if (!stored && !volume.get_settings_stamp().lacks_change_of((*found)->get_settings_stamp())) {
+      co_return stored;
+    }
+    const Result<KeyValue> entry =
+        co_await client.metadata->get(get_record_key<VolumeRecord>((*found)->name));
+    FIRN_CO_RETURN_IF_ERROR(entry);
+    const auto record = decode_optional_record<VolumeRecord>(*entry);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    if (!*record || (*record)->id != volume.id) {
+      continue;
+    }
+    if ((*record)->lifecycle != VolumeLifecycle::Ready) {
+      co_return {};
+    }
+    volume = **record;
+    stored = co_await send_label(client, volume, entry->revision);
+    if (!has_error_code(stored, ErrorCode::Fenced)) {
+      co_return stored;
+    }
+  }
+  co_return make_error(ErrorCode::Unavailable,
+                       "other commands keep changing the settings of volume '{}', so its disks "
+                       "have not confirmed them; repeat the command",
+                       volume.name);
 }
 
 }  // namespace firn

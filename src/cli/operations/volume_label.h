@@ -5,9 +5,9 @@
 
 namespace firn {
 
-// On success, a rebuild of the metadata finds the current settings of the volume `name`. Fails with
+// On success, a rebuild of the metadata finds the current settings of `volume`. Fails with
 // ErrorCode::Unavailable unless two disks have stored them, or with ErrorCode::Fenced if a disk has
 // later ones.
-Task<Result<void>> store_volume_label(ClusterClient& client, std::string name);
+Task<Result<void>> store_volume_label(ClusterClient& client, VolumeRecord volume);
 
 }  // namespace firn

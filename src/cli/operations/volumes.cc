@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/ownership.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/projects.h"
 #include "cli/operations/rpc_upgrade.h"
@@ -9,6 +10,7 @@
 #include "cli/operations/volume_label.h"
 #include "controller/volume_rename.h"
 #include "controller/volume_size.h"
+#include "metadata/project_records.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -45,14 +47,22 @@ Result<CreateVolumeRequest> make_request(const NewVolume& volume, const Defaults
   return request;
 }
 
+// Fails if `name` has passed from the project of the client's token to another.
+Task<Result<ProjectRecord>> resolve_project(ClusterClient& client, std::string name) {
+  const Result<ProjectRecord> project = co_await get_project(*client.metadata, name);
+  if (project && client.required_project && client.required_project->id != project->id) {
+    co_return make_error(ErrorCode::PermissionDenied, "project '{}' of the token was deleted",
+                         client.required_project->name);
+  }
+  co_return project;
+}
+
 // A clone is charged for the data that it inherits.
-Task<Result<void>> check_creation_quota(ClusterClient& client, std::string project_name,
+Task<Result<void>> check_creation_quota(ClusterClient& client, ProjectRecord project,
                                         NewVolume volume) {
-  const Result<ProjectRecord> project = co_await get_project(*client.metadata, project_name);
-  FIRN_CO_RETURN_IF_ERROR(project);
   const auto existing = co_await find_record<VolumeRecord>(*client.metadata, volume.name);
   FIRN_CO_RETURN_IF_ERROR(existing);
-  if (*existing || project->quota_bytes == 0) {
+  if (*existing || project.quota_bytes == 0) {
     co_return Result<void>();
   }
   uint64_t inherited_bytes = 0;
@@ -65,17 +75,57 @@ Task<Result<void>> check_creation_quota(ClusterClient& client, std::string proje
     inherited_bytes = index < list->usages.size() ? list->usages[index].referenced_bytes
                                                   : volume.source->snapshot.size_bytes;
   }
-  co_return co_await check_quota(client, *project, inherited_bytes);
+  co_return co_await check_quota(client, project, inherited_bytes);
+}
+
+// `moved` is the record that a move has written. If its project was deleted meanwhile, returns the
+// volume to `previous_project`, or to none if that is deleted too, and fails.
+Task<Result<void>> confirm_move(MetadataStore& metadata, VolumeRecord moved,
+                                ProjectIdentity previous_project) {
+  const Result<void> confirmed = co_await confirm_project(metadata, moved.get_project());
+  if (!has_error_code(confirmed, ErrorCode::NotFound)) {
+    co_return confirmed;
+  }
+  const auto revert_move = [&](VolumeRecord& record) -> Result<void> {
+    if (record.id == moved.id && record.get_project() == moved.get_project()) {
+      record.set_project(previous_project);
+    }
+    return {};
+  };
+  const auto reverted = co_await update_volume(metadata, moved.name, revert_move);
+  FIRN_CO_RETURN_IF_ERROR(reverted);
+  const ProjectIdentity no_project;
+  co_await confirm_move(metadata, *reverted, no_project);
+  co_return confirmed;
+}
+
+Task<Result<void>> request_reload(ClusterClient& client, VolumeRecord record,
+                                  bool disconnect_clients) {
+  const ReloadVolumeRequest request{record.name, disconnect_clients, record.attachment->id};
+  const auto reply =
+      co_await call_agent(client, record.attachment->agent_name, record.name, request);
+  if (reply) {
+    co_return Result<void>();
+  }
+  const auto current = co_await find_volume_by_id(*client.metadata, record.name, record.id);
+  // The writer of a later attachment has claimed a record with the setting.
+  if (current && *current && !has_live_attachment(**current, record.attachment->id) &&
+      !(*current)->get_settings_stamp().lacks_change_of(record.get_settings_stamp())) {
+    co_return Result<void>();
+  }
+  // The attachment is starting, ending or changing its generation.
+  const bool is_changing =
+      has_error_code(reply, ErrorCode::NotFound) || has_error_code(reply, ErrorCode::Conflict) ||
+      has_error_code(reply, ErrorCode::Fenced) || has_error_code(reply, ErrorCode::Closed);
+  co_return make_error(is_changing ? ErrorCode::Unavailable : reply.error().code, "{}",
+                       reply.error().message);
 }
 
 // Makes the attachment of `record`, if any, adopt the stored `setting`.
 Task<Result<void>> reload_attachment(ClusterClient& client, VolumeRecord record,
                                      std::string setting, bool disconnect_clients) {
   if (record.is_attached()) {
-    const ReloadVolumeRequest request{record.name, disconnect_clients};
-    const auto attempt = [&] {
-      return call_agent(client, record.attachment->agent_name, request.name, request);
-    };
+    const auto attempt = [&] { return request_reload(client, record, disconnect_clients); };
     const auto reply = co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
     if (!reply) {
       co_return make_error(reply.error().code,
@@ -102,7 +152,7 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
   const Result<DefaultsRecord> defaults =
       co_await retry_for(*client.runtime, client.config.control.takeover_timeout, read_defaults);
   FIRN_CO_RETURN_IF_ERROR(defaults);
-  const Result<CreateVolumeRequest> request = make_request(volume, *defaults);
+  Result<CreateVolumeRequest> request = make_request(volume, *defaults);
   FIRN_CO_RETURN_IF_ERROR(request);
   if (!request->project.empty() || !request->labels.empty()) {
     // A controller of release 0.1.0 would ignore both.
@@ -111,13 +161,16 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
     FIRN_CO_RETURN_IF_ERROR(upgraded);
   }
   if (!request->project.empty()) {
-    const Result<void> allowed = co_await check_creation_quota(client, request->project, volume);
+    const Result<ProjectRecord> project = co_await resolve_project(client, request->project);
+    FIRN_CO_RETURN_IF_ERROR(project);
+    request->project_id = project->id;
+    const Result<void> allowed = co_await check_creation_quota(client, *project, volume);
     FIRN_CO_RETURN_IF_ERROR(allowed);
   }
   const auto reply = co_await call_controller(client, *request);
   FIRN_CO_RETURN_IF_ERROR(reply);
   const Result<VolumeRecord> record = co_await get_volume(*client.metadata, volume.name);
-  if (record && record->project != request->project) {
+  if (record && !record->is_in_project({request->project, request->project_id})) {
     co_return make_error(ErrorCode::Conflict, "volume '{}' has left its project since its creation",
                          volume.name);
   }
@@ -126,24 +179,35 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
 
 Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord volume,
                                          VolumeChange change) {
+  ProjectIdentity new_project;
   if (change.project && !change.project->empty()) {
-    const Result<ProjectRecord> project = co_await get_project(*client.metadata, *change.project);
+    const Result<ProjectRecord> project = co_await resolve_project(client, *change.project);
     FIRN_CO_RETURN_IF_ERROR(project);
+    new_project = {project->name, project->id};
   }
   const auto apply_change = [&](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume.id));
+    FIRN_RETURN_IF_ERROR(check_volume_project(record, client.required_project));
     // The controller then measures it. Release 0.1.0 recorded no size of snapshots.
     if (change.project.value_or(record.project) != record.project && !record.attachment &&
         !record.is_importing() && !record.ended_attachments.empty() && record.snapshot_bytes == 0) {
       ++record.reclaim_request_count;
     }
+    if (change.project) {
+      record.set_project(new_project);
+    }
     return apply_volume_change(change, record);
   };
   const auto record = co_await update_volume(*client.metadata, volume.name, apply_change);
   FIRN_CO_RETURN_IF_ERROR(record);
+  Result<void> moved;
+  if (change.project) {
+    moved = co_await confirm_move(*client.metadata, *record, volume.get_project());
+  }
   const std::string setting = "the setting";
   const Result<void> reloaded = co_await reload_attachment(client, *record, setting, false);
-  const Result<void> labeled = co_await store_volume_label(client, volume.name);
+  const Result<void> labeled = co_await store_volume_label(client, *record);
+  FIRN_CO_RETURN_IF_ERROR(moved);
   FIRN_CO_RETURN_IF_ERROR(reloaded);
   FIRN_CO_RETURN_IF_ERROR(labeled);
   co_return record;
@@ -151,7 +215,8 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
 
 Task<Result<VolumeRecord>> change_volume_size(ClusterClient& client, VolumeRecord volume,
                                               uint64_t size_bytes, bool disconnect_clients) {
-  const auto record = co_await resize_volume(*client.metadata, volume.name, size_bytes, volume.id);
+  const auto record = co_await resize_volume(*client.metadata, volume.name, size_bytes, volume.id,
+                                             client.required_project);
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::string setting = fmt::format("size_bytes={}", size_bytes);
   const Result<void> reloaded =
@@ -165,35 +230,41 @@ Task<Result<VolumeRecord>> change_volume_name(ClusterClient& client, VolumeRecor
   // The rebuild of release 0.1.0 would keep the name in an old store.
   const Result<void> upgraded = co_await check_upgrade_complete(*client.metadata, "a rename");
   FIRN_CO_RETURN_IF_ERROR(upgraded);
-  const auto record = co_await rename_volume(*client.metadata, volume, new_name);
+  const auto record =
+      co_await rename_volume(*client.metadata, volume, new_name, client.required_project);
   FIRN_CO_RETURN_IF_ERROR(record);
-  const Result<void> labeled = co_await store_volume_label(client, new_name);
+  const Result<void> labeled = co_await store_volume_label(client, *record);
   FIRN_CO_RETURN_IF_ERROR(labeled);
   co_return record;
 }
 
 Task<Result<void>> delete_volume(ClusterClient& client, VolumeRecord volume) {
   // A store that was just rolled back may have an earlier name or project of the volume.
-  const Result<void> labeled = co_await store_volume_label(client, volume.name);
+  const Result<void> labeled = co_await store_volume_label(client, volume);
   if (has_error_code(labeled, ErrorCode::Fenced)) {
     co_return make_error(ErrorCode::Unavailable, "{}", labeled.error().message);
   }
   // A controller of release 0.1.0 ignores the id in the request.
   const Result<void> exists = co_await check_volume_exists(*client.metadata, volume);
   FIRN_CO_RETURN_IF_ERROR(exists);
-  const DeleteVolumeRequest request{volume.name, volume.id};
+  const DeleteVolumeRequest request{volume.name, volume.id, client.required_project};
   const auto reply = co_await call_controller(client, request);
   // A repeated request finds no volume if the reply to the first one was lost.
   if (!reply && reply.error().code != ErrorCode::NotFound) {
     co_return forward_error(reply);
   }
-  // Nor does one that a rename has preceded.
+  // Nor does one that a rename, or a move to another project, has preceded.
   const auto remaining = co_await find_volume_by_id(*client.metadata, volume.name, volume.id);
-  if (remaining && *remaining && (*remaining)->name != volume.name && !(*remaining)->is_retired()) {
-    co_return make_error(ErrorCode::Conflict, "volume '{}' was renamed to '{}', and is not deleted",
-                         volume.name, (*remaining)->name);
+  if (has_error_code(remaining, ErrorCode::NotFound)) {
+    co_return Result<void>();
   }
-  co_return Result<void>();
+  FIRN_CO_RETURN_IF_ERROR(remaining);
+  if (!*remaining || (*remaining)->is_retired()) {
+    co_return Result<void>();
+  }
+  FIRN_CO_RETURN_IF_ERROR(check_volume_project(**remaining, client.required_project));
+  co_return make_error(ErrorCode::Conflict, "volume '{}' was renamed to '{}', and is not deleted",
+                       volume.name, (*remaining)->name);
 }
 
 }  // namespace firn

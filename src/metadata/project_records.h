@@ -1,0 +1,32 @@
+// Keeps the records of projects and of their volumes consistent.
+//
+// A project is deleted only if its record still has the revision that it had before a listing of
+// the volumes showed none in it. Whoever adds a volume first writes the volume's record, and then
+// gives the project's record a new revision. So one of the two notices the other.
+#pragma once
+
+#include "metadata/provisioning_records.h"
+#include "metadata/record_store.h"
+
+namespace firn {
+
+// Followed by format_id(id). Such a key proves a deletion, whereas a missing record may be lost.
+inline constexpr std::string_view kProjectTombstonePrefix = "deleted_projects/";
+
+Task<Result<bool>> is_project_deleted(MetadataStore& store, uint64_t project_id);
+
+// Call after the record of a volume names `project`. Fails with ErrorCode::NotFound if that project
+// was deleted. After a success, every deletion of it sees the volume.
+Task<Result<void>> confirm_project(MetadataStore& store, ProjectIdentity project);
+
+// Fails with ErrorCode::Conflict if the project has volumes. Succeeds if it is deleted already.
+Task<Result<void>> delete_project_record(MetadataStore& store, ProjectIdentity project);
+
+// Returns, by name, the ids of the undeleted projects to which volumes are assigned.
+Task<Result<std::multimap<std::string, uint64_t>>> list_assigned_projects(MetadataStore& store);
+
+// A restored record may be that of a deleted project whose name has passed to another. Gives it the
+// id that the volumes of that name have.
+Task<Result<void>> restore_project_ids(MetadataStore& store);
+
+}  // namespace firn

@@ -1,0 +1,106 @@
+"""A proxy for etcd that holds one request or response, so that a test decides a race."""
+
+import contextlib
+import re
+import socket
+import threading
+from pathlib import Path
+from typing import Iterator, Optional
+
+from support.dev_cluster import DevCluster
+from support.polling import TIMEOUT_SECONDS
+
+READ_PATH = b"/kv/range"
+WRITE_PATH = b"/kv/txn"
+
+
+class Hold:
+    def __init__(self, path: bytes, holds_response: bool, skip_count: int):
+        self.path = path
+        self.holds_response = holds_response
+        self.skip_count = skip_count
+        self.reached = threading.Event()
+        self.released = threading.Event()
+
+    def wait_until_reached(self) -> None:
+        assert self.reached.wait(TIMEOUT_SECONDS), f"no request for {self.path!r} arrived"
+
+    def block_until_released(self) -> None:
+        self.reached.set()
+        self.released.wait()
+
+
+class EtcdGate:
+    """A process passes through the proxy if it has the configuration at `config_path`."""
+
+    def __init__(self, cluster: DevCluster):
+        self._cluster = cluster
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self._lock = threading.Lock()
+        self._hold: Optional[Hold] = None
+        config = cluster.config_path.read_text()
+        [port] = set(re.findall(r"http://127.0.0.1:(\d+)", config))
+        self._etcd_port = int(port)
+        self.config_path: Path = cluster.directory / "gated.toml"
+        self.config_path.write_text(config.replace(
+            f"http://127.0.0.1:{port}", f"http://127.0.0.1:{self._listener.getsockname()[1]}"))
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def close(self) -> None:
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+
+    def restart_behind_gate(self, process_name: str) -> None:
+        config = self._cluster.config_path.read_text()
+        self._cluster.config_path.write_text(self.config_path.read_text())
+        self._cluster.inject_fault("restart", process_name)
+        self._cluster.config_path.write_text(config)
+
+    @contextlib.contextmanager
+    def hold_next(
+        self, path: bytes, holds_response: bool = False, skip_count: int = 0
+    ) -> Iterator[Hold]:
+        """Holds a request for `path`, or its response, until the block ends."""
+        hold = self._hold = Hold(path, holds_response, skip_count)
+        try:
+            yield hold
+        finally:
+            self._hold = None
+            hold.released.set()
+
+    def _take_hold(self, request: bytes) -> Optional[Hold]:
+        with self._lock:
+            hold = self._hold
+            if hold is None or hold.path not in request:
+                return None
+            hold.skip_count -= 1
+            return hold if hold.skip_count == -1 else None
+
+    def _accept_connections(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                client = self._listener.accept()[0]
+                threading.Thread(target=self._serve_client, args=[client], daemon=True).start()
+
+    def _serve_client(self, client: socket.socket) -> None:
+        response_holds: list[Hold] = []
+
+        def forward_responses() -> None:
+            with contextlib.suppress(OSError):
+                while data := server.recv(65536):
+                    if response_holds:
+                        response_holds.pop().block_until_released()
+                    client.sendall(data)
+                client.shutdown(socket.SHUT_RDWR)
+
+        with contextlib.suppress(OSError), client, socket.socket() as server:
+            server.connect(("127.0.0.1", self._etcd_port))
+            threading.Thread(target=forward_responses, daemon=True).start()
+            while data := client.recv(65536):
+                hold = self._take_hold(data)
+                if hold and hold.holds_response:
+                    response_holds.append(hold)
+                elif hold:
+                    hold.block_until_released()
+                server.sendall(data)
+            server.shutdown(socket.SHUT_RDWR)
