@@ -48,8 +48,7 @@ Result<void> load_extent_table(VolumeStore& store, const Directory& directory) {
   for (const DirectoryExtent& row : directory.extents) {
     if (row.extent_index < store.extents.get_extents().size() ||
         row.extent_index >= kExtentCountMax ||
-        row.column_index >= store.ancestors.get_column_count() ||
-        row.retained_bytes > kExtentBlocksMax * kBlockBytes) {
+        row.column_index >= store.ancestors.get_column_count()) {
       return make_error(ErrorCode::Corrupt, "invalid directory extent: index={} column={}",
                         row.extent_index, row.column_index);
     }

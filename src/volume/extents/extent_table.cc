@@ -124,7 +124,7 @@ void ExtentTable::abandon(uint32_t index) {
 
 void ExtentTable::add_retained_bytes(uint32_t index, uint32_t size) {
   modify(index, [&](Extent& extent) {
-    extent.retained_bytes = std::min(extent.retained_bytes + size, kExtentBlocksMax * kBlockBytes);
+    extent.retained_bytes += size;
     extent.retention_epoch = retention_epoch_;
   });
 }

@@ -1,6 +1,7 @@
 // The extents of a volume, with the reference counts that decide when each may be deleted.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -10,6 +11,9 @@
 #include "format/root.h"
 
 namespace firn {
+
+// Earlier releases refuse a directory with a larger Extent::retained_bytes, but also stored such.
+inline constexpr uint32_t kRetainedBytesMax = kExtentBlocksMax * kBlockBytes;
 
 struct Extent {
   ExtentId id;
@@ -195,6 +199,7 @@ class ExtentTable {
     const bool was_dead = extent.is_dead();
     account(extent, -1);
     function(extent);
+    extent.retained_bytes = std::min(extent.retained_bytes, kRetainedBytesMax);
     if ((!was_unused && extent.is_unused()) || (!was_dead && extent.is_dead())) {
       extent.release_sequence = ++release_count_;
     }

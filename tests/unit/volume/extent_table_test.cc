@@ -1,0 +1,21 @@
+#include "volume/extents/extent_table.h"
+
+#include <gtest/gtest.h>
+
+namespace firn {
+namespace {
+
+TEST(ExtentTableTest, ClampsRetainedBytes) {
+  ExtentTable extents(1, kExtentBlocksMax);
+  extents.add_at(0, {.retained_bytes = kRetainedBytesMax + kMiB});
+  EXPECT_EQ(extents.get(0).retained_bytes, kRetainedBytesMax);
+
+  const uint32_t index = extents.add({.open = true});
+  extents.retain_live_bytes(index);
+  extents.set_retained_bytes(index, extents.get_slot_bytes());
+  extents.change_mapped_bytes({index, 0}, kMiB);
+  EXPECT_EQ(extents.get(index).retained_bytes, kRetainedBytesMax);
+}
+
+}  // namespace
+}  // namespace firn
