@@ -47,11 +47,11 @@ Result<void> ClientConnection::start_call(Call& call, RpcMethod method, Buffer b
   }
   call.connection_ = this;
   call.id_ = next_call_id_++;
-  PendingCall& pending = calls_.emplace_hint(calls_.end(), call.id_, PendingCall{&call})->second;
+  calls_.emplace_hint(calls_.end(), call.id_, PendingCall{&call});
   const FrameHeader header{
       .type = FrameType::Request, .call_id = call.id_, .method = std::to_underlying(method)};
   if (authenticated_) {
-    pending.referenced_bytes = stream_->send_request(header, std::move(body), std::move(payload));
+    stream_->send_frame(header, std::move(body), std::move(payload));
   } else {
     queued_request_bytes_ += body.size() + get_total_size(payload);
     queued_requests_.push_back({header, std::move(body), std::move(payload)});

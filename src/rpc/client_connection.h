@@ -51,7 +51,6 @@ class ClientConnection {
 
   struct PendingCall {
     Call* call = nullptr;  // Null after a cancellation: the peer must still answer.
-    BufferChain referenced_bytes;
   };
 
   Task<> connect_and_receive();

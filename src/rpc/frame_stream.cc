@@ -10,40 +10,10 @@ constexpr size_t kSharedBufferBytes = 96 * kKiB;
 constexpr size_t kSmallFrameBytesMax = 24 * kKiB;
 // Received after a large frame, so that the next header needs no receive of its own.
 constexpr size_t kReadAheadBytes = 512;
-// Below these sizes of a payload and of its average buffer, copying is cheaper than referring to
-// pages.
-constexpr size_t kReferencedPayloadBytesMin = 96 * kKiB;
-constexpr size_t kReferencedBufferBytesMin = 8 * kKiB;
 
 }  // namespace
 
 void FrameStream::send_frame(FrameHeader header, Buffer body, BufferChain payload) {
-  send_header_and_body(header, std::move(body), payload);
-  for (Buffer& buffer : payload) {
-    if (!buffer.empty()) {
-      stream_->send(std::move(buffer));
-    }
-  }
-}
-
-// If the connection closes before the answer, the peer may receive whatever the referenced memory
-// holds by then. So only bytes that it verifies and never parses are sent by reference.
-BufferChain FrameStream::send_request(FrameHeader header, Buffer body, BufferChain payload) {
-  if (get_total_size(payload) <
-          std::max(kReferencedPayloadBytesMin, payload.size() * kReferencedBufferBytesMin) ||
-      !has_end_to_end_checksum(header.method)) {
-    send_frame(header, std::move(body), std::move(payload));
-    return {};
-  }
-  send_header_and_body(header, std::move(body), payload);
-  for (const Buffer& buffer : payload) {
-    stream_->send_by_reference(buffer);
-  }
-  return payload;
-}
-
-void FrameStream::send_header_and_body(FrameHeader header, Buffer body,
-                                       const BufferChain& payload) {
   header.payload_bytes = get_total_size(payload);
   Buffer encoded_header =
       send_mac_ ? encode_tagged_frame_header(header, body.get_span(), payload, *send_mac_)
@@ -52,6 +22,11 @@ void FrameStream::send_header_and_body(FrameHeader header, Buffer body,
   stream_->send(std::move(encoded_header));
   if (!body.empty()) {
     stream_->send(std::move(body));
+  }
+  for (Buffer& buffer : payload) {
+    if (!buffer.empty()) {
+      stream_->send(std::move(buffer));
+    }
   }
 }
 

@@ -18,9 +18,6 @@ class FrameStream {
 
   // Queues a frame without copying `body` or `payload`, whose sizes must be within FrameLimits.
   void send_frame(FrameHeader header, Buffer body = {}, BufferChain payload = {});
-  // Likewise. Returns the buffers that the kernel may read until the peer has answered, which the
-  // caller keeps until then or until it destroys the stream.
-  BufferChain send_request(FrameHeader header, Buffer body, BufferChain payload);
   // One receive at a time. After an error or a cancellation, receive no further frame.
   Task<Result<Frame>> receive_frame(FrameLimits limits = {});
 
@@ -54,7 +51,6 @@ class FrameStream {
   uint64_t get_sent_bytes() const { return total_queued_bytes_ - stream_->get_queued_bytes(); }
 
  private:
-  void send_header_and_body(FrameHeader header, Buffer body, const BufferChain& payload);
   Task<bool> take_contiguous_bytes(size_t size);
   void record_receive();
   void move_buffered_bytes(Buffer destination);

@@ -30,12 +30,9 @@ class Stream {
   // and returns them without copying. An empty result means: use receive(). Counts as a receive.
   virtual Task<Buffer> take_received_bytes(size_t /*size_max*/) { co_return Buffer(); }
   // Queues `bytes`, which must not change afterwards. Bytes queued in one event loop iteration are
-  // sent together. After a send error the queue is discarded and receive() fails.
+  // sent together. After a send error the queue is discarded and receive() fails. The kernel gets
+  // a copy, because it may deliver the bytes after this process has ended.
   virtual void send(Buffer bytes) = 0;
-  // Like send(), but the kernel may read `bytes` at any time until the peer has received them, so
-  // the caller keeps a reference until the peer has answered. If the stream is destroyed earlier,
-  // the peer may receive later content of that memory, which a checksum must detect.
-  virtual void send_by_reference(Buffer bytes) { send(std::move(bytes)); }
   virtual size_t get_queued_bytes() const = 0;
   // Returns when get_queued_bytes() is at most `queued_bytes_max`, or fails after a send error.
   virtual Task<Result<void>> wait_until_sent(size_t queued_bytes_max) = 0;

@@ -335,15 +335,13 @@ uint64_t get_agent_memory_limit(const Config& config) {
 }
 
 UringOptions get_server_loop_options(const Config& config) {
-  return {.splices = true,
-          .disk_poll_duration =
+  return {.disk_poll_duration =
               config.disk_poll_duration.value_or(has_spare_processors() ? 250us : 0us)};
 }
 
 UringOptions get_agent_loop_options(const Config& config) {
   return {.worker_count_max = config.send_thread_count.value_or(has_spare_processors() ? 2 : 0) +
                               config.read_thread_count.value_or(has_spare_processors() ? 2 : 0),
-          .splices = true,
           .poll_duration = config.poll_duration.value_or(has_spare_processors() ? 200us : 0us)};
 }
 

@@ -57,10 +57,7 @@ class FaultNetwork::FaultStream final : public Stream {
     co_return result;
   }
 
-  void send(Buffer bytes) override { send_or_hold(&Stream::send, std::move(bytes)); }
-  void send_by_reference(Buffer bytes) override {
-    send_or_hold(&Stream::send_by_reference, std::move(bytes));
-  }
+  void send(Buffer bytes) override { send_or_hold(std::move(bytes)); }
 
   std::string get_peer_process_id() const override { return base_->get_peer_process_id(); }
   size_t get_queued_bytes() const override { return held_bytes_ + base_->get_queued_bytes(); }
@@ -78,16 +75,14 @@ class FaultNetwork::FaultStream final : public Stream {
   }
 
  private:
-  using SendMethod = void (Stream::*)(Buffer);
   struct HeldSend {
     TimePoint release_time;
-    SendMethod method;
     Buffer bytes;
   };
 
-  void send_or_hold(SendMethod method, Buffer bytes) {
+  void send_or_hold(Buffer bytes) {
     if (is_unimpaired()) {
-      std::invoke(method, *base_, std::move(bytes));
+      base_->send(std::move(bytes));
       return;
     }
     const Duration jitter_max = control_.get_jitter_max();
@@ -96,7 +91,7 @@ class FaultNetwork::FaultStream final : public Stream {
       release_time += Duration(runtime_->generate_random() % jitter_max.count());
     }
     held_bytes_ += bytes.size();
-    held_sends_.push_back({release_time, method, std::move(bytes)});
+    held_sends_.push_back({release_time, std::move(bytes)});
     if (tasks_.empty()) {
       tasks_.spawn(release_held_sends());
     }
@@ -113,7 +108,7 @@ class FaultNetwork::FaultStream final : public Stream {
       }
       co_await wait_until_healed(*runtime_, control_);
       held_bytes_ -= held_sends_.front().bytes.size();
-      std::invoke(held_sends_.front().method, *base_, std::move(held_sends_.front().bytes));
+      base_->send(std::move(held_sends_.front().bytes));
       held_sends_.pop_front();
       send_released_.notify_all();
     }

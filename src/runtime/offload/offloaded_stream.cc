@@ -45,8 +45,15 @@ class OffloadedStream final : public Stream, StreamOffloader::Member, StreamHost
     co_return received_.empty() ? Buffer() : take_bytes(size_max);
   }
 
-  void send(Buffer bytes) override { enqueue({std::move(bytes), false}); }
-  void send_by_reference(Buffer bytes) override { enqueue({std::move(bytes), true}); }
+  void send(Buffer bytes) override {
+    if (base_) {
+      base_->send(std::move(bytes));
+    } else if (!bytes.empty()) {
+      queued_bytes_ += bytes.size();
+      batch_.push_back(std::move(bytes));
+      batch_started_.notify_all();
+    }
+  }
 
   size_t get_queued_bytes() const override {
     return base_ ? base_->get_queued_bytes() : queued_bytes_;
@@ -133,18 +140,6 @@ class OffloadedStream final : public Stream, StreamOffloader::Member, StreamHost
     return bytes;
   }
 
-  void enqueue(StreamHost::QueuedBytes queued) {
-    if (base_ && queued.by_reference) {
-      base_->send_by_reference(std::move(queued.bytes));
-    } else if (base_) {
-      base_->send(std::move(queued.bytes));
-    } else if (!queued.bytes.empty()) {
-      queued_bytes_ += queued.bytes.size();
-      batch_.push_back(std::move(queued));
-      batch_started_.notify_all();
-    }
-  }
-
   // Runs after the tasks that were ready when the batch started.
   Task<> post_batches() {
     while (true) {
@@ -181,8 +176,8 @@ class OffloadedStream final : public Stream, StreamOffloader::Member, StreamHost
     queued_bytes_ = 0;
     unsent.push_back(std::exchange(batch_, {}));
     for (StreamHost::Batch& batch : unsent) {
-      for (StreamHost::QueuedBytes& queued : batch) {
-        enqueue(std::move(queued));
+      for (Buffer& bytes : batch) {
+        send(std::move(bytes));
       }
     }
     input_changed_.notify_all();

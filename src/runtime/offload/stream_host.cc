@@ -62,10 +62,7 @@ void StreamHost::send(Batch batch) {
       return;
     }
     const auto release_batch = [this, lent_batch] {
-      size_t size = 0;
-      for (const QueuedBytes& queued : *lent_batch) {
-        size += queued.bytes.size();
-      }
+      const size_t size = get_total_size(*lent_batch);
       lent_batches_.erase(lent_batch);
       if (listener_ != nullptr) {
         listener_->handle_sent_bytes(size);
@@ -73,12 +70,8 @@ void StreamHost::send(Batch batch) {
     };
     auto* owner = new CallbackOwner([this, release_batch] { post_to_owner(release_batch); });
     const Buffer reference(*owner, {});
-    for (const auto& [bytes, by_reference] : *lent_batch) {
-      if (by_reference) {
-        stream_->send_by_reference({*owner, bytes.get_span()});
-      } else {
-        stream_->send({*owner, bytes.get_span()});
-      }
+    for (const Buffer& bytes : *lent_batch) {
+      stream_->send({*owner, bytes.get_span()});
     }
   });
 }

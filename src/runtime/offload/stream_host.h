@@ -14,11 +14,7 @@ namespace firn {
 // is closed. The owner's loop calls all public functions, and the listener's.
 class StreamHost : public std::enable_shared_from_this<StreamHost> {
  public:
-  struct QueuedBytes {
-    Buffer bytes;
-    bool by_reference = false;
-  };
-  using Batch = std::vector<QueuedBytes>;
+  using Batch = BufferChain;
 
   class Listener {
    public:

@@ -14,7 +14,6 @@
 #include "runtime/poll_source.h"
 #include "runtime/uring/disk_poll_policy.h"
 #include "runtime/uring/mailbox.h"
-#include "runtime/uring/socket_sender.h"
 #include "runtime/uring/uring_options.h"
 
 namespace firn {
@@ -69,7 +68,6 @@ class Ring {
   // error.
   Task<> wait_for_poll_events(std::shared_ptr<void> resources, int descriptor, unsigned events);
 
-  SocketSender& get_socket_sender() { return socket_sender_; }
   DiskPollPolicy& get_disk_poll_policy() { return disk_poll_policy_; }
 
   // Resumes when no other task is ready, before the loop waits for further events.
@@ -109,7 +107,6 @@ class Ring {
   io_uring ring_;
   UringOptions options_;
   DiskPollPolicy disk_poll_policy_{options_.disk_poll_duration};
-  SocketSender socket_sender_{options_.splices};
   std::atomic<Duration> poll_time_{0ns};
   bool has_client_event_ = false;
   Duration client_idle_time_{};  // The waits since the last client event.

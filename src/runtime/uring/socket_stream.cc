@@ -6,6 +6,8 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <deque>
 
 #include "runtime/uring/peer_process.h"
@@ -17,6 +19,8 @@ namespace {
 
 // The kernel caps this at net.core.wmem_max. TCP sizes its own buffers.
 constexpr int kUnixSendBufferBytes = 4 * kMiB;
+// About what a socket buffer takes at once.
+constexpr size_t kBatchBytesMax = 2 * kMiB;
 constexpr size_t kReceiveBytesMax = kGiB;
 // A smaller message is often a read request or a reply, which a client waits for.
 constexpr size_t kLargeSendBytesMin = 96 * kKiB;
@@ -27,19 +31,12 @@ class SocketStream final : public Stream {
       : ring_(&ring),
         is_local_(is_local),
         socket_(std::make_shared<FileDescriptor>(std::move(socket))) {
-    ::fcntl(get_socket(), F_SETFL, O_NONBLOCK);  // splice has no MSG_DONTWAIT.
+    ::fcntl(get_socket(), F_SETFL, O_NONBLOCK);
     tasks_.spawn(send_queued_bytes());
   }
 
   // The descriptor stays open while operations are in flight; the peer sees the end at once.
-  ~SocketStream() override {
-    if (has_referenced_bytes_) {
-      // Closing discards unacknowledged bytes, whose memory the caller is about to reuse.
-      const linger discard{.l_onoff = 1, .l_linger = 0};
-      ::setsockopt(get_socket(), SOL_SOCKET, SO_LINGER, &discard, sizeof(discard));
-    }
-    shut_down();
-  }
+  ~SocketStream() override { shut_down(); }
 
   std::string get_peer_process_id() const override { return identify_peer_process(get_socket()); }
   int get_descriptor() const override { return get_socket(); }
@@ -64,8 +61,14 @@ class SocketStream final : public Stream {
     co_return make_connection_error(send_error_number_ != 0 ? send_error_number_ : -result);
   }
 
-  void send(Buffer bytes) override { enqueue({std::move(bytes), false}); }
-  void send_by_reference(Buffer bytes) override { enqueue({std::move(bytes), true}); }
+  void send(Buffer bytes) override {
+    if (send_error_number_ != 0 || bytes.empty()) {
+      return;
+    }
+    queued_bytes_ += bytes.size();
+    send_queue_.push_back(std::move(bytes));
+    bytes_queued_.notify_all();
+  }
 
   size_t get_queued_bytes() const override { return queued_bytes_; }
 
@@ -107,14 +110,20 @@ class SocketStream final : public Stream {
   }
   void shut_down() { ::shutdown(get_socket(), SHUT_RDWR); }
 
-  void enqueue(QueuedBytes queued) {
-    if (send_error_number_ != 0 || queued.bytes.empty()) {
-      return;
+  // Sends a prefix of the queue. Returns its size, or a negated errno.
+  ssize_t send_batch() {
+    std::array<iovec, IOV_MAX> vectors;
+    msghdr message{.msg_iov = vectors.data()};
+    size_t batch_size = 0;
+    for (auto next = send_queue_.begin();
+         next != send_queue_.end() && batch_size < kBatchBytesMax &&
+         message.msg_iovlen < vectors.size();
+         ++next) {
+      vectors[message.msg_iovlen++] = {next->data(), next->size()};
+      batch_size += next->size();
     }
-    has_referenced_bytes_ |= queued.by_reference;
-    queued_bytes_ += queued.bytes.size();
-    send_queue_.push_back(std::move(queued));
-    bytes_queued_.notify_all();
+    const ssize_t result = ::sendmsg(get_socket(), &message, MSG_NOSIGNAL);
+    return result < 0 ? -errno : result;
   }
 
   Task<> send_queued_bytes() {
@@ -128,7 +137,7 @@ class SocketStream final : public Stream {
       if (queued_bytes_ >= kLargeSendBytesMin) {
         co_await ring_->wait_for_iteration_end();
       }
-      const ssize_t result = ring_->get_socket_sender().send(get_socket(), send_queue_);
+      const ssize_t result = send_batch();
       if (result >= 0) {
         record_transfer();
         remove_queued_bytes(result);
@@ -143,22 +152,21 @@ class SocketStream final : public Stream {
 
   void remove_queued_bytes(size_t size) {
     queued_bytes_ -= size;
-    while (size != 0 && size >= send_queue_.front().bytes.size()) {
-      size -= send_queue_.front().bytes.size();
+    while (size != 0 && size >= send_queue_.front().size()) {
+      size -= send_queue_.front().size();
       send_queue_.pop_front();
     }
     if (size != 0) {
-      send_queue_.front().bytes = send_queue_.front().bytes.slice(size);
+      send_queue_.front() = send_queue_.front().slice(size);
     }
   }
 
   Ring* ring_;
   bool is_local_;
   std::shared_ptr<FileDescriptor> socket_;  // Operations in flight share it.
-  std::deque<QueuedBytes> send_queue_;
+  std::deque<Buffer> send_queue_;
   size_t queued_bytes_ = 0;
   int send_error_number_ = 0;
-  bool has_referenced_bytes_ = false;
   Condition bytes_queued_;
   Condition send_ended_;
   TaskScope tasks_;

@@ -12,8 +12,6 @@ struct UringOptions {
   unsigned completion_queue_entries = 512;
   // While the loop is saturated, up to this many threads send and receive for it.
   unsigned worker_count_max = 0;
-  // Whether Stream::send_by_reference avoids the copy. Blocks SIGPIPE on the loop's thread.
-  bool splices = false;
   // While client events follow each other within this time, the loop polls for the next one. That
   // doubles an agent's commit rate at depth 1. Servers leave it off, because it gained nothing
   // there; see journal/hot-path.md.

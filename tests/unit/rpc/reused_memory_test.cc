@@ -19,9 +19,6 @@ class RetainingStream final : public Stream {
     return base_->receive(std::move(destination));
   }
   void send(Buffer bytes) override { base_->send(retained_.emplace_back(std::move(bytes))); }
-  void send_by_reference(Buffer bytes) override {
-    base_->send_by_reference(retained_.emplace_back(std::move(bytes)));
-  }
   size_t get_queued_bytes() const override { return base_->get_queued_bytes(); }
   Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {
     return base_->wait_until_sent(queued_bytes_max);
@@ -34,16 +31,14 @@ class RetainingStream final : public Stream {
 
 class ReusedMemoryTest : public UringTest {
  protected:
-  ReusedMemoryTest() { runtime = UringRuntime::create({.splices = true}).value(); }
-
   Result<Frame> receive_request_after_reuse(RpcMethod method) {
     StreamPair pair = connect_pair(*runtime, *runtime, "127.0.0.1:0");
     std::vector<Buffer> retained;
     FrameStream sender(*runtime,
                        std::make_unique<RetainingStream>(std::move(pair.client), retained));
-    sender.send_request({.type = FrameType::Request, .method = std::to_underlying(method)},
-                        make_filled_buffer(100, kOriginalByte),
-                        {make_filled_buffer(kPayloadBytes, kOriginalByte)});
+    sender.send_frame({.type = FrameType::Request, .method = std::to_underlying(method)},
+                      make_filled_buffer(100, kOriginalByte),
+                      {make_filled_buffer(kPayloadBytes, kOriginalByte)});
     EXPECT_TRUE(runtime->run(sender.get_stream().wait_until_sent(0)));
     for (const Buffer& buffer : retained) {
       std::ranges::fill(buffer.get_span(), kReusedByte);
@@ -53,11 +48,12 @@ class ReusedMemoryTest : public UringTest {
   }
 };
 
-TEST_F(ReusedMemoryTest, ChangesOnlyThePayloadOfAnAppend) {
+TEST_F(ReusedMemoryTest, DoesNotChangeAnAppend) {
   const Result<Frame> frame = receive_request_after_reuse(RpcMethod::Append);
   ASSERT_TRUE(frame) << frame.error().message;
   EXPECT_TRUE(is_filled_with(frame->message.fields.get_span(), kOriginalByte));
   EXPECT_EQ(frame->message.payload.size(), kPayloadBytes);
+  EXPECT_TRUE(is_filled_with(frame->message.payload.get_span(), kOriginalByte));
 }
 
 TEST_F(ReusedMemoryTest, DoesNotChangeThePayloadOfAnotherMethod) {

@@ -1,6 +1,3 @@
-#include <absl/cleanup/cleanup.h>
-#include <sys/resource.h>
-
 #include "base/random.h"
 #include "unit/runtime/uring_fixture.h"
 
@@ -9,36 +6,29 @@ namespace {
 
 class SocketSenderTest : public UringTest, public testing::WithParamInterface<bool> {
  protected:
-  SocketSenderTest() { runtime = UringRuntime::create({.splices = true}).value(); }
-
   StreamPair connect_streams() {
     return connect_pair(*runtime, *runtime, GetParam() ? get_path("socket") : "127.0.0.1:0");
   }
 
-  // Returns the queued text. `retained` keeps the bytes that are sent by reference.
+  // Returns the queued text.
   std::string queue_random_pieces(Stream& stream) {
     std::string text;
     for (int index = 0; index < 300; ++index) {
       const std::string piece(random.generate_below(index % 10 == 0 ? kMiB : 5000),
                               static_cast<char>(random.generate()));
-      if (random.generate_below(4) == 0) {
-        stream.send(make_text_buffer(piece));
-      } else {
-        stream.send_by_reference(retained.emplace_back(make_text_buffer(piece)));
-      }
+      stream.send(make_text_buffer(piece));
       text += piece;
     }
     return text;
   }
 
   SeededRandom random{1};
-  std::vector<Buffer> retained;
 };
 
 INSTANTIATE_TEST_SUITE_P(Transports, SocketSenderTest, testing::Bool(),
                          [](const auto& parameter) { return parameter.param ? "Unix" : "Tcp"; });
 
-TEST_P(SocketSenderTest, KeepsOrderOfCopiedAndReferencedBytesInBothDirections) {
+TEST_P(SocketSenderTest, KeepsOrderOfBytesInBothDirections) {
   const StreamPair pair = connect_streams();
   const std::string request = queue_random_pieces(*pair.client);
   const std::string reply = queue_random_pieces(*pair.server);
@@ -46,18 +36,6 @@ TEST_P(SocketSenderTest, KeepsOrderOfCopiedAndReferencedBytesInBothDirections) {
   EXPECT_TRUE(receive_text(*pair.server, request.size()) == request);
 }
 
-TEST_P(SocketSenderTest, CopiesIfNoPipeCanBeCreated) {
-  const StreamPair pair = connect_streams();
-  rlimit original_limit{};
-  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original_limit), 0);
-  const absl::Cleanup restore_limit = [&] { ::setrlimit(RLIMIT_NOFILE, &original_limit); };
-  const rlimit no_descriptors{0, original_limit.rlim_max};
-  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &no_descriptors), 0);
-  const std::string request = queue_random_pieces(*pair.client);
-  EXPECT_TRUE(receive_text(*pair.server, request.size()) == request);
-}
-
-// The thread's pipe is shared by all streams.
 TEST_P(SocketSenderTest, BlockedStreamNeitherDelaysNorCorruptsAnother) {
   const StreamPair blocked = connect_streams();
   const StreamPair active = connect_streams();
@@ -71,7 +49,7 @@ TEST_P(SocketSenderTest, BlockedStreamNeitherDelaysNorCorruptsAnother) {
 TEST_P(SocketSenderTest, SendToClosedPeerFailsWithoutSignal) {
   StreamPair pair = connect_streams();
   pair.server.reset();
-  pair.client->send_by_reference(retained.emplace_back(Buffer::allocate_zeroed(32 * kMiB)));
+  pair.client->send(Buffer::allocate_zeroed(32 * kMiB));
   EXPECT_FALSE(runtime->run(pair.client->wait_until_sent(0)));
   EXPECT_FALSE(runtime->run(pair.client->receive(Buffer::allocate(1))));
 }
