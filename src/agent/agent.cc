@@ -96,6 +96,12 @@ struct Agent::State {
     co_return reply;
   }
 
+  Task<Result<EmptyReply>> handle_request(ForwardFlushRequest request) const {
+    const Result<void> result = co_await attachments.flush_for_destination(std::move(request));
+    FIRN_CO_RETURN_IF_ERROR(result);
+    co_return EmptyReply{};
+  }
+
   Task<Result<VolumeStatus>> handle_request(GetVolumeStatusRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, std::nullopt);
     FIRN_CO_RETURN_IF_ERROR(attachment);
@@ -194,6 +200,7 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
   state_->add_handler<OpenIncomingRequest>();
   state_->add_handler<GetCheckpointRootRequest>();
   state_->add_handler<HandOverRequest>();
+  state_->add_handler<ForwardFlushRequest>();
   state_->server.add_payload_handler<ForwardReadRequest>(
       [this](ForwardReadRequest request, const Buffer& /*payload*/) {
         return state_->handle_request(std::move(request));

@@ -47,6 +47,11 @@ class Attachment {
   Volume& get_volume() { return volume_; }
   const AttachmentRecord& get_record() const { return attachment_; }
   const AttachVolumeRequest::Reply& get_attach_reply() const { return reply_; }
+  // Whether it belongs to the import that the volume was waiting for when it was claimed.
+  bool is_current_import() const {
+    return claimed_record_.is_importing() &&
+           claimed_record_.import->transfer_id == attachment_.transfer_id;
+  }
   bool is_serving() const { return endpoint_ != nullptr; }
   VolumeStatus get_status() const;
   uint32_t get_connection_count() const {

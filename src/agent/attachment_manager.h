@@ -38,6 +38,7 @@ class AttachmentManager {
   // In attachment_manager_migration.cc.
   Task<Result<AttachVolumeRequest::Reply>> open_incoming(OpenIncomingRequest request);
   Task<Result<Buffer>> read_for_destination(ForwardReadRequest request) const;
+  Task<Result<void>> flush_for_destination(ForwardFlushRequest request) const;
   Task<Result<void>> hand_over(HandOverRequest request);
 
  private:

@@ -225,6 +225,16 @@ Task<Result<Buffer>> AttachmentManager::read_for_destination(ForwardReadRequest 
   co_return co_await volume.read(offset, std::min(size, volume.get_size() - offset));
 }
 
+Task<Result<void>> AttachmentManager::flush_for_destination(ForwardFlushRequest request) const {
+  const auto attachment = find_attachment(request.name, request.source_id);
+  FIRN_CO_RETURN_IF_ERROR(attachment);
+  Volume& volume = (*attachment)->get_volume();
+  if (request.must_save || volume.get_flush_mode() == FlushMode::Durable) {
+    co_return co_await volume.drain();
+  }
+  co_return Result<void>{};
+}
+
 Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
   Runtime& runtime = environment_.runtime;
   const SlotReference slot(*this, request.name);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/attachment_manager.h"
+#include "rpc/backpressure_reason.h"
 #include "volume/recovery/map_preloader.h"
 
 namespace firn {
@@ -17,7 +18,7 @@ constexpr Duration kCheckpointTimeout = 2s;
 constexpr Duration kRenewalRetryInterval = 5s;
 
 Task<Result<void>> wait_until_quiescent(Clock& clock, Volume& volume) {
-  while (volume.has_requests()) {
+  while (volume.has_queries()) {
     co_await clock.sleep_for(kRequestPollInterval);
   }
   co_return co_await volume.drain();
@@ -72,13 +73,18 @@ Task<bool> AttachmentManager::end_generation(std::string name, Slot& slot, Attac
     attachment.set_suspended(true);
     const Result<void> quiescent = co_await run_with_timeout(runtime, kQuiescenceTimeout,
                                                              wait_until_quiescent(runtime, volume));
+    // Writes that wait for space, which may be on the new columns, do not hold the renewal back.
+    const bool is_out_of_space =
+        volume.get_status().backpressure_reason == get_reason_name(BackpressureReason::ClusterFull);
     if (quiescent) {
       co_await volume.write_handover_checkpoint(kCheckpointTimeout);
     }
     if (slot.attachment.get() != &attachment) {
       co_return false;
     }
-    const bool keeps_clients = quiescent && attachment.is_serving() && !volume.has_requests();
+    const bool keeps_clients = (quiescent || is_out_of_space || volume.is_generation_exhausted()) &&
+                               volume.check_health() && attachment.is_serving() &&
+                               !volume.has_queries();
     if (volume.is_generation_exhausted() || keeps_clients) {
       spdlog::info("volume {}: renewing generation {}: keeps_clients={}", name, record->generation,
                    keeps_clients);
@@ -87,9 +93,13 @@ Task<bool> AttachmentManager::end_generation(std::string name, Slot& slot, Attac
         slot.renewal.endpoint->release_device();
       }
       slot.attachment.reset();
+      slot.resume_error = {ErrorCode::Unavailable, "a new generation is starting"};
       attachment.stop_serving();
-      volume.fail(
+      volume.interrupt_operations(
           {ErrorCode::Unavailable, fmt::format("volume {} is starting a new generation", name)});
+      while (keeps_clients && volume.has_requests()) {
+        co_await runtime.sleep_for(kRequestPollInterval);
+      }
       co_return true;
     }
     attachment.set_suspended(false);

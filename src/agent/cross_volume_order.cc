@@ -19,16 +19,8 @@ constexpr Duration kWritePollInterval = 2ms;
 constexpr Duration kIdleDuration = 1s;
 constexpr Duration kSourceTimeout = 1s;
 
-Task<Result<void>> wait_for_source_flushes(std::shared_ptr<OwnerClient> source,
-                                           std::string volume_name) {
-  const GetVolumeStatusRequest status_request{volume_name};
-  const auto status = co_await source->call(status_request);
-  FIRN_CO_RETURN_IF_ERROR(status);
-  const WaitForEpochRequest wait_request{volume_name, source->get_attachment_id(),
-                                         status->fields.acknowledged_epoch};
-  const auto reply = co_await source->call(wait_request);
-  FIRN_CO_RETURN_IF_ERROR(reply);
-  co_return Result<void>{};
+Task<Result<void>> wait_for_source_writes(std::shared_ptr<OwnerClient> source) {
+  co_return co_await source->flush(true);
 }
 
 }  // namespace
@@ -56,11 +48,19 @@ CrossVolumeOrder::CrossVolumeOrder(Runtime& runtime, ClientDirectory directory,
 void CrossVolumeOrder::set_volume(Volume& volume) {
   source_.reset();
   volume_ = &volume;
+  const auto has_marker = [](const auto& entry) { return entry.second.has_early_flush_marker; };
+  if (release_task_.empty() && std::ranges::any_of(clients_, has_marker)) {
+    release_task_.spawn(release_early_flush_markers());
+  }
+}
+
+void CrossVolumeOrder::release_volume() {
+  release_task_.cancel();
+  volume_ = nullptr;
 }
 
 void CrossVolumeOrder::stop() {
-  release_task_.cancel();
-  volume_ = nullptr;
+  release_volume();
   remove_early_flush_markers();
 }
 
@@ -150,7 +150,7 @@ void CrossVolumeOrder::remove_ended_markers(const std::string& client_id) {
   }
 }
 
-void CrossVolumeOrder::prepare_flush() {
+bool CrossVolumeOrder::prepare_flush() {
   last_flush_time_ = runtime_.get_time();
   bool may_acknowledge_early = !is_releasing_;
   for (auto& [client_id, client] : clients_) {
@@ -158,7 +158,10 @@ void CrossVolumeOrder::prepare_flush() {
       may_acknowledge_early = try_permit_early_flushes(client_id, client);
     }
   }
-  volume_->set_flushes_wait(!may_acknowledge_early);
+  if (volume_ != nullptr) {
+    volume_->set_flushes_wait(!may_acknowledge_early);
+  }
+  return may_acknowledge_early;
 }
 
 bool CrossVolumeOrder::try_permit_early_flushes(const std::string& client_id, Client& client) {
@@ -230,8 +233,7 @@ bool CrossVolumeOrder::is_idle() const {
 
 Task<Result<void>> CrossVolumeOrder::wait_for_acknowledged_flushes() {
   if (volume_ == nullptr) {
-    return run_with_timeout(runtime_, kSourceTimeout,
-                            wait_for_source_flushes(source_, volume_name_));
+    return run_with_timeout(runtime_, kSourceTimeout, wait_for_source_writes(source_));
   }
   volume_->set_flushes_wait(true);
   return volume_->drain();

@@ -26,8 +26,10 @@ class CrossVolumeOrder {
 
   // The clients continue those of `source`, and so have seen its flushes complete.
   void set_source(std::shared_ptr<OwnerClient> source) { source_ = std::move(source); }
-  // `volume` must stay valid until stop() or destruction.
+  // `volume` must stay valid until release_volume(), stop() or destruction.
   void set_volume(Volume& volume);
+  // Keeps the markers for the next set_volume().
+  void release_volume();
   // For an attachment that has saved everything and accepts no more writes.
   void stop();
 
@@ -35,10 +37,11 @@ class CrossVolumeOrder {
   void remove_connection(const std::string& client_id);
 
   bool may_write() const { return may_write_; }
-  // Returns when may_write() is true, or after stop(). Requires set_volume(). One call at a time.
+  // Returns when may_write() is true, or there is no volume. One call at a time.
   Task<> wait_until_writable();
-  // Call it just before a flush or a FUA write starts on the volume.
-  void prepare_flush();
+  // Call it just before a flush or a FUA write starts on the volume or the source. Returns
+  // whether it may be acknowledged before it is durable.
+  bool prepare_flush();
 
   // Whether wait_until_writable() is in progress.
   bool is_write_waiting() const { return is_write_waiting_; }

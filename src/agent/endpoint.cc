@@ -8,6 +8,8 @@ namespace firn {
 namespace {
 
 constexpr Duration kForwardRetryInterval = 50ms;
+// After this time a forwarded flush checks whether the source still owns the volume.
+constexpr Duration kForwardedFlushTimeout = 5s;
 
 }  // namespace
 
@@ -51,12 +53,20 @@ void Endpoint::set_suspended(bool is_suspended) {
 void Endpoint::release_device() {
   size_bytes_ = get_size();
   device_ = nullptr;
-  order_.stop();
+  order_.release_volume();
+  while (!started_operations_.empty()) {
+    StartedOperation& operation = started_operations_.front();
+    operation.unlink();
+    operation.is_interrupted = true;
+    interrupted_operations_.push_back(operation);
+  }
 }
 
 void Endpoint::serve_flushes(bool has_refused) {
   has_refused_ = has_refused;
-  release_device();
+  size_bytes_ = get_size();
+  device_ = nullptr;
+  order_.stop();
 }
 
 void Endpoint::apply_settings(const VolumeRecord& record) {
@@ -69,32 +79,28 @@ uint64_t Endpoint::get_size() const {
 }
 
 Task<Result<Buffer>> Endpoint::read(uint64_t offset, uint64_t size) {
-  return can_start(size) ? device_->read(offset, size) : read_in_turn(offset, size);
+  return device_ != nullptr && !is_blocked() && try_admit(size) ? device_->read(offset, size)
+                                                                : read_in_turn(offset, size);
 }
 
 Task<Result<void>> Endpoint::write(uint64_t offset, WritePayload payload, bool flush,
                                    ConnectionId connection_id) {
-  if (order_.may_write() && can_start(payload.size())) {
-    return prepare_device(flush).write(offset, std::move(payload), flush, connection_id);
-  }
-  return write_in_turn(offset, std::move(payload), flush, connection_id);
+  const uint64_t size = payload.size();
+  return submit({OperationKind::Write, offset, size, std::move(payload), flush, connection_id});
 }
 
 Task<Result<void>> Endpoint::write_zeroes(uint64_t offset, uint64_t size, bool flush,
                                           ConnectionId connection_id) {
-  return order_.may_write() && can_start(0)
-             ? prepare_device(flush).write_zeroes(offset, size, flush, connection_id)
-             : write_zeroes_in_turn(offset, size, flush, connection_id);
+  return submit({OperationKind::Zero, offset, size, {}, flush, connection_id});
 }
 
 Task<Result<void>> Endpoint::flush(ConnectionId connection_id) {
-  return can_start(std::nullopt) ? prepare_device(true).flush(connection_id)
-                                 : flush_in_turn(connection_id);
+  return submit({OperationKind::Flush, 0, 0, {}, true, connection_id});
 }
 
 Task<Result<std::vector<AllocationRun>>> Endpoint::get_allocation(uint64_t offset, uint64_t size,
                                                                   size_t run_count_max) {
-  co_await wait_for_admission(0, false);
+  co_await wait_for_query_admission(0);
   if (source_) {
     // Any range may be reported as data.
     co_return std::vector<AllocationRun>(1, {size, true});
@@ -105,30 +111,47 @@ Task<Result<std::vector<AllocationRun>>> Endpoint::get_allocation(uint64_t offse
   co_return co_await device_->get_allocation(offset, size, run_count_max);
 }
 
-Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, bool modifies_data) {
-  const Semaphore::Permit permit = co_await queue_.acquire();
-  if (source_ && modifies_data) {
-    needs_ownership_ = true;
-    const absl::Cleanup clear_flag = [this] { needs_ownership_ = false; };
-    write_arrived_->notify_all();
+Task<> Endpoint::pass_gate(RequestGate::Cost cost) {
+  if (!try_admit(cost)) {
+    const Semaphore::Permit permit = co_await gate_queue_.acquire();
+    co_await gate_.admit(cost);
+  }
+}
+
+Task<> Endpoint::wait_for_query_admission(uint64_t size) {
+  co_await pass_gate(size);
+  // A source that hands the volume over answers no read.
+  while (is_blocked() || (source_ && needs_ownership_)) {
     co_await device_assigned_.wait();
   }
-  co_await gate_.admit(cost);
+}
+
+Task<> Endpoint::wait_for_admission(RequestGate::Cost cost) {
+  const bool modifies_data = cost.has_value();
+  // The operation enters both queues on arrival.
+  TaskScope gate_task;
+  gate_task.spawn(pass_gate(cost));
+  const Semaphore::Permit permit = co_await operation_queue_.acquire();
+  if (source_ && modifies_data) {
+    needs_ownership_ = true;
+    const absl::Cleanup clear_flag = [this] {
+      needs_ownership_ = false;
+      device_assigned_.notify_all();
+    };
+    write_arrived_->notify_all();
+    while (source_) {
+      co_await device_assigned_.wait();
+    }
+  }
+  co_await gate_task.join();
   do {
-    while (is_suspended_) {
+    while (is_blocked()) {
       co_await device_assigned_.wait();
     }
     if (modifies_data) {
       co_await order_.wait_until_writable();
     }
-  } while (is_suspended_);
-}
-
-BlockDevice& Endpoint::prepare_device(bool flush) {
-  if (flush) {
-    order_.prepare_flush();
-  }
-  return *device_;
+  } while (is_blocked());
 }
 
 std::unexpected<Error> Endpoint::refuse_request() {
@@ -138,7 +161,7 @@ std::unexpected<Error> Endpoint::refuse_request() {
 }
 
 Task<Result<Buffer>> Endpoint::read_in_turn(uint64_t offset, uint64_t size) {
-  co_await wait_for_admission(size, false);
+  co_await wait_for_query_admission(size);
   while (const std::shared_ptr<OwnerClient> source = source_) {
     Result<Buffer> content = co_await source->read(offset, size);
     if (content || (source_ && content.error().code == ErrorCode::DataLoss)) {
@@ -148,39 +171,66 @@ Task<Result<Buffer>> Endpoint::read_in_turn(uint64_t offset, uint64_t size) {
       co_await runtime_.wait_for(device_assigned_, kForwardRetryInterval);
     }
   }
+  while (is_blocked()) {
+    co_await device_assigned_.wait();
+  }
   if (device_ == nullptr) {
     co_return refuse_request();
   }
   co_return co_await device_->read(offset, size);
 }
 
-Task<Result<void>> Endpoint::write_in_turn(uint64_t offset, WritePayload payload, bool flush,
-                                           ConnectionId connection_id) {
-  co_await wait_for_admission(payload.size(), true);
-  if (device_ == nullptr) {
-    co_return refuse_request();
+Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
+  const bool is_flush = operation.kind == OperationKind::Flush;
+  const RequestGate::Cost cost =
+      is_flush ? std::nullopt : RequestGate::Cost(operation.payload.size());
+  if (device_ == nullptr || is_blocked() || !is_idle(operation_queue_) ||
+      (!is_flush && !order_.may_write()) || !try_admit(cost)) {
+    co_await wait_for_admission(cost);
   }
-  co_return co_await prepare_device(flush).write(offset, std::move(payload), flush, connection_id);
+  if (is_flush && source_) {
+    co_return co_await flush_source();
+  }
+  if (device_ == nullptr) {
+    // The attachment has saved all its writes.
+    co_return is_flush && !has_refused_ ? Result<void>() : refuse_request();
+  }
+  StartedOperation started;
+  const auto end_interruption = [this, &started] {
+    started.unlink();
+    if (std::exchange(started.is_interrupted, false)) {
+      device_assigned_.notify_all();
+    }
+  };
+  const absl::Cleanup end_on_cancellation = end_interruption;
+  while (true) {
+    started_operations_.push_back(started);
+    if (operation.flush) {
+      order_.prepare_flush();
+    }
+    const Result<void> result = co_await device_->submit(operation);
+    if (result || !started.is_interrupted) {
+      co_return result;
+    }
+    while (device_ == nullptr || &interrupted_operations_.front() != &started) {
+      co_await device_assigned_.wait();
+    }
+    end_interruption();
+  }
 }
 
-Task<Result<void>> Endpoint::write_zeroes_in_turn(uint64_t offset, uint64_t size, bool flush,
-                                                  ConnectionId connection_id) {
-  co_await wait_for_admission(0, true);
-  if (device_ == nullptr) {
-    co_return refuse_request();
+// The flush covers the writes that the source has acknowledged. A handover has saved them all.
+Task<Result<void>> Endpoint::flush_source() {
+  while (const std::shared_ptr<OwnerClient> source = source_) {
+    const Result<void> flushed = co_await run_with_timeout(runtime_, kForwardedFlushTimeout,
+                                                           source->flush(!order_.prepare_flush()));
+    if (flushed) {
+      break;
+    }
+    if (source_) {
+      co_await runtime_.wait_for(device_assigned_, kForwardRetryInterval);
+    }
   }
-  co_return co_await prepare_device(flush).write_zeroes(offset, size, flush, connection_id);
-}
-
-Task<Result<void>> Endpoint::flush_in_turn(ConnectionId connection_id) {
-  co_await wait_for_admission(std::nullopt, false);
-  if (device_ != nullptr) {
-    co_return co_await prepare_device(true).flush(connection_id);
-  }
-  if (has_refused_) {
-    co_return refuse_request();
-  }
-  // The attachment has acknowledged no write yet, or has saved them all.
   co_return Result<void>{};
 }
 

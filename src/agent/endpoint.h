@@ -19,8 +19,8 @@ class Endpoint final : public BlockDevice {
   Endpoint(Runtime& runtime, const VolumeRecord& volume, const AttachmentRecord& attachment,
            const AgentOptions& agent);
 
-  // Reads come from `source`, and writes wait for serve_device(). Notifies `write_arrived`, which
-  // must stay valid until then.
+  // Reads and flushes go to `source`, and writes wait for serve_device(). Notifies `write_arrived`,
+  // which must stay valid until then.
   void serve_incoming(std::shared_ptr<OwnerClient> source, Condition& write_arrived);
   // `device` must stay valid until serve_flushes(), and outlive the requests that have started.
   void serve_device(Volume& device);
@@ -30,7 +30,8 @@ class Endpoint final : public BlockDevice {
   void serve_flushes(bool has_refused);
   // While it is suspended, requests that have not started on the device wait in arrival order.
   void set_suspended(bool is_suspended);
-  // For a device that has saved everything and has no request. serve_device() ends a suspension.
+  // Requires a suspension, which serve_device() ends, and a device without queries. The caller
+  // interrupts the device's operations, and they continue on the next device.
   void release_device();
   // The attachment of a transfer has no socket.
   Result<void> listen() { return is_transfer_ ? Result<void>() : server_->listen(); }
@@ -61,28 +62,38 @@ class Endpoint final : public BlockDevice {
                                                           size_t run_count_max) override;
 
  private:
-  bool can_start(RequestGate::Cost cost) {
-    return device_ != nullptr && !is_suspended_ && !queue_.is_held() && !queue_.has_waiters() &&
-           gate_.try_admit(cost);
+  // An operation that a device has, or has interrupted.
+  struct StartedOperation : ListHook {
+    bool is_interrupted = false;
+  };
+
+  // The operations that a renewal has interrupted start again before all other requests.
+  bool is_blocked() const { return is_suspended_ || !interrupted_operations_.empty(); }
+  static bool is_idle(const Semaphore& queue) { return !queue.is_held() && !queue.has_waiters(); }
+  bool try_admit(RequestGate::Cost cost) {
+    return !cost || (is_idle(gate_queue_) && gate_.try_admit(cost));
   }
-  // Returns the device, for an operation that starts now.
-  BlockDevice& prepare_device(bool flush);
-  // Returns in arrival order. The caller must start the request without suspending.
-  Task<> wait_for_admission(RequestGate::Cost cost, bool modifies_data);
+  // Returns when the rate limits have charged the request, in arrival order.
+  Task<> pass_gate(RequestGate::Cost cost);
+  // After these two, the caller must start the request without suspending. Operations start in
+  // arrival order, and queries pass them.
+  Task<> wait_for_query_admission(uint64_t size);
+  Task<> wait_for_admission(RequestGate::Cost cost);
   std::unexpected<Error> refuse_request();
   Task<Result<Buffer>> read_in_turn(uint64_t offset, uint64_t size);
-  Task<Result<void>> write_in_turn(uint64_t offset, WritePayload payload, bool flush,
-                                   ConnectionId connection_id);
-  Task<Result<void>> write_zeroes_in_turn(uint64_t offset, uint64_t size, bool flush,
-                                          ConnectionId connection_id);
-  Task<Result<void>> flush_in_turn(ConnectionId connection_id);
+  Task<Result<void>> submit(Volume::Operation operation);
+  Task<Result<void>> flush_source();
 
   Runtime& runtime_;
   NbdExportOptions options_;
   bool is_transfer_;
   RequestGate gate_;
   CrossVolumeOrder order_;
-  Semaphore queue_{1};
+  Semaphore gate_queue_{1};
+  Semaphore operation_queue_{1};
+  // Both in arrival order.
+  IntrusiveList<StartedOperation> started_operations_;
+  IntrusiveList<StartedOperation> interrupted_operations_;
   uint64_t size_bytes_ = 0;
   // At most one of these two is set.
   std::shared_ptr<OwnerClient> source_;

@@ -39,6 +39,8 @@ class OwnerClient {
 
   // Reads the volume as the attachment's own client would.
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size);
+  // See ForwardFlushRequest.
+  Task<Result<void>> flush(bool must_save);
 
  private:
   Task<Result<void>> find_address();

@@ -17,11 +17,17 @@ constexpr Duration kSnapshotIdleTimeout = 10s;
 // Returns the volume of a transfer's attachment, and keeps that attachment alive.
 Result<std::shared_ptr<BlockDevice>> find_transfer_volume(const AttachmentManager& attachments,
                                                           const std::string& name,
-                                                          AttachmentId attachment_id) {
+                                                          AttachmentId attachment_id,
+                                                          bool is_writer) {
   const auto attachment = attachments.find_attachment(name, attachment_id);
   FIRN_RETURN_IF_ERROR(attachment);
   if ((*attachment)->get_record().transfer_id == 0) {
     return make_error(ErrorCode::Conflict, "attachment {} of volume {} belongs to no transfer",
+                      format_id(attachment_id), name);
+  }
+  if (is_writer && !(*attachment)->is_current_import()) {
+    return make_error(ErrorCode::Conflict,
+                      "attachment {} does not belong to the current import of volume {}",
                       format_id(attachment_id), name);
   }
   if (!(*attachment)->is_serving()) {
@@ -112,7 +118,8 @@ Task<Result<std::shared_ptr<BlockDevice>>> TransferService::open_source(ExportSo
     if (source.base_snapshot_id != 0) {
       co_return make_error(ErrorCode::InvalidArgument, "base_snapshot_id requires snapshot_id");
     }
-    co_return find_transfer_volume(attachments_, source.volume_name, source.attachment_id);
+    co_return find_transfer_volume(attachments_, source.volume_name, source.attachment_id,
+                                   /*is_writer=*/false);
   }
   const SnapshotKey key{source.volume_name, source.snapshot_id, source.base_snapshot_id};
   if (!snapshots_.contains(key)) {
@@ -187,8 +194,8 @@ Task<Result<Message<ReadVolumeChunkRequest::Reply>>> TransferService::read_chunk
 
 Task<Result<Message<EmptyReply>>> TransferService::write_chunk(WriteVolumeChunkRequest request,
                                                                Buffer data) const {
-  const auto device =
-      find_transfer_volume(attachments_, request.volume_name, request.attachment_id);
+  const auto device = find_transfer_volume(attachments_, request.volume_name, request.attachment_id,
+                                           /*is_writer=*/true);
   FIRN_CO_RETURN_IF_ERROR(device);
   const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
   FIRN_CO_RETURN_IF_ERROR(data_bytes);

@@ -69,6 +69,7 @@ enum class RpcMethod : uint16_t {
   ForwardRead,
   HandOver,
   GetCheckpointRoot,
+  ForwardFlush,
   // Agent, for the controller.
   LimitCharge = 78,
   // Controller.

@@ -29,6 +29,17 @@ struct ForwardReadRequest {
   FIRN_FIELDS(name, source_id, range)
 };
 
+// A flush on the destination of the live attachment `source_id`. With `must_save`, or in durable
+// mode, replies when every write that the source has acknowledged is saved. Closes no epoch.
+struct ForwardFlushRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::ForwardFlush;
+  using Reply = EmptyReply;
+  std::string name;
+  AttachmentId source_id = 0;
+  bool must_save = false;
+  FIRN_FIELDS(name, source_id, must_save)
+};
+
 // Returns the encoded root of the latest checkpoint of the live attachment `source_id`, which then
 // expects a handover.
 struct GetCheckpointRootRequest {

@@ -80,6 +80,11 @@ class Import {
       result = co_await complete_import();
     }
     if (!result) {
+      // The advice to repeat the command or delete the volume would then destroy newer data.
+      const Result<void> current = co_await check_current_import(volume->id);
+      if (has_error_code(current, ErrorCode::Conflict)) {
+        co_return forward_error(current);
+      }
       co_return make_error(result.error().code,
                            "{}; volume '{}' cannot be attached while its import is incomplete: "
                            "repeat the command, or delete the volume",
@@ -91,6 +96,21 @@ class Import {
  private:
   bool is_own_import(const VolumeRecord& volume) const {
     return volume.import && volume.import->transfer_id == transfer_.get_id();
+  }
+
+  Result<void> check_own_import(const VolumeRecord& volume) const {
+    if (!is_own_import(volume)) {
+      return make_error(ErrorCode::Conflict,
+                        "another command has replaced this import of volume '{}'", volume.name);
+    }
+    return {};
+  }
+
+  Task<Result<void>> check_current_import(VolumeId volume_id) {
+    const Result<VolumeRecord> volume = co_await get_volume(metadata_, options_.volume_name);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    FIRN_CO_RETURN_IF_ERROR(check_volume_id(*volume, volume_id));
+    co_return check_own_import(*volume);
   }
 
   Task<Result<VolumeRecord>> begin_import() {
@@ -123,8 +143,9 @@ class Import {
   Task<Result<void>> write_image(VolumeRecord volume) {
     const auto attachment_id = co_await transfer_.attach_volume(volume.attachment);
     FIRN_CO_RETURN_IF_ERROR(attachment_id);
-    // The agent finds the volume by its name.
-    const auto check_identity = [&] { return check_volume_exists(metadata_, volume); };
+    // The agent finds the volume by its name, and the attach may have outlasted this import. An
+    // import that begins after this check ends the attachment.
+    const auto check_identity = [&] { return check_current_import(volume.id); };
     const Result<void> identified = co_await transfer_.retry(check_identity);
     FIRN_CO_RETURN_IF_ERROR(identified);
     // The volume may have content, also from an earlier attempt with another image.
@@ -181,9 +202,7 @@ class Import {
 
   Task<Result<void>> complete_import() {
     const auto complete = [this](VolumeRecord& volume) -> Result<void> {
-      if (!is_own_import(volume)) {
-        return make_error(ErrorCode::Conflict, "another command has replaced this import");
-      }
+      FIRN_RETURN_IF_ERROR(check_own_import(volume));
       volume.import->complete = true;
       return {};
     };

@@ -154,36 +154,45 @@ Task<Result<std::vector<AllocationRun>>> Volume::get_allocation(uint64_t offset,
 Task<Result<void>> Volume::write(uint64_t offset, WritePayload payload, bool flush,
                                  ConnectionId connection_id) {
   const uint64_t size = payload.size();
-  return submit(OperationKind::Write, offset, size, std::move(payload), flush, connection_id);
+  return run_operation(
+      {OperationKind::Write, offset, size, std::move(payload), flush, connection_id});
 }
 
 Task<Result<void>> Volume::write_zeroes(uint64_t offset, uint64_t size, bool flush,
                                         ConnectionId connection_id) {
-  return submit(OperationKind::Zero, offset, size, {}, flush, connection_id);
+  return run_operation({OperationKind::Zero, offset, size, {}, flush, connection_id});
 }
 
 Task<Result<void>> Volume::flush(ConnectionId connection_id) {
-  return submit(OperationKind::Flush, 0, 0, {}, true, connection_id);
+  return run_operation({OperationKind::Flush, 0, 0, {}, true, connection_id});
 }
 
-Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t size,
-                                  WritePayload payload, bool flush, ConnectionId connection_id) {
+Task<Result<void>> Volume::run_operation(Operation operation) {
+  co_return co_await submit(operation);
+}
+
+Task<Result<void>> Volume::submit(Operation& operation) {
   ActiveRequest request(*this);
-  const RequestTimer timer(runtime_, kind == OperationKind::Flush ? flushes_ : writes_,
-                           payload.size());
-  bool must_drain = flush && flush_mode_ == FlushMode::Durable;
-  const OperationPiece operation{.sector = offset / kSectorBytes,
-                                 .sector_count = static_cast<uint32_t>(size / kSectorBytes),
-                                 .kind = kind,
-                                 .ends_epoch = flush};
-  const Result<TimePoint> admission_time = co_await admission_->admit(operation, connection_id);
-  if (!admission_time) {
-    co_return record_refusal(forward_error(admission_time));
+  request.is_query = false;
+  const RequestTimer timer(runtime_, operation.kind == OperationKind::Flush ? flushes_ : writes_,
+                           operation.payload.size());
+  bool must_drain = operation.is_buffered || (operation.flush && flush_mode_ == FlushMode::Durable);
+  if (!operation.is_buffered) {
+    const OperationPiece piece{.sector = operation.offset / kSectorBytes,
+                               .sector_count = static_cast<uint32_t>(operation.size / kSectorBytes),
+                               .kind = operation.kind,
+                               .ends_epoch = operation.flush};
+    const Result<TimePoint> admission_time =
+        co_await admission_->admit(piece, operation.connection_id);
+    if (!admission_time) {
+      co_return record_refusal(forward_error(admission_time));
+    }
+    must_drain |= operation.flush && flushes_wait_;
+    // Only reserved space is certain, so any other operation is acknowledged once it is stored.
+    must_drain |= !admission_->has_reserved_space(piece);
+    append_operation(piece, std::exchange(operation.payload, {}), *admission_time);
+    operation.is_buffered = true;
   }
-  must_drain |= flush && flushes_wait_;
-  // Only reserved space is certain, so any other operation is acknowledged once it is stored.
-  must_drain |= !admission_->has_reserved_space(operation);
-  append_operation(operation, std::move(payload), *admission_time);
   if (must_drain) {
     runtime_.expect_completion(store_.columns.get_typical_latency());
     const Result<void> saved = co_await drain();
@@ -195,10 +204,19 @@ Task<Result<void>> Volume::submit(OperationKind kind, uint64_t offset, uint64_t 
 // A metadata rebuild fences a writer without ending its attachment. After a refused write, that
 // attachment must not resume and accept later ones (P5).
 Result<void> Volume::record_refusal(Result<void> result) {
-  if (!result) {
+  if (!result && !is_interrupted_) {
     buffer_->invalidate_file();
   }
   return result;
+}
+
+void Volume::interrupt_operations(Error error) {
+  is_interrupted_ = true;
+  fail(std::move(error));
+}
+
+bool Volume::has_queries() {
+  return std::ranges::any_of(requests_, &ActiveRequest::is_query);
 }
 
 void Volume::append_operation(OperationPiece operation, WritePayload payload, TimePoint now) {

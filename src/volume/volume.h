@@ -25,6 +25,17 @@ class Volume final : public BlockDevice {
     bool is_lease_wait_pending = false;
   };
 
+  // A write, zeroing or flush.
+  struct Operation {
+    OperationKind kind = OperationKind::Flush;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+    WritePayload payload;
+    bool flush = false;
+    ConnectionId connection_id = kSoleConnectionId;
+    bool is_buffered = false;  // It has taken effect, and `payload` is consumed.
+  };
+
   // `record` carries the generation that this writer owns.
   Volume(VolumeEnvironment environment, const VolumeRecord& record,
          std::unique_ptr<WriteBuffer> buffer);
@@ -45,6 +56,9 @@ class Volume final : public BlockDevice {
   Task<Result<void>> flush(ConnectionId connection_id) override;
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t size,
                                                           size_t run_count_max) override;
+  // `operation` must outlive the task. One that interrupt_operations() has failed can be submitted
+  // again, in its original order, to the volume that resumes from the same write buffer.
+  Task<Result<void>> submit(Operation& operation);
 
   // Closes an epoch, ahead of writes that wait for admission, and returns when it is durable.
   // If a recent call with the same `sync_id` has closed one, this is drain().
@@ -66,9 +80,14 @@ class Volume final : public BlockDevice {
   void set_flushes_wait(bool flushes_wait);
   // Whether a BlockDevice request is in progress.
   bool has_requests() const { return !requests_.empty(); }
+  // Whether a read or an allocation query is in progress.
+  bool has_queries();
+  FlushMode get_flush_mode() const { return flush_mode_; }
 
   // Makes all waiting and later operations fail with `error`.
   void fail(Error error) { store_.columns.fail(std::move(error)); }
+  // Like fail(), but a failed operation does not count as refused, so the attachment can resume.
+  void interrupt_operations(Error error);
   const Result<void>& check_health() const { return store_.columns.check_health(); }
   Task<> wait_for_failure();
   // Returns when the volume has failed, or a counter of its generation calls for a new one.
@@ -91,11 +110,11 @@ class Volume final : public BlockDevice {
  private:
   struct ActiveRequest : ListHook {
     explicit ActiveRequest(Volume& volume) { volume.requests_.push_back(*this); }
+    bool is_query = true;
   };
 
   Task<Result<void>> run_recovery(Recovery& recovery, bool is_handover);
-  Task<Result<void>> submit(OperationKind kind, uint64_t offset, uint64_t size,
-                            WritePayload payload, bool flush, ConnectionId connection_id);
+  Task<Result<void>> run_operation(Operation operation);
   Result<void> record_refusal(Result<void> result);
   void append_operation(OperationPiece operation, WritePayload payload, TimePoint now);
   Task<> run_final_checkpoint();
@@ -109,6 +128,7 @@ class Volume final : public BlockDevice {
   std::unique_ptr<WriteBuffer> buffer_;
   FlushMode flush_mode_;
   bool flushes_wait_ = false;
+  bool is_interrupted_ = false;
   IntrusiveList<ActiveRequest> requests_;
   uint64_t written_bytes_ = 0;
   std::optional<TimePoint> last_write_time_;

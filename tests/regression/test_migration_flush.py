@@ -1,0 +1,51 @@
+"""A flush on the destination of a migration covers the writes that the source has acknowledged."""
+
+import pytest
+
+from support.block_io import open_export
+from support.nbd_requests import BLOCK_BYTES, make_block, wait_for_reply
+
+WAIT_SECONDS = 1.5
+
+
+def open_destination(cluster, name, source):
+    return cluster.run_command(
+        "volume", "attach", name, "--agent", "agent1", "--migrate-from", source["attachment_id"]
+    )
+
+
+@pytest.fixture
+def cluster(small_cluster):
+    return small_cluster
+
+
+@pytest.mark.parametrize("is_mode_changed", [False, True])
+def test_durable_flush_waits_until_the_source_has_saved(cluster, is_mode_changed):
+    mode = "fast" if is_mode_changed else "durable"
+    attachment = cluster.attach_new_volume("data", "4M", "--flush-mode", mode)
+    incoming = open_destination(cluster, "data", attachment)
+    with open_export(attachment["uri"]) as source, open_export(incoming["uri"]) as destination:
+        if is_mode_changed:
+            cluster.run_command("volume", "set", "data", "--flush-mode", "durable")
+        cluster.pause_processes(cluster.server_names)
+        source.pwrite(make_block("new"), 0)
+        cookie = destination.aio_flush()
+        assert not wait_for_reply(destination, cookie, WAIT_SECONDS)
+        cluster.inject_faults("resume", cluster.server_names)
+        assert wait_for_reply(destination, cookie)
+        status = cluster.get_volume_status("data")
+        assert (status["agent"], status["undurable_bytes"]) == ("agent0", 0)
+        cluster.inject_fault("power-loss", "agent0")
+    recovered = cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")
+    with open_export(recovered["uri"]) as handle:
+        assert handle.pread(BLOCK_BYTES, 0) == make_block("new")
+
+
+def test_fast_flush_does_not_wait_for_the_disks(cluster):
+    attachment = cluster.attach_new_volume("data", "4M")
+    incoming = open_destination(cluster, "data", attachment)
+    with open_export(attachment["uri"]) as source, open_export(incoming["uri"]) as destination:
+        cluster.pause_processes(cluster.server_names)
+        source.pwrite(make_block("new"), 0)
+        assert wait_for_reply(destination, destination.aio_flush())
+        cluster.inject_faults("resume", cluster.server_names)

@@ -1,0 +1,23 @@
+"""NBD requests that may wait indefinitely."""
+
+import time
+
+import nbd
+
+from support.polling import TIMEOUT_SECONDS
+
+BLOCK_BYTES = 4096
+
+
+def make_block(text: str) -> bytes:
+    return text.encode().ljust(BLOCK_BYTES)
+
+
+def wait_for_reply(handle: nbd.NBD, cookie: int, timeout_seconds: float = TIMEOUT_SECONDS) -> bool:
+    """Returns whether the request has succeeded in time. Raises nbd.Error if it has failed."""
+    deadline = time.monotonic() + timeout_seconds
+    while not handle.aio_command_completed(cookie):
+        if time.monotonic() > deadline:
+            return False
+        handle.poll(20)
+    return True
