@@ -10,6 +10,9 @@ namespace firn::storage {
 namespace {
 
 constexpr Duration kProgressCheckInterval = 500ms;
+constexpr Duration kPollInterval = 5ms;
+// No disk has this id. Its lock serializes the formatting on a host.
+constexpr DiskId kFormatLockId = 0;
 
 struct Candidate {
   const StorageDiskOptions* options = nullptr;
@@ -44,6 +47,38 @@ Task<Result<void>> inspect_candidate(Runtime& runtime, const StorageServerOption
   co_return Result<void>();
 }
 
+Result<void> lock_candidate(const StorageServerOptions& options, Candidate& candidate) {
+  Result<std::shared_ptr<void>> lock = options.lock_disk_id(candidate.superblock.disk_id);
+  FIRN_RETURN_IF_ERROR(lock);
+  candidate.file->hold_lock(std::move(*lock));
+  return {};
+}
+
+// Two paths to one empty device get different ids, so only the first may format it.
+Task<Result<void>> format_candidate(Runtime& runtime, const StorageServerOptions& options,
+                                    Candidate& candidate) {
+  Result<std::shared_ptr<void>> format_lock = options.lock_disk_id(kFormatLockId);
+  while (has_error_code(format_lock, ErrorCode::Conflict) ||
+         has_error_code(format_lock, ErrorCode::AlreadyExists)) {
+    co_await runtime.sleep_for(kPollInterval);
+    format_lock = options.lock_disk_id(kFormatLockId);
+  }
+  FIRN_CO_RETURN_IF_ERROR(format_lock);
+  const auto found = co_await inspect_disk(*candidate.file, options.credentials.cluster_id);
+  FIRN_CO_RETURN_IF_ERROR(found);
+  if (*found) {
+    co_return make_error(ErrorCode::Conflict,
+                         "it has just been formatted as disk {} through another path",
+                         format_id((*found)->disk_id));
+  }
+  FIRN_CO_RETURN_IF_ERROR(lock_candidate(options, candidate));
+  FIRN_CO_RETURN_IF_ERROR(co_await format_disk(*candidate.file, candidate.superblock));
+  candidate.superblock.format_complete = true;
+  spdlog::info("formatted {} as disk {}", candidate.options->path,
+               format_id(candidate.superblock.disk_id));
+  co_return Result<void>();
+}
+
 // The current journal stays intact until both copies of the superblock name the new one.
 Task<Result<void>> grow_candidate(Candidate& candidate) {
   DiskFile& file = *candidate.file;
@@ -53,7 +88,10 @@ Task<Result<void>> grow_candidate(Candidate& candidate) {
   }
   const Result<JournalContent> content = co_await read_journal(file, candidate.superblock);
   FIRN_CO_RETURN_IF_ERROR(content);
-  const Result<void> created = co_await create_journal(file, *grown, *content);
+  Result<void> created = co_await erase_journal(file, *grown);
+  if (created) {
+    created = co_await create_journal(file, *grown, *content);
+  }
   if (!created) {
     spdlog::warn("{} keeps its capacity, although its device has grown: {}",
                  candidate.options->path, created.error().message);
@@ -69,10 +107,7 @@ Task<Result<void>> grow_candidate(Candidate& candidate) {
 Task<Result<void>> open_candidate(Runtime& runtime, const StorageServerOptions& options,
                                   AlignedBufferPool& buffers, Candidate& candidate) {
   if (!candidate.superblock.format_complete) {
-    FIRN_CO_RETURN_IF_ERROR(co_await format_disk(*candidate.file, candidate.superblock));
-    candidate.superblock.format_complete = true;
-    spdlog::info("formatted {} as disk {}", candidate.options->path,
-                 format_id(candidate.superblock.disk_id));
+    FIRN_CO_RETURN_IF_ERROR(co_await format_candidate(runtime, options, candidate));
   }
   FIRN_CO_RETURN_IF_ERROR(co_await grow_candidate(candidate));
   auto disk = std::make_unique<Disk>(runtime, std::move(candidate.file), candidate.superblock,
@@ -117,11 +152,23 @@ Task<> run_step(Clock& clock, std::vector<Candidate>& candidates,
   co_await tasks.join();
 }
 
-Result<void> check_configuration_errors(const std::vector<Candidate>& candidates) {
-  // On a server that has run before, a missing or unrecognizable device may be a broken one.
-  const bool has_run_before = std::ranges::any_of(candidates, [](const Candidate& candidate) {
+// Returns whether the server has run before. A missing or unrecognizable device may then be a
+// broken one.
+Task<bool> find_formatted_disk(Clock& clock, const StorageServerOptions& options,
+                               const std::vector<Candidate>& candidates) {
+  const bool is_found = std::ranges::any_of(candidates, [](const Candidate& candidate) {
     return candidate.superblock.format_complete || candidate.obstacle != OpenObstacle::None;
   });
+  std::optional<bool> has_run_before = options.report_formatted_disk(is_found);
+  while (!has_run_before) {
+    co_await clock.sleep_for(kPollInterval);
+    has_run_before = options.report_formatted_disk(is_found);
+  }
+  co_return *has_run_before;
+}
+
+Result<void> check_configuration_errors(const std::vector<Candidate>& candidates,
+                                        bool has_run_before) {
   std::map<DiskId, const Candidate*> candidate_by_id;
   for (const Candidate& candidate : candidates) {
     if (candidate.status) {
@@ -151,7 +198,7 @@ Result<void> check_configuration_errors(const std::vector<Candidate>& candidates
 
 Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
                                                  const StorageServerOptions& options,
-                                                 AlignedBufferPool& buffers) {
+                                                 AlignedBufferPool& buffers, DiskIdCheck check_id) {
   std::vector<Candidate> candidates(options.disks.size());
   for (size_t index = 0; index < candidates.size(); ++index) {
     candidates[index].options = &options.disks[index];
@@ -160,7 +207,18 @@ Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
     return inspect_candidate(runtime, options, candidate);
   };
   co_await run_step(runtime, candidates, step);
-  FIRN_CO_RETURN_IF_ERROR(check_configuration_errors(candidates));
+  const bool has_run_before = co_await find_formatted_disk(runtime, options, candidates);
+  FIRN_CO_RETURN_IF_ERROR(check_configuration_errors(candidates, has_run_before));
+  const auto claim_candidate = [&](Candidate& candidate) -> Task<Result<void>> {
+    if (!candidate.superblock.format_complete) {
+      co_return Result<void>();
+    }
+    FIRN_CO_RETURN_IF_ERROR(co_await check_id(*candidate.options, candidate.superblock.disk_id));
+    co_return lock_candidate(options, candidate);
+  };
+  step = claim_candidate;
+  co_await run_step(runtime, candidates, step);
+  FIRN_CO_RETURN_IF_ERROR(check_configuration_errors(candidates, has_run_before));
   step = [&](Candidate& candidate) { return open_candidate(runtime, options, buffers, candidate); };
   co_await run_step(runtime, candidates, step);
   std::vector<OpenedDisk> disks(candidates.size());

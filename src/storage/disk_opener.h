@@ -21,10 +21,14 @@ struct OpenedDisk {
   OpenObstacle obstacle = OpenObstacle::None;
 };
 
+// Fails if a formatted disk with this id must not be opened.
+using DiskIdCheck = std::function<Task<Result<void>>(const StorageDiskOptions&, DiskId)>;
+
 // Returns one element per configured disk. StorageServer::start documents which errors are fatal.
-// Formats nothing if inspecting any disk finds a fatal error.
+// Formats nothing if inspecting any disk finds a fatal error. Writes to a disk only after
+// `check_id` has accepted it and its id is locked, because a device can have several paths.
 Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
                                                  const StorageServerOptions& options,
-                                                 AlignedBufferPool& buffers);
+                                                 AlignedBufferPool& buffers, DiskIdCheck check_id);
 
 }  // namespace firn::storage

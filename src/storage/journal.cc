@@ -42,6 +42,21 @@ Task<Result<void>> create_journal(DiskFile& file, Superblock superblock, Journal
   co_return co_await file.sync();
 }
 
+Task<Result<void>> erase_journal(DiskFile& file, Superblock superblock) {
+  const Buffer zeros = pad_to_blocks({}, kMiB);
+  const uint64_t begin_offset = superblock.get_journal_offset(0, 0);
+  const uint64_t end_offset = begin_offset + superblock.get_journal_bytes();
+  for (uint64_t offset = begin_offset; offset < end_offset; offset += zeros.size()) {
+    const Buffer bytes = Buffer::allocate_aligned(std::min(zeros.size(), end_offset - offset));
+    FIRN_CO_RETURN_IF_ERROR(co_await file.read(offset, bytes));
+    // Other data is harmless, and a sparse file keeps its holes.
+    if (as_string_view(bytes.get_span()).contains(JournalBatch::kFormat.magic)) {
+      FIRN_CO_RETURN_IF_ERROR(co_await file.write(offset, zeros.slice(0, bytes.size())));
+    }
+  }
+  co_return Result<void>();
+}
+
 Task<Result<void>> format_disk(DiskFile& file, Superblock superblock) {
   superblock.format_complete = false;
   FIRN_CO_RETURN_IF_ERROR(co_await store_superblock(file, superblock));

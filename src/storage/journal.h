@@ -21,6 +21,10 @@ using JournalSequence = uint64_t;
 using SnapshotSource = std::function<std::optional<ColumnId>(std::optional<ColumnId> after,
                                                              std::vector<uint8_t>& output)>;
 
+// Removes the batches that an earlier journal at the same offsets has left, which a reader would
+// take as evidence of damage. The next sync makes that durable.
+Task<Result<void>> erase_journal(DiskFile& file, Superblock superblock);
+
 // Formats an empty device with `superblock`. Interrupting it leaves a device that counts as empty.
 Task<Result<void>> format_disk(DiskFile& file, Superblock superblock);
 

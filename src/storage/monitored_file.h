@@ -16,6 +16,8 @@ class MonitoredFile final : public DiskFile {
   MonitoredFile(const Clock& clock, std::unique_ptr<DiskFile> base)
       : clock_(clock), base_(std::move(base)) {}
 
+  // Keeps `lock` for as long as the file is open.
+  void hold_lock(std::shared_ptr<void> lock) { lock_ = std::move(lock); }
   // Fails with ErrorCode::Io while the device is stalled.
   Result<void> check_progress() const;
   uint64_t get_written_bytes() const { return written_bytes_; }
@@ -42,6 +44,7 @@ class MonitoredFile final : public DiskFile {
   Task<T> track_operation(Task<T> task);
 
   const Clock& clock_;
+  std::shared_ptr<void> lock_;
   std::unique_ptr<DiskFile> base_;
   IntrusiveList<Operation> operations_;  // Oldest first.
   uint64_t written_bytes_ = 0;           // Includes failed writes.

@@ -2,9 +2,12 @@
 #pragma once
 
 #include <functional>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/units.h"
 #include "rpc/message.h"
 
@@ -37,6 +40,15 @@ struct StorageServerOptions {
   // Called by a thread that starts without a usable disk. Returns whether another thread of the
   // server has one, or may still find one.
   std::function<bool()> report_no_disk = [] { return false; };
+  // Reports whether this thread starts with a formatted disk, and may be repeated. Returns whether
+  // any thread of the server does, once that is known.
+  std::function<std::optional<bool>(bool)> report_formatted_disk = [](bool found) { return found; };
+  // Excludes every other thread and process of the host from a disk id while the result exists.
+  // Fails with ErrorCode::Conflict if this process has the lock, and with AlreadyExists if another
+  // has.
+  std::function<Result<std::shared_ptr<void>>(DiskId)> lock_disk_id = [](DiskId) {
+    return std::shared_ptr<void>();
+  };
   uint32_t extent_blocks = 2048;  // Applies when a disk is formatted.
   // Per disk. 0 means unlimited.
   uint64_t repair_bytes_per_second = 200 * kMiB;

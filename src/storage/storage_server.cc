@@ -6,6 +6,7 @@
 #include <set>
 
 #include "rpc/rpc_server.h"
+#include "runtime/concurrency.h"
 #include "storage/disk_opener.h"
 #include "storage/disk_registration.h"
 #include "storage/disk_service.h"
@@ -19,6 +20,7 @@ using storage::DiskService;
 using storage::OpenObstacle;
 
 constexpr Duration kOpenRetryInterval = 1s;
+constexpr Duration kRunningCheckTimeout = 2s;
 
 Result<void> validate_options(const StorageServerOptions& options) {
   FIRN_RETURN_IF_ERROR(validate_name("server", options.server_name));
@@ -149,6 +151,45 @@ struct StorageServer::State {
         [this](AddDiskRequest request) { return open_added_disk(std::move(request)); });
   }
 
+  // A device can also have a path on another host, which no lock excludes.
+  Task<Result<void>> check_not_running(DiskId disk_id) {
+    const auto known = co_await find_record<DiskRecord>(metadata, format_id(disk_id));
+    if (!known || !*known || (*known)->address.empty() ||
+        (*known)->address == options.advertised_address) {
+      co_return Result<void>();
+    }
+    const ProbeDiskRequest request{disk_id};
+    const Result<DiskStatus> status = co_await rpc_client.call((*known)->address, request);
+    if (!status || !status->failure.empty()) {
+      co_return Result<void>();
+    }
+    co_return make_error(
+        ErrorCode::AlreadyExists,
+        "it has the same id as {}, which runs at {}, so it is a copy of that disk or "
+        "another path to it; only a copy may be emptied, by zeros in its first and last MiB",
+        (*known)->name, (*known)->address);
+  }
+
+  // A server must also start while the metadata store is unavailable.
+  Task<Result<void>> check_configured_disk(const StorageDiskOptions& /*disk*/, DiskId disk_id) {
+    const Result<void> result =
+        co_await run_with_timeout(runtime, kRunningCheckTimeout, check_not_running(disk_id));
+    co_return has_error_code(result, ErrorCode::Timeout) ? Result<void>() : result;
+  }
+
+  Task<Result<void>> check_added_disk(const StorageDiskOptions& disk, DiskId disk_id) {
+    const auto known = co_await find_record<DiskRecord>(metadata, format_id(disk_id));
+    FIRN_CO_RETURN_IF_ERROR(known);
+    if (services.contains(disk_id) || (*known && (*known)->state != DiskState::Missing)) {
+      co_return make_error(
+          ErrorCode::Conflict,
+          "{} holds disk {}, which is in use or lost; unless it is another path "
+          "to a disk in use, write zeros to its first and last MiB to add it as an empty disk",
+          disk.path, format_id(disk_id));
+    }
+    co_return co_await check_configured_disk(disk, disk_id);
+  }
+
   Task<Result<AddDiskRequest::Reply>> open_added_disk(AddDiskRequest request) {
     FIRN_CO_RETURN_IF_ERROR(validate_name("disk", request.name));
     if (!options.record_added_disk || !request.path.starts_with('/') ||
@@ -158,18 +199,10 @@ struct StorageServer::State {
                            options.server_name);
     }
     const StorageDiskOptions added{request.name, request.path, request.create_size};
-    auto opened = co_await open_disk(added);
+    auto opened = co_await open_disk(added, std::bind_front(&State::check_added_disk, this));
     FIRN_CO_RETURN_IF_ERROR(opened);
     FIRN_CO_RETURN_IF_ERROR(opened->disk);
     const AddDiskRequest::Reply reply{(*opened->disk)->get_id()};
-    const auto known = co_await find_record<DiskRecord>(metadata, format_id(reply.disk_id));
-    FIRN_CO_RETURN_IF_ERROR(known);
-    if (services.contains(reply.disk_id) || (*known && (*known)->state != DiskState::Missing)) {
-      co_return make_error(ErrorCode::Conflict,
-                           "{} holds disk {}, which is in use or lost; to add it as an empty disk, "
-                           "write zeros to its first and last MiB",
-                           request.path, format_id(reply.disk_id));
-    }
     FIRN_CO_RETURN_IF_ERROR(options.record_added_disk(added));
     add_disk(request.name, std::move(*opened->disk));
     co_return reply;
@@ -216,10 +249,12 @@ struct StorageServer::State {
     return {};
   }
 
-  Task<Result<storage::OpenedDisk>> open_disk(StorageDiskOptions disk) {
+  Task<Result<storage::OpenedDisk>> open_disk(StorageDiskOptions disk,
+                                              storage::DiskIdCheck check_id) {
     StorageServerOptions disk_options = options;
     disk_options.disks.assign(1, disk);
-    auto disks = co_await storage::open_disks(runtime, disk_options, buffers);
+    disk_options.report_formatted_disk = [](bool) { return true; };
+    auto disks = co_await storage::open_disks(runtime, disk_options, buffers, std::move(check_id));
     FIRN_CO_RETURN_IF_ERROR(disks);
     co_return std::move(disks->front());
   }
@@ -228,7 +263,8 @@ struct StorageServer::State {
     Result<storage::OpenedDisk> opened;
     do {
       co_await runtime.sleep_for(kOpenRetryInterval);
-      opened = co_await open_disk(options.disks[index]);
+      opened = co_await open_disk(options.disks[index],
+                                  std::bind_front(&State::check_configured_disk, this));
     } while (opened && opened->obstacle != OpenObstacle::None);
     Result<std::unique_ptr<Disk>> disk = opened ? std::move(opened->disk) : forward_error(opened);
     const Result<void> added =
@@ -266,7 +302,8 @@ StorageServer::~StorageServer() = default;
 Task<Result<void>> StorageServer::start() {
   State& state = *state_;
   FIRN_CO_RETURN_IF_ERROR(validate_options(state.options));
-  auto disks = co_await storage::open_disks(state.runtime, state.options, state.buffers);
+  auto disks = co_await storage::open_disks(state.runtime, state.options, state.buffers,
+                                            std::bind_front(&State::check_configured_disk, &state));
   FIRN_CO_RETURN_IF_ERROR(disks);
   const auto may_be_usable = [](const storage::OpenedDisk& opened) {
     return opened.disk || opened.obstacle == OpenObstacle::Stalled;

@@ -45,22 +45,30 @@ Result<std::vector<StorageDiskOptions>> list_links(const Path& directory) {
   return disks;
 }
 
+// Returns true.
+bool report_skipped_disk(const Config& config, const StorageDiskOptions& disk,
+                         std::string_view cause) {
+  spdlog::warn("skipping added disk {} at {}, which {}; remove {} to forget it", disk.name,
+               disk.path, cause, (get_link_directory(config) / disk.name).string());
+  return true;
+}
+
 }  // namespace
 
 Result<std::vector<StorageDiskOptions>> list_added_disks(const Config& config) {
   auto disks = list_links(get_link_directory(config));
   FIRN_RETURN_IF_ERROR(disks);
   std::erase_if(*disks, [&](const StorageDiskOptions& disk) {
-    const bool is_configured = find_configured_disk(config, disk) != nullptr;
-    const bool is_skipped = is_configured || !path_exists(disk.path);
-    if (is_skipped) {
-      spdlog::warn("skipping added disk {} at {}, which {}; remove {} to forget it", disk.name,
-                   disk.path, is_configured ? "server.disks also names" : "does not exist",
-                   (get_link_directory(config) / disk.name).string());
-    }
-    return is_skipped;
+    return find_configured_disk(config, disk) != nullptr &&
+           report_skipped_disk(config, disk, "server.disks also names");
   });
   return disks;
+}
+
+void remove_missing_added_disks(const Config& config, std::vector<StorageDiskOptions>& disks) {
+  std::erase_if(disks, [&](const StorageDiskOptions& disk) {
+    return !path_exists(disk.path) && report_skipped_disk(config, disk, "does not exist");
+  });
 }
 
 Result<void> record_added_disk(const Config& config, const StorageDiskOptions& disk) {

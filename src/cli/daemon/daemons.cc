@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cerrno>
+#include <mutex>
 #include <thread>
 
 #include "agent/agent.h"
@@ -17,6 +18,7 @@
 #include "base/quantities.h"
 #include "cli/config/host_check.h"
 #include "cli/daemon/added_disks.h"
+#include "cli/daemon/disk_id_locks.h"
 #include "cli/operations/cluster_client.h"
 #include "cli/operations/diagnosis.h"
 #include "cli/support/machine_id.h"
@@ -165,27 +167,55 @@ bool is_host_booting() {
   return ::sysinfo(&host) == 0 && host.uptime < kDeviceDiscoveryDuration.count();
 }
 
-// Moves the disks whose devices are missing to the end, and returns the number of the others.
-size_t partition_by_presence(const Config& config, std::vector<StorageDiskOptions>& disks) {
-  const auto is_present = [&](const StorageDiskOptions& disk) {
-    return config.disk_create_size != 0 || path_exists(disk.path);
-  };
-  while (!std::ranges::all_of(disks, is_present) && is_host_booting()) {
+bool is_disk_present(const StorageDiskOptions& disk) {
+  return disk.create_size != 0 || path_exists(disk.path);
+}
+
+void wait_for_devices(const std::vector<StorageDiskOptions>& disks) {
+  while (!std::ranges::all_of(disks, is_disk_present) && is_host_booting()) {
     std::this_thread::sleep_for(100ms);
   }
-  return disks.size() - std::ranges::stable_partition(disks, is_present).size();
 }
+
+// For StorageServerOptions::report_formatted_disk. Thread-safe.
+class FormattedDiskReports {
+ public:
+  explicit FormattedDiskReports(size_t shard_count) : reports_(shard_count) {}
+
+  std::optional<bool> add_report(size_t shard_index, bool is_found) {
+    const std::scoped_lock lock(mutex_);
+    reports_[shard_index] = is_found;
+    if (std::ranges::count(reports_, std::optional(true)) != 0) {
+      return true;
+    }
+    return std::ranges::all_of(reports_, &std::optional<bool>::has_value) ? std::optional(false)
+                                                                          : std::nullopt;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::optional<bool>> reports_;
+};
 
 }  // namespace
 
 Result<void> run_server(const Config& config, const DevelopmentOptions& development) {
   std::vector<StorageDiskOptions> disks = config.storage.disks;
-  if (disks.empty()) {
+  for (StorageDiskOptions& disk : disks) {
+    disk.create_size = config.disk_create_size;
+  }
+  auto added_disks = list_added_disks(config);
+  FIRN_RETURN_IF_ERROR(added_disks);
+  wait_for_devices(disks);
+  wait_for_devices(*added_disks);
+  remove_missing_added_disks(config, *added_disks);
+  if (disks.empty() && added_disks->empty()) {
     return make_error(ErrorCode::InvalidArgument,
                       "the server has no disks; set server.disks or pass --disk PATH");
   }
-  const size_t present_count = partition_by_presence(config, disks);
-  if (present_count == 0) {
+  const size_t present_count =
+      disks.size() - std::ranges::stable_partition(disks, is_disk_present).size();
+  if (present_count == 0 && added_disks->empty()) {
     return make_error(ErrorCode::NotFound,
                       "disk '{}' does not exist; correct the path, remove it from the disk list, "
                       "or pass --disk-size to create a file",
@@ -199,12 +229,13 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
                         disk.path);
     }
   }
-  const auto added_disks = list_added_disks(config);
-  FIRN_RETURN_IF_ERROR(added_disks);
-  // Every thread gets a present disk, from which it tells a dead device from a mistyped path.
-  const size_t shard_count = get_server_thread_count(config, present_count);
+  const size_t shard_count =
+      get_server_thread_count(config, present_count != 0 ? present_count : added_disks->size());
+  std::ranges::copy(*added_disks, std::back_inserter(disks));
   FIRN_RETURN_IF_ERROR(begin_daemon(config, "server", config.server, shard_count));
   std::atomic<size_t> diskless_shard_count = 0;
+  FormattedDiskReports formatted_disk_reports(shard_count);
+  DiskIdLocks disk_id_locks(config.etcd);
   return run_shards(
       config, development, {"server", config.server.name}, shard_count,
       get_server_loop_options(config), [&](const ShardContext& context) {
@@ -215,13 +246,11 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
         options.advertised_address = config.server.get_advertised_address(context.index);
         options.disks.clear();
         for (size_t index = context.index; index < disks.size(); index += shard_count) {
-          options.disks.push_back({disks[index].name, disks[index].path, config.disk_create_size});
+          options.disks.push_back(disks[index]);
         }
-        for (size_t index = 0; index < added_disks->size(); ++index) {
-          if ((disks.size() + index) % shard_count == context.index) {
-            options.disks.push_back((*added_disks)[index]);
-          }
-        }
+        options.report_formatted_disk = std::bind_front(&FormattedDiskReports::add_report,
+                                                        &formatted_disk_reports, context.index);
+        options.lock_disk_id = std::bind_front(&DiskIdLocks::lock_disk_id, &disk_id_locks);
         options.record_added_disk = std::bind_front(record_added_disk, std::cref(config));
         options.report_no_disk = [&] { return ++diskless_shard_count < shard_count; };
         return std::make_unique<ServerShard>(context, std::move(options));
