@@ -9,6 +9,7 @@
 #include "agent/snapshot_service.h"
 #include "agent/transfer_service.h"
 #include "metadata/outdated_record.h"
+#include "metadata/volume_identity.h"
 #include "rpc/rpc_server.h"
 #include "volume/recovery/salvage.h"
 
@@ -125,11 +126,9 @@ struct Agent::State {
   }
 
   Task<Result<EmptyReply>> handle_request(ReloadVolumeRequest request) const {
-    const auto attachment = attachments.find_attachment(request.name, std::nullopt);
+    const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    const Result<VolumeRecord> record = co_await get_volume(environment.metadata, request.name);
-    FIRN_CO_RETURN_IF_ERROR(record);
-    FIRN_CO_RETURN_IF_ERROR((*attachment)->apply_settings(*record));
+    FIRN_CO_RETURN_IF_ERROR(co_await (*attachment)->reload_settings());
     const Result<void> resized = co_await (*attachment)->get_volume().wait_for_size();
     FIRN_CO_RETURN_IF_ERROR(resized);
     (*attachment)->announce_size(request.disconnect_clients);
@@ -139,22 +138,28 @@ struct Agent::State {
   Task<Result<LimitChargeRequest::Reply>> handle_request(LimitChargeRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    co_return (*attachment)->get_volume().limit_charge(request.charged_bytes_max);
+    Volume& volume = (*attachment)->get_volume();
+    LimitChargeRequest::Reply reply = volume.limit_charge(request.charged_bytes_max);
+    reply.may_be_waiting = volume.get_status().backpressure_reason ==
+                           get_reason_name(BackpressureReason::ProjectQuota);
+    co_return reply;
   }
 
   Task<Result<SalvageVolumeRequest::Reply>> handle_request(SalvageVolumeRequest request) {
     const Result<VolumeRecord> source =
-        co_await claim_generation(environment.metadata, request.name);
+        co_await claim_generation(environment.metadata, request.name, request.volume_id);
     FIRN_CO_RETURN_IF_ERROR(source);
     const Result<VolumeRecord> unused =
         co_await get_volume(environment.metadata, request.destination_name);
     FIRN_CO_RETURN_IF_ERROR(unused);
+    FIRN_CO_RETURN_IF_ERROR(check_volume_id(*unused, request.destination_id.value_or(unused->id)));
     if (unused->generation != 0 || unused->origin || unused->size_bytes < source->size_bytes) {
       co_return make_error(ErrorCode::Conflict,
                            "destination {} must be a new volume of at least {} bytes",
                            request.destination_name, source->size_bytes);
     }
-    const AttachVolumeRequest attach_request{request.destination_name};
+    const AttachVolumeRequest attach_request{.name = request.destination_name,
+                                             .volume_id = unused->id};
     const auto attached = co_await attachments.attach(attach_request);
     FIRN_CO_RETURN_IF_ERROR(attached);
     const auto destination =

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/initial_quota.h"
 #include "agent/ownership.h"
 
 namespace firn {
@@ -53,6 +54,10 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
 void Attachment::serve(std::unique_ptr<Endpoint> endpoint) {
   endpoint_ = std::move(endpoint);
   endpoint_->apply_settings(claimed_record_);
+  if (!claimed_record_.project.empty()) {
+    volume_.limit_charge(kInitialChargeLimit);
+    quota_task_.spawn(end_initial_charge_limit(environment_, claimed_record_.project, volume_));
+  }
   endpoint_->serve_device(volume_);
   reply_.socket_path = endpoint_->get_socket_path();
   reply_.export_name = endpoint_->get_export_name();
@@ -61,16 +66,22 @@ void Attachment::serve(std::unique_ptr<Endpoint> endpoint) {
                reply_.recovery_seconds);
 }
 
-Result<void> Attachment::apply_settings(const VolumeRecord& record) {
-  FIRN_RETURN_IF_ERROR(volume_.apply_settings(record));
+Task<Result<void>> Attachment::reload_settings() {
+  const Semaphore::Permit permit = co_await reload_mutex_.acquire();
+  const Result<VolumeRecord> record =
+      co_await firn::get_volume(environment_.metadata, claimed_record_.name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  FIRN_CO_RETURN_IF_ERROR(volume_.apply_settings(*record));
+  flush_mode_ = record->flush_mode;
   if (endpoint_) {
-    endpoint_->apply_settings(record);
+    endpoint_->apply_settings(*record);
   }
-  return {};
+  co_return Result<void>();
 }
 
 VolumeStatus Attachment::get_status() const {
   VolumeStatus status = volume_.get_status();
+  status.flush_mode = flush_mode_;
   if (endpoint_) {
     status.connection_count = endpoint_->get_connection_count();
     status.throttled_seconds = to_seconds(endpoint_->get_throttled_time());

@@ -25,8 +25,8 @@ class Attachment {
   Task<Result<void>> recover(RecoveryHints hints);
   // Requires a successful recover(), and an endpoint that listens.
   void serve(std::unique_ptr<Endpoint> endpoint);
-  // Fails unless `record` has this attachment's generation.
-  Result<void> apply_settings(const VolumeRecord& record);
+  // Applies the settings of the current record. Fails unless that has this attachment's generation.
+  Task<Result<void>> reload_settings();
   // Returns null if the attachment does not serve.
   std::unique_ptr<Endpoint> take_endpoint() { return std::move(endpoint_); }
   // Disconnects all clients and closes the endpoint.
@@ -66,6 +66,10 @@ class Attachment {
   AttachVolumeRequest::Reply reply_;
   Volume volume_;
   std::unique_ptr<Endpoint> endpoint_;
+  FlushMode flush_mode_ = claimed_record_.flush_mode;
+  // The replies to concurrent reads of the record can arrive in any order.
+  Semaphore reload_mutex_{1};
+  TaskScope quota_task_;
 };
 
 }  // namespace firn

@@ -4,6 +4,7 @@
 #include "agent/attachment_manager.h"
 #include "agent/client_connections.h"
 #include "agent/ownership.h"
+#include "metadata/volume_identity.h"
 #include "volume/recovery/map_preloader.h"
 
 namespace firn {
@@ -47,6 +48,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
   FIRN_CO_RETURN_IF_ERROR(check_running());
   Result<VolumeRecord> record = co_await reconcile_slot(request.name, *slot);
   FIRN_CO_RETURN_IF_ERROR(record);
+  FIRN_CO_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
   FIRN_CO_RETURN_IF_ERROR(check_migratable(*record, request.source_id, options_.name));
   if (!record->incoming) {
     AttachmentRecord incoming = make_attachment_record(request.max_connections);
@@ -58,8 +60,8 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
     } else {
       co_return forward_error(buffer);
     }
-    const Result<void> added =
-        co_await add_incoming(environment_.metadata, request.name, request.source_id, incoming);
+    const Result<void> added = co_await add_incoming(
+        environment_.metadata, request.name, request.source_id, incoming, request.required_project);
     if (!added) {
       // If the metadata store names this attachment, it is cancelled for lack of a buffer.
       buffers_.remove_file({request.name, incoming.id});

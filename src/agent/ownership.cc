@@ -157,8 +157,10 @@ Task<Result<VolumeRecord>> reclaim_volume(MetadataStore& store, std::string name
   });
 }
 
-Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string name) {
-  return update_volume(store, std::move(name), [](VolumeRecord& record) -> Result<void> {
+Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string name,
+                                            std::optional<VolumeId> volume_id) {
+  return update_volume(store, std::move(name), [=](VolumeRecord& record) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_volume_id(record, volume_id.value_or(record.id)));
     FIRN_RETURN_IF_ERROR(check_attachable(record, false));
     ++record.generation;
     return {};

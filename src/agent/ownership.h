@@ -28,7 +28,8 @@ Task<Result<VolumeRecord>> reclaim_volume(MetadataStore& store, std::string name
                                           AttachmentId attachment_id, std::string buffer_location);
 
 // Starts a new generation without an owner, for a volume without a live attachment.
-Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string name);
+Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string name,
+                                            std::optional<VolumeId> volume_id = {});
 
 // Records that all earlier writers have stopped, and what was `recovered` of an earlier attachment.
 // Fails with ErrorCode::Fenced if `owned` is outdated.

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "agent/client_connections.h"
 #include "agent/frontend_factory.h"
 #include "base/threshold.h"
+#include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
@@ -17,6 +19,21 @@ constexpr uint64_t kComparedBytesPerSlice = 512 * kMiB;
 // Reads wait for unreachable disks, and a handler outlives its client.
 constexpr Duration kScanTimeout = 10min;
 constexpr Duration kRetryInterval = 1s;
+
+Task<Result<void>> check_snapshots_exist(VolumeEnvironment environment, VolumeRecord volume,
+                                         SnapshotAttachmentRecord attachment) {
+  SnapshotReader reader(environment, volume);
+  FIRN_CO_RETURN_IF_ERROR(co_await reader.open());
+  const std::vector<SnapshotInfo> snapshots = reader.list_snapshots();
+  const std::array ids{attachment.snapshot_id, attachment.base_snapshot_id};
+  for (const SnapshotId id : ids) {
+    if (id != 0 && std::ranges::count(snapshots, id, &SnapshotInfo::id) == 0) {
+      co_return make_error(ErrorCode::NotFound, "snapshot {}@{} or its base was deleted",
+                           volume.name, attachment.snapshot_name);
+    }
+  }
+  co_return Result<void>();
+}
 
 }  // namespace
 
@@ -99,6 +116,7 @@ Task<Result<AttachVolumeRequest::Reply>> SnapshotService::handle_request(
   const TimePoint start_time = environment_.runtime.get_time();
   const Result<VolumeRecord> volume = co_await get_ready_volume(request.volume_name);
   FIRN_CO_RETURN_IF_ERROR(volume);
+  FIRN_CO_RETURN_IF_ERROR(check_volume_id(*volume, request.volume_id.value_or(volume->id)));
   auto device = co_await SnapshotDevice::open(environment_, *volume, request.snapshot_name,
                                               request.base_snapshot_name);
   FIRN_CO_RETURN_IF_ERROR(device);
@@ -115,6 +133,11 @@ Task<Result<AttachVolumeRequest::Reply>> SnapshotService::handle_request(
   const auto add_attachment = [&](VolumeRecord& record) -> Result<void> {
     if (record.id != volume->id || record.lifecycle != VolumeLifecycle::Ready) {
       return make_error(ErrorCode::Conflict, "volume {} was deleted meanwhile", record.name);
+    }
+    if (std::ranges::count(record.deleting_snapshot_ids, requested.snapshot_id) != 0 ||
+        std::ranges::count(record.deleting_snapshot_ids, requested.base_snapshot_id) != 0) {
+      return make_error(ErrorCode::Conflict, "snapshot {}@{} or its base is being deleted",
+                        record.name, requested.snapshot_name);
     }
     std::vector<SnapshotAttachmentRecord>& attachments = record.snapshot_attachments;
     const auto existing = std::ranges::find_if(attachments, [&](const auto& other) {
@@ -134,6 +157,15 @@ Task<Result<AttachVolumeRequest::Reply>> SnapshotService::handle_request(
   const Semaphore::Permit permit = co_await export_mutex_.acquire();
   const auto updated = co_await update_volume(environment_.metadata, volume->name, add_attachment);
   FIRN_CO_RETURN_IF_ERROR(updated);
+  // The record excludes a later deletion, but an earlier one may have ended since the opening.
+  if (!exports_.contains(attachment.id)) {
+    const Result<void> exists = co_await check_snapshots_exist(environment_, *updated, attachment);
+    if (!exists) {
+      FIRN_CO_RETURN_IF_ERROR(
+          co_await remove_snapshot_attachment(environment_.metadata, volume->name, attachment.id));
+      co_return forward_error(exists);
+    }
+  }
   if (attachment.max_connections != request.max_connections ||
       attachment.protocol != request.protocol) {
     co_return make_error(ErrorCode::Conflict,

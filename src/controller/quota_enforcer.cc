@@ -2,13 +2,26 @@
 
 #include <algorithm>
 
+#include "controller/snapshot_metadata.h"
+
 namespace firn {
 namespace {
 
 constexpr int kProbesPerRound = 2;
+constexpr int kPollsPerRound = 10;
 
 bool is_attached_in_project(const VolumeRecord& record) {
   return record.is_attached() && !record.project.empty();
+}
+
+// Its record has the charge of an earlier time.
+bool has_unclean_end_in_project(const VolumeRecord& record) {
+  return !record.is_attached() && record.lease_wait_pending && !record.project.empty() &&
+         record.lifecycle == VolumeLifecycle::Ready && !record.is_importing();
+}
+
+bool needs_enforcer(const VolumeRecord& record) {
+  return is_attached_in_project(record) || has_unclean_end_in_project(record);
 }
 
 }  // namespace
@@ -18,31 +31,25 @@ QuotaEnforcer::QuotaEnforcer(ClusterContext& context) : context_(context) {
 }
 
 Task<> QuotaEnforcer::run_rounds() {
-  for (const RecordSelection<VolumeRecord> attached(context_.volumes, is_attached_in_project);
-       attached.get_records().empty();) {
+  for (const RecordSelection<VolumeRecord> used(context_.volumes, needs_enforcer);
+       used.get_records().empty();) {
     co_await context_.volumes.get_change_condition().wait();
   }
   projects_.emplace(context_.runtime, context_.metadata);
   agents_.emplace(context_.runtime, context_.metadata);
+  attached_.emplace(context_.volumes, is_attached_in_project);
   while (!projects_->is_loaded()) {
     co_await projects_->get_change_condition().wait();
   }
-  while (true) {
+  for (;; ++round_index_) {
     const TimePoint start_time = context_.runtime.get_time();
     std::vector<Attachment> attachments = list_attachments();
     co_await send_requests(attachments);
     std::erase_if(attachments, [](const Attachment& attachment) { return !attachment.reply; });
-    std::map<std::string, uint64_t> charges = update_charges(attachments);
-    for (Attachment& attachment : attachments) {
-      const auto project = projects_->get_records().find(attachment.project);
-      const uint64_t quota_bytes =
-          project == projects_->get_records().end() ? 0 : project->second.quota_bytes;
-      const uint64_t total_bytes = charges[attachment.project];
-      const uint64_t other_bytes =
-          total_bytes - std::min(total_bytes, attachment.reply->charged_bytes);
-      attachment.request.charged_bytes_max =
-          quota_bytes == 0 ? kUnlimitedCharge : quota_bytes - std::min(quota_bytes, other_bytes);
+    for (const Attachment& attachment : attachments) {
+      writers_[attachment.volume_id] = {attachment.generation, start_time, true};
     }
+    assign_limits(attachments);
     // No later round would lift the limit of a volume that has left its project meanwhile.
     std::erase_if(attachments, [this](const Attachment& attachment) {
       const VolumeRecord* record =
@@ -51,9 +58,90 @@ Task<> QuotaEnforcer::run_rounds() {
              attachment.request.charged_bytes_max == attachment.reply->charged_bytes_max;
     });
     co_await send_requests(attachments);
-    co_await context_.runtime.sleep_until(start_time +
-                                          (kProbesPerRound * context_.options.probe_interval));
+    co_await request_measurements();
+    co_await wait_for_next_round(start_time);
   }
+}
+
+Task<> QuotaEnforcer::wait_for_next_round(TimePoint start_time) {
+  const Duration interval = kProbesPerRound * context_.options.probe_interval;
+  for (bool has_new_writer = false;
+       !has_new_writer && context_.runtime.get_time() < start_time + interval;) {
+    co_await context_.runtime.sleep_for(interval / kPollsPerRound);
+    const TimePoint now = context_.runtime.get_time();
+    std::map<VolumeId, Writer> writers;
+    for (const auto& [name, record] : attached_->get_records()) {
+      Writer writer = writers_[record->id];
+      if (writer.generation != record->generation) {
+        writer = {record->generation, now};
+      }
+      // One that needs longer to recover, or whose agent is down, is left to the regular rounds.
+      has_new_writer |= !writer.has_answered && now - writer.start_time < interval &&
+                        get_quota_bytes(record->project) != 0;
+      writers[record->id] = writer;
+    }
+    writers_ = std::move(writers);
+  }
+}
+
+uint64_t QuotaEnforcer::get_quota_bytes(const std::string& project_name) const {
+  const auto project = projects_->get_records().find(project_name);
+  return project == projects_->get_records().end() ? 0 : project->second.quota_bytes;
+}
+
+void QuotaEnforcer::assign_limits(std::vector<Attachment>& attachments) {
+  std::map<std::string, uint64_t> charges = update_charges(attachments);
+  std::map<std::string, std::vector<Attachment*>> attachments_by_project;
+  for (Attachment& attachment : attachments) {
+    attachments_by_project[attachment.project].push_back(&attachment);
+  }
+  for (const auto& [project_name, members] : attachments_by_project) {
+    const uint64_t quota_bytes = get_quota_bytes(project_name);
+    const uint64_t used_bytes = std::min(quota_bytes, charges[project_name]);
+    const uint64_t excess_bytes = charges[project_name] - used_bytes;
+    std::vector<QuotaDemand> demands;
+    std::ranges::transform(members, std::back_inserter(demands), &Attachment::demand);
+    const std::vector<uint64_t> shares =
+        compute_quota_shares(quota_bytes - used_bytes, demands, round_index_);
+    for (size_t index = 0; index < members.size(); ++index) {
+      // Above the quota, what a volume trims is not its own to allocate again.
+      const uint64_t charged_bytes = members[index]->reply->charged_bytes;
+      members[index]->request.charged_bytes_max =
+          quota_bytes == 0 ? kUnlimitedCharge
+                           : charged_bytes - std::min(charged_bytes, excess_bytes) + shares[index];
+    }
+  }
+}
+
+Task<> QuotaEnforcer::request_measurements() {
+  std::vector<VolumeRecord> unmeasured;
+  std::map<VolumeId, AttachmentId> measured_ids;
+  for (const auto& [name, record] : context_.volumes.get_records()) {
+    if (!has_unclean_end_in_project(record)) {
+      continue;
+    }
+    if (is_measurement_requested(record)) {
+      measured_ids[record.id] = record.get_last_attachment_id();
+    } else {
+      unmeasured.push_back(record);
+    }
+  }
+  for (const VolumeRecord& record : unmeasured) {
+    const Result<void> requested =
+        co_await run_with_timeout(context_.runtime, context_.options.probe_interval,
+                                  request_reclaim(context_.metadata, record.name, record.id));
+    if (!requested) {
+      break;
+    }
+    measured_ids[record.id] = record.get_last_attachment_id();
+  }
+  measured_attachment_ids_ = std::move(measured_ids);
+}
+
+bool QuotaEnforcer::is_measurement_requested(const VolumeRecord& record) const {
+  const auto measured = measured_attachment_ids_.find(record.id);
+  return measured != measured_attachment_ids_.end() &&
+         measured->second == record.get_last_attachment_id();
 }
 
 std::vector<QuotaEnforcer::Attachment> QuotaEnforcer::list_attachments() const {
@@ -69,7 +157,8 @@ std::vector<QuotaEnforcer::Attachment> QuotaEnforcer::list_attachments() const {
       attachments.push_back({record.project,
                              record.id,
                              addresses[get_shard_index(record.name, addresses.size())],
-                             {record.name, record.attachment->id}});
+                             {record.name, record.attachment->id},
+                             record.generation});
     }
   }
   return attachments;
@@ -91,15 +180,25 @@ Task<> QuotaEnforcer::send_requests(std::vector<Attachment>& attachments) {
 }
 
 std::map<std::string, uint64_t> QuotaEnforcer::update_charges(
-    const std::vector<Attachment>& attachments) {
-  for (const Attachment& attachment : attachments) {
-    sampled_bytes_[attachment.volume_id] = attachment.reply->charged_bytes;
+    std::vector<Attachment>& attachments) {
+  for (Attachment& attachment : attachments) {
+    const uint64_t charged_bytes = attachment.reply->charged_bytes;
+    uint64_t& sample =
+        sampled_bytes_.try_emplace(attachment.volume_id, charged_bytes).first->second;
+    const bool has_grown = std::exchange(sample, charged_bytes) < charged_bytes;
+    if (attachment.reply->may_be_waiting || has_grown) {
+      attachment.demand =
+          attachment.reply->may_be_waiting ? QuotaDemand::Waiting : QuotaDemand::Growing;
+    }
   }
   const std::map<VolumeId, uint64_t> samples = std::exchange(sampled_bytes_, {});
   std::map<std::string, uint64_t> charges;
   for (const auto& [name, record] : context_.volumes.get_records()) {
+    const bool awaits_measurement =
+        has_unclean_end_in_project(record) &&
+        (!is_measurement_requested(record) || record.reclaim_request_count != 0);
     if (const auto sample = samples.find(record.id);
-        sample != samples.end() && (record.attachment || record.lease_wait_pending)) {
+        sample != samples.end() && (record.is_attached() || awaits_measurement)) {
       sampled_bytes_.insert(*sample);
       charges[record.project] += sample->second;
     } else {

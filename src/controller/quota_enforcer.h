@@ -1,12 +1,13 @@
 // Adds up the charges of each project's volumes at intervals, and lets each attached one grow by
-// what is left of the quota. So no volume waits below the quota, even if the controller stops, and
-// volumes that grow together exceed it by at most the writes of one interval.
+// its share of what is left of the quota. So the project stays within it, even if the controller
+// stops.
 #pragma once
 
 #include <map>
 #include <optional>
 
 #include "controller/cluster_context.h"
+#include "controller/quota_shares.h"
 #include "metadata/provisioning_records.h"
 #include "rpc/quota_messages.h"
 
@@ -22,21 +23,40 @@ class QuotaEnforcer {
     VolumeId volume_id = 0;
     std::string address;
     LimitChargeRequest request;
+    Generation generation = 0;
     std::optional<LimitChargeRequest::Reply> reply;
+    QuotaDemand demand = QuotaDemand::Idle;
   };
 
   Task<> run_rounds();
+  // A writer admits no growth until it has a limit, so a new one ends the wait early.
+  Task<> wait_for_next_round(TimePoint start_time);
   std::vector<Attachment> list_attachments() const;
+  uint64_t get_quota_bytes(const std::string& project_name) const;
+  void assign_limits(std::vector<Attachment>& attachments);
+  // Has the controller's writer record the charge of volumes whose attachments ended uncleanly.
+  Task<> request_measurements();
+  bool is_measurement_requested(const VolumeRecord& record) const;
   Task<> send_requests(std::vector<Attachment>& attachments);
-  // Returns the charged bytes by project.
-  std::map<std::string, uint64_t> update_charges(const std::vector<Attachment>& attachments);
+  // Returns the charged bytes by project, and sets the demand of each attachment.
+  std::map<std::string, uint64_t> update_charges(std::vector<Attachment>& attachments);
 
   ClusterContext& context_;
   // A cluster without projects needs neither watch.
   std::optional<RecordCache<ProjectRecord>> projects_;
   std::optional<RecordCache<AgentRecord>> agents_;
+  std::optional<RecordSelection<VolumeRecord>> attached_;
   // The latest answers. A record has the charge as of the last clean detach only.
   std::map<VolumeId, uint64_t> sampled_bytes_;
+  // The last attachment, for each volume that this controller has requested to measure.
+  std::map<VolumeId, AttachmentId> measured_attachment_ids_;
+  struct Writer {
+    Generation generation = 0;
+    TimePoint start_time;
+    bool has_answered = false;
+  };
+  std::map<VolumeId, Writer> writers_;
+  uint64_t round_index_ = 0;
   TaskScope tasks_;
 };
 

@@ -22,6 +22,10 @@ Task<Result<SnapshotState>> SnapshotCoordinator::change_snapshots(ChangeSnapshot
   if (record->is_retired()) {
     co_return make_error(ErrorCode::NotFound, "volume '{}' was deleted", request.volume_name);
   }
+  // A volume may have been renamed in order to keep it from a pending command.
+  if (record->name != request.volume_name) {
+    co_return make_error(ErrorCode::NotFound, "volume '{}' was renamed", request.volume_name);
+  }
   FIRN_CO_RETURN_IF_ERROR(check_change(*record, change));
   // The first request survives a crash of the controller. It may be finished before the change is
   // applied, so a second one follows.

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "controller/snapshot_metadata.h"
 
 namespace firn {
@@ -19,7 +21,26 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, V
   const auto record = co_await get_volume_by_id(context_.metadata, name, volume_id);
   FIRN_CO_RETURN_IF_ERROR(record);
   FIRN_CO_RETURN_IF_ERROR(check_identity(*record, volume_id));
+  // These two destroy data that the user confirmed under `name`.
+  if (record->name != name &&
+      (change.action == SnapshotAction::Rollback || change.action == SnapshotAction::Delete)) {
+    co_return make_error(ErrorCode::NotFound, "volume '{}' was renamed", name);
+  }
   FIRN_CO_RETURN_IF_ERROR(check_change(*record, change));
+  if (change.action == SnapshotAction::Delete) {
+    const auto mark_snapshot = [&](VolumeRecord& current) -> Result<void> {
+      FIRN_RETURN_IF_ERROR(check_identity(current, volume_id));
+      FIRN_RETURN_IF_ERROR(check_change(current, change));
+      if (std::ranges::count(current.deleting_snapshot_ids, change.snapshot_id) == 0) {
+        current.deleting_snapshot_ids.push_back(change.snapshot_id);
+        ++current.reclaim_request_count;
+      }
+      return {};
+    };
+    FIRN_CO_RETURN_IF_ERROR(co_await update_volume(context_.metadata, record->name, mark_snapshot));
+    // The SpaceReclaimer now completes the deletion, whatever becomes of this request.
+    change.required_project.reset();
+  }
   Task<Result<SnapshotState>> task = record->is_attached()
                                          ? apply_on_agent(*record, change)
                                          : apply_locally(*record, change, ClaimMode::Always);
@@ -35,6 +56,14 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, V
   FIRN_CO_RETURN_IF_ERROR(state);
   const Result<void> recorded = co_await record_state(*record, *state);
   FIRN_CO_RETURN_IF_ERROR(recorded);
+  if (change.action == SnapshotAction::Delete) {
+    const auto unmark_snapshot = [&](VolumeRecord& current) -> Result<void> {
+      std::erase(current.deleting_snapshot_ids, change.snapshot_id);
+      return {};
+    };
+    // After a failure the SpaceReclaimer removes the mark.
+    co_await update_volume(context_.metadata, record->name, unmark_snapshot);
+  }
   co_return state;
 }
 
@@ -71,7 +100,7 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_locally(VolumeRecord recor
     // A writer of a higher generation was claimed after `record` was read.
     if (!slot.writer || !slot.writer->check_health() ||
         slot.writer->get_generation() < record.generation ||
-        change.action == SnapshotAction::Rollback) {
+        slot.writer->get_size() < record.size_bytes || change.action == SnapshotAction::Rollback) {
       const Result<void> opened = co_await open_writer(slot, record, change, mode);
       FIRN_CO_RETURN_IF_ERROR(opened);
     }
@@ -98,6 +127,10 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_locally(VolumeRecord recor
       return {};
     };
     const auto updated = co_await update_volume(context_.metadata, record.name, record_content);
+    // The change is saved, also if the volume has been renamed or deleted since.
+    if (has_error_code(updated, ErrorCode::NotFound)) {
+      co_return state;
+    }
     FIRN_CO_RETURN_IF_ERROR(updated);
   }
   co_return state;
@@ -144,6 +177,7 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
     }
     ++current.generation;
     if (change.action == SnapshotAction::Rollback) {
+      current.add_ended_attachment(get_rollback_id(change), 0);
       current.record_content_change();
     }
     // From here on the content may be that of no import, and none may continue on it.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/random.h"
 #include "metadata/outdated_record.h"
 #include "metadata/rebuild_state.h"
 #include "metadata/volume_identity.h"
@@ -17,6 +18,11 @@ Result<void> check_identity(const VolumeRecord& record, VolumeId volume_id) {
   return check_record_current(record);
 }
 
+AttachmentId get_rollback_id(const SnapshotChange& rollback) {
+  const uint64_t seed = SeededRandom(rollback.last_attachment_id).generate() ^ rollback.snapshot_id;
+  return std::max<AttachmentId>(SeededRandom(seed).generate(), 1);
+}
+
 Result<void> check_change(const VolumeRecord& record, const SnapshotChange& change) {
   FIRN_RETURN_IF_ERROR(check_volume_project(record, change.required_project));
   if (change.action == SnapshotAction::Rollback && record.attachment) {
@@ -25,11 +31,13 @@ Result<void> check_change(const VolumeRecord& record, const SnapshotChange& chan
                       record.name, record.attachment->agent_name);
   }
   if (change.action == SnapshotAction::Rollback &&
-      change.last_attachment_id != record.get_last_attachment_id()) {
-    return make_error(ErrorCode::Conflict,
-                      "volume '{}' was attached after the rollback was requested; repeat the "
-                      "command to discard those writes too",
-                      record.name);
+      change.last_attachment_id != record.get_last_attachment_id() &&
+      get_rollback_id(change) != record.get_last_attachment_id()) {
+    return make_error(
+        ErrorCode::Conflict,
+        "volume '{}' was attached or rolled back after the rollback was requested; repeat the "
+        "command, with the current last_attachment_id, to discard that content too",
+        record.name);
   }
   if (change.action == SnapshotAction::Create && record.is_importing()) {
     return make_error(ErrorCode::Conflict,

@@ -12,6 +12,9 @@ namespace firn {
 Result<void> check_identity(const VolumeRecord& record, VolumeId volume_id);
 // Fails with ErrorCode::Conflict if an attachment or an import forbids `change`.
 Result<void> check_change(const VolumeRecord& record, const SnapshotChange& change);
+// A rollback begins by adding this id to the volume's ended attachments. That outdates every
+// earlier request for a rollback, except a repetition of this one.
+AttachmentId get_rollback_id(const SnapshotChange& rollback);
 // Fails while a rebuild of the metadata is incomplete.
 Task<Result<void>> check_records_complete(MetadataStore& metadata);
 

@@ -103,6 +103,10 @@ Task<Result<bool>> SpaceReclaimer::advance_reclaim(VolumeRecord record) {
       co_return make_error(ErrorCode::Unavailable,
                            "a column has too few responding members to show that no clone exists");
     }
+  } else if (!record.deleting_snapshot_ids.empty()) {
+    const SnapshotChange deletion{SnapshotAction::Delete, record.deleting_snapshot_ids.front()};
+    FIRN_CO_RETURN_IF_ERROR(co_await dispatcher_.apply_change(record.name, record.id, deletion));
+    co_return false;
   } else if (record.reclaim_request_count != 0) {
     SnapshotChange change;
     const auto state = co_await dispatcher_.apply_change(record.name, record.id, change);

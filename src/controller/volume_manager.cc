@@ -89,6 +89,7 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& 
   volume.origin = request.origin;
   volume.set_project({request.project, request.project_id});
   volume.labels = request.labels;
+  volume.live_bytes = request.inherited_bytes;
   volume.stripe_width_max = request.stripe_width != 0 ? request.stripe_width : kDefaultStripeWidth;
   const auto columns =
       place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id, &layers);

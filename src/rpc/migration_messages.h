@@ -13,7 +13,9 @@ struct OpenIncomingRequest {
   std::string name;
   AttachmentId source_id = 0;
   uint32_t max_connections = 1;
+  std::optional<ProjectIdentity> required_project;  // See check_volume_project().
   FIRN_FIELDS(name, source_id, max_connections)
+  FIRN_ADDED_FIELDS(required_project)
 };
 
 inline constexpr uint64_t kForwardedReadBytesMax = 4 * kMiB;

@@ -50,6 +50,7 @@ struct SnapshotChange {
   uint64_t created_unix_seconds = 0;
   std::vector<VolumeId> clone_ids;
   // Rollback fails unless this is still the volume's, so that a late request destroys nothing new.
+  // See get_rollback_id().
   AttachmentId last_attachment_id = 0;
   // See check_volume_project(). Encoded by the request, because this struct cannot gain fields.
   std::optional<ProjectIdentity> required_project;
@@ -141,8 +142,9 @@ struct AttachSnapshotRequest {
   std::string base_snapshot_name;  // If not empty, the export also reports the changes since it.
   uint32_t max_connections = 1;
   FrontendProtocol protocol = FrontendProtocol::Nbd;
+  std::optional<VolumeId> volume_id;  // If set, no other volume with that name is used.
   FIRN_FIELDS(volume_name, snapshot_name, base_snapshot_name, max_connections)
-  FIRN_ADDED_FIELDS(protocol)
+  FIRN_ADDED_FIELDS(protocol, volume_id)
 };
 
 // Succeeds if the attachment does not exist. `force` disconnects clients.

@@ -31,8 +31,9 @@ Task<Result<void>> Transfer::find_agent() {
   co_return Result<void>();
 }
 
-Task<Result<AttachmentId>> Transfer::attach_volume(std::optional<AttachmentRecord> replaced) {
-  AttachVolumeRequest request{.name = volume_name_, .transfer_id = id_};
+Task<Result<AttachmentId>> Transfer::attach_volume(std::optional<AttachmentRecord> replaced,
+                                                   std::optional<VolumeId> volume_id) {
+  AttachVolumeRequest request{.name = volume_name_, .transfer_id = id_, .volume_id = volume_id};
   if (replaced) {
     request.force = true;
     request.replaced_attachment_id = replaced->id;

@@ -41,7 +41,8 @@ class Transfer {
   // Precedes all requests.
   Task<Result<void>> find_agent();
   // Attaches the volume without an NBD endpoint. Replaces `replaced`, if given, and no other.
-  Task<Result<AttachmentId>> attach_volume(std::optional<AttachmentRecord> replaced);
+  Task<Result<AttachmentId>> attach_volume(std::optional<AttachmentRecord> replaced,
+                                           std::optional<VolumeId> volume_id);
   // Ends the attachment of this transfer, if there is one, also after attach_volume() has failed.
   Task<Result<void>> detach_volume();
   // Runs `task` until it ends or report_progress() fails.

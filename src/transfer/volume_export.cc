@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/checksum.h"
+#include "metadata/volume_identity.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
@@ -10,11 +11,13 @@ namespace {
 
 class Export {
  public:
-  Export(TransferEnvironment environment, ImageDescription image, ChunkSink sink)
+  Export(TransferEnvironment environment, ImageDescription image, ChunkSink sink,
+         std::optional<VolumeId> volume_id)
       : transfer_(std::move(environment), image.volume_name),
         image_(std::move(image)),
         source_{image_.volume_name, 0, image_.snapshot_id, image_.base_snapshot_id},
-        sink_(std::move(sink)) {}
+        sink_(std::move(sink)),
+        volume_id_(volume_id) {}
 
   Task<Result<TransferProgress>> run() {
     const Result<void> found = co_await transfer_.find_agent();
@@ -33,12 +36,14 @@ class Export {
 
  private:
   Task<Result<void>> attach_volume() {
-    const auto attachment_id = co_await transfer_.attach_volume(std::nullopt);
+    const auto attachment_id = co_await transfer_.attach_volume(std::nullopt, volume_id_);
     FIRN_CO_RETURN_IF_ERROR(attachment_id);
     source_.attachment_id = *attachment_id;
     const auto volume =
         co_await get_volume(transfer_.get_environment().metadata, image_.volume_name);
     FIRN_CO_RETURN_IF_ERROR(volume);
+    // An agent of release 0.1.0 ignores the id in the request.
+    FIRN_CO_RETURN_IF_ERROR(check_volume_id(*volume, volume_id_.value_or(volume->id)));
     if (volume->size_bytes != image_.size_bytes) {
       co_return make_error(ErrorCode::Conflict, "volume '{}' was resized; repeat the command",
                            image_.volume_name);
@@ -132,6 +137,7 @@ class Export {
   ImageDescription image_;
   ExportSource source_;
   ChunkSink sink_;
+  std::optional<VolumeId> volume_id_;
   std::deque<ChangedRange> listed_ranges_;  // Those in [planned_offset_, listed_offset_).
   uint64_t planned_offset_ = 0;
   uint64_t listed_offset_ = 0;
@@ -140,8 +146,9 @@ class Export {
 }  // namespace
 
 Task<Result<TransferProgress>> export_volume(TransferEnvironment environment,
-                                             ImageDescription image, ChunkSink sink) {
-  Export volume_export(std::move(environment), std::move(image), std::move(sink));
+                                             ImageDescription image, ChunkSink sink,
+                                             std::optional<VolumeId> volume_id) {
+  Export volume_export(std::move(environment), std::move(image), std::move(sink), volume_id);
   co_return co_await volume_export.run();
 }
 

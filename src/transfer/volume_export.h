@@ -6,8 +6,10 @@
 namespace firn {
 
 // Passes the chunks of `image` to `sink`. Without a snapshot id, the volume is attached meanwhile,
-// so that nothing can change it; that fails if it is attached already or has another size.
+// so that nothing can change it; that fails if it is attached already or has another size, or
+// another id than `volume_id`.
 Task<Result<TransferProgress>> export_volume(TransferEnvironment environment,
-                                             ImageDescription image, ChunkSink sink);
+                                             ImageDescription image, ChunkSink sink,
+                                             std::optional<VolumeId> volume_id = {});
 
 }  // namespace firn

@@ -141,7 +141,7 @@ class Import {
 
   // All requests are disjoint and idempotent, so their order and their repetitions do not matter.
   Task<Result<void>> write_image(VolumeRecord volume) {
-    const auto attachment_id = co_await transfer_.attach_volume(volume.attachment);
+    const auto attachment_id = co_await transfer_.attach_volume(volume.attachment, volume.id);
     FIRN_CO_RETURN_IF_ERROR(attachment_id);
     // The agent finds the volume by its name, and the attach may have outlasted this import. An
     // import that begins after this check ends the attachment.

@@ -38,11 +38,10 @@ class DetachedVolume {
   Generation get_generation() const { return store_.columns.get_generation(); }
   const Result<void>& check_health() const { return store_.columns.check_health(); }
   void fail(Error error) { store_.columns.fail(std::move(error)); }
+  uint64_t get_size() const { return store_.size_bytes; }
   uint64_t get_live_bytes() const { return store_.map.get_live_bytes(); }
   uint64_t get_stored_bytes() const { return store_.extents.get_stored_bytes(); }
-  uint64_t get_snapshot_bytes() const {
-    return store_.extents.get_retained_space().referenced_bytes;
-  }
+  uint64_t get_snapshot_bytes() const { return store_.extents.get_retained_space().charged_bytes; }
   std::optional<uint64_t> get_used_bytes() const { return SpaceView(store_).get_used_bytes(); }
   uint64_t get_garbage_bytes() const {
     const std::vector<uint64_t> sizes = SpaceView(store_).list_column_garbage();

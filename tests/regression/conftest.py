@@ -33,6 +33,6 @@ def etcd_gate(small_cluster):
 
 @pytest.fixture
 def thread_pool():
-    pool = ThreadPoolExecutor(64)
+    pool = ThreadPoolExecutor(256)
     yield pool
     pool.shutdown(wait=False)

@@ -1,9 +1,12 @@
 """A proxy for etcd that holds one request or response, so that a test decides a race."""
 
+import base64
 import contextlib
+import json
 import re
 import socket
 import threading
+import urllib.request
 from pathlib import Path
 from typing import Iterator, Optional
 
@@ -15,8 +18,9 @@ WRITE_PATH = b"/kv/txn"
 
 
 class Hold:
-    def __init__(self, path: bytes, holds_response: bool, skip_count: int):
+    def __init__(self, path: bytes, encoded_key: bytes, holds_response: bool, skip_count: int):
         self.path = path
+        self.encoded_key = encoded_key
         self.holds_response = holds_response
         self.skip_count = skip_count
         self.reached = threading.Event()
@@ -41,6 +45,7 @@ class EtcdGate:
         config = cluster.config_path.read_text()
         [port] = set(re.findall(r"http://127.0.0.1:(\d+)", config))
         self._etcd_port = int(port)
+        self._key_prefix = f"/firn/{cluster.read_config()['cluster']['id']}/"
         self.config_path: Path = cluster.directory / "gated.toml"
         self.config_path.write_text(config.replace(
             f"http://127.0.0.1:{port}", f"http://127.0.0.1:{self._listener.getsockname()[1]}"))
@@ -50,6 +55,13 @@ class EtcdGate:
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
 
+    def put_value(self, key: str, value: str) -> None:
+        fields = {"key": self._key_prefix + key, "value": value}
+        body = {name: base64.b64encode(text.encode()).decode() for name, text in fields.items()}
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        url = f"http://127.0.0.1:{self._etcd_port}/v3/kv/put"
+        opener.open(url, json.dumps(body).encode(), TIMEOUT_SECONDS).close()
+
     def restart_behind_gate(self, process_name: str) -> None:
         config = self._cluster.config_path.read_text()
         self._cluster.config_path.write_text(self.config_path.read_text())
@@ -58,10 +70,15 @@ class EtcdGate:
 
     @contextlib.contextmanager
     def hold_next(
-        self, path: bytes, holds_response: bool = False, skip_count: int = 0
+        self, path: bytes, holds_response: bool = False, key: str = "", skip_count: int = 0
     ) -> Iterator[Hold]:
-        """Holds a request for `path`, or its response, until the block ends."""
-        hold = self._hold = Hold(path, holds_response, skip_count)
+        """Holds a request for `path`, or its response, until the block ends.
+
+        `key` is a prefix of the request's key, of which the last two characters may be ignored.
+        """
+        full_key = (self._key_prefix + key).encode()
+        encoded_key = base64.b64encode(full_key[:len(full_key) // 3 * 3])
+        hold = self._hold = Hold(path, encoded_key, holds_response, skip_count)
         try:
             yield hold
         finally:
@@ -71,7 +88,7 @@ class EtcdGate:
     def _take_hold(self, request: bytes) -> Optional[Hold]:
         with self._lock:
             hold = self._hold
-            if hold is None or hold.path not in request:
+            if hold is None or hold.path not in request or hold.encoded_key not in request:
                 return None
             hold.skip_count -= 1
             return hold if hold.skip_count == -1 else None
@@ -96,8 +113,11 @@ class EtcdGate:
         with contextlib.suppress(OSError), client, socket.socket() as server:
             server.connect(("127.0.0.1", self._etcd_port))
             threading.Thread(target=forward_responses, daemon=True).start()
+            request = b""
             while data := client.recv(65536):
-                hold = self._take_hold(data)
+                # The body may follow the headers in a segment of its own.
+                request = data if data.startswith(b"POST ") else request + data
+                hold = self._take_hold(request) if data.endswith(b"}") else None
                 if hold and hold.holds_response:
                     response_holds.append(hold)
                 elif hold:

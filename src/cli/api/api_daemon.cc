@@ -7,6 +7,7 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <thread>
 
 #include "base/text.h"
 #include "cli/api/api_operations.h"
@@ -18,6 +19,11 @@ namespace {
 
 // Further requests of a token wait for kQueueTimeout, and delay no other token.
 constexpr int kRequestsPerTokenMax = 16;
+// Each waiting request occupies a connection.
+constexpr int kWaitingRequestsPerTokenMax = 48;
+// etcd keeps every revision of a record for an hour.
+constexpr Duration kProjectChangeInterval = 100ms;
+constexpr int kProjectChangeBurstCount = 1000;
 constexpr Duration kQueueTimeout = 10s;
 constexpr Duration kOperationTimeout = 60s;
 static_assert(kQueueTimeout + kOperationTimeout < kHttpIdleTimeout);
@@ -85,11 +91,18 @@ class ApiService {
       spdlog::info("end {} status={} result={}", origin, status,
                    format_log_json(result ? *result : describe_error(result.error())));
     }
-    return result ? HttpResponse{status, format_json(*result)}
-                  : make_error_response(status, result.error());
+    return {status, format_json(result ? *result : describe_error(result.error())),
+            /*is_authenticated=*/true};
   }
 
  private:
+  using SteadyTime = std::chrono::steady_clock::time_point;
+
+  struct RequestCounts {
+    int running_count = 0;
+    int waiting_count = 0;
+  };
+
   Result<ApiToken> authenticate_request(const HttpRequest& request) const {
     constexpr absl::string_view kScheme = "Bearer ";
     if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) {
@@ -111,12 +124,16 @@ class ApiService {
     }
     const Result<ApiRequest> parsed = parse_api_request(request);
     FIRN_RETURN_IF_ERROR(parsed);
-    FIRN_RETURN_IF_ERROR(acquire_permit(token.name));
+    const auto deadline = std::chrono::steady_clock::now() + kQueueTimeout;
+    FIRN_RETURN_IF_ERROR(acquire_permit(token.name, deadline));
     const absl::Cleanup release_permit = [&] {
       const std::scoped_lock lock(mutex_);
-      --request_counts_[token.name];
+      --request_counts_[token.name].running_count;
       permit_released_.notify_all();
     };
+    if (is_change && !token.project.empty()) {
+      FIRN_RETURN_IF_ERROR(wait_for_change_turn(token.project, deadline));
+    }
     // Before the change, so that a crash cannot hide one.
     if (is_change) {
       spdlog::info("begin {} parameters={} body={}", origin, format_log_json(parsed->parameters),
@@ -131,15 +148,37 @@ class ApiService {
         *client->runtime, kOperationTimeout, run_api_operation(*client, index_, token, *parsed)));
   }
 
-  Result<void> acquire_permit(const std::string& token_name) {
+  Result<void> acquire_permit(const std::string& token_name, SteadyTime deadline) {
     std::unique_lock lock(mutex_);
-    int& request_count = request_counts_[token_name];
-    if (!permit_released_.wait_for(lock, kQueueTimeout,
-                                   [&] { return request_count < kRequestsPerTokenMax; })) {
+    RequestCounts& counts = request_counts_[token_name];
+    const bool may_wait = ++counts.waiting_count <= kWaitingRequestsPerTokenMax;
+    const bool is_admitted = may_wait && permit_released_.wait_until(lock, deadline, [&] {
+      return counts.running_count < kRequestsPerTokenMax;
+    });
+    --counts.waiting_count;
+    if (!is_admitted) {
       return make_error(ErrorCode::Busy, "token '{}' has {} requests in progress; try again",
-                        token_name, request_count);
+                        token_name, counts.running_count);
     }
-    ++request_count;
+    ++counts.running_count;
+    return {};
+  }
+
+  Result<void> wait_for_change_turn(const std::string& project_name, SteadyTime deadline) {
+    std::unique_lock lock(mutex_);
+    const SteadyTime burst_start_time =
+        std::chrono::steady_clock::now() - (kProjectChangeBurstCount * kProjectChangeInterval);
+    SteadyTime& last_time =
+        last_change_times_.try_emplace(project_name, burst_start_time).first->second;
+    const SteadyTime start_time = std::max(last_time, burst_start_time) + kProjectChangeInterval;
+    if (start_time > deadline) {
+      return make_error(ErrorCode::Busy,
+                        "project '{}' requests more than {} changes per second; try again",
+                        project_name, 1s / kProjectChangeInterval);
+    }
+    last_time = start_time;
+    lock.unlock();
+    std::this_thread::sleep_until(start_time);
     return {};
   }
 
@@ -147,7 +186,8 @@ class ApiService {
   VolumeIndex index_;
   std::mutex mutex_;
   std::condition_variable permit_released_;
-  std::map<std::string, int> request_counts_;  // By token.
+  std::map<std::string, RequestCounts> request_counts_;  // By token.
+  std::map<std::string, SteadyTime> last_change_times_;  // By project, as if there were no bursts.
 };
 
 }  // namespace

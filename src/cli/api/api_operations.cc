@@ -275,7 +275,8 @@ ApiTask serve_attach_volume(ApiCall& call) {
                                     .volume_id = call.volume.id,
                                     .protocol = find_protocol(call.body.value("protocol", "")),
                                     .required_project = call.client.required_project};
-  const OpenIncomingRequest incoming_request{request.name, *source_id, request.max_connections};
+  const OpenIncomingRequest incoming_request{request.name, *source_id, request.max_connections,
+                                             request.required_project};
   auto task = *source_id != 0 ? attach_volume(call.client, agent_name, incoming_request)
                               : attach_volume(call.client, agent_name, request);
   const auto reply = co_await task;

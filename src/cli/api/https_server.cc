@@ -16,7 +16,8 @@ namespace firn {
 namespace {
 
 constexpr unsigned kConnectionCountMax = 512;
-constexpr unsigned kConnectionsPerAddressMax = 128;
+// The library also counts connections that are shut down, until their threads have ended.
+constexpr unsigned kLibraryConnectionCountMax = 2 * kConnectionCountMax;
 constexpr size_t kHeaderBytesMax = 32 * kKiB;
 // The library cannot respond during a chunked body. Beyond this size, the connection is closed.
 constexpr size_t kDiscardedBytesMax = kMiB;
@@ -83,6 +84,20 @@ MHD_Result send_response(MHD_Connection* connection, HttpResponse reply) {
   return result;
 }
 
+int get_socket(MHD_Connection* connection) {
+  return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
+}
+
+void track_connection(void* closure, MHD_Connection* connection, void** /*state*/,
+                      MHD_ConnectionNotificationCode code) {
+  ConnectionTable& connections = static_cast<HttpsServer::Context*>(closure)->connections;
+  if (code == MHD_CONNECTION_NOTIFY_STARTED) {
+    connections.add_connection(get_socket(connection));
+  } else {
+    connections.remove_connection(get_socket(connection));
+  }
+}
+
 // Called after the headers, for each part of the body, and at its end.
 MHD_Result advance_exchange(void* closure, MHD_Connection* connection, const char* path,
                             const char* method, const char* /*version*/, const char* data,
@@ -99,8 +114,11 @@ MHD_Result advance_exchange(void* closure, MHD_Connection* connection, const cha
     exchange->request.body.append(data, exchange->request.is_oversize ? 0 : size);
     return exchange->received_bytes <= kDiscardedBytesMax ? MHD_YES : MHD_NO;
   }
-  const auto& handler = *static_cast<const HttpsServer::Handler*>(closure);
-  return send_response(connection, handler(exchange->request));
+  auto& context = *static_cast<HttpsServer::Context*>(closure);
+  context.connections.begin_request(get_socket(connection));
+  HttpResponse response = context.handler(exchange->request);
+  context.connections.end_request(get_socket(connection), response.is_authenticated);
+  return send_response(connection, std::move(response));
 }
 
 void end_exchange(void* /*closure*/, MHD_Connection* /*connection*/, void** state,
@@ -125,14 +143,14 @@ Result<std::unique_ptr<HttpsServer>> HttpsServer::start(const std::string& addre
   auto server = std::make_unique<HttpsServer>(std::move(handler));
   // clang-format off
   server->daemon_ = MHD_start_daemon(
-      flags, 0, nullptr, nullptr, advance_exchange, &server->handler_,
+      flags, 0, nullptr, nullptr, advance_exchange, &server->context_,
       MHD_OPTION_EXTERNAL_LOGGER, log_library_message, nullptr,
       MHD_OPTION_SOCK_ADDR, local.get_pointer(),
       MHD_OPTION_HTTPS_MEM_CERT, certificate_pem.c_str(),
       MHD_OPTION_HTTPS_MEM_KEY, key_pem.c_str(),
       MHD_OPTION_HTTPS_PRIORITIES, "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2",
-      MHD_OPTION_CONNECTION_LIMIT, kConnectionCountMax,
-      MHD_OPTION_PER_IP_CONNECTION_LIMIT, kConnectionsPerAddressMax,
+      MHD_OPTION_CONNECTION_LIMIT, kLibraryConnectionCountMax,
+      MHD_OPTION_NOTIFY_CONNECTION, track_connection, &server->context_,
       MHD_OPTION_CONNECTION_MEMORY_LIMIT, kHeaderBytesMax,
       MHD_OPTION_CONNECTION_TIMEOUT, static_cast<unsigned>(to_seconds(kHttpIdleTimeout)),
       MHD_OPTION_NOTIFY_COMPLETED, end_exchange, nullptr,
@@ -147,6 +165,9 @@ Result<std::unique_ptr<HttpsServer>> HttpsServer::start(const std::string& addre
   }
   return server;
 }
+
+HttpsServer::HttpsServer(Handler handler)
+    : context_{std::move(handler), ConnectionTable(kConnectionCountMax)} {}
 
 HttpsServer::~HttpsServer() {
   if (daemon_ != nullptr) {

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "base/units.h"
+#include "cli/api/connection_table.h"
 
 struct MHD_Daemon;
 
@@ -30,6 +31,7 @@ struct HttpRequest {
 struct HttpResponse {
   unsigned status = 200;
   std::string json;
+  bool is_authenticated = false;  // The request had a valid token.
 };
 
 class HttpsServer {
@@ -40,13 +42,19 @@ class HttpsServer {
   static Result<std::unique_ptr<HttpsServer>> start(const std::string& address,
                                                     const std::string& certificate_pem,
                                                     const std::string& key_pem, Handler handler);
-  explicit HttpsServer(Handler handler) : handler_(std::move(handler)) {}
+  explicit HttpsServer(Handler handler);
   HttpsServer(const HttpsServer&) = delete;
   HttpsServer& operator=(const HttpsServer&) = delete;
   ~HttpsServer();
 
+  // What the library's callbacks use.
+  struct Context {
+    Handler handler;
+    ConnectionTable connections;
+  };
+
  private:
-  Handler handler_;
+  Context context_;
   MHD_Daemon* daemon_ = nullptr;
 };
 

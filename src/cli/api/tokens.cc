@@ -46,6 +46,11 @@ Result<std::map<Path, ApiToken>> read_tokens(const Path& directory) {
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
     if (entry.path().extension() == kExtension) {
       Result<ApiToken> token = read_token(entry.path());
+      // Such a file authenticates nobody, and must not prevent a revocation.
+      if (has_error_code(token, ErrorCode::Corrupt)) {
+        fmt::print(stderr, "{}\n", token.error().message);
+        continue;
+      }
       FIRN_RETURN_IF_ERROR(token);
       tokens.emplace(entry.path(), std::move(*token));
     }

@@ -47,11 +47,18 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
     co_return make_error(ErrorCode::InvalidArgument,
                          "--export-alias and --since require --protocol nbd");
   }
-  // A delayed or repeated request must not fence an attachment that began after this command.
-  if (arguments.force && !is_snapshot_name(arguments.name)) {
+  // A delayed or repeated request must not reach a volume that has taken the name since, or fence
+  // an attachment that began after this command.
+  if (!is_snapshot_name(arguments.name)) {
     const auto record = co_await get_volume(*client.metadata, arguments.name);
-    FIRN_CO_RETURN_IF_ERROR(record);
-    request.replaced_attachment_id = record->attachment ? record->attachment->id : 0;
+    // The agent waits for an outdated record, and knows its own attachments without etcd.
+    if (!record && (arguments.force || !is_transient(record.error()))) {
+      co_return forward_error(record);
+    }
+    request.volume_id = record ? std::optional(record->id) : std::nullopt;
+    if (arguments.force) {
+      request.replaced_attachment_id = record->attachment ? record->attachment->id : 0;
+    }
   }
   const auto source_id = parse_optional_id(arguments.source_id);
   FIRN_CO_RETURN_IF_ERROR(source_id);

@@ -6,6 +6,7 @@
 #include "cli/commands/command_tree.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/snapshots.h"
+#include "metadata/volume_identity.h"
 #include "volume/snapshot/snapshot_reader.h"
 
 namespace firn {
@@ -62,12 +63,15 @@ std::string format_json_with_ranges(const Json& summary, const std::vector<Chang
 CommandTask run_diff(ClusterClient& client, const DiffArguments& arguments) {
   const Result<SnapshotName> name = parse_snapshot_name(arguments.name);
   FIRN_CO_RETURN_IF_ERROR(name);
+  const auto volume = co_await get_volume(*client.metadata, name->volume_name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
   const auto agent_name = co_await select_agent(client, arguments.agent_name);
   FIRN_CO_RETURN_IF_ERROR(agent_name);
   const ListChangedRangesRequest request{name->volume_name, name->snapshot_name,
                                          name->remove_volume_prefix(arguments.base_name)};
   const Result<Changes> changes = co_await list_changes(client, *agent_name, request);
   FIRN_CO_RETURN_IF_ERROR(changes);
+  FIRN_CO_RETURN_IF_ERROR(co_await check_volume_exists(*client.metadata, *volume));
   uint64_t data_bytes = 0;
   uint64_t zeroed_bytes = 0;
   for (const ChangedRange& range : changes->ranges) {

@@ -114,6 +114,7 @@ Task<Result<void>> evacuate_volume(ClusterClient& client, const EvacuateArgument
                               .max_connections = previous.max_connections,
                               .export_alias = previous.export_alias,
                               .replaced_attachment_id = previous.id,
+                              .volume_id = volume.id,
                               .protocol = previous.protocol};
   if (!keep_attached) {
     request.transfer_id = volume.is_importing() ? volume.import->transfer_id : previous.id;

@@ -7,6 +7,7 @@
 #include "cli/operations/attachment.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/reports.h"
+#include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
@@ -44,8 +45,8 @@ CommandOutput describe_salvage(const SalvageArguments& arguments,
 }
 
 // Creates the destination of a salvage. Accepts an existing one only if it was never attached.
-Task<Result<void>> create_destination(ClusterClient& client, VolumeRecord source,
-                                      std::string name) {
+Task<Result<VolumeRecord>> create_destination(ClusterClient& client, VolumeRecord source,
+                                              std::string name) {
   const auto existing = co_await find_record<VolumeRecord>(*client.metadata, name);
   FIRN_CO_RETURN_IF_ERROR(existing);
   if (*existing && ((*existing)->generation != 0 || name == source.name)) {
@@ -57,10 +58,16 @@ Task<Result<void>> create_destination(ClusterClient& client, VolumeRecord source
                                     .flush_mode = source.flush_mode,
                                     .rate_limits = source.rate_limits,
                                     .project = source.project,
-                                    .labels = source.labels};
+                                    .labels = source.labels,
+                                    .project_id = source.get_project().id};
   const auto reply = co_await call_controller(client, request);
   FIRN_CO_RETURN_IF_ERROR(reply);
-  co_return Result<void>();
+  const Result<VolumeRecord> destination = co_await get_volume(*client.metadata, name);
+  if (destination && !destination->is_in_project(source.get_project())) {
+    co_return make_error(ErrorCode::Conflict, "volume '{}' is not in the project of volume '{}'",
+                         name, source.name);
+  }
+  co_return destination;
 }
 
 // The controller would fence a salvage while it frees the volume's space. On a damaged volume it
@@ -68,9 +75,13 @@ Task<Result<void>> create_destination(ClusterClient& client, VolumeRecord source
 Task<Result<VolumeRecord>> wait_for_reclaim(ClusterClient& client, std::string name) {
   constexpr Duration kReclaimTimeout = 30s;
   const TimePoint deadline = client.runtime->get_time() + kReclaimTimeout;
+  std::optional<VolumeId> volume_id;
   for (bool is_first = true;; is_first = false) {
     auto record = co_await get_volume(*client.metadata, name);
-    if (!record || record->reclaim_request_count == 0 || record->is_attached() ||
+    FIRN_CO_RETURN_IF_ERROR(record);
+    volume_id = volume_id.value_or(record->id);
+    FIRN_CO_RETURN_IF_ERROR(check_volume_id(*record, *volume_id));
+    if (record->reclaim_request_count == 0 || record->is_attached() ||
         client.runtime->get_time() >= deadline) {
       co_return record;
     }
@@ -110,7 +121,8 @@ CommandTask run_salvage(ClusterClient& client, const SalvageArguments& arguments
   FIRN_CO_RETURN_IF_ERROR(agent_name);
   const auto created = co_await create_destination(client, *source, arguments.destination_name);
   FIRN_CO_RETURN_IF_ERROR(created);
-  const SalvageVolumeRequest request{arguments.name, arguments.destination_name, kPageRangeCount};
+  const SalvageVolumeRequest request{arguments.name, arguments.destination_name, kPageRangeCount,
+                                     source->id, created->id};
   const auto reply = co_await request_salvage(client, *agent_name, request);
   if (!reply) {
     co_return make_error(reply.error().code,

@@ -9,6 +9,7 @@
 #include "cli/operations/snapshots.h"
 #include "cli/operations/volumes.h"
 #include "controller/snapshot_metadata.h"
+#include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
@@ -39,6 +40,7 @@ Task<Result<FoundSnapshot>> resolve_snapshot(ClusterClient& client, std::string 
   FIRN_CO_RETURN_IF_ERROR(volume);
   const auto snapshot = co_await find_snapshot(client, *name);
   FIRN_CO_RETURN_IF_ERROR(snapshot);
+  FIRN_CO_RETURN_IF_ERROR(co_await check_volume_exists(*client.metadata, *volume));
   co_return FoundSnapshot{*name, *volume, *snapshot};
 }
 

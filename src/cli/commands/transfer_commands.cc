@@ -184,7 +184,6 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
     return call_controller(client, std::move(request));
   };
   ImportOptions options{arguments.name, image, arguments.assume_base, create_volume};
-  options.replaces_content = arguments.replace;
   // An existing volume gains the protections that it lacks, and loses none without --flush-mode.
   options.change_settings = [&](VolumeRecord& volume) {
     if (arguments.flush_mode || settings.flush_mode == FlushMode::Durable) {
@@ -196,6 +195,9 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   };
   const auto existing = co_await find_record<VolumeRecord>(*client.metadata, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(existing);
+  // A volume that takes the name later is neither confirmed nor saved in a snapshot.
+  options.replaces_content = arguments.replace && *existing;
+  options.confirmed_volume = *existing;
   // Equal names of rbd snapshots do not prove equal content.
   if (*existing && source.format == SourceFormat::Backup &&
       holds_snapshot(**existing, image.snapshot_id)) {
@@ -215,7 +217,6 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   }
   const bool saves_content = *existing && arguments.replace && !(*existing)->is_importing();
   if (*existing && arguments.replace && !arguments.assume_base) {
-    options.confirmed_volume = *existing;
     FIRN_CO_RETURN_IF_ERROR(
         confirm_action(fmt::format("This replaces the content of volume '{}'{}.", arguments.name,
                                    saves_content ? ", after saving it in a snapshot"
@@ -223,7 +224,6 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
                        arguments.assume_yes));
   }
   if (*existing && arguments.assume_base) {
-    options.confirmed_volume = *existing;
     FIRN_CO_RETURN_IF_ERROR(confirm_action(
         fmt::format("This overwrites ranges of volume '{}', and corrupts it unless it equals "
                     "snapshot '{}@{}'.",
@@ -294,7 +294,8 @@ Task<Result<ImageDescription>> describe_snapshot_export(ClusterClient& client,
 }
 
 Task<Result<ImageDescription>> describe_export(ClusterClient& client,
-                                               const TransferArguments& arguments) {
+                                               const TransferArguments& arguments,
+                                               const VolumeRecord& volume) {
   if (is_snapshot_name(arguments.name)) {
     co_return co_await describe_snapshot_export(client, arguments);
   }
@@ -302,16 +303,14 @@ Task<Result<ImageDescription>> describe_export(ClusterClient& client,
     co_return make_error(ErrorCode::InvalidArgument,
                          "--since needs a snapshot as the source: VOLUME@SNAPSHOT");
   }
-  const auto volume = co_await get_volume(*client.metadata, arguments.name);
-  FIRN_CO_RETURN_IF_ERROR(volume);
-  if (volume->is_attached() && !volume->is_importing()) {
+  if (volume.is_attached() && !volume.is_importing()) {
     co_return make_error(ErrorCode::Conflict,
                          "volume '{0}' is attached to agent '{1}'{2}; detach it, or run `firn "
                          "snapshot create {0}@NAME` and export that snapshot",
-                         volume->name, volume->attachment->agent_name,
-                         volume->attachment->transfer_id != 0 ? " for another export" : "");
+                         volume.name, volume.attachment->agent_name,
+                         volume.attachment->transfer_id != 0 ? " for another export" : "");
   }
-  co_return ImageDescription{.size_bytes = volume->size_bytes, .volume_name = volume->name};
+  co_return ImageDescription{.size_bytes = volume.size_bytes, .volume_name = volume.name};
 }
 
 Result<void> check_export_arguments(const TransferArguments& arguments) {
@@ -333,10 +332,15 @@ Result<void> check_export_arguments(const TransferArguments& arguments) {
 }
 
 CommandTask run_export(ClusterClient& client, const TransferArguments& arguments) {
-  const Result<ImageDescription> image = co_await describe_export(client, arguments);
-  FIRN_CO_RETURN_IF_ERROR(image);
-  const auto volume = co_await get_volume(*client.metadata, image->volume_name);
+  Result<SnapshotName> name = SnapshotName{arguments.name};
+  if (is_snapshot_name(arguments.name)) {
+    name = parse_snapshot_name(arguments.name);
+    FIRN_CO_RETURN_IF_ERROR(name);
+  }
+  const auto volume = co_await get_volume(*client.metadata, name->volume_name);
   FIRN_CO_RETURN_IF_ERROR(volume);
+  const Result<ImageDescription> image = co_await describe_export(client, arguments, *volume);
+  FIRN_CO_RETURN_IF_ERROR(image);
   FIRN_CO_RETURN_IF_ERROR(check_export_arguments(arguments));
   FIRN_CO_RETURN_IF_ERROR(co_await check_volume_exists(*client.metadata, *volume));
   const auto agent_name = co_await select_agent(client, arguments.agent_name);
@@ -358,7 +362,7 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
   };
   ProgressBar progress_bar("export", image->size_bytes);
   const TransferEnvironment environment = make_environment(client, *agent_name, progress_bar);
-  const auto progress = co_await export_volume(environment, *image, sink);
+  const auto progress = co_await export_volume(environment, *image, sink, volume->id);
   FIRN_CO_RETURN_IF_ERROR(progress);
   FIRN_CO_RETURN_IF_ERROR(output.commit());
   progress_bar.update(progress->offset, progress->data_bytes);

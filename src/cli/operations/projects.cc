@@ -13,6 +13,20 @@
 namespace firn {
 namespace {
 
+// An empty volume keeps a few extent slots, and a disk has 1 KiB for labels per column.
+constexpr uint64_t kBaseVolumeCount = 32;
+constexpr uint64_t kQuotaBytesPerVolume = 256 * kMiB;
+constexpr uint64_t kLabelBytesPerVolume = kKiB;
+
+// As the record stores them.
+uint64_t count_label_bytes(const VolumeRecord& volume) {
+  uint64_t size_bytes = 0;
+  for (const UserLabel& label : volume.labels) {
+    size_bytes += Json{{"key", label.key}, {"value", label.value}}.dump().size();
+  }
+  return size_bytes;
+}
+
 struct ProjectUsage {
   uint64_t volume_count = 0;
   uint64_t size_bytes = 0;
@@ -144,10 +158,10 @@ Task<Result<Json>> report_project(ClusterClient& client, std::string name) {
   co_return projects->front();
 }
 
-Task<Result<void>> check_quota(ClusterClient& client, ProjectRecord project,
-                               uint64_t required_bytes) {
+Task<Result<uint64_t>> check_quota(ClusterClient& client, ProjectRecord project,
+                                   uint64_t required_bytes) {
   if (project.quota_bytes == 0) {
-    co_return Result<void>();
+    co_return kUnlimitedCharge;
   }
   auto usages = co_await measure_projects(client, project.name);
   FIRN_CO_RETURN_IF_ERROR(usages);
@@ -159,6 +173,45 @@ Task<Result<void>> check_quota(ClusterClient& client, ProjectRecord project,
         "raise the quota",
         project.name, format_size(charged_bytes), format_size(project.quota_bytes),
         required_bytes == 0 ? "" : ", and this requires " + format_size(required_bytes));
+  }
+  co_return project.quota_bytes - charged_bytes;
+}
+
+Task<Result<void>> check_object_limits(MetadataStore& metadata, ProjectRecord project,
+                                       VolumeRecord volume) {
+  if (project.quota_bytes == 0) {
+    co_return Result<void>();
+  }
+  const auto listing = co_await list_readable_records<VolumeRecord>(metadata);
+  FIRN_CO_RETURN_IF_ERROR(listing);
+  uint64_t volume_count = 0;
+  uint64_t label_bytes = 0;
+  std::optional<uint64_t> previous_label_bytes;
+  for (const VolumeRecord& other : listing->records) {
+    if (other.project == project.name && other.name == volume.name) {
+      previous_label_bytes = count_label_bytes(other);
+    } else if (other.project == project.name) {
+      ++volume_count;
+      label_bytes += count_label_bytes(other);
+    }
+  }
+  const uint64_t volume_count_max = kBaseVolumeCount + (project.quota_bytes / kQuotaBytesPerVolume);
+  if (!previous_label_bytes && volume_count >= volume_count_max) {
+    co_return make_error(ErrorCode::QuotaExceeded,
+                         "project '{}' has {} volumes, and its quota allows {}; delete a volume, "
+                         "or raise the quota by {} for each further one",
+                         project.name, volume_count, volume_count_max,
+                         format_size(kQuotaBytesPerVolume));
+  }
+  label_bytes += count_label_bytes(volume);
+  if (count_label_bytes(volume) > previous_label_bytes.value_or(0) &&
+      label_bytes > volume_count_max * kLabelBytesPerVolume) {
+    co_return make_error(
+        ErrorCode::QuotaExceeded,
+        "the labels of project '{}' would have {}, and its quota allows {}; remove "
+        "labels, or raise the quota",
+        project.name, format_size(label_bytes),
+        format_size(volume_count_max * kLabelBytesPerVolume));
   }
   co_return Result<void>();
 }

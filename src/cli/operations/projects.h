@@ -23,8 +23,13 @@ Task<Result<void>> delete_project(ClusterClient& client, std::string name);
 Task<Result<Json>> report_projects(ClusterClient& client, std::string name);
 Task<Result<Json>> report_project(ClusterClient& client, std::string name);
 
-// Fails with ErrorCode::QuotaExceeded if the quota is used up, or lacks `required_bytes`.
-Task<Result<void>> check_quota(ClusterClient& client, ProjectRecord project,
-                               uint64_t required_bytes);
+// Fails with ErrorCode::QuotaExceeded if the quota is used up, or lacks `required_bytes`. Returns
+// what is left of it.
+Task<Result<uint64_t>> check_quota(ClusterClient& client, ProjectRecord project,
+                                   uint64_t required_bytes);
+// Volumes and labels take space on the disks that is not charged. Fails with
+// ErrorCode::QuotaExceeded if `volume`, new or changed, adds more of either than the quota allows.
+Task<Result<void>> check_object_limits(MetadataStore& metadata, ProjectRecord project,
+                                       VolumeRecord volume);
 
 }  // namespace firn

@@ -7,26 +7,98 @@
 
 #include "base/text.h"
 #include "cli/operations/attachment.h"
-#include "cli/operations/projects.h"
+#include "cli/operations/daemon_query.h"
+#include "cli/operations/quota_reservation.h"
+#include "controller/snapshot_metadata.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
 
-// A snapshot adds the live data that no other snapshot holds, which is at most all of it.
-Task<Result<void>> check_snapshot_quota(ClusterClient& client, VolumeRecord volume) {
-  const auto project = co_await find_record<ProjectRecord>(*client.metadata, volume.project);
-  FIRN_CO_RETURN_IF_ERROR(project);
-  if (!*project) {
-    co_return Result<void>();
-  }
-  uint64_t live_bytes = volume.live_bytes;
+Task<uint64_t> measure_live_bytes(ClusterClient& client, VolumeRecord volume) {
   if (const auto location = co_await locate_volume(client, volume.name);
       location && !location->address.empty()) {
     const auto status = co_await get_volume_status(client, location->address, volume.name);
-    live_bytes = status ? status->live_bytes : live_bytes;
+    co_return status ? status->live_bytes : volume.live_bytes;
   }
-  co_return co_await check_quota(client, **project, live_bytes);
+  co_return volume.live_bytes;
+}
+
+// Returns by how much `change` raises the volume's charge, or no value if it needs no room at all.
+Task<Result<std::optional<uint64_t>>> estimate_growth(ClusterClient& client, VolumeRecord volume,
+                                                      SnapshotChange change) {
+  // A snapshot adds the live data that no other snapshot holds, which is at most all of it.
+  if (change.action == SnapshotAction::Create) {
+    const uint64_t live_bytes = co_await measure_live_bytes(client, volume);
+    co_return std::optional(live_bytes);
+  }
+  const auto list = co_await list_snapshots(client, volume.name, /*measure_usage=*/true);
+  FIRN_CO_RETURN_IF_ERROR(list);
+  uint64_t growth_bytes = 0;
+  for (size_t index = 0; index < list->usages.size(); ++index) {
+    const SnapshotUsage& usage = list->usages[index];
+    if (change.action == SnapshotAction::Flatten && index == 0) {
+      // What snapshots inherit is charged once it is copied. The oldest one inherits most.
+      growth_bytes = usage.referenced_bytes - std::min(usage.referenced_bytes, usage.used_bytes);
+    } else if (list->snapshots[index].id == change.snapshot_id) {
+      growth_bytes = usage.referenced_bytes - std::min(usage.referenced_bytes, volume.live_bytes);
+    }
+  }
+  co_return growth_bytes == 0 ? std::nullopt : std::optional(growth_bytes);
+}
+
+// Returns a reservation, which is empty if the volume has no quota or `change` needs no room.
+Task<Result<QuotaReservation>> reserve_growth(ClusterClient& client, VolumeRecord volume,
+                                              SnapshotChange change) {
+  if (volume.project.empty() || change.action == SnapshotAction::GetState ||
+      change.action == SnapshotAction::Delete) {
+    co_return QuotaReservation();
+  }
+  const auto project = co_await find_record<ProjectRecord>(*client.metadata, volume.project);
+  FIRN_CO_RETURN_IF_ERROR(project);
+  if (!*project || (*project)->quota_bytes == 0) {
+    co_return QuotaReservation();
+  }
+  const auto growth_bytes = co_await estimate_growth(client, volume, change);
+  FIRN_CO_RETURN_IF_ERROR(growth_bytes);
+  if (!*growth_bytes) {
+    co_return QuotaReservation();
+  }
+  co_return co_await reserve_quota(client, **project, **growth_bytes);
+}
+
+// Whether an earlier request has made `change`, so that a repetition needs no room.
+Task<bool> is_repetition(ClusterClient& client, VolumeRecord volume, SnapshotChange change) {
+  if (change.action == SnapshotAction::Create) {
+    const SnapshotName name{volume.name, change.snapshot_name};
+    const Result<SnapshotInfo> existing = co_await find_snapshot(client, name);
+    co_return existing.has_value();
+  }
+  if (change.action == SnapshotAction::Flatten) {
+    const ChangeSnapshotsRequest request{volume.name, volume.id};
+    const Result<SnapshotState> state = co_await call_controller(client, request);
+    co_return state.value_or(SnapshotState()).flattening;
+  }
+  co_return volume.get_last_attachment_id() == get_rollback_id(change);
+}
+
+// An attempt may have replaced the content before an attach made its repetition fail.
+Task<Error> explain_failed_rollback(ClusterClient& client, VolumeRecord volume,
+                                    SnapshotChange change, Error error) {
+  const AttachmentId rollback_id = get_rollback_id(change);
+  if (is_transient(error) || volume.find_saved_epoch(rollback_id)) {
+    co_return error;
+  }
+  const auto current = co_await get_volume_by_id(*client.metadata, volume.name, volume.id);
+  if (has_error_code(current, ErrorCode::NotFound) ||
+      (current && !current->find_saved_epoch(rollback_id)) ||
+      (error.code != ErrorCode::Conflict && error.code != ErrorCode::NotFound)) {
+    co_return error;
+  }
+  co_return Error{ErrorCode::Unavailable,
+                  fmt::format("the rollback was interrupted, and may or may not have replaced the "
+                              "content: {}",
+                              error.message)};
 }
 
 }  // namespace
@@ -47,7 +119,23 @@ Result<SnapshotName> parse_snapshot_name(std::string_view text) {
 Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord volume,
                                              SnapshotChange change) {
   change.required_project = client.required_project;
-  return call_controller(client, ChangeSnapshotsRequest{volume.name, volume.id, std::move(change)});
+  const Result<QuotaReservation> reservation = co_await reserve_growth(client, volume, change);
+  if (!reservation) {
+    const bool is_repeated = co_await is_repetition(client, volume, change);
+    if (!is_repeated) {
+      co_return forward_error(reservation);
+    }
+  }
+  const ChangeSnapshotsRequest request{volume.name, volume.id, change};
+  Result<SnapshotState> state = co_await call_controller(client, request);
+  // The charge of a flatten follows in the background, so its reservation remains until it expires.
+  if (reservation && (!state || change.action != SnapshotAction::Flatten)) {
+    co_await release_quota(client, *reservation);
+  }
+  if (!state && change.action == SnapshotAction::Rollback) {
+    state.error() = co_await explain_failed_rollback(client, volume, change, state.error());
+  }
+  co_return state;
 }
 
 Task<Result<ListSnapshotsRequest::Reply>> list_snapshots(ClusterClient& client,
@@ -57,18 +145,26 @@ Task<Result<ListSnapshotsRequest::Reply>> list_snapshots(ClusterClient& client,
   FIRN_CO_RETURN_IF_ERROR(volume);
   const auto agents = co_await list_records<AgentRecord>(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(agents);
-  std::vector<AgentRecord> candidates = *agents;
-  const std::string local_name = get_local_agent_name(client.config);
-  std::ranges::partition(candidates,
-                         [&](const AgentRecord& agent) { return agent.name == local_name; });
-  // The disks may be what does not respond, and then every agent fails in the same way.
-  constexpr size_t kAttemptCountMax = 3;
-  candidates.resize(std::min(candidates.size(), kAttemptCountMax));
+  if (agents->empty()) {
+    co_return make_error(ErrorCode::Unavailable, "no agent is registered; start `firn agent`");
+  }
+  const auto local =
+      std::ranges::find(*agents, get_local_agent_name(client.config), &AgentRecord::name);
+  const std::string first_name = (local != agents->end() ? *local : agents->front()).name;
   const ListSnapshotsRequest request{volume_name, measure_usage};
-  Result<ListSnapshotsRequest::Reply> reply =
-      make_error(ErrorCode::Unavailable, "no agent is registered; start `firn agent`");
-  for (const AgentRecord& agent : candidates) {
-    reply = co_await call_agent(client, agent.name, volume_name, request);
+  auto reply = co_await call_agent(client, first_name, volume_name, request);
+  if (reply || !is_transient(reply.error())) {
+    co_return reply;
+  }
+  auto others = co_await query_daemons(client, "agent");
+  FIRN_CO_RETURN_IF_ERROR(others);
+  std::erase_if(*others, [&](const QueriedDaemon& agent) {
+    return !agent.version || agent.name == first_name;
+  });
+  // The disks may be what does not respond, and then every agent fails in the same way.
+  constexpr size_t kRetryCountMax = 2;
+  for (size_t index = 0; index < std::min(others->size(), kRetryCountMax); ++index) {
+    reply = co_await call_agent(client, (*others)[index].name, volume_name, request);
     if (reply || !is_transient(reply.error())) {
       break;
     }
@@ -88,15 +184,6 @@ Task<Result<SnapshotInfo>> find_snapshot(ClusterClient& client, SnapshotName nam
 
 Task<Result<SnapshotInfo>> create_snapshot(ClusterClient& client, VolumeRecord volume,
                                            std::string snapshot_name, uint64_t request_id) {
-  if (!volume.project.empty()) {
-    if (const Result<void> allowed = co_await check_snapshot_quota(client, volume); !allowed) {
-      // A repeated request adds nothing.
-      const SnapshotName name{volume.name, snapshot_name};
-      if (const auto existing = co_await find_snapshot(client, name); !existing) {
-        co_return forward_error(allowed);
-      }
-    }
-  }
   const SnapshotChange change{
       .action = SnapshotAction::Create,
       .snapshot_name = snapshot_name,

@@ -28,10 +28,11 @@ inline bool is_snapshot_name(std::string_view text) {
 Result<SnapshotName> parse_snapshot_name(std::string_view text);
 
 // Returns when the change is saved. Continues through a restart of the agent or the controller.
+// The quota of the volume's project must have room for what the change adds to its charge.
 Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord volume,
                                              SnapshotChange change);
 
-// Asks the local agent, or any other if this host has none.
+// Asks the local agent, or any other if this host has none that responds.
 Task<Result<ListSnapshotsRequest::Reply>> list_snapshots(ClusterClient& client,
                                                          std::string volume_name,
                                                          bool measure_usage = false);

@@ -48,7 +48,7 @@ Result<void> apply_label(const std::string& key, const std::optional<std::string
     return {};
   }
   if (value->size() > kLabelValueBytesMax || std::ranges::any_of(*value, absl::ascii_iscntrl) ||
-      !is_valid_utf8(*value)) {
+      has_c1_control(*value) || !is_valid_utf8(*value)) {
     return make_error(ErrorCode::InvalidArgument,
                       "invalid value of label '{}': expected at most {} bytes of UTF-8 without "
                       "control characters",

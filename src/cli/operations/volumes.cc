@@ -5,6 +5,7 @@
 #include "agent/ownership.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/projects.h"
+#include "cli/operations/quota_reservation.h"
 #include "cli/operations/rpc_upgrade.h"
 #include "cli/operations/snapshots.h"
 #include "cli/operations/volume_label.h"
@@ -58,13 +59,16 @@ Task<Result<ProjectRecord>> resolve_project(ClusterClient& client, std::string n
 }
 
 // A clone is charged for the data that it inherits.
-Task<Result<void>> check_creation_quota(ClusterClient& client, ProjectRecord project,
-                                        NewVolume volume) {
+Task<Result<QuotaReservation>> reserve_creation_quota(ClusterClient& client, ProjectRecord project,
+                                                      NewVolume volume,
+                                                      CreateVolumeRequest& request) {
   const auto existing = co_await find_record<VolumeRecord>(*client.metadata, volume.name);
   FIRN_CO_RETURN_IF_ERROR(existing);
   if (*existing || project.quota_bytes == 0) {
-    co_return Result<void>();
+    co_return QuotaReservation();
   }
+  const VolumeRecord record{.name = request.name, .labels = request.labels};
+  FIRN_CO_RETURN_IF_ERROR(co_await check_object_limits(*client.metadata, project, record));
   uint64_t inherited_bytes = 0;
   if (volume.source) {
     const auto list = co_await list_snapshots(client, volume.source->volume.name, true);
@@ -75,7 +79,16 @@ Task<Result<void>> check_creation_quota(ClusterClient& client, ProjectRecord pro
     inherited_bytes = index < list->usages.size() ? list->usages[index].referenced_bytes
                                                   : volume.source->snapshot.size_bytes;
   }
-  co_return co_await check_quota(client, project, inherited_bytes);
+  request.inherited_bytes = inherited_bytes;
+  co_return co_await reserve_quota(client, project, inherited_bytes);
+}
+
+Task<Result<void>> check_label_limit(MetadataStore& metadata, VolumeRecord volume,
+                                     VolumeChange change) {
+  FIRN_CO_RETURN_IF_ERROR(apply_volume_change(change, volume));
+  const auto project = co_await find_record<ProjectRecord>(metadata, volume.project);
+  FIRN_CO_RETURN_IF_ERROR(project);
+  co_return co_await check_object_limits(metadata, project->value_or(ProjectRecord()), volume);
 }
 
 // `moved` is the record that a move has written. If its project was deleted meanwhile, returns the
@@ -160,14 +173,16 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
         co_await check_upgrade_complete(*client.metadata, "a volume with a project or labels");
     FIRN_CO_RETURN_IF_ERROR(upgraded);
   }
+  Result<QuotaReservation> reservation;
   if (!request->project.empty()) {
     const Result<ProjectRecord> project = co_await resolve_project(client, request->project);
     FIRN_CO_RETURN_IF_ERROR(project);
     request->project_id = project->id;
-    const Result<void> allowed = co_await check_creation_quota(client, *project, volume);
-    FIRN_CO_RETURN_IF_ERROR(allowed);
+    reservation = co_await reserve_creation_quota(client, *project, volume, *request);
+    FIRN_CO_RETURN_IF_ERROR(reservation);
   }
   const auto reply = co_await call_controller(client, *request);
+  co_await release_quota(client, *reservation);
   FIRN_CO_RETURN_IF_ERROR(reply);
   const Result<VolumeRecord> record = co_await get_volume(*client.metadata, volume.name);
   if (record && !record->is_in_project({request->project, request->project_id})) {
@@ -184,6 +199,9 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
     const Result<ProjectRecord> project = co_await resolve_project(client, *change.project);
     FIRN_CO_RETURN_IF_ERROR(project);
     new_project = {project->name, project->id};
+  }
+  if (!change.labels.empty()) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_label_limit(*client.metadata, volume, change));
   }
   const auto apply_change = [&](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume.id));

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/quantities.h"
+#include "base/text.h"
 
 namespace firn {
 namespace {
@@ -30,7 +31,8 @@ std::string format_value(std::string_view key, const Json& value) {
     return value.empty() ? "-"
                          : fmt::to_string(fmt::join(value.get<std::vector<std::string>>(), ","));
   }
-  return value.is_string() ? value.get<std::string>() : value.dump();
+  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  return has_c1_control(text) ? quote_text(text) : text;
 }
 
 bool is_unreserved_or_slash(char character) {
@@ -91,6 +93,12 @@ const char* format_error_code(ErrorCode code) {
 }
 
 }  // namespace
+
+bool has_c1_control(std::string_view text) {
+  return std::ranges::adjacent_find(text, [](uint8_t first, uint8_t second) {
+           return first == 0xC2 && second >= 0x80 && second <= 0x9F;
+         }) != text.end();
+}
 
 Json describe_error(const Error& error) {
   return {{"error", error.message}, {"code", format_error_code(error.code)}};

@@ -13,6 +13,9 @@ namespace firn {
 using Json = nlohmann::ordered_json;
 
 // docs/commands.md lists the codes.
+// Whether the UTF-8 `text` has one of U+0080 to U+009F, which a terminal takes as commands.
+bool has_c1_control(std::string_view text);
+
 Json describe_error(const Error& error);
 
 // Replaces invalid UTF-8, which paths may contain.

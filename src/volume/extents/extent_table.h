@@ -76,6 +76,7 @@ class ExtentTable {
   struct RetainedSpace {
     int64_t occupied_bytes = 0;
     int64_t referenced_bytes = 0;
+    int64_t charged_bytes = 0;  // Unlike `referenced_bytes`, omits later data in open extents.
   };
 
   // Totals over the closed extents of one column that the cleaner may select now.

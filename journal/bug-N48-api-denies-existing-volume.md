@@ -1,0 +1,17 @@
+# N48: The API answers 404 for a volume that exists
+
+**Found by.** An independent tester (a model), api part.
+
+**Symptom.** Beside a rename or a detach, and for an undecodable record, also to DELETE. A PATCH that was applied got
+409.
+
+**Cause.** The operations use names, and their errors were passed on. The index ignored undecodable records. A disk with
+the label of a concurrent change was taken for proof of an old etcd.
+
+**Fix.** A request is repeated, up to five times, if its volume was renamed meanwhile. A change succeeds if the
+attachment that it would have told has ended. An id that may belong to an undecodable record is an error, and no project
+is deleted then. A refused label is sent again if etcd has later settings.
+
+**Cost.** While any record is undecodable, an unknown id gets 500 instead of 404.
+
+**Test.** `tests/regression/test_name_reuse.py`, the last three tests

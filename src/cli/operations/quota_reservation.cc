@@ -1,0 +1,100 @@
+#include "cli/operations/quota_reservation.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
+
+#include "base/quantities.h"
+#include "cli/operations/projects.h"
+
+namespace firn {
+namespace {
+
+constexpr int64_t kLifetimeSeconds = 120;
+constexpr Duration kWaitTimeout = 10s;
+constexpr Duration kPollInterval = 200ms;
+
+// A key under it has the value "BYTES UNIX_SECONDS".
+std::string get_reservation_prefix(const ProjectRecord& project) {
+  return fmt::format("quota_reservations/{}/", format_id(project.id));
+}
+
+// Adds up the reservations before `revision`, and removes those that have expired.
+Task<Result<uint64_t>> sum_earlier_reservations(ClusterClient& client, ProjectRecord project,
+                                                Revision revision) {
+  const Result<KeyValueList> list = co_await client.metadata->list(get_reservation_prefix(project));
+  FIRN_CO_RETURN_IF_ERROR(list);
+  uint64_t reserved_bytes = 0;
+  for (const KeyValue& entry : list->entries) {
+    const std::pair<std::string, std::string> fields =
+        absl::StrSplit(entry.value.value_or(""), ' ');
+    uint64_t size_bytes = 0;
+    int64_t start_seconds = 0;
+    if (!absl::SimpleAtoi(fields.first, &size_bytes) ||
+        !absl::SimpleAtoi(fields.second, &start_seconds) ||
+        std::abs(absl::ToUnixSeconds(absl::Now()) - start_seconds) > kLifetimeSeconds) {
+      const QuotaReservation expired{entry.key, entry.revision};
+      co_await release_quota(client, expired);
+    } else if (entry.revision < revision) {
+      reserved_bytes += size_bytes;
+    }
+  }
+  co_return reserved_bytes;
+}
+
+Task<Result<void>> check_room(ClusterClient& client, ProjectRecord project, uint64_t required_bytes,
+                              Revision revision) {
+  // Read first: an operation that ends in between is then counted twice, and not omitted.
+  const Result<uint64_t> reserved_bytes =
+      co_await sum_earlier_reservations(client, project, revision);
+  FIRN_CO_RETURN_IF_ERROR(reserved_bytes);
+  const Result<uint64_t> free_bytes = co_await check_quota(client, project, required_bytes);
+  FIRN_CO_RETURN_IF_ERROR(free_bytes);
+  if (*reserved_bytes + required_bytes > *free_bytes) {
+    co_return make_error(ErrorCode::Busy,
+                         "other operations have reserved {} of the {} that project '{}' has left; "
+                         "try again",
+                         format_size(*reserved_bytes), format_size(*free_bytes), project.name);
+  }
+  co_return Result<void>();
+}
+
+}  // namespace
+
+Task<Result<QuotaReservation>> reserve_quota(ClusterClient& client, ProjectRecord project,
+                                             uint64_t required_bytes) {
+  if (project.quota_bytes == 0 || required_bytes == 0) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_quota(client, project, required_bytes));
+    co_return QuotaReservation();
+  }
+  const std::string key =
+      get_reservation_prefix(project) + format_id(client.runtime->generate_random());
+  const std::optional<std::string> value =
+      fmt::format("{} {}", required_bytes, absl::ToUnixSeconds(absl::Now()));
+  const Result<Revision> revision = co_await client.metadata->compare_and_swap(key, 0, value);
+  if (!revision) {
+    co_return make_error(ErrorCode::Unavailable, "{}", revision.error().message);
+  }
+  const QuotaReservation reservation{key, *revision};
+  const TimePoint deadline = client.runtime->get_time() + kWaitTimeout;
+  while (true) {
+    const Result<void> admitted = co_await check_room(client, project, required_bytes, *revision);
+    if (admitted) {
+      co_return reservation;
+    }
+    if (admitted.error().code != ErrorCode::Busy || client.runtime->get_time() >= deadline) {
+      co_await release_quota(client, reservation);
+      co_return forward_error(admitted);
+    }
+    co_await client.runtime->sleep_for(kPollInterval);
+  }
+}
+
+Task<> release_quota(ClusterClient& client, QuotaReservation reservation) {
+  if (!reservation.key.empty()) {
+    const std::optional<std::string> no_value;
+    co_await client.metadata->compare_and_swap(reservation.key, reservation.revision, no_value);
+  }
+}
+
+}  // namespace firn

@@ -1,0 +1,24 @@
+// Admits the operations that add to a project's charge at once, such as clones.
+//
+// Each stores a reservation before it measures the project, and counts the earlier reservations. So
+// concurrent operations, on any hosts, cannot all take the same room.
+#pragma once
+
+#include "cli/operations/cluster_client.h"
+#include "metadata/provisioning_records.h"
+
+namespace firn {
+
+struct QuotaReservation {
+  std::string key;  // Empty if nothing is reserved.
+  Revision revision = 0;
+};
+
+// Fails with ErrorCode::QuotaExceeded if the quota is used up or lacks `required_bytes`, and with
+// ErrorCode::Busy if earlier reservations hold that room for more than a few seconds.
+Task<Result<QuotaReservation>> reserve_quota(ClusterClient& client, ProjectRecord project,
+                                             uint64_t required_bytes);
+// A reservation that is not released expires after two minutes.
+Task<> release_quota(ClusterClient& client, QuotaReservation reservation);
+
+}  // namespace firn

@@ -1,0 +1,208 @@
+"""No tenant takes more than its share of the space, of etcd or of the API."""
+
+import contextlib
+import socket
+import time
+from concurrent.futures import FIRST_COMPLETED, wait
+
+from support.api_server import write_volume
+from support.block_io import open_export, write_pattern
+from support.polling import TIMEOUT_SECONDS, wait_until
+from support.units import GIB, KIB, MIB
+
+IMAGE_BYTES = 8 * MIB
+
+
+def get_charged_bytes(cluster):
+    return cluster.run_command("project", "status", "acme")["charged_bytes"]
+
+
+def create_image(cluster):
+    cluster.run_command("volume", "create", "image", "--size", IMAGE_BYTES)
+    write_volume(cluster, "image", 1, IMAGE_BYTES)
+    cluster.run_command("snapshot", "create", "image@base")
+
+
+def write_until_waiting(cluster, name, handle, offset, size):
+    """Returns the bytes that were written before the quota made a write wait for two seconds."""
+    for position in range(0, size, MIB):
+        cookie = handle.aio_pwrite(b"x" * MIB, offset + position)
+        while not handle.aio_command_completed(cookie):
+            if handle.poll(100) == 0:
+                status = cluster.get_volume_status(name)
+                if (status["backpressure_reason"] == "project_quota"
+                        and status["backpressure_seconds"] > 2):
+                    return position
+    return size
+
+
+def test_new_attachment_does_not_grow_beyond_the_quota(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 4 * MIB)
+    cluster.run_command("volume", "create", "data", "--size", "1G", "--project", "acme")
+    write_volume(cluster, "data", 1, 4 * MIB)
+    # Without the controller, no limit can arrive before the write.
+    cluster.inject_fault("kill", "controller0")
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        write_pattern(handle, 2, 4 * MIB)
+        assert write_until_waiting(cluster, "data", handle, 4 * MIB, 4 * MIB) == 0
+    cluster.run_command("volume", "detach", "data", "--force")
+    cluster.run_command("project", "set", "acme", "--quota", "16M")
+    write_volume(cluster, "data", 3, 8 * MIB)
+
+
+def test_volumes_share_what_is_left_of_the_quota(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 12 * MIB)
+    names = ["first", "second", "third"]
+    with contextlib.ExitStack() as stack:
+        handles = {}
+        for name in names:
+            cluster.run_command("volume", "create", name, "--size", "1G", "--project", "acme")
+            uri = cluster.run_command("volume", "attach", name)["uri"]
+            handles[name] = stack.enter_context(open_export(uri))
+        for handle in handles.values():
+            write_pattern(handle, 1, MIB)
+        cookies = {
+            name: [handle.aio_pwrite(b"x" * MIB, index * MIB) for index in range(1, 10)]
+            for name, handle in handles.items()
+        }
+
+        def count_written_mib():
+            for name, handle in handles.items():
+                while handle.poll(20):
+                    pass
+                cookies[name] = [c for c in cookies[name] if not handle.aio_command_completed(c)]
+            return 30 - sum(map(len, cookies.values()))
+
+        wait_until(lambda: count_written_mib() >= 11, "the project has nearly reached its quota")
+        deadline = time.monotonic() + 3
+        wait_until(lambda: count_written_mib() and time.monotonic() > deadline, "rounds have run")
+        assert count_written_mib() < 21
+
+
+def test_concurrent_clones_do_not_exceed_the_quota(api):
+    cluster = api.cluster
+    create_image(cluster)
+    api.create_tenant("acme", IMAGE_BYTES * 5 // 2)
+    commands = [
+        cluster.start_command("volume", "clone", "image@base", f"copy{index}", "--project", "acme")
+        for index in range(8)
+    ]
+    assert 1 <= [command.wait_for_output()[0] for command in commands].count(0) <= 2
+    assert get_charged_bytes(cluster) <= 2 * IMAGE_BYTES
+
+
+def test_rollback_and_flatten_need_room_in_the_quota(api):
+    cluster = api.cluster
+    create_image(cluster)
+    api.create_tenant("acme", 2 * IMAGE_BYTES)
+    cluster.run_command("volume", "clone", "image@base", "copy", "--project", "acme")
+    cluster.run_command("snapshot", "create", "copy@full")
+    with open_export(cluster.run_command("volume", "attach", "copy")["uri"]) as handle:
+        handle.trim(IMAGE_BYTES, 0)
+    cluster.detach_volume("copy")
+    commands = (["snapshot", "rollback", "copy@full", "--yes"], ["volume", "flatten", "copy"])
+    cluster.run_command("project", "set", "acme", "--quota", IMAGE_BYTES // 2)
+    for command in commands:
+        assert "quota" in cluster.run_refused_command(*command)
+    cluster.run_command("project", "set", "acme", "--quota", 4 * IMAGE_BYTES)
+    for command in commands:
+        cluster.run_command(*command)
+
+
+def test_charge_follows_a_volume_whose_host_has_failed(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 24 * MIB)
+    for name in ("old", "new"):
+        cluster.run_command("volume", "create", name, "--size", "1G", "--project", "acme")
+    uri = cluster.run_command("volume", "attach", "new")["uri"]
+    old_uri = cluster.run_command("volume", "attach", "old", "--agent", "agent1")["uri"]
+    with open_export(old_uri) as handle:
+        write_pattern(handle, 1, 8 * MIB)
+    cluster.run_command("snapshot", "create", "old@kept")
+    with open_export(uri) as handle:
+        # This needs a limit, so the controller has then sampled both volumes.
+        write_pattern(handle, 2, MIB)
+        time.sleep(2)
+        cluster.inject_fault("power-loss", "agent1")
+        cluster.inject_fault("restart", "agent1")
+        wait_until(lambda: cluster.get_volume_status("old")["state"] == "lost", "it is lost")
+        cluster.run_command("volume", "detach", "old")
+        wait_until(lambda: get_charged_bytes(cluster) >= 17 * MIB, "the volume is charged", 60)
+        cluster.run_command("snapshot", "delete", "old@kept", "--yes")
+        cookie = handle.aio_pwrite(b"x" * 12 * MIB, MIB)
+        wait_until(lambda: handle.poll(50) >= 0 and handle.aio_command_completed(cookie),
+                   "a write below the quota completes", 60)
+
+
+def test_quota_limits_the_volumes_and_labels_of_a_project(api):
+    token = api.create_tenant("acme", MIB)
+    paths = [api.create_volume(token, f"volume{index}") for index in range(32)]
+    status, error = api.send_request(token, "POST", "/volumes", {"name": "a", "size_bytes": MIB})
+    assert (status, error.get("code")) == (403, "quota_exceeded")
+    assert api.create_volume(token, "volume0") == paths[0]
+    change = {"labels": {f"key{index}": "x" * 255 for index in range(16)}}
+    statuses = [api.send_request(token, "PATCH", path, change)[0] for path in paths[:8]]
+    assert statuses == [200] * 7 + [403]
+    api.call_operation(token, "PATCH", paths[0], {"labels": {"key0": None}})
+    api.cluster.run_command("project", "set", "acme", "--quota", GIB)
+    api.create_volume(token, "a")
+
+
+def test_changes_of_a_project_are_paced_after_a_burst(api, thread_pool):
+    token = api.create_tenant("acme")
+    path = api.create_volume(token, "data")
+    start_time = time.monotonic()
+    burst_count, changes_per_second = 1000, 10
+
+    def send_changes(count):
+        connection = api.open_connection()
+        for _ in range(count):
+            connection.request("PUT", f"/v1{path}/size", f'{{"size_bytes": {MIB}}}',
+                               {"Authorization": f"Bearer {token}"})
+            response = connection.getresponse()
+            assert (response.status, bool(response.read())) == (200, True)
+
+    list(thread_pool.map(send_changes, [(burst_count + 8 * changes_per_second) // 8] * 8))
+    assert time.monotonic() - start_time >= 7.5
+
+
+def test_waiting_requests_of_one_token_do_not_shut_out_another(api, thread_pool):
+    tenant, neighbour = api.create_tenant("acme"), api.create_tenant("neighbour")
+    request = ("POST", f"{api.create_volume(tenant, 'data')}/attachments", {"agent": "agent1"})
+    api.cluster.inject_fault("pause", "agent1")
+    pending = [thread_pool.submit(api.send_request, tenant, *request) for _ in range(140)]
+    wait(pending, TIMEOUT_SECONDS, FIRST_COMPLETED)
+    assert api.send_request(neighbour, "GET", "/volumes")[0] == 200
+    api.cluster.inject_fault("resume", "agent1")
+    assert {future.result()[0] for future in pending} <= {200, 429, 503}
+
+
+def test_idle_connections_do_not_shut_out_a_client(api):
+    established = api.open_connection()
+
+    def send_on_established_connection():
+        established.request(
+            "GET", "/v1/volumes", headers={"Authorization": f"Bearer {api.administrator}"})
+        assert established.getresponse().read().strip() == b"[]"
+
+    send_on_established_connection()
+    with contextlib.ExitStack() as stack:
+        for _ in range(600):
+            stack.enter_context(socket.create_connection(("127.0.0.1", api.port)))
+        assert api.send_request(api.administrator, "GET", "/volumes")[0] == 200
+        send_on_established_connection()
+
+
+def test_invalid_token_file_does_not_prevent_a_revocation(api, tmp_path):
+    token = api.create_token("leaked")
+    (tmp_path / "tokens/empty.json").touch()
+    api.cluster.run_command("token", "revoke", "leaked")
+    assert api.send_request(token, "GET", "/volumes")[0] == 401
+
+
+def test_label_has_no_c1_control_character(api):
+    request = (api.administrator, "PATCH", api.create_volume(api.administrator, "data", 4 * KIB))
+    assert api.send_request(*request, {"labels": {"note": "\x9b0m"}})[0] == 400
+    api.call_operation(*request, {"labels": {"note": "\xa0\u20ac\u0100"}})
