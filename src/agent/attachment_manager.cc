@@ -310,11 +310,14 @@ Task<> AttachmentManager::remove_after_failure(std::string name,
     remove_attachment(name, *slot, failure);
     // A rebuild of the metadata fences the writer without ending its attachment.
     const AttachmentId attachment_id = std::exchange(attachment, nullptr)->get_record().id;
-    const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, name);
+    const Result<VolumeRecord> record = co_await get_unchecked_volume(environment_.metadata, name);
     const bool is_still_owner = record && has_live_attachment(*record, attachment_id) &&
                                 buffers_.is_own_location(record->attachment->buffer_location);
     if (!stopping_ && (is_still_owner || (record && record->is_outdated))) {
       reconcile_later(name, *slot);
+    } else {
+      // The rebuild writes the record after the fence.
+      tasks_.spawn(resume_when_restored({name, attachment_id}));
     }
   }
 }

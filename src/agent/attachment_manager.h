@@ -17,7 +17,7 @@ class AttachmentManager {
       : environment_(environment),
         rpc_(rpc),
         options_(options),
-        buffers_(environment.runtime, environment.metadata, options),
+        buffers_(environment.runtime, environment.metadata, rpc, options),
         clients_(environment.runtime, options.client_directory) {}
 
   Task<Result<AttachVolumeRequest::Reply>> attach(AttachVolumeRequest request);
@@ -93,6 +93,8 @@ class AttachmentManager {
   static bool is_permanent(const Error& error);
   Result<void> check_buffers_saved() const;
   NamedAttachments list_attachments() const;
+  // Resumes the attachment of `file` if a rebuild of the metadata restores it.
+  Task<> resume_when_restored(BufferDirectory::File file);
   void reconcile_later(const std::string& name, const Slot& slot);
   Task<> resume_until_settled(std::string name);
   // Makes `slot` agree with the metadata store by resuming or dropping its attachment.

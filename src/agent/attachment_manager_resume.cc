@@ -5,12 +5,14 @@
 
 #include "agent/attachment_manager.h"
 #include "agent/ownership.h"
-#include "metadata/outdated_record.h"
+#include "client/record_confirmation.h"
+#include "metadata/restore_detection.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kPermanentErrorRetryInterval = 10s;
+constexpr Duration kRestorationPollInterval = 2s;
 
 }  // namespace
 
@@ -46,6 +48,7 @@ Task<std::vector<VolumeRecord>> AttachmentManager::begin_resume() {
     }
     if (!owned_ids.contains(file.attachment_id)) {
       tasks_.spawn(buffers_.remove_file_if_ended(file));
+      tasks_.spawn(resume_when_restored(file));
     }
   }
   listed_ = true;
@@ -121,6 +124,25 @@ void AttachmentManager::reconcile_later(const std::string& name, const Slot& slo
   }
 }
 
+Task<> AttachmentManager::resume_when_restored(BufferDirectory::File file) {
+  while (true) {
+    co_await environment_.runtime.sleep_for(kRestorationPollInterval);
+    const Result<VolumeRecord> record =
+        co_await get_volume(environment_.metadata, file.volume_name);
+    if (stopping_ || !buffers_.has_file(file) ||
+        (record && record->find_saved_epoch(file.attachment_id))) {
+      co_return;
+    }
+    if (record && has_live_attachment(*record, file.attachment_id)) {
+      const SlotReference slot(*this, file.volume_name);
+      if (!slot->attachment && buffers_.is_own_location(record->attachment->buffer_location)) {
+        reconcile_later(file.volume_name, *slot);
+      }
+      co_return;
+    }
+  }
+}
+
 Task<> AttachmentManager::resume_until_settled(std::string name) {
   const SlotReference slot(*this, name);
   slot->resume_error = Error{ErrorCode::Unavailable, "recovery is in progress"};
@@ -144,9 +166,14 @@ Task<> AttachmentManager::resume_until_settled(std::string name) {
 }
 
 Task<Result<VolumeRecord>> AttachmentManager::reconcile_slot(std::string name, Slot& slot) {
-  Result<VolumeRecord> record = co_await get_volume(environment_.metadata, name);
+  // Until a rebuild has compared a restored store with the disks, two members are too few.
+  const Result<bool> is_restored = co_await is_store_restored(environment_.metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_restored);
+  Task<Result<VolumeRecord>> read =
+      *is_restored ? get_confirmed_volume(environment_.runtime, environment_.metadata, rpc_, name)
+                   : get_volume(environment_.metadata, name);
+  Result<VolumeRecord> record = co_await read;
   FIRN_CO_RETURN_IF_ERROR(record);
-  FIRN_CO_RETURN_IF_ERROR(check_record_current(*record));
   if (slot.attachment && !has_live_attachment(*record, slot.attachment->get_record().id)) {
     remove_attachment(name, slot,
                       {ErrorCode::Fenced, fmt::format("volume {} was attached elsewhere", name)});

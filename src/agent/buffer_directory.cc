@@ -4,6 +4,7 @@
 
 #include "agent/client_directory.h"
 #include "agent/ownership.h"
+#include "client/record_confirmation.h"
 #include "format/buffer_file.h"
 #include "format/root.h"
 #include "metadata/outdated_record.h"
@@ -100,9 +101,18 @@ Task<Result<bool>> BufferDirectory::has_attachment_ended(File file) {
     co_return summary.error().code == ErrorCode::NotFound;
   }
   if (record && record->id == summary->volume_id) {
-    // The claim never took effect, or the record no longer lists the attachment.
-    co_return !summary->has_undurable_writes && !has_live_attachment(*record, file.attachment_id) &&
-        !has_incoming_attachment(*record, file.attachment_id);
+    const auto is_listed = [&](const VolumeRecord& volume) {
+      return has_live_attachment(volume, file.attachment_id) ||
+             has_incoming_attachment(volume, file.attachment_id);
+    };
+    if (summary->has_undurable_writes || is_listed(*record)) {
+      co_return false;
+    }
+    // The claim never took effect, the record no longer lists the attachment, or it is older.
+    const auto confirmed =
+        co_await get_confirmed_volume(runtime_, metadata_, rpc_, file.volume_name);
+    FIRN_CO_RETURN_IF_ERROR(confirmed);
+    co_return confirmed->id == record->id && !is_listed(*confirmed);
   }
   const Result<KeyValue> tombstone = co_await metadata_.get(get_tombstone_key(summary->volume_id));
   FIRN_CO_RETURN_IF_ERROR(tombstone);

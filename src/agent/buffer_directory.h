@@ -6,6 +6,7 @@
 
 #include "agent/agent.h"
 #include "metadata/record_store.h"
+#include "rpc/rpc_client.h"
 
 namespace firn {
 
@@ -16,8 +17,9 @@ class BufferDirectory {
     AttachmentId attachment_id = 0;
   };
 
-  BufferDirectory(Runtime& runtime, MetadataStore& metadata, const AgentOptions& options)
-      : runtime_(runtime), metadata_(metadata), options_(options) {}
+  BufferDirectory(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
+                  const AgentOptions& options)
+      : runtime_(runtime), metadata_(metadata), rpc_(rpc), options_(options) {}
 
   std::string get_path(const File& file) const;
   // Identifies the directory among those of all agents.
@@ -46,6 +48,7 @@ class BufferDirectory {
 
   Runtime& runtime_;
   MetadataStore& metadata_;
+  RpcClient& rpc_;
   const AgentOptions& options_;
 };
 

@@ -90,10 +90,16 @@ Task<Result<void>> Registration::replace_unanswered_record(AgentRecord challenge
 }
 
 Task<> Registration::answer_challenges() {
-  const RecordMutation<AgentRecord> answer = [this](std::optional<AgentRecord>& record) {
-    if (record && is_same_agent(*record, own_record_)) {
+  bool was_interrupted = false;
+  const RecordMutation<AgentRecord> answer = [&](std::optional<AgentRecord>& record) {
+    // The store is empty, or older than this process, which listens on the recorded address.
+    if (!record || (was_interrupted && !is_same_agent(*record, own_record_) &&
+                    get_first_address(*record) == get_first_address(own_record_))) {
+      record = own_record_;
+    } else if (is_same_agent(*record, own_record_)) {
+      record->shard_addresses = own_record_.shard_addresses;
       record->answer_count = record->challenge_count;
-    } else if (record) {
+    } else {
       spdlog::error(
           "the agent at {} took the name '{}' while this one was unreachable; give that agent a "
           "unique name, then restart this one",
@@ -108,7 +114,8 @@ Task<> Registration::answer_challenges() {
     if (answered && changes) {
       changes = co_await metadata_.wait_for_changes(key, changes->revision);
     }
-    if (!answered || !changes) {
+    was_interrupted = !answered || !changes;
+    if (was_interrupted) {
       co_await runtime_.sleep_for(kRetryInterval);
     }
   }

@@ -26,6 +26,29 @@ ColumnAuditor::ColumnAuditor(ClusterContext& context, const DiskMonitor& monitor
   tasks_.spawn(run_member_checks());
 }
 
+std::vector<DiskRecord> ColumnAuditor::list_unaudited_disks(TimePoint start_time) const {
+  std::vector<DiskRecord> records = context_.list_disks();
+  std::erase_if(records, [&](const DiskRecord& record) {
+    const auto disk = disks_.find(record.id);
+    return record.state == DiskState::Lost ||
+           (disk != disks_.end() && disk->second.audit_time >= start_time);
+  });
+  return records;
+}
+
+bool ColumnAuditor::may_hold_unrecorded_volume(DiskId disk_id) const {
+  const auto disk = disks_.find(disk_id);
+  if (disk == disks_.end() || !disk->second.audit_time) {
+    // A write set spans two servers, so an audited disk has every volume of a single other server.
+    return !list_unrecorded_volumes().empty() ||
+           count_servers(list_unaudited_disks(TimePoint::min())) >= 2;
+  }
+  return std::ranges::any_of(disk->second.unrecorded_ids, [this](VolumeId volume_id) {
+    return std::ranges::none_of(context_.volumes.get_records(),
+                                [&](const auto& entry) { return entry.second.id == volume_id; });
+  });
+}
+
 std::vector<VolumeId> ColumnAuditor::list_unrecorded_volumes() const {
   std::set<VolumeId> volume_ids;
   for (const auto& [disk_id, disk] : disks_) {
@@ -100,7 +123,7 @@ Task<> ColumnAuditor::run_member_checks() {
 }
 
 Task<Result<void>> ColumnAuditor::register_unknown_members(std::string volume_name) {
-  const Result<VolumeRecord> volume = co_await get_volume(context_.metadata, volume_name);
+  const Result<VolumeRecord> volume = co_await get_unchecked_volume(context_.metadata, volume_name);
   FIRN_CO_RETURN_IF_ERROR(volume);
   for (const ColumnMembership& column : volume->columns) {
     for (const ColumnMember& member : column.members) {
@@ -130,6 +153,7 @@ Task<> ColumnAuditor::run_audits() {
                      result.error().message);
         disks_[listing.disk_id].due_time =
             context_.runtime.get_time() + context_.options.request_timeout;
+        disks_[listing.disk_id].unrecorded_ids.merge(listing.unrecorded_ids);
         listing = {};
       }
       co_return {};
@@ -140,10 +164,20 @@ Task<> ColumnAuditor::run_audits() {
     const std::function<Task<Result<void>>(size_t)> drop = [&](size_t index) {
       return run_step(index, false);
     };
+    const TimePoint start_time = context_.runtime.get_time();
     co_await run_in_parallel(listings.size(), listings.size(), list);
-    co_await mark_outdated_records(listings);
+    std::vector<DiskId> listed_ids;
+    std::ranges::transform(listings, std::back_inserter(listed_ids), &Listing::disk_id);
+    const bool are_records_marked = co_await mark_outdated_records(listings);
     remove_member_columns(listings);
     co_await run_in_parallel(listings.size(), context_.options.metadata_concurrency, drop);
+    for (const DiskId disk_id : listed_ids) {
+      if (are_records_marked) {
+        disks_[disk_id].audit_time = start_time;
+      } else {
+        request_audit(disk_id);
+      }
+    }
   }
 }
 
@@ -158,6 +192,9 @@ std::vector<ColumnAuditor::Listing> ColumnAuditor::select_due_disks() {
   for (const auto& [key, record] : context_.disks.get_records()) {
     AuditedDisk& disk = disks_[record.id];
     const DiskStatus* status = monitor_.find_status(record.id);
+    if (is_rolled_back) {
+      disk.audit_time.reset();
+    }
     if (is_rolled_back || status == nullptr || !status->failure.empty()) {
       disk.due_time = {};
       continue;
@@ -195,14 +232,14 @@ Task<Result<void>> ColumnAuditor::list_columns(Listing& listing) {
   co_return {};
 }
 
-// The cache may only lag, so a read that follows the listings decides.
-Task<> ColumnAuditor::mark_outdated_records(const std::vector<Listing>& listings) {
+// The cache may only lag, so a read that follows the listings decides. Returns false if a
+// record could not be read or marked.
+Task<bool> ColumnAuditor::mark_outdated_records(const std::vector<Listing>& listings) {
   std::map<VolumeId, const VolumeRecord*> records;
   for (const auto& [name, volume] : context_.volumes.get_records()) {
     records[volume.id] = &volume;
   }
   struct LaterState {
-    DiskId disk_id = 0;
     ColumnId column_id;
     ColumnState state;
   };
@@ -212,24 +249,25 @@ Task<> ColumnAuditor::mark_outdated_records(const std::vector<Listing>& listings
       const auto record = records.find(column_id.volume_id);
       if (record != records.end() && !record->second->is_outdated &&
           is_record_behind(*record->second, column_id.index, state.generation, state.membership)) {
-        later_states[record->second->name].push_back({listing.disk_id, column_id, state});
+        later_states[record->second->name].push_back({column_id, state});
       }
     }
   }
+  bool is_complete = true;
   for (const auto& entry : later_states) {
     const auto mark_outdated = [&](VolumeRecord& record) -> Result<void> {
-      for (const auto& [disk_id, column_id, state] : entry.second) {
+      for (const auto& [column_id, state] : entry.second) {
         record.is_outdated |=
             record.id == column_id.volume_id &&
             is_record_behind(record, column_id.index, state.generation, state.membership);
       }
       return {};
     };
-    const auto marked = co_await update_volume(context_.metadata, entry.first, mark_outdated);
-    if (!marked) {
-      request_audit(entry.second.front().disk_id);
-    }
+    const auto marked =
+        co_await update_unchecked_volume(context_.metadata, entry.first, mark_outdated);
+    is_complete &= marked.has_value();
   }
+  co_return is_complete;
 }
 
 // Leaves in `listings` the columns of which the cached records do not name the disk as a member.
@@ -377,7 +415,8 @@ Task<Result<void>> ColumnAuditor::drop_orphan_column(Listing& listing, ColumnId 
       listing.unrecorded_ids.insert(column_id.volume_id);
       co_return co_await read_unrecorded_name(disk_id, column_id);
     }
-    const Result<VolumeRecord> volume = co_await get_volume(context_.metadata, cached->first);
+    const Result<VolumeRecord> volume =
+        co_await get_unchecked_volume(context_.metadata, cached->first);
     FIRN_CO_RETURN_IF_ERROR(volume);
     if (volume->id != column_id.volume_id || volume->is_outdated) {
       co_return {};

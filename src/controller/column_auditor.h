@@ -20,6 +20,11 @@ class ColumnAuditor {
 
   // Audits the disk as soon as it is healthy.
   void request_audit(DiskId disk_id) { disks_[disk_id].due_time = {}; }
+  // The disks that are not lost, and whose columns were last compared with the records before
+  // `start_time`, before a rollback of the metadata store, or never.
+  std::vector<DiskRecord> list_unaudited_disks(TimePoint start_time) const;
+  // Whether the disk may be a member of a column that no record shows.
+  bool may_hold_unrecorded_volume(DiskId disk_id) const;
   // The volumes on the disks that have no record and are not known to be deleted.
   std::vector<VolumeId> list_unrecorded_volumes() const;
   // Fails with ErrorCode::Conflict if one of them has `name` in its label.
@@ -29,6 +34,7 @@ class ColumnAuditor {
   struct AuditedDisk {
     uint64_t incarnation = 0;
     TimePoint due_time;
+    std::optional<TimePoint> audit_time;  // When the latest complete audit started.
     std::set<VolumeId> unrecorded_ids;
   };
   struct Listing {
@@ -40,7 +46,7 @@ class ColumnAuditor {
   Task<> run_audits();
   std::vector<Listing> select_due_disks();
   Task<Result<void>> list_columns(Listing& listing);
-  Task<> mark_outdated_records(const std::vector<Listing>& listings);
+  Task<bool> mark_outdated_records(const std::vector<Listing>& listings);
   void remove_member_columns(std::vector<Listing>& listings);
   Task<Result<void>> drop_orphan_columns(Listing& listing);
   Task<Result<void>> install_membership(VolumeRecord volume, uint32_t column_index);

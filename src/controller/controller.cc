@@ -25,7 +25,8 @@ namespace {
 struct Leader {
   explicit Leader(ClusterContext& context)
       : garbage(context),
-        monitor(context, garbage),
+        monitor(context, garbage,
+                [this](DiskId disk_id) { return auditor.may_hold_unrecorded_volume(disk_id); }),
         repair(context, monitor),
         auditor(context, monitor, repair),
         restorer(context),

@@ -6,6 +6,9 @@
 #include <map>
 
 #include "controller/disk_administration.h"
+#include "controller/tombstone_archive.h"
+#include "controller/volume_evidence.h"
+#include "metadata/outdated_record.h"
 #include "metadata/record_store.h"
 #include "runtime/concurrency.h"
 
@@ -21,29 +24,38 @@ class CopySurvey {
       : environment_(environment), disk_ids_(std::move(disk_ids)) {}
 
   Task<Result<void>> check_remaining_copies() {
+    FIRN_CO_RETURN_IF_ERROR(co_await survey_disks());
     const auto volumes = co_await list_needed_volumes(environment_.metadata);
     FIRN_CO_RETURN_IF_ERROR(volumes);
-    const auto records = co_await list_records<DiskRecord>(environment_.metadata);
-    FIRN_CO_RETURN_IF_ERROR(records);
-    for (const DiskRecord& record : *records) {
-      if (record.state != DiskState::Lost) {
-        disks_[record.id].record = record;
+    std::vector<AffectedColumn> columns;
+    for (const VolumeRecord& volume : *volumes) {
+      for (uint32_t index = 0; index < volume.columns.size(); ++index) {
+        if (!unrecorded_columns_.contains({volume.id, index})) {
+          add_affected_column({volume.id, index}, volume.name, volume.columns[index], columns);
+        }
       }
     }
-    std::vector<AffectedColumn> columns;
-    std::set<DiskId> member_ids;
-    for (const VolumeRecord& volume : *volumes) {
-      add_affected_columns(volume, columns);
+    for (const auto& [column_id, membership] : unrecorded_columns_) {
+      add_affected_column(column_id, format_id(column_id.volume_id), membership, columns);
     }
-    for (const AffectedColumn& column : columns) {
-      member_ids.insert(column.active_ids.begin(), column.active_ids.end());
-    }
-    const std::vector<DiskId> queried_ids(member_ids.begin(), member_ids.end());
-    const std::function<Task<Result<void>>(size_t)> query = [&](size_t index) {
-      return query_disk(disks_.at(queried_ids[index]));
-    };
-    co_await run_in_parallel(queried_ids.size(), kDiskConcurrency, query);
     co_return check_columns(columns);
+  }
+
+  Task<Result<void>> check_columns_recorded() {
+    FIRN_CO_RETURN_IF_ERROR(co_await survey_disks());
+    for (const auto& [column_id, membership] : unrecorded_columns_) {
+      for (const ColumnMember& member : membership.members) {
+        if (is_selected(member.disk_id) && disks_.contains(member.disk_id) &&
+            disks_.at(member.disk_id).columns.contains(column_id)) {
+          co_return make_error(
+              ErrorCode::Conflict,
+              "disk {} holds data of volume {}, whose record in etcd is missing or "
+              "outdated; run `firn metadata rebuild` until it succeeds",
+              disks_.at(member.disk_id).record.name, format_id(column_id.volume_id));
+        }
+      }
+    }
+    co_return {};
   }
 
   // Returns those of `disk_ids` that another command could count as a remaining copy.
@@ -69,17 +81,73 @@ class CopySurvey {
     std::vector<DiskId> active_ids;  // Without lost disks.
   };
 
-  void add_affected_columns(const VolumeRecord& volume, std::vector<AffectedColumn>& columns) {
-    for (const ColumnId column_id : list_member_columns(volume, disk_ids_)) {
-      AffectedColumn column{column_id, volume.name, {}};
-      for (const ColumnMember& member : volume.columns[column_id.index].members) {
-        if (member.state == MemberState::Active && disks_.contains(member.disk_id)) {
-          column.active_ids.push_back(member.disk_id);
+  Task<Result<void>> survey_disks() {
+    auto records = co_await list_records<DiskRecord>(environment_.metadata);
+    FIRN_CO_RETURN_IF_ERROR(records);
+    std::erase_if(*records,
+                  [](const DiskRecord& record) { return record.state == DiskState::Lost; });
+    for (const DiskRecord& record : *records) {
+      disks_[record.id].record = record;
+    }
+    const std::function<Task<Result<void>>(size_t)> query = [&](size_t index) {
+      return query_disk(disks_.at((*records)[index].id));
+    };
+    co_await run_in_parallel(disk_ids_.empty() ? 0 : records->size(), kDiskConcurrency, query);
+    // After the listings, so that a record that lacks a listed state proves a rollback.
+    const Result<KeyValueList> content = co_await environment_.metadata.list("");
+    FIRN_CO_RETURN_IF_ERROR(content);
+    co_return find_unrecorded_columns(*content);
+  }
+
+  Result<void> find_unrecorded_columns(const KeyValueList& content) {
+    std::map<VolumeId, VolumeRecord> records;
+    for (const KeyValue& entry : content.entries) {
+      if (entry.key.starts_with(VolumeRecord::kPrefix)) {
+        const Result<VolumeRecord> record = decode_record<VolumeRecord>(*entry.value);
+        FIRN_RETURN_IF_ERROR(record);
+        records[record->id] = *record;
+      }
+    }
+    std::map<VolumeId, VolumeEvidence> volumes;
+    for (const auto& [disk_id, disk] : disks_) {
+      for (const auto& [column_id, summary] : disk.columns) {
+        volumes[column_id.volume_id].add_state(column_id.index, summary.state);
+        volumes[column_id.volume_id].replicas[column_id.index].insert(disk_id);
+      }
+    }
+    const std::set<VolumeId> archived_ids = decode_archived_ids(content.entries);
+    for (const auto& [volume_id, evidence] : volumes) {
+      if (has_tombstone(content, volume_id) || archived_ids.contains(volume_id)) {
+        continue;
+      }
+      const auto record = records.find(volume_id);
+      const auto is_behind = [&](const auto& entry) {
+        return is_record_behind(record->second, entry.first, evidence.generation, entry.second);
+      };
+      if (record != records.end() && !record->second.is_outdated &&
+          std::ranges::none_of(evidence.memberships, is_behind)) {
+        continue;
+      }
+      for (const auto& [index, membership] : evidence.memberships) {
+        if (!is_column_dropped(membership, evidence.replicas.at(index), availability_)) {
+          unrecorded_columns_[{volume_id, index}] = membership;
         }
       }
-      if (std::ranges::any_of(column.active_ids, [&](DiskId id) { return is_selected(id); })) {
-        columns.push_back(std::move(column));
+    }
+    return {};
+  }
+
+  void add_affected_column(ColumnId column_id, const std::string& volume_name,
+                           const ColumnMembership& membership,
+                           std::vector<AffectedColumn>& columns) const {
+    AffectedColumn column{column_id, volume_name, {}};
+    for (const ColumnMember& member : membership.members) {
+      if (member.state == MemberState::Active && disks_.contains(member.disk_id)) {
+        column.active_ids.push_back(member.disk_id);
       }
+    }
+    if (std::ranges::any_of(column.active_ids, [&](DiskId id) { return is_selected(id); })) {
+      columns.push_back(std::move(column));
     }
   }
 
@@ -91,10 +159,13 @@ class CopySurvey {
                             environment_.rpc.call(disk.address, Request{disk.id}));
   }
 
-  Task<Result<void>> query_disk(SurveyedDisk& disk) const {
+  Task<Result<void>> query_disk(SurveyedDisk& disk) {
     const auto status = co_await call_disk<ProbeDiskRequest>(disk.record);
     if (status && status->failure.empty()) {
       const auto listing = co_await call_disk<ListColumnsRequest>(disk.record);
+      if (listing) {
+        availability_.responding_ids.insert(disk.record.id);
+      }
       for (size_t index = 0; listing && index < listing->columns.size(); ++index) {
         disk.columns.emplace(listing->columns[index].column_id, listing->columns[index]);
       }
@@ -151,6 +222,9 @@ class CopySurvey {
   DiskLossEnvironment environment_;
   std::set<DiskId> disk_ids_;
   std::map<DiskId, SurveyedDisk> disks_;
+  DiskAvailability availability_;
+  // The latest memberships of the volumes whose record is missing or outdated.
+  std::map<ColumnId, ColumnMembership> unrecorded_columns_;
 };
 
 }  // namespace
@@ -158,6 +232,12 @@ class CopySurvey {
 Task<Result<void>> check_disk_loss(DiskLossEnvironment environment, std::set<DiskId> disk_ids) {
   CopySurvey survey(environment, std::move(disk_ids));
   co_return co_await survey.check_remaining_copies();
+}
+
+Task<Result<void>> check_columns_recorded(DiskLossEnvironment environment,
+                                          std::set<DiskId> disk_ids) {
+  CopySurvey survey(environment, std::move(disk_ids));
+  co_return co_await survey.check_columns_recorded();
 }
 
 Task<Result<void>> declare_disks_lost(DiskLossEnvironment environment, std::set<DiskId> disk_ids) {

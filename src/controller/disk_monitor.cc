@@ -27,8 +27,11 @@ void remove_members(std::set<DiskId>& disk_ids, const VolumeRecord& volume) {
 
 }  // namespace
 
-DiskMonitor::DiskMonitor(ClusterContext& context, const GarbageMonitor& garbage)
-    : context_(context), garbage_(garbage) {
+DiskMonitor::DiskMonitor(ClusterContext& context, const GarbageMonitor& garbage,
+                         std::function<bool(DiskId)> may_hold_unrecorded_volume)
+    : context_(context),
+      garbage_(garbage),
+      may_hold_unrecorded_volume_(std::move(may_hold_unrecorded_volume)) {
   tasks_.spawn(run_evaluation());
   tasks_.spawn(run_record_updates());
 }
@@ -297,13 +300,15 @@ Task<> DiskMonitor::declare_unused_disks_lost() {
       remove_members(disk_ids, volume);
     }
   }
+  std::erase_if(disk_ids, std::ref(may_hold_unrecorded_volume_));
   if (disk_ids.empty()) {
     co_return;
   }
   const auto volumes = co_await list_records<VolumeRecord>(context_.metadata);
   // While the metadata is missing or being rebuilt, a disk may be in columns that no record names.
   const Result<bool> is_rebuilding = co_await is_rebuild_incomplete(context_.metadata);
-  if (!volumes || volumes->empty() || is_rebuilding.value_or(true)) {
+  if (!volumes || volumes->empty() || is_rebuilding.value_or(true) ||
+      std::ranges::any_of(*volumes, &VolumeRecord::is_outdated)) {
     co_return;
   }
   for (const VolumeRecord& volume : *volumes) {

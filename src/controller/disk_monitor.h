@@ -2,6 +2,7 @@
 // A new leader starts all grace periods again.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <unordered_map>
@@ -15,7 +16,10 @@ namespace firn {
 
 class DiskMonitor {
  public:
-  DiskMonitor(ClusterContext& context, const GarbageMonitor& garbage);
+  // A disk for which `may_hold_unrecorded_volume` is true is not declared lost.
+  DiskMonitor(
+      ClusterContext& context, const GarbageMonitor& garbage,
+      std::function<bool(DiskId)> may_hold_unrecorded_volume = [](DiskId) { return true; });
 
   DiskCondition get_condition(DiskId disk_id) const;
   // Includes the disks that are declared lost.
@@ -65,6 +69,7 @@ class DiskMonitor {
 
   ClusterContext& context_;
   const GarbageMonitor& garbage_;
+  std::function<bool(DiskId)> may_hold_unrecorded_volume_;
   std::unordered_map<DiskId, MonitoredDisk> disks_;
   bool isolated_ = false;
   uint64_t return_count_ = 0;

@@ -12,6 +12,7 @@
 #include "metadata/outdated_record.h"
 #include "metadata/project_records.h"
 #include "metadata/rebuild_state.h"
+#include "metadata/restore_detection.h"
 #include "rpc/admin_messages.h"
 #include "rpc/peer_messages.h"
 
@@ -63,7 +64,7 @@ bool is_behind_label(const VolumeRecord& record, Revision record_revision, Revis
 }
 
 void add_record_evidence(VolumeEvidence& evidence, const VolumeRecord& record, Revision revision) {
-  evidence.add_label(make_volume_label(record, revision));
+  evidence.add_recorded_label(make_volume_label(record, revision));
   for (uint32_t index = 0; index < record.columns.size(); ++index) {
     // Disks with a higher generation have refused every version since the rollback.
     if (evidence.column_generations[index] <= record.generation) {
@@ -91,10 +92,15 @@ class MetadataRebuilder {
 
   Task<Result<RebuildReport>> rebuild() {
     FIRN_CO_RETURN_IF_ERROR(co_await restore_backup_keys());
+    const Result<bool> is_restored = co_await is_store_restored(metadata_);
+    FIRN_CO_RETURN_IF_ERROR(is_restored);
     const Result<KeyValueList> state = co_await metadata_.list(kRebuildStateKey);
     FIRN_CO_RETURN_IF_ERROR(state);
     survey_revision_ = state->revision;
     FIRN_CO_RETURN_IF_ERROR(co_await survey_disks());
+    if (*is_restored) {
+      FIRN_CO_RETURN_IF_ERROR(co_await mark_unconfirmed_records());
+    }
     // After the survey, so that a record is never older than what the disks reported.
     FIRN_CO_RETURN_IF_ERROR(co_await select_volumes());
     for (auto& [volume_id, evidence] : volumes_) {
@@ -111,7 +117,9 @@ class MetadataRebuilder {
     }
     // Of two volumes with one name, the later one keeps it.
     std::ranges::stable_sort(volume_ids, std::greater{}, [this](VolumeId volume_id) {
-      return volumes_[volume_id].label.value_or(VolumeLabel()).revision;
+      const VolumeEvidence& evidence = volumes_[volume_id];
+      return std::pair(!has_dropped_latest_column(evidence, availability_),
+                       evidence.label ? evidence.label->revision : 0);
     });
     for (const VolumeId volume_id : volume_ids) {
       name_owners_.try_emplace(get_labeled_record(volumes_[volume_id]).name, volume_id);
@@ -123,12 +131,11 @@ class MetadataRebuilder {
     if (report_.deferred_volumes.empty()) {
       FIRN_CO_RETURN_IF_ERROR(co_await defer_unrecorded_clones());
     }
-    const Result<bool> awaits_disks = co_await require_silent_disks();
-    FIRN_CO_RETURN_IF_ERROR(awaits_disks);
-    report_.is_complete = report_.deferred_volumes.empty() && !*awaits_disks;
+    const bool awaits_disks = require_silent_disks();
+    report_.is_complete = report_.deferred_volumes.empty() && !awaits_disks;
     if (report_.is_complete) {
       FIRN_CO_RETURN_IF_ERROR(co_await mark_complete());
-    } else if (*awaits_disks) {
+    } else if (awaits_disks) {
       FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
     }
     co_return std::move(report_);
@@ -145,22 +152,34 @@ class MetadataRebuilder {
   }
 
   // Volume records are written last, so a store with one has had its other keys restored, or was
-  // never empty.
+  // never empty, unless a rebuild without a backup has written them.
   Task<Result<void>> restore_backup_keys() {
-    if (!options_.backup) {
-      co_return {};
-    }
     const std::string prefix(VolumeRecord::kPrefix);
     const Result<KeyValueList> volumes = co_await metadata_.list(prefix);
     FIRN_CO_RETURN_IF_ERROR(volumes);
+    if (!options_.backup && volumes->entries.empty()) {
+      co_return co_await create_key(metadata_, kLacksBackupKey, "1");
+    }
+    const Result<KeyValue> mark = co_await metadata_.get(kLacksBackupKey);
+    FIRN_CO_RETURN_IF_ERROR(mark);
+    if (!options_.backup || (!volumes->entries.empty() && !mark->value)) {
+      co_return {};
+    }
     const std::vector<KeyValue>& entries = options_.backup->content.entries;
     const Step restore = [&](size_t index) { return restore_key(entries[index]); };
-    co_return co_await run_in_parallel(volumes->entries.empty() ? entries.size() : 0,
-                                       kKeyConcurrency.get(), restore);
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await run_in_parallel(entries.size(), kKeyConcurrency.get(), restore));
+    if (mark->value) {
+      const std::optional<std::string> no_value;
+      FIRN_CO_RETURN_IF_ERROR(
+          co_await metadata_.compare_and_swap(mark->key, mark->revision, no_value));
+    }
+    co_return {};
   }
 
   Task<Result<void>> restore_key(const KeyValue& entry) {
-    if (entry.key == kRebuildStateKey) {
+    if (entry.key == kRebuildStateKey || entry.key == kLogOffsetKey ||
+        entry.key == kLacksBackupKey) {
       co_return {};
     }
     // Agents and controllers write their own records when they start.
@@ -246,6 +265,32 @@ class MetadataRebuilder {
     co_return {};
   }
 
+  // The responding members of a column may be a stale one and an old image, which agree with a
+  // restored store. Only the silent member could contradict them.
+  Task<Result<void>> mark_unconfirmed_records() {
+    FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
+    auto records = co_await list_records<VolumeRecord>(metadata_);
+    FIRN_CO_RETURN_IF_ERROR(records);
+    const auto has_silent_member = [this](const VolumeRecord& record) {
+      return std::ranges::any_of(list_replica_targets(record), [this](const ReplicaTarget& target) {
+        return target.state.membership.find_member(target.disk_id)->is_in_write_set() &&
+               report_.silent_disk_ids.contains(target.disk_id);
+      });
+    };
+    const Step mark = [&](size_t index) -> Task<Result<void>> {
+      const auto mark_outdated = [&](VolumeRecord& record) -> Result<void> {
+        record.is_outdated |=
+            record.lifecycle == VolumeLifecycle::Ready && has_silent_member(record);
+        return {};
+      };
+      const auto marked =
+          co_await update_unchecked_volume(metadata_, (*records)[index].name, mark_outdated);
+      co_return marked ? Result<void>() : forward_error(marked);
+    };
+    FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(records->size(), kKeyConcurrency.get(), mark));
+    co_return co_await record_log_offset(metadata_);
+  }
+
   // Leaves in `volumes_` those that need a record.
   Task<Result<void>> select_volumes() {
     const Result<KeyValueList> content = co_await metadata_.list("");
@@ -254,6 +299,7 @@ class MetadataRebuilder {
     for (const KeyValue& entry : content->entries) {
       keys.insert(entry.key);
     }
+    FIRN_CO_RETURN_IF_ERROR(check_discards(*content));
     std::set<VolumeId> recorded_ids;
     for (const KeyValue& entry : content->entries) {
       if (!entry.key.starts_with(VolumeRecord::kPrefix)) {
@@ -278,8 +324,11 @@ class MetadataRebuilder {
       const VolumeRecord labeled = is_outdated ? get_labeled_record(evidence) : VolumeRecord();
       const bool is_renamed =
           labeled.settings_version > record->settings_version && labeled.name != record->name;
+      // What remains of a deleted volume must not keep the name from its successor.
+      const bool is_succeeded =
+          is_dropped && has_dropped_latest_column(evidence, availability_) && has_namesake(*record);
       // Only a discard writes a tombstone, so disks that register later can restore the others.
-      if (is_deleted || is_discarded || is_retired || is_renamed) {
+      if (is_deleted || is_discarded || is_retired || is_renamed || is_succeeded) {
         FIRN_CO_RETURN_IF_ERROR(co_await remove_record(entry));
         if (is_deleted) {
           volumes_.erase(record->id);
@@ -317,6 +366,58 @@ class MetadataRebuilder {
     co_return {};
   }
 
+  // A deleted volume keeps the data that its clones inherit, until its disks drop its columns.
+  Result<void> check_discards(const KeyValueList& content) const {
+    if (options_.discarded_ids.empty()) {
+      return {};
+    }
+    std::map<VolumeId, VolumeRecord> records;
+    for (const auto& [volume_id, evidence] : volumes_) {
+      records[volume_id] = get_labeled_record(evidence);
+    }
+    const auto holds_data = [&](VolumeId volume_id) {
+      const auto evidence = volumes_.find(volume_id);
+      return !has_tombstone(content, volume_id) &&
+             (evidence == volumes_.end() ||
+              !has_dropped_latest_column(evidence->second, availability_));
+    };
+    for (const KeyValue& entry : content.entries) {
+      if (entry.key.starts_with(VolumeRecord::kPrefix)) {
+        const Result<VolumeRecord> record = decode_record<VolumeRecord>(*entry.value);
+        FIRN_RETURN_IF_ERROR(record);
+        records[record->id] = *record;
+      }
+    }
+    for (const auto& [volume_id, record] : records) {
+      if (!holds_data(volume_id)) {
+        continue;
+      }
+      const bool is_discarded = options_.discarded_ids.contains(volume_id);
+      if (is_discarded && record.has_had_clones && count_silent_servers() >= 2) {
+        return make_error(ErrorCode::Conflict,
+                          "nothing was discarded, because the silent disks may hold a clone of "
+                          "volume {}; start their servers, or declare them lost",
+                          format_id(volume_id));
+      }
+      if (!is_discarded && record.origin &&
+          options_.discarded_ids.contains(record.origin->volume_id) &&
+          holds_data(record.origin->volume_id)) {
+        return make_error(
+            ErrorCode::Conflict,
+            "nothing was discarded, because volume {} holds data of its clone '{}' ({}); start the "
+            "servers of its disks, or declare those lost that are gone",
+            format_id(record.origin->volume_id), record.name, format_id(volume_id));
+      }
+    }
+    return {};
+  }
+
+  bool has_namesake(const VolumeRecord& record) const {
+    return std::ranges::any_of(volumes_, [&](const auto& entry) {
+      return entry.first != record.id && get_labeled_record(entry.second).name == record.name;
+    });
+  }
+
   // Cloning an attached volume changes none of its column states, so a parent's record may be
   // current in every other respect.
   Task<Result<void>> mark_parents() {
@@ -331,7 +432,7 @@ class MetadataRebuilder {
     };
     for (const auto& [name, volume_id] : name_owners_) {
       if (parent_ids_.contains(volume_id) && !volumes_.contains(volume_id)) {
-        const auto record = co_await update_volume(metadata_, name, mark_parent);
+        const auto record = co_await update_unchecked_volume(metadata_, name, mark_parent);
         if (!has_error_code(record, ErrorCode::NotFound)) {
           FIRN_CO_RETURN_IF_ERROR(record);
         }
@@ -400,27 +501,27 @@ class MetadataRebuilder {
     co_return {};
   }
 
-  // A write set spans two servers, so silent disks of two servers may hold a volume of which no
-  // responding disk knows. A store that is marked complete has no such volume.
-  Task<Result<bool>> require_silent_disks() {
-    std::set<std::string> server_names;
+  size_t count_silent_servers() const {
+    std::vector<DiskRecord> silent_disks;
     for (const DiskId disk_id : report_.silent_disk_ids) {
       const auto disk = disks_.find(disk_id);
-      const bool is_placeholder =
-          disk == disks_.end() || disk->second.server_name == kPlaceholderServerName;
-      server_names.insert(is_placeholder ? format_id(disk_id) : disk->second.server_name);
+      silent_disks.push_back(
+          disk != disks_.end()
+              ? disk->second
+              : DiskRecord{.id = disk_id, .server_name = std::string(kPlaceholderServerName)});
     }
-    if (server_names.size() < 2) {
-      co_return false;
-    }
-    const Result<KeyValue> state = co_await metadata_.get(kRebuildStateKey);
-    FIRN_CO_RETURN_IF_ERROR(state);
-    if (state->value && state->value != kRebuildIncomplete) {
-      co_return false;
+    return count_servers(silent_disks);
+  }
+
+  // A write set spans two servers, so silent disks of two servers may hold a volume of which no
+  // responding disk knows. A store that is marked complete may be older than that volume.
+  bool require_silent_disks() {
+    if (count_silent_servers() < 2) {
+      return false;
     }
     report_.required_disk_ids.insert(report_.silent_disk_ids.begin(),
                                      report_.silent_disk_ids.end());
-    co_return true;
+    return true;
   }
 
   // The mark lets creations take any name that has no record.

@@ -14,6 +14,9 @@
 
 namespace firn {
 
+// Exists from a rebuild of an empty store until the keys of a backup are restored.
+inline constexpr const char* kLacksBackupKey = "rebuild/lacks_backup";
+
 struct RebuildOptions {
   std::optional<MetadataBackup> backup;
   std::set<VolumeId> discarded_ids;  // Recorded as deleted, unless their record is current.

@@ -1,6 +1,17 @@
 #include "controller/placeholder_disk.h"
 
+#include <set>
+
 namespace firn {
+
+size_t count_servers(std::span<const DiskRecord> disks) {
+  std::set<std::string> server_names;
+  for (const DiskRecord& disk : disks) {
+    server_names.insert(disk.server_name == kPlaceholderServerName ? format_id(disk.id)
+                                                                   : disk.server_name);
+  }
+  return server_names.size();
+}
 
 Task<Result<void>> register_placeholder_disk(MetadataStore& metadata, DiskId disk_id) {
   const RecordMutation<DiskRecord> create = [disk_id](std::optional<DiskRecord>& record) {

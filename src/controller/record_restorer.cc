@@ -1,6 +1,7 @@
 #include "controller/record_restorer.h"
 
 #include "controller/metadata_rebuild.h"
+#include "metadata/restore_detection.h"
 
 namespace firn {
 
@@ -12,12 +13,27 @@ Task<> RecordRestorer::run_restorations() {
   const RecordSelection<VolumeRecord> outdated(
       context_.volumes, [](const VolumeRecord& volume) { return volume.is_outdated; });
   while (true) {
-    if (!outdated.get_records().empty()) {
+    bool needs_rebuild = !outdated.get_records().empty();
+    if (!needs_rebuild && has_raft_position_) {
+      needs_rebuild = co_await detect_restoration();
+    }
+    if (needs_rebuild) {
       spdlog::warn("etcd was rolled back; rebuilding the metadata from the disks");
       co_await rebuild_until_complete();
     }
     co_await context_.runtime.sleep_for(context_.options.reconcile_interval);
   }
+}
+
+Task<bool> RecordRestorer::detect_restoration() {
+  const Result<void> initialized = co_await initialize_log_offset(context_.metadata);
+  if (has_error_code(initialized, ErrorCode::UnsupportedVersion)) {
+    spdlog::info("a restored snapshot of etcd cannot be detected: {}", initialized.error().message);
+    has_raft_position_ = false;
+    co_return false;
+  }
+  const Result<bool> is_restored = co_await is_store_restored(context_.metadata);
+  co_return is_restored.value_or(false);
 }
 
 Task<> RecordRestorer::rebuild_until_complete() {

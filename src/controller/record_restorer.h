@@ -1,5 +1,6 @@
-// Rebuilds the metadata after a volume record was marked as outdated. The rebuild covers all
-// volumes, because the store has also lost the clones and deletions of the same period.
+// Rebuilds the metadata after a volume record was marked as outdated, or the store was restored
+// from a snapshot. The rebuild covers all volumes, because the store has also lost the clones and
+// deletions of the same period.
 #pragma once
 
 #include "controller/cluster_context.h"
@@ -12,9 +13,11 @@ class RecordRestorer {
 
  private:
   Task<> run_restorations();
+  Task<bool> detect_restoration();
   Task<> rebuild_until_complete();
 
   ClusterContext& context_;
+  bool has_raft_position_ = true;
   TaskScope tasks_;
 };
 

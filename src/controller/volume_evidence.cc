@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/membership_plan.h"
+#include "metadata/outdated_record.h"
 
 namespace firn {
 namespace {
@@ -23,6 +24,9 @@ void derive_attachment(VolumeRecord& record, AttachmentId root_attachment_id) {
   if (record.attachment && record.attachment->lost) {
     record.add_ended_attachment(record.attachment->id, 0);
   }
+  if (lacks_attachment(record, root_attachment_id)) {
+    record.add_ended_attachment(root_attachment_id, 0);
+  }
 }
 
 // For a root whose writer claimed the volume after `record` was labeled.
@@ -35,6 +39,29 @@ void derive_import(VolumeRecord& record, const Root& root) {
   } else if (record.import && !record.import->writer_generation) {
     record.import->writer_generation = root.stamp.generation;
   }
+}
+
+// Claims on a store that was rolled back can order its record after the labels, although it lacks
+// the writer of `root`. Returns whether the resulting `record` includes the claim of that writer.
+bool derive_history(VolumeRecord& record, const VolumeEvidence& evidence, const Root& root) {
+  const auto includes_writer = [&](const VolumeRecord& candidate) {
+    return candidate.generation >= root.stamp.generation &&
+           !lacks_attachment(candidate, root.attachment_id);
+  };
+  // A root without an attachment cannot show which of the two descends from it.
+  if (includes_writer(record) && root.attachment_id != 0 &&
+      record.ended_attachments.size() < kEndedAttachmentCountMax) {
+    return true;
+  }
+  const Result<VolumeRecord> labeled =
+      decode_record<VolumeRecord>(evidence.disk_label.value_or(VolumeLabel()).record);
+  if (labeled && includes_writer(*labeled)) {
+    record.attachment = labeled->attachment;
+    record.incoming = labeled->incoming;
+    record.ended_attachments = labeled->ended_attachments;
+    record.import = labeled->import;
+  }
+  return includes_writer(record);
 }
 
 bool has_quorum(const ColumnMembership& membership, const std::set<DiskId>& replicas,
@@ -66,6 +93,13 @@ bool has_quorum(const ColumnMembership& membership, const std::set<DiskId>& repl
 }  // namespace
 
 void VolumeEvidence::add_label(const VolumeLabel& other) {
+  if (!disk_label || other.is_newer_than(*disk_label)) {
+    disk_label = other;
+  }
+  add_recorded_label(other);
+}
+
+void VolumeEvidence::add_recorded_label(const VolumeLabel& other) {
   if (!label || other.is_newer_than(*label)) {
     label = other;
   }
@@ -117,18 +151,26 @@ bool is_column_dropped(const ColumnMembership& membership, const std::set<DiskId
          }) >= 2;
 }
 
+bool has_dropped_latest_column(const VolumeEvidence& evidence, const DiskAvailability& disks) {
+  return std::ranges::any_of(evidence.memberships, [&](const auto& entry) {
+    const auto replicas = evidence.replicas.find(entry.first);
+    return is_column_dropped(
+        entry.second, replicas == evidence.replicas.end() ? std::set<DiskId>() : replicas->second,
+        disks);
+  });
+}
+
 Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailability& disks,
                             std::set<DiskId>& required_ids) {
   const std::set<DiskId> no_replicas;
   size_t incomplete_count = 0;
-  bool appears_deleted = false;
+  bool appears_deleted = has_dropped_latest_column(evidence, disks);
   std::set<DiskId> awaited_ids;
   for (const auto& [index, membership] : evidence.memberships) {
     const auto replicas = evidence.replicas.find(index);
     const std::set<DiskId>& holder_ids =
         replicas == evidence.replicas.end() ? no_replicas : replicas->second;
     incomplete_count += has_quorum(membership, holder_ids, disks, awaited_ids) ? 0 : 1;
-    appears_deleted |= is_column_dropped(membership, holder_ids, disks);
   }
   // Declaring a working disk lost would not bring such a volume back.
   if (appears_deleted || evidence.replicas.empty()) {
@@ -179,6 +221,8 @@ Result<uint32_t> skip_rebuild_margin(uint32_t value) {
 Result<VolumeRecord> derive_volume_record(const VolumeEvidence& evidence, Generation generation) {
   Result<VolumeRecord> record = decode_record<VolumeRecord>(evidence.label->record);
   FIRN_RETURN_IF_ERROR(record);
+  const Root root = evidence.root.value_or(Root());
+  const bool includes_writer = derive_history(*record, evidence, root);
   record->generation = generation;
   record->is_outdated = false;
   record->merge_settings(evidence.settings);
@@ -191,7 +235,6 @@ Result<VolumeRecord> derive_volume_record(const VolumeEvidence& evidence, Genera
     // The generation exceeds that of every earlier rebuild, even one whose versions no disk saw.
     membership.version = std::max(*version, generation);
   }
-  const Root root = evidence.root.value_or(Root());
   if (root.tail_extent_counters.size() > record->columns.size()) {
     return make_error(ErrorCode::NotFound, "no responding disk has column {}",
                       record->columns.size());
@@ -204,7 +247,7 @@ Result<VolumeRecord> derive_volume_record(const VolumeEvidence& evidence, Genera
   if (root.settings.is_retired && !record->is_retired()) {
     record->lifecycle = VolumeLifecycle::Deleting;  // The controller retires it again.
   }
-  if (root.stamp.generation > evidence.label->generation) {
+  if (!includes_writer) {
     derive_import(*record, root);
   }
   derive_attachment(*record, root.attachment_id);

@@ -19,6 +19,8 @@ inline constexpr uint32_t kRebuildMargin = 1U << 16;
 struct VolumeEvidence {
   // These keep what is newer.
   void add_label(const VolumeLabel& other);
+  // Like add_label(), for a record of the metadata store or of a backup.
+  void add_recorded_label(const VolumeLabel& other);
   void add_state(uint32_t column_index, const ColumnState& state);
   void add_root(const Root& other);
   // Makes the label count the columns that were added after it and have been used, and forgets the
@@ -26,6 +28,7 @@ struct VolumeEvidence {
   void settle_column_count();
 
   std::optional<VolumeLabel> label;
+  std::optional<VolumeLabel> disk_label;  // The newest of those that the disks have.
   // The latest version of each setting. After a rollback, `label` may lack one.
   VolumeRecord settings;
   Generation generation = 0;
@@ -45,6 +48,8 @@ struct DiskAvailability {
 bool is_column_dropped(const ColumnMembership& membership, const std::set<DiskId>& replicas,
                        const DiskAvailability& disks);
 
+// Likewise for any column, with the latest membership that the disks have.
+bool has_dropped_latest_column(const VolumeEvidence& evidence, const DiskAvailability& disks);
 // Succeeds if no newer membership of any column can have stored data. Otherwise adds the disks that
 // must respond, or be declared lost, to `required_ids`.
 Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailability& disks,

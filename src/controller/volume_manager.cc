@@ -5,6 +5,7 @@
 #include "base/threshold.h"
 #include "controller/deletion_check.h"
 #include "controller/label_publisher.h"
+#include "controller/placeholder_disk.h"
 #include "controller/snapshot_metadata.h"
 #include "controller/volume_size.h"
 #include "format/root.h"
@@ -139,6 +140,7 @@ Task<Result<EmptyReply>> VolumeManager::create_volume(CreateVolumeRequest reques
   FIRN_CO_RETURN_IF_ERROR(validate_request(request));
   Result<VolumeRecord> volume = co_await write_new_record(request);
   FIRN_CO_RETURN_IF_ERROR(volume);
+  FIRN_CO_RETURN_IF_ERROR(check_record_current(*volume));
   FIRN_CO_RETURN_IF_ERROR(check_same_parameters(*volume, request));
   if (volume->lifecycle == VolumeLifecycle::Creating) {
     const std::shared_ptr<std::string> refusal = transitions_[volume->id].refusal;
@@ -192,6 +194,7 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
   const auto snapshot = co_await get_placement_snapshot();
   FIRN_CO_RETURN_IF_ERROR(snapshot);
   FIRN_CO_RETURN_IF_ERROR(co_await auditor_.check_name_unused(request.name));
+  VolumeId placed_id = 0;
   const RecordMutation<VolumeRecord> mutate =
       [&](std::optional<VolumeRecord>& record) -> Result<void> {
     if (!record) {
@@ -199,12 +202,28 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
           place_volume(request, (*snapshot)->topology, (*snapshot)->layers, context_.runtime);
       FIRN_RETURN_IF_ERROR(volume);
       record = std::move(*volume);
+      unused_volume_ids_.erase(std::exchange(placed_id, record->id));
+      unused_volume_ids_.insert(placed_id);
     }
     return {};
   };
   auto record = co_await update_record<VolumeRecord>(context_.metadata, request.name, mutate);
+  if (!record || (*record)->id != placed_id) {
+    unused_volume_ids_.erase(placed_id);
+  }
   FIRN_CO_RETURN_IF_ERROR(record);
   co_return std::move(**record);
+}
+
+Result<void> VolumeManager::check_deletion_allowed(const VolumeRecord& record) const {
+  if (record.lifecycle == VolumeLifecycle::Creating && !unused_volume_ids_.contains(record.id)) {
+    return make_error(
+        ErrorCode::Unavailable,
+        "volume '{}' is being created, and the disks have not yet confirmed that it holds "
+        "no data; start the servers that `firn status` names, or declare their disks lost",
+        record.name);
+  }
+  return check_deletable(record);
 }
 
 Task<Result<EmptyReply>> VolumeManager::delete_volume(DeleteVolumeRequest request) {
@@ -213,7 +232,7 @@ Task<Result<EmptyReply>> VolumeManager::delete_volume(DeleteVolumeRequest reques
   FIRN_CO_RETURN_IF_ERROR(volume);
   FIRN_CO_RETURN_IF_ERROR(check_volume_id(*volume, request.volume_id.value_or(volume->id)));
   FIRN_CO_RETURN_IF_ERROR(check_volume_project(*volume, request.required_project));
-  FIRN_CO_RETURN_IF_ERROR(check_deletable(*volume));
+  FIRN_CO_RETURN_IF_ERROR(check_deletion_allowed(*volume));
   Result<DeletionCheck> check = DeletionCheck::AwaitsDisks;
   if (volume->lifecycle != VolumeLifecycle::Deleting) {
     check = co_await verify_record_before_deletion(context_, monitor_, *volume);
@@ -232,7 +251,7 @@ Task<Result<EmptyReply>> VolumeManager::delete_volume(DeleteVolumeRequest reques
       return {};
     }
     FIRN_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
-    FIRN_RETURN_IF_ERROR(check_deletable(*record));
+    FIRN_RETURN_IF_ERROR(check_deletion_allowed(*record));
     if (record->lifecycle == VolumeLifecycle::Ready) {
       // No writer may change the memberships after they are copied to a retired record.
       ++record->generation;
@@ -308,15 +327,60 @@ Task<Result<bool>> VolumeManager::advance_transition(std::string name, VolumeId 
   const auto record = co_await find_record<VolumeRecord>(context_.metadata, name);
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::optional<VolumeRecord>& volume = *record;
+  if (!volume || volume->id != volume_id || volume->lifecycle != VolumeLifecycle::Creating) {
+    unused_volume_ids_.erase(volume_id);
+  }
   if (!volume || volume->id != volume_id || volume->lifecycle == VolumeLifecycle::Ready) {
     co_return true;
   }
-  Task<Result<void>> step = volume->lifecycle == VolumeLifecycle::Creating
-                                ? finish_creation(*volume)
-                                : finish_deletion(*volume);
-  const Result<void> result = co_await step;
+  Result<void> result;
+  if (volume->lifecycle == VolumeLifecycle::Deleting) {
+    result = co_await finish_deletion(*volume);
+  } else if (volume->is_outdated) {
+    unused_volume_ids_.erase(volume_id);
+    result = check_record_current(*volume);
+  } else if (unused_volume_ids_.contains(volume_id)) {
+    result = co_await finish_creation(*volume);
+  } else {
+    result = co_await confirm_volume_unused(*volume);
+  }
   FIRN_CO_RETURN_IF_ERROR(result);
   co_return false;
+}
+
+// The audits mark the record as outdated if any disk has a later state of the volume. A write set
+// spans two servers, so one server cannot hide that. Nor can any number if two members answer.
+Task<Result<void>> VolumeManager::confirm_volume_unused(VolumeRecord volume) {
+  std::optional<TimePoint>& request_time = transitions_[volume.id].audit_request_time;
+  // The audits compare the disks with the cache.
+  if (const VolumeRecord* cached = context_.find_volume(volume.name, volume.id);
+      cached == nullptr || *cached != volume) {
+    request_time.reset();
+    co_return make_error(ErrorCode::Unavailable, "the controller has not yet received the record");
+  }
+  if (!request_time) {
+    request_time = context_.runtime.get_time();
+    for (const DiskRecord& disk : context_.list_disks()) {
+      auditor_.request_audit(disk.id);
+    }
+  }
+  const std::vector<DiskRecord> unaudited_disks = auditor_.list_unaudited_disks(*request_time);
+  const Result<ReplicaSurvey> survey =
+      co_await survey_monitored_replicas(context_, monitor_, volume);
+  FIRN_CO_RETURN_IF_ERROR(survey);
+  const bool are_all_down = std::ranges::all_of(unaudited_disks, [this](const DiskRecord& disk) {
+    return monitor_.get_condition(disk.id) > DiskCondition::Unknown;
+  });
+  if (count_servers(unaudited_disks) >= 2 && !(survey->has_confirmed_column && are_all_down)) {
+    co_return make_error(
+        ErrorCode::Unavailable,
+        "disks of {} servers, such as {}, have not confirmed that the volume holds no "
+        "data; start them, or declare them lost",
+        count_servers(unaudited_disks), unaudited_disks.front().name);
+  }
+  request_time.reset();
+  unused_volume_ids_.insert(volume.id);
+  co_return {};
 }
 
 Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
@@ -351,6 +415,7 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
         co_await run_in_parallel(targets.size(), kConcurrentRequestCountMax.get(), create);
     FIRN_CO_RETURN_IF_ERROR(created);
     next.lifecycle = VolumeLifecycle::Ready;
+    unused_volume_ids_.erase(volume.id);
   }
   const RecordMutation<VolumeRecord> mutate = [&](std::optional<VolumeRecord>& record) {
     if (record == volume) {

@@ -30,6 +30,7 @@ class VolumeManager {
     std::string last_error;
     // Why a creation can never succeed. Shared with the callers that wait for it.
     std::shared_ptr<std::string> refusal = std::make_shared<std::string>();
+    std::optional<TimePoint> audit_request_time;
     TaskScope task;
   };
 
@@ -48,6 +49,9 @@ class VolumeManager {
   Task<> run_transition(std::string name, VolumeId volume_id, Transition& transition);
   // Returns true if the volume needs no further step.
   Task<Result<bool>> advance_transition(std::string name, VolumeId volume_id);
+  // Adds `volume` to `unused_volume_ids_`, or fails until the disks allow that.
+  Task<Result<void>> confirm_volume_unused(VolumeRecord volume);
+  Result<void> check_deletion_allowed(const VolumeRecord& record) const;
   Task<Result<void>> finish_creation(VolumeRecord volume);
   // Also registers the volume with its project and parent, and sets the `live_bytes` of a clone.
   Task<Result<Buffer>> get_first_root(VolumeRecord& volume);
@@ -65,6 +69,9 @@ class VolumeManager {
   std::shared_ptr<PlacementSnapshot> placement_snapshot_;
   Condition transition_finished_;
   std::map<VolumeId, Transition> transitions_;
+  // Creating volumes that hold no data. Any other such record may be that of a metadata store that
+  // was rolled back to the creation.
+  std::set<VolumeId> unused_volume_ids_;
   TaskScope tasks_;
 };
 

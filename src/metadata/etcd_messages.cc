@@ -282,7 +282,8 @@ Result<EtcdResponse> decode_etcd_response(std::string_view body, std::string_vie
   }
   EtcdResponse response{.revision = get_revision(get_field(json, "header"), "revision"),
                         .succeeded = get_field(json, "succeeded") == true,
-                        .created = get_field(json, "created") == true};
+                        .created = get_field(json, "created") == true,
+                        .raft_index = get_revision(json, "raftIndex")};
   if (response.revision <= 0) {
     return make_error(ErrorCode::Unavailable, "not an etcd v3 response: {}",
                       quote_text(body.substr(0, kQuotedBodyBytesMax)));

@@ -14,6 +14,7 @@ namespace firn {
 inline constexpr std::string_view kEtcdRangePath = "/v3/kv/range";
 inline constexpr std::string_view kEtcdListPath = "/etcdserverpb.KV/Range";
 inline constexpr std::string_view kEtcdTransactionPath = "/v3/kv/txn";
+inline constexpr std::string_view kEtcdStatusPath = "/v3/maintenance/status";
 inline constexpr std::string_view kEtcdWatchPath = "/v3/watch";
 inline constexpr std::string_view kEtcdAuthenticationPath = "/v3/auth/authenticate";
 
@@ -37,6 +38,7 @@ struct EtcdResponse {
   bool more = false;              // The range has further keys.
   bool succeeded = false;         // The transaction's comparison held.
   bool created = false;           // Confirms a watch, and says nothing about its progress.
+  int64_t raft_index = 0;         // Of a status.
 };
 
 // Decodes a response, or one line of a watch, and removes `key_prefix` from its keys. An error

@@ -343,6 +343,21 @@ Task<Result<KeyValue>> EtcdStore::get(std::string key) {
   co_return std::move(response->entries.front());
 }
 
+// A proxy may not forward this request, so its failure does not abandon the endpoint.
+Task<Result<RaftPosition>> EtcdStore::get_raft_position() {
+  const Result<EtcdResponse> response =
+      co_await state_->call_endpoint(state_->endpoint_index, kEtcdStatusPath, "{}",
+                                     state_->clock.get_time() + state_->options.request_timeout);
+  if (!response && is_transient(response.error())) {
+    co_return state_->make_unavailable_error(state_->endpoint_index, response.error());
+  }
+  if (!response || response->raft_index <= 0) {
+    co_return make_error(ErrorCode::UnsupportedVersion, "etcd does not report its raft index: {}",
+                         response ? "the status lacks it" : response.error().message);
+  }
+  co_return RaftPosition{response->raft_index, response->revision};
+}
+
 // One core and one connection limit a response, so the pages after the first are requested
 // concurrently. A listing of the keys alone gives their boundaries.
 Task<Result<KeyValueList>> EtcdStore::list(std::string prefix) {

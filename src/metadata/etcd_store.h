@@ -54,6 +54,7 @@ class EtcdStore : public MetadataStore {
   Task<Result<Revision>> compare_and_move(std::string key, Revision expected_revision,
                                           std::string new_key, std::string value) override;
   Task<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision after_revision) override;
+  Task<Result<RaftPosition>> get_raft_position() override;
 
  private:
   struct State;

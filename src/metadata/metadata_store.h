@@ -25,6 +25,12 @@ struct KeyValueList {
   Revision revision = 0;  // The entries are complete up to this revision of the store.
 };
 
+// The progress of one member of the store, which may lag.
+struct RaftPosition {
+  int64_t index = 0;      // Of the latest committed entry of its replicated log.
+  Revision revision = 0;  // Results from entries up to `index`.
+};
+
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
@@ -45,6 +51,10 @@ class MetadataStore {
   // return no entries. After ErrorCode::Compacted, list the prefix again.
   virtual Task<Result<KeyValueList>> wait_for_changes(std::string prefix,
                                                       Revision after_revision) = 0;
+  // Fails with ErrorCode::UnsupportedVersion if the store does not report it.
+  virtual Task<Result<RaftPosition>> get_raft_position() {
+    co_return make_error(ErrorCode::UnsupportedVersion, "the metadata store has no log position");
+  }
 };
 
 }  // namespace firn

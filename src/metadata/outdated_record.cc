@@ -22,6 +22,12 @@ bool is_record_behind(const VolumeRecord& record, uint32_t column_index, Generat
          are_contradictory(membership, recorded);
 }
 
+bool lacks_attachment(const VolumeRecord& record, AttachmentId attachment_id) {
+  return attachment_id != 0 && record.ended_attachments.size() < kEndedAttachmentCountMax &&
+         record.attachment.value_or(AttachmentRecord()).id != attachment_id &&
+         !record.find_saved_epoch(attachment_id);
+}
+
 SettingsStamp decode_settings_stamp(std::string_view labeled_record) {
   const Result<VolumeRecord> record = decode_record<VolumeRecord>(labeled_record);
   return record ? record->get_settings_stamp() : SettingsStamp();
@@ -34,7 +40,8 @@ Task<Result<void>> mark_outdated_if(MetadataStore& store, VolumeRecord volume,
                           is_behind(record);
     return {};
   };
-  const Result<VolumeRecord> record = co_await update_volume(store, volume.name, mark_outdated);
+  const Result<VolumeRecord> record =
+      co_await update_unchecked_volume(store, volume.name, mark_outdated);
   FIRN_CO_RETURN_IF_ERROR(record);
   co_return check_record_current(*record);
 }
@@ -53,7 +60,7 @@ Result<void> check_record_current(const VolumeRecord& record) {
 Task<bool> wait_for_restoration(Clock& clock, MetadataStore& store, std::string name) {
   const TimePoint deadline = clock.get_time() + kRestorationTimeout;
   for (bool was_outdated = false; clock.get_time() < deadline; was_outdated = true) {
-    const Result<VolumeRecord> record = co_await get_volume(store, name);
+    const Result<VolumeRecord> record = co_await get_unchecked_volume(store, name);
     if (!record || !record->is_outdated) {
       co_return record&& was_outdated;
     }

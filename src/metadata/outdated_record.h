@@ -2,7 +2,7 @@
 //
 // Disks and writers learn only states that the store has committed. So a record that is read after
 // such a state was seen, and lacks it, proves a rollback. Whoever finds this sets `is_outdated`.
-// Nothing then uses the record's generation or changes its columns until it is rebuilt.
+// get_volume() and update_volume() then refuse the record until it is rebuilt.
 #pragma once
 
 #include "metadata/record_store.h"
@@ -17,6 +17,8 @@ bool are_contradictory(const ColumnMembership& first, const ColumnMembership& se
 bool is_record_behind(const VolumeRecord& record, uint32_t column_index, Generation generation,
                       const ColumnMembership& membership);
 
+// True if `record` has never had the attachment. False if it may have forgotten it, and for id 0.
+bool lacks_attachment(const VolumeRecord& record, AttachmentId attachment_id);
 // Returns the stamp of the record in a label, or the lowest one if that cannot be decoded.
 SettingsStamp decode_settings_stamp(std::string_view labeled_record);
 

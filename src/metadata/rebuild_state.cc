@@ -1,4 +1,5 @@
 #include "metadata/rebuild_state.h"
+#include "metadata/restore_detection.h"
 
 namespace firn {
 namespace {
@@ -9,9 +10,12 @@ constexpr int kMarkAttemptCount = 3;
 }  // namespace
 
 Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata) {
+  // Read first, because a rebuild sets the state before it ends this condition.
+  const Result<bool> is_restored = co_await is_store_restored(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_restored);
   const Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);
   FIRN_CO_RETURN_IF_ERROR(state);
-  co_return state->value == kRebuildIncomplete;
+  co_return *is_restored || state->value == kRebuildIncomplete;
 }
 
 // The key is never deleted, because a creation with an unknown outcome could follow that.
@@ -29,6 +33,8 @@ Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incom
 
 Task<Result<void>> check_names_available(MetadataStore& metadata,
                                          std::function<Task<Result<bool>>()> have_columns) {
+  const Result<bool> is_restored = co_await is_store_restored(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_restored);
   Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);
   FIRN_CO_RETURN_IF_ERROR(state);
   if (!state->value) {
@@ -49,9 +55,9 @@ Task<Result<void>> check_names_available(MetadataStore& metadata,
                            kRebuildStateKey);
     }
   }
-  if (state->value != kRebuildComplete) {
+  if (*is_restored || state->value != kRebuildComplete) {
     co_return make_error(ErrorCode::Unavailable,
-                         "the disks hold volumes that etcd does not record; run `firn metadata "
+                         "the disks may hold volumes that etcd does not record; run `firn metadata "
                          "rebuild` until it succeeds");
   }
   co_return {};

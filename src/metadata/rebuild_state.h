@@ -10,8 +10,9 @@ namespace firn {
 inline constexpr const char* kRebuildStateKey = "rebuild/state";
 inline constexpr const char* kRebuildIncomplete = "incomplete";
 
-// True from the start of a rebuild until one has left no volume on the disks without a record. A
-// missing record or tombstone proves nothing meanwhile.
+// True from the start of a rebuild, or a detected restoration of the store, until a rebuild has
+// left no volume on the disks without a record. A missing record or tombstone proves nothing
+// meanwhile.
 Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata);
 Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incomplete);
 // Fails with ErrorCode::Unavailable if a name without a record may belong to a volume on the disks.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "metadata/outdated_record.h"
 #include "metadata/rebuild_state.h"
 
 namespace firn {
@@ -56,6 +57,15 @@ Result<void> check_counter_limits(const VolumeRecord& record) {
 
 Task<Result<VolumeRecord>> update_volume(MetadataStore& store, std::string name,
                                          std::function<Result<void>(VolumeRecord&)> mutate) {
+  const auto mutate_if_current = [&](VolumeRecord& record) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_record_current(record));
+    return mutate(record);
+  };
+  co_return co_await update_unchecked_volume(store, name, mutate_if_current);
+}
+
+Task<Result<VolumeRecord>> update_unchecked_volume(
+    MetadataStore& store, std::string name, std::function<Result<void>(VolumeRecord&)> mutate) {
   const RecordMutation<VolumeRecord> mutate_existing =
       [&](std::optional<VolumeRecord>& record) -> Result<void> {
     if (!record) {
@@ -136,10 +146,18 @@ Task<Result<VolumeRecord>> get_volume_by_id(MetadataStore& store, std::string na
                          "rebuild`",
                          name, format_id(volume_id));
   }
+  FIRN_CO_RETURN_IF_ERROR(check_record_current(**record));
   co_return std::move(**record);
 }
 
 Task<Result<VolumeRecord>> get_volume(MetadataStore& store, std::string name) {
+  Result<VolumeRecord> record = co_await get_unchecked_volume(store, name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  FIRN_CO_RETURN_IF_ERROR(check_record_current(*record));
+  co_return record;
+}
+
+Task<Result<VolumeRecord>> get_unchecked_volume(MetadataStore& store, std::string name) {
   auto record = co_await find_record<VolumeRecord>(store, name);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (!*record) {

@@ -116,10 +116,15 @@ Task<Result<std::optional<Record>>> update_record(MetadataStore& store, std::str
 
 // Like update_record, for a volume that must exist. A missing one is ErrorCode::NotFound, or
 // ErrorCode::Unavailable while a rebuild of the metadata is incomplete. A change of the settings
-// increments their versions.
+// increments their versions. Both functions fail with ErrorCode::Unavailable while the record is
+// marked as outdated.
 Task<Result<VolumeRecord>> update_volume(MetadataStore& store, std::string name,
                                          std::function<Result<void>(VolumeRecord&)> mutate);
 Task<Result<VolumeRecord>> get_volume(MetadataStore& store, std::string name);
+// These two accept an outdated record. For the code that marks, restores or waits for one.
+Task<Result<VolumeRecord>> update_unchecked_volume(
+    MetadataStore& store, std::string name, std::function<Result<void>(VolumeRecord&)> mutate);
+Task<Result<VolumeRecord>> get_unchecked_volume(MetadataStore& store, std::string name);
 // `tombstones` is a listing of kTombstonePrefix, in its original order.
 bool has_tombstone(const KeyValueList& tombstones, VolumeId volume_id);
 // Succeeds if the volume or the attachment does not exist.
@@ -129,7 +134,7 @@ Task<Result<void>> remove_snapshot_attachment(MetadataStore& store, std::string 
 // Fails with ErrorCode::NotFound only if the store proves its deletion: the store may be wiped.
 Task<Result<std::optional<VolumeRecord>>> find_volume_by_id(MetadataStore& store, std::string name,
                                                             VolumeId volume_id);
-// Likewise, but fails with ErrorCode::Unavailable without a record.
+// Likewise, but fails with ErrorCode::Unavailable without a record, or with an outdated one.
 Task<Result<VolumeRecord>> get_volume_by_id(MetadataStore& store, std::string name,
                                             VolumeId volume_id);
 

@@ -409,7 +409,7 @@ void VolumeRecord::record_content_change() {
 std::vector<EndedAttachment> VolumeRecord::list_restorable_attachments() const {
   std::vector<EndedAttachment> restorable;
   for (const EndedAttachment& ended : ended_attachments) {
-    if (ended.has_current_content && !attachment && !lease_wait_pending) {
+    if (ended.has_current_content && !attachment && !lease_wait_pending && !is_outdated) {
       restorable.push_back(ended);
     }
   }

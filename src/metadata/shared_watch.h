@@ -39,6 +39,7 @@ class SharedWatch {
     }
     Task<Result<KeyValueList>> wait_for_changes(std::string prefix,
                                                 Revision after_revision) override;
+    Task<Result<RaftPosition>> get_raft_position() override { return base_.get_raft_position(); }
 
    private:
     SharedWatch& watch_;
@@ -52,6 +53,8 @@ class SharedWatch {
 
   // Never returns. One thread runs it.
   Task<> follow_store(Clock& clock, MetadataStore& store);
+  // Serves `listing` until the store answers, unless it has. For the thread of follow_store().
+  void publish_initial_listing(KeyValueList listing);
 
  private:
   void publish_changes(KeyValueList changes, bool is_listing);

@@ -43,7 +43,13 @@ Task<Error> DiskRegistration::wait_until_displaced(RecordCache<DiskRecord>& reco
   while (true) {
     co_await clock_.sleep_for(kDisplacementCheckInterval);
     const auto cached = records.get_records().find(key);
-    if (cached == records.get_records().end() || !has_other_address(cached->second)) {
+    // A metadata store that is empty, or older than the disk, has at most a placeholder.
+    if (cached == records.get_records().end() ||
+        (cached->second.address.empty() && cached->second.state != DiskState::Lost)) {
+      std::ignore = co_await store_record(record_.address);
+      continue;
+    }
+    if (!has_other_address(cached->second)) {
       continue;
     }
     // The cache may be older than this disk's registration.

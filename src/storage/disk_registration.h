@@ -21,6 +21,7 @@ class DiskRegistration {
   Task<Result<void>> register_disk();
   bool had_other_address() const { return had_other_address_; }
   // Returns ErrorCode::Conflict once a running copy has been registered instead of this disk.
+  // Until then, registers the disk again whenever its record is missing.
   Task<Error> wait_until_displaced(RecordCache<DiskRecord>& records);
 
  private:

@@ -26,6 +26,15 @@ Task<Result<EmptyReply>> DiskService::handle_request(PutLabelRequest request) {
                            "has settings_version={}",
                            record->settings_version, stored_stamp.settings_version);
     }
+    // The disk would keep its label, and the sender would take the later settings for stored.
+    if (record && stored_stamp.lacks_change_of(record->get_settings_stamp()) &&
+        !request.label.is_newer_than(*stored)) {
+      co_return make_error(ErrorCode::Fenced,
+                           "the label with generation={} revision={} has later settings than the "
+                           "disk's, which has generation={} revision={}",
+                           request.label.generation, request.label.revision, stored->generation,
+                           stored->revision);
+    }
   }
   FIRN_CO_RETURN_IF_ERROR(disk_->put_label(**column, request.label));
   FIRN_CO_RETURN_IF_ERROR(co_await commit_column(**column));

@@ -7,6 +7,7 @@
 #include "cli/operations/attachment.h"
 #include "cli/operations/snapshots.h"
 #include "cli/support/guest_config.h"
+#include "metadata/outdated_record.h"
 #include "rpc/migration_messages.h"
 
 namespace firn {
@@ -50,6 +51,9 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
   // A delayed or repeated request must not reach a volume that has taken the name since, or fence
   // an attachment that began after this command.
   if (!is_snapshot_name(arguments.name)) {
+    if (arguments.force) {
+      co_await wait_for_restoration(*client.runtime, *client.metadata, arguments.name);
+    }
     const auto record = co_await get_volume(*client.metadata, arguments.name);
     // The agent waits for an outdated record, and knows its own attachments without etcd.
     if (!record && (arguments.force || !is_transient(record.error()))) {

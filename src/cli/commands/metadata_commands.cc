@@ -7,6 +7,7 @@
 #include "cli/commands/command_tree.h"
 #include "cli/operations/cluster_summary.h"
 #include "controller/metadata_rebuild.h"
+#include "metadata/rebuild_state.h"
 
 namespace firn {
 namespace {
@@ -42,8 +43,8 @@ Result<MetadataBackup> load_backup(const Config& config, const Path& path) {
 }
 
 // A periodic backup must not replace the last good one after etcd has lost its content.
-Result<void> check_replaceable(const Config& config, const Path& path,
-                               const MetadataBackup& backup) {
+Result<void> check_replaceable(const Config& config, const Path& path, const MetadataBackup& backup,
+                               bool is_rebuilding) {
   if (!path_exists(path)) {
     return {};
   }
@@ -60,13 +61,25 @@ Result<void> check_replaceable(const Config& config, const Path& path,
                       "content; keep that file and choose another path",
                       path.string());
   }
+  const auto lacks_keys = [](const MetadataBackup& candidate) {
+    return std::ranges::count(candidate.content.entries, kLacksBackupKey, &KeyValue::key) != 0;
+  };
+  if (is_rebuilding || (lacks_keys(backup) && !lacks_keys(*previous))) {
+    return make_error(ErrorCode::Conflict,
+                      "etcd has lost its content, and has not been restored from '{}' completely; "
+                      "run `firn metadata restore`, or keep that file and choose another path",
+                      path.string());
+  }
   return {};
 }
 
 CommandTask run_backup(ClusterClient& client, const MetadataArguments& arguments) {
+  const Result<bool> is_rebuilding = co_await is_rebuild_incomplete(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_rebuilding);
   const auto backup = co_await create_metadata_backup(*client.metadata, client.config.cluster_id);
   FIRN_CO_RETURN_IF_ERROR(backup);
-  FIRN_CO_RETURN_IF_ERROR(check_replaceable(client.config, arguments.path, *backup));
+  FIRN_CO_RETURN_IF_ERROR(
+      check_replaceable(client.config, arguments.path, *backup, *is_rebuilding));
   FIRN_CO_RETURN_IF_ERROR(write_file(arguments.path, encode_metadata_backup(*backup), 0600));
   const Json document = {{"path", make_absolute(arguments.path).string()},
                          {"revision", backup->content.revision},

@@ -8,10 +8,12 @@
 #include "cli/commands/command_tree.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/snapshots.h"
+#include "cli/operations/volume_label.h"
 #include "cli/support/image_input.h"
 #include "cli/support/image_output.h"
 #include "cli/support/interruption.h"
 #include "cli/support/progress_bar.h"
+#include "client/record_confirmation.h"
 #include "controller/volume_size.h"
 #include "metadata/volume_identity.h"
 #include "transfer/backup_stream.h"
@@ -173,6 +175,23 @@ Task<Result<std::string>> save_previous_content(ClusterClient& client, VolumeRec
   co_return name.format();
 }
 
+// Returns no record if volume `name` does not exist. After a rollback of etcd, only the disks know
+// that the volume has changed since its last import.
+Task<Result<std::optional<VolumeRecord>>> find_confirmed_volume(ClusterClient& client,
+                                                                std::string name) {
+  const auto existing = co_await find_record<VolumeRecord>(*client.metadata, name);
+  if (!existing || !*existing) {
+    co_return existing;
+  }
+  const auto attempt = [&] {
+    return get_confirmed_volume(*client.runtime, *client.metadata, *client.rpc, name);
+  };
+  const Result<VolumeRecord> confirmed =
+      co_await retry_for(*client.runtime, client.config.volume.recovery_timeout, attempt);
+  FIRN_CO_RETURN_IF_ERROR(confirmed);
+  co_return std::optional(*confirmed);
+}
+
 CommandTask import_image(ClusterClient& client, const TransferArguments& arguments,
                          ImageInput& input, const ImageSource& source) {
   const ImageDescription& image = source.image;
@@ -193,7 +212,7 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
       volume.rate_limits = settings.rate_limits;
     }
   };
-  const auto existing = co_await find_record<VolumeRecord>(*client.metadata, arguments.name);
+  const auto existing = co_await find_confirmed_volume(client, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(existing);
   // A volume that takes the name later is neither confirmed nor saved in a snapshot.
   options.replaces_content = arguments.replace && *existing;
@@ -236,6 +255,8 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   }
   const auto agent_name = co_await select_agent(client, arguments.agent_name);
   FIRN_CO_RETURN_IF_ERROR(agent_name);
+  // The prompt and the verification may have outlasted a rollback of etcd.
+  FIRN_CO_RETURN_IF_ERROR(co_await find_confirmed_volume(client, arguments.name));
   Result<std::string> previous_snapshot;
   if (saves_content) {
     previous_snapshot = co_await save_previous_content(client, **existing);
@@ -246,6 +267,10 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   const auto progress = co_await import_volume(environment, options, source.read_chunk);
   FIRN_CO_RETURN_IF_ERROR(progress);
   progress_bar.update(progress->offset, progress->data_bytes);
+  // Otherwise a rebuild of the metadata could find the import incomplete.
+  if (const auto imported = co_await get_volume(*client.metadata, arguments.name)) {
+    FIRN_CO_RETURN_IF_ERROR(co_await store_volume_label(client, *imported));
+  }
   Json document =
       describe_transfer(arguments, image, *progress, progress_bar.get_elapsed_seconds()).json;
   if (saves_content) {

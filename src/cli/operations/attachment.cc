@@ -6,6 +6,7 @@
 #include "cli/operations/reports.h"
 #include "cli/operations/snapshots.h"
 #include "cli/support/guest_config.h"
+#include "client/record_confirmation.h"
 
 namespace firn {
 namespace {
@@ -252,6 +253,13 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
   const auto location = co_await locate_in_metadata(client, name);
   FIRN_CO_RETURN_IF_ERROR(location);
   std::optional<AttachmentRecord> attachment = location->attachment;
+  // No agent is asked in these cases, so only the disks can show an attachment that etcd has lost.
+  if (!location->record->is_attached() ||
+      attachment->id != attachment_id.value_or(attachment->id)) {
+    const auto confirmed = co_await get_confirmed_volume(
+        *client.runtime, *client.metadata, *client.rpc, name, SilentDiskPolicy::Ignore);
+    FIRN_CO_RETURN_IF_ERROR(confirmed);
+  }
   if (const std::optional<AttachmentRecord>& incoming = location->record->incoming) {
     if (!attachment_id) {
       co_return make_error(

@@ -165,6 +165,7 @@ Task<Result<size_t>> retire_disks(ClusterClient& client, const ClusterHealth& cl
   }
   FIRN_CO_RETURN_IF_ERROR(check_drain(cluster, disk_ids));
   const DiskLossEnvironment environment = get_loss_environment(client);
+  FIRN_CO_RETURN_IF_ERROR(co_await check_columns_recorded(environment, disk_ids));
   FIRN_CO_RETURN_IF_ERROR(co_await declare_disks_lost(environment, list_unusable_ids(disks)));
   for (const RetiredDisk& disk : disks) {
     if (disk.works) {
@@ -173,6 +174,7 @@ Task<Result<size_t>> retire_disks(ClusterClient& client, const ClusterHealth& cl
   }
   const std::set<ColumnId> column_ids = list_cluster_columns(cluster, disk_ids);
   FIRN_CO_RETURN_IF_ERROR(co_await wait_until_unused(client, disk_ids, column_ids));
+  FIRN_CO_RETURN_IF_ERROR(co_await check_columns_recorded(environment, disk_ids));
   FIRN_CO_RETURN_IF_ERROR(co_await declare_disks_lost(environment, disk_ids));
   co_return column_ids.size();
 }

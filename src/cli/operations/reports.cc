@@ -10,6 +10,7 @@
 
 #include "cli/operations/attachment.h"
 #include "cli/operations/diagnosis.h"
+#include "client/record_confirmation.h"
 
 namespace firn {
 namespace {
@@ -370,6 +371,14 @@ Task<Result<Json>> report_volume(ClusterClient& client, std::string name) {
     Json document = describe_volume(volume, location->record.has_value());
     document["durability_lag_buckets"] =
         volume.status ? describe_lag_buckets(volume.status->durability_lag_buckets) : Json();
+    if (location->record && !location->record->list_restorable_attachments().empty()) {
+      // Only the disks know the writes that a rollback of etcd has hidden.
+      const auto confirmed =
+          co_await get_confirmed_volume(*client.runtime, *client.metadata, *client.rpc, name);
+      if (!confirmed) {
+        document["restorable_attachments"] = Json::array();
+      }
+    }
     if (location->record) {
       const auto disks = co_await list_records<DiskRecord>(*client.metadata);
       document["columns"] =

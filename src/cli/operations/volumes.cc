@@ -150,6 +150,22 @@ Task<Result<void>> reload_attachment(ClusterClient& client, VolumeRecord record,
   co_return Result<void>();
 }
 
+// Precedes a change of settings. On a metadata store that was rolled back, the change would get a
+// version that the disks already have, and one of the two changes would be lost.
+Task<Result<void>> confirm_settings(ClusterClient& client, VolumeRecord volume) {
+  const Result<void> labeled = co_await store_volume_label(client, volume);
+  if (!labeled) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "volume '{}' is unchanged, because {}; repeat the command when `firn "
+                         "status` reports no problem with its disks or its record",
+                         volume.name,
+                         labeled.error().code == ErrorCode::Fenced
+                             ? "its disks have later settings than etcd"
+                             : "fewer than two disks have confirmed its current settings");
+  }
+  co_return Result<void>();
+}
+
 }  // namespace
 
 Task<Result<DefaultsRecord>> get_volume_defaults(MetadataStore& metadata) {
@@ -216,6 +232,7 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
     }
     return apply_volume_change(change, record);
   };
+  FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
   const auto record = co_await update_volume(*client.metadata, volume.name, apply_change);
   FIRN_CO_RETURN_IF_ERROR(record);
   Result<void> moved;
@@ -233,13 +250,16 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
 
 Task<Result<VolumeRecord>> change_volume_size(ClusterClient& client, VolumeRecord volume,
                                               uint64_t size_bytes, bool disconnect_clients) {
+  FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
   const auto record = co_await resize_volume(*client.metadata, volume.name, size_bytes, volume.id,
                                              client.required_project);
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::string setting = fmt::format("size_bytes={}", size_bytes);
   const Result<void> reloaded =
       co_await reload_attachment(client, *record, setting, disconnect_clients);
+  const Result<void> labeled = co_await store_volume_label(client, *record);
   FIRN_CO_RETURN_IF_ERROR(reloaded);
+  FIRN_CO_RETURN_IF_ERROR(labeled);
   co_return record;
 }
 
@@ -248,6 +268,7 @@ Task<Result<VolumeRecord>> change_volume_name(ClusterClient& client, VolumeRecor
   // The rebuild of release 0.1.0 would keep the name in an old store.
   const Result<void> upgraded = co_await check_upgrade_complete(*client.metadata, "a rename");
   FIRN_CO_RETURN_IF_ERROR(upgraded);
+  FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
   const auto record =
       co_await rename_volume(*client.metadata, volume, new_name, client.required_project);
   FIRN_CO_RETURN_IF_ERROR(record);

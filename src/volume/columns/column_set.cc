@@ -331,7 +331,8 @@ Task<Result<void>> ColumnSet::update_own_record(std::function<void(VolumeRecord&
     }
     return {};
   };
-  const auto record = co_await update_volume(environment_.metadata, volume_name_, check_and_mutate);
+  const auto record =
+      co_await update_unchecked_volume(environment_.metadata, volume_name_, check_and_mutate);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (reply_count == unchecked_reply_count_) {
     unchecked_reply_count_ = 0;
@@ -374,9 +375,7 @@ Task<Result<void>> ColumnSet::follow_record() {
     co_return make_error(ErrorCode::Conflict, "volume {} has changed meanwhile", volume_name_);
   }
   generation_ = record->generation;
-  FIRN_CO_RETURN_IF_ERROR(adopt_record(*record));
-  // The data may have moved to disks that an outdated record does not name.
-  co_return check_record_current(*record);
+  co_return adopt_record(*record);
 }
 
 Task<Result<void>> ColumnSet::refresh_memberships() {
@@ -386,6 +385,11 @@ Task<Result<void>> ColumnSet::refresh_memberships() {
   const auto keep_record = [](VolumeRecord& /*record*/) {};
   const Result<void> refreshed = co_await update_own_record(keep_record);
   if (has_error_code(refreshed, ErrorCode::NotFound)) {
+    // A store that is empty, or older than the volume, has neither a record nor a tombstone.
+    const auto record = co_await get_volume_by_id(environment_.metadata, volume_name_, volume_id_);
+    if (!record && record.error().code != ErrorCode::NotFound) {
+      co_return forward_error(record);
+    }
     fail(Error{ErrorCode::Fenced, refreshed.error().message});
   }
   co_return refreshed;

@@ -2,17 +2,28 @@
 
 #include <algorithm>
 
+#include "client/record_confirmation.h"
 #include "format/snapshot_catalog.h"
 
 namespace firn {
 namespace {
 
-// Spreads reads over replaced members. A read that finds no copy refreshes by itself.
-constexpr Duration kRefreshInterval = 30s;
 constexpr Duration kRecordRetryInterval = 2s;
+constexpr Duration kSurveyTimeout = 2s;
 
-Task<> refresh_memberships(ColumnSet& columns) {
-  co_await columns.refresh_memberships();
+// Fails while the record of `ancestor` is unavailable, or names disks that its data has left.
+Task<Result<void>> confirm_ancestor_record(VolumeEnvironment environment, Ancestor ancestor) {
+  const auto record =
+      co_await get_volume_by_id(environment.metadata, ancestor.name, ancestor.volume_id);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  const ReplicaQuery query = [&](ListReplicaRequest request) {
+    return run_with_timeout(environment.runtime, kSurveyTimeout,
+                            environment.disks.call(std::move(request)));
+  };
+  const auto survey = co_await survey_replicas(environment.metadata, *record,
+                                               record->get_usable_column_count(), query);
+  FIRN_CO_RETURN_IF_ERROR(survey);
+  co_return Result<void>{};
 }
 
 }  // namespace
@@ -58,7 +69,6 @@ Task<Result<void>> CloneAncestors::open_source(Entry& entry) {
     co_return Result<void>{};
   }
   entry.source = std::make_unique<Source>(environment_, **record);
-  entry.source->refresh_time = environment_.runtime.get_time() + kRefreshInterval;
   if (skip_unreachable_members_) {
     entry.source->reader.skip_unreachable_members();
   }
@@ -114,14 +124,22 @@ Task<Result<void>> CloneAncestors::read_ancestor(std::span<ReadPart> parts) {
     FIRN_CO_RETURN_IF_ERROR(found);
   }
   Source& source = *entry.source;
-  if (const TimePoint now = environment_.runtime.get_time(); now >= source.refresh_time) {
-    source.refresh_time = now + kRefreshInterval;
-    source.refreshes.spawn(refresh_memberships(source.columns));
-  }
   for (ReadPart& part : parts) {
     part.range.column_index -= entry.first_column_index;
   }
-  co_return co_await source.reader.read_parts(parts);
+  for (bool is_confirmed = skip_unreachable_members_;;) {
+    const Result<void> result = co_await source.reader.read_parts(parts);
+    if (!has_error_code(result, ErrorCode::DataLoss) || is_confirmed) {
+      co_return result;
+    }
+    // A metadata store that was rolled back may not know where the data has moved.
+    const Result<void> confirmed = co_await confirm_ancestor_record(environment_, entry.ancestor);
+    is_confirmed = !has_error_code(confirmed, ErrorCode::Unavailable) &&
+                   !has_error_code(confirmed, ErrorCode::Timeout);
+    if (!is_confirmed) {
+      co_await environment_.runtime.sleep_for(kRecordRetryInterval);
+    }
+  }
 }
 
 }  // namespace firn

@@ -29,8 +29,6 @@ class CloneAncestors {
 
     ColumnSet columns;
     ExtentReader reader;
-    TimePoint refresh_time;
-    TaskScope refreshes;
   };
   struct Entry {
     uint32_t first_column_index = 0;

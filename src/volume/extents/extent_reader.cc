@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMembershipRefreshInterval = 2s;
+constexpr Duration kFollowerRefreshInterval = 30s;
 constexpr Duration kRepairRefreshInterval = 100ms;
 // A larger batch would leave the other members idle, and delay the parts that are read first.
 constexpr Threshold kBatchBytesMax(256 * kKiB, kBlockBytes);
@@ -32,6 +33,13 @@ uint32_t get_end_block(const StoredRange& range) {
 }
 
 }  // namespace
+
+ExtentReader::ExtentReader(VolumeEnvironment environment, ColumnSet& columns)
+    : environment_(environment), columns_(columns) {
+  if (columns_.get_role() == ColumnRole::Follower) {
+    background_tasks_.spawn(refresh_periodically());
+  }
+}
 
 ExtentReader::Attempt* ExtentReader::Read::find_attempt(DiskId disk_id) {
   auto* const attempt = std::ranges::find(attempts, disk_id, &Attempt::disk_id);
@@ -328,6 +336,15 @@ Task<Result<void>> ExtentReader::refresh_memberships(uint64_t earlier_refresh_co
 
 Task<> ExtentReader::refresh_in_background() {
   co_await refresh_memberships(started_refresh_count_);
+}
+
+// No disk tells an idle follower that a column has moved, and the metadata store may be down at its
+// next read.
+Task<> ExtentReader::refresh_periodically() {
+  while (columns_.check_health()) {
+    co_await environment_.runtime.sleep_for(kFollowerRefreshInterval);
+    co_await refresh_in_background();
+  }
 }
 
 Task<> ExtentReader::request_repair(Attempt attempt, StoredRange range, uint32_t version) {

@@ -19,8 +19,7 @@ struct ReadPart {
 
 class ExtentReader {
  public:
-  ExtentReader(VolumeEnvironment environment, ColumnSet& columns)
-      : environment_(environment), columns_(columns) {}
+  ExtentReader(VolumeEnvironment environment, ColumnSet& columns);
 
   // Fills `output`, which has `range.size` bytes. Waits while a member that may have the bytes is
   // unreachable. Fails with ErrorCode::DataLoss if no member has a valid copy.
@@ -98,6 +97,7 @@ class ExtentReader {
   // Concurrent callers share it.
   Task<Result<void>> refresh_memberships(uint64_t earlier_refresh_count);
   Task<> refresh_in_background();
+  Task<> refresh_periodically();
   // `version` is that of the column's membership when the read began.
   Task<> request_repair(Attempt attempt, StoredRange range, uint32_t version);
 

@@ -1,0 +1,152 @@
+#include "client/record_confirmation.h"
+
+#include <algorithm>
+
+#include "base/threshold.h"
+#include "format/envelope.h"
+#include "metadata/outdated_record.h"
+#include "metadata/restore_detection.h"
+#include "runtime/concurrency.h"
+
+namespace firn {
+namespace {
+
+constexpr Threshold kColumnConcurrency(128);
+constexpr GenerationStamp kLastStamp{UINT32_MAX, UINT32_MAX};
+constexpr Duration kRequestTimeout = 2s;
+// A survey that overlaps a change of the generation or a membership is repeated.
+constexpr int kAttemptCountMax = 5;
+
+struct ReplicaCollector {
+  Task<Result<void>> query_column(uint32_t index) {
+    const ColumnMembership& membership = volume.columns[index];
+    size_t root_count = 0;
+    size_t lacking_count = 0;
+    size_t silent_count = 0;
+    const auto query_member = [&](size_t position) -> Task<Result<void>> {
+      const ColumnMember& member = membership.members[position];
+      if (member.state != MemberState::Active) {
+        co_return {};
+      }
+      const ListReplicaRequest request{
+          {member.disk_id, {volume.id, index}, {volume.generation, membership}},
+          kLastStamp,
+          kLastStamp};
+      const auto reply = co_await query(request);
+      if (has_error_code(reply, ErrorCode::DataLoss)) {
+        co_return {};
+      }
+      if (!reply) {
+        ++(reply.error().code == ErrorCode::UnknownColumn ? lacking_count : silent_count);
+      } else if (reply->status.newer_state) {
+        newer_states.emplace_back(index, *reply->status.newer_state);
+      } else if (reply->root) {
+        if (const Result<Root> root = decode_envelope<Root>(reply->root->bytes.get_span())) {
+          if (!survey.root || root->stamp > survey.root->stamp) {
+            survey.root = *root;
+          }
+          ++root_count;
+        }
+      }
+      co_return {};
+    };
+    co_await run_in_parallel(membership.members.size(), membership.members.size(), query_member);
+    // A root is committed on one column, and one of its members may be an old image.
+    survey.awaits_disks |= root_count < 2 && silent_count != 0;
+    survey.has_silent_member |= silent_count != 0;
+    survey.has_lost_column |= root_count == 0;
+    survey.has_confirmed_column |= root_count >= 2;
+    if (lacking_count >= 2 && volume.lifecycle == VolumeLifecycle::Ready) {
+      dropped_index = index;
+    }
+    co_return {};
+  }
+
+  bool is_behind_disks(const VolumeRecord& record) const {
+    if (dropped_index && *dropped_index < record.columns.size() &&
+        record.columns[*dropped_index] == volume.columns[*dropped_index]) {
+      return true;
+    }
+    return std::ranges::any_of(newer_states, [&](const auto& entry) {
+      return is_record_behind(record, entry.first, entry.second.generation,
+                              entry.second.membership);
+    });
+  }
+
+  const VolumeRecord& volume;
+  const ReplicaQuery& query;
+  ReplicaSurvey survey{};
+  std::vector<std::pair<uint32_t, ColumnState>> newer_states{};  // With the column index.
+  std::optional<uint32_t> dropped_index{};  // Of a column that has moved, or was deleted.
+};
+
+Task<Result<ListReplicaRequest::Reply>> query_registered_disk(Clock& clock, MetadataStore& metadata,
+                                                              RpcClient& rpc,
+                                                              ListReplicaRequest request) {
+  const std::string disk_key = format_id(request.target.disk_id);
+  const auto disk = co_await find_record<DiskRecord>(metadata, disk_key);
+  FIRN_CO_RETURN_IF_ERROR(disk);
+  if (!*disk || (*disk)->state == DiskState::Lost) {
+    co_return make_error(*disk ? ErrorCode::DataLoss : ErrorCode::Unavailable,
+                         "disk {} is lost or not registered", disk_key);
+  }
+  co_return co_await run_with_timeout(clock, kRequestTimeout, rpc.call((*disk)->address, request));
+}
+
+}  // namespace
+
+Task<Result<ReplicaSurvey>> survey_replicas(MetadataStore& metadata, VolumeRecord volume,
+                                            uint32_t column_count, ReplicaQuery query) {
+  ReplicaCollector collector{volume, query};
+  const auto query_column = [&](size_t index) { return collector.query_column(index); };
+  co_await run_in_parallel(column_count, kColumnConcurrency.get(), query_column);
+  if (collector.newer_states.empty() && !collector.dropped_index) {
+    co_return collector.survey;
+  }
+  const auto is_behind = [&](const VolumeRecord& record) {
+    return collector.is_behind_disks(record);
+  };
+  FIRN_CO_RETURN_IF_ERROR(co_await mark_outdated_if(metadata, volume, is_behind));
+  co_return make_error(ErrorCode::Unavailable, "volume '{}' has changed meanwhile; try again",
+                       volume.name);
+}
+
+Task<Result<VolumeRecord>> get_confirmed_volume(Clock& clock, MetadataStore& metadata,
+                                                RpcClient& rpc, std::string name,
+                                                SilentDiskPolicy policy) {
+  const ReplicaQuery query = [&](ListReplicaRequest request) {
+    return query_registered_disk(clock, metadata, rpc, std::move(request));
+  };
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<bool> is_restored = co_await is_store_restored(metadata);
+    FIRN_CO_RETURN_IF_ERROR(is_restored);
+    const Result<VolumeRecord> volume = co_await get_volume(metadata, name);
+    if (!volume || volume->lifecycle != VolumeLifecycle::Ready) {
+      co_return volume;
+    }
+    const Result<ReplicaSurvey> survey =
+        co_await survey_replicas(metadata, *volume, volume->get_usable_column_count(), query);
+    if (!survey && attempt_count < kAttemptCountMax) {
+      continue;
+    }
+    FIRN_CO_RETURN_IF_ERROR(survey);
+    if ((*is_restored ? survey->has_silent_member : survey->awaits_disks) &&
+        policy == SilentDiskPolicy::Refuse) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "too few disks of volume '{}' respond to confirm its record; `firn "
+                           "status` names the others",
+                           name);
+    }
+    // Attaches that reach no disk can raise the generation of an old record beyond the disks'.
+    const AttachmentId root_attachment_id = survey->root.value_or(Root()).attachment_id;
+    const auto is_behind = [&](const VolumeRecord& record) {
+      return lacks_attachment(record, root_attachment_id);
+    };
+    if (!survey->awaits_disks && is_behind(*volume)) {
+      FIRN_CO_RETURN_IF_ERROR(co_await mark_outdated_if(metadata, *volume, is_behind));
+    }
+    co_return volume;
+  }
+}
+
+}  // namespace firn

@@ -1,0 +1,49 @@
+#include "metadata/restore_detection.h"
+
+#include <absl/strings/numbers.h>
+
+namespace firn {
+namespace {
+
+Task<Result<void>> write_log_offset(MetadataStore& metadata, bool replaces_value) {
+  const Result<RaftPosition> position = co_await metadata.get_raft_position();
+  FIRN_CO_RETURN_IF_ERROR(position);
+  // Its revision includes every entry up to `position`, which makes the difference a lower bound.
+  const Result<KeyValueList> stored = co_await metadata.list(kLogOffsetKey);
+  FIRN_CO_RETURN_IF_ERROR(stored);
+  if (stored->entries.empty() || replaces_value) {
+    const Revision revision = stored->entries.empty() ? 0 : stored->entries.front().revision;
+    const std::optional<std::string> value = std::to_string(position->index - stored->revision);
+    FIRN_CO_RETURN_IF_ERROR(co_await metadata.compare_and_swap(kLogOffsetKey, revision, value));
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<bool>> is_store_restored(MetadataStore& metadata) {
+  const Result<KeyValue> entry = co_await metadata.get(kLogOffsetKey);
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  int64_t offset_min = 0;
+  if (!entry->value || !absl::SimpleAtoi(*entry->value, &offset_min)) {
+    co_return false;
+  }
+  const Result<RaftPosition> position = co_await metadata.get_raft_position();
+  if (has_error_code(position, ErrorCode::UnsupportedVersion)) {
+    co_return false;
+  }
+  FIRN_CO_RETURN_IF_ERROR(position);
+  // The bound does not apply to a member that has yet to receive it.
+  co_return position->revision >= entry->revision &&
+      position->index - position->revision < offset_min;
+}
+
+Task<Result<void>> initialize_log_offset(MetadataStore& metadata) {
+  return write_log_offset(metadata, false);
+}
+
+Task<Result<void>> record_log_offset(MetadataStore& metadata) {
+  return write_log_offset(metadata, true);
+}
+
+}  // namespace firn

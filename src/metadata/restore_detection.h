@@ -1,0 +1,22 @@
+// Detects a metadata store that was started from a snapshot (`etcdctl snapshot restore`).
+//
+// An entry of the store's log adds at most one revision, so the log index minus the revision never
+// decreases. A restoration keeps the revision and starts a new log. The store holds a lower bound
+// of that difference, which a restored store violates. A copy of etcd's data directory includes the
+// log, and is not detected.
+#pragma once
+
+#include "metadata/metadata_store.h"
+
+namespace firn {
+
+inline constexpr const char* kLogOffsetKey = "rebuild/log_offset";
+
+// True from a restoration until record_log_offset(). False for a store without the key.
+Task<Result<bool>> is_store_restored(MetadataStore& metadata);
+// Writes the key if it is missing. Fails with ErrorCode::UnsupportedVersion if the store does not
+// report its log position.
+Task<Result<void>> initialize_log_offset(MetadataStore& metadata);
+Task<Result<void>> record_log_offset(MetadataStore& metadata);
+
+}  // namespace firn
