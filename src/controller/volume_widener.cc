@@ -7,6 +7,7 @@
 #include "format/root.h"
 #include "metadata/agent_address.h"
 #include "rpc/control_messages.h"
+#include "rpc/version_policy.h"
 
 namespace firn {
 namespace {
@@ -106,6 +107,12 @@ Task<Result<void>> VolumeWidener::check_agent_releases() {
                            "forget` if its host is retired",
                            agent.name);
     }
+  }
+  // An agent that has returned to release 0.1.0 leaves its record unchanged.
+  if (const auto& policy = context_.options.credentials.version_policy;
+      policy && policy->get_version_min() < kRpcProtocolVersion) {
+    co_return make_error(ErrorCode::UnsupportedVersion,
+                         "the upgrade from release 0.1.0 is not complete; see `firn versions`");
   }
   co_return {};
 }

@@ -28,6 +28,13 @@ Task<> SharedWatch::follow_store(Clock& clock, MetadataStore& store) {
   }
 }
 
+void SharedWatch::publish_initial_listing(KeyValueList listing) {
+  // Only this thread changes the count.
+  if (listing_count_ == 0) {
+    publish_changes(std::move(listing), true);
+  }
+}
+
 void SharedWatch::publish_changes(KeyValueList changes, bool is_listing) {
   const std::scoped_lock lock(mutex_);
   revision_ = changes.revision;

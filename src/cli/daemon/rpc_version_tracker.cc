@@ -1,9 +1,14 @@
 #include "cli/daemon/rpc_version_tracker.h"
 
 #include <spdlog/spdlog.h>
+#include <algorithm>
 
 #include "base/units.h"
+#include "cli/operations/daemon_list.h"
 #include "cli/operations/rpc_upgrade.h"
+#include "metadata/rebuild_state.h"
+#include "metadata/record_store.h"
+#include "rpc/version_message.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
@@ -14,16 +19,28 @@ constexpr Duration kMetadataTimeout = 1s;
 constexpr Duration kPolicyPollInterval = 5ms;
 constexpr Duration kErrorRetryInterval = 1s;
 constexpr Duration kUpdateInterval = 30s;
+constexpr Duration kProbeTimeout = 5s;
+constexpr size_t kProbeConcurrency = 64;
 
 }  // namespace
 
 RpcVersionTracker::RpcVersionTracker(Clock& clock, MetadataStore& metadata,
-                                     RpcVersionPolicy& policy, const DaemonName& daemon)
+                                     RpcVersionPolicy& policy, const DaemonName& daemon,
+                                     Options options)
     : clock_(clock),
       metadata_(metadata),
       policy_(policy),
+      options_(std::move(options)),
       daemon_key_(get_upgraded_daemon_key(daemon.role, daemon.name)),
       is_controller_(daemon.role == "controller") {
+  const std::string saved = read_file(options_.state_path).value_or("");
+  if (saved == std::to_string(kRpcProtocolVersion)) {
+    saved_version_min_ = kRpcProtocolVersion;
+    policy_.raise_version_min(kRpcProtocolVersion);
+  } else if (saved == "1") {
+    saved_version_min_ = 1;
+    awaits_rebuild_ = true;
+  }
   tasks_.spawn(track_version());
 }
 
@@ -78,6 +95,7 @@ Task<Result<void>> RpcVersionTracker::update_policy(bool checks_daemons) {
     spdlog::info("every daemon is upgraded; refusing RPC protocol version 1 from now on");
   }
   policy_.raise_version_min(*version_min);
+  save_version_min();
   if (*version_min == 1) {
     co_return Result<void>{};
   }
@@ -89,19 +107,71 @@ Task<Result<void>> RpcVersionTracker::advance_upgrade(bool checks_daemons) {
   bool is_finished = policy_.get_version_min() == kRpcProtocolVersion;
   const std::string version = std::to_string(kRpcProtocolVersion);
   if (!is_finished && is_started_) {
+    const Result<KeyValue> own_key = co_await metadata_.get(daemon_key_);
+    FIRN_CO_RETURN_IF_ERROR(own_key);
+    awaits_rebuild_ |= has_written_daemon_key_ && !own_key->value;
     may_have_daemon_key_ = true;
     const Result<void> written = co_await set_key(daemon_key_, version);
     FIRN_CO_RETURN_IF_ERROR(written);
+    has_written_daemon_key_ = true;
   }
   if (!is_finished && checks_daemons) {
-    const auto remaining_names = co_await list_daemons_to_upgrade(metadata_);
-    FIRN_CO_RETURN_IF_ERROR(remaining_names);
-    is_finished = remaining_names->empty();
+    const Result<bool> are_upgraded = co_await are_all_daemons_upgraded();
+    FIRN_CO_RETURN_IF_ERROR(are_upgraded);
+    is_finished = *are_upgraded;
   }
   if (!is_finished) {
     co_return Result<void>{};
   }
   co_return co_await set_key(kRpcVersionMinKey, version);
+}
+
+Task<Result<bool>> RpcVersionTracker::are_all_daemons_upgraded() {
+  const Result<KeyValue> rebuild_state = co_await metadata_.get(kRebuildStateKey);
+  FIRN_CO_RETURN_IF_ERROR(rebuild_state);
+  const auto remaining_names = co_await list_daemons_to_upgrade(metadata_);
+  FIRN_CO_RETURN_IF_ERROR(remaining_names);
+  if (!remaining_names->empty() || rebuild_state->value == kRebuildIncomplete ||
+      (awaits_rebuild_ && !rebuild_state->value)) {
+    co_return false;
+  }
+  const auto daemons = co_await list_daemons(metadata_);
+  FIRN_CO_RETURN_IF_ERROR(daemons);
+  const auto volumes = co_await list_readable_records<VolumeRecord>(metadata_);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  // After a rebuild, only their attachments name the agents that have not started yet.
+  const auto has_unregistered_agent = [&](const VolumeRecord& volume) {
+    return volume.is_attached() &&
+           std::ranges::none_of(*daemons, [&](const RegisteredDaemon& daemon) {
+             return daemon.role == "agent" && daemon.name == volume.attachment->agent_name;
+           });
+  };
+  if (std::ranges::any_of(volumes->records, has_unregistered_agent)) {
+    co_return false;
+  }
+  // The key of a daemon that has crashed remains, although its successor may run version 1.
+  const auto probe_daemon = [&](size_t index) -> Task<Result<void>> {
+    const GetVersionRequest request;
+    const auto reply = co_await run_with_timeout(
+        clock_, kProbeTimeout, options_.probe_client->call((*daemons)[index].address, request));
+    co_return reply ? Result<void>() : forward_error(reply);
+  };
+  const size_t probe_count = options_.probe_client != nullptr ? daemons->size() : 0;
+  const Result<void> probed =
+      co_await run_in_parallel(probe_count, kProbeConcurrency, probe_daemon);
+  co_return probed.has_value();
+}
+
+void RpcVersionTracker::save_version_min() {
+  const uint16_t version_min = policy_.get_version_min();
+  if (options_.state_path.empty() ||
+      std::exchange(saved_version_min_, version_min) == version_min) {
+    return;
+  }
+  if (const Result<void> written = write_file(options_.state_path, std::to_string(version_min));
+      !written) {
+    spdlog::warn("cannot save the minimum RPC protocol version: {}", written.error().message);
+  }
 }
 
 Task<Result<void>> RpcVersionTracker::wait_for_raised_version() {

@@ -3,7 +3,9 @@
 
 #include <string>
 
+#include "cli/support/files.h"
 #include "metadata/metadata_store.h"
+#include "rpc/rpc_client.h"
 #include "rpc/version_policy.h"
 #include "runtime/clock.h"
 
@@ -18,8 +20,15 @@ struct DaemonName {
 // registered daemon runs version 2. In a new cluster, none is registered, so the first daemon does.
 class RpcVersionTracker {
  public:
+  struct Options {
+    // Refuses version 1. If set, every daemon must answer it before the minimum is raised.
+    RpcClient* probe_client;
+    // If not empty, this file keeps the minimum through a loss or rollback of the metadata store.
+    Path state_path;
+  };
+
   RpcVersionTracker(Clock& clock, MetadataStore& metadata, RpcVersionPolicy& policy,
-                    const DaemonName& daemon);
+                    const DaemonName& daemon, Options options = {});
 
   // Records that this daemon has replaced its predecessor.
   void report_started();
@@ -30,6 +39,8 @@ class RpcVersionTracker {
   Task<> track_version();
   Task<Result<void>> update_policy(bool checks_daemons);
   Task<Result<void>> advance_upgrade(bool checks_daemons);
+  Task<Result<bool>> are_all_daemons_upgraded();
+  void save_version_min();
   Task<Result<void>> wait_for_raised_version();
   Task<Result<void>> set_key(std::string key, std::optional<std::string> value);
   Task<Result<void>> remove_daemon_key();
@@ -37,10 +48,15 @@ class RpcVersionTracker {
   Clock& clock_;
   MetadataStore& metadata_;
   RpcVersionPolicy& policy_;
+  Options options_;
+  uint16_t saved_version_min_ = 0;  // In `state_path`, or 0.
   std::string daemon_key_;
   bool is_controller_;
   bool is_started_ = false;
   bool may_have_daemon_key_ = false;
+  bool has_written_daemon_key_ = false;
+  // The store may have lost the registrations of daemons that still run version 1.
+  bool awaits_rebuild_ = false;
   TaskScope tasks_;
 };
 

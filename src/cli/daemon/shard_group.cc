@@ -12,6 +12,7 @@
 
 #include "cli/config/cluster_key.h"
 #include "cli/daemon/fault_service.h"
+#include "cli/daemon/saved_disk_records.h"
 #include "cli/support/daemon_process.h"
 #include "metadata/records.h"
 #include "metadata/shared_watch.h"
@@ -50,7 +51,10 @@ class ShardGroup {
         event_loop_(event_loop),
         create_shard_(create_shard),
         starting_count_(shard_count) {
-    if (shard_count > 1) {
+    if (is_server()) {
+      std::ignore = ensure_directory(config_.state_directory);  // Each write reports a failure.
+    }
+    if (shard_count > 1 || is_server()) {
       disk_watch_.emplace(std::string(DiskRecord::kPrefix));
       watch_thread_ = std::jthread([this](const std::stop_token& stop_token) {
         ::pthread_setname_np(::pthread_self(), "firn-watch");
@@ -70,6 +74,13 @@ class ShardGroup {
   }
 
  private:
+  bool is_server() const { return daemon_.role == "server"; }
+
+  Path get_state_path(std::string_view name) const {
+    return Path(config_.state_directory) /
+           fmt::format("{}-{}", name, format_id(config_.cluster_id));
+  }
+
   void report_result(std::string_view thread_name, const Result<void>& result) {
     if (result) {
       return;
@@ -103,8 +114,14 @@ class ShardGroup {
     Condition stopped;
     const std::stop_callback wake_thread(stop_token,
                                          [&] { uring.post([&stopped] { stopped.notify_all(); }); });
+    SharedWatch::Store store(*disk_watch_, uring, **metadata,
+                             std::bind_front(&UringRuntime::post, &uring));
     const auto follow_until_stopped = [&]() -> Task<> {
       TaskScope scope;
+      if (is_server()) {
+        scope.spawn(maintain_saved_disk_records(uring, *disk_watch_, store,
+                                                get_state_path("disk-records")));
+      }
       scope.spawn(disk_watch_->follow_store(uring, **metadata));
       while (!stop_token.stop_requested()) {
         co_await stopped.wait();
@@ -136,10 +153,15 @@ class ShardGroup {
       store = &shared_store.emplace(*disk_watch_, uring, *store,
                                     std::bind_front(&UringRuntime::post, &uring));
     }
+    RpcCredentials probe_credentials = credentials_;
+    probe_credentials.version_policy.reset();
+    RpcClient probe_client(*runtime, probe_credentials);
     std::unique_ptr<RpcVersionTracker> version_tracker;
     if (index == 0) {
-      version_tracker = std::make_unique<RpcVersionTracker>(uring, **metadata,
-                                                            *credentials_.version_policy, daemon_);
+      const RpcVersionTracker::Options options{
+          &probe_client, is_server() ? get_state_path("rpc-version-min") : Path()};
+      version_tracker = std::make_unique<RpcVersionTracker>(
+          uring, **metadata, *credentials_.version_policy, daemon_, options);
     }
     uring.run(wait_for_version_policy(uring, *credentials_.version_policy));
     std::unique_ptr<Shard> shard = create_shard_({index, *runtime, uring, *store, credentials_});

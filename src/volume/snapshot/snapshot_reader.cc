@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "rpc/transient_error.h"
 #include "volume/checkpoint/checkpoint_loader.h"
 #include "volume/recovery/recovery.h"
 #include "volume/snapshot/snapshot_manager.h"
@@ -135,11 +136,16 @@ Task<Result<std::shared_ptr<SnapshotView>>> SnapshotReader::load_view() {
       co_return make_error(ErrorCode::NotFound, "volume '{}' was deleted", record_.name);
     }
     // A newer writer may have stored its root on columns that `record_` lacks.
+    Result<void> record_check;
     if (view->store.columns.get_generation() > record_.generation) {
       const auto record =
           co_await get_volume_by_id(environment_.metadata, record_.name, record_.id);
-      FIRN_CO_RETURN_IF_ERROR(record);
-      if (record->get_usable_column_count() >= view->store.columns.size()) {
+      // The selected snapshot has the same content under every root that can still be read.
+      if (!record && (!view_ || !is_transient(record.error()))) {
+        co_return forward_error(record);
+      }
+      record_check = record ? Result<void>() : forward_error(record);
+      if (record && record->get_usable_column_count() >= view->store.columns.size()) {
         record_ = *record;
       }
       if (record_.get_usable_column_count() > view->store.columns.size()) {
@@ -147,12 +153,19 @@ Task<Result<std::shared_ptr<SnapshotView>>> SnapshotReader::load_view() {
       }
     }
     FIRN_CO_RETURN_IF_ERROR(found);
+    if (root->tail_extent_counters.size() > view->store.columns.size()) {
+      FIRN_CO_RETURN_IF_ERROR(record_check);
+    }
     if (root->stamp == failed_stamp) {
       co_return forward_error(loaded);
     }
     loaded = co_await run_with_timeout(environment_.runtime, timeout, load_root(*view, *root));
-    if (loaded) {
+    // A view that changes nothing must be the latest, because it lets a failed read end.
+    if (loaded && (record_check || !keeps_snapshots(view->store.catalog, view_->store.catalog))) {
       co_return view;
+    }
+    if (!has_error_code(loaded, ErrorCode::Timeout)) {
+      FIRN_CO_RETURN_IF_ERROR(record_check);
     }
     if (loaded.error().code == ErrorCode::NotFound) {
       co_return forward_error(loaded);

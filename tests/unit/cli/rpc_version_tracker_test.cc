@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/operations/rpc_upgrade.h"
+#include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
 #include "simulation/sim/world.h"
 
@@ -64,6 +65,26 @@ TEST_F(RpcVersionTrackerTest, LastUpgradedDaemonFinishesTheUpgrade) {
   EXPECT_EQ(first->policy.get_version_min(), 2);
   EXPECT_EQ(second->policy.get_version_min(), 2);
   EXPECT_EQ(metadata.list_values("rpc/").entries.size(), 1);
+}
+
+TEST_F(RpcVersionTrackerTest, ControllerOnAnEmptyStoreKeepsTheUpgradeUnfinished) {
+  set_agent_record("old", true);
+  const auto controller = start_daemon("controller", "controller0");
+  metadata.erase_values();
+  world.run_for(100s);
+  EXPECT_EQ(controller->policy.get_version_min(), 1);
+  ASSERT_TRUE(world.run(set_rebuild_incomplete(process.get_metadata_store(), false)));
+  world.run_for(100s);
+  EXPECT_EQ(controller->policy.get_version_min(), 2);
+}
+
+TEST_F(RpcVersionTrackerTest, AttachmentOfAnUnregisteredAgentKeepsTheUpgradeUnfinished) {
+  const VolumeRecord volume{.name = "volume", .attachment = AttachmentRecord{1, "old"}};
+  ASSERT_TRUE(metadata.compare_and_swap(get_record_key<VolumeRecord>(volume.name), 0,
+                                        encode_record(volume)));
+  const auto controller = start_daemon("controller", "controller0");
+  EXPECT_EQ(controller->policy.get_version_min(), 1);
+  EXPECT_EQ(start_daemon("agent", "old")->policy.get_version_min(), 2);
 }
 
 TEST_F(RpcVersionTrackerTest, DaemonThatReturnsToThePreviousReleaseKeepsTheUpgradeUnfinished) {
