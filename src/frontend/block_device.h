@@ -13,8 +13,16 @@ namespace firn {
 
 inline constexpr uint64_t kRequestBytesMax = 32 * kMiB;
 
-// Distinguishes the open connections of a device. Only compared for equality.
-using ConnectionId = const void*;
+// The origin of writes, zeroings and flushes. It outlives their tasks.
+class DeviceConnection {
+ public:
+  virtual ~DeviceConnection() = default;
+  // A device calls it after it has copied the payload. Once it is false it stays false, and the
+  // requests fail without effect.
+  virtual bool may_commit() const { return true; }
+};
+
+using ConnectionId = const DeviceConnection*;
 // Of a caller that is the device's only writer.
 inline constexpr ConnectionId kSoleConnectionId = nullptr;
 
@@ -34,10 +42,10 @@ class DirtyBitmap {
 };
 
 // Offsets and sizes are multiples of kSectorBytes and lie within the device, and sizes are
-// positive; the front end validates them. The writes, zeroings and flushes of one connection take
-// effect in the order in which their tasks start; those of another may pass one that waits. They
-// may wait indefinitely, and after one has failed all later ones fail. Cancelling a waiting one
-// drops it, so cancel all later ones of that connection with it.
+// positive; the front end validates them. Writes, zeroings and flushes take effect in the order in
+// which their tasks start. They may wait indefinitely, and after one has failed all later ones of
+// its connection fail. Cancelling a waiting one drops it, so cancel all later ones of that
+// connection with it.
 class BlockDevice {
  public:
   virtual ~BlockDevice() = default;

@@ -4,7 +4,7 @@
 
 #include "frontend/nbd_handshake.h"
 #include "frontend/nbd_transmission.h"
-#include "frontend/read_ahead_stream.h"
+#include "runtime/close_detector.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
@@ -26,16 +26,69 @@ constexpr uint32_t kAdmissionIntervalCount = 20;
 constexpr uint32_t kAdmissionIntervalCountWhileClosing = 160;
 
 struct Connection : ListHook {
-  explicit Connection(std::unique_ptr<Stream> base) : stream(std::move(base)) {}
+  static constexpr uint64_t kOpen = UINT64_MAX;
 
-  ReadAheadStream stream;
-  bool is_closing = false;  // NBD_CMD_DISC was received.
+  Connection(Runtime& runtime, std::unique_ptr<Stream> base)
+      : socket(dynamic_cast<const CloseDetector&>(*base)),
+        stream(runtime.enable_offload(std::move(base))) {}
+
+  const CloseDetector& socket;  // `stream` owns it, and may use it on another thread.
+  std::unique_ptr<Stream> stream;
+  uint64_t close_number = kOpen;
+  bool is_closing = false;  // The requests before NBD_CMD_DISC have started.
   Condition ended;
+};
+
+// The connections of one export that are in the transmission phase.
+struct ConnectionList {
+  // Numbers the connections whose peers have closed since the previous call.
+  void detect_closes() {
+    for (Connection& connection : connections) {
+      if (connection.close_number == Connection::kOpen && connection.socket.has_peer_closed()) {
+        connection.close_number = close_count++;
+      }
+    }
+  }
+
+  IntrusiveList<Connection> connections;
+  uint64_t close_count = 0;
+  Condition last_request_started;
+};
+
+class ConnectionMonitor final : public nbd::PeerMonitor {
+ public:
+  ConnectionMonitor(ConnectionList& list, const Connection& connection)
+      : list_(list), connection_(connection) {}
+
+  bool has_peer_closed() override {
+    list_.detect_closes();
+    return connection_.close_number != Connection::kOpen;
+  }
+
+  bool has_closed_predecessor() override {
+    if (&list_.connections.front() == &list_.connections.back()) {
+      return false;
+    }
+    list_.detect_closes();
+    return std::ranges::any_of(list_.connections, [this](const Connection& other) {
+      return other.close_number < connection_.close_number && !other.is_closing;
+    });
+  }
+
+  Task<> wait_for_closed_predecessors() override {
+    while (has_closed_predecessor()) {
+      co_await list_.last_request_started.wait();
+    }
+  }
+
+ private:
+  ConnectionList& list_;
+  const Connection& connection_;
 };
 
 }  // namespace
 
-struct NbdServer::State {
+struct NbdServer::State : ConnectionList {
   State(Runtime& runtime, BlockDevice& device, NbdExportOptions options)
       : runtime(runtime), device(device), options(std::move(options)) {}
 
@@ -55,18 +108,18 @@ struct NbdServer::State {
 
   Task<> serve_connection(std::unique_ptr<Stream> stream, Semaphore::Permit handshake_permit) {
     const std::string client_id = stream->get_peer_process_id();
-    Connection connection(runtime.enable_offload(std::move(stream)));
-    StreamReader reader(connection.stream, nbd::kReceiveBufferBytes);
+    Connection connection(runtime, std::move(stream));
+    StreamReader reader(*connection.stream, nbd::kReceiveBufferBytes);
     const nbd::HandshakeOptions handshake_options = make_handshake_options();
     Task<Result<nbd::Session>> handshake =
-        nbd::negotiate_session(connection.stream, reader, handshake_options);
+        nbd::negotiate_session(*connection.stream, reader, handshake_options);
     // The handshake does not suspend after admit_connection() succeeds, so it cannot time out then.
     const Result<nbd::Session> session =
         co_await run_with_timeout(runtime, kHandshakeTimeout, std::move(handshake));
     if (!session) {
       log_failure("handshake", session.error());
       if (!has_error_code(session, ErrorCode::Timeout)) {
-        co_await send_remaining_replies(connection.stream);
+        co_await send_remaining_replies(*connection.stream);
       }
       co_return;
     }
@@ -84,16 +137,19 @@ struct NbdServer::State {
     device.remove_connection(client_id);
     --connection_count;
     connection_ended.notify_all();
+    last_request_started.notify_all();
   }
 
   Task<> serve_requests(Connection& connection, StreamReader& reader, nbd::Session session) {
-    nbd::Transmission transmission(runtime, connection.stream, reader, device, session,
+    ConnectionMonitor monitor(*this, connection);
+    nbd::Transmission transmission(runtime, *connection.stream, reader, monitor, device, session,
                                    options.memory_budget);
     const Result<void> received = co_await transmission.receive_requests();
     if (received) {
       connection.is_closing = true;
+      last_request_started.notify_all();
       co_await transmission.finish_requests();
-      co_await send_remaining_replies(connection.stream);
+      co_await send_remaining_replies(*connection.stream);
     } else {
       log_failure("connection", received.error());
     }
@@ -112,7 +168,10 @@ struct NbdServer::State {
 
   Task<Result<void>> admit_connection() {
     for (uint32_t index = 0; connection_count >= options.max_connections; ++index) {
-      const bool has_closing_connection = std::ranges::any_of(connections, &Connection::is_closing);
+      const bool has_closing_connection =
+          std::ranges::any_of(connections, [](const Connection& other) {
+            return other.is_closing || other.socket.has_peer_closed();
+          });
       if (index >= (has_closing_connection ? kAdmissionIntervalCountWhileClosing
                                            : kAdmissionIntervalCount) &&
           !end_closed_connection()) {
@@ -123,9 +182,6 @@ struct NbdServer::State {
                                                     : "; disconnect the other client, or attach "
                                                       "the volume with a higher --max-connections");
       }
-      for (Connection& connection : connections) {
-        connection.stream.start_read_ahead();
-      }
       co_await runtime.wait_for(connection_ended, kAdmissionInterval);
     }
     ++connection_count;
@@ -135,7 +191,7 @@ struct NbdServer::State {
   // Cancels the waiting requests of one client that has closed its socket. None was acknowledged.
   bool end_closed_connection() {
     for (Connection& connection : connections) {
-      if (connection.stream.has_peer_closed()) {
+      if (connection.socket.has_peer_closed()) {
         connection.ended.notify_all();
         return true;
       }
@@ -160,7 +216,6 @@ struct NbdServer::State {
   std::unique_ptr<Listener> listener;
   Semaphore handshake_permits{kHandshakeCountMax};
   uint32_t connection_count = 0;
-  IntrusiveList<Connection> connections;  // In the transmission phase.
   Condition connection_ended;
   TaskScope tasks;
 };

@@ -1,6 +1,7 @@
 #include "frontend/nbd_transmission.h"
 
 #include <algorithm>
+#include <deque>
 
 namespace firn::nbd {
 namespace {
@@ -8,6 +9,11 @@ namespace {
 // For both contexts.
 constexpr uint64_t kBlockStatusReplyBytesMax = 2 * kBlockStatusRunCountMax * 2 * sizeof(uint32_t);
 constexpr size_t kReplyBatchBytes = 16 * kSimpleReplyBytes;
+constexpr Duration kClosePollInterval = 20ms;
+
+bool is_modification(const Request& request) {
+  return request.command != Command::Read && request.command != Command::BlockStatus;
+}
 
 // Takes ownership of `bytes`, so that the reader can reuse its buffer afterwards.
 Result<Request> consume_request_header(Result<Buffer> bytes) {
@@ -17,8 +23,6 @@ Result<Request> consume_request_header(Result<Buffer> bytes) {
 
 }  // namespace
 
-// The header is received before any wait for capacity: a connection whose queue is exactly full
-// still observes the end of the stream.
 Task<Result<void>> Transmission::receive_requests() {
   while (true) {
     Result<Buffer> header = co_await reader_.read(kRequestHeaderBytes);
@@ -27,36 +31,106 @@ Task<Result<void>> Transmission::receive_requests() {
     if (request->command == Command::Disconnect) {
       co_return Result<void>();
     }
-    if (stream_.get_queued_bytes() > kQueuedReplyBytesMax) {
-      const Result<void> sent = co_await stream_.wait_until_sent(kQueuedReplyBytesMax);
-      FIRN_CO_RETURN_IF_ERROR(sent);
-    }
+    const auto valid = validate_request(*request, session_);
     const uint64_t payload_size = get_usage(*request).write_bytes;
     bytes_since_payload_ += kRequestHeaderBytes + payload_size;
-    if (const auto valid = validate_request(*request, session_); !valid) {
-      const Result<void> discarded = co_await discard_payload(payload_size);
-      FIRN_CO_RETURN_IF_ERROR(discarded);
-      send_error(request->cookie, valid.error().status, valid.error().message);
-      continue;
+    // A payload also retains the other requests and the unused end of its receive buffer.
+    const uint64_t memory_bytes =
+        valid && payload_size != 0
+            ? payload_size + std::min(std::exchange(bytes_since_payload_, 0), kReceiveBufferBytes)
+            : 0;
+    std::optional<MemoryPool::Reservation> memory = MemoryPool::Reservation();
+    if (!may_start(*request) || (memory_bytes != 0 && payload_memory_.must_wait(memory_bytes))) {
+      memory = co_await wait_for_turn_or_close(*request, memory_bytes);
+    } else if (memory_bytes != 0) {
+      memory = co_await payload_memory_.reserve(memory_bytes);
     }
-    while (!has_capacity(*request)) {
-      co_await request_finished_.wait();
+    if (!memory) {
+      co_return co_await receive_remaining_requests(*request);
     }
     Result<Buffer> payload;
-    MemoryPool::Reservation memory;
     if (payload_size != 0) {
-      // A payload also retains the other requests and the unused end of its receive buffer.
-      memory = co_await payload_memory_.reserve(
-          payload_size + std::min(std::exchange(bytes_since_payload_, 0), kReceiveBufferBytes));
-      payload = co_await reader_.read(payload_size);
+      Task<Result<Buffer>> receiving =
+          valid ? reader_.read(payload_size) : discard_payload(payload_size);
+      payload = co_await receiving;
       FIRN_CO_RETURN_IF_ERROR(payload);
     }
-    // spawn() runs the request until the device suspends it, which preserves the arrival order.
-    requests_.spawn(execute_request(*request, std::move(*payload), std::move(memory)));
+    start_request(*request, std::move(*payload), std::move(*memory));
     // The client prepares its next requests while the remainder of this batch is served.
     if (const size_t size = stream_.get_queued_bytes(); size != 0 && size % kReplyBatchBytes == 0) {
       co_await clock_.yield();
     }
+  }
+}
+
+// The socket's buffer bounds what a closed peer has left. Only its end shows whether the client
+// expects these requests and the waiting ones to finish.
+Task<Result<void>> Transmission::receive_remaining_requests(Request first_request) {
+  std::deque<std::pair<Request, Buffer>> remaining;
+  for (Result<Request> request = first_request; request->command != Command::Disconnect;) {
+    const uint64_t payload_size = get_usage(*request).write_bytes;
+    Task<Result<Buffer>> receiving = validate_request(*request, session_)
+                                         ? reader_.read(payload_size)
+                                         : discard_payload(payload_size);
+    Result<Buffer> payload = co_await receiving;
+    FIRN_CO_RETURN_IF_ERROR(payload);
+    remaining.emplace_back(*request, std::move(*payload));
+    Result<Buffer> header = co_await reader_.read(kRequestHeaderBytes);
+    request = consume_request_header(std::move(header));
+    FIRN_CO_RETURN_IF_ERROR(request);
+  }
+  for (; !remaining.empty(); remaining.pop_front()) {
+    auto& [request, payload] = remaining.front();
+    co_await wait_for_turn(request, 0);
+    start_request(request, std::move(payload), {});
+  }
+  co_return Result<void>();
+}
+
+bool Transmission::may_start(const Request& request) {
+  return has_reply_capacity() && has_capacity(request) &&
+         !(is_modification(request) && monitor_.has_closed_predecessor());
+}
+
+Task<MemoryPool::Reservation> Transmission::wait_for_turn(Request request, uint64_t memory_bytes) {
+  if (!has_reply_capacity()) {
+    // A send error discards the replies. The requests before NBD_CMD_DISC must still finish.
+    co_await stream_.wait_until_sent(
+        queued_reply_count_ > kQueuedReplyCountMax ? 0 : kQueuedReplyBytesMax);
+  }
+  while (!has_capacity(request)) {
+    co_await request_finished_.wait();
+  }
+  if (is_modification(request)) {
+    co_await monitor_.wait_for_closed_predecessors();
+  }
+  MemoryPool::Reservation memory;
+  if (memory_bytes != 0) {
+    memory = co_await payload_memory_.reserve(memory_bytes);
+  }
+  co_return memory;
+}
+
+Task<std::optional<MemoryPool::Reservation>> Transmission::wait_for_turn_or_close(
+    Request request, uint64_t memory_bytes) {
+  std::optional<MemoryPool::Reservation> memory;
+  Condition finished;
+  TaskScope scope;
+  scope.spawn(store_result(wait_for_turn(request, memory_bytes), memory, finished));
+  while (!memory && !monitor_.has_peer_closed()) {
+    co_await clock_.wait_for(finished, kClosePollInterval);
+  }
+  co_return memory;
+}
+
+void Transmission::start_request(const Request& request, Buffer payload,
+                                 MemoryPool::Reservation memory) {
+  ++queued_reply_count_;
+  if (const auto valid = validate_request(request, session_); !valid) {
+    send_error(request.cookie, valid.error().status, valid.error().message);
+  } else {
+    // spawn() runs the request until the device suspends it, which preserves the arrival order.
+    requests_.spawn(execute_request(request, std::move(payload), std::move(memory)));
   }
 }
 
@@ -75,18 +149,26 @@ Transmission::Usage Transmission::get_usage(const Request& request) {
 
 bool Transmission::has_capacity(const Request& request) const {
   const Usage required = get_usage(request);
-  return usage_.request_count + required.request_count <= kRequestCountMax &&
-         usage_.write_bytes + required.write_bytes <= kWriteBytesInFlightMax &&
-         usage_.read_bytes + required.read_bytes <= kReadBytesInFlightMax;
+  return (usage_.request_count + required.request_count <= kRequestCountMax &&
+          usage_.write_bytes + required.write_bytes <= kWriteBytesInFlightMax &&
+          usage_.read_bytes + required.read_bytes <= kReadBytesInFlightMax) ||
+         !validate_request(request, session_);
 }
 
-Task<Result<void>> Transmission::discard_payload(uint64_t size) {
+bool Transmission::has_reply_capacity() {
+  const uint64_t queued_bytes = stream_.get_queued_bytes();
+  queued_reply_count_ =
+      std::min(queued_reply_count_, usage_.request_count + (queued_bytes / kSimpleReplyBytes));
+  return queued_bytes <= kQueuedReplyBytesMax && queued_reply_count_ <= kQueuedReplyCountMax;
+}
+
+Task<Result<Buffer>> Transmission::discard_payload(uint64_t size) {
   while (size != 0) {
     const Result<Buffer> part = co_await reader_.read(std::min(size, kReceiveBufferBytes));
     FIRN_CO_RETURN_IF_ERROR(part);
     size -= part->size();
   }
-  co_return Result<void>();
+  co_return Buffer();
 }
 
 Task<> Transmission::execute_request(Request request, Buffer payload,

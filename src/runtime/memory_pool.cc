@@ -46,7 +46,7 @@ Buffer MemoryPool::Reservation::allocate_buffer(size_t size) && {
 
 Task<MemoryPool::Reservation> MemoryPool::reserve(uint64_t bytes) {
   Reservation reservation;
-  if (!has_room(bytes) || waiting_order_.is_held() || waiting_order_.has_waiters()) {
+  if (must_wait(bytes)) {
     const Semaphore::Permit permit = co_await waiting_order_.acquire();
     while (!has_room(bytes)) {
       required_bytes_ = std::max(required_bytes_, usage_->bytes + bytes);

@@ -45,6 +45,10 @@ class MemoryPool {
   // Returns in request order. A request above the pool's share waits until the pool is empty, and
   // then for an overdraft.
   Task<Reservation> reserve(uint64_t bytes);
+  // If it is false, reserve() does not suspend.
+  bool must_wait(uint64_t bytes) const {
+    return !has_room(bytes) || waiting_order_.is_held() || waiting_order_.has_waiters();
+  }
 
  private:
   bool has_room(uint64_t bytes) const {

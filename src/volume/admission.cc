@@ -1,7 +1,6 @@
 #include "volume/admission.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
@@ -19,28 +18,24 @@ Duration estimate_cost(const OperationPiece& operation) {
          Duration(operation.get_payload_bytes() / kBytesPerNanosecond);
 }
 
-bool is_space_shortage(std::optional<BackpressureReason> reason) {
-  return reason == BackpressureReason::ClusterFull ||
-         reason == BackpressureReason::CleanerBacklog || reason == BackpressureReason::ProjectQuota;
-}
-
 }  // namespace
 
 Admission::Admission(Access store, LogWriter& log, WriteBuffer& buffer, Maintenance& maintenance,
                      VolumeMemory& memory)
     : store_(store), log_(log), buffer_(buffer), maintenance_(maintenance), memory_(memory) {}
 
-Task<Result<TimePoint>> Admission::admit(OperationPiece operation, ConnectionId connection_id) {
+Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
   Runtime& runtime = store_.environment.runtime;
-  Waiter waiter(operation, connection_id);
+  Waiter waiter;
   waiters_.push_back(waiter);
   const absl::Cleanup remove_waiter = [this, &waiter] {
     waiter.unlink();
-    update_eligibility();
+    if (!waiters_.empty()) {
+      waiters_.front().became_first.notify_all();
+    }
   };
-  update_eligibility();
-  while (!waiter.is_eligible) {
-    co_await waiter.became_eligible.wait();
+  while (&waiters_.front() != &waiter) {
+    co_await waiter.became_first.wait();
   }
   for (Result<MapPager::PagePins> pages;;) {
     if (work_.must_wait()) {
@@ -55,9 +50,7 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation, ConnectionId 
       co_return now;
     }
     waiter.wait_start_time = std::min(waiter.wait_start_time, now);
-    if (std::exchange(waiter.reason, obstacle->reason) != obstacle->reason) {
-      update_eligibility();
-    }
+    waiter.reason = obstacle->reason;
     if (obstacle->reason == BackpressureReason::ClusterFull) {
       space_requester_.request_space(log_.estimate_required_space(operation.get_payload_bytes()),
                                      now);
@@ -75,41 +68,6 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation, ConnectionId 
           store_.pager.load_range(operation.sector, operation.sector_count));
     }
   }
-}
-
-// Ends at the first waiter unless that one waits for space.
-void Admission::update_eligibility() {
-  absl::InlinedVector<ConnectionId, 4> blocked_ids;
-  for (Waiter& waiter : waiters_) {
-    if (std::ranges::count(blocked_ids, waiter.connection_id) != 0) {
-      continue;
-    }
-    if (waiter.is_eligible || waiter.operation.kind != OperationKind::Write ||
-        !overlaps_earlier_waiter(waiter)) {
-      waiter.is_eligible = true;
-      waiter.became_eligible.notify_all();
-      if (!is_space_shortage(waiter.reason)) {
-        return;
-      }
-    }
-    blocked_ids.push_back(waiter.connection_id);
-  }
-}
-
-// The earlier one may be from a client that has since reconnected, and must not undo this write.
-bool Admission::overlaps_earlier_waiter(const Waiter& waiter) {
-  const OperationPiece& write = waiter.operation;
-  for (const Waiter& earlier : waiters_) {
-    if (&earlier == &waiter) {
-      break;
-    }
-    const OperationPiece& other = earlier.operation;
-    if (other.sector < write.sector + write.sector_count &&
-        write.sector < other.sector + other.sector_count) {
-      return true;
-    }
-  }
-  return false;
 }
 
 bool Admission::try_admit_flush(TimePoint now) {

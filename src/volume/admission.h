@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "frontend/block_device.h"
 #include "rpc/backpressure_reason.h"
 #include "rpc/quota_messages.h"
 #include "volume/columns/space_requester.h"
@@ -13,8 +12,7 @@
 
 namespace firn {
 
-// Operations are admitted in arrival order, except that those of other connections pass a write
-// that waits for space. A write never passes an operation that it overlaps.
+// Operations are admitted in arrival order, whatever their connections.
 class Admission {
  public:
   struct Access {
@@ -42,7 +40,7 @@ class Admission {
 
   // Returns the time at which `operation` was admitted and its buffer space reserved. The caller
   // must append it without suspending. Fails when the volume does.
-  Task<Result<TimePoint>> admit(OperationPiece operation, ConnectionId connection_id);
+  Task<Result<TimePoint>> admit(OperationPiece operation);
   // Like admit() for a flush, but ahead of the waiting operations.
   bool try_admit_flush(TimePoint now);
   // Whether the disks have reserved space for `operation` and the undurable ones before it.
@@ -63,19 +61,11 @@ class Admission {
     Duration retry_delay = kPollInterval;
   };
   struct Waiter : ListHook {
-    Waiter(const OperationPiece& waiting_operation, ConnectionId source_id)
-        : operation(waiting_operation), connection_id(source_id) {}
-
-    OperationPiece operation;
-    ConnectionId connection_id;
-    bool is_eligible = false;  // It may pass all earlier waiters.
-    Condition became_eligible;
+    Condition became_first;
     std::optional<BackpressureReason> reason;  // As of its latest check.
     TimePoint wait_start_time = TimePoint::max();
   };
 
-  void update_eligibility();
-  bool overlaps_earlier_waiter(const Waiter& waiter);
   // Reserves the operation's buffer space if there is no obstacle.
   std::optional<Obstacle> find_obstacle(const OperationPiece& operation, TimePoint now);
   std::optional<BackpressureReason> check_limits(const OperationPiece& operation, TimePoint now);

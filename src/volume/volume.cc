@@ -182,15 +182,18 @@ Task<Result<void>> Volume::submit(Operation& operation) {
                                .sector_count = static_cast<uint32_t>(operation.size / kSectorBytes),
                                .kind = operation.kind,
                                .ends_epoch = operation.flush};
-    const Result<TimePoint> admission_time =
-        co_await admission_->admit(piece, operation.connection_id);
+    const Result<TimePoint> admission_time = co_await admission_->admit(piece);
     if (!admission_time) {
       co_return record_refusal(forward_error(admission_time));
     }
     must_drain |= operation.flush && flushes_wait_;
     // Only reserved space is certain, so any other operation is acknowledged once it is stored.
     must_drain |= !admission_->has_reserved_space(piece);
-    append_operation(piece, std::exchange(operation.payload, {}), *admission_time);
+    if (!append_operation(piece, std::exchange(operation.payload, {}), *admission_time,
+                          operation.connection_id)) {
+      co_return make_error(ErrorCode::Closed, "the connection has failed: offset={} size={}",
+                           operation.offset, operation.size);
+    }
     operation.is_buffered = true;
   }
   if (must_drain) {
@@ -219,13 +222,20 @@ bool Volume::has_queries() {
   return std::ranges::any_of(requests_, &ActiveRequest::is_query);
 }
 
-void Volume::append_operation(OperationPiece operation, WritePayload payload, TimePoint now) {
+bool Volume::append_operation(OperationPiece operation, WritePayload payload, TimePoint now,
+                              ConnectionId connection_id) {
   const Watermark& previous = log_->get_appended_position().watermark;
   operation.sequence = previous.sequence + 1;
   operation.epoch = previous.epoch + 1;
   operation.ends_operation = true;
-  for (BufferedPiece& buffered :
-       buffer_->append(operation, std::move(payload), store_.writer.get_payload_bytes_max())) {
+  BufferedPieces pieces = buffer_->append(
+      operation, std::move(payload), store_.writer.get_payload_bytes_max(), [connection_id] {
+        return connection_id == kSoleConnectionId || connection_id->may_commit();
+      });
+  if (pieces.empty()) {
+    return false;
+  }
+  for (BufferedPiece& buffered : pieces) {
     log_->append(std::move(buffered), now);
   }
   if (operation.sector_count != 0) {
@@ -233,6 +243,7 @@ void Volume::append_operation(OperationPiece operation, WritePayload payload, Ti
   }
   written_bytes_ += operation.get_payload_bytes();
   zeroed_bytes_ += operation.sector_count * kSectorBytes - operation.get_payload_bytes();
+  return true;
 }
 
 Task<Result<void>> Volume::sync(std::optional<uint64_t> sync_id) {

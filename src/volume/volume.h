@@ -116,7 +116,9 @@ class Volume final : public BlockDevice {
   Task<Result<void>> run_recovery(Recovery& recovery, bool is_handover);
   Task<Result<void>> run_operation(Operation operation);
   Result<void> record_refusal(Result<void> result);
-  void append_operation(OperationPiece operation, WritePayload payload, TimePoint now);
+  // Returns false, and has no effect, if the connection may not commit.
+  bool append_operation(OperationPiece operation, WritePayload payload, TimePoint now,
+                        ConnectionId connection_id = kSoleConnectionId);
   Task<> run_final_checkpoint();
   Task<Result<void>> wait_for_lease();
   Task<> forward_notifications(Condition& source);

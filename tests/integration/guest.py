@@ -14,8 +14,11 @@ from support.block_io import run_tool
 from support.command_line import REPOSITORY_DIRECTORY
 
 KERNEL_ARGUMENTS = "console=ttyS0 loglevel=1 panic=-1 mitigations=off"
+# Under emulation, QEMU 7.2 misses dirty pages of memory whose size is a multiple of 256 KiB.
+MEMORY_KIB = 256 * 1024 + 8
+MEMORY_ARGUMENTS = ["-m", f"{MEMORY_KIB}K"]
 SHARED_MEMORY_ARGUMENTS = [
-    "-object", "memory-backend-memfd,id=memory,size=256M,share=on",
+    "-object", f"memory-backend-memfd,id=memory,size={MEMORY_KIB}K,share=on",
     "-machine", "memory-backend=memory",
 ]
 _MODULE_NAMES = ["virtio_pci", "virtio_blk", "crc32c_generic", "ext4"]
@@ -82,7 +85,7 @@ def run_qemu(
     """Ends with SIGKILL, which is a power loss of the guest."""
     console_path.touch()
     command = [
-        "qemu-system-x86_64", "-accel", "tcg", "-m", "256M", "-nodefaults", "-nic", "none",
+        "qemu-system-x86_64", "-accel", "tcg", *MEMORY_ARGUMENTS, "-nodefaults", "-nic", "none",
         "-display", "none", "-no-reboot", "-serial", f"file:{console_path}",
         "-kernel", str(boot_files[0]), "-initrd", str(boot_files[1]), "-append", KERNEL_ARGUMENTS,
         *arguments,

@@ -1,9 +1,13 @@
 """Projects, quotas, defaults, labels and renames on the command line."""
 
+import contextlib
+
 import nbd
 
 from integration.test_metadata_recovery import replace_etcd
-from support.block_io import make_pattern, open_export, verify_pattern, write_pattern
+from support.block_io import (
+    make_pattern, open_export, shut_down_socket, verify_pattern, write_pattern,
+)
 from support.polling import wait_until
 from support.units import MIB
 
@@ -27,7 +31,8 @@ def test_project_at_its_quota_stops_only_its_own_growth(start_cluster):
         cluster.run_command("volume", "sync", "runaway")
         return cluster.run_command("project", "status", "tenant")["charged_bytes"]
 
-    with open_export(uri) as growing, open_export(uri) as other:
+    with contextlib.ExitStack() as stack:
+        growing, other = (stack.enter_context(open_export(uri)) for _ in range(2))
         write_pattern(growing, 1, 32 * MIB)
         cluster.run_command("snapshot", "create", "runaway@kept")
         assert get_charged_bytes() >= 64 * MIB
@@ -59,12 +64,19 @@ def test_project_at_its_quota_stops_only_its_own_growth(start_cluster):
         ):
             assert "quota" in cluster.run_refused_command(*command)
         live_bytes = cluster.get_volume_status("runaway")["live_bytes"]
+        # Nothing passes the waiting write, until its connection ends.
+        flush_cookie = other.aio_flush()
+        other.poll(500)
+        assert not other.aio_command_completed(flush_cookie)
+        shut_down_socket(growing)
         # The snapshot holds what these replace.
         write_pattern(other, 3, 32 * MIB)
         other.trim(16 * MIB, 16 * MIB)
         cluster.run_command("snapshot", "delete", "runaway@kept", "--yes")
         wait_until(lambda: get_charged_bytes() == live_bytes - 16 * MIB, "the snapshot is freed")
-        assert not complete_write(cookie)
+        growing = stack.enter_context(open_export(uri))
+        cookie = grow_until_waiting()
+        assert cluster.get_volume_status("runaway")["live_bytes"] == live_bytes - 16 * MIB
 
         # A detached volume of the project counts, and growth ends exactly at the quota.
         cluster.run_command("volume", "detach", "neighbour", "--force")

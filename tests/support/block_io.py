@@ -1,6 +1,7 @@
 """Synchronous NBD I/O with reproducible, incompressible data."""
 
 import contextlib
+import socket
 import subprocess
 from typing import Iterator
 
@@ -24,6 +25,16 @@ def open_export(uri: str) -> Iterator[nbd.NBD]:
         with contextlib.suppress(nbd.Error):  # The server may have closed the connection.
             if handle.aio_in_flight() == 0:  # Otherwise shutdown() could wait indefinitely.
                 handle.shutdown()
+
+
+def duplicate_socket(handle: nbd.NBD) -> socket.socket:
+    return socket.fromfd(handle.aio_get_fd(), socket.AF_UNIX, socket.SOCK_STREAM)
+
+
+def shut_down_socket(handle: nbd.NBD) -> None:
+    """Ends the connection without NBD_CMD_DISC, as the death of the client does."""
+    with duplicate_socket(handle) as connection:
+        connection.shutdown(socket.SHUT_RDWR)
 
 
 def make_pattern(seed: int, offset: int, size: int = _REQUEST_BYTES) -> bytes:

@@ -20,7 +20,8 @@ URI_SCHEME = "vhost-user-blk"
 
 _GET_FEATURES, _SET_FEATURES, _SET_MEMORY_TABLE = 1, 2, 5
 _SET_QUEUE_SIZE, _SET_QUEUE_ADDRESSES, _SET_QUEUE_KICK, _SET_QUEUE_CALL = 8, 9, 12, 13
-_GET_CONFIG = 24
+_SET_LOG_BASE, _GET_QUEUE_BASE, _GET_CONFIG = 6, 11, 24
+_LOG_ALL = 1 << 26
 # VIRTIO_BLK_F_FLUSH, DISCARD, WRITE_ZEROES, indirect descriptors and VIRTIO_F_VERSION_1.
 _FEATURES = sum(1 << bit_index for bit_index in (9, 13, 14, 28, 32))
 _REQUEST_TYPES = {"read": 0, "write": 1, "flush": 4, "trim": 11, "zero": 13}
@@ -33,7 +34,9 @@ _AVAILABLE_OFFSET, _USED_OFFSET, _SLOTS_OFFSET = 16 * KIB, 32 * KIB, 64 * KIB
 # Within the slot of a request, which starts with its header.
 _RANGE_OFFSET, _STATUS_OFFSET, _TABLE_OFFSET, _DATA_OFFSET = 16, 32, 64, 4 * KIB
 _SLOT_BYTES = _DATA_OFFSET + 32 * MIB
-_MEMORY_BYTES = _SLOTS_OFFSET + _QUEUE_SIZE * _SLOT_BYTES
+# The last slot, which a lone request gets, holds 96 MiB.
+_MEMORY_BYTES = _SLOTS_OFFSET + _QUEUE_SIZE * _SLOT_BYTES + 64 * MIB
+LOG_BYTES = _MEMORY_BYTES // (4 * KIB) // 8
 _EVENT_INCREMENT = struct.pack("Q", 1)
 
 
@@ -70,14 +73,18 @@ class VhostUserDriver:
     def is_connected(self) -> bool:
         return self._socket is not None
 
-    def start_device(self, connection: socket.socket) -> None:
-        """Takes ownership of `connection`. Raises ConnectionError if the back end closes it."""
+    def start_device(self, connection: socket.socket, log_file: Optional[int] = None) -> None:
+        """Takes ownership of `connection`. Raises ConnectionError if the back end closes it.
+
+        With a `log_file` of LOG_BYTES, the device starts as during a migration.
+        """
         connection.settimeout(TIMEOUT_SECONDS)
         self._socket = connection
         try:
             config = self._call_backend(_GET_CONFIG, struct.pack("<III8x", 0, 8, 0))
             self.size = struct.unpack("<12xQ", config)[0] * 512
-            self._send_message(_SET_FEATURES, struct.pack("<Q", _FEATURES))
+            features = _FEATURES | (0 if log_file is None else _LOG_ALL)
+            self._send_message(_SET_FEATURES, struct.pack("<Q", features))
             table = struct.pack("<I4xQQQQ", 1, 0, _MEMORY_BYTES, 0, 0)
             self._send_message(_SET_MEMORY_TABLE, table, [self._memory_file])
             self._send_message(_SET_QUEUE_SIZE, struct.pack("<II", 0, _QUEUE_SIZE))
@@ -85,10 +92,30 @@ class VhostUserDriver:
             self._send_message(_SET_QUEUE_ADDRESSES, addresses)
             self._send_message(_SET_QUEUE_CALL, bytes(8), [self._call_event])
             self._send_message(_SET_QUEUE_KICK, bytes(8), [self._kick_event])
+            if log_file is not None:
+                self._call_backend(_SET_LOG_BASE, struct.pack("<QQ", LOG_BYTES, 0), [log_file])
             self._call_backend(_GET_FEATURES, b"")
         except ConnectionError:
             self._disconnect()
             raise
+
+    def connect_device(self, socket_path: str, log_file: Optional[int] = None) -> None:
+        """Replaces the current connection, if there is one."""
+        self._disconnect()
+        connection = socket.socket(socket.AF_UNIX)
+        connection.connect(socket_path)
+        self.start_device(connection, log_file)
+
+    def stop_device(self) -> None:
+        self._call_backend(_GET_QUEUE_BASE, bytes(8))
+
+    def migrate_rings(self) -> "VhostUserDriver":
+        """Disconnects, and returns a driver with a copy of the rings. No request may be open."""
+        self._disconnect()
+        copy = VhostUserDriver()
+        copy._memory[:_SLOTS_OFFSET] = self._memory[:_SLOTS_OFFSET]
+        copy._available_index = copy._used_index = self._used_index
+        return copy
 
     def submit_request(self, request: BlockRequest) -> None:
         self._waiting_requests.append(request)
@@ -112,10 +139,27 @@ class VhostUserDriver:
             self._complete_request(struct.unpack_from("<I", self._memory, element_offset)[0])
         self._publish_requests()
 
+    def make_events_block(self) -> None:
+        """A write to the call event and a read of the kick event would then wait."""
+        with contextlib.suppress(BlockingIOError):
+            os.read(self._call_event, 8)
+        os.write(self._call_event, struct.pack("Q", 2**64 - 2))
+        for descriptor in (self._call_event, self._kick_event):
+            os.set_blocking(descriptor, True)
+
+    def get_word_behind_used_ring(self) -> int:
+        """The driver has no event index, so its used ring has no `avail_event`."""
+        return self._words[(_USED_OFFSET + 4 + _QUEUE_SIZE * 8) // 2]
+
     def shrink_memory(self) -> None:
         """Truncates the memory file and kicks the queue. Only close() may follow."""
         os.ftruncate(self._memory_file, 0)
         os.write(self._kick_event, _EVENT_INCREMENT)
+
+    def shrink_last_request(self, remaining_bytes: int) -> None:
+        """Truncates the memory file within the data of the open request at the highest address."""
+        start = _SLOTS_OFFSET + max(self._requests) * _SLOT_BYTES + _DATA_OFFSET
+        os.ftruncate(self._memory_file, start + remaining_bytes)
 
     def close(self) -> None:
         self._disconnect()
@@ -135,9 +179,9 @@ class VhostUserDriver:
         header = struct.pack("<III", request, 1, len(payload))
         self._socket.sendmsg([header, payload], rights if descriptors else [])
 
-    def _call_backend(self, request: int, payload: bytes) -> bytes:
+    def _call_backend(self, request: int, payload: bytes, descriptors: Sequence[int] = ()) -> bytes:
         assert self._socket
-        self._send_message(request, payload)
+        self._send_message(request, payload, descriptors)
         if not (reply := self._socket.recv(4096)):
             raise ConnectionResetError("the back end closed the connection")
         return reply[12:]
@@ -207,7 +251,6 @@ class VhostUserDriver:
 
 @contextlib.contextmanager
 def open_device(socket_path: str) -> Iterator[VhostUserDriver]:
-    with contextlib.closing(VhostUserDriver()) as driver, socket.socket(socket.AF_UNIX) as unix:
-        unix.connect(socket_path)
-        driver.start_device(unix)
+    with contextlib.closing(VhostUserDriver()) as driver:
+        driver.connect_device(socket_path)
         yield driver

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kSegmentCountMax = 126;
 constexpr uint32_t kSegmentBytesMax = 256 * kKiB;
 static_assert(uint64_t{kSegmentCountMax} * kSegmentBytesMax <= kRequestBytesMax);
+// A driver that negotiates neither limit, as UEFI firmware does, may fill a whole chain.
+constexpr uint64_t kDataBytesMax = UINT32_MAX;
 constexpr uint32_t kZeroedSectorsMax = 2 * kGiB / kSectorBytes;
 constexpr uint32_t kPageSectors = 4 * kKiB / kSectorBytes;
 
@@ -71,10 +73,10 @@ BlockRequest parse_operation(const virtio_blk_outhdr& header, DescriptorChain& c
   switch (header.type) {
     case VIRTIO_BLK_T_IN:
       return make_range_request(BlockOperation::Read, header.sector, sum_sizes(chain.writable),
-                                chain.readable.empty() ? kRequestBytesMax : 0, device);
+                                chain.readable.empty() ? kDataBytesMax : 0, device);
     case VIRTIO_BLK_T_OUT:
       return make_range_request(BlockOperation::Write, header.sector, sum_sizes(chain.readable),
-                                chain.writable.empty() ? kRequestBytesMax : 0, device);
+                                chain.writable.empty() ? kDataBytesMax : 0, device);
     case VIRTIO_BLK_T_FLUSH:
       return {.operation = device.is_read_only() ? BlockOperation::None : BlockOperation::Flush};
     case VIRTIO_BLK_T_GET_ID:

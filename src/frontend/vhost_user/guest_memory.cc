@@ -40,10 +40,32 @@ Result<void> GuestMemory::set_log(const FileDescriptor& file, LogRange range) {
   return {};
 }
 
+void GuestMemory::mark_all_dirty() const {
+  for (const MappedRegion& mapped : regions_) {
+    mark_dirty(mapped.mapping->get_bytes());
+  }
+}
+
+uint64_t GuestMemory::get_identity(uint64_t frontend_address) const {
+  for (const auto& [region, mapping] : regions_) {
+    if (frontend_address - region.frontend_address < region.size) {
+      return boot_id_ + mapping->get_file_number();
+    }
+  }
+  return boot_id_;
+}
+
 bool GuestMemory::has_faulted() const {
   return (log_ && log_->has_faulted()) ||
          std::ranges::any_of(
              regions_, [](const MappedRegion& mapped) { return mapped.mapping->has_faulted(); });
+}
+
+bool GuestMemory::detect_fault() const {
+  for (const MappedRegion& mapped : regions_) {
+    mapped.mapping->check_file_size();
+  }
+  return has_faulted();
 }
 
 std::span<uint8_t> GuestMemory::find_range(uint64_t MemoryRegion::* start, uint64_t address,
@@ -66,9 +88,10 @@ void GuestMemory::log_pages(ByteSpan bytes) const {
     }
     const uint64_t address = region.guest_address + offset;
     const uint64_t last_page = (address + bytes.size() - 1) / kLogPageBytes;
-    for (uint64_t page = address / kLogPageBytes; page <= last_page && page / 8 < log.size();
-         ++page) {
-      std::atomic_ref(log[page / 8]).fetch_or(1U << (page % 8));
+    for (uint64_t page = address / kLogPageBytes; page <= last_page && page / 8 < log.size();) {
+      const uint64_t page_count = std::min(8 - (page % 8), last_page - page + 1);
+      std::atomic_ref(log[page / 8]).fetch_or(((1U << page_count) - 1) << (page % 8));
+      page += page_count;
     }
   }
 }

@@ -13,11 +13,14 @@ namespace firn::vhost_user {
 
 class GuestMemory {
  public:
+  explicit GuestMemory(uint64_t boot_id = 0) : boot_id_(boot_id) {}
+
   // Invalidates all spans. `files` has one element per region.
   Result<void> set_regions(std::span<const MemoryRegion> regions,
                            std::span<const FileDescriptor> files);
   Result<void> set_log(const FileDescriptor& file, LogRange range);
   void set_logging(bool is_logging) { is_logging_ = is_logging; }
+  bool is_logging() const { return is_logging_; }
   // False while logging is on but the log has not arrived.
   bool is_ready() const { return !is_logging_ || log_ != nullptr; }
 
@@ -35,8 +38,12 @@ class GuestMemory {
       log_pages(bytes);
     }
   }
+  void mark_all_dirty() const;
+  // Distinguishes the memory at `frontend_address` from a migrated or restored copy of it.
+  uint64_t get_identity(uint64_t frontend_address) const;
   // See PeerMapping.
   bool has_faulted() const;
+  bool detect_fault() const;
 
  private:
   struct MappedRegion {
@@ -48,6 +55,7 @@ class GuestMemory {
                                 uint64_t size) const;
   void log_pages(ByteSpan bytes) const;
 
+  uint64_t boot_id_;
   std::vector<MappedRegion> regions_;
   std::shared_ptr<PeerMapping> log_;
   bool is_logging_ = false;

@@ -1,5 +1,7 @@
 #include "frontend/vhost_user/peer_mapping.h"
 
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -7,6 +9,8 @@
 #include <cerrno>
 #include <csignal>
 #include <mutex>
+#include <system_error>
+#include <thread>
 
 #include "base/units.h"
 
@@ -15,6 +19,8 @@ namespace {
 
 // Bounds the address space that one peer can take from the others.
 constexpr uint64_t kMappingBytesMax = 4096 * kGiB;
+// Unmapping this much takes a few milliseconds.
+constexpr size_t kUnmapStepBytes = 16 * kMiB;
 
 // A signal handler may take it, because no thread accesses a mapping while it holds the lock.
 class SpinLock {
@@ -62,6 +68,14 @@ void install_signal_handler() {
   FIRN_CHECK(::sigaction(SIGBUS, &action, &get_registry().previous_action) == 0);
 }
 
+// munmap() blocks every change of the address space while it runs, so the pages go first.
+void unmap_in_steps(std::span<uint8_t> pages) {
+  for (size_t offset = 0; offset < pages.size(); offset += kUnmapStepBytes) {
+    ::madvise(&pages[offset], std::min(kUnmapStepBytes, pages.size() - offset), MADV_DONTNEED);
+  }
+  ::munmap(pages.data(), pages.size());
+}
+
 }  // namespace
 
 Result<std::shared_ptr<PeerMapping>> PeerMapping::create(const FileDescriptor& file,
@@ -69,6 +83,14 @@ Result<std::shared_ptr<PeerMapping>> PeerMapping::create(const FileDescriptor& f
   static std::once_flag handler_installed;
   std::call_once(handler_installed, install_signal_handler);
 
+  FileDescriptor shrinkable_file;
+  if (const int seals = ::fcntl(file.get(), F_GET_SEALS);
+      seals < 0 || (seals & F_SEAL_SHRINK) == 0) {
+    shrinkable_file = FileDescriptor(::fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
+    if (!shrinkable_file.is_open()) {
+      return make_system_error(errno, "duplicate", "the peer's memory file");
+    }
+  }
   struct stat status{};
   if (::fstat(file.get(), &status) != 0) {
     return make_system_error(errno, "get the size of", "the peer's memory file");
@@ -94,6 +116,8 @@ Result<std::shared_ptr<PeerMapping>> PeerMapping::create(const FileDescriptor& f
   std::shared_ptr<PeerMapping> mapping(new PeerMapping());
   mapping->pages_ = {static_cast<uint8_t*>(address), mapped_bytes};
   mapping->bytes_ = mapping->pages_.subspan(skipped_bytes, size);
+  mapping->shrinkable_file_ = std::move(shrinkable_file);
+  mapping->end_offset_ = offset + size;
   mapping->device_ = status.st_dev;
   mapping->inode_ = status.st_ino;
   const std::lock_guard guard(get_registry().lock);
@@ -106,7 +130,25 @@ PeerMapping::~PeerMapping() {
     const std::lock_guard guard(get_registry().lock);
     unlink();
   }
+  // After the peer's exit, the last reference to the file frees all of the guest's memory.
+  shrinkable_file_ = FileDescriptor();
+  if (pages_.size() > kUnmapStepBytes) {
+    try {
+      std::thread(unmap_in_steps, pages_).detach();
+      return;
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot start a thread to unmap a guest's memory: {}", error.what());
+    }
+  }
   ::munmap(pages_.data(), pages_.size());
+}
+
+void PeerMapping::check_file_size() {
+  struct stat status{};
+  if (shrinkable_file_.is_open() && (::fstat(shrinkable_file_.get(), &status) != 0 ||
+                                     std::cmp_less(status.st_size, end_offset_))) {
+    has_faulted_.store(true, std::memory_order_relaxed);
+  }
 }
 
 bool PeerMapping::is_mapping_of(const FileDescriptor& file) const {

@@ -24,7 +24,12 @@ class PeerMapping : public ListHook {
 
   std::span<uint8_t> get_bytes() const { return bytes_; }
   bool has_faulted() const { return has_faulted_.load(std::memory_order_relaxed); }
+  // Records a fault if the file has shrunk. The rest of its last page then reads as zeros, without
+  // a signal. Costs a system call unless the file is sealed, as a memfd of QEMU is.
+  void check_file_size();
   bool is_mapping_of(const FileDescriptor& file) const;
+  // Differs between the files of one boot, unless they are in different file systems.
+  uint64_t get_file_number() const { return inode_; }
 
   // For the signal handler. Returns false unless `address` is in this mapping and now accessible.
   bool recover_from_fault(const void* address);
@@ -34,6 +39,8 @@ class PeerMapping : public ListHook {
 
   std::span<uint8_t> pages_;
   std::span<uint8_t> bytes_;
+  FileDescriptor shrinkable_file_;
+  uint64_t end_offset_ = 0;
   dev_t device_ = 0;
   ino_t inode_ = 0;
   std::atomic<bool> has_faulted_ = false;

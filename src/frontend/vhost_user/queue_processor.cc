@@ -1,11 +1,11 @@
 #include "frontend/vhost_user/queue_processor.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/eventfd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <mutex>
+
+#include "frontend/vhost_user/peer_event.h"
 
 namespace firn::vhost_user {
 namespace {
@@ -36,11 +36,27 @@ uint32_t copy_to_guest(ByteSpan data, const DescriptorChain& chain, const GuestM
   return copied_bytes;
 }
 
+// Removes the first `size` bytes from `segments`, which has at least as many, and returns them.
+template <typename Segments>
+Segments split_segments(Segments& segments, size_t size) {
+  Segments prefix;
+  while (size != 0) {
+    auto& segment = segments.front();
+    prefix.push_back(segment.first(std::min(size, segment.size())));
+    size -= prefix.back().size();
+    segment = segment.subspan(prefix.back().size());
+    if (segment.empty()) {
+      segments.erase(segments.begin());
+    }
+  }
+  return prefix;
+}
+
 }  // namespace
 
 void QueueSettings::send_interrupt() const {
   if (call_event.is_open()) {
-    ::eventfd_write(call_event.get(), 1);
+    signal_event(call_event);
   }
 }
 
@@ -89,8 +105,7 @@ Task<> QueueProcessor::receive_kicks(std::shared_ptr<FileDescriptor> kick_event)
   while (!has_failed_) {
     Task<> readable = runtime_.wait_until_readable(kick_event, kick_event->get());
     co_await readable;
-    errno = 0;
-    if (eventfd_t count = 0; ::eventfd_read(kick_event->get(), &count) != 0 && errno != EAGAIN) {
+    if (!clear_event(*kick_event)) {
       fail({ErrorCode::InvalidArgument, "the kick descriptor is not an eventfd"});
     }
     start_polling();
@@ -119,6 +134,10 @@ void QueueProcessor::request_wakeup() {
     queue.ring.set_kicks_enabled(true);
   }
   poll_memory();
+}
+
+bool QueueProcessor::may_commit() const {
+  return !memory_.detect_fault();
 }
 
 Task<> QueueProcessor::process_queues() {
@@ -186,21 +205,28 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
   uint32_t data_bytes = 0;
   Modification modification(*request);
   if (request->operation == BlockOperation::Read) {
-    read_bytes_ += request->size;
-    const Result<Buffer> data = co_await device_.read(request->offset, request->size);
-    if (data && data->size() >= kJobBytesMin) {
-      Task<> copying = copy_in_job(*data, chain);
-      co_await copying;
-      data_bytes = data->size();
-    } else if (data) {
-      data_bytes = copy_to_guest(data->get_span(), chain, memory_);
-    } else if (is_media_error(data.error())) {
-      request->status = VIRTIO_BLK_S_IOERR;
-    } else {
-      fail(data.error());
-      co_return;
+    const uint64_t part_bytes_max = std::min(request->size, kRequestBytesMax);
+    read_bytes_ += part_bytes_max;
+    while (data_bytes < request->size && request->status == VIRTIO_BLK_S_OK) {
+      if (data_bytes != 0) {
+        split_segments(chain.writable, part_bytes_max);
+      }
+      const uint64_t size = std::min(request->size - data_bytes, part_bytes_max);
+      const Result<Buffer> data = co_await device_.read(request->offset + data_bytes, size);
+      if (data && data->size() >= kJobBytesMin) {
+        Task<> copying = copy_in_job(*data, chain);
+        co_await copying;
+        data_bytes += data->size();
+      } else if (data) {
+        data_bytes += copy_to_guest(data->get_span(), chain, memory_);
+      } else if (is_media_error(data.error())) {
+        request->status = VIRTIO_BLK_S_IOERR;
+      } else {
+        fail(data.error());
+        co_return;
+      }
     }
-    read_bytes_ -= request->size;
+    read_bytes_ -= part_bytes_max;
   } else if (request->operation == BlockOperation::GetSerial) {
     std::string serial = options_.serial;
     serial.resize(VIRTIO_BLK_ID_BYTES);
@@ -221,6 +247,12 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
   if (memory_.has_faulted()) {
     fail({});
     co_return;
+  }
+  // Every queue gets the tag, so that it stays until the front end has stopped the last one.
+  if (memory_.is_logging() && !std::exchange(has_set_log_tags_, true)) {
+    for (Queue& queue : queues_) {
+      queue.ring.set_log_tag();
+    }
   }
   *request->status_byte = request->status;
   memory_.mark_dirty({request->status_byte, 1});
@@ -249,12 +281,29 @@ Task<Result<void>> QueueProcessor::start_modification(const BlockRequest& reques
   const bool flush = (options_.features & make_feature_mask(VIRTIO_BLK_F_FLUSH)) == 0;
   switch (request.operation) {
     case BlockOperation::Write:
+      if (request.size > kRequestBytesMax) {
+        return write_in_parts(request, chain, flush);
+      }
       return device_.write(request.offset, WritePayload(chain.readable, request.size), flush, this);
     case BlockOperation::WriteZeroes:
       return device_.write_zeroes(request.offset, request.size, flush, this);
     default:
       return device_.flush(this);
   }
+}
+
+// All parts start at once, so that no later request comes between them.
+Task<Result<void>> QueueProcessor::write_in_parts(BlockRequest request, DescriptorChain chain,
+                                                  bool flush) {
+  const size_t part_count = divide_rounding_up(request.size, kRequestBytesMax);
+  const auto write_part = [&](size_t index) -> Task<Result<void>> {
+    const uint64_t size = std::min(request.size - (index * kRequestBytesMax), kRequestBytesMax);
+    const auto segments = split_segments(chain.readable, size);
+    Task<Result<void>> writing = device_.write(request.offset + (index * kRequestBytesMax),
+                                               WritePayload(segments, size), flush, this);
+    co_return co_await writing;
+  };
+  co_return co_await run_in_parallel(part_count, part_count, write_part);
 }
 
 // A job outlives its cancellation, but must not change the guest's memory after that.

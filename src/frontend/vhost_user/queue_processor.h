@@ -28,7 +28,7 @@ struct QueueSettings {
 // cancels them, and the next one repeats those that were pending, in the same order and before any
 // other. A request that had taken effect is harmless to repeat, because no modification starts
 // while an earlier one that overlaps it is pending.
-class QueueProcessor final : private PollSource {
+class QueueProcessor final : private PollSource, private DeviceConnection {
  public:
   struct Options {
     uint64_t features = 0;
@@ -60,6 +60,7 @@ class QueueProcessor final : private PollSource {
 
   void poll_memory() override;
   void request_wakeup() override;
+  bool may_commit() const override;
 
   Result<void> open_queues(std::span<const QueueSettings* const> queues);
   Task<> receive_kicks(std::shared_ptr<FileDescriptor> kick_event);
@@ -73,6 +74,7 @@ class QueueProcessor final : private PollSource {
   bool overlaps_modification(const Modification& modification) const;
   Task<> wait_for_earlier_modifications(const Modification& modification);
   Task<Result<void>> start_modification(const BlockRequest& request, const DescriptorChain& chain);
+  Task<Result<void>> write_in_parts(BlockRequest request, DescriptorChain chain, bool flush);
   Task<> copy_in_job(Buffer data, const DescriptorChain& chain);
   void fail(const Error& error);
 
@@ -92,6 +94,7 @@ class QueueProcessor final : private PollSource {
   Semaphore modification_order_{1};
   Condition modification_finished_;
   Condition work_arrived_;
+  bool has_set_log_tags_ = false;
   bool has_failed_ = false;
   TaskScope tasks_;
 };

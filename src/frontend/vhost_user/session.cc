@@ -61,7 +61,8 @@ Session::Session(Runtime& runtime, BlockDevice& device, FileDescriptor socket, s
     : runtime_(runtime),
       device_(device),
       socket_(std::make_shared<FileDescriptor>(std::move(socket))),
-      serial_(std::move(serial)) {}
+      serial_(std::move(serial)),
+      memory_(runtime.get_boot_id()) {}
 
 Task<Error> Session::serve_connection() {
   tasks_.spawn(receive_messages());
@@ -187,7 +188,9 @@ Result<Session::Reply> Session::change_queue(Message& message) {
       return Reply();
     default:
       FIRN_CHECK(message.header.type == RequestType::GetQueueBase);
-      queue.kick_event.reset();
+      if (std::exchange(queue.kick_event, nullptr) && memory_.is_ready()) {
+        Virtqueue::clear_log_tag(memory_, queue.addresses);
+      }
       // The used index, which QEMU also assumes when a back end dies.
       const std::span<uint8_t> bytes =
           memory_.find_frontend_range(queue.addresses.used_ring + 2, sizeof(uint16_t));
@@ -239,6 +242,10 @@ void Session::start_processor() {
     }
   }
   if (!started_queues.empty() && memory_.is_ready()) {
+    // A previous connection may have logged pages, and QEMU discards its log without reading it.
+    if (!std::exchange(has_started_, true)) {
+      memory_.mark_all_dirty();
+    }
     processor_.emplace(runtime_, device_, memory_, started_queues,
                        QueueProcessor::Options{features_, serial_,
                                                std::bind_front(&Session::handle_failure, this)});

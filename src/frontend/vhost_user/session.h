@@ -47,6 +47,7 @@ class Session : public ListHook {
   std::optional<uint64_t> frontend_size_;  // QEMU does not read the size when it reconnects.
   GuestMemory memory_;
   std::map<uint32_t, QueueSettings> queues_;
+  bool has_started_ = false;
   bool has_logged_violation_ = false;
   std::optional<Error> end_reason_;
   Condition ended_;

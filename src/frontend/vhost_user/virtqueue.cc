@@ -19,6 +19,10 @@ constexpr uint32_t kCompletedHeadShift = 16;
 // Added to `avail_event`, it is an index that the guest cannot reach.
 constexpr uint16_t kKicksDisabledOffset = 0x8000;
 
+// In `flags` of the used ring, of which a driver reads only bit 0.
+constexpr uint16_t kSequentialFlag = 0x8000;
+constexpr uint16_t kLogTagMask = 0x7ffe;
+
 // Bounds the work and memory of one request. It is twice the advertised number of segments.
 constexpr size_t kChainLengthMax = 256;
 
@@ -33,6 +37,24 @@ uint64_t load_word(const uint8_t* address) {
 
 uint16_t load_field(uint8_t* address) {
   return std::atomic_ref(*reinterpret_cast<uint16_t*>(address)).load(std::memory_order_acquire);
+}
+
+void store_field(const GuestMemory& memory, uint8_t* address, uint16_t value) {
+  std::atomic_ref(*reinterpret_cast<uint16_t*>(address)).store(value, std::memory_order_release);
+  memory.mark_dirty({address, sizeof(value)});
+}
+
+// Returns null unless the whole ring is aligned and in one region.
+uint8_t* find_ring(const GuestMemory& memory, uint64_t address, size_t ring_bytes) {
+  const std::span<uint8_t> bytes = memory.find_frontend_range(address, ring_bytes);
+  return bytes.size() == ring_bytes && reinterpret_cast<uintptr_t>(bytes.data()) % 2 == 0
+             ? bytes.data()
+             : nullptr;
+}
+
+// Never 0.
+uint16_t compute_log_tag(const GuestMemory& memory, const QueueAddresses& addresses) {
+  return 2 * (1 + (memory.get_identity(addresses.used_ring) % (kLogTagMask / 2)));
 }
 
 vring_desc load_descriptor(ByteSpan table, size_t index) {
@@ -59,37 +81,76 @@ Result<Virtqueue> Virtqueue::open(const GuestMemory& memory, uint32_t size,
     return make_error(ErrorCode::Corrupt, "queue size {} is not a power of two up to {}", size,
                       kQueueSizeMax);
   }
-  const auto find_ring = [&](uint64_t address, size_t ring_bytes) -> uint8_t* {
-    const std::span<uint8_t> bytes = memory.find_frontend_range(address, ring_bytes);
-    return bytes.size() == ring_bytes && reinterpret_cast<uintptr_t>(bytes.data()) % 2 == 0
-               ? bytes.data()
-               : nullptr;
-  };
   const size_t table_bytes = size * sizeof(vring_desc);
   const size_t used_bytes = kRingOffset + (size * sizeof(vring_used_elem)) + 2;
-  const uint8_t* table = find_ring(addresses.descriptor_table, table_bytes);
+  const uint8_t* table = find_ring(memory, addresses.descriptor_table, table_bytes);
   Virtqueue queue(memory, size, has_event_index);
-  queue.available_ring_ = find_ring(addresses.available_ring, kRingOffset + (size * 2UL) + 2);
-  queue.used_ring_ = find_ring(addresses.used_ring, used_bytes);
+  queue.available_ring_ =
+      find_ring(memory, addresses.available_ring, kRingOffset + (size * 2UL) + 2);
+  queue.used_ring_ = find_ring(memory, addresses.used_ring, used_bytes);
   if (table == nullptr || queue.available_ring_ == nullptr || queue.used_ring_ == nullptr) {
     return make_error(ErrorCode::Corrupt,
                       "the rings of queue {} are misaligned or outside of guest memory",
                       addresses.queue_index);
   }
   queue.descriptor_table_ = {table, table_bytes};
+  FIRN_RETURN_IF_ERROR(queue.recover_log_tag(compute_log_tag(memory, addresses)));
   FIRN_RETURN_IF_ERROR(queue.recover_pending_requests());
+  queue.store_flags();
   queue.set_kicks_enabled(false);
   // The previous process may have died between a store and its log entry.
   memory.mark_dirty({queue.used_ring_, used_bytes});
   return queue;
 }
 
-Result<void> Virtqueue::recover_pending_requests() {
-  used_index_ = interrupted_index_ = load_field(used_ring_ + kIndexOffset);
-  const uint16_t open_count = load_available_index() - used_index_;
+void Virtqueue::clear_log_tag(const GuestMemory& memory, const QueueAddresses& addresses) {
+  if (uint8_t* address = find_ring(memory, addresses.used_ring, sizeof(uint16_t))) {
+    if (const uint16_t flags = load_field(address);
+        (flags & kLogTagMask) == compute_log_tag(memory, addresses)) {
+      store_field(memory, address, flags & ~kLogTagMask);
+    }
+  }
+}
+
+void Virtqueue::set_log_tag() {
+  has_log_tag_ = true;
+  store_flags();
+}
+
+Result<void> Virtqueue::recover_log_tag(uint16_t own_tag) {
+  const uint16_t tag = load_field(used_ring_ + kFlagsOffset) & kLogTagMask;
+  if (tag != 0 && tag != own_tag) {
+    return make_error(
+        ErrorCode::Corrupt,
+        "the guest's memory may have outdated pages, because its migration or save "
+        "completed while the source was disconnected from its agent; restart the guest");
+  }
+  own_log_tag_ = own_tag;
+  has_log_tag_ = tag != 0 && memory_->is_logging();
+  return {};
+}
+
+uint16_t Virtqueue::recover_pending_count(uint16_t open_count) {
   const uint16_t event = load_field(used_ring_ + kRingOffset + (size_ * sizeof(vring_used_elem)));
   const uint16_t pending_count =
       open_count == 0 ? 0 : static_cast<uint16_t>(event - used_index_) % kKicksDisabledOffset;
+  if (has_event_index_) {
+    return pending_count;
+  }
+  if ((load_field(used_ring_ + kFlagsOffset) & kSequentialFlag) != 0) {
+    is_sequential_ = true;
+    const uint32_t pending_id = kPendingFlag | load_available_head(used_index_);
+    return open_count != 0 && load_used_element(used_index_).id == pending_id ? 1 : 0;
+  }
+  // In a new ring, `event` may be any data of the driver.
+  is_sequential_ = used_index_ == 0 && (pending_count == 0 || pending_count > open_count);
+  return is_sequential_ ? 0 : pending_count;
+}
+
+Result<void> Virtqueue::recover_pending_requests() {
+  used_index_ = interrupted_index_ = load_field(used_ring_ + kIndexOffset);
+  const uint16_t open_count = load_available_index() - used_index_;
+  const uint16_t pending_count = recover_pending_count(open_count);
   if (pending_count > open_count || open_count > size_) {
     return make_error(ErrorCode::Corrupt,
                       "inconsistent ring indexes: open_count={} pending_count={} queue_size={}",
@@ -99,15 +160,12 @@ Result<void> Virtqueue::recover_pending_requests() {
   if (pending_count == 0) {
     return {};
   }
-  const auto load_element = [this](uint16_t index) {
-    return std::bit_cast<vring_used_elem>(load_word(get_used_element(index)));
-  };
   // Finishes an interrupted complete_request().
-  vring_used_elem first = load_element(used_index_);
+  vring_used_elem first = load_used_element(used_index_);
   if ((first.id & kMovingFlag) != 0) {
     const uint32_t completed_head = (first.id >> kCompletedHeadShift) & kHeadMask;
     for (uint16_t index = used_index_ + 1; index != taken_index_; ++index) {
-      if (load_element(index).id == (kPendingFlag | completed_head)) {
+      if (load_used_element(index).id == (kPendingFlag | completed_head)) {
         store_used_element(index, {first.id & (kPendingFlag | kHeadMask), first.len});
       }
     }
@@ -119,7 +177,7 @@ Result<void> Virtqueue::recover_pending_requests() {
     store_used_field(kIndexOffset, ++used_index_);
   }
   for (uint16_t index = used_index_; index != taken_index_; ++index) {
-    const vring_used_elem element = load_element(index);
+    const vring_used_elem element = load_used_element(index);
     if ((element.id & ~kHeadMask) != kPendingFlag) {
       return make_error(ErrorCode::Corrupt, "the used ring was overwritten: index={} id={:#x}",
                         index, element.id);
@@ -154,8 +212,12 @@ Result<uint16_t> Virtqueue::take_request(uint32_t arrival_number) {
                       "too many requests: available_index={} used_index={} queue_size={}",
                       available_index_, used_index_, size_);
   }
-  const PendingRequest request{
-      load_field(available_ring_ + kRingOffset + (get_slot(taken_index_) * 2UL)), arrival_number};
+  if (is_sequential_ && static_cast<uint16_t>(available_index_ - used_index_) > 1) {
+    is_sequential_ = false;
+    store_taken_index();
+    store_flags();
+  }
+  const PendingRequest request{load_available_head(taken_index_), arrival_number};
   FIRN_RETURN_IF_ERROR(add_pending_request(taken_index_, request));
   store_used_element(taken_index_++, encode_pending_request(request));
   store_taken_index();
@@ -239,7 +301,7 @@ void Virtqueue::set_kicks_enabled(bool are_enabled) {
   are_kicks_enabled_ = are_enabled;
   store_taken_index();
   if (!has_event_index_) {
-    store_used_field(kFlagsOffset, are_enabled ? 0 : VRING_USED_F_NO_NOTIFY);
+    store_flags();
   }
   if (are_enabled) {
     order_stores_before_loads();
@@ -263,8 +325,16 @@ uint16_t Virtqueue::load_available_index() const {
   return load_field(available_ring_ + kIndexOffset);
 }
 
+uint16_t Virtqueue::load_available_head(uint16_t index) const {
+  return load_field(available_ring_ + kRingOffset + (get_slot(index) * 2UL));
+}
+
 uint8_t* Virtqueue::get_used_element(uint16_t index) const {
   return used_ring_ + kRingOffset + (get_slot(index) * sizeof(vring_used_elem));
+}
+
+vring_used_elem Virtqueue::load_used_element(uint16_t index) const {
+  return std::bit_cast<vring_used_elem>(load_word(get_used_element(index)));
 }
 
 void Virtqueue::store_used_element(uint16_t index, vring_used_elem element) {
@@ -275,12 +345,19 @@ void Virtqueue::store_used_element(uint16_t index, vring_used_elem element) {
 }
 
 void Virtqueue::store_used_field(size_t offset, uint16_t value) {
-  uint8_t* address = used_ring_ + offset;
-  std::atomic_ref(*reinterpret_cast<uint16_t*>(address)).store(value, std::memory_order_release);
-  memory_->mark_dirty({address, sizeof(value)});
+  store_field(*memory_, used_ring_ + offset, value);
+}
+
+void Virtqueue::store_flags() {
+  store_used_field(kFlagsOffset,
+                   (has_event_index_ || are_kicks_enabled_ ? 0 : VRING_USED_F_NO_NOTIFY) |
+                       (has_log_tag_ ? own_log_tag_ : 0) | (is_sequential_ ? kSequentialFlag : 0));
 }
 
 void Virtqueue::store_taken_index() {
+  if (is_sequential_) {
+    return;
+  }
   store_used_field(kRingOffset + (size_ * sizeof(vring_used_elem)),
                    taken_index_ + (are_kicks_enabled_ ? 0 : kKicksDisabledOffset));
 }

@@ -4,6 +4,10 @@
 // destination of a migration, can continue it. A request is *pending* from take_request() until
 // complete_request(). The used ring has one unpublished element per pending request, and those
 // elements name the pending requests. `avail_event` gives their end. docs/format.md has the layout.
+//
+// QEMU 7.2 discards the dirty log of a connection that closes, but still copies the used ring. So
+// the ring has a *log tag* while the log may have entries that QEMU has not read. The tag
+// identifies the memory file, and a copy of the memory that has the tag may lack pages.
 #pragma once
 
 #define VIRTIO_RING_NO_LEGACY
@@ -44,6 +48,11 @@ class Virtqueue {
   static Result<Virtqueue> open(const GuestMemory& memory, uint32_t size,
                                 const QueueAddresses& addresses, bool has_event_index);
 
+  // Call it when the front end stops the queue, after which it reads the log.
+  static void clear_log_tag(const GuestMemory& memory, const QueueAddresses& addresses);
+
+  // Must precede a completion while the memory is logging.
+  void set_log_tag();
   std::vector<PendingRequest> list_pending_requests() const;
   bool has_available_request() {
     if (available_index_ == taken_index_) {
@@ -65,14 +74,19 @@ class Virtqueue {
  private:
   Virtqueue(const GuestMemory& memory, uint32_t size, bool has_event_index);
 
+  Result<void> recover_log_tag(uint16_t own_tag);
+  uint16_t recover_pending_count(uint16_t open_count);
   Result<void> recover_pending_requests();
   Result<void> add_pending_request(uint16_t index, PendingRequest request);
   Result<void> append_buffer(const vring_desc& descriptor, DescriptorChain& chain) const;
   uint32_t get_slot(uint16_t index) const { return index & (size_ - 1); }
   uint16_t load_available_index() const;
+  uint16_t load_available_head(uint16_t index) const;
   uint8_t* get_used_element(uint16_t index) const;
+  vring_used_elem load_used_element(uint16_t index) const;
   void store_used_element(uint16_t index, vring_used_elem element);
   void store_used_field(size_t offset, uint16_t value);
+  void store_flags();
   void store_taken_index();
 
   const GuestMemory* memory_;
@@ -87,6 +101,11 @@ class Virtqueue {
   uint16_t taken_index_ = 0;
   uint16_t available_index_ = 0;
   bool are_kicks_enabled_ = false;
+  uint16_t own_log_tag_ = 0;
+  bool has_log_tag_ = false;
+  // The driver has no event index and has never had two open requests, like firmware. The ring of
+  // such a driver may lack `avail_event`, which one pending request does not need.
+  bool is_sequential_ = false;
   // Trusted copies of the unpublished elements by slot, and their ring indexes by head.
   std::vector<PendingRequest> pending_requests_;
   std::vector<std::optional<uint16_t>> pending_indexes_;

@@ -10,6 +10,7 @@
 #include <climits>
 #include <deque>
 
+#include "runtime/close_detector.h"
 #include "runtime/uring/peer_process.h"
 #include "runtime/uring/socket_address.h"
 #include "runtime/uring/uring_runtime.h"
@@ -25,7 +26,7 @@ constexpr size_t kReceiveBytesMax = kGiB;
 // A smaller message is often a read request or a reply, which a client waits for.
 constexpr size_t kLargeSendBytesMin = 96 * kKiB;
 
-class SocketStream final : public Stream {
+class SocketStream final : public Stream, public CloseDetector {
  public:
   SocketStream(Ring& ring, FileDescriptor socket, bool is_local)
       : ring_(&ring),
@@ -41,11 +42,16 @@ class SocketStream final : public Stream {
   std::string get_peer_process_id() const override { return identify_peer_process(get_socket()); }
   int get_descriptor() const override { return get_socket(); }
 
+  bool has_peer_closed() const override {
+    pollfd entry{.fd = get_socket(), .events = POLLRDHUP, .revents = 0};
+    return ::poll(&entry, 1, 0) > 0;
+  }
+
   Task<Result<size_t>> receive(Buffer destination) override {
     FIRN_CHECK(!destination.empty());
     destination = destination.slice(0, std::min(destination.size(), kReceiveBytesMax));
     int result = -EAGAIN;
-    while ((result == -EAGAIN || result == -EINTR) && send_error_number_ == 0) {
+    while ((result == -EAGAIN || result == -EINTR) && (send_error_number_ == 0 || is_local_)) {
       Ring::Operation operation(*ring_, CancelPolicy::Interrupt, socket_, destination);
       io_uring_prep_recv(operation.get_entry(), get_socket(), destination.data(),
                          destination.size(), 0);

@@ -168,7 +168,7 @@ bool WriteBuffer::reserve(uint64_t payload_bytes, uint32_t piece_bytes_max) {
 }
 
 BufferedPieces WriteBuffer::append(const OperationPiece& operation, WritePayload payload,
-                                   uint32_t piece_bytes_max) {
+                                   uint32_t piece_bytes_max, absl::FunctionRef<bool()> may_commit) {
   FIRN_CHECK(operation.sequence == committed_sequence_ + 1);
   BufferedPieces pieces;
   uint64_t sector = operation.sector;
@@ -197,9 +197,26 @@ BufferedPieces WriteBuffer::append(const OperationPiece& operation, WritePayload
     pieces.push_back({header.piece, std::move(stored), header.payload_checksum});
     sector += size / kSectorBytes;
   } while (payload.size() > 0);
+  if (!may_commit()) {
+    erase_uncommitted_pieces(pieces);
+    return {};
+  }
   committed_sequence_ = operation.sequence;
   store_mark(BufferFileHeader::kCommittedMarkOffset, committed_sequence_);
   return pieces;
+}
+
+// In the order of open(). The next record replaces the first of them in the current segment.
+void WriteBuffer::erase_uncommitted_pieces(const BufferedPieces& pieces) {
+  for (const BufferedPiece& piece : pieces | std::views::reverse) {
+    uint8_t* const record = piece.payload.data() - kBufferRecordHeaderBytes;
+    std::memset(record, 0, kBufferRecordHeaderBytes);
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    if (const auto offset = static_cast<size_t>(record - current_segment_.data());
+        offset < segment_offset_) {
+      segment_offset_ = offset;
+    }
+  }
 }
 
 void WriteBuffer::set_durable_sequence(uint64_t sequence) {

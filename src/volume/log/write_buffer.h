@@ -2,6 +2,8 @@
 // agent process. Memory is allocated in segments, which are reused in any order.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -51,9 +53,11 @@ class WriteBuffer {
   // Returns false if there is no room for the next append.
   bool reserve(uint64_t payload_bytes, uint32_t piece_bytes_max);
   // Stores the whole `operation` as pieces of at most `piece_bytes_max`, then sets the commit mark.
-  // Requires a successful reserve().
-  BufferedPieces append(const OperationPiece& operation, WritePayload payload,
-                        uint32_t piece_bytes_max);
+  // Requires a successful reserve(). If `may_commit` returns false after the copy, the operation is
+  // erased and the result is empty.
+  BufferedPieces append(
+      const OperationPiece& operation, WritePayload payload, uint32_t piece_bytes_max,
+      absl::FunctionRef<bool()> may_commit = [] { return true; });
   // Must precede dropping the pieces up to `sequence`.
   void set_durable_sequence(uint64_t sequence);
   // The attachment whose checkpoint has the content that a guest of this one may have seen: this
@@ -79,6 +83,7 @@ class WriteBuffer {
   // Makes the next unallocated segment free.
   bool allocate_segment();
   void open_next_segment();
+  void erase_uncommitted_pieces(const BufferedPieces& pieces);
   void store_mark(size_t offset, uint64_t sequence);
   void store_word(size_t offset, uint64_t value);
 

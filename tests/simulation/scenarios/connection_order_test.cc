@@ -29,12 +29,11 @@ class ConnectionOrderTest : public testing::Test, public Scenario {
                                                     attachment.socket_path, attachment.export_name))
                         .value();
     }
-    tasks.spawn(receive_replies(*first));
+    first_receiver.spawn(receive_replies(*first));
     tasks.spawn(receive_replies(*second));
     while (completes(send_write(*first, blocked_offset, 1))) {
       blocked_offset += kBlockSize;
     }
-    blocked_cookie = next_cookie - 1;
     EXPECT_EQ(world.run(cluster.call(get_agent(0), GetVolumeStatusRequest{"shared"}))
                   .value()
                   .backpressure_reason,
@@ -77,8 +76,9 @@ class ConnectionOrderTest : public testing::Test, public Scenario {
     return completes(cookie) ? replies.at(cookie).data()[0] : -1;
   }
 
-  void delete_other_data() {
-    ASSERT_TRUE(completes(send_request(*second, nbd::Command::Trim, kMiB, 8 * kMiB)));
+  void close_first_connection() {
+    first_receiver.cancel();
+    first.reset();
   }
 
   std::unique_ptr<NbdConnection> first;
@@ -86,28 +86,36 @@ class ConnectionOrderTest : public testing::Test, public Scenario {
   std::map<uint64_t, Buffer> replies;  // By cookie.
   uint64_t next_cookie = 0;
   uint64_t blocked_offset = 0;
-  uint64_t blocked_cookie = 0;
+  TaskScope first_receiver;
   TaskScope tasks;
 };
 
-TEST_F(ConnectionOrderTest, ATrimOfAnotherConnectionFreesSpaceForAWaitingWrite) {
-  ASSERT_TRUE(completes(send_request(*second, nbd::Command::Trim, 0, kSharedBytes)));
-  ASSERT_TRUE(completes(blocked_cookie));
+TEST_F(ConnectionOrderTest, ATrimFreesSpaceOnceTheWaitingWriteHasLostItsConnection) {
+  const uint64_t trim_cookie = send_request(*second, nbd::Command::Trim, 0, kSharedBytes);
+  EXPECT_FALSE(completes(trim_cookie));
+  close_first_connection();
+  ASSERT_TRUE(completes(trim_cookie));
   EXPECT_EQ(read_value(0), 0);
-  EXPECT_EQ(read_value(blocked_offset), 1);
+  EXPECT_EQ(read_value(blocked_offset), 0);
+  EXPECT_TRUE(completes(send_write(*second, blocked_offset, 2)));
 }
 
-TEST_F(ConnectionOrderTest, OnlyOtherConnectionsPassAWaitingWrite) {
-  const uint64_t trim_cookie = send_request(*first, nbd::Command::Trim, blocked_offset, kBlockSize);
-  const uint64_t flush_cookie = send_request(*first, nbd::Command::Flush, 0, 0);
-  EXPECT_TRUE(completes(send_write(*second, 0, 2)));
-  EXPECT_TRUE(completes(send_request(*second, nbd::Command::Flush, 0, 0)));
-  EXPECT_FALSE(completes(trim_cookie));
-  EXPECT_FALSE(replies.contains(flush_cookie));
+TEST_F(ConnectionOrderTest, OnlyReadsPassAWaitingWrite) {
+  const std::array cookies{send_request(*first, nbd::Command::Trim, blocked_offset, kBlockSize),
+                           send_request(*first, nbd::Command::Flush, 0, 0),
+                           send_write(*second, 0, 2),
+                           send_request(*second, nbd::Command::Trim, kMiB, 8 * kMiB),
+                           send_request(*second, nbd::Command::Flush, 0, 0)};
+  for (const uint64_t cookie : cookies) {
+    EXPECT_FALSE(completes(cookie)) << cookie;
+  }
+  EXPECT_EQ(read_value(0), 1);
+  EXPECT_EQ(read_value(kMiB), 1);
 
-  ASSERT_NO_FATAL_FAILURE(delete_other_data());
-  ASSERT_TRUE(completes(flush_cookie));
+  close_first_connection();
+  ASSERT_TRUE(completes(cookies.back()));
   EXPECT_EQ(read_value(0), 2);
+  EXPECT_EQ(read_value(kMiB), 0);
   EXPECT_EQ(read_value(blocked_offset), 0);
 }
 

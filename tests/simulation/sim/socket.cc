@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "runtime/close_detector.h"
 #include "simulation/sim/world.h"
 
 namespace firn::sim {
@@ -18,7 +19,7 @@ size_t move_bytes(Buffer& source, std::span<uint8_t> destination) {
 
 }  // namespace
 
-class Socket::SocketStream : public Stream {
+class Socket::SocketStream : public Stream, public CloseDetector {
  public:
   SocketStream(std::shared_ptr<Socket> socket, std::string peer_process_id)
       : socket_(std::move(socket)), peer_process_id_(std::move(peer_process_id)) {}
@@ -48,6 +49,9 @@ class Socket::SocketStream : public Stream {
   }
 
   std::string get_peer_process_id() const override { return peer_process_id_; }
+  bool has_peer_closed() const override {
+    return !socket_->peer_ || (!socket_->segments_.empty() && socket_->segments_.back().empty());
+  }
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
   bool try_detach() override { return socket_->queued_bytes_ == 0; }
 

@@ -56,6 +56,35 @@ TEST(VirtqueueTest, ReopeningFindsExactlyThePendingRequestsAcrossIndexWraparound
   }
 }
 
+TEST(VirtqueueTest, DriverWithoutEventIndexKeepsTheEventFieldUntilItHasTwoOpenRequests) {
+  const VirtioGuest guest;
+  const auto open_plain_queue = [&guest] {
+    return Virtqueue::open(guest.backend_memory, VirtioGuest::kQueueSize,
+                           guest.settings[0].addresses, false)
+        .value();
+  };
+  guest.get_queue().available_event = 256;
+  for (uint32_t arrival_number = 0; arrival_number < 300; ++arrival_number) {
+    const uint16_t head = arrival_number % 3;
+    guest.add_request(0, head, VIRTIO_BLK_T_FLUSH);
+    Virtqueue queue = open_plain_queue();
+    ASSERT_TRUE(queue.has_available_request());
+    ASSERT_EQ(queue.take_request(arrival_number).value(), head);
+    queue = open_plain_queue();
+    ASSERT_THAT(get_pending_requests(queue), ElementsAre(Pair(head, arrival_number)));
+    queue.complete_request(head, 1);
+    ASSERT_EQ(guest.get_queue().available_event, 256);
+  }
+  for (const uint16_t head : {5, 6}) {
+    guest.add_request(0, head, VIRTIO_BLK_T_FLUSH);
+    Virtqueue queue = open_plain_queue();
+    ASSERT_TRUE(queue.has_available_request());
+    ASSERT_EQ(queue.take_request(head).value(), head);
+  }
+  open_plain_queue().complete_request(6, 1);
+  EXPECT_THAT(get_pending_requests(open_plain_queue()), ElementsAre(Pair(5, 5)));
+}
+
 // Also fixes the layout, which the next release must read.
 TEST(VirtqueueTest, FinishesACompletionThatWasInterruptedAfterAnyStore) {
   for (int store_count = 1; store_count <= 3; ++store_count) {

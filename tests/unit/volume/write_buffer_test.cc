@@ -31,7 +31,7 @@ class WriteBufferTest : public testing::Test {
   }
 
   // Returns no pieces if the buffer is full.
-  BufferedPieces append_write(uint32_t sector_count) {
+  BufferedPieces append_write(uint32_t sector_count, bool may_commit = true) {
     std::vector<uint8_t> payload(sector_count * kSectorBytes);
     std::ranges::generate(payload, [&] { return random_.generate(); });
     if (!buffer_->reserve(payload.size(), kPieceBytesMax)) {
@@ -40,8 +40,11 @@ class WriteBufferTest : public testing::Test {
     const OperationPiece operation{.sequence = buffer_->get_committed_sequence() + 1,
                                    .sector_count = sector_count,
                                    .ends_operation = true};
-    payloads_.push_back(payload);
-    return buffer_->append(operation, Buffer::copy_from(payload), kPieceBytesMax);
+    if (may_commit) {
+      payloads_.push_back(payload);
+    }
+    return buffer_->append(operation, Buffer::copy_from(payload), kPieceBytesMax,
+                           [may_commit] { return may_commit; });
   }
 
   Result<void> reopen(AttachmentId attachment_id = kAttachmentId) {
@@ -65,6 +68,9 @@ TEST_F(WriteBufferTest, RecoversExactlyTheUndurableOperations) {
     for (int count = 0; count < 20; ++count) {
       const BufferedPieces pieces = append_write(1 + random_.generate_below(40));
       ASSERT_FALSE(pieces.empty());
+      if (restart_count % 2 == 1) {
+        ASSERT_TRUE(append_write(1 + random_.generate_below(40), false).empty());
+      }
       pending.insert(pending.end(), pieces.begin(), pieces.end());
       const uint64_t retained_count =
           std::min<uint64_t>(random_.generate_below(10), payloads_.size());

@@ -1,0 +1,107 @@
+"""What happens to the requests of an NBD client that closes its socket, or reads no reply."""
+
+import contextlib
+import socket
+import struct
+
+import nbd
+import pytest
+
+from support.block_io import duplicate_socket, open_export
+from support.polling import wait_until
+from support.units import KIB, MIB
+
+WRITE, DISCONNECT, FLUSH, TRIM = 1, 2, 3, 4
+REQUEST_COUNT_MAX = 512
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+
+
+def attach_volume(cluster, connection_count, *create_options):
+    cluster.run_command("volume", "create", "volume", "--size", "256M", *create_options)
+    options = ("--max-connections", connection_count)
+    return cluster.run_command("volume", "attach", "volume", *options)["uri"]
+
+
+def connect_socket(uri):
+    """Returns a socket in the transmission phase."""
+    handle = nbd.NBD()
+    handle.connect_uri(uri)
+    connection = duplicate_socket(handle)
+    connection.settimeout(60)
+    return connection
+
+
+def encode_request(command, offset=0, size=0, payload=b""):
+    return struct.pack(">IHHQQI", 0x25609513, 0, command, 0, offset, size or len(payload)) + payload
+
+
+def wait_for_connection_count(cluster, count):
+    wait_until(lambda: cluster.get_volume_status("volume")["connection_count"] == count,
+               f"the volume has {count} connections", 30)
+
+
+@pytest.mark.parametrize("sends_disconnect", [False, True])
+@pytest.mark.parametrize("connects_first", [False, True])
+def test_write_of_a_closed_connection_never_follows_a_newer_one(
+    cluster, sends_disconnect, connects_first
+):
+    uri = attach_volume(cluster, 2, "--iops-limit", 400)
+    trims = encode_request(TRIM, 0, 512) * 700
+    requests = trims + encode_request(WRITE, MIB, payload=b"O" * 512) + trims
+    with contextlib.ExitStack() as stack:
+        handle = stack.enter_context(open_export(uri)) if connects_first else None
+        with connect_socket(uri) as old_connection:
+            old_connection.sendall(requests + encode_request(DISCONNECT) * sends_disconnect)
+        handle = handle or stack.enter_context(open_export(uri))
+        handle.pwrite(b"N" * 512, MIB)
+        wait_for_connection_count(cluster, 1)
+        assert handle.pread(512, MIB) == b"N" * 512
+
+
+def test_requests_before_disconnect_finish_although_their_replies_fail(cluster):
+    uri = attach_volume(cluster, 1, "--iops-limit", 1000)
+    count = 4 * REQUEST_COUNT_MAX
+    with connect_socket(uri) as connection:
+        connection.sendall(b"".join([
+            *(encode_request(WRITE, index * KIB, payload=b"W" * KIB) for index in range(count)),
+            encode_request(DISCONNECT),
+        ]))
+    wait_for_connection_count(cluster, 0)
+    with open_export(uri) as handle:
+        assert handle.pread(count * KIB, 0).count(b"W") == count * KIB
+
+
+def test_waiting_writes_end_with_a_connection_that_is_at_its_limit(cluster):
+    uri = attach_volume(cluster, 1)
+    with connect_socket(uri) as connection:
+        cluster.pause_processes(cluster.server_names)
+        with contextlib.suppress(TimeoutError):
+            connection.settimeout(3)
+            while True:
+                connection.sendall(encode_request(WRITE, 0, payload=bytes(MIB)))
+        with pytest.raises(nbd.Error):
+            connect_socket(uri)
+        written_bytes = cluster.get_volume_status("volume")["written_bytes"]
+        connection.shutdown(socket.SHUT_RDWR)
+    wait_for_connection_count(cluster, 0)
+    with open_export(uri) as handle:
+        cluster.inject_faults("resume", cluster.server_names)
+        handle.flush()
+    assert cluster.get_volume_status("volume")["written_bytes"] == written_bytes
+
+
+def test_unread_replies_take_little_memory(cluster):
+    uri = attach_volume(cluster, 1)
+    # Invalid requests are answered without any other allocation.
+    requests = encode_request(FLUSH, 512) * 5000
+    with connect_socket(uri) as connection:
+        connection.settimeout(2)
+        initial_bytes = cluster.get_resident_bytes("agent0", "RssAnon")
+        with pytest.raises(TimeoutError):
+            while True:
+                connection.sendall(requests)
+        assert cluster.get_resident_bytes("agent0", "RssAnon") - initial_bytes < 16 * MIB

@@ -1,0 +1,132 @@
+"""The guest's memory behind a vhost-user-blk device: the dirty log, rings, buffers and events."""
+
+import contextlib
+import os
+
+import pytest
+
+from support.block_io import open_export
+from support.polling import wait_until
+from support.units import KIB, MIB
+from support.vhost_user import LOG_BYTES, BlockRequest, VhostUserDriver, open_device
+
+BLOCK_BYTES = 64 * KIB
+STALL_REASONS = ("lease_expired", "undurable_limit")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+
+
+@pytest.fixture
+def socket_path(cluster):
+    cluster.run_command("volume", "create", "volume", "--size", "128M")
+    attachment = cluster.run_command("volume", "attach", "volume", "--protocol", "vhost-user-blk")
+    return attachment["socket_path"]
+
+
+@pytest.fixture
+def log_file():
+    descriptor = os.memfd_create("log")
+    os.ftruncate(descriptor, LOG_BYTES)
+    yield descriptor
+    os.close(descriptor)
+
+
+def test_connection_that_starts_during_a_migration_marks_all_pages(socket_path, log_file):
+    with contextlib.closing(VhostUserDriver()) as driver:
+        driver.connect_device(socket_path, log_file)
+        assert os.pread(log_file, LOG_BYTES, 0).count(0xFF) == LOG_BYTES
+
+
+@pytest.mark.parametrize(
+    "has_completed_read,is_log_read", [(True, True), (False, False), (True, False)]
+)
+def test_migrated_guest_is_served_unless_logged_pages_were_lost(
+    cluster, socket_path, log_file, has_completed_read, is_log_read
+):
+    with contextlib.closing(VhostUserDriver()) as source:
+        source.connect_device(socket_path, log_file)
+        if has_completed_read:
+            assert source.run_request("read", 0, bytearray(BLOCK_BYTES)) == 0
+        if is_log_read:
+            source.stop_device()
+        with contextlib.closing(source.migrate_rings()) as destination:
+            results = []
+            request = BlockRequest("write", 0, 512, bytearray(512), results.append)
+            destination.submit_request(request)
+            # The second start follows a pause of the guest.
+            for _ in range(2):
+                destination.connect_device(socket_path)
+                destination.stop_device()
+            destination.connect_device(socket_path)
+            destination.poll_queue(1)
+            if has_completed_read and not is_log_read:
+                assert "outdated pages" in (cluster.directory / "logs/agent0.log").read_text()
+                assert not results and cluster.get_volume_status("volume")["written_bytes"] == 0
+            else:
+                wait_until(lambda: results or destination.poll_queue(1), "the write completes")
+
+        # After a failed migration, the source's memory is whole.
+        source.connect_device(socket_path)
+        assert source.run_request("flush", 0) == 0
+
+
+@pytest.mark.parametrize("remaining_bytes", [0, BLOCK_BYTES - 512])
+def test_write_from_shrunk_memory_and_later_requests_have_no_effect(
+    cluster, socket_path, remaining_bytes
+):
+    saved_data = bytearray(b"A" * 2 * BLOCK_BYTES)
+    with open_device(socket_path) as driver:
+        assert driver.run_request("write", 0, saved_data) == 0
+        cluster.run_command("volume", "sync", "volume")
+        cluster.pause_processes(cluster.server_names)
+        wait_until(lambda: is_write_waiting(cluster, driver, saved_data), "a write waits")
+        driver.submit_request(BlockRequest("trim", BLOCK_BYTES, BLOCK_BYTES, None, print))
+        driver.poll_queue(0.2)
+        driver.shrink_last_request(remaining_bytes)
+        cluster.inject_faults("resume", cluster.server_names)
+        wait_until(lambda: cluster.get_volume_status("volume")["connection_count"] == 0,
+                   "the agent closes the connection")
+    cluster.detach_volume("volume")
+    with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
+        assert handle.pread(len(saved_data), 0).count(b"A") == len(saved_data)
+
+
+def test_driver_with_one_request_at_a_time_keeps_the_memory_behind_its_ring(socket_path):
+    with open_device(socket_path) as driver:
+        for index in range(3):
+            assert driver.run_request("write", 0, bytearray([index]) * 512) == 0
+            assert driver.get_word_behind_used_ring() == 0
+            driver.connect_device(socket_path)
+
+
+def test_request_above_the_advertised_size_succeeds(socket_path):
+    data = bytearray(os.urandom(70 * MIB + 512))
+    actual_data = bytearray(len(data))
+    with open_device(socket_path) as driver:
+        assert driver.run_request("write", 512, data) == 0
+        assert driver.run_request("read", 512, actual_data) == 0
+        is_equal = actual_data == data
+        assert is_equal
+        assert driver.run_request("read", len(data), last_sector := bytearray(512)) == 0
+        assert last_sector == data[-512:]
+
+
+def test_blocking_events_do_not_stop_the_agent(cluster, socket_path):
+    with open_device(socket_path) as driver:
+        assert driver.run_request("flush", 0) == 0
+        driver.make_events_block()
+        driver.submit_request(BlockRequest("write", 0, 512, bytearray(512), print))
+        wait_until(lambda: cluster.get_volume_status("volume")["written_bytes"] != 0, "it is taken")
+        assert cluster.get_volume_status("volume")["status_error"] is None
+
+
+def is_write_waiting(cluster, driver, data):
+    """Rewrites the first block, unless the previous write is still open."""
+    if not driver.list_open_requests():
+        driver.submit_request(BlockRequest("write", 0, BLOCK_BYTES, data[:BLOCK_BYTES], print))
+    driver.poll_queue(0.2)
+    status = cluster.get_volume_status("volume")
+    return driver.list_open_requests() and status["backpressure_reason"] in STALL_REASONS
