@@ -21,12 +21,15 @@ import functools
 import json
 import os
 import re
+import select
+import shlex
 import socket
 import subprocess
 import sys
 import time
 from pathlib import Path
 from typing import Any, Iterator, Optional
+from xml.dom import minidom
 from xml.etree import ElementTree
 from xml.sax.saxutils import escape
 
@@ -35,6 +38,10 @@ IMAGE_MAGIC = b"LibvirtQemudSave"
 IMAGE_HEADER_BYTES = 65536  # Covers the start of the domain XML.
 COMMAND_TIMEOUT_SECONDS = 120
 RESUME_INTERVAL_SECONDS = 1
+STATUS_TIMEOUT_SECONDS = 30
+VIRSH_START_TIMEOUT_SECONDS = 20
+RESTORE_ATTEMPT_COUNT_MAX = 3
+ATTACHMENT_SOCKET_PATTERN = r"[0-9a-f]{16}\.sock"
 METADATA_NAMESPACE = "urn:firn:attachments"
 # In place of an attachment id in a saved image, this disables the check of that volume.
 ANY_ATTACHMENT_ID = "any"
@@ -45,6 +52,8 @@ PREPARE_TIMEOUT_SECONDS = 60
 # in its status file, from the launch of QEMU on.
 STATUS_DIRECTORY = Path("/run/libvirt/qemu")
 INCOMING_MIGRATION_JOB = "migration in"
+OUTGOING_MIGRATION_JOB = "migration out"
+SAVE_JOB = "save"
 COPY_STORAGE_FLAGS = 0x40 | 0x80  # VIR_MIGRATE_NON_SHARED_DISK and VIR_MIGRATE_NON_SHARED_INC.
 VIRSH_COMMAND = ("env", "LC_ALL=C", "virsh", "--connect", "qemu:///system")
 
@@ -60,6 +69,7 @@ class Disk:
     # Set if the disk names the attachment's socket instead of the link, as a hot-plugged one does.
     socket_path: Optional[str] = None
     is_vhost_user: bool = False
+    is_restored: bool = False  # The `restore` hook has accepted `attachment_id`.
 
 
 @dataclasses.dataclass
@@ -67,6 +77,8 @@ class Domain:
     name: str
     uuid: str
     disks: list[Disk]
+    # Of vhost-user-blk disks without an alias, which libvirt drops if the volume's name has a dot.
+    unnamed_socket_paths: list[str]
 
 
 @dataclasses.dataclass
@@ -79,6 +91,7 @@ class Owner:
     is_incoming: bool = False  # The attachment was opened for a migration.
     is_prepared: bool = True  # If true, libvirt will call the `release` hook.
     open_time: float = 0  # Distinguishes a repeated migration, which gets the same attachment.
+    has_ended_unsaved: bool = False  # The guest ran on after any image of its memory.
 
 
 def run_program(*command: str) -> str:
@@ -98,6 +111,16 @@ def run_volume_command(command: str, volume_name: str, *options: str) -> dict[st
     return json.loads(run_program("firn", "volume", command, volume_name, "--json", *options))
 
 
+def get_volume_status(volume_name: str) -> dict[str, Any]:
+    """`volume status` omits the volume's record if etcd answers later than the local agent."""
+    deadline = time.monotonic() + STATUS_TIMEOUT_SECONDS
+    while "restorable_attachments" not in (status := run_volume_command("status", volume_name)):
+        if time.monotonic() > deadline:
+            raise HookError(f"etcd has not returned the record of volume {volume_name}")
+        time.sleep(RESUME_INTERVAL_SECONDS)
+    return status
+
+
 def get_link_path(volume_name: str) -> Path:
     return LINK_DIRECTORY / f"{volume_name}.sock"
 
@@ -108,11 +131,18 @@ def get_owner_path(volume_name: str) -> Path:
 
 def parse_domain(xml: bytes) -> Domain:
     root = ElementTree.fromstring(xml)
-    attachment_ids = {
-        element.get("volume"): element.get("id")
+    attachments = {
+        element.get("volume"): element.attrib
         for element in root.iterfind(f"metadata/{{{METADATA_NAMESPACE}}}attachments/*")
     }
+
+    def make_linked_disk(volume_name: str, is_vhost_user: bool) -> Disk:
+        attributes = attachments.get(volume_name, {})
+        is_restored = "restored" in attributes
+        return Disk(volume_name, attributes.get("id"), None, is_vhost_user, is_restored)
+
     disks = {}
+    unnamed_socket_paths = []
     for element in root.iterfind("devices/disk"):
         is_writable = element.find("readonly") is None  # A snapshot's export is not.
         # After an external snapshot, the volume is the <backingStore> of its disk.
@@ -121,7 +151,7 @@ def parse_domain(xml: bytes) -> Domain:
             path = Path(socket_path)
             export = re.fullmatch(r"([\w.-]+)-([0-9a-f]{16})", source.get("name", ""))
             if path == get_link_path(path.stem):
-                disks[path.stem] = Disk(path.stem, attachment_ids.get(path.stem))
+                disks[path.stem] = make_linked_disk(path.stem, False)
             elif is_writable and export and path.name == f"{export[2]}.sock":
                 disks[export[1]] = Disk(export[1], export[2], socket_path)
         for source in element.iterfind(".[@type='vhostuser']/source[@path]"):
@@ -129,10 +159,48 @@ def parse_domain(xml: bytes) -> Domain:
             alias = element.find("alias")
             name = re.fullmatch(r"ua-firn-(.+)", "" if alias is None else alias.get("name", ""))
             if path == get_link_path(path.stem):
-                disks[path.stem] = Disk(path.stem, attachment_ids.get(path.stem), None, True)
-            elif name and re.fullmatch(r"[0-9a-f]{16}\.sock", path.name):
+                disks[path.stem] = make_linked_disk(path.stem, True)
+            elif name and re.fullmatch(ATTACHMENT_SOCKET_PATTERN, path.name):
                 disks[name[1]] = Disk(name[1], path.stem, source.get("path"), True)
-    return Domain(root.findtext("name", ""), root.findtext("uuid", ""), list(disks.values()))
+            elif re.fullmatch(ATTACHMENT_SOCKET_PATTERN, path.name):
+                unnamed_socket_paths.append(source.get("path", ""))
+    return Domain(
+        root.findtext("name", ""), root.findtext("uuid", ""), list(disks.values()),
+        unnamed_socket_paths,
+    )
+
+
+def resolve_unnamed_disks(domain: Domain) -> None:
+    """Leaves the sockets of snapshots and of attachments whose content has been replaced."""
+    if not domain.unnamed_socket_paths:
+        return
+    volume_names = {
+        attachment_id: volume["name"]
+        for volume in json.loads(run_program("firn", "volume", "list", "--json"))
+        for attachment_id in (
+            volume["attachment_id"], volume["incoming_attachment_id"],
+            *(ended["attachment_id"] for ended in volume["restorable_attachments"] or []),
+        )
+    }
+    for socket_path in list(domain.unnamed_socket_paths):
+        if (attachment_id := Path(socket_path).stem) in volume_names:
+            domain.disks.append(Disk(volume_names[attachment_id], attachment_id, socket_path, True))
+            domain.unnamed_socket_paths.remove(socket_path)
+
+
+def list_active_domains() -> list[Domain]:
+    """Their disks include those that were hot-plugged, for which libvirt calls no hook."""
+    domains = []
+    for path in STATUS_DIRECTORY.glob("*.xml"):
+        with contextlib.suppress(FileNotFoundError):
+            if (element := ElementTree.parse(path).find("domain")) is not None:
+                domains.append(parse_domain(ElementTree.tostring(element)))
+    return domains
+
+
+def list_socket_paths(domain: Domain) -> list[Path]:
+    paths = [disk.socket_path or get_link_path(disk.volume_name) for disk in domain.disks]
+    return [Path(path) for path in (*paths, *domain.unnamed_socket_paths)]
 
 
 @contextlib.contextmanager
@@ -172,6 +240,16 @@ def make_in_use_error(volume_name: str, owner: Owner) -> HookError:
     )
 
 
+def check_socket_unused(domain: Domain, volume_name: str, socket_path: str) -> None:
+    for other in list_active_domains():
+        paths = [path.resolve() for path in list_socket_paths(other)]
+        if other.uuid != domain.uuid and Path(socket_path).resolve() in paths:
+            raise HookError(
+                f"volume {volume_name} is in use by domain {other.name}; unplug it there, or stop "
+                "that domain"
+            )
+
+
 def attach_volume(domain: Domain, disk: Disk, source_id: Optional[str]) -> dict[str, Any]:
     """With `source_id`, opens the volume for a migration from that attachment."""
     volume_name = disk.volume_name
@@ -185,7 +263,11 @@ def attach_volume(domain: Domain, disk: Disk, source_id: Optional[str]) -> dict[
         owner = read_owner(volume_name)
         if owner and owner.domain_uuid != domain.uuid:
             raise make_in_use_error(volume_name, owner)
+        # A repeated attach returns the existing attachment, which may have a guest.
         attachment = run_volume_command("attach", volume_name, *options)
+        check_socket_unused(domain, volume_name, attachment["socket_path"])
+        if not source_id and run_volume_command("status", volume_name)["connection_count"]:
+            raise HookError(f"volume {volume_name} is in use by another client on this host")
         write_owner(volume_name, Owner(
             domain.name, domain.uuid, attachment["attachment_id"], is_incoming=bool(source_id),
             is_prepared=not source_id, open_time=time.monotonic(),
@@ -203,7 +285,8 @@ def detach_volume(volume_name: str, owner: Owner) -> None:
         get_link_path(volume_name).unlink(missing_ok=True)
         # A lost attachment stays visible to the operator.
         if run_volume_command("status", volume_name)["state"] == "attached":
-            run_volume_command("detach", volume_name, "--attachment", owner.attachment_id)
+            options = ["--no-restore"] if owner.has_ended_unsaved else []
+            run_volume_command("detach", volume_name, "--attachment", owner.attachment_id, *options)
         get_owner_path(volume_name).unlink()
 
 
@@ -213,13 +296,45 @@ def list_domain_owners(uuid: str) -> dict[str, Owner]:
 
 def complete_migration(disk: Disk) -> None:
     """Passes a volume that the operator has attached on to the destination of a migration."""
-    status = run_volume_command("status", disk.volume_name)
+    status = get_volume_status(disk.volume_name)
     if status["attachment_id"] == disk.attachment_id and status["incoming_attachment_id"]:
         run_volume_command("detach", disk.volume_name, "--attachment", status["attachment_id"])
 
 
+def cancel_migration(volume_name: str, source_id: Optional[str]) -> None:
+    status = get_volume_status(volume_name)
+    if status["attachment_id"] == source_id and (incoming_id := status["incoming_attachment_id"]):
+        run_volume_command("detach", volume_name, "--attachment", incoming_id, "--force")
+
+
+def record_stop(domain: Domain) -> None:
+    """Only this hook can still read why the domain has stopped."""
+    state, job = read_status(domain)
+    owners = list_domain_owners(domain.uuid)
+    for volume_name, owner in owners.items():
+        if job.get("async") != SAVE_JOB:
+            with lock_volume(volume_name):
+                if read_owner(volume_name) == owner:
+                    write_owner(volume_name, dataclasses.replace(owner, has_ended_unsaved=True))
+    # An offline migration leaves incoming attachments, to which a detach would pass the volumes. A
+    # guest that is paused without a job may have moved, if libvirtd restarted during a migration.
+    if job.get("async") == SAVE_JOB or (
+        state in ("running", "shutdown", "crashed") and job.get("async") != OUTGOING_MIGRATION_JOB
+    ):
+        resolve_unnamed_disks(domain)
+        source_ids = {disk.volume_name: disk.attachment_id for disk in domain.disks}
+        source_ids.update({name: owner.attachment_id for name, owner in owners.items()})
+        for volume_name, source_id in source_ids.items():
+            cancel_migration(volume_name, source_id)
+
+
 def detach_volumes(domain: Domain) -> None:
     """Also runs after a failed start, and covers disks that were unplugged since the start."""
+    errors = []
+    try:
+        resolve_unnamed_disks(domain)
+    except HookError as error:
+        errors.append(f"a hot-plugged volume may still be attached: {error}")
     owners = list_domain_owners(domain.uuid)
     steps = [
         (volume_name, functools.partial(detach_volume, volume_name, owner))
@@ -228,7 +343,6 @@ def detach_volumes(domain: Domain) -> None:
         (disk.volume_name, functools.partial(complete_migration, disk))
         for disk in domain.disks if disk.socket_path
     ]
-    errors = []
     for volume_name, step in steps:
         try:
             step()
@@ -245,11 +359,27 @@ def prepare_volume(domain: Domain, disk: Disk) -> None:
             write_owner(disk.volume_name, dataclasses.replace(owner, is_prepared=True))
             return
     if disk.socket_path:
+        check_socket_unused(domain, disk.volume_name, disk.socket_path)
         return
     # An attachment serves one QEMU process, so that its id stands for one state of the memory.
     if owner and owner.domain_uuid == domain.uuid:
         detach_volume(disk.volume_name, owner)
-    attach_volume(domain, disk, None)
+    if disk.is_restored and disk.attachment_id != ANY_ATTACHMENT_ID:
+        attach_restored_volume(domain, disk)
+    else:
+        attach_volume(domain, disk, None)
+
+
+def attach_restored_volume(domain: Domain, disk: Disk) -> None:
+    """Whatever may change a volume takes a generation, so none may lie between check and attach."""
+    for _ in range(RESTORE_ATTEMPT_COUNT_MAX):
+        status = get_volume_status(disk.volume_name)
+        check_content_unchanged(domain, disk, status)
+        if attach_volume(domain, disk, None)["generation"] == status["generation"] + 1:
+            return
+        if owner := read_owner(disk.volume_name):
+            detach_volume(disk.volume_name, owner)
+    raise HookError(f"other commands keep opening volume {disk.volume_name}; repeat the restore")
 
 
 def find_image_time(domain: Domain) -> Optional[float]:
@@ -278,6 +408,11 @@ def find_image_time(domain: Domain) -> Optional[float]:
 def check_image_follows_writes(domain: Domain, disk: Disk, write_time: Optional[float]) -> None:
     """The memory file of a snapshot has the XML of a save, but its guest continued to run."""
     image_time = find_image_time(domain)
+    if write_time and not image_time:
+        raise HookError(
+            f"cannot compare the time of this image of domain {domain.name} with the last write to "
+            f"volume {disk.volume_name}; restore it from a regular file with its original time"
+        )
     if write_time and image_time and write_time > image_time:
         raise HookError(
             f"volume {disk.volume_name} was written {write_time - image_time:.3f} s after this "
@@ -286,37 +421,72 @@ def check_image_follows_writes(domain: Domain, disk: Disk, write_time: Optional[
         )
 
 
+def check_content_unchanged(domain: Domain, disk: Disk, status: dict[str, Any]) -> None:
+    restorable_ids = [ended["attachment_id"] for ended in status["restorable_attachments"]]
+    if disk.attachment_id not in (ANY_ATTACHMENT_ID, *restorable_ids):
+        raise HookError(
+            f"volume {disk.volume_name} may have lost writes or changed since domain "
+            f"{domain.name} was saved (saved attachment_id={disk.attachment_id}, "
+            f"state={status['state']}); boot it instead, with `virsh start --force-boot`"
+        )
+
+
+def mark_restored(xml: bytes, disks: list[Disk]) -> bytes:
+    """Tells the `prepare` hook which attachments to check again, until the metadata is replaced."""
+    document = minidom.parseString(xml)  # Unlike ElementTree, it keeps namespace prefixes.
+    root = document.documentElement
+    for element in root.getElementsByTagNameNS(METADATA_NAMESPACE, "attachments"):
+        element.parentNode.removeChild(element)
+    metadata = next((node for node in root.childNodes if node.nodeName == "metadata"), None)
+    metadata = metadata or root.appendChild(document.createElement("metadata"))
+    attachments = metadata.appendChild(document.createElement("firn:attachments"))
+    attachments.setAttribute("xmlns:firn", METADATA_NAMESPACE)
+    for disk in disks:
+        element = attachments.appendChild(document.createElement("firn:attachment"))
+        element.setAttribute("volume", disk.volume_name)
+        element.setAttribute("id", disk.attachment_id)
+        element.setAttribute("restored", "true")
+    return root.toxml("utf-8")
+
+
 def check_restorable(domain: Domain, xml: bytes) -> bytes:
     """Saved memory is valid only with exactly the content that its guest last saw.
 
     Returns `xml` with links in place of the sockets of attachments that have ended.
     """
+    resolve_unnamed_disks(domain)
+    for socket_path in domain.unnamed_socket_paths:
+        if not Path(socket_path).exists():
+            raise HookError(
+                f"the volume of {socket_path} may have lost writes or changed since domain "
+                f"{domain.name} was saved; boot it instead, with `virsh start --force-boot`"
+            )
     for disk in domain.disks:
-        status = run_volume_command("status", disk.volume_name)
+        status = get_volume_status(disk.volume_name)
         if status["state"] == "attached" and status["attachment_id"] == disk.attachment_id:
             if disk.socket_path:
+                if status["status_error"]:
+                    raise HookError(
+                        f"cannot tell whether volume {disk.volume_name} has changed since domain "
+                        f"{domain.name} was saved: {status['status_error']}; repeat the restore"
+                    )
                 check_image_follows_writes(domain, disk, status["last_write_unix_seconds"])
                 continue
             # The detach after the save may have failed.
             owner = read_owner(disk.volume_name)
             if owner and owner.domain_uuid == domain.uuid and not is_active(domain):
                 detach_volume(disk.volume_name, owner)
-                status = run_volume_command("status", disk.volume_name)
+                status = get_volume_status(disk.volume_name)
         write_times = {
             attachment["attachment_id"]: attachment["last_write_unix_seconds"]
             for attachment in status["restorable_attachments"]
         }
         check_image_follows_writes(domain, disk, write_times.get(disk.attachment_id))
-        if disk.attachment_id not in (ANY_ATTACHMENT_ID, *write_times):
-            raise HookError(
-                f"volume {disk.volume_name} may have lost writes or changed since domain "
-                f"{domain.name} was saved (saved attachment_id={disk.attachment_id}, "
-                f"state={status['state']}); boot it instead, with `virsh start --force-boot`"
-            )
+        check_content_unchanged(domain, disk, status)
         if disk.socket_path:
             xml = replace_text(xml, disk.socket_path, str(get_link_path(disk.volume_name)))
             xml = replace_text(xml, f"{disk.volume_name}-{disk.attachment_id}", disk.volume_name)
-    return xml
+    return mark_restored(xml, domain.disks) if domain.disks else xml
 
 
 def replace_text(xml: bytes, old_text: str, new_text: str) -> bytes:
@@ -326,6 +496,16 @@ def replace_text(xml: bytes, old_text: str, new_text: str) -> bytes:
 
 def get_status_path(domain: Domain) -> Path:
     return STATUS_DIRECTORY / f"{domain.name}.xml"
+
+
+def read_status(domain: Domain) -> tuple[str, dict[str, str]]:
+    """Returns the state of the domain and the attributes of its job."""
+    try:
+        root = ElementTree.parse(get_status_path(domain)).getroot()
+    except (OSError, ElementTree.ParseError) as error:
+        raise HookError(f"cannot read the status of domain {domain.name}: {error}") from error
+    job = root.find("job")
+    return root.get("state", ""), {} if job is None else job.attrib
 
 
 def is_active(domain: Domain) -> bool:
@@ -349,7 +529,7 @@ def make_missing_metadata_error(domain: Domain, volume_name: str) -> HookError:
 
 
 def needs_incoming_attachment(disk: Disk) -> bool:
-    status = run_volume_command("status", disk.volume_name)
+    status = get_volume_status(disk.volume_name)
     # Without a source only an offline migration is valid, and check_start() refuses any other.
     return status["state"] == "attached" and not (
         disk.socket_path and disk.attachment_id == status["incoming_attachment_id"]
@@ -358,6 +538,7 @@ def needs_incoming_attachment(disk: Disk) -> bool:
 
 def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
     """Returns `xml` with the new attachments."""
+    resolve_unnamed_disks(domain)
     disks = list(filter(needs_incoming_attachment, domain.disks))
     try:
         for disk in disks:
@@ -384,11 +565,7 @@ def cancel_unprepared(owners: dict[str, Owner]) -> None:
 
 def check_start(domain: Domain) -> None:
     """Runs before the guest does, and before a migration copies anything."""
-    try:
-        job = ElementTree.parse(get_status_path(domain)).find("job")
-    except (OSError, ElementTree.ParseError) as error:
-        raise HookError(f"cannot read the status of domain {domain.name}: {error}") from error
-    attributes = {} if job is None else job.attrib
+    _, attributes = read_status(domain)
     is_migration = attributes.get("async") == INCOMING_MIGRATION_JOB
     owners = list_domain_owners(domain.uuid)
     for disk in domain.disks:
@@ -408,24 +585,26 @@ def check_start(domain: Domain) -> None:
         )
 
 
-def make_record_command(uuid: str) -> list[str]:
+def make_record_arguments(uuid: str) -> list[str]:
     root = ElementTree.Element("attachments")
     for volume_name, owner in list_domain_owners(uuid).items():
         ElementTree.SubElement(root, "attachment", volume=volume_name, id=owner.attachment_id)
-    return [*VIRSH_COMMAND, "metadata", uuid, METADATA_NAMESPACE, "--live", "--key", "firn",
+    return ["metadata", uuid, METADATA_NAMESPACE, "--live", "--key", "firn",
             "--set", ElementTree.tostring(root, encoding="unicode")]
 
 
 def record_attachments_later(domain: Domain) -> None:
-    """libvirt would deadlock if the hook waited for a call into it."""
+    """libvirt would deadlock if the hook waited for the call, so it waits until virsh connects."""
     if any(not owner.is_incoming for owner in list_domain_owners(domain.uuid).values()):
-        start_in_background(*make_record_command(domain.uuid))
+        script = f"uri; {shlex.join(make_record_arguments(domain.uuid))}"
+        process = start_in_background(*VIRSH_COMMAND, script, output=subprocess.PIPE)
+        select.select([process.stdout], [], [], VIRSH_START_TIMEOUT_SECONDS)
 
 
-def start_in_background(*command: str) -> None:
-    subprocess.Popen(
-        command, start_new_session=True,
-        stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
+def start_in_background(*command: str, output: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
+    return subprocess.Popen(
+        command, start_new_session=True, restore_signals=False,  # The pipe may close first.
+        stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.DEVNULL,
     )
 
 
@@ -436,6 +615,7 @@ def run_hook(operation: str, xml: bytes) -> None:
     elif operation == "migrate":
         sys.stdout.buffer.write(open_incoming_volumes(domain, xml))
     elif operation == "prepare":
+        resolve_unnamed_disks(domain)
         for disk in domain.disks:
             prepare_volume(domain, disk)
         # The call waits in libvirt until the start ends, and so precedes a migration or a save.
@@ -443,6 +623,8 @@ def run_hook(operation: str, xml: bytes) -> None:
     elif operation == "started" and domain.disks:
         check_start(domain)
         record_attachments_later(domain)  # The first call waits for 30 s at most.
+    elif operation == "stopped" and is_active(domain):
+        record_stop(domain)
     elif operation == "release":
         detach_volumes(domain)
 
@@ -457,11 +639,28 @@ def is_listening(socket_path: Path) -> bool:
         return connection.connect_ex(str(socket_path)) == 0
 
 
+def restart_silent_devices(domain: Domain) -> None:
+    """The agent marks a vhost-user-blk connection that QEMU has reopened without its device."""
+    if any(Path(f"{path.resolve()}.silent").exists() for path in list_socket_paths(domain)):
+        state, job = read_status(domain)
+        if state == "running" and not job:
+            run_virsh(f"suspend {domain.uuid}; resume {domain.uuid}")
+            print(f"restarted the disks of domain {domain.uuid}", file=sys.stderr)
+
+
 def resume_guests() -> None:
     """Resumes each domain that an I/O error paused, if all of its attachments serve again."""
-    owners = list_owners()
-    for uuid in run_virsh("list", "--state-paused", "--uuid").split() if owners else []:
-        paths = [get_link_path(name) for name, owner in owners.items() if owner.domain_uuid == uuid]
+    domains = list_active_domains()
+    for domain in domains:
+        try:
+            restart_silent_devices(domain)
+        except HookError as error:
+            print(error, file=sys.stderr)
+    socket_paths = {domain.uuid: list_socket_paths(domain) for domain in domains}
+    if not any(socket_paths.values()):
+        return
+    for uuid in run_virsh("list", "--state-paused", "--uuid").split():
+        paths = socket_paths.get(uuid)
         if (
             paths and all(is_listening(path) for path in paths)
             and "I/O error" in run_virsh("domstate", "--reason", uuid)
@@ -479,7 +678,7 @@ def main(arguments: list[str]) -> int:
         time.sleep(RESUME_INTERVAL_SECONDS)
     try:
         if len(arguments) == 2 and arguments[0] == "record-attachments":
-            run_program(*make_record_command(arguments[1]))
+            run_virsh(*make_record_arguments(arguments[1]))
         elif len(arguments) == 2 and arguments[0] == "cancel-unprepared":
             owners = list_domain_owners(arguments[1])
             time.sleep(PREPARE_TIMEOUT_SECONDS)

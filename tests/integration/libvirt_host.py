@@ -10,7 +10,7 @@ import uuid
 from pathlib import Path
 from typing import Iterator
 
-from integration.guest import KERNEL_ARGUMENTS
+from integration.guest import KERNEL_ARGUMENTS, MEMORY_KIB
 from support.block_io import run_tool
 from support.command_line import REPOSITORY_DIRECTORY, CommandLine, get_binary_path
 from support.polling import TIMEOUT_SECONDS, wait_until
@@ -31,6 +31,12 @@ migration_port_min = {_FIRST_MIGRATION_PORT}
 migration_port_max = {_FIRST_MIGRATION_PORT + 31}
 """
 _SHARED_MEMORY_XML = "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
+# libvirt rounds the size of memory to MiB.
+_EMULATOR_SCRIPT = f"""#!/bin/bash
+set -- "${{@/#size=262144k/size={MEMORY_KIB}k}}"
+set -- "${{@/#256/{MEMORY_KIB}k}}"
+exec /usr/bin/qemu-system-x86_64 "${{@/'"size":268435456'/'"size":{MEMORY_KIB * 1024}'}}"
+"""
 # libvirt has fixed paths, so the mount namespace replaces them. The PID namespace ends all guests.
 _START_SCRIPT = """
 set -e
@@ -71,12 +77,13 @@ class LibvirtHost:
     def run_virsh(self, *arguments: object) -> str:
         return run_tool("env", "LC_ALL=C", *self._command, *arguments).strip()
 
-    def define_empty_domain(self, name: str, disk_xml: str) -> None:
+    def define_empty_domain(self, name: str, disk_xml: str, shares_memory: bool = False) -> None:
         """The domain has no operating system, so only run_disk_command() writes to its disks."""
         (self.directory / "domain.xml").write_text(f"""
             <domain type='qemu'>
               <name>{name}</name>
               <memory unit='MiB'>32</memory>
+              {_SHARED_MEMORY_XML if shares_memory else ''}
               <os><type arch='x86_64'>hvm</type></os>
               <features><acpi/></features>
               <devices>
@@ -89,6 +96,18 @@ class LibvirtHost:
         """Runs a qemu-io command on a virtio disk, as a request of the guest."""
         device = f"/machine/peripheral/virtio-disk{disk_index}/virtio-backend"
         self.run_virsh("qemu-monitor-command", name, "--hmp", f'qemu-io -d {device} "{command}"')
+
+    def plug_disk(self, name: str, disk_xml: str) -> None:
+        (self.directory / "disk.xml").write_text(disk_xml)
+        self.run_virsh("attach-device", name, self.directory / "disk.xml", "--live")
+
+    def wrap_program(self, program_name: str, script: str) -> None:
+        """The hook then runs the shell commands `script` before each call of that program."""
+        wrapper_path = self.directory / "bin" / program_name
+        wrapper_path.write_text(
+            f'#!/bin/sh\nPATH=${{PATH#*:}}\n{script}\nexec {program_name} "$@"\n'
+        )
+        wrapper_path.chmod(0o755)
 
     def try_migration(
         self, name: str, destination: "LibvirtHost", *options: object
@@ -104,6 +123,10 @@ class LibvirtHost:
         """Returns the path of the console output of all boots."""
         console_path = self.directory / f"{name}.log"
         console_path.touch()
+        emulator_path = self.directory / "qemu-system-x86_64"
+        if not emulator_path.exists():
+            emulator_path.write_text(_EMULATOR_SCRIPT)
+            emulator_path.chmod(0o755)
         (self.directory / "domain.xml").write_text(f"""
             <domain type='qemu'>
               <name>{name}</name>
@@ -117,6 +140,7 @@ class LibvirtHost:
               </os>
               <features><acpi/></features>
               <devices>
+                <emulator>{emulator_path}</emulator>
                 {disk_xml}
                 <serial type='file'><source path='{console_path}' append='on'/></serial>
                 <controller type='usb' model='none'/>
@@ -133,6 +157,7 @@ def run_libvirt(cluster: CommandLine) -> Iterator[LibvirtHost]:
         directory = Path(name)
         directory.chmod(0o755)
         (directory / "run").mkdir()
+        (directory / "bin").mkdir()
         (directory / "etc/hooks/qemu.d").mkdir(parents=True)
         (directory / "etc/qemu.conf").write_text(_QEMU_CONFIG)
         (directory / "etc/libvirtd.conf").write_text(
@@ -141,7 +166,7 @@ def run_libvirt(cluster: CommandLine) -> Iterator[LibvirtHost]:
         hook_path = directory / "etc/hooks/qemu.d/firn"
         command = shlex.join([
             "env", f"FIRN_CONFIG={cluster.config_path}",
-            f"PATH={get_binary_path().parent}:/usr/bin", str(_HOOK_PATH),
+            f"PATH={directory}/bin:{get_binary_path().parent}:/usr/bin", str(_HOOK_PATH),
         ])
         hook_path.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
         hook_path.chmod(0o755)

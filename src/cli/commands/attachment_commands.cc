@@ -28,6 +28,7 @@ struct AttachmentArguments {
   std::optional<std::string> epoch;
   std::optional<std::string> timeout;
   bool force = false;
+  bool forbids_restore = false;
 };
 
 Result<std::optional<AttachmentId>> parse_optional_id(const std::optional<std::string>& text) {
@@ -121,6 +122,19 @@ CommandOutput describe_snapshot_detach(const std::string& name, size_t detached_
                               : fmt::format("Detached snapshot '{}'.\n", name)};
 }
 
+Task<Result<void>> forbid_restore(ClusterClient& client, std::string name,
+                                  AttachmentId attachment_id) {
+  const auto forbid = [attachment_id](VolumeRecord& record) -> Result<void> {
+    for (EndedAttachment& ended : record.ended_attachments) {
+      ended.has_current_content &= ended.id != attachment_id;
+    }
+    return {};
+  };
+  const auto updated = co_await update_volume(*client.metadata, name, forbid);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return Result<void>();
+}
+
 CommandTask run_detach(ClusterClient& client, const AttachmentArguments& arguments) {
   const auto attachment_id = parse_optional_id(arguments.attachment_id);
   FIRN_CO_RETURN_IF_ERROR(attachment_id);
@@ -145,6 +159,10 @@ CommandTask run_detach(ClusterClient& client, const AttachmentArguments& argumen
         fmt::format("Detached volume '{}'. {}\n", arguments.name,
                     (*attachment)->lost ? "Its attachment was lost, with any undurable writes."
                                         : "Every acknowledged write is saved.");
+  }
+  if (*attachment_id && arguments.forbids_restore) {
+    const Result<void> forbidden = co_await forbid_restore(client, arguments.name, **attachment_id);
+    FIRN_CO_RETURN_IF_ERROR(forbidden);
   }
   if (*attachment_id) {
     const auto record = co_await get_volume(*client.metadata, arguments.name);
@@ -238,6 +256,10 @@ void add_attachment_commands(CLI::App& volume_group, CommandContext& context) {
   command->add_option("--agent", arguments->agent_name, "For a snapshot. Default: every agent");
   command->add_option("--attachment", arguments->attachment_id,
                       "End only the attachment with this id, if it has not ended");
+  command
+      ->add_flag("--no-restore", arguments->forbids_restore,
+                 "No saved memory of that attachment's guest may be restored")
+      ->needs("--attachment");
 
   add_wait_options(add_command("sync", "Wait until every acknowledged write is saved", run_wait));
 

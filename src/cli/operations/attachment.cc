@@ -11,8 +11,6 @@
 namespace firn {
 namespace {
 
-// How long etcd may lag behind the answer of the local agent.
-constexpr Duration kMetadataGracePeriod = 250ms;
 // How long a sync or wait is repeated after its first transient error.
 constexpr Duration kAgentRestartTimeout = 30s;
 // How often a pending sync or wait checks that its attachment still exists.
@@ -192,7 +190,8 @@ Task<Result<VolumeStatus>> get_volume_status(ClusterClient& client, std::string 
       client.rpc->call(std::move(address), GetVolumeStatusRequest{std::move(name)}));
 }
 
-Task<Result<VolumeLocation>> locate_volume(ClusterClient& client, std::string name) {
+Task<Result<VolumeLocation>> locate_volume(ClusterClient& client, std::string name,
+                                           Duration grace_period) {
   std::optional<Result<VolumeLocation>> local;
   std::optional<Result<VolumeLocation>> recorded;
   Condition answered;
@@ -206,7 +205,7 @@ Task<Result<VolumeLocation>> locate_volume(ClusterClient& client, std::string na
     co_await answered.wait();
   }
   if (!recorded) {
-    co_await client.runtime->wait_for(answered, kMetadataGracePeriod);
+    co_await client.runtime->wait_for(answered, grace_period);
   }
   co_return is_decided() || !*local ? *recorded : *local;
 }

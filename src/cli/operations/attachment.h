@@ -29,7 +29,9 @@ Result<void> check_not_attached(const VolumeRecord& record);
 
 // Asks the local agent and etcd concurrently. etcd decides, unless it is down or slow while the
 // local agent has the volume.
-Task<Result<VolumeLocation>> locate_volume(ClusterClient& client, std::string name);
+// `grace_period` is how long etcd may lag behind the answer of the local agent.
+Task<Result<VolumeLocation>> locate_volume(ClusterClient& client, std::string name,
+                                           Duration grace_period = 250ms);
 
 // Fails within kProbeTimeout if the agent at `address` does not respond.
 Task<Result<VolumeStatus>> get_volume_status(ClusterClient& client, std::string address,

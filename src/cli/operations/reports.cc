@@ -359,9 +359,11 @@ Json describe_volume_settings(const VolumeRecord& record) {
 }
 
 Task<Result<Json>> report_volume(ClusterClient& client, std::string name) {
+  // Covers the failover from a dead member of etcd, so that the report has the volume's record.
+  constexpr Duration kRecordGracePeriod = 4s;
   const TimePoint deadline = client.runtime->get_time() + kTransitionTimeout;
   while (true) {
-    const auto location = co_await locate_volume(client, name);
+    const auto location = co_await locate_volume(client, name, kRecordGracePeriod);
     FIRN_CO_RETURN_IF_ERROR(location);
     const VolumeReport volume = co_await query_volume(client, name, *location);
     if (!volume.status_error.empty() && client.runtime->get_time() < deadline) {

@@ -1,7 +1,9 @@
 #include "frontend/vhost_user/server.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "frontend/vhost_user/session.h"
 
@@ -11,6 +13,7 @@ namespace {
 constexpr Duration kAcceptRetryDelay = 100ms;
 // A client can reconnect before the end of its previous connection has been received.
 constexpr Duration kAdmissionTimeout = 1s;
+constexpr Duration kFirstMessageTimeout = 2s;
 
 class VhostUserServer final : public FrontendServer {
  public:
@@ -21,6 +24,7 @@ class VhostUserServer final : public FrontendServer {
     Result<std::unique_ptr<Listener>> listener = runtime_.listen(options_.socket_path);
     FIRN_RETURN_IF_ERROR(listener);
     listener_ = std::move(*listener);
+    ::unlink(get_marker_path().c_str());
     tasks_.spawn(accept_connections());
     return {};
   }
@@ -67,11 +71,35 @@ class VhostUserServer final : public FrontendServer {
     {
       vhost_user::Session session(runtime_, device_, std::move(socket), options_.serial);
       sessions_.push_back(session);
+      TaskScope marking;
+      marking.spawn(mark_while_silent(session));
       const Error reason = co_await session.serve_connection();
       log_failure(reason);
     }
     device_.remove_connection(client_id);
     connection_ended_.notify_all();
+  }
+
+  // packaging/libvirt/firn_libvirt.py looks for this file.
+  std::string get_marker_path() const { return options_.socket_path + ".silent"; }
+
+  // After a disconnection of a stopped device, QEMU 7.2 reconnects only the socket, for good. It
+  // starts the device when it next resumes the guest.
+  Task<> mark_while_silent(const vhost_user::Session& session) {
+    co_await runtime_.sleep_for(kFirstMessageTimeout);
+    if (session.has_received_message()) {
+      co_return;
+    }
+    spdlog::warn(
+        "vhost-user front end has not started its device; if its guest is running, pause and "
+        "resume it: socket={}",
+        options_.socket_path);
+    const std::string path = get_marker_path();
+    const FileDescriptor marker(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+    const absl::Cleanup remove_marker = [&path] { ::unlink(path.c_str()); };
+    while (!session.has_received_message()) {
+      co_await runtime_.sleep_for(kAcceptRetryDelay);
+    }
   }
 
   void log_failure(const Error& error) const {

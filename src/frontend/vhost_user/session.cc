@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog |
                                        kProtocolAcknowledgement | kProtocolBackendChannel |
                                        kProtocolConfig;
+// A running guest answers an interrupt within this time.
+constexpr Duration kGuestReactionTimeout = 500ms;
 
 template <typename T>
 Buffer make_reply(const T& value) {
@@ -90,6 +92,7 @@ Task<> Session::receive_messages() {
 
 Result<void> Session::answer_message(Message message) {
   const MessageHeader& header = message.header;
+  has_received_message_ = true;
   if (const std::optional<size_t> size_min = get_payload_bytes_min(header.type);
       !size_min || header.payload_size < *size_min) {
     return make_error(ErrorCode::Corrupt, "unsupported message: request={} payload_size={}",
@@ -188,6 +191,7 @@ Result<Session::Reply> Session::change_queue(Message& message) {
       return Reply();
     default:
       FIRN_CHECK(message.header.type == RequestType::GetQueueBase);
+      has_stopped_queue_ = true;
       if (std::exchange(queue.kick_event, nullptr) && memory_.is_ready()) {
         Virtqueue::clear_log_tag(memory_, queue.addresses);
       }
@@ -245,11 +249,45 @@ void Session::start_processor() {
     // A previous connection may have logged pages, and QEMU discards its log without reading it.
     if (!std::exchange(has_started_, true)) {
       memory_.mark_all_dirty();
+      if (!frontend_size_) {
+        tasks_.spawn(watch_for_paused_guest());
+      }
     }
     processor_.emplace(runtime_, device_, memory_, started_queues,
                        QueueProcessor::Options{features_, serial_,
                                                std::bind_front(&Session::handle_failure, this)});
     announce_size();
+  }
+}
+
+std::vector<RingProgress> Session::list_ring_progress() const {
+  std::vector<RingProgress> progress;
+  for (const auto& [queue_index, queue] : queues_) {
+    progress.push_back(Virtqueue::load_progress(memory_, queue.size, queue.addresses));
+  }
+  return progress;
+}
+
+// When QEMU 7.2 reconnects, it starts the device even if the guest is paused, and does not stop it
+// for a save. It then saves the used index of the disconnection, and cannot load that state after a
+// completion. Another disconnection makes it read the index again.
+Task<> Session::watch_for_paused_guest() {
+  const std::vector<RingProgress> initial = list_ring_progress();
+  for (bool has_completion = false;;) {
+    co_await runtime_.sleep_for(kGuestReactionTimeout);
+    const std::vector<RingProgress> current = list_ring_progress();
+    const auto is_unchanged = [&](auto field) {
+      return std::ranges::equal(initial, current, {}, field, field);
+    };
+    if (has_stopped_queue_ || !is_unchanged(&RingProgress::driver_fields)) {
+      co_return;
+    }
+    // A disconnection during a migration would discard the log.
+    if (has_completion && !memory_.is_logging()) {
+      end_connection({ErrorCode::Closed, "requests have completed while the guest is paused"});
+      co_return;
+    }
+    has_completion = !is_unchanged(&RingProgress::used_index);
   }
 }
 

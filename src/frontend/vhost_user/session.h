@@ -21,6 +21,7 @@ class Session : public ListHook {
   Task<Error> serve_connection();
   // Tells the front end if the device's size differs from the one that it knows.
   void announce_size();
+  bool has_received_message() const { return has_received_message_; }
 
  private:
   using Reply = std::optional<Buffer>;
@@ -35,6 +36,8 @@ class Session : public ListHook {
   Result<Reply> set_memory_table(const Message& message);
   uint64_t get_offered_features() const;
   void start_processor();
+  std::vector<RingProgress> list_ring_progress() const;
+  Task<> watch_for_paused_guest();
   void handle_failure(const Error& error);
   void end_connection(const Error& error);
 
@@ -47,6 +50,8 @@ class Session : public ListHook {
   std::optional<uint64_t> frontend_size_;  // QEMU does not read the size when it reconnects.
   GuestMemory memory_;
   std::map<uint32_t, QueueSettings> queues_;
+  bool has_received_message_ = false;
+  bool has_stopped_queue_ = false;
   bool has_started_ = false;
   bool has_logged_violation_ = false;
   std::optional<Error> end_reason_;

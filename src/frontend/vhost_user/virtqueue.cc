@@ -112,6 +112,18 @@ void Virtqueue::clear_log_tag(const GuestMemory& memory, const QueueAddresses& a
   }
 }
 
+RingProgress Virtqueue::load_progress(const GuestMemory& memory, uint32_t size,
+                                      const QueueAddresses& addresses) {
+  const size_t event_offset = kRingOffset + (size * 2UL);
+  uint8_t* available_ring = find_ring(memory, addresses.available_ring, event_offset + 2);
+  uint8_t* used_ring = find_ring(memory, addresses.used_ring, kRingOffset);
+  if (available_ring == nullptr || used_ring == nullptr) {
+    return {};
+  }
+  return {{load_field(available_ring + kIndexOffset), load_field(available_ring + event_offset)},
+          load_field(used_ring + kIndexOffset)};
+}
+
 void Virtqueue::set_log_tag() {
   has_log_tag_ = true;
   store_flags();

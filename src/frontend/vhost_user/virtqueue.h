@@ -14,6 +14,7 @@
 #include <absl/container/inlined_vector.h>
 #include <linux/virtio_ring.h>
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -41,6 +42,12 @@ struct PendingRequest {
   uint32_t arrival_number = 0;
 };
 
+// The fields of the rings that show whether each side has run.
+struct RingProgress {
+  std::array<uint16_t, 2> driver_fields{};
+  uint16_t used_index = 0;
+};
+
 // Errors mean that the guest has violated the protocol. `memory` must outlive the queue, unchanged.
 class Virtqueue {
  public:
@@ -50,6 +57,10 @@ class Virtqueue {
 
   // Call it when the front end stops the queue, after which it reads the log.
   static void clear_log_tag(const GuestMemory& memory, const QueueAddresses& addresses);
+
+  // Returns zeros if the rings are invalid.
+  static RingProgress load_progress(const GuestMemory& memory, uint32_t size,
+                                    const QueueAddresses& addresses);
 
   // Must precede a completion while the memory is logging.
   void set_log_tag();

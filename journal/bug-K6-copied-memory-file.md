@@ -1,0 +1,22 @@
+# K6: A copied, edited or piped memory file was restored (partly fixed)
+
+**Found by:** Already recorded by the developers (models).
+
+**Symptom:** The memory file of a snapshot was restored although its guest had written afterwards, if the file had a new modification time
+or came from a pipe.
+
+**Cause:** That time was the only evidence, and an image that the hook could not find passed.
+
+**Fix:** An image that the hook cannot find is refused. If a domain ends other than with a save, the hook detaches with `--no-restore`, so
+no image of that guest is accepted on any host.
+
+**Still open:** a guest that is snapshotted, writes and is then saved has two images with the same XML, and only their times differ. The
+same holds for a hot-plugged volume, whose attachment outlives the guest. libvirt calls no hook when it writes an image, and stores no time
+in it. Refusing an image that is newer than the end of the attachment would need clocks that agree within the few milliseconds between a
+save and a copy.
+
+**Cost:** A snapshot's memory file is refused after a shutdown even if the guest never wrote again, and an image cannot be restored from a
+pipe. The id `any` overrides both.
+
+**Test:** `test_copied_memory_file_is_refused_unless_its_guest_ended_with_a_save` and `test_memory_file_from_a_pipe_is_refused` in
+`tests/regression/test_libvirt_hook.py`. `test_copied_memory_file_is_refused_after_a_later_save` is expected to fail.

@@ -1,0 +1,171 @@
+"""The libvirt hook with hot-plugged disks, concurrent commands and slow programs."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from integration.libvirt_host import run_libvirt
+from integration.test_migration import configure_second_host
+from support.known_bugs import check_promise, mark_known_bug
+from support.polling import wait_until
+from support.vhost_user import open_device
+
+pytestmark = pytest.mark.root
+VHOST_USER = ("--protocol", "vhost-user-blk")
+REFUSED_RESTORE = "may have lost writes or changed"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(server_count=3, disks_per_server=1)
+
+
+@pytest.fixture
+def second_command_line(cluster):
+    return configure_second_host(cluster)
+
+
+@pytest.fixture
+def host(cluster, second_command_line):
+    """Has the stopped domain `guest`, whose disk is `volume`."""
+    cluster.run_command("volume", "create", "volume", "--size", "16M")
+    with run_libvirt(cluster) as libvirt_host:
+        libvirt_host.define_empty_domain("guest", get_disk_xml(cluster, "volume"), True)
+        yield libvirt_host
+
+
+def get_disk_xml(cluster, name, *options):
+    return cluster.run_command("volume", "libvirt-xml", name, *options)["libvirt_xml"]
+
+
+def plug_new_volume(cluster, host, name, *options):
+    cluster.run_command("volume", "create", name, "--size", "16M")
+    attachment = cluster.run_command("volume", "attach", name, "--target", "vdb", *options)
+    host.plug_disk("guest", attachment["libvirt_xml"])
+    return attachment
+
+
+def save_memory_and_write(host):
+    """Returns the memory file of a snapshot, after which the guest has written."""
+    memory_path = host.directory / "guest.memory"
+    host.run_virsh("start", "guest")
+    host.run_virsh(
+        "snapshot-create-as", "guest", "--no-metadata", "--memspec", memory_path,
+        "--diskspec", "vda,snapshot=no",
+    )
+    host.run_disk_command("guest", 0, "write -P 1 0 512")
+    return memory_path
+
+
+def test_start_refuses_a_volume_that_another_domain_has_hot_plugged(cluster, host):
+    host.run_virsh("start", "guest")
+    attachment = plug_new_volume(cluster, host, "plugged", *VHOST_USER)
+    for disk_xml in (get_disk_xml(cluster, "plugged", *VHOST_USER), attachment["libvirt_xml"]):
+        host.try_virsh("undefine", "second")
+        host.define_empty_domain("second", disk_xml, True)
+        assert "in use by domain guest" in host.try_virsh("start", "second").stderr
+    assert cluster.get_volume_status("plugged")["attachment_id"] == attachment["attachment_id"]
+
+
+def test_hook_follows_a_hot_plugged_volume_with_a_dot(cluster, second_command_line, host):
+    image_path = host.directory / "guest.save"
+    host.run_virsh("start", "guest")
+    attachment = plug_new_volume(cluster, host, "web1.data", *VHOST_USER)
+    host.run_virsh("save", "guest", image_path)
+    with open_device(attachment["socket_path"]) as driver:
+        assert driver.run_request("write", 0, bytearray(512)) == 0
+    assert "after this image" in host.try_virsh("restore", image_path).stderr
+
+    host.run_virsh("start", "guest")
+    host.plug_disk("guest", attachment["libvirt_xml"])
+    with run_libvirt(second_command_line) as second:
+        result = host.try_migration("guest", second)
+        assert result.returncode == 0, result.stderr
+        wait_until(lambda: cluster.get_volume_status("web1.data")["agent"] == "agent1", "it moves")
+
+
+def test_restore_is_refused_after_a_rollback_between_its_check_and_its_attach(cluster, host):
+    cluster.run_command("snapshot", "create", "volume@empty")
+    host.run_virsh("start", "guest")
+    host.run_disk_command("guest", 0, "write -P 1 0 512")
+    host.run_virsh("managedsave", "guest")
+    rollback = "firn snapshot rollback volume@empty --yes > /dev/null"
+    host.wrap_program("firn", f'[ "$2" = attach ] && {rollback}')
+    assert REFUSED_RESTORE in host.try_virsh("start", "guest").stderr
+    assert cluster.get_volume_status("volume")["state"] == "detached"
+    host.run_virsh("start", "guest", "--force-boot")
+
+
+def test_restore_is_refused_while_the_agent_gives_no_status(cluster, host):
+    host.run_virsh("undefine", "guest")
+    host.define_empty_domain("guest", "")
+    host.run_virsh("start", "guest")
+    plug_new_volume(cluster, host, "plugged")
+    host.run_virsh("managedsave", "guest")
+    cluster.inject_fault("pause", "agent0")
+    assert "cannot tell whether" in host.try_virsh("start", "guest").stderr
+    cluster.inject_fault("resume", "agent0")
+    wait_until(lambda: not cluster.get_volume_status("plugged")["status_error"], "it answers")
+    host.run_virsh("start", "guest")
+
+
+def test_copied_memory_file_is_refused_unless_its_guest_ended_with_a_save(host):
+    memory_path = save_memory_and_write(host)
+    host.run_virsh("destroy", "guest")
+    copy_path = shutil.copyfile(memory_path, host.directory / "guest.copy")
+    assert REFUSED_RESTORE in host.try_virsh("restore", copy_path).stderr
+
+
+@mark_known_bug("K6", is_deterministic=True)
+def test_copied_memory_file_is_refused_after_a_later_save(host):
+    memory_path = save_memory_and_write(host)
+    host.run_virsh("save", "guest", host.directory / "guest.save")
+    copy_path = shutil.copyfile(memory_path, host.directory / "guest.copy")
+    check_promise(host.try_virsh("restore", copy_path).returncode != 0, "it was restored")
+
+
+def test_memory_file_from_a_pipe_is_refused(host):
+    memory_path = save_memory_and_write(host)
+    host.run_virsh("save", "guest", host.directory / "guest.save")
+    os.mkfifo(pipe_path := host.directory / "guest.pipe")
+    with subprocess.Popen(["dd", f"if={memory_path}", f"of={pipe_path}", "status=none"]) as writer:
+        result = host.try_virsh("restore", pipe_path)
+        writer.kill()
+    assert "from a regular file" in result.stderr
+
+
+def test_save_after_an_offline_migration_detaches_the_volume(cluster, second_command_line, host):
+    with run_libvirt(second_command_line) as second:
+        host.run_virsh("start", "guest")
+        host.run_disk_command("guest", 0, "write -P 1 0 512")
+        host.run_virsh("migrate", "--offline", "--persistent", "guest", second.uri)
+        host.run_virsh("managedsave", "guest")
+        assert cluster.get_volume_status("volume")["state"] == "detached"
+        host.run_virsh("start", "guest")
+
+
+def test_save_right_after_a_start_names_the_attachment_although_virsh_starts_late(host):
+    host.wrap_program("virsh", "sleep 3")
+    host.run_virsh("start guest; managedsave guest")
+    host.run_virsh("start", "guest")
+
+
+def test_service_resumes_a_guest_whose_disks_have_changed_since_its_start(cluster, host):
+    def get_read_count():
+        return int(host.run_virsh("domblkstat", "guest", "vdb").split()[2])
+
+    host.run_virsh("start", "guest")
+    plug_new_volume(cluster, host, "plugged")
+    # Without an operating system, only the reset completes the removal.
+    host.run_virsh("detach-disk", "guest", "vda", "--live")
+    host.run_virsh("reset", "guest")
+    wait_until(get_read_count, "the firmware reads the boot sector")
+    cluster.detach_volume("volume")
+    read_count = get_read_count()
+    cluster.terminate_process("agent0")
+    host.run_virsh("reset", "guest")
+    wait_until(lambda: "I/O error" in host.run_virsh("domstate", "--reason", "guest"), "it pauses")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(lambda: get_read_count() > read_count, "the guest continues", 60)
