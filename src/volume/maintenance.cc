@@ -17,6 +17,7 @@ constexpr uint64_t kIdleCheckpointCostDivisor = 6;
 // without a write, or when the previous checkpoint is this old.
 constexpr int kShortTailIdleDelayCount = 24;
 constexpr Duration kCheckpointIntervalMax = 24h;
+constexpr double kDemandRateDivisor = 2;
 constexpr Duration kShortRetryInterval = 5ms;
 constexpr Duration kRetryInterval = 100ms;
 
@@ -72,8 +73,15 @@ uint64_t Maintenance::get_headroom() const {
 }
 
 double Maintenance::get_write_rate_limit(TimePoint now) const {
-  return static_cast<double>(get_headroom()) /
-         to_seconds(estimate_reclaim_time(LogView(log_), now));
+  const double reclaim_seconds = to_seconds(estimate_reclaim_time(LogView(log_), now));
+  const double limit = static_cast<double>(get_headroom()) / reclaim_seconds;
+  // The disks are full, or a write or a copy waits for their free space. That grows only if this
+  // volume leaves a part of what its cleaner frees.
+  if (store_.columns.get_space_offer().mean_free_fraction == 0 && cleaner_.is_running()) {
+    const double rate_min = static_cast<double>(store_.extents.get_slot_bytes()) / reclaim_seconds;
+    return std::min(limit, std::max(cleaner_.get_freeing_rate(now), rate_min) / kDemandRateDivisor);
+  }
+  return limit;
 }
 
 bool Maintenance::has_tail_reached(uint64_t divisor) const {

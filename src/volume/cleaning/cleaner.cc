@@ -23,6 +23,8 @@ constexpr Duration kLatencyPerRecordInFlight = 200us;
 constexpr Duration kLogLagMax = 100ms;
 // An open extent is half empty on average, so each kind of them wastes at most 1/16 of the volume.
 constexpr uint64_t kLiveExtentsPerOpenExtentMin = 8;
+// Packing ends when this many slots per column are free, one for each open extent that it saves.
+constexpr uint64_t kUnpackedFreeSlotsPerColumn = 4;
 
 // The bytes freed per byte written are 1 at the allowance, and 0 this fraction below it.
 constexpr int64_t kPaceRangeDivisor = 4;
@@ -31,9 +33,8 @@ constexpr int64_t kUrgentExcessDivisor = 3;
 // Independently of writes, an excess is freed at its size per this time.
 constexpr Duration kExcessTime = 1s;
 
-// A victim of an impaired column frees two copies, and its live data then takes three on other
-// disks. Below this mean free fraction, it is selected only with at most this share of live bytes.
-constexpr double kScarceFreeFraction = 0.25;
+// A victim of a column with a silent member frees two copies, and its live data then takes three on
+// other disks. While space is scarce, it is selected only with at most this share of live bytes.
 constexpr double kImpairedVictimLiveShareMax = 0.35;
 
 // A batch frees about this fraction of the volume's space, so that the map scan is amortized.
@@ -57,16 +58,14 @@ int64_t get_freed_bytes(const ExtentTable& extents, uint32_t index) {
 // Returns the maximum live bytes of a victim, by column.
 std::vector<uint64_t> compute_live_limits(const ColumnSet& columns, uint64_t slot_bytes,
                                           TimePoint now) {
-  const auto is_whole = [&](uint32_t index) {
-    return columns.is_responsive(index, now) && columns.get_write_set(index).size() > 2;
-  };
+  const auto is_responsive = [&](uint32_t index) { return columns.is_responsive(index, now); };
   std::vector<uint64_t> limits(columns.size(), slot_bytes);
-  if (columns.get_space_offer().mean_free_fraction < kScarceFreeFraction &&
-      std::ranges::any_of(std::views::iota(0U, columns.size()), is_whole)) {
+  if (columns.get_space_offer().mean_free_fraction < kScarceFreeFraction && !columns.is_full() &&
+      std::ranges::any_of(std::views::iota(0U, columns.size()), is_responsive)) {
     const auto impaired_bytes =
         static_cast<uint64_t>(kImpairedVictimLiveShareMax * static_cast<double>(slot_bytes));
     for (uint32_t index = 0; index < columns.size(); ++index) {
-      limits[index] = is_whole(index) ? slot_bytes : impaired_bytes;
+      limits[index] = is_responsive(index) ? slot_bytes : impaired_bytes;
     }
   }
   return limits;
@@ -151,7 +150,8 @@ bool Cleaner::can_keep_open_extents(uint32_t count) const {
 
 bool Cleaner::uses_compaction() const {
   const CleaningMode mode = store_.environment.options.cleaning;
-  return mode == CleaningMode::Server || (mode == CleaningMode::Auto && can_keep_open_extents(1));
+  return !store_.writer.is_packing() &&
+         (mode == CleaningMode::Server || (mode == CleaningMode::Auto && can_keep_open_extents(1)));
 }
 
 // More records hide the round trips of a slow network, but only lengthen the queues of overloaded
@@ -172,11 +172,26 @@ uint64_t Cleaner::get_copy_budget() const {
   return log_.is_idle() ? budget_bytes / kIdleCopyBudgetDivisor : budget_bytes;
 }
 
+// On full disks, the last garbage is in open extents. It is freed by copying their data through the
+// agent, which needs no open extent per column.
+void Cleaner::update_packing() {
+  if (!has_victims_ && batches_.empty() && store_.columns.is_full() &&
+      store_.writer.close_surplus_extents()) {
+    store_.writer.set_packing(true);
+    has_victims_ = true;
+  } else if (store_.columns.get_space_offer().free_bytes >= kUnpackedFreeSlotsPerColumn *
+                                                                store_.columns.size() *
+                                                                store_.extents.get_slot_bytes()) {
+    store_.writer.set_packing(false);
+  }
+}
+
 Task<> Cleaner::run_batches() {
   Runtime& runtime = store_.environment.runtime;
   CleanerMemory memory(*store_.environment.options.memory_budget, kBatchesInFlightMax,
                        store_.writer.get_payload_bytes_max());
   while (true) {
+    update_packing();
     update_backlog();
     const bool has_work = backlog_bytes_ > 0 || has_column_excess();
     if (batches_.empty() && (!has_work || !has_victims_)) {
@@ -205,6 +220,7 @@ Task<> Cleaner::run_batches() {
     std::unique_ptr<Batch> batch(new Batch{
         std::move(permit), Relocator(store_, work_, relocated_bytes_, limits.record_count),
         limits.range_count});
+    batch->relocator.count_pending_bytes(relocating_bytes_);
     co_await start_victims(*batch, std::move(selection));
     batches_.spawn(finish_batch(std::move(batch)));
     co_await runtime.yield();
@@ -315,10 +331,10 @@ Task<> Cleaner::start_victims(Batch& batch, Selection selection) {
 Task<> Cleaner::wait_for_demand(uint64_t copied_bytes, bool is_paced) {
   for (int count = 0;; ++count) {
     update_backlog();
-    const bool lacks_space = copying_bytes_ + copied_bytes > get_copy_budget();
+    const bool lacks_space = copying_bytes_ + relocating_bytes_ + copied_bytes > get_copy_budget();
     const bool is_early = (is_paced && backlog_bytes_ < 0 && log_.is_busy()) ||
                           (lacks_space && store_.extents.get_dead_bytes() > 0);
-    if (is_early && count < kDemandPollCountMax) {
+    if ((is_early && count < kDemandPollCountMax) || (lacks_space && relocating_bytes_ > 0)) {
       co_await store_.environment.runtime.sleep_for(kDemandPollInterval);
     } else if (lacks_space && copying_bytes_ > 0) {
       co_await progressed_.wait();
@@ -349,6 +365,8 @@ Task<> Cleaner::clean_extent(SourceExtent victim, Relocator& relocator,
   copying_bytes_ += extent.live_bytes;
   const absl::Cleanup end_victim = [&] {
     freeing_bytes_ -= freed_bytes;
+    freeing_rate_.add_amount(std::max<int64_t>(freed_bytes, 0),
+                             store_.environment.runtime.get_time());
     copying_bytes_ -= extent.live_bytes;
     progressed_.notify_all();
   };
@@ -359,12 +377,15 @@ Task<> Cleaner::clean_extent(SourceExtent victim, Relocator& relocator,
   if (extent.live_bytes == 0 || victim.ranges.empty()) {
     co_return;
   }
-  const bool separates_tiers =
-      options.cleaning_policy == CleaningPolicy::CostBenefit && can_keep_open_extents(2);
+  const bool separates_tiers = options.cleaning_policy == CleaningPolicy::CostBenefit &&
+                               can_keep_open_extents(2) && !store_.writer.is_packing() &&
+                               !store_.columns.is_full();
   const ColdTier tier =
       separates_tiers && extent.kind == ExtentKind::Cold ? ColdTier::Old : ColdTier::Young;
   // Compaction pads each victim to whole blocks. The relocator packs small victims together.
-  if (extent.live_bytes >= kBlockDataBytes && uses_compaction()) {
+  if (extent.live_bytes >= kBlockDataBytes &&
+      (uses_compaction() ||
+       (compactor_.must_keep_two_copies(extent.column_index) && !store_.writer.is_packing()))) {
     std::ranges::sort(victim.ranges, {},
                       [](const MappedRange& range) { return range.location.offset; });
     co_await compactor_.compact_extent(victim, tier);

@@ -23,6 +23,8 @@ class Cleaner {
   // Notified when a victim has been emptied, and when a selection finds none.
   Condition& get_progress_condition() { return progressed_; }
   uint64_t get_cleaned_bytes() const { return relocated_bytes_ + get_compacted_bytes(); }
+  // The garbage of recent victims, in bytes per second.
+  double get_freeing_rate(TimePoint now) const { return freeing_rate_.get_rate(now); }
   // The part of the cleaned bytes that the servers copied.
   uint64_t get_compacted_bytes() const { return compactor_.get_compacted_bytes(); }
   // Whether the garbage of the volume or of a column is above its allowance, without that of the
@@ -48,6 +50,7 @@ class Cleaner {
   bool can_keep_open_extents(uint32_t count) const;
   bool uses_compaction() const;
   uint64_t get_copy_budget() const;
+  void update_packing();
 
   Task<> run_batches();
   Task<> select_victims(Selection& selection);
@@ -69,7 +72,9 @@ class Cleaner {
   // What the victims in progress copy and free.
   int64_t copying_bytes_ = 0;
   int64_t freeing_bytes_ = 0;
+  uint64_t relocating_bytes_ = 0;  // Of records in flight, whose victims may have ended.
   uint64_t relocated_bytes_ = 0;
+  DecayingRate freeing_rate_{100ms};
   bool has_victims_ = true;
   bool is_urgent_ = false;
   TimePoint retry_time_ = TimePoint::min();

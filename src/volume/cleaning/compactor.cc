@@ -65,6 +65,11 @@ Duration Compactor::get_timeout() const {
   return std::max(kTimeoutMin, kTimeoutDeadlineFactor * store_.columns.get_deadline());
 }
 
+bool Compactor::must_keep_two_copies(uint32_t column_index) const {
+  return store_.columns.get_write_set(column_index).size() == 2 &&
+         store_.columns.get_space_offer().mean_free_fraction < kScarceFreeFraction;
+}
+
 // Copying through the agent moves data off columns that have stalled, have fewer than three copies,
 // or lack space for the copies. For a column that is merely slow or full, it would load the
 // volume's thread just when that is behind.
@@ -79,7 +84,8 @@ bool Compactor::is_column_suitable(uint32_t column_index) const {
   return columns.check_health() && !columns.is_generation_exhausted() &&
          now >= columns_[column_index].retry_time &&
          std::ranges::all_of(columns.get_write_set(column_index), is_answering) &&
-         membership.count_members(MemberState::Active) > 2 &&
+         (membership.count_members(MemberState::Active) > 2 ||
+          must_keep_two_copies(column_index)) &&
          membership.count_members(MemberState::Joining) == 0 &&
          columns.can_open_extent(column_index, SpaceUse::Reclamation);
 }

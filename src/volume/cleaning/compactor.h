@@ -8,6 +8,9 @@
 
 namespace firn {
 
+// Below this mean free fraction, cleaning does not turn two copies into three.
+inline constexpr double kScarceFreeFraction = 0.25;
+
 class Compactor {
  public:
   struct Access {
@@ -37,6 +40,8 @@ class Compactor {
 
   // Whether the members can compact now.
   bool is_column_suitable(uint32_t column_index) const;
+  // Whether the column has two members, and the disks lack the space to give its data a third copy.
+  bool must_keep_two_copies(uint32_t column_index) const;
   uint64_t get_compacted_bytes() const { return compacted_bytes_; }
 
  private:

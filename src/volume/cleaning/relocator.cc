@@ -1,5 +1,7 @@
 #include "volume/cleaning/relocator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace firn {
@@ -96,6 +98,13 @@ Task<Result<void>> Relocator::read_range(MappedRange range, std::span<uint8_t> o
 }
 
 Task<> Relocator::copy_batch(Batch batch, Semaphore::Permit /*permit*/) {
+  const auto add_pending_bytes = [this](int64_t size) {
+    if (pending_bytes_ != nullptr) {
+      *pending_bytes_ += size;
+    }
+  };
+  add_pending_bytes(batch.size);
+  const absl::Cleanup end_copy = [&] { add_pending_bytes(-int64_t{batch.size}); };
   const Buffer record = Buffer::allocate(batch.size);
   std::vector<size_t> readable_indexes;
   const auto read_one = [&](size_t index) -> Task<Result<void>> {
@@ -120,6 +129,11 @@ Task<> Relocator::copy_batch(Batch batch, Semaphore::Permit /*permit*/) {
         std::min(batch.size - offset, store_.writer.get_free_cold_bytes(batch.tier));
     co_await store_part(batch, readable_indexes, offset, record.slice(offset, size));
     offset += size;
+    // The rest of the record may wait for the slots of these sources.
+    for (size_t index = 0;
+         index + 1 < batch.pins.size() && batch.record_offsets[index + 1] <= offset; ++index) {
+      batch.pins[index] = {};
+    }
   }
 }
 

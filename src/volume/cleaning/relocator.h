@@ -35,6 +35,8 @@ class Relocator {
   void set_copy_handler(CopyHandler handler) { copy_handler_ = std::move(handler); }
   // From now on, ranges stay where they are while the columns are full.
   void stop_when_full() { stop_when_full_ = true; }
+  // From now on, `pending_bytes` includes the records that have started and are not stored yet.
+  void count_pending_bytes(uint64_t& pending_bytes) { pending_bytes_ = &pending_bytes; }
 
  private:
   struct Batch {
@@ -55,6 +57,7 @@ class Relocator {
   CopyAccess store_;
   WorkQueue& work_;
   uint64_t& copied_bytes_;
+  uint64_t* pending_bytes_ = nullptr;
   std::array<Batch, 2> open_batches_;  // By tier.
   std::vector<ExtentId> unreachable_extents_;
   std::vector<std::pair<uint32_t, ExtentTable::Pin>> damaged_extents_;

@@ -473,6 +473,15 @@ void ColumnSet::record_error(uint32_t index, DiskId disk_id, const Error& error)
 
 Result<void> ColumnSet::record_reply(uint32_t index, DiskId disk_id, const ReplicaStatus& status) {
   if (Replica* replica = find_replica(index, disk_id)) {
+    // Only the share of the reserve is specific to a column, and some columns get few replies.
+    const bool has_disk_changed = replica->free_fraction != status.free_fraction;
+    for (uint32_t other_index = 0; other_index < size() && has_disk_changed; ++other_index) {
+      if (Replica* other = find_replica(other_index, disk_id)) {
+        SpaceGrant grant = status.space_grant;
+        grant.reserved_bytes = other->space_grant.reserved_bytes;
+        set_space(*other, grant, status.free_fraction);
+      }
+    }
     set_space(*replica, status.space_grant, status.free_fraction);
     if (replica->last_error && environment_.runtime.get_time() >= replica->retry_time) {
       replica->last_error.reset();

@@ -22,6 +22,13 @@ constexpr int kCopyDeadlineCountMax = 8;
 constexpr double kSlowDiskFreeFactorMax = 1.25;
 // The replies to this share keep the free fraction of a nearly full column current.
 constexpr double kColumnShareMin = 1.0 / 8;
+// Below this mean free fraction, records avoid a column whose price exceeds the mean by the factor.
+constexpr double kPricedFreeFractionMax = 0.5;
+constexpr double kPriceFactorMax = 1.15;
+// Keeps the price of a full disk finite.
+constexpr double kPriceFreeFractionOffset = 0.01;
+// One for the map, one for cold records, and one that has just been filled.
+constexpr size_t kPackedOpenExtentCountMax = 3;
 
 }  // namespace
 
@@ -179,17 +186,52 @@ bool RecordWriter::should_avoid_for_latency(uint32_t column_index, TimePoint now
       });
 }
 
-// Among the columns of the best grade, prefers an open window. A log entry then prefers low latency
-// if flushes wait for it, and then the column that exceeds its share least.
+// The mean over the members, because columns that share their fullest disk differ in the others.
+double RecordWriter::get_space_price(uint32_t column_index) const {
+  const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(column_index);
+  double price_sum = 0;
+  for (const ColumnSet::Replica& replica : write_set) {
+    price_sum += 1 / (replica.free_fraction + kPriceFreeFractionOffset);
+  }
+  return price_sum / static_cast<double>(std::max<size_t>(write_set.size(), 1));
+}
+
+// A few disks that fill before the others can leave no column with space.
+double RecordWriter::get_space_price_max(TimePoint now) const {
+  if (columns_.get_space_offer().mean_free_fraction >= kPricedFreeFractionMax) {
+    return std::numeric_limits<double>::infinity();
+  }
+  double price_sum = 0;
+  uint32_t usable_count = 0;
+  for (uint32_t index = 0; index < columns_.size(); ++index) {
+    if (columns_.get_grade(index, now) != ColumnGrade::Unusable) {
+      price_sum += get_space_price(index);
+      ++usable_count;
+    }
+  }
+  return kPriceFactorMax * price_sum / std::max(usable_count, 1U);
+}
+
+bool RecordWriter::needs_slot(Destination destination, const OutgoingRecord& record) const {
+  const auto& open = open_extents_[destination.column_index][get_stream(record)];
+  return !is_open(open) || !can_extend(*open, destination, std::max(record.get_block_count(), 1U));
+}
+
+// Among the columns of the best grade, prefers an open window, and then disks that are not fuller
+// than the others. A log entry then prefers low latency if flushes wait for it, and then the column
+// that exceeds its share least.
+//
+// In the reserve, copies fill one extent at a time. Each slot that they take then empties a victim.
 std::optional<RecordWriter::Selection> RecordWriter::select_column(const OutgoingRecord& record,
                                                                    uint64_t position,
                                                                    const Attempts& attempts) {
   const TimePoint now = environment_.runtime.get_time();
   const bool is_log = record.kind == ExtentKind::Log;
   const bool is_awaited = is_log && replicator_.get_flush_mode() == FlushMode::Durable;
-  using Rank = std::tuple<ColumnGrade, WindowState, bool, int64_t>;
-  constexpr Rank kBestRank(ColumnGrade::Whole, WindowState::Open, false, 0);
-  Rank best_rank(ColumnGrade::Unusable, WindowState::Open, false, 0);
+  using Rank = std::tuple<ColumnGrade, bool, WindowState, bool, bool, int64_t>;
+  constexpr Rank kBestRank(ColumnGrade::Whole, false, WindowState::Open, false, false, 0);
+  Rank best_rank(ColumnGrade::Unusable, false, WindowState::Open, false, false, 0);
+  const double price_max = get_space_price_max(now);
   std::optional<Selection> best;
   bool lacks_space = false;
   for (uint32_t step = 0; step < columns_.size() && best_rank != kBestRank; ++step) {
@@ -197,7 +239,10 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
     const Destination destination{index, columns_.get_membership(index).version};
     const ColumnGrade grade = columns_.get_grade(index, now);
     const WindowState window = get_window_state(index, now);
-    const Rank rank(grade, window, is_awaited && should_avoid_for_latency(index, now),
+    const bool is_packed = !is_log && (is_packing_ || grade == ColumnGrade::Full);
+    const Rank rank(grade, is_packed && needs_slot(destination, record), window,
+                    get_space_price(index) > price_max,
+                    is_awaited && should_avoid_for_latency(index, now),
                     is_log ? balance_.get_excess_bytes(index) : 0);
     if (rank < best_rank && std::ranges::count(attempts.destinations, destination) == 0) {
       if (grade == ColumnGrade::Full && !has_space(destination, record)) {
@@ -218,8 +263,7 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
 }
 
 bool RecordWriter::has_space(Destination destination, const OutgoingRecord& record) const {
-  const auto& open = open_extents_[destination.column_index][get_stream(record)];
-  return (is_open(open) && can_extend(*open, destination, record.get_block_count())) ||
+  return !needs_slot(destination, record) ||
          columns_.can_open_extent(destination.column_index, record.get_use());
 }
 
@@ -316,6 +360,25 @@ RecordWriter::ReservedBlocks RecordWriter::reserve_blocks(uint32_t column_index,
     balance_.add_bytes(column_index, static_cast<int64_t>(block_count * kBlockBytes / share));
   }
   return {extent_index, first_block, ExtentTable::Pin(extents_, extent_index)};
+}
+
+bool RecordWriter::close_surplus_extents() {
+  std::vector<uint32_t> extent_indexes;
+  for (const auto& streams : open_extents_) {
+    for (const std::optional<OpenExtent>& open : streams) {
+      if (is_open(open) && extents_.get(open->index).kind != ExtentKind::Log &&
+          extents_.is_movable(extents_.get(open->index))) {
+        extent_indexes.push_back(open->index);
+      }
+    }
+  }
+  if (extent_indexes.size() <= kPackedOpenExtentCountMax) {
+    return false;
+  }
+  for (const uint32_t index : extent_indexes) {
+    extents_.abandon(index);
+  }
+  return true;
 }
 
 uint32_t RecordWriter::get_free_compaction_blocks(uint32_t column_index, ColdTier tier) const {

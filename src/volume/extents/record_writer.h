@@ -66,6 +66,13 @@ class RecordWriter {
   ReservedBlocks reserve_compaction_blocks(uint32_t column_index, ColdTier tier,
                                            uint32_t record_bytes);
 
+  // If map and cold records have more open extents than they need, closes these, so that the
+  // cleaner can free their unwritten blocks, and returns true.
+  bool close_surplus_extents();
+  // While this is set, map and cold records each fill one extent at a time.
+  void set_packing(bool is_packing) { is_packing_ = is_packing; }
+  bool is_packing() const { return is_packing_; }
+
   // A multiple of kSectorBytes. A record with a header of half this size still fits in an extent.
   uint32_t get_payload_bytes_max() const { return payload_bytes_max_; }
   // The id of the next extent.
@@ -110,6 +117,9 @@ class RecordWriter {
                                                   Attempts& attempts);
   WindowState get_window_state(uint32_t column_index, TimePoint now) const;
   bool should_avoid_for_latency(uint32_t column_index, TimePoint now);
+  double get_space_price(uint32_t column_index) const;
+  double get_space_price_max(TimePoint now) const;
+  bool needs_slot(Destination destination, const OutgoingRecord& record) const;
   uint64_t assign_position(const OutgoingRecord& record);
   uint64_t get_first_position() const;
   uint32_t get_free_bytes(const OutgoingRecord& record, uint64_t position);
@@ -146,6 +156,7 @@ class RecordWriter {
   uint64_t map_block_count_ = 0;
   // By kind, so that a record without space does not delay the checkpoint that frees it.
   std::array<Semaphore, 3> column_queues_{Semaphore(1), Semaphore(1), Semaphore(1)};
+  bool is_packing_ = false;
   uint64_t appended_bytes_ = 0;
   uint64_t redirect_count_ = 0;
 };

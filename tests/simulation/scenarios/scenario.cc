@@ -5,6 +5,14 @@
 #include <cstdlib>
 
 namespace firn::sim {
+namespace {
+
+uint64_t get_world_seed() {
+  const char* text = std::getenv("FIRN_SCENARIO_SEED");
+  return text != nullptr ? std::stoull(text) : 1;
+}
+
+}  // namespace
 
 ClusterOptions Scenario::get_default_options(size_t server_count) {
   ClusterOptions options{.server_count = server_count, .disk_bytes = kGiB};
@@ -13,7 +21,8 @@ ClusterOptions Scenario::get_default_options(size_t server_count) {
 }
 
 Scenario::Scenario(const ClusterOptions& options, uint64_t size_bytes, FlushMode flush_mode)
-    : log(world,
+    : world(get_world_seed()),
+      log(world,
           std::getenv("FIRN_TEST_LOG") != nullptr ? spdlog::level::debug : spdlog::level::critical),
       cluster(world, options),
       volume(cluster, {.name = "volume", .size_bytes = size_bytes, .flush_mode = flush_mode}),
