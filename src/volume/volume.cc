@@ -88,10 +88,14 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   checkpointer_.emplace(store_, LogView(*log_), buffer_->get_attachment_id(), recovery.predecessor,
                         recovered_write_unix_us);
   // A guest waits for a handover, and writing a directory is the longest step of its recovery.
-  if (is_handover && state->replay.cut.sequence == state->root.start.sequence &&
+  // On full disks, a directory per attach would take the slots that freeing space needs.
+  const bool is_full = store_.columns.is_full();
+  if ((is_handover || is_full) && state->replay.cut.sequence == state->root.start.sequence &&
       state->replay.unreplicated_offsets.empty()) {
     co_await checkpointer_->commit_recovered_directory(state->root);
-    tasks_.spawn(checkpointer_->write_checkpoint());
+    if (!is_full) {
+      tasks_.spawn(checkpointer_->write_checkpoint());
+    }
   } else {
     co_await checkpointer_->write_checkpoint();
   }
@@ -297,6 +301,10 @@ Task<Result<SnapshotState>> Volume::change_snapshots(SnapshotChange change) {
 
 Task<> Volume::write_final_checkpoint(Duration timeout) {
   maintenance_->stop_cleaning();
+  // A volume without an extent has not changed since its recovered root.
+  if (store_.columns.is_full() && store_.extents.get_occupied_bytes() == 0) {
+    co_return;
+  }
   // A checkpoint must not be cancelled, so it runs on after the timeout.
   tasks_.spawn(run_final_checkpoint());
   co_await runtime_.wait_for(final_checkpoint_written_, timeout);

@@ -45,6 +45,10 @@ struct ColumnAnswers {
 template <typename Answer>
 using MemberQuery = std::function<Task<Result<Answer>>(uint32_t column_index, DiskId disk_id)>;
 
+// Removes the answers of members that are to be marked absent, although they have answered.
+template <typename Answer>
+using AnswerFilter = std::function<void(ColumnAnswers<Answer>& column)>;
+
 // Returns false if the membership changed before enough members answered.
 template <typename Answer>
 Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index,
@@ -100,9 +104,9 @@ Task<> refresh_memberships_periodically(VolumeStore& store) {
 }
 
 template <typename Answer>
-Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(VolumeStore& store,
-                                                                RecoveryMode mode,
-                                                                MemberQuery<Answer> query) {
+Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(
+    VolumeStore& store, RecoveryMode mode, MemberQuery<Answer> query,
+    AnswerFilter<Answer> filter_answers = {}) {
   std::vector<ColumnAnswers<Answer>> columns(store.columns.size());
   std::vector<uint32_t> remaining_columns(columns.size());
   std::iota(remaining_columns.begin(), remaining_columns.end(), 0);
@@ -114,6 +118,9 @@ Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(VolumeStore& sto
       const uint32_t index = remaining_columns[position];
       for (bool complete = false; !complete;) {
         complete = co_await collect_answers(store, mode, index, query, columns[index]);
+      }
+      if (filter_answers && mode == RecoveryMode::Exact) {
+        filter_answers(columns[index]);
       }
       SilentMembers silent{index, columns[index].membership.version,
                            columns[index].get_silent_disks()};
@@ -144,6 +151,67 @@ Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(VolumeStore& sto
     }
   }
   co_return columns;
+}
+
+using Listing = ListTailRequest::Reply;
+
+// Returns the bytes of the listed records that recovery rewrites if `ignored_id` leaves the write
+// set: in each extent, those from the first one that a remaining member lacks.
+uint64_t count_rewritten_bytes(const ColumnAnswers<Listing>& column,
+                               std::optional<DiskId> ignored_id) {
+  struct Record {
+    uint32_t size = 0;
+    size_t member_count = 0;
+  };
+  std::map<ExtentId, std::map<uint32_t, Record>> extents;  // The records by first block.
+  for (const auto& [disk_id, listing] : column.answers) {
+    for (const ListedExtent& extent : listing.extents) {
+      for (const ListedRecord& listed : extent.records) {
+        Record& record = extents[extent.extent_id][listed.first_block];
+        record = {listed.record_bytes, record.member_count + (disk_id == ignored_id ? 0 : 1)};
+      }
+    }
+  }
+  const size_t member_count = column.answers.size() - (ignored_id ? 1 : 0);
+  uint64_t size = 0;
+  for (const auto& [extent_id, records] : extents) {
+    bool is_rewritten = false;
+    for (const auto& [first_block, record] : records) {
+      is_rewritten |= record.member_count < member_count;
+      size += is_rewritten ? record.size : 0;
+    }
+  }
+  return size;
+}
+
+// A joining member or a damaged one may lack the whole log tail, and a copy of that may not fit on
+// the disks. Such a member leaves the write set if two intact ones remain, and joins again later.
+void remove_lagging_members(ColumnAnswers<Listing>& column, uint64_t rewritten_bytes_max) {
+  const auto is_intact = [&](const auto& entry) {
+    return column.membership.find_member(entry.first)->state == MemberState::Active &&
+           !entry.second.status.is_incomplete &&
+           std::ranges::none_of(entry.second.extents, &ListedExtent::corrupt);
+  };
+  while (column.answers.size() > 2) {
+    uint64_t least_bytes = count_rewritten_bytes(column, std::nullopt);
+    if (least_bytes <= rewritten_bytes_max) {
+      return;
+    }
+    least_bytes -= rewritten_bytes_max / 2;
+    const auto intact_count = std::ranges::count_if(column.answers, is_intact);
+    std::optional<DiskId> lagging_id;
+    for (const auto& entry : column.answers) {
+      const uint64_t size = count_rewritten_bytes(column, entry.first);
+      if (size < least_bytes && intact_count - (is_intact(entry) ? 1 : 0) >= 2) {
+        least_bytes = size;
+        lagging_id = entry.first;
+      }
+    }
+    if (!lagging_id) {
+      return;
+    }
+    column.answers.erase(*lagging_id);
+  }
 }
 
 }  // namespace
@@ -197,7 +265,6 @@ Task<Result<Root>> fence_columns(VolumeStore& store, RecoveryMode mode) {
 
 Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMode mode,
                                                  const Root& root) {
-  using Listing = ListTailRequest::Reply;
   const MemberQuery<Listing> list_tail = [&](uint32_t index,
                                              DiskId disk_id) -> Task<Result<Listing>> {
     const uint32_t counter =
@@ -216,7 +283,12 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
       request.first_extent_id = *page->next_extent_id;
     }
   };
-  auto columns = co_await survey_columns(store, mode, list_tail);
+  const AnswerFilter<Listing> filter_listings = [&](ColumnAnswers<Listing>& column) {
+    const uint64_t headroom_bytes = store.columns.get_space_offer().get_headroom_bytes();
+    remove_lagging_members(column, std::max(headroom_bytes / 2 / store.columns.size(),
+                                            store.extents.get_slot_bytes()));
+  };
+  auto columns = co_await survey_columns(store, mode, list_tail, filter_listings);
   FIRN_CO_RETURN_IF_ERROR(columns);
   std::vector<ColumnTail> tails;
   for (ColumnAnswers<Listing>& column : *columns) {
