@@ -52,6 +52,8 @@ enum class ReplicationMode : uint8_t {
 struct VolumeOptions {
   // Bounds on acknowledged, undurable data. `undurable_bytes_max` is at least the largest write.
   uint64_t undurable_bytes_max = 256'000'000;
+  // The bound until the disks have shown that they save more within the age limit.
+  uint64_t initial_undurable_bytes_max = 8'000'000;
   Duration undurable_age_max = 2s;
   uint64_t undurable_operations_max = 131'072;
   // The write buffer's allocation unit: a multiple of 4096, at least 8192.

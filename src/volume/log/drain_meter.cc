@@ -17,6 +17,8 @@ constexpr Duration kTargetTime = 200ms;
 constexpr double kTargetExtraBytes = 4e6;
 // An excess backlog shrinks gradually, so that no write takes much longer than the others.
 constexpr double kRateFractionMin = 0.8;
+// Caches and queues absorb a few bytes faster than the disks store many.
+constexpr double kExtrapolationFactorMax = 8;
 
 }  // namespace
 
@@ -33,11 +35,21 @@ void DrainMeter::record_stored_entry(const Reading& start, uint64_t payload_byte
   event_time_ = now;
   reading_.drain_time += has_backlog ? interval : std::min(interval, kIntervalMax);
   reading_.stored_bytes += payload_bytes;
+  stored_byte_rate_.add_amount(payload_bytes, now);
+  busy_time_rate_.add_amount(interval / 1ns, now);
   if (const std::optional<double> rate = measure_rate(start);
       rate || now - recent_rate_time_ > kRecentRateLifetime) {
     recent_rate_ = rate;
     recent_rate_time_ = now;
   }
+}
+
+uint64_t DrainMeter::estimate_storable_bytes(Duration time, TimePoint now, bool is_draining) const {
+  const TimePoint estimate_time = is_draining ? event_time_ : now;
+  const double byte_rate = stored_byte_rate_.get_rate(estimate_time);
+  const double busy_fraction = busy_time_rate_.get_rate(estimate_time) / (1s / 1ns);
+  return static_cast<uint64_t>(to_seconds(time) * byte_rate /
+                               std::max(busy_fraction, 1 / kExtrapolationFactorMax));
 }
 
 std::optional<double> DrainMeter::measure_rate(const Reading& start) const {

@@ -117,6 +117,14 @@ double LogWriter::get_write_rate_limit() const {
                                            undurable_bytes_);
 }
 
+uint64_t LogWriter::get_undurable_bytes_max(TimePoint now) const {
+  const VolumeOptions& options = store_.environment.options;
+  const uint64_t storable_bytes = drain_meter_.estimate_storable_bytes(
+      options.undurable_age_max / 2, now, located_entry_count_ < entries_.size());
+  return std::min(options.undurable_bytes_max,
+                  std::max(options.initial_undurable_bytes_max, storable_bytes));
+}
+
 // Indexing on demand costs a workload without reads nothing.
 const PendingIndex& LogWriter::get_pending_index() {
   for (; indexed_piece_count_ < pieces_.size(); ++indexed_piece_count_) {

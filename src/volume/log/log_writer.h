@@ -72,6 +72,8 @@ class LogWriter {
   double get_current_write_rate(TimePoint now) const { return current_write_rate_.get_rate(now); }
   // In payload bytes per second: the rate that keeps the undurable data short. May be infinite.
   double get_write_rate_limit() const;
+  // The undurable bytes that the disks can be expected to save well within the age limit.
+  uint64_t get_undurable_bytes_max(TimePoint now) const;
   const LagHistogram& get_lag_histogram() const { return lag_histogram_; }
   // Notified when the durable position advances.
   Condition& get_durable_condition() { return durable_advanced_; }
