@@ -96,6 +96,14 @@ void DetachedCleaner::reconcile_volume(const VolumeRecord& record) {
     state.due_time = now + context_.options.volume.idle_delay;
     state.retry_delay = {};
     state.irreducible_excess_bytes = 0;
+    state.recorded_garbage_bytes = record.garbage_bytes;
+  }
+  // Each change of its snapshots leaves a nearly empty extent.
+  state.recorded_garbage_bytes = std::min(state.recorded_garbage_bytes, record.garbage_bytes);
+  if (record.garbage_bytes >= state.recorded_garbage_bytes + get_freed_bytes_min(record) / 2) {
+    state.recorded_garbage_bytes = record.garbage_bytes;
+    state.due_fill = 0;
+    state.due_time = std::max(state.due_time, now + context_.options.volume.idle_delay);
   }
   if (now >= state.due_time && state.due_fill <= 1 && get_fill(record) >= state.due_fill) {
     state.task.spawn(run_cleaning(record, state));

@@ -25,6 +25,7 @@ class DetachedCleaner {
     TimePoint due_time;
     Duration retry_delay{};
     uint64_t irreducible_excess_bytes = 0;  // What the latest cleaning left.
+    uint64_t recorded_garbage_bytes = 0;    // The least in the record since then.
     TaskScope task;
   };
 

@@ -75,6 +75,9 @@ Result<ColumnMap> replay_journal(std::span<const Buffer> batches, uint32_t exten
     Result<std::vector<JournalRecord>> records = decode_journal_records(batch.get_span());
     FIRN_RETURN_IF_ERROR(records);
     for (JournalRecord& record : *records) {
+      if (const auto* extent = std::get_if<ExtentRecord>(&record)) {
+        slots.record_use(extent->slot);
+      }
       std::visit(applier, record);
     }
   }

@@ -26,7 +26,7 @@ void SlotAllocator::finish_claims() {
   for (auto index = static_cast<uint32_t>(claimed_.size()); index-- > 0;) {
     if (claimed_[index]) {
       was_used = true;
-    } else if (was_used) {
+    } else if (was_used || index <= highest_used_index_) {
       freed_slots_.push_back({index, clock_.get_time()});
     } else {
       discarded_slots_.push_back(index);

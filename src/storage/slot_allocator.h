@@ -1,6 +1,7 @@
 // Allocates extent slots, most recently freed first, so that a sparse file stays small.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <vector>
@@ -36,6 +37,10 @@ class SlotAllocator {
 
   // While opening the disk: returns no slot if `index` is out of range or already claimed.
   std::optional<Slot> claim(uint32_t index);
+  // Likewise: notes that the slot has held an extent, which may have been deleted since.
+  void record_use(uint32_t index) {
+    highest_used_index_ = std::max<int64_t>(highest_used_index_, index);
+  }
   // Makes all unclaimed slots free.
   void finish_claims();
 
@@ -52,6 +57,7 @@ class SlotAllocator {
 
   const Clock& clock_;
   std::vector<bool> claimed_;
+  int64_t highest_used_index_ = -1;
   std::deque<FreedSlot> freed_slots_;  // Oldest first.
   std::vector<uint32_t> discarded_slots_;
 };

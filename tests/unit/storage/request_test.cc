@@ -300,6 +300,16 @@ TEST_F(RequestTest, ReusesFreedSlotsAndDiscardsIdleOnes) {
   EXPECT_THAT(list_records(0), ElementsAre(TestRecord{19}));
 }
 
+TEST_F(RequestTest, DiscardsSlotsThatWereFreedJustBeforeARestart) {
+  create_column(1);
+  append_to_servers({0}, {1, 0});
+  const uint64_t slot_offset = find_block_offset(0, 1, 0);
+  ASSERT_TRUE(is_success(call(0, PutManifestRequest{get_target(0), make_manifest(1, 2, {})})));
+  restart_server(0);
+  world.run_for(40s);
+  EXPECT_THAT(servers[0].faults.discarded_offsets, ElementsAre(slot_offset));
+}
+
 TEST_F(RequestTest, DoesNotReuseASlotBeforeItsDeletionIsDurable) {
   create_column(1);
   append_to_servers({0}, {1, 0});
