@@ -27,7 +27,7 @@ struct Leader {
       : garbage(context),
         monitor(context, garbage,
                 [this](DiskId disk_id) { return auditor.may_hold_unrecorded_volume(disk_id); }),
-        repair(context, monitor),
+        repair(context, monitor, garbage),
         auditor(context, monitor, repair),
         restorer(context),
         tombstones(context),

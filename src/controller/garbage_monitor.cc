@@ -1,7 +1,8 @@
 #include "controller/garbage_monitor.h"
 
-#include <map>
+#include <algorithm>
 
+#include "controller/copysets.h"
 #include "metadata/record_store.h"
 
 namespace firn {
@@ -9,6 +10,15 @@ namespace {
 
 constexpr int kProbesPerSample = 10;
 constexpr size_t kAgentConcurrency = 64;
+constexpr size_t kDiskConcurrency = 64;
+
+bool has_incomplete_column(const VolumeRecord& volume) {
+  return volume.lifecycle == VolumeLifecycle::Ready &&
+         std::ranges::any_of(volume.columns, [](const ColumnMembership& column) {
+           return column.members.size() != kReplicaCount ||
+                  column.count_members(MemberState::Active) != kReplicaCount;
+         });
+}
 
 }  // namespace
 
@@ -27,9 +37,52 @@ uint64_t GarbageMonitor::get_garbage_bytes(DiskId disk_id) const {
   return disk == disks_.end() ? 0 : disk->second;
 }
 
+uint64_t GarbageMonitor::get_column_live_bytes(ColumnId column_id) const {
+  const auto column = column_live_bytes_.find(column_id);
+  return column == column_live_bytes_.end()
+             ? get_volume_space(column_id.volume_id).column_live_bytes
+             : column->second;
+}
+
+// Follows a sample, because the garbage and the used bytes change together.
+Task<> GarbageMonitor::refresh_column_sizes() {
+  std::vector<DiskId> disk_ids;
+  if (std::ranges::any_of(context_.volumes.get_records(),
+                          [](const auto& entry) { return has_incomplete_column(entry.second); })) {
+    for (const auto& [key, disk] : context_.disks.get_records()) {
+      if (disk.state == DiskState::Up) {
+        disk_ids.push_back(disk.id);
+      }
+    }
+  }
+  std::map<ColumnId, uint64_t> sizes;
+  const std::function<Task<Result<void>>(size_t)> list = [&](size_t index) -> Task<Result<void>> {
+    const ListColumnsRequest request{disk_ids[index]};
+    const auto reply =
+        co_await context_.call_disk(request.disk_id, request, 2 * context_.options.probe_interval);
+    if (!reply) {
+      co_return Result<void>();
+    }
+    for (const ColumnSummary& column : reply->columns) {
+      // A member that has missed a manifest still has the extents that it deletes.
+      const ColumnMember* member = column.state.membership.find_member(request.disk_id);
+      if (member != nullptr && member->state == MemberState::Active && !column.catching_up) {
+        const uint64_t garbage_bytes =
+            get_volume_space(column.column_id.volume_id).get_garbage_bytes(column.column_id.index);
+        uint64_t& size = sizes[column.column_id];
+        size = std::max(size, column.used_bytes - std::min(column.used_bytes, garbage_bytes));
+      }
+    }
+    co_return Result<void>();
+  };
+  co_await run_in_parallel(disk_ids.size(), kDiskConcurrency, list);
+  column_live_bytes_ = std::move(sizes);
+}
+
 Task<> GarbageMonitor::run_samples() {
   while (true) {
     co_await refresh_samples();
+    co_await refresh_column_sizes();
     co_await context_.runtime.sleep_for(kProbesPerSample * context_.options.probe_interval);
   }
 }

@@ -1,6 +1,8 @@
-// Asks the agents at intervals how much garbage their volumes have in each column.
+// Asks the agents at intervals how much garbage their volumes have in each column. While a column
+// lacks a member, also asks the disks for the size of each column.
 #pragma once
 
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -18,15 +20,19 @@ class GarbageMonitor {
   // These return zeros before the first sample. The reference is invalid after a suspension.
   const VolumeSpace& get_volume_space(VolumeId volume_id) const;
   uint64_t get_garbage_bytes(DiskId disk_id) const;
+  // On one member. The mean of the volume's columns, unless a disk has listed this one.
+  uint64_t get_column_live_bytes(ColumnId column_id) const;
   // The agents that left a request of the latest sample unanswered.
   const std::set<std::string>& get_silent_agents() const { return silent_agents_; }
 
  private:
   Task<> run_samples();
+  Task<> refresh_column_sizes();
 
   ClusterContext& context_;
   std::unordered_map<VolumeId, VolumeSpace> volumes_;
   DiskGarbage disks_;
+  std::map<ColumnId, uint64_t> column_live_bytes_;
   std::set<std::string> silent_agents_;
   TaskScope tasks_;
 };

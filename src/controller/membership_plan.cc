@@ -96,9 +96,12 @@ class MembershipPlanner {
   bool remove_moved_member(const ColumnMember& joining) {
     ColumnMember& moved = *std::ranges::max_element(next_.members, {}, [&](const auto& member) {
       const MemberObservation observation = environment_.observe_member(member.disk_id);
+      const DiskCondition condition =
+          observation.is_in_maintenance && observation.condition == DiskCondition::Missing
+              ? DiskCondition::Unknown
+              : std::max(observation.condition, DiskCondition::Unknown);
       return std::tuple(member.state == MemberState::Active, is_active_in_domain(member, joining),
-                        std::max(observation.condition, DiskCondition::Unknown),
-                        observation.lacks_column, has_domain_conflict(member),
+                        condition, observation.lacks_column, has_domain_conflict(member),
                         observation.removal_priority);
     });
     moved.state = MemberState::Absent;

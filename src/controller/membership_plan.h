@@ -39,6 +39,7 @@ struct MemberObservation {
   bool copied = false;          // CopyColumn succeeded at the current version.
   bool is_catching_up = false;  // It has not finished the comparison after a restart.
   bool is_stalled = false;      // That comparison has exceeded its time at the current version.
+  bool is_in_maintenance = false;
   double removal_priority = 0;  // Among working members, a move removes the one with the highest.
 
   bool is_copy_source() const { return condition == DiskCondition::Healthy && !lacks_column; }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <map>
 #include <optional>
 
@@ -34,6 +35,10 @@ class MovePlanner {
     disks_.reserve(input.disks.size());
     for (const PlacementDisk& disk : input.disks) {
       disks_by_id_[disk.id] = &disks_.emplace_back(disk);
+      if (const auto limit = input.live_bytes_limits.find(disk.id);
+          limit != input.live_bytes_limits.end()) {
+        disks_.back().live_bytes_max = static_cast<double>(limit->second);
+      }
     }
     double used_bytes = 0;
     for (MovableColumn& column : columns_) {
@@ -89,6 +94,7 @@ class MovePlanner {
     }
 
     double used_bytes = 0;
+    double live_bytes_max = std::numeric_limits<double>::infinity();
     size_t column_count = 0;
     bool has_no_transfer = false;
     std::map<DiskTriple, Columns> groups;  // A column that has moved is pinned.
@@ -143,6 +149,7 @@ class MovePlanner {
 
   static bool has_room(const MovableColumn& column, const Disk& target) {
     return target.extent_blocks >= column.extent_blocks &&
+           target.used_bytes + static_cast<double>(column.used_bytes) <= target.live_bytes_max &&
            target.get_fill(column.used_bytes) <= kTargetFillMax;
   }
 
@@ -225,6 +232,7 @@ class MovePlanner {
                                   (1 / source.get_capacity() + 1 / target.get_capacity());
     const double bytes_max =
         std::min({leveling_bytes, (source.get_fill() - mean_fill_ + margin) * source.get_capacity(),
+                  target.live_bytes_max - target.used_bytes,
                   (std::min(mean_fill_ + margin, kTargetFillMax) - target.get_fill()) *
                       target.get_capacity()});
     Transfer transfer{&source, &target};

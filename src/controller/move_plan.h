@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <set>
 #include <span>
 #include <vector>
@@ -41,6 +42,8 @@ struct MovePlanInput {
   std::vector<MovableColumn> columns;  // In id order.
   bool rebalances = true;
   std::set<std::pair<ColumnId, DiskId>> held_members;  // Rebalancing does not move these.
+  // The most live bytes of a target, if its reserve or file system lowers kTargetFillMax.
+  std::map<DiskId, uint64_t> live_bytes_limits;
 };
 
 enum class MoveReason : uint8_t { Separation, Drain, Rebalancing };

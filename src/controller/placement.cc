@@ -348,7 +348,8 @@ std::optional<size_t> choose_replacement(std::span<const PlacementDisk> disks,
     const PlacementDisk& disk = disks[index];
     if (disk.extent_blocks >= constraints.extent_blocks_min &&
         std::ranges::count(constraints.excluded_domains, disk.domain) == 0 &&
-        std::ranges::count(constraints.excluded_ids, disk.id) == 0) {
+        std::ranges::count(constraints.excluded_ids, disk.id) == 0 &&
+        constraints.is_accepted(disk)) {
       candidates.emplace_back(hash_pair(partner_hash, disk.id), index);
     }
   }

@@ -1,6 +1,7 @@
 // Chooses the disks of new columns and of replacement members. Pure and deterministic.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -43,6 +44,7 @@ struct ReplacementConstraints {
   std::vector<DiskId> excluded_ids;
   uint32_t extent_blocks_min = 0;
   size_t candidate_count = 4;
+  std::function<bool(const PlacementDisk&)> is_accepted = [](const PlacementDisk&) { return true; };
 };
 
 // Returns the index of one of `candidate_count` disks that depend only on the partners, so that

@@ -10,6 +10,7 @@ namespace {
 // Scans that events request are at least `reconcile_interval` divided by this value apart.
 constexpr int kScanRateFactor = 20;
 // Removal priorities. That of any other member is its fill, from 0 to 1.
+constexpr double kMaintenancePriority = -1;
 constexpr double kDrainingPriority = 2;
 constexpr double kMoveSourcePriority = 3;
 // A joining member needs this many versions to become active and then joining or absent.
@@ -97,8 +98,12 @@ Task<> watch_replacement(ClusterContext& context, std::string name, ColumnId col
 
 }  // namespace
 
-RepairScheduler::RepairScheduler(ClusterContext& context, const DiskMonitor& monitor)
-    : context_(context), monitor_(monitor), update_permits_(context.options.metadata_concurrency) {
+RepairScheduler::RepairScheduler(ClusterContext& context, const DiskMonitor& monitor,
+                                 const GarbageMonitor& garbage)
+    : context_(context),
+      monitor_(monitor),
+      garbage_(garbage),
+      update_permits_(context.options.metadata_concurrency) {
   tasks_.spawn(run_scans());
 }
 
@@ -143,6 +148,7 @@ Task<> RepairScheduler::run_scans() {
       scan_topology_.reset();
       update_topology_.reset();
       domain_topology_.reset();
+      copy_space_.reset();
       topology_expiry_time_ = now + interval;
     }
     scan_requested_ = false;
@@ -293,8 +299,7 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
   CopyCandidate candidate{&volume, column_index};
   for (const ColumnMember& member : membership.members) {
     if (member.state == MemberState::Active &&
-        observe_member({volume.id, column_index}, membership.version, member.disk_id)
-            .is_copy_source()) {
+        observe_member({volume.id, column_index}, membership, member.disk_id).is_copy_source()) {
       candidate.source_ids.push_back(member.disk_id);
     }
   }
@@ -357,8 +362,23 @@ void RepairScheduler::start_copies(Scan& scan) {
   }
 }
 
-MemberObservation RepairScheduler::observe_member(ColumnId column_id, uint32_t version,
+CopySpace& RepairScheduler::get_copy_space() const {
+  return copy_space_ ? *copy_space_ : copy_space_.emplace(context_, monitor_, garbage_);
+}
+
+// A second copy matters more than the writes that it may stop.
+bool RepairScheduler::has_space_for_copy(ColumnId column_id, const ColumnMembership& membership,
+                                         DiskId disk_id) const {
+  const ColumnMember* member = membership.find_member(disk_id);
+  return (member != nullptr && member->state == MemberState::Active) ||
+         membership.count_members(MemberState::Active) < 2 ||
+         get_copy_space().can_hold_column(column_id, membership, disk_id);
+}
+
+MemberObservation RepairScheduler::observe_member(ColumnId column_id,
+                                                  const ColumnMembership& membership,
                                                   DiskId disk_id) const {
+  const uint32_t version = membership.version;
   MemberObservation observation{monitor_.get_condition(disk_id)};
   const DiskRecord* disk = context_.find_disk(disk_id);
   const auto source = move_sources_.find(column_id);
@@ -366,11 +386,14 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id, uint32_t v
     observation.removal_priority = kMoveSourcePriority;
   } else if (disk != nullptr && disk->draining) {
     observation.removal_priority = kDrainingPriority;
+  } else if (disk != nullptr && disk->in_maintenance) {
+    observation.removal_priority = kMaintenancePriority;
   } else if (const DiskStatus* status = monitor_.find_status(disk_id)) {
     observation.removal_priority =
         static_cast<double>(monitor_.get_space(disk_id).live_bytes) /
         static_cast<double>(std::max<uint64_t>(status->capacity_bytes, 1));
   }
+  observation.is_in_maintenance = disk != nullptr && disk->in_maintenance;
   if (const auto listed = catch_ups_.find(disk_id);
       listed != catch_ups_.end() && listed->second.contains(column_id)) {
     const CatchUp& catch_up = listed->second.at(column_id);
@@ -383,7 +406,8 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id, uint32_t v
   }
   const Replica& replica = column->second.replicas.at(disk_id);
   const TimePoint now = context_.runtime.get_time();
-  if (observation.condition == DiskCondition::Healthy && now < replica.no_space_time) {
+  if (observation.condition == DiskCondition::Healthy && replica.copied_version != version &&
+      (now < replica.no_space_time || !has_space_for_copy(column_id, membership, disk_id))) {
     observation.condition = DiskCondition::Replaceable;
   }
   observation.lacks_column = replica.lacks_column;
@@ -416,11 +440,14 @@ ColumnMembership RepairScheduler::plan_column(const VolumeRecord& volume, uint32
   };
   const PlanEnvironment environment{
       [&](DiskId disk_id) {
-        return observe_member({volume.id, column_index}, membership.version, disk_id);
+        return observe_member({volume.id, column_index}, membership, disk_id);
       },
       [&](DiskId first_id, DiskId second_id) { return is_same_domain(first_id, second_id); },
       [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids) {
-        return get_topology().assign_replacement(volume, next, partner_ids);
+        const auto has_space = [&](DiskId disk_id) {
+          return has_space_for_copy({volume.id, column_index}, next, disk_id);
+        };
+        return get_topology().assign_replacement(volume, next, partner_ids, has_space);
       }};
   return plan_membership(membership, environment);
 }
@@ -440,6 +467,9 @@ Task<> RepairScheduler::update_columns(std::string name, VolumeId volume_id) {
       }
       for (uint32_t index = 0; index < volume.columns.size(); ++index) {
         volume.columns[index] = plan_column(volume, index, update_topology_);
+        if (copy_space_) {
+          copy_space_->add_joining_members({volume.id, index}, volume.columns[index]);
+        }
       }
     }
     return Result<void>();
@@ -482,20 +512,17 @@ void RepairScheduler::handle_committed_update(const VolumeRecord& previous,
       if (previous.columns[index].find_member(member.disk_id) != nullptr) {
         continue;
       }
-      // Without a successor the member keeps its partial copy, from which it continues later.
       const auto is_abandoned = [this, column_id,
                                  disk_id = member.disk_id](const ColumnMembership& current) {
         const auto is_complete_source = [&](const ColumnMember& other) {
-          const MemberObservation observation =
-              observe_member(column_id, current.version, other.disk_id);
+          const MemberObservation observation = observe_member(column_id, current, other.disk_id);
           return other.state == MemberState::Active && observation.is_copy_source() &&
                  !observation.is_catching_up;
         };
-        // A healthy disk is replaceable only after it has run out of space.
+        // A healthy disk is replaceable only for lack of space.
         return monitor_.get_condition(disk_id) == DiskCondition::Healthy &&
-               observe_member(column_id, current.version, disk_id).condition ==
+               observe_member(column_id, current, disk_id).condition ==
                    DiskCondition::Replaceable &&
-               current.count_members(MemberState::Joining) > 0 &&
                std::ranges::count_if(current.members, is_complete_source) >= 2;
       };
       tasks_.spawn(watch_replacement(context_, volume.name, column_id, member.disk_id,

@@ -7,13 +7,15 @@
 #include <vector>
 
 #include "controller/cluster_context.h"
+#include "controller/copy_space.h"
 #include "controller/disk_monitor.h"
 
 namespace firn {
 
 class RepairScheduler {
  public:
-  RepairScheduler(ClusterContext& context, const DiskMonitor& monitor);
+  RepairScheduler(ClusterContext& context, const DiskMonitor& monitor,
+                  const GarbageMonitor& garbage);
 
   // Sends the column's state to `disk_id` again, and so learns whether it has the column.
   void verify_replica(ColumnId column_id, DiskId disk_id);
@@ -90,7 +92,11 @@ class RepairScheduler {
   void collect_copy(const VolumeRecord& volume, uint32_t column_index, Column& column, Scan& scan);
   void start_copies(Scan& scan);
 
-  MemberObservation observe_member(ColumnId column_id, uint32_t version, DiskId disk_id) const;
+  CopySpace& get_copy_space() const;
+  bool has_space_for_copy(ColumnId column_id, const ColumnMembership& membership,
+                          DiskId disk_id) const;
+  MemberObservation observe_member(ColumnId column_id, const ColumnMembership& membership,
+                                   DiskId disk_id) const;
   ColumnMembership plan_column(const VolumeRecord& volume, uint32_t column_index,
                                std::optional<Topology>& topology) const;
   Task<> update_columns(std::string name, VolumeId volume_id);
@@ -104,6 +110,7 @@ class RepairScheduler {
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;
+  const GarbageMonitor& garbage_;
   bool scan_requested_ = false;
   Condition scan_condition_;
   uint64_t scan_number_ = 0;
@@ -124,6 +131,7 @@ class RepairScheduler {
   std::optional<Topology> scan_topology_;
   std::optional<Topology> update_topology_;
   mutable std::optional<Topology> domain_topology_;  // Without loads.
+  mutable std::optional<CopySpace> copy_space_;
   TimePoint topology_expiry_time_;
   std::map<ColumnId, DiskId> move_sources_;
   std::map<DiskId, std::map<ColumnId, CatchUp>> catch_ups_;

@@ -16,6 +16,82 @@ bool is_ready(const DiskReport& disk, ColumnId column_id) {
          disk.status->catching_up_column_count == 0;
 }
 
+struct DrainTarget {
+  const DiskRecord* record = nullptr;
+  uint64_t available_bytes = 0;
+};
+
+struct DrainedReplica {
+  const VolumeRecord* volume = nullptr;
+  size_t column_index = 0;
+  uint64_t live_bytes = 0;
+};
+
+// Returns one entry per member that a column needs once `leaving_ids` are gone, largest first.
+std::vector<DrainedReplica> list_drained_replicas(const ClusterHealth& cluster,
+                                                  const std::set<DiskId>& leaving_ids) {
+  std::vector<DrainedReplica> replicas;
+  for (const VolumeReport& volume : cluster.volumes) {
+    const VolumeRecord& record = volume.record;
+    const uint64_t live_bytes =
+        compute_volume_space(record, volume.status ? &*volume.status : nullptr).column_live_bytes;
+    for (size_t index = 0;
+         record.lifecycle == VolumeLifecycle::Ready && index < record.columns.size(); ++index) {
+      size_t leaving_count = 0;
+      size_t remaining_count = 0;
+      for (const ColumnMember& member : record.columns[index].members) {
+        const bool is_leaving = leaving_ids.contains(member.disk_id);
+        leaving_count += is_leaving ? 1 : 0;
+        remaining_count += !is_leaving && member.is_in_write_set() ? 1 : 0;
+      }
+      replicas.insert(
+          replicas.end(),
+          std::min(leaving_count, kReplicaCount - std::min(remaining_count, kReplicaCount)),
+          {&record, index, live_bytes});
+    }
+  }
+  std::ranges::stable_sort(replicas, std::greater{}, &DrainedReplica::live_bytes);
+  return replicas;
+}
+
+// Gives each replica the target with the most space outside the failure domains of its partners.
+Result<void> check_replicas_fit(const ClusterHealth& cluster, const Topology& topology,
+                                const std::set<DiskId>& leaving_ids,
+                                std::vector<DrainTarget> targets) {
+  std::map<const ColumnMembership*, std::vector<DiskId>> partner_ids;
+  for (const DrainedReplica& replica : list_drained_replicas(cluster, leaving_ids)) {
+    const ColumnMembership& column = replica.volume->columns[replica.column_index];
+    const auto [partners, is_new] = partner_ids.try_emplace(&column);
+    for (const ColumnMember& member : column.members) {
+      if (is_new && member.is_in_write_set() && !leaving_ids.contains(member.disk_id)) {
+        partners->second.push_back(member.disk_id);
+      }
+    }
+    DrainTarget* best = nullptr;
+    for (DrainTarget& target : targets) {
+      const auto shares_domain = [&](DiskId partner_id) {
+        return topology.is_same_domain(partner_id, target.record->id);
+      };
+      if ((best == nullptr || target.available_bytes > best->available_bytes) &&
+          target.record->extent_blocks >= replica.volume->extent_blocks &&
+          std::ranges::none_of(partners->second, shares_domain)) {
+        best = &target;
+      }
+    }
+    if (best == nullptr || best->available_bytes < replica.live_bytes) {
+      return make_error(ErrorCode::NoSpace,
+                        "column {} of volume '{}' must move, but no disk outside the failure "
+                        "domains of its other members has {} free and extent_blocks>={}; add a "
+                        "disk first, with `firn disk add`",
+                        replica.column_index, replica.volume->name, format_size(replica.live_bytes),
+                        replica.volume->extent_blocks);
+    }
+    best->available_bytes -= replica.live_bytes;
+    partners->second.push_back(best->record->id);
+  }
+  return {};
+}
+
 }  // namespace
 
 StopCheck check_server_stop(const ClusterHealth& cluster,
@@ -61,16 +137,17 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
   std::set<uint32_t> domains;
   uint64_t required_bytes = 0;
   uint64_t available_bytes = 0;
+  std::set<DiskId> leaving_ids;
+  std::vector<DrainTarget> targets;
   for (const DiskReport& disk : cluster.disks) {
-    if (!disk.status) {
-      continue;
-    }
     if (disk.record.draining || disk_ids.contains(disk.record.id)) {
-      required_bytes += disk.space.live_bytes;
-    } else if (disk.status->failure.empty()) {
+      leaving_ids.insert(disk.record.id);
+      required_bytes += disk.status ? disk.space.live_bytes : 0;
+    } else if (disk.status && disk.status->failure.empty()) {
       domains.insert(topology.describe_disk(disk.record).domain);
       const uint64_t bytes_max = disk.space.get_live_bytes_max();
-      available_bytes += bytes_max - std::min(bytes_max, disk.space.live_bytes);
+      targets.push_back({&disk.record, bytes_max - std::min(bytes_max, disk.space.live_bytes)});
+      available_bytes += targets.back().available_bytes;
     }
   }
   const bool has_columns = std::ranges::any_of(cluster.volumes, [&](const VolumeReport& volume) {
@@ -90,7 +167,8 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
         "`firn disk add`",
         format_size(required_bytes), format_size(available_bytes));
   }
-  return {};
+  return has_columns ? check_replicas_fit(cluster, topology, leaving_ids, std::move(targets))
+                     : Result<void>();
 }
 
 }  // namespace firn

@@ -96,9 +96,39 @@ size_t Topology::count_domains(std::span<const DiskId> disk_ids) const {
   return count;
 }
 
+// Returns the servers that are in every column of `volume` whose write set is three usable disks.
+std::set<uint32_t> Topology::find_common_servers(const VolumeRecord& volume) const {
+  std::map<uint32_t, size_t> column_counts;  // By server.
+  size_t whole_count = 0;
+  for (const ColumnMembership& column : volume.columns) {
+    std::set<uint32_t> servers;
+    for (const ColumnMember& member : column.members) {
+      const auto location = locations_.find(member.disk_id);
+      if (member.is_in_write_set() && location != locations_.end() &&
+          location->second.usable_index) {
+        servers.insert(location->second.server);
+      }
+    }
+    if (servers.size() >= kReplicaCount) {
+      ++whole_count;
+      for (const uint32_t server : servers) {
+        ++column_counts[server];
+      }
+    }
+  }
+  std::set<uint32_t> common_servers;
+  for (const auto& [server, count] : column_counts) {
+    if (count == whole_count) {
+      common_servers.insert(server);
+    }
+  }
+  return common_servers;
+}
+
 std::optional<DiskId> Topology::assign_replacement(const VolumeRecord& volume,
                                                    const ColumnMembership& membership,
-                                                   const std::vector<DiskId>& partner_ids) {
+                                                   const std::vector<DiskId>& partner_ids,
+                                                   const std::function<bool(DiskId)>& has_space) {
   ReplacementConstraints constraints{.partner_ids = partner_ids,
                                      .extent_blocks_min = volume.extent_blocks};
   if (copyset_count_ >= get_copyset_count_max(usable_disks_.size())) {
@@ -114,7 +144,15 @@ std::optional<DiskId> Topology::assign_replacement(const VolumeRecord& volume,
   for (const ColumnMember& member : membership.members) {
     constraints.excluded_ids.push_back(member.disk_id);
   }
+  const std::set<uint32_t> common_servers = find_common_servers(volume);
+  constraints.is_accepted = [&](const PlacementDisk& disk) {
+    return !common_servers.contains(disk.server) && has_space(disk.id);
+  };
   std::optional<size_t> index = choose_replacement(usable_disks_, constraints);
+  if (!index && !common_servers.empty()) {
+    constraints.is_accepted = [&](const PlacementDisk& disk) { return has_space(disk.id); };
+    index = choose_replacement(usable_disks_, constraints);
+  }
   if (index &&
       static_cast<double>(usable_disks_[*index].live_bytes + column_live_bytes_[volume.id]) >
           kSafeFillMax * static_cast<double>(usable_disks_[*index].capacity_bytes)) {

@@ -3,8 +3,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -49,10 +51,12 @@ class Topology {
   size_t count_domains(std::span<const DiskId> disk_ids) const;
 
   // Returns a usable disk that is not in `membership`, outside the failure domains of
-  // `partner_ids`, and adds one column of `volume` to its load.
-  std::optional<DiskId> assign_replacement(const VolumeRecord& volume,
-                                           const ColumnMembership& membership,
-                                           const std::vector<DiskId>& partner_ids);
+  // `partner_ids` and accepted by `has_space`, and adds one column of `volume` to its load. Prefers
+  // one without whose server the volume keeps a whole column.
+  std::optional<DiskId> assign_replacement(
+      const VolumeRecord& volume, const ColumnMembership& membership,
+      const std::vector<DiskId>& partner_ids,
+      const std::function<bool(DiskId)>& has_space = [](DiskId) { return true; });
 
  private:
   struct Location {
@@ -60,6 +64,8 @@ class Topology {
     uint32_t server = 0;
     std::optional<size_t> usable_index;
   };
+
+  std::set<uint32_t> find_common_servers(const VolumeRecord& volume) const;
 
   std::unordered_map<DiskId, Location> locations_;
   std::vector<PlacementDisk> usable_disks_;

@@ -11,6 +11,8 @@ constexpr Threshold kChunkBlocks(256);
 constexpr Threshold kExtentConcurrency(4);
 // A copy fails with ErrorCode::NoSpace when it has got no slot for this long.
 constexpr Duration kSlotTimeout = 30s;
+// By this time, the volumes have freed their garbage.
+constexpr Duration kReserveDelay = 10s;
 constexpr Duration kSlotRetryInterval = 5ms;
 
 }  // namespace
@@ -90,7 +92,9 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
       co_return Result<void>();
     }
     disk_.record_waiting_copy(get_wait_time());
-    destination = disk_.find_or_create_extent(column_, missing.identity, space_use_);
+    is_using_reserve_ |= may_use_reserve_ && get_wait_time() >= kReserveDelay;
+    destination = disk_.find_or_create_extent(column_, missing.identity,
+                                              is_using_reserve_ ? SpaceUse::Data : space_use_);
   }
   FIRN_CO_RETURN_IF_ERROR(destination);
   extent = *destination;

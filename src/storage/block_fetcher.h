@@ -29,6 +29,8 @@ class BlockFetcher {
   // Leaves in `extents` only the blocks of undeleted extents of which no source returned a valid
   // copy. The others are durable on return. Fails only for a local cause.
   Task<Result<void>> fetch_extents(std::vector<MissingBlocks>& extents);
+  // Lets a copy that waits in vain for a slot use the part of the reserve that writes may use.
+  void allow_reserve() { may_use_reserve_ = true; }
   uint64_t get_fetched_block_count() const { return fetched_block_count_; }
 
  private:
@@ -51,6 +53,8 @@ class BlockFetcher {
   PeerClient& peers_;
   BackgroundThrottle& throttle_;
   SpaceUse space_use_;
+  bool may_use_reserve_ = false;
+  bool is_using_reserve_ = false;
   std::map<DiskId, Error> unresponsive_sources_;
   uint64_t fetched_block_count_ = 0;
   TimePoint allocation_time_ = TimePoint::min();  // When a range last got its destination.

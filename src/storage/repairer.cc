@@ -382,7 +382,7 @@ Task<Result<void>> Repairer::fetch_from_all_members(Column& column, BlockFetcher
   co_return check_sources_answered(missing);
 }
 
-Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version) {
+Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool may_use_reserve) {
   const Semaphore::Permit lock = co_await column.copy_lock.acquire();
   const auto listings = co_await list_active_members(column, kCopySourceCount);
   FIRN_CO_RETURN_IF_ERROR(listings);
@@ -399,6 +399,9 @@ Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version) {
   std::vector<MissingBlocks> missing = plan_copy(column, *listings);
   add_required_blocks(column, missing);
   BlockFetcher fetcher(disk_, column, peers_, repair_throttle_, SpaceUse::Repair);
+  if (may_use_reserve) {
+    fetcher.allow_reserve();
+  }
   FIRN_CO_RETURN_IF_ERROR(co_await fetch_from_all_members(column, fetcher, missing));
   for (MissingBlocks& lost : missing) {
     if (column.is_extent_deleted(lost.identity.id)) {

@@ -26,7 +26,7 @@ class Repairer {
   Result<void> start_extent_repair(const std::shared_ptr<Column>& column,
                                    const ManifestExtent& extent);
   // See CopyColumnRequest. Returns early if the column gets a membership version above `version`.
-  Task<Result<void>> copy_column(Column& column, uint32_t version);
+  Task<Result<void>> copy_column(Column& column, uint32_t version, bool may_use_reserve = false);
   // See ScrubColumnRequest.
   Task<Result<void>> scrub_column(Column& column);
 

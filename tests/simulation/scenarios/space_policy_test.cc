@@ -1,62 +1,28 @@
 // Overwrites on well-filled clusters. FIRN_SPACE_SEED_COUNT sets the number of seeds.
 #include <cstdlib>
 
+#include "simulation/scenarios/full_cluster.h"
 #include "simulation/scenarios/known_bug.h"
-#include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
 namespace {
-
-constexpr uint32_t kWriteSectors = 32;
-constexpr uint64_t kDiskBytes = 30 * kMiB;
-
-ClusterOptions get_full_cluster_options(size_t server_count) {
-  ClusterOptions options = Scenario::get_default_options(server_count);
-  options.disk_bytes = kDiskBytes;
-  options.server.extent_blocks = 32;
-  options.volume.undurable_bytes_max = kMiB;
-  options.volume.space_slack_bytes = kMiB;
-  options.volume.checkpoint_bytes_min = 512 * kKiB;
-  return options;
-}
-
-// Returns `percent` of a third of the disks' slots, divided among `volume_count` volumes.
-uint64_t get_volume_bytes(size_t server_count, uint64_t percent, uint64_t volume_count,
-                          uint64_t disk_bytes = kDiskBytes) {
-  // The journal of a disk this small takes 1.7 MiB.
-  const uint64_t usable_bytes = server_count * (disk_bytes - (7 * kMiB / 4)) / 3;
-  return usable_bytes * percent / 100 / volume_count / (16 * kKiB) * (16 * kKiB);
-}
-
-// Fails if any write takes longer than `timeout`.
-testing::AssertionResult overwrite_randomly(World& world, Guest& guest, uint64_t size_bytes,
-                                            Duration timeout) {
-  const uint32_t block_count = guest.get_sector_count() / kWriteSectors;
-  for (uint64_t count = 1; count <= size_bytes / (kWriteSectors * kSectorBytes); ++count) {
-    const auto index = static_cast<uint32_t>(world.draw_integer(0, block_count - 1));
-    guest.submit_request({nbd::Command::Write, index * kWriteSectors, kWriteSectors});
-    if (!world.run(guest.wait_until_idle(timeout))) {
-      return testing::AssertionFailure() << "write " << count << " waits for "
-                                         << world.run(guest.get_status())->backpressure_reason;
-    }
-  }
-  return testing::AssertionSuccess();
-}
 
 double get_space_ratio(World& world, Guest& guest) {
   const VolumeStatus status = world.run(guest.get_status()).value();
   return static_cast<double>(status.stored_bytes) / static_cast<double>(status.live_bytes);
 }
 
-class FullClusterOverwriteTest : public testing::TestWithParam<int> {};
+// The parameters are the seed, and the percentage of a disk that is left for each of its columns.
+class FullClusterOverwriteTest : public testing::TestWithParam<std::tuple<int, uint64_t>> {};
 
 TEST_P(FullClusterOverwriteTest, WritesNeverStopWhileSpaceIsReclaimable) {
-  World draws(GetParam());
+  const auto [seed, column_percent] = GetParam();
+  World draws(seed);
   const size_t server_count = draws.draw_integer(3, 5);
   const uint64_t volume_count = server_count == 3 ? draws.draw_integer(1, 2) : 2;
   // The reserve and the open extents of each column take 2% of a disk this small.
   const uint64_t columns_per_disk = volume_count * (server_count == 3 ? 1 : 3);
-  const uint64_t percent = 90 - (2 * columns_per_disk) - draws.draw_integer(0, 10);
+  const uint64_t percent = 90 - (column_percent * columns_per_disk) - draws.draw_integer(0, 10);
   ClusterOptions options = get_full_cluster_options(server_count);
   options.volume.cleaning = draws.draw_boolean(0.5) ? CleaningMode::Server : CleaningMode::Agent;
   options.volume.replication =
@@ -74,14 +40,11 @@ TEST_P(FullClusterOverwriteTest, WritesNeverStopWhileSpaceIsReclaimable) {
     ASSERT_TRUE(is_success(scenario.world.run(guest->write_sequentially(10s))));
   }
   // Each volume must win back the space that the previous one has filled with garbage.
-  const auto check_overwrites = [&] {
-    for (Guest* guest : guests) {
-      ASSERT_TRUE(overwrite_randomly(scenario.world, *guest, size_bytes / 3, 1s));
-      EXPECT_GT(scenario.world.run(guest->get_status())->cleaned_bytes, 0);
-    }
-    EXPECT_TRUE(scenario.verify_recovery());
-  };
-  expect_known_bug("N52", check_overwrites, /*is_strict=*/false);
+  for (Guest* guest : guests) {
+    ASSERT_TRUE(overwrite_randomly(scenario.world, *guest, size_bytes / 3, 1s));
+    EXPECT_GT(scenario.world.run(guest->get_status())->cleaned_bytes, 0);
+  }
+  EXPECT_TRUE(scenario.verify_recovery());
 }
 
 int get_seed_count() {
@@ -89,7 +52,12 @@ int get_seed_count() {
   return text != nullptr ? std::stoi(text) : 6;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FullClusterOverwriteTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, FullClusterOverwriteTest,
+                         testing::Combine(testing::Range(0, get_seed_count()), testing::Values(2)));
+// In these, copies took the whole reserve, two disks filled before the others, and open extents
+// held all garbage.
+INSTANTIATE_TEST_SUITE_P(Regressions, FullClusterOverwriteTest,
+                         testing::Values(std::tuple(62, 3), std::tuple(96, 2), std::tuple(145, 2)));
 
 // Sends one request at a time, until it is cancelled.
 Task<> overwrite_continually(Cluster& cluster, Guest& guest, Duration interval) {
@@ -194,10 +162,6 @@ TEST(SpacePolicyTest, OverwritesContinueWhileAServerIsDead) {
   EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
 }
 
-ClusterHealth get_health(Scenario& scenario) {
-  return scenario.world.run(scenario.cluster.get_health()).value();
-}
-
 double get_mean_fill(const ClusterHealth& health) {
   double fill_sum = 0;
   for (const DiskReport& disk : health.disks) {
@@ -298,37 +262,26 @@ TEST_F(OversizedColumnTest, HealthWarnsAlthoughTheTotalFreeSpaceSuffices) {
   EXPECT_EQ(health.problems[0].code, "no_rebuild_space");
 }
 
-TEST_F(OversizedColumnTest, OnlyReplacementsThatWereNeverActiveAreDropped) {
-  const std::vector<ColumnMember> original_members = get_first_record().columns[0].members;
-  const DiskId dead_id = original_members[0].disk_id;
+TEST_F(OversizedColumnTest, NoCopyStartsAndTheDeadMemberStays) {
+  const DiskId dead_id = get_first_record().columns[0].members[0].disk_id;
+  scenario_.world.run_for(6s);
   for (size_t index = 0; index < 6; ++index) {
     if (scenario_.get_server(index).disk_ids.front() == dead_id) {
       Cluster::cut_power(scenario_.get_server(index));
     }
   }
-  std::set<DiskId> joined_ids;
-  // Each copy fails after 30 s without a slot. Stop shortly after the first one has.
-  for (int second = 0; joined_ids.size() < 2; ++second) {
-    ASSERT_LT(second, 60);
-    scenario_.world.run_for(1s);
-    const VolumeRecord record = get_first_record();
-    for (const ColumnMember& member : record.columns[0].members) {
-      if (member.state == MemberState::Joining) {
-        joined_ids.insert(member.disk_id);
-      }
-    }
-  }
-  scenario_.world.run_for(5s);
+  scenario_.world.run_for(65s);
 
   const ColumnMembership membership = get_first_record().columns[0];
+  EXPECT_EQ(membership.members.size(), 3);
   EXPECT_EQ(membership.count_members(MemberState::Active), 2);
   EXPECT_EQ(membership.count_members(MemberState::Absent), 1);
   EXPECT_NE(membership.find_member(dead_id), nullptr);
   const ClusterHealth health = get_health(scenario_);
-  const auto has_two_columns = [](const DiskReport& disk) {
-    return disk.status && disk.status->used_bytes > 18 * kMiB;
-  };
-  EXPECT_EQ(std::ranges::count_if(health.disks, has_two_columns), 1);
+  for (const DiskReport& disk : health.disks) {
+    EXPECT_TRUE(!disk.status || disk.status->copied_bytes == 0) << disk.record.name;
+  }
+  EXPECT_EQ(health.degraded_column_count, 1);
   EXPECT_TRUE(scenario_.verify_and_sync(*first_.get_guest()));
 }
 

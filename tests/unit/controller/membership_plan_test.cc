@@ -75,6 +75,14 @@ class MembershipPlanTest : public testing::Test {
   const Members all_active_{{1, Active}, {2, Active}, {3, Active}};
 };
 
+TEST_F(MembershipPlanTest, MoveRemovesItsSourceInsteadOfAMissingMemberInMaintenance) {
+  observations_[1] = {.condition = Healthy, .removal_priority = 3};
+  observations_[2] = {.condition = Missing, .is_in_maintenance = true};
+  observations_[4] = {.condition = Healthy, .copied = true};
+  EXPECT_EQ(plan_members({{1, Active}, {2, Active}, {3, Active}, {4, Joining}}),
+            (Members{{2, Active}, {3, Active}, {4, Active}}));
+}
+
 TEST_F(MembershipPlanTest, LeavesAMissingMemberAloneDuringItsGracePeriod) {
   observations_[3] = {Missing};
   EXPECT_EQ(plan_members(all_active_), all_active_);

@@ -72,6 +72,32 @@ TEST_F(SpaceUsageTest, WarnsIfARebuildWouldFitButLeaveTooLittleForCleaning) {
   EXPECT_THAT(list_problem_codes(), IsEmpty());
 }
 
+TEST_F(SpaceUsageTest, DrainNeedsSpaceForTheColumnsOfASilentDisk) {
+  build_cluster(4, 60);
+  VolumeStatus& status = *cluster_.volumes[0].status;
+  status.live_bytes = status.stored_bytes = 4 * uint64_t{260};
+  cluster_.disks[0].status.reset();
+  evaluate_health(cluster_);
+  EXPECT_TRUE(has_error_code(check_drain(cluster_, {1}), ErrorCode::NoSpace));
+}
+
+// Disks 2 and 3 have space, but each column of disk 1 that includes both needs disk 4.
+TEST_F(SpaceUsageTest, DrainNeedsSuitableSpaceOutsideTheDomainsOfThePartners) {
+  build_cluster(4, 60);
+  VolumeStatus& status = *cluster_.volumes[0].status;
+  status.live_bytes = status.stored_bytes = 4 * uint64_t{260};
+  cluster_.disks[1].status->usable_bytes = cluster_.disks[2].status->usable_bytes = 3000;
+  evaluate_health(cluster_);
+  EXPECT_TRUE(has_error_code(check_drain(cluster_, {1}), ErrorCode::NoSpace));
+
+  cluster_.disks[3].status->usable_bytes = 3000;
+  evaluate_health(cluster_);
+  EXPECT_TRUE(check_drain(cluster_, {1}));
+
+  cluster_.volumes[0].record.extent_blocks = cluster_.disks[3].record.extent_blocks + 1;
+  EXPECT_THAT(check_drain(cluster_, {1}).error().message, testing::HasSubstr("extent_blocks"));
+}
+
 TEST_F(SpaceUsageTest, CountsTheReplicasOfADeadServer) {
   build_cluster(6, 120);
   cluster_.disks[0].status.reset();

@@ -1,0 +1,85 @@
+#include "controller/copy_space.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+// A member may exceed its limit by this fraction of the usable bytes, so that the variation of the
+// sizes ends no copy.
+constexpr double kMemberFillTolerance = 0.03;
+// The reserve is at most a third of the usable bytes, unless a file system limits them.
+constexpr double kActiveFillMax = 4.0 / 3;
+
+}  // namespace
+
+CopySpace::CopySpace(const ClusterContext& context, const DiskMonitor& monitor,
+                     const GarbageMonitor& garbage)
+    : monitor_(monitor), garbage_(garbage) {
+  for (const auto& [name, volume] : context.volumes.get_records()) {
+    for (uint32_t index = 0; index < volume.columns.size(); ++index) {
+      const ColumnId column_id{volume.id, index};
+      const uint64_t column_bytes = garbage_.get_column_live_bytes(column_id);
+      for (const ColumnMember& member : volume.columns[index].members) {
+        live_bytes_[member.disk_id] += member.state == MemberState::Active ? column_bytes : 0;
+      }
+      add_joining_members(column_id, volume.columns[index]);
+    }
+  }
+}
+
+void CopySpace::add_joining_members(ColumnId column_id, const ColumnMembership& membership) {
+  for (const ColumnMember& member : membership.members) {
+    if (member.state == MemberState::Joining &&
+        joining_members_.emplace(column_id, member.disk_id).second) {
+      live_bytes_[member.disk_id] += garbage_.get_column_live_bytes(column_id);
+    }
+  }
+}
+
+uint64_t CopySpace::get_live_bytes(DiskId disk_id) const {
+  const auto entry = live_bytes_.find(disk_id);
+  return entry == live_bytes_.end() ? 0 : entry->second;
+}
+
+double CopySpace::get_active_fill_max(const ColumnMembership& membership) const {
+  double fill_max = 0;
+  for (const ColumnMember& member : membership.members) {
+    const uint64_t usable_bytes = monitor_.get_space(member.disk_id).usable_bytes;
+    if (member.state == MemberState::Active && usable_bytes > 0) {
+      fill_max = std::max(fill_max, static_cast<double>(get_live_bytes(member.disk_id)) /
+                                        static_cast<double>(usable_bytes));
+    }
+  }
+  return std::min(fill_max, kActiveFillMax);
+}
+
+bool CopySpace::needs_reserve(const ColumnMembership& membership, DiskId disk_id) const {
+  return get_active_fill_max(membership) > kLiveFillMax &&
+         get_live_bytes(disk_id) > monitor_.get_space(disk_id).get_live_bytes_max();
+}
+
+bool CopySpace::can_hold_column(ColumnId column_id, const ColumnMembership& membership,
+                                DiskId disk_id) const {
+  const DiskStatus* status = monitor_.find_status(disk_id);
+  if (status == nullptr) {
+    return true;
+  }
+  const DiskSpace space = monitor_.get_space(disk_id);
+  const auto usable_bytes = static_cast<double>(space.usable_bytes);
+  const uint64_t column_bytes = garbage_.get_column_live_bytes(column_id);
+  const uint64_t live_bytes = get_live_bytes(disk_id) +
+                              (joining_members_.contains({column_id, disk_id}) ? 0 : column_bytes);
+  if (membership.find_member(disk_id) == nullptr) {
+    // The disk may also hold replicas that no write set includes.
+    return static_cast<double>(std::max(live_bytes, space.live_bytes + column_bytes)) <=
+           kLiveFillMax * usable_bytes;
+  }
+  // On a full cluster, a disk that returns may become as full as it was, or as its partners are.
+  const double bytes_max =
+      std::max(std::max(kLiveFillMax, get_active_fill_max(membership)) * usable_bytes,
+               static_cast<double>(status->used_bytes));
+  return static_cast<double>(live_bytes) <= bytes_max + (kMemberFillTolerance * usable_bytes);
+}
+
+}  // namespace firn

@@ -1,0 +1,38 @@
+// Decides whether a disk can hold a copy of a column beside its other columns. A copy that does not
+// fit would fill the disk, and so stop the writes of every column on it.
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "controller/disk_monitor.h"
+#include "controller/garbage_monitor.h"
+
+namespace firn {
+
+// A snapshot of the live bytes that each disk has once all of its joining members are complete.
+class CopySpace {
+ public:
+  CopySpace(const ClusterContext& context, const DiskMonitor& monitor,
+            const GarbageMonitor& garbage);
+
+  // `disk_id` is a joining or absent member of `membership`, or no member. True for a disk without
+  // a status.
+  bool can_hold_column(ColumnId column_id, const ColumnMembership& membership,
+                       DiskId disk_id) const;
+  // Whether the joining member `disk_id` and an active one both exceed kLiveFillMax.
+  bool needs_reserve(const ColumnMembership& membership, DiskId disk_id) const;
+  // Counts the column on those joining members of `membership` that do not have it yet.
+  void add_joining_members(ColumnId column_id, const ColumnMembership& membership);
+
+ private:
+  uint64_t get_live_bytes(DiskId disk_id) const;
+  double get_active_fill_max(const ColumnMembership& membership) const;
+
+  const DiskMonitor& monitor_;
+  const GarbageMonitor& garbage_;
+  std::unordered_map<DiskId, uint64_t> live_bytes_;  // Never iterated.
+  std::set<std::pair<ColumnId, DiskId>> joining_members_;
+};
+
+}  // namespace firn

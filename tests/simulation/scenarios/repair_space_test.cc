@@ -1,0 +1,256 @@
+// Repairs, moves and recoveries on clusters that have little free space.
+#include <gmock/gmock.h>
+
+#include "controller/disk_administration.h"
+#include "simulation/cluster/snapshot_client.h"
+#include "simulation/scenarios/full_cluster.h"
+
+namespace firn::sim {
+namespace {
+
+ClusterOptions get_options(size_t server_count) {
+  ClusterOptions options = get_full_cluster_options(server_count);
+  options.controller.missing_timeout = options.controller.lost_grace_period = 1s;
+  options.controller.rebalance_interval = 0s;
+  return options;
+}
+
+// Overwrites 256 KiB every 200 ms.
+testing::AssertionResult overwrite_for(Scenario& scenario, Duration duration, Duration timeout) {
+  const Duration end_time = scenario.world.get_elapsed_time() + duration;
+  while (scenario.world.get_elapsed_time() < end_time) {
+    if (auto result = overwrite_randomly(scenario.world, scenario.guest, 256 * kKiB, timeout);
+        !result) {
+      return result;
+    }
+    scenario.world.run_for(200ms);
+  }
+  return testing::AssertionSuccess();
+}
+
+size_t count_members(const VolumeRecord& volume, MemberState state) {
+  size_t member_count = 0;
+  for (const ColumnMembership& column : volume.columns) {
+    member_count += column.count_members(state);
+  }
+  return member_count;
+}
+
+class FailedDiskTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Percentages, FailedDiskTest, testing::Values(50, 60, 70));
+
+// Only the other disk of the same server can replace the failed one, and it cannot hold both.
+TEST_P(FailedDiskTest, OverwritesContinueIfTheRepairDoesNotFit) {
+  ClusterOptions options = get_options(3);
+  options.disks_per_server = 2;
+  options.disk_bytes = 20 * kMiB;
+  options.server.extent_blocks = 16;
+  Scenario scenario(options, get_volume_bytes(6, GetParam(), 1, options.disk_bytes));
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  ASSERT_TRUE(overwrite_for(scenario, 6s, 1s));
+  scenario.get_server(0).disks[0]->get_conditions().write_error_probability = 1;
+  ASSERT_TRUE(overwrite_for(scenario, 25s, 1s));
+  EXPECT_EQ(count_members(scenario.volume.read_record(), MemberState::Joining), 0);
+  EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+}
+
+class DeadServerTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Percentages, DeadServerTest, testing::Values(64, 70, 76));
+
+// Three copies of all data would fill the remaining disks.
+TEST_P(DeadServerTest, OverwritesContinueOnThreeOfFourServers) {
+  const uint64_t size_bytes = get_volume_bytes(4, GetParam(), 1);
+  Scenario scenario(get_full_cluster_options(4), size_bytes);
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  ASSERT_TRUE(overwrite_randomly(scenario.world, scenario.guest, size_bytes / 4, 1s));
+  Cluster::cut_power(scenario.get_server(0));
+  ASSERT_TRUE(overwrite_randomly(scenario.world, scenario.guest, size_bytes, 1s));
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+// The column fits at first, and then another volume grows on the replacement.
+TEST(RepairSpaceTest, CopyThatNoLongerFitsGivesItsSpaceBack) {
+  ClusterOptions options = get_options(6);
+  options.server.repair_bytes_per_second = 512 * kKiB;
+  Scenario scenario(options, 16 * kKiB);
+  VolumeClient first(scenario.cluster,
+                     {.name = "first", .size_bytes = 14 * kMiB, .stripe_width = 3});
+  VolumeClient second(scenario.cluster,
+                      {.name = "second", .size_bytes = 12 * kMiB, .stripe_width = 3});
+  ASSERT_TRUE(
+      is_success(scenario.world.run(scenario.attach_new_volume(first).write_sequentially(1s))));
+  Guest& guest = scenario.attach_new_volume(second);
+  const DiskId dead_id = first.read_record().columns[0].members[0].disk_id;
+  for (size_t index = 0; index < 6; ++index) {
+    if (scenario.get_server(index).disk_ids.front() == dead_id) {
+      Cluster::cut_power(scenario.get_server(index));
+    }
+  }
+  scenario.world.run_for(8s);
+  ASSERT_EQ(count_members(first.read_record(), MemberState::Joining), 1);
+  ASSERT_TRUE(is_success(scenario.world.run(guest.write_sequentially(10s))));
+  scenario.world.run_for(15s);
+
+  const ColumnMembership membership = first.read_record().columns[0];
+  EXPECT_EQ(membership.members.size(), 3);
+  EXPECT_EQ(membership.count_members(MemberState::Active), 2);
+  EXPECT_NE(membership.find_member(dead_id), nullptr);
+  const ClusterHealth health = get_health(scenario);
+  for (const DiskReport& disk : health.disks) {
+    EXPECT_TRUE(!disk.status || disk.status->used_bytes < 18 * kMiB) << disk.record.name;
+  }
+}
+
+TEST(RepairSpaceTest, ServerThatWasDownWhileTheClusterFilledJoinsAgain) {
+  Scenario scenario(get_full_cluster_options(3), kDiskBytes);
+  Cluster::cut_power(scenario.get_server(2));
+  ASSERT_FALSE(scenario.world.run(scenario.guest.write_sequentially(10s)));
+  scenario.cluster.start_node(scenario.get_server(2));
+  scenario.world.run_for(40s);
+  EXPECT_EQ(count_members(scenario.volume.read_record(), MemberState::Active), 3);
+}
+
+TEST(RepairSpaceTest, DrainSkipsADiskWhoseFileSystemLacksTheSpace) {
+  FileSystem file_system{.capacity_bytes = 8 * kMiB};
+  ClusterOptions options = get_options(5);
+  options.late_server_count = 2;
+  options.disk_bytes_step = kDiskBytes;
+  Scenario scenario(options, 8 * kMiB);
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  scenario.get_server(4).disks[0]->set_file_system(file_system);
+  const DiskId drained_id = scenario.get_server(0).disk_ids.front();
+  scenario.cluster.start_node(scenario.get_server(3));
+  scenario.cluster.start_node(scenario.get_server(4));
+  scenario.world.run_for(2s);
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  ASSERT_TRUE(is_success(scenario.world.run(set_disk_draining(metadata, drained_id, true))));
+  ASSERT_TRUE(overwrite_for(scenario, 15s, 1s));
+  EXPECT_EQ(scenario.volume.read_record().columns[0].find_member(drained_id), nullptr);
+}
+
+TEST(RepairPlacementTest, LeavesEveryVolumeAColumnWithoutEachServer) {
+  ClusterOptions options = Scenario::get_default_options(5);
+  options.controller.missing_timeout = options.controller.lost_grace_period = 1s;
+  Scenario scenario(options);
+  std::deque<VolumeClient> volumes;
+  for (int index = 0; index < 30; ++index) {
+    volumes.emplace_back(scenario.cluster, CreateVolumeRequest{.name = fmt::format("v{}", index),
+                                                               .size_bytes = kMiB});
+    ASSERT_TRUE(is_success(scenario.world.run(volumes.back().create_volume())));
+  }
+  Cluster::cut_power(scenario.get_server(4));
+  scenario.world.run_for(20s);
+  for (const VolumeRecord& volume : scenario.cluster.list_records<VolumeRecord>()) {
+    EXPECT_EQ(count_members(volume, MemberState::Active), 3 * volume.columns.size());
+    for (size_t index = 0; index < 4; ++index) {
+      const DiskId disk_id = scenario.get_server(index).disk_ids.front();
+      EXPECT_TRUE(std::ranges::any_of(
+          volume.columns,
+          [&](const ColumnMembership& column) { return column.find_member(disk_id) == nullptr; }))
+          << volume.name << " depends on server " << index;
+    }
+  }
+}
+
+// The whole volume is in the log tail, and a second copy of it does not fit.
+class LongTailTest : public testing::Test {
+ protected:
+  static ClusterOptions get_tail_options() {
+    ClusterOptions options = get_full_cluster_options(3);
+    options.server.extent_blocks = 128;
+    options.server.repair_bytes_per_second = kMiB;
+    options.volume.checkpoint_bytes_min = options.volume.space_slack_bytes = kGiB;
+    options.volume.recovery_timeout = 10s;
+    return options;
+  }
+
+  void write_and_crash() {
+    for (uint32_t sector = 0; sector < scenario_.guest.get_sector_count(); sector += 64) {
+      scenario_.guest.submit_request({nbd::Command::Write, sector, 64});
+      ASSERT_TRUE(is_success(scenario_.world.run(scenario_.guest.wait_until_idle(1s))));
+      scenario_.world.run_for(10ms);
+    }
+    ASSERT_TRUE(is_success(scenario_.world.run(scenario_.guest.sync_volume())));
+    ASSERT_EQ(scenario_.world.run(scenario_.guest.get_status())->checkpoint_count, 1);
+    Cluster::cut_power(scenario_.get_agent(0));
+  }
+
+  Scenario scenario_{get_tail_options(), 15 * kMiB};
+};
+
+TEST_F(LongTailTest, RecoversBesideACorruptMember) {
+  ASSERT_NO_FATAL_FAILURE(write_and_crash());
+  Disk& disk = *scenario_.get_server(0).disks[0];
+  for (const uint64_t offset : disk.list_written_offsets()) {
+    if (offset > 2 * kMiB && offset % (16 * Disk::kBlockBytes) == 0) {
+      disk.corrupt_byte(offset);
+    }
+  }
+  EXPECT_TRUE(scenario_.verify_recovery());
+}
+
+TEST_F(LongTailTest, RecoversBesideAJoiningMember) {
+  Cluster::cut_power(scenario_.get_server(0));
+  ASSERT_NO_FATAL_FAILURE(write_and_crash());
+  scenario_.cluster.start_node(scenario_.get_server(0));
+  for (int count = 0; count_members(scenario_.volume.read_record(), MemberState::Joining) == 0;
+       ++count) {
+    ASSERT_LT(count, 300);
+    scenario_.world.run_for(100ms);
+  }
+  scenario_.world.run_for(200ms);
+  EXPECT_TRUE(scenario_.verify_recovery());
+  scenario_.world.run_for(40s);
+  EXPECT_EQ(count_members(scenario_.volume.read_record(), MemberState::Active), 3);
+}
+
+TEST(FullClusterAttachTest, AttachingAndDetachingClonesTakesNoSpace) {
+  Scenario scenario(get_full_cluster_options(3), kMiB);
+  World& world = scenario.world;
+  Cluster& cluster = scenario.cluster;
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  SnapshotClient snapshot(cluster, scenario.volume, "base");
+  ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
+  ASSERT_TRUE(is_success(world.run(snapshot.verify_content(scenario.get_agent(0)))));
+  std::deque<VolumeClient> clones;
+  for (int index = 0; index < 8; ++index) {
+    VolumeClient& clone =
+        clones.emplace_back(cluster, snapshot.describe_clone(fmt::format("clone{}", index)));
+    clone.get_history().add_replacement(0, snapshot.get_image()).is_confirmed = true;
+    ASSERT_TRUE(is_success(world.run(clone.create_volume())));
+  }
+  VolumeClient runaway(cluster, {.name = "runaway", .size_bytes = kDiskBytes});
+  ASSERT_FALSE(world.run(scenario.attach_new_volume(runaway).write_sequentially(10s)));
+  const uint64_t used_bytes = get_health(scenario).disks[0].status->used_bytes;
+
+  for (VolumeClient& clone : clones) {
+    ASSERT_TRUE(is_success(world.run(clone.attach_volume(scenario.get_agent(1), false))));
+    ASSERT_TRUE(is_success(world.run(clone.get_guest()->wait_until_idle(5s))));
+    ASSERT_TRUE(is_success(world.run(clone.detach_volume())));
+    ASSERT_TRUE(is_success(world.run(clone.attach_volume(scenario.get_agent(1), false))));
+    ASSERT_TRUE(is_success(world.run(clone.get_guest()->wait_until_idle(5s))));
+  }
+  world.run_for(10s);
+  EXPECT_LE(get_health(scenario).disks[0].status->used_bytes, used_bytes);
+}
+
+TEST(DetachedSnapshotSpaceTest, SnapshotsOfADetachedVolumeLeaveNoGarbage) {
+  constexpr uint64_t kSlotBytes = 256 * kKiB;
+  Scenario scenario(Scenario::get_default_options(3), 8 * kSlotBytes);
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.volume.detach_volume())));
+  std::deque<SnapshotClient> snapshots;
+  for (int index = 0; index < 30; ++index) {
+    snapshots.emplace_back(scenario.cluster, scenario.volume, fmt::format("s{}", index));
+    ASSERT_TRUE(is_success(scenario.world.run(snapshots.back().create_snapshot())));
+    scenario.world.run_for(2500ms);
+  }
+  scenario.world.run_for(60s);
+  EXPECT_TRUE(
+      is_success(scenario.world.run(audit_disk_space(scenario.cluster, 3 * (26 * kSlotBytes)))));
+}
+
+}  // namespace
+}  // namespace firn::sim
