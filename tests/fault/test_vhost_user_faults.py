@@ -20,16 +20,16 @@ def test_requests_in_flight_survive_restarts(cluster, create_volume, flush_mode,
     cluster.inject_fault("jitter", "all", "--max-ms", 20)
     for round_index in range(4):
         recorder.wait_for_writes(random_source.randint(1, 200))
-        recorder.expect_agent_restart()
-        if round_index % 2:
-            # Reads and durable flushes are then pending, and later requests have passed them.
-            cluster.pause_processes(cluster.server_names)
-            time.sleep(0.5)
-            cluster.inject_fault("kill", "agent0")
-            cluster.inject_faults("resume", cluster.server_names)
-        elif round_index:
-            cluster.terminate_process("agent0")
-        cluster.inject_fault("restart", "agent0")
+        with recorder.expect_agent_restart():
+            if round_index % 2:
+                # Reads and durable flushes are then pending, and later requests have passed them.
+                cluster.pause_processes(cluster.server_names)
+                time.sleep(0.5)
+                cluster.inject_fault("kill", "agent0")
+                cluster.inject_faults("resume", cluster.server_names)
+            elif round_index:
+                cluster.terminate_process("agent0")
+            cluster.inject_fault("restart", "agent0")
     recorder.wait_for_writes(1)
     assert recorder.connection.interrupted_request_count > 0
     assert recorder.connection.error_count == 0

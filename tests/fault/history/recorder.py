@@ -47,6 +47,10 @@ class SessionRecorder:
         self._futures: list[Future] = []
         self._commands: set[Command] = set()
         self._sync_lock = threading.Lock()
+        # Protects the next two. A sync that overlaps an agent restart may close a second epoch.
+        self._restart_lock = threading.Lock()
+        self._is_syncing = False
+        self._is_restarting = False
         self._connection: Optional[RecordingConnection] = None
         self.session = self._log.session
         self.attachment: dict[str, Any] = {}
@@ -143,14 +147,35 @@ class SessionRecorder:
     def sync_volume(self) -> None:
         with self._sync_lock:
             self._log.append_event("sync", start_time=get_time())
-            result = self._run_volume_command("sync", "--attachment", self.session.attachment_id)
+            with self._restart_lock:
+                self._is_syncing = True
+                self._record_repeated_sync()
+            try:
+                result = self._run_volume_command(
+                    "sync", "--attachment", self.session.attachment_id
+                )
+            finally:
+                with self._restart_lock:
+                    self._is_syncing = False
             self._log.append_event(
                 "sync_result", end_time=get_time(), durable_epoch=result["durable_epoch"]
             )
 
-    def expect_agent_restart(self) -> None:
-        """A `volume sync` that is in progress is then repeated, and may close a second epoch."""
-        self._log.append_event("repeated_flush", start_time=get_time())
+    @contextlib.contextmanager
+    def expect_agent_restart(self) -> Iterator[None]:
+        """A `volume sync` that overlaps this block is repeated, and may close a second epoch."""
+        with self._restart_lock:
+            self._is_restarting = True
+            self._record_repeated_sync()
+        try:
+            yield
+        finally:
+            with self._restart_lock:
+                self._is_restarting = False
+
+    def _record_repeated_sync(self) -> None:
+        if self._is_syncing and self._is_restarting:
+            self._log.append_event("repeated_flush", start_time=get_time())
 
     def cancel_commands(self) -> None:
         """Kills running and future `firn` commands, and ends the load. Thread-safe."""

@@ -32,7 +32,7 @@ inline bool are_equal(ByteSpan first, ByteSpan second) {
 }
 
 // Aborts unless `value`, which was decoded from `input`, encodes to a prefix of `input`. Added
-// fields may be missing or unknown in `input`, so they only have to survive another round trip.
+// fields may be missing or unknown in `input`, so only those that both have are compared.
 template <typename T>
 void check_round_trip(const T& value, ByteSpan input) {
   const Buffer bytes = encode_value(value);
@@ -42,6 +42,13 @@ void check_round_trip(const T& value, ByteSpan input) {
     size -= sizeof(uint32_t) + std::apply(sum_sizes, value.get_added_fields());
     FIRN_CHECK(are_equal(encode_value(decode_value<T>(bytes.get_span()).value()).get_span(),
                          bytes.get_span()));
+    if (const size_t offset = size + sizeof(uint32_t); input.size() >= offset) {
+      const size_t common_size =
+          std::min<size_t>(decode_value<uint32_t>(input.subspan(size, sizeof(uint32_t))).value(),
+                           bytes.size() - offset);
+      FIRN_CHECK(are_equal(input.subspan(offset, common_size),
+                           bytes.get_span().subspan(offset, common_size)));
+    }
   }
   FIRN_CHECK(as_string_view(input).starts_with(as_string_view(bytes.get_span().first(size))));
 }

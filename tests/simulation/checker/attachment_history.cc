@@ -73,21 +73,21 @@ void AttachmentHistory::check_read(const PendingRead& read,
           return is_match(record.tag) && sector - record.first_sector < record.sector_count;
         });
     if (source == records_.end()) {
-      // NBD lets a block status reply report zeros as allocated.
-      if (!sectors[index]) {
+      if (!sectors[index] && is_migration_destination_) {
         has_allocated_zeros = true;
         continue;
       }
       report_.add_violation("P4: attachment={:x} sector={} has tag={}, expected_tag={}", id_,
-                            sector, *sectors[index], read.applied_sectors[index]);
+                            sector, sectors[index].value_or(kInvalidTag),
+                            read.applied_sectors[index]);
       return;
     }
-    // An allocated sector does not prove that the write took effect.
-    if (sectors[index]) {
+    if (sectors[index] || !is_migration_destination_) {
       advance_applied_count(source - records_.begin() + 1);
     }
   }
-  report_.evaluate_check("P4_read", has_allocated_zeros, {{"zeros_reported_as_allocated", true}});
+  report_.evaluate_check("P4_read", has_allocated_zeros,
+                         {{"migration_destination", is_migration_destination_}});
 }
 
 void AttachmentHistory::check_answer_time(Duration sent_time) {

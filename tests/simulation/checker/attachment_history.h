@@ -54,7 +54,7 @@ class AttachmentHistory {
   void record_acknowledgement(size_t index);
   void record_refusal(size_t index);
   PendingRead begin_read(uint32_t first_sector, uint32_t sector_count) const;
-  // An empty tag stands for an allocated sector of a block status reply, which may hold any data.
+  // An empty tag stands for an allocated sector of a block status reply, and matches any write.
   void check_read(const PendingRead& read, const std::vector<std::optional<WriteTag>>& sectors);
   // P6: no request that was sent after a successor started may succeed.
   void check_answer_time(Duration sent_time);
@@ -73,6 +73,8 @@ class AttachmentHistory {
   void revert_end();
   // After a handover the source still acknowledges flushes, which reports everything as saved.
   void mark_migration_source() { is_migration_source_ = true; }
+  // Until its handover, it has no block map, and reports every sector as allocated.
+  void mark_migration_destination() { is_migration_destination_ = true; }
   std::optional<Duration> get_successor_start_time() const { return successor_start_time_; }
 
   // Returns the length of the shortest prefix of at least `count_min` operations that gives
@@ -114,6 +116,7 @@ class AttachmentHistory {
   size_t saved_count_ = 0;
   bool has_ended_cleanly_ = false;
   bool is_migration_source_ = false;
+  bool is_migration_destination_ = false;
   bool is_revoked_ = false;
   uint64_t durable_epoch_ = 0;
   std::optional<size_t> first_refused_index_;

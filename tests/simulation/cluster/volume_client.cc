@@ -180,6 +180,7 @@ Guest& VolumeClient::draw_guest() {
 Guest& VolumeClient::add_incoming_guest(Guest& source, Node& agent,
                                         const AttachVolumeRequest::Reply& reply) {
   AttachmentHistory& history = history_.add_incoming(reply.attachment_id, source.get_history());
+  history.mark_migration_destination();
   Guest& guest = guests_.emplace_back(cluster_, agent, volume_, history_, history, reply, layout_);
   guest.mark_incoming();
   if (source.may_have_ended()) {

@@ -69,7 +69,7 @@ TEST(CongestionTest, SlowDisksLimitTheBytesInFlight) {
   }
   scenario.guest.submit_request({nbd::Command::Write, 0, 4 * kSectorsPerMiB});
   const uint64_t copy_bytes = measure_sent_bytes(scenario, 50ms) / 3;
-  EXPECT_GT(copy_bytes, 256 * kKiB);
+  EXPECT_GT(copy_bytes, 500 * kKiB);
   EXPECT_LT(copy_bytes, 2 * kMiB);
   EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
 }

@@ -513,12 +513,15 @@ class FullClusterSnapshotTest : public SnapshotTest {
 TEST_F(FullClusterSnapshotTest, RefusesSnapshotsAndResumesWritesAfterADeletion) {
   Guest& guest = scenario_.guest;
   fill_volume();
+  bool was_refused = false;
   for (uint32_t index = 0; world_.run(guest.wait_until_idle(10s)); ++index) {
     ASSERT_LT(snapshots_.size(), 20);
     // The last write that fits may fill the disks. The next one then replaces retained data.
     if (index % (kSlotCount - 1) == 0) {
+      ASSERT_FALSE(was_refused) << "a snapshot was refused although a pass of writes still fit";
       const Result<void> taken = try_snapshot(volume_);
       ASSERT_TRUE(taken || (index > 2 * kSlotCount && has_error_code(taken, ErrorCode::NoSpace)));
+      was_refused = !taken;
     }
     ASSERT_LT(index, 20 * kSlotCount);
     guest.submit_request(
