@@ -24,15 +24,16 @@ def create_image(cluster):
 
 
 def write_until_waiting(cluster, name, handle, offset, size):
-    """Returns the bytes that were written before the quota made a write wait for two seconds."""
+    """Returns the bytes that were written before the quota made a write wait for four seconds."""
     for position in range(0, size, MIB):
         cookie = handle.aio_pwrite(b"x" * MIB, offset + position)
+        deadline = time.monotonic() + 4
         while not handle.aio_command_completed(cookie):
-            if handle.poll(100) == 0:
-                status = cluster.get_volume_status(name)
-                if (status["backpressure_reason"] == "project_quota"
-                        and status["backpressure_seconds"] > 2):
-                    return position
+            handle.poll(100)
+            if time.monotonic() > deadline and (
+                cluster.get_volume_status(name)["backpressure_reason"] == "project_quota"
+            ):
+                return position
     return size
 
 

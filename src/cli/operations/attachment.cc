@@ -318,8 +318,10 @@ Task<Result<AttachVolumeRequest::Reply>> attach_snapshot(ClusterClient& client, 
   const Result<SnapshotName> parsed = parse_snapshot_name(name);
   FIRN_CO_RETURN_IF_ERROR(parsed);
   base_name = parsed->remove_volume_prefix(base_name);
-  const AttachSnapshotRequest request{parsed->volume_name, parsed->snapshot_name, base_name,
-                                      max_connections, protocol};
+  const auto volume = co_await get_volume(*client.metadata, parsed->volume_name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  const AttachSnapshotRequest request{
+      parsed->volume_name, parsed->snapshot_name, base_name, max_connections, protocol, volume->id};
   const auto attempt = [&] { return call_agent(client, agent_name, request.volume_name, request); };
   co_return co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
 }
