@@ -32,9 +32,8 @@ struct DaemonConfig {
 struct Config {
   uint64_t cluster_id = 0;
   std::string key_file;
-  // Encrypts and authenticates all traffic between daemons. Off because it halves the throughput of
-  // one volume. For networks that others can read or alter. journal/tls-and-key-rotation.md
-  bool requires_tls = false;
+  // Encrypts and authenticates all traffic between daemons.
+  bool requires_tls = true;
   std::string log_level = "info";
   EtcdOptions etcd;
 

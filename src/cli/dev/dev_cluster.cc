@@ -104,6 +104,8 @@ Result<void> prepare_cluster(DevLayout& layout, std::vector<ConfigOverride> sett
   std::ranges::copy(layout.get_address_settings(), std::back_inserter(settings));
   const Path path = layout.get_config_path();
   if (!path_exists(path)) {
+    // All its traffic stays on loopback. A later setting of the same key prevails.
+    settings.insert(settings.begin(), ConfigOverride{"cluster.tls", {"false"}});
     FIRN_RETURN_IF_ERROR(initialize_cluster(path, settings));
     return {};
   }

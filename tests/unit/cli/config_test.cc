@@ -32,6 +32,13 @@ TEST(ConfigTest, DefaultsUseLoopbackAndPathsStartAtTheFile) {
   EXPECT_EQ(config.agent.get_advertised_address(2), "127.0.0.1:7512");
 }
 
+TEST(ConfigTest, TlsIsOnUnlessItIsTurnedOff) {
+  EXPECT_TRUE(parse_config(add_cluster_section(""), kPath).value().requires_tls);
+  EXPECT_FALSE(parse_config(add_cluster_section(""), kPath, {{"cluster.tls", {"false"}}})
+                   .value()
+                   .requires_tls);
+}
+
 TEST(ConfigTest, ReadsTheSameWithByteOrderMarkAndCrlf) {
   const std::string text = add_cluster_section(R"([server]
 listen = "[::]:8000"
