@@ -96,7 +96,7 @@ Result<Chunk> BackupReader::read_chunk() {
                       chunk.error().message);
   }
   image_offset_ = chunk->end_offset;
-  if (has_ended()) {
+  if (has_ended() && !allows_trailing_bytes_) {
     std::array<uint8_t, 1> byte{};
     const Result<size_t> filled_size = read_input_(byte);
     FIRN_RETURN_IF_ERROR(filled_size);

@@ -41,7 +41,9 @@ class BackupReader {
   static Result<BackupReader> open(ReadFunction read_input);
   const ImageDescription& get_image() const { return header_.image; }
   const std::optional<VolumeSettings>& get_settings() const { return header_.settings; }
-  // A ChunkSource. Returns the last chunk only if the input ends with it.
+  // For an input that has a size of its own, such as a block device.
+  void allow_trailing_bytes() { allows_trailing_bytes_ = true; }
+  // A ChunkSource. By default, returns the last chunk only if the input ends with it.
   Result<Chunk> read_chunk();
 
  private:
@@ -55,6 +57,7 @@ class BackupReader {
   BackupHeader header_;
   uint64_t input_offset_ = 0;
   uint64_t image_offset_ = 0;
+  bool allows_trailing_bytes_ = false;
 };
 
 }  // namespace firn

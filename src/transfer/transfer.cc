@@ -63,6 +63,7 @@ Task<Result<void>> Transfer::request_detach() {
   const DetachVolumeRequest request{volume_name_, true, (*record)->attachment->id};
   const Result<EmptyReply> reply = co_await environment_.rpc.call(address_, request);
   if (!reply) {
+    co_await find_agent();
     co_return make_error(ErrorCode::Unavailable, "agent '{}' did not detach volume '{}': {}",
                          environment_.agent_name, volume_name_, reply.error().message);
   }

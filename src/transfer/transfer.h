@@ -66,8 +66,13 @@ class Transfer {
   template <typename Request>
   Task<Result<Message<typename Request::Reply>>> call_agent(Request request, Buffer payload = {}) {
     const BufferChain chain{payload};
-    const auto attempt = [&] {
-      return environment_.rpc.call_with_payload(address_, request, chain);
+    const auto attempt = [&]() -> Task<Result<Message<typename Request::Reply>>> {
+      auto result = co_await environment_.rpc.call_with_payload(address_, request, chain);
+      // The agent may have restarted with another address or number of threads.
+      if (!result && is_transient(result.error())) {
+        co_await find_agent();
+      }
+      co_return result;
     };
     auto reply = co_await retry(attempt);
     if (!reply && is_transient(reply.error())) {

@@ -8,6 +8,7 @@ import pytest
 
 from support.block_io import make_pattern, open_export, run_tool
 from support.images import export_and_compare, start_piped_command
+from support.polling import wait_until
 from support.units import KIB, MIB
 
 VOLUME_BYTES = 160 * MIB
@@ -157,10 +158,9 @@ def test_changed_destination_is_refused(cluster, source, change):
     export_and_compare(cluster, "restored", source.snapshots["second"])
 
 
-def test_damaged_backup_leaves_the_base_or_an_unattachable_volume(cluster, source, tmp_path):
+def test_damaged_backup_leaves_the_base(cluster, source, tmp_path):
     source.create_snapshot("first", [(0, MIB, True)])
     source.create_snapshot("second", [(0, 12 * MIB, True)])
-    source.create_snapshot("third", [(0, MIB, False)])
     apply_backup(cluster, source.export_backup("first"))
     backup = source.export_backup("second", "first")
     stream = backup.read_bytes()
@@ -174,9 +174,7 @@ def test_damaged_backup_leaves_the_base_or_an_unattachable_volume(cluster, sourc
 
     with start_piped_command(cluster, "volume", "import", "-", "restored", "--apply") as process:
         assert b"checksum mismatch" in process.communicate(flipped)[1]
-    assert "incomplete import" in cluster.run_refused_command("volume", "attach", "restored")
-    cluster.run_refused_command("snapshot", "create", "restored@partial")
-    assert "another image" in refuse_backup(cluster, source.export_backup("third", "first"))
+    export_and_compare(cluster, "restored", source.snapshots["first"])
     apply_backup(cluster, backup)
     export_and_compare(cluster, "restored", source.snapshots["second"])
 
@@ -198,14 +196,20 @@ def test_backup_restores_after_crashes_during_export_and_apply(cluster, source):
     assert process.returncode == 0
     cluster.start()
 
+    # The import cannot finish before the power loss.
+    cluster.inject_faults("throttle", cluster.disk_names, "--megabytes-per-second", 1)
     with start_piped_command(cluster, "volume", "import", "-", "restored", "--apply") as process:
-        process.stdin.write(stream[:48 * MIB])
-        assert cluster.get_volume_status("restored")["written_bytes"] > 0
+        process.stdin.write(stream)
+        process.stdin.close()
+        wait_until(lambda: (cluster.get_volume_status("restored")["written_bytes"] or 0) > 8 * MIB,
+                   "the import has written")
         cluster.cut_all_power()
         process.kill()
     cluster.start()
     assert "incomplete import" in cluster.run_refused_command(
         "volume", "attach", "restored", "--force")
+    cluster.run_refused_command("snapshot", "create", "restored@partial")
+    assert "another image" in refuse_backup(cluster, source.export_backup("third", "first"))
     with start_piped_command(
         cluster, "volume", "import", "-", "restored", "--apply", "--agent", "agent1"
     ) as process:

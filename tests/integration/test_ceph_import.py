@@ -47,7 +47,7 @@ def test_chain_of_rbd_diffs_reproduces_each_state_of_the_image(cluster, rbd_file
 
     truncated = (rbd_files / "grown.diff").read_bytes()[:-1]
     assert "truncated" in import_from_pipe(cluster, truncated, "plain", "--apply")[1]
-    assert "incomplete import" in cluster.run_refused_command("volume", "attach", "plain")
+    export_and_compare(cluster, "plain", (rbd_files / "full.raw").read_bytes())
     apply_diff("grown", "plain")
     message = refuse_diff("unaligned")
     assert "--whole-object" in message and "nothing was changed" in message

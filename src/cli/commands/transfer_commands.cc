@@ -115,11 +115,14 @@ Result<ImageSource> open_stream(ImageInput& input, const TransferArguments& argu
     return ImageSource{SourceFormat::RbdDiff, reader->get_image(),
                        [copy = *reader]() mutable { return copy.read_chunk(); }};
   }
-  const Result<BackupReader> reader = BackupReader::open(read_input);
+  Result<BackupReader> reader = BackupReader::open(read_input);
   if (!reader) {
     return make_error(reader.error().code,
                       "'{}' is not a valid backup stream or the output of `rbd export-diff`: {}",
                       arguments.path, reader.error().message);
+  }
+  if (input.is_block_device()) {
+    reader->allow_trailing_bytes();
   }
   return ImageSource{SourceFormat::Backup, reader->get_image(),
                      [copy = *reader]() mutable { return copy.read_chunk(); },
@@ -219,7 +222,14 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   options.confirmed_volume = *existing;
   // Equal names of rbd snapshots do not prove equal content.
   if (*existing && source.format == SourceFormat::Backup &&
-      holds_snapshot(**existing, image.snapshot_id)) {
+      holds_snapshot(**existing, image.snapshot_id) &&
+      !(arguments.replace && image.base_snapshot_id == 0)) {
+    if (arguments.flush_mode && (*existing)->flush_mode != settings.flush_mode) {
+      co_return make_error(ErrorCode::Conflict,
+                           "volume '{0}' already holds this backup, with another flush mode; run "
+                           "`firn volume set {0} --flush-mode {1}`",
+                           arguments.name, *arguments.flush_mode);
+    }
     fmt::print(stderr, "Volume '{}' already holds snapshot '{}@{}'.\n", arguments.name,
                image.volume_name, image.snapshot_name);
     co_return describe_transfer(arguments, image, {}, 0);
@@ -249,7 +259,10 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
                     arguments.name, image.volume_name, image.base_snapshot_name),
         arguments.assume_yes));
   }
-  // Damage that is found halfway would cost the base too.
+  // Damage that is found halfway would cost the base too, unless a snapshot keeps that.
+  if (*existing && !(*existing)->is_importing() && !saves_content && !input.get_size()) {
+    FIRN_CO_RETURN_IF_ERROR(input.spool_pipe());
+  }
   if (*existing && source.format != SourceFormat::Raw && input.get_size()) {
     FIRN_CO_RETURN_IF_ERROR(verify_stream(source, input, arguments));
   }
@@ -343,13 +356,13 @@ Result<void> check_export_arguments(const TransferArguments& arguments) {
     return make_error(ErrorCode::InvalidArgument,
                       "--since writes a backup stream; omit --format raw");
   }
-  if (arguments.path == "-" && arguments.context->json_output) {
+  if (is_standard_output(arguments.path) && arguments.context->json_output) {
     return make_error(ErrorCode::InvalidArgument,
                       "stdout cannot carry both the image and --json; name a file");
   }
   std::error_code error;
   const auto status = std::filesystem::status(arguments.path, error);
-  if (arguments.path != "-" && (is_regular_file(status) || is_block_file(status))) {
+  if (!is_standard_output(arguments.path) && (is_regular_file(status) || is_block_file(status))) {
     return confirm_action(fmt::format("This replaces the content of '{}'.", arguments.path),
                           arguments.assume_yes);
   }
@@ -371,7 +384,8 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
   const auto agent_name = co_await select_agent(client, arguments.agent_name);
   FIRN_CO_RETURN_IF_ERROR(agent_name);
   const bool is_stream = arguments.format == "stream" || arguments.base_snapshot_name;
-  ImageOutput output(arguments.path);
+  const bool uses_stdout = is_standard_output(arguments.path);
+  ImageOutput output(uses_stdout ? "-" : arguments.path);
   FIRN_CO_RETURN_IF_ERROR(output.open(is_stream ? 0 : image->size_bytes));
   const BackupHeader header{client.runtime->generate_random(), *image,
                             VolumeSettings{volume->flush_mode, volume->rate_limits}};
@@ -393,7 +407,7 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
   progress_bar.update(progress->offset, progress->data_bytes);
   CommandOutput result =
       describe_transfer(arguments, *image, *progress, progress_bar.get_elapsed_seconds());
-  if (arguments.path == "-") {
+  if (uses_stdout) {
     result.text.clear();
   }
   co_return result;

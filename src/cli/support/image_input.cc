@@ -6,6 +6,8 @@
 
 #include <array>
 #include <cerrno>
+#include <cstdlib>
+#include <utility>
 
 #include "base/checksum.h"
 #include "cli/support/image_format.h"
@@ -28,7 +30,11 @@ Result<ImageInput> ImageInput::open(const Path& path) {
   }
   ImageInput input(path, std::move(*file));
   if (S_ISREG(status.st_mode) || S_ISBLK(status.st_mode)) {
-    input.size_ = std::max<off_t>(::lseek(input.file_.get(), 0, SEEK_END), 0);
+    // The caller may have consumed a part of stdin.
+    const off_t start_offset = std::max<off_t>(::lseek(input.file_.get(), 0, SEEK_CUR), 0);
+    input.start_offset_ = start_offset;
+    input.size_ = std::max<off_t>(::lseek(input.file_.get(), 0, SEEK_END) - start_offset, 0);
+    input.is_block_device_ = S_ISBLK(status.st_mode);
   }
   if (input.size_ >= kSectorBytes) {
     input.offset_ = *input.size_ - kSectorBytes;
@@ -47,6 +53,29 @@ Result<void> ImageInput::read_sector(std::string& content) {
   return {};
 }
 
+Result<void> ImageInput::spool_pipe() {
+  const char* variable = std::getenv("TMPDIR");
+  const Path directory = variable != nullptr ? variable : "/var/tmp";
+  Result<FileDescriptor> file = open_file(directory, O_RDWR | O_TMPFILE, 0600);
+  FIRN_RETURN_IF_ERROR(file);
+  const uint64_t first_offset = offset_;
+  const Buffer piece = Buffer::allocate(kMiB);
+  for (size_t size = piece.size(); size == piece.size();) {
+    const uint64_t offset = offset_;
+    const Result<size_t> filled_size = read(piece.get_span());
+    FIRN_RETURN_IF_ERROR(filled_size);
+    size = *filled_size;
+    errno = ENOSPC;  // A short write sets none.
+    if (std::cmp_not_equal(::pwrite(file->get(), piece.data(), size, static_cast<off_t>(offset)),
+                           size)) {
+      return make_file_error("write a temporary copy of the input in", directory, errno);
+    }
+  }
+  file_ = std::move(*file);
+  size_ = std::exchange(offset_, first_offset);
+  return {};
+}
+
 Result<void> ImageInput::check_raw_format() const {
   return check_raw_signature(path_.string(), prefix_, suffix_);
 }
@@ -59,9 +88,9 @@ Result<size_t> ImageInput::read(std::span<uint8_t> destination) {
   while (filled_size < destination.size()) {
     FIRN_RETURN_IF_ERROR(check_not_interrupted());
     const std::span<uint8_t> rest = destination.subspan(filled_size);
-    const ssize_t size =
-        size_ ? ::pread(file_.get(), rest.data(), rest.size(), static_cast<off_t>(offset_))
-              : ::read(file_.get(), rest.data(), rest.size());
+    const ssize_t size = size_ ? ::pread(file_.get(), rest.data(), rest.size(),
+                                         static_cast<off_t>(start_offset_ + offset_))
+                               : ::read(file_.get(), rest.data(), rest.size());
     if (size < 0) {
       return make_file_error("read", path_, errno);
     }
@@ -75,9 +104,10 @@ Result<size_t> ImageInput::read(std::span<uint8_t> destination) {
 }
 
 Result<void> ImageInput::skip_hole() {
-  const off_t data_offset = ::lseek(file_.get(), static_cast<off_t>(offset_), SEEK_DATA);
+  const off_t data_offset =
+      ::lseek(file_.get(), static_cast<off_t>(start_offset_ + offset_), SEEK_DATA);
   if (data_offset >= 0) {
-    offset_ = std::max(offset_, data_offset / kZeroBlockBytes * kZeroBlockBytes);
+    offset_ = std::max(offset_, (data_offset - start_offset_) / kZeroBlockBytes * kZeroBlockBytes);
   } else if (errno == ENXIO) {
     // The read that follows finds the end, and so detects a file that has become shorter.
     offset_ = std::max(

@@ -16,6 +16,9 @@ class ImageInput {
 
   // Empty for a pipe.
   std::optional<uint64_t> get_size() const { return size_; }
+  bool is_block_device() const { return is_block_device_; }
+  // Copies the rest of a pipe to an unnamed temporary file, from which later calls read.
+  Result<void> spool_pipe();
   // Fails if the input has the signature of another format. A signature at the end of a pipe is
   // found only after the last read_raw_chunk().
   Result<void> check_raw_format() const;
@@ -40,6 +43,8 @@ class ImageInput {
   Path path_;
   FileDescriptor file_;
   std::optional<uint64_t> size_;
+  uint64_t start_offset_ = 0;  // In the file. All other offsets are relative to it.
+  bool is_block_device_ = false;
   std::string prefix_;
   std::string suffix_;
   uint64_t offset_ = 0;

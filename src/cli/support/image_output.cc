@@ -14,7 +14,29 @@ namespace {
 
 constexpr uint64_t kWritebackBytes = 64 * kMiB;
 
+Result<FileDescriptor> open_locked_file(const Path& path, int flags) {
+  Result<FileDescriptor> file = open_file(path, flags | O_NOFOLLOW, 0600);
+  FIRN_RETURN_IF_ERROR(file);
+  // Another export may have renamed or removed the file before it released the lock.
+  struct stat opened{};
+  struct stat named{};
+  if (::flock(file->get(), LOCK_EX | LOCK_NB) != 0 || ::fstat(file->get(), &opened) != 0 ||
+      ::stat(path.c_str(), &named) != 0 || opened.st_ino != named.st_ino) {
+    return make_error(ErrorCode::Conflict, "cannot lock '{}'; another export may be writing it",
+                      path.string());
+  }
+  return file;
+}
+
 }  // namespace
+
+bool is_standard_output(const Path& path) {
+  struct stat named{};
+  struct stat output{};
+  return path == "-" || (::stat(path.c_str(), &named) == 0 &&
+                         ::fstat(STDOUT_FILENO, &output) == 0 && !S_ISCHR(output.st_mode) &&
+                         named.st_dev == output.st_dev && named.st_ino == output.st_ino);
+}
 
 ImageOutput::~ImageOutput() {
   if (!partial_path_.empty()) {
@@ -53,21 +75,18 @@ Result<void> ImageOutput::open_partial_file() {
     path_ = target;
   }
   const Path partial_path = Path(path_).concat(".partial");
-  Result<FileDescriptor> file = open_file(partial_path, O_WRONLY | O_CREAT | O_NOFOLLOW, 0600);
-  FIRN_RETURN_IF_ERROR(file);
-  // Another export may have renamed the file before it released the lock.
-  struct stat opened{};
-  struct stat named{};
-  if (::flock(file->get(), LOCK_EX | LOCK_NB) != 0 || ::fstat(file->get(), &opened) != 0 ||
-      ::stat(partial_path.c_str(), &named) != 0 || opened.st_ino != named.st_ino) {
-    return make_error(ErrorCode::Conflict, "cannot lock '{}'; another export may be writing it",
-                      partial_path.string());
+  // Others may have an old file open, or own it, so it is not reused.
+  if (const auto old_file = open_locked_file(partial_path, O_WRONLY | O_NONBLOCK)) {
+    if (::unlink(partial_path.c_str()) != 0) {
+      return make_file_error("remove", partial_path, errno);
+    }
+  } else if (old_file.error().code != ErrorCode::NotFound) {
+    return forward_error(old_file);
   }
+  Result<FileDescriptor> file = open_locked_file(partial_path, O_WRONLY | O_CREAT | O_EXCL);
+  FIRN_RETURN_IF_ERROR(file);
   file_ = std::move(*file);
   partial_path_ = partial_path;
-  if (::ftruncate(file_.get(), 0) != 0) {
-    return make_file_error("truncate", partial_path_, errno);
-  }
   return {};
 }
 

@@ -6,6 +6,9 @@
 
 namespace firn {
 
+// Also recognizes other names of the pipe or file that stdout is, such as /dev/stdout.
+bool is_standard_output(const Path& path);
+
 // A regular file appears under its name only when it is complete. Until then it is PATH.partial,
 // which the destructor removes.
 class ImageOutput {

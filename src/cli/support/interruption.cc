@@ -17,6 +17,12 @@ void catch_interruptions() {
   for (const int signal_number : {SIGINT, SIGTERM}) {
     ::sigaction(signal_number, &action, nullptr);
   }
+  // `nohup` has the signal ignored.
+  struct sigaction hangup_action{};
+  if (::sigaction(SIGHUP, nullptr, &hangup_action) == 0 && hangup_action.sa_handler != SIG_IGN) {
+    action.sa_flags = 0;  // The terminal and the shell each send one.
+    ::sigaction(SIGHUP, &action, nullptr);
+  }
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
 }
 
