@@ -24,6 +24,8 @@ constexpr Duration kPeakLifetime = 1s;
 constexpr int kOutlierFactor = 3;
 constexpr Duration kSlowLatencyMargin = 1ms;
 constexpr Duration kStallTimeoutMax = 1s;
+// Ten times the target of a queue.
+constexpr Duration kAppendReleaseDelay = 500ms;
 // Covers all that a volume at its peak rate sends until a stall is detected.
 constexpr uint64_t kRedirectBurstBytes = 32 * kMiB;
 constexpr uint64_t kFirstCopyBytesPerRedirectedByte = 20;
@@ -87,6 +89,19 @@ void FlowRecord::record_refused_append(const Request& request, TimePoint now) {
   refusal_limit_bytes_ =
       now < refusal_expiry_time_ ? std::min(refusal_limit_bytes_, limit_bytes) : limit_bytes;
   refusal_expiry_time_ = now + kRefusalLifetime;
+}
+
+// While the oldest requests of the server keep ending, a silent disk may only be behind them.
+bool FlowRecord::release_stalled_appends(TimePoint now) {
+  if (has_window() || get_silence(now) < kAppendReleaseDelay) {
+    return false;
+  }
+  for (Request& request : requests_) {
+    if (request.disk_record->get_silence(now) >= kAppendReleaseDelay) {
+      append_bytes_ -= std::exchange(request.append_bytes, 0);
+    }
+  }
+  return has_window();
 }
 
 void FlowRecord::claim_window(double rate, TimePoint now, TimePoint expiry_time) {

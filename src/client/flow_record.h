@@ -14,6 +14,7 @@ class FlowRecord {
     TimePoint send_time;
     uint64_t append_bytes = 0;  // 0 for a read or a heartbeat.
     uint64_t queued_bytes = 0;  // Of the appends in flight, with this one, when it was sent.
+    const FlowRecord* disk_record = nullptr;  // Only in the record of a server.
   };
 
   void begin_request(Request& request, uint64_t append_bytes, TimePoint now);
@@ -38,6 +39,9 @@ class FlowRecord {
 
   // Whether the window has room for another append.
   bool has_window() const { return append_bytes_ < window_bytes_; }
+  // For the record of a server that answers: if its window is closed, stops counting the appends
+  // that wait for a stalled disk. Returns whether that has opened it.
+  bool release_stalled_appends(TimePoint now);
   // Keeps the window for a waiting volume with this recent rate, until the next append or
   // `expiry_time`. It needs three open windows at once, which faster volumes would keep closing.
   void claim_window(double rate, TimePoint now, TimePoint expiry_time);

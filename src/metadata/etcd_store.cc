@@ -85,6 +85,7 @@ bool is_transient(const Error& error) {
 struct EtcdStore::State {
   State(UringRuntime& runtime, EtcdOptions store_options, std::string user_password)
       : clock(runtime),
+        uring(runtime),
         options(std::move(store_options)),
         password(std::move(user_password)),
         // With "hasleader", a member that has lost its quorum refuses requests and ends watches.
@@ -106,6 +107,7 @@ struct EtcdStore::State {
   HttpRequest make_request(size_t index, std::string_view path, std::string body) const {
     HttpRequest request{options.endpoints[index] + std::string(path), std::move(body),
                         path != kEtcdTransactionPath, path == kEtcdListPath};
+    request.host_addresses = host_addresses[index];
     if (token && !token->empty()) {
       request.header = (request.is_grpc ? "token: " : "Authorization: ") + *token;
     }
@@ -188,9 +190,19 @@ struct EtcdStore::State {
                       options.user, cause.message, options.key_prefix);
   }
 
+  // Waits only for the first lookup of a name.
+  Task<> resolve_endpoints() {
+    const auto resolve_endpoint = [this](size_t index) -> Task<Result<void>> {
+      host_addresses[index] = co_await resolve_url(uring, options.endpoints[index]);
+      co_return Result<void>();
+    };
+    co_await run_in_parallel(host_addresses.size(), host_addresses.size(), resolve_endpoint);
+  }
+
   // Tries the endpoints in turn. A transaction that may have taken effect is not repeated: the
   // repetition would report a conflict with the first attempt.
   Task<Result<EtcdResponse>> call_cluster(std::string_view path, std::string body) {
+    co_await resolve_endpoints();
     const TimePoint deadline = clock.get_time() + options.operation_timeout;
     for (size_t attempt_count = 1;; ++attempt_count) {
       const size_t index = endpoint_index;
@@ -309,7 +321,9 @@ struct EtcdStore::State {
   }
 
   Clock& clock;
+  UringRuntime& uring;
   EtcdOptions options;
+  std::vector<std::string> host_addresses = std::vector<std::string>(options.endpoints.size());
   std::string password;
   std::optional<std::string> token;  // Empty text while etcd has authentication disabled.
   Semaphore token_mutex{1};

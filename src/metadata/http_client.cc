@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <pthread.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include <thread>
 
 #include "base/units.h"
+#include "runtime/uring/socket_address.h"
 #include "runtime/uring/uring_runtime.h"
 
 namespace firn {
@@ -53,6 +55,20 @@ curl_slist* make_header_list(const std::vector<std::string>& headers) {
 }
 
 }  // namespace
+
+Task<std::string> resolve_url(UringRuntime& runtime, std::string url) {
+  const std::string authority = url.substr(url.find("//") + 2);
+  const auto addresses = co_await resolve_address(runtime.get_ring(), authority);
+  if (!addresses || authority.starts_with('[')) {
+    co_return std::string();
+  }
+  std::vector<std::string> hosts;
+  for (const SocketAddress& address : *addresses) {
+    const std::string text = format_tcp_address(address);
+    hosts.push_back(text.substr(0, text.rfind(':')));
+  }
+  co_return fmt::format("{}:{}", authority, fmt::join(hosts, ","));
+}
 
 class HttpClient::Worker {
  public:
@@ -99,6 +115,7 @@ class HttpClient::Worker {
     CURL* handle = nullptr;
     HttpRequest request;
     curl_slist* headers = nullptr;
+    curl_slist* host_addresses = nullptr;
     std::string received_bytes;
     std::array<char, CURL_ERROR_SIZE> error_text{};
   };
@@ -150,6 +167,10 @@ class HttpClient::Worker {
       transfer.headers = curl_slist_append(transfer.headers, transfer.request.header.c_str());
     }
     curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer.headers);
+    if (!transfer.request.host_addresses.empty()) {
+      transfer.host_addresses = curl_slist_append(nullptr, transfer.request.host_addresses.c_str());
+      curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer.host_addresses);
+    }
     // A shared HTTP/2 connection would carry all requests, and remain in use after a timeout.
     const bool shares_connection = transfer.request.idempotent && !is_grpc;
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION,
@@ -183,6 +204,7 @@ class HttpClient::Worker {
       curl_multi_remove_handle(multi_, node.mapped().handle);
       curl_easy_cleanup(node.mapped().handle);
       curl_slist_free_all(node.mapped().headers);
+      curl_slist_free_all(node.mapped().host_addresses);
     }
   }
 

@@ -31,7 +31,8 @@ struct HttpRequest {
   bool idempotent = true;
   // Uses HTTP/2 on a new connection. `body` is a framed message.
   bool is_grpc = false;
-  std::string header;  // If not empty, it follows those of the options.
+  std::string header;          // If not empty, it follows those of the options.
+  std::string host_addresses;  // If not empty, the result of resolve_url() for `url`.
 };
 
 struct HttpOutcome {
@@ -41,6 +42,10 @@ struct HttpOutcome {
   std::string grpc_status;
   std::string grpc_message;
 };
+
+// Looks up the host of "SCHEME://HOST:PORT". libcurl would discard a lookup that outlasts its
+// request. Returns an empty string if that fails.
+Task<std::string> resolve_url(UringRuntime& runtime, std::string url);
 
 // Must outlive its transfers. Proxy environment variables are ignored.
 class HttpClient {

@@ -1,8 +1,26 @@
 #include "cli/support/daemon_process.h"
 
+#include <spdlog/async.h>
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 namespace firn {
+namespace {
+
+constexpr size_t kQueuedLogMessageCountMax = 4096;
+
+// The queue is written at a normal exit. While it is full, the oldest messages are dropped.
+void start_log_thread() {
+  const std::shared_ptr<spdlog::logger> previous = spdlog::default_logger();
+  spdlog::init_thread_pool(kQueuedLogMessageCountMax, 1);
+  const auto logger = std::make_shared<spdlog::async_logger>(
+      previous->name(), previous->sinks().begin(), previous->sinks().end(), spdlog::thread_pool(),
+      spdlog::async_overflow_policy::overrun_oldest);
+  logger->set_level(previous->level());
+  spdlog::set_default_logger(logger);
+}
+
+}  // namespace
 
 sigset_t prepare_daemon_process() {
   rlimit limit{};
@@ -15,6 +33,7 @@ sigset_t prepare_daemon_process() {
   ::sigaddset(&stop_signals, SIGTERM);
   ::sigaddset(&stop_signals, SIGINT);
   ::pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  start_log_thread();
   return stop_signals;
 }
 

@@ -6,7 +6,8 @@
 namespace firn {
 
 // Raises the descriptor limit and ignores SIGPIPE. Blocks SIGTERM and SIGINT, also for the threads
-// that start later, and returns that set.
+// that start later, and returns that set. Moves the writing of the log to a thread, so that a
+// stalled reader blocks no caller.
 sigset_t prepare_daemon_process();
 
 }  // namespace firn

@@ -1,6 +1,7 @@
 #include "runtime/uring/ring.h"
 
 #include <algorithm>
+#include <array>
 #include <thread>
 
 #include "runtime/uring/posix.h"
@@ -9,6 +10,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kDrainTimeout = 5s;
+constexpr unsigned kKernelWorkerCountMax = 65536;
 constexpr int kPollCreditMax = 16;
 constexpr int kLongWaitPenalty = 8;
 // In poll durations. The wake-ups are less than a tenth of a longer operation.
@@ -55,6 +57,10 @@ Result<std::unique_ptr<Ring>> Ring::create(const UringOptions& options) {
                           : "use Linux 6.1 or later, set the sysctl kernel.io_uring_disabled to 0, "
                             "and allow io_uring in a container's seccomp profile");
   }
+  // Each request to a hung device occupies a kernel worker. With the default of four per processor,
+  // the other devices of the thread would get none. The disks' own windows bound the requests.
+  std::array<unsigned, 2> worker_limits{kKernelWorkerCountMax, 0};
+  io_uring_register_iowq_max_workers(&ring, worker_limits.data());
   return std::unique_ptr<Ring>(new Ring(ring, options));
 }
 

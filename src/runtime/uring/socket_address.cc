@@ -10,12 +10,15 @@
 #include <atomic>
 #include <charconv>
 #include <cstring>
+#include <map>
 #include <thread>
 
 #include "runtime/uring/posix.h"
 
 namespace firn {
 namespace {
+
+constexpr Duration kLookupInterval = 1s;
 
 using AddressList = std::vector<SocketAddress>;
 
@@ -76,6 +79,7 @@ struct HostLookup {
   FileDescriptor finished_event{eventfd(0, EFD_CLOEXEC)};
   std::atomic<bool> finished = false;
   Result<AddressList> result;
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
 };
 
 Result<std::shared_ptr<HostLookup>> start_host_lookup(const std::string& address) {
@@ -95,6 +99,30 @@ Result<std::shared_ptr<HostLookup>> start_host_lookup(const std::string& address
   return lookup;
 }
 
+// With a name server down, every lookup takes longer than a connection may. So callers get the
+// previous result of their thread while the next lookup runs.
+Result<std::shared_ptr<HostLookup>> select_host_lookup(const std::string& address) {
+  struct Lookups {
+    std::shared_ptr<HostLookup> used;
+    std::shared_ptr<HostLookup> latest;
+  };
+  thread_local std::map<std::string, Lookups> lookups_by_address;
+  auto& [used, latest] = lookups_by_address[address];
+  if (latest && latest->finished && (latest->result || !used->result)) {
+    used = latest;
+  }
+  if (!latest || (latest->finished &&
+                  std::chrono::steady_clock::now() >= latest->start_time + kLookupInterval)) {
+    const Result<std::shared_ptr<HostLookup>> started = start_host_lookup(address);
+    if (!started && !used) {
+      return started;
+    }
+    latest = started.value_or(latest);
+    used = used ? used : latest;
+  }
+  return used;
+}
+
 }  // namespace
 
 Result<AddressList> resolve_address_blocking(const std::string& address) {
@@ -106,7 +134,7 @@ Task<Result<AddressList>> resolve_address(Ring& ring, std::string address) {
   if (!has_error_code(numeric_addresses, ErrorCode::Unavailable)) {
     co_return numeric_addresses;
   }
-  const Result<std::shared_ptr<HostLookup>> lookup = start_host_lookup(address);
+  const Result<std::shared_ptr<HostLookup>> lookup = select_host_lookup(address);
   FIRN_CO_RETURN_IF_ERROR(lookup);
   while (!(*lookup)->finished) {
     Task<> readable = ring.wait_for_poll_events(*lookup, (*lookup)->finished_event.get(), POLLIN);

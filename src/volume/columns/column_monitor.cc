@@ -23,6 +23,8 @@ constexpr Duration kRefreshIntervalMax = 10s;
 constexpr Duration kNarrowCongestionTimeout = 1s;
 constexpr Duration kWideCongestionTimeout = 30s;
 constexpr int kOutlierFactor = 3;
+// The controller reports a disk as missing after this silence.
+constexpr Duration kHangDuration = 4s;
 // Up to this many columns, they may overlap, and a few failed disks can leave none whole.
 constexpr size_t kNarrowColumnCountMax = 24;
 // A volume with fewer whole columns needs the others.
@@ -193,7 +195,7 @@ std::string ColumnMonitor::get_server_name(DiskId disk_id) const {
 
 // A stalled disk has failed if it has been silent for kOutlierFactor times as long as any request
 // to another server has recently waited. Otherwise its stall may be the onset of a general
-// overload.
+// overload. Disks that hang are no evidence of one, or they would excuse each other for good.
 std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
   std::map<std::string, Duration> longest_waits;  // By server.
   std::map<DiskId, Duration> silence_durations;
@@ -203,11 +205,14 @@ std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
       if (!replica.is_operational()) {
         continue;
       }
-      Duration& longest_wait = longest_waits[get_server_name(replica.disk_id)];
-      longest_wait = std::max(longest_wait, health.get_longest_wait(now));
+      const Duration silence_duration = std::max(health.get_silence(RpcLane::Normal, now),
+                                                 health.get_silence(RpcLane::Bulk, now));
+      if (silence_duration < kHangDuration) {
+        Duration& longest_wait = longest_waits[get_server_name(replica.disk_id)];
+        longest_wait = std::max(longest_wait, health.get_longest_wait(now));
+      }
       if (columns_.is_stalled(health, now)) {
-        silence_durations[replica.disk_id] = std::max(health.get_silence(RpcLane::Normal, now),
-                                                      health.get_silence(RpcLane::Bulk, now));
+        silence_durations[replica.disk_id] = silence_duration;
       }
     }
   }

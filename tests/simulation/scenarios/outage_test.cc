@@ -119,6 +119,44 @@ TEST(MembershipTest, ALongStallIsDroppedAfterTheWaitForACongestedColumn) {
   EXPECT_LT(scenario.world.run(scenario.guest.get_status()).value().durability_lag_seconds, 0.1);
 }
 
+TEST(MembershipTest, TwoDisksThatHangTogetherAreDropped) {
+  Scenario scenario(Scenario::get_default_options(4));
+  ASSERT_EQ(write_and_count_changes(scenario, 100ms), 0);
+  scenario.get_server(0).disks[0]->stall(1h);
+  scenario.get_server(1).disks[0]->stall(1h);
+  for (uint32_t count = 0; count < 8; ++count) {
+    scenario.guest.submit_request({nbd::Command::Write, 0, kSectorsPerMiB});
+  }
+  EXPECT_GT(write_and_count_changes(scenario, 7s), 0);
+  EXPECT_LT(scenario.world.run(scenario.guest.get_status()).value().durability_lag_seconds, 0.1);
+}
+
+TEST(BackpressureTest, HungDiskDoesNotCloseTheWindowOfItsServer) {
+  for (size_t server_index = 0; server_index < 3; ++server_index) {
+    ClusterOptions options = Scenario::get_default_options(3);
+    options.disks_per_server = 2;
+    options.server.extent_blocks = 2048;
+    options.disk_bytes = 4 * kGiB;
+    Scenario scenario(options);
+    for (size_t index = 0; index < 6; ++index) {
+      scenario.get_server(index / 2).disks[index % 2]->get_conditions().write_bytes_per_second =
+          20'000'000;
+    }
+    const auto write_for = [&](Duration duration) {
+      for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
+        scenario.guest.submit_request({nbd::Command::Write, 0, kSectorsPerMiB / 2});
+        scenario.world.run_for(10ms);
+      }
+    };
+    write_for(2s);
+    scenario.get_server(server_index).disks[0]->stall(1h);
+    write_for(3s);
+    ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(30s))));
+    scenario.world.run_for(10s);
+    EXPECT_EQ(scenario.world.run(scenario.guest.get_status()).value().undurable_bytes, 0);
+  }
+}
+
 TEST(MembershipTest, ThreeServersKeepSavingWithOneDownAndCatchUp) {
   Scenario scenario(Scenario::get_default_options(3));
   ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));

@@ -1,0 +1,13 @@
+# N58: Two disks that hung together stopped the writes
+
+**Found by:** An independent tester (a model), runtime part.
+
+**Symptom:** No member was marked absent, although two failed disks were.
+
+**Cause:** A stalled disk counts as failed only if it is much slower than every other server, so each excused the other for good.
+
+**Fix:** A disk that has been silent for 4 s is no longer evidence of a general overload.
+
+**Cost:** Writes wait for those 4 s.
+
+**Test:** `MembershipTest.TwoDisksThatHangTogetherAreDropped`.

@@ -1,0 +1,13 @@
+# N67: A stalled reader of the log stopped the volumes
+
+**Found by:** An independent tester (a model), reports part.
+
+**Symptom:** With a full pipe on stderr, the next message blocked the event loop.
+
+**Cause:** Messages were written synchronously.
+
+**Fix:** Daemons write the log on a thread of their own, through a queue of 4,096 messages that drops the oldest.
+
+**Cost:** A crash can lose the messages of its last moment. Failed checks are still printed directly.
+
+**Test:** `test_server_runs_while_nobody_reads_its_log` in `tests/regression/test_host_faults.py`.

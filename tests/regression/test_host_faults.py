@@ -1,0 +1,117 @@
+"""Faults of a daemon's host that must not spread to its other work."""
+
+import contextlib
+import fcntl
+import os
+import shutil
+import socket
+import subprocess
+import threading
+import time
+
+import pytest
+
+from support.block_io import open_export, run_tool, write_pattern
+from support.command_line import get_binary_path
+from support.known_bugs import check_promise, mark_known_bug
+from support.polling import wait_until
+from support.units import MIB
+
+
+@pytest.fixture
+def stack():
+    with contextlib.ExitStack() as exit_stack:
+        yield exit_stack
+
+
+def test_server_runs_while_nobody_reads_its_log(start_cluster, stack):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    address = cluster.list_processes()["server0"]["address"]
+    cluster.inject_fault("kill", "server0")
+    read_end, write_end = os.pipe()
+    stack.callback(os.close, read_end)
+    stack.callback(os.close, write_end)
+    server = stack.enter_context(subprocess.Popen(
+        [get_binary_path(), "--config", cluster.config_path, "server", "--name", "server0",
+         "--listen", address, "--state-directory", cluster.directory / "server0",
+         "--disk", cluster.get_disk_path("server0/disk0")], stderr=write_end))
+    stack.callback(server.kill)
+    messages = b""
+    while b"] ready" not in messages:
+        messages += os.read(read_end, 4096)
+    fcntl.fcntl(write_end, fcntl.F_SETFL, os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(write_end, b"\n")
+    fcntl.fcntl(write_end, fcntl.F_SETFL, 0)
+
+    # Formatting logs a message.
+    cluster.run_command("disk", "add", "server0", cluster.get_disk_path("server0/new"),
+                        "--size", "1G")
+    with open_export(cluster.attach_new_volume("data", MIB)["uri"]) as handle:
+        write_pattern(handle, 1, MIB)
+    cluster.run_command("volume", "sync", "data")
+
+
+def answer_name_queries(server, delay_seconds):
+    """Resolves every name to 127.0.0.1, late."""
+    with contextlib.suppress(OSError):
+        while True:
+            query, client = server.recvfrom(512)
+            question = query[12:query.index(0, 12) + 5]
+            has_answer = question[-4:-2] == b"\0\1"
+            reply = (query[:2] + b"\x85\x80\0\1\0" + bytes([has_answer]) + bytes(4) + question
+                     + b"\xc0\x0c\0\1\0\1\0\0\0\x3c\0\4\x7f\0\0\1" * has_answer)
+            threading.Timer(delay_seconds, send_quietly, (server, reply, client)).start()
+
+
+def send_quietly(server, reply, client):
+    with contextlib.suppress(OSError):
+        server.sendto(reply, client)
+
+
+@pytest.mark.root
+def test_command_reaches_etcd_although_name_lookups_are_slow(small_cluster, stack, tmp_path):
+    address = f"127.53.{os.getpid() % 256}.53"
+    server = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+    server.bind((address, 53))
+    threading.Thread(target=answer_name_queries, args=(server, 3), daemon=True).start()
+    (tmp_path / "resolv.conf").write_text(f"nameserver {address}\n")
+    config_path = small_cluster.directory / "named.toml"
+    config_path.write_text(
+        small_cluster.config_path.read_text().replace("http://127.0.0.1", "http://etcd.firn.test"))
+    assert "etcd.firn.test" in config_path.read_text()
+    run_tool("unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/resolv.conf && exec "$@"',
+             tmp_path / "resolv.conf", get_binary_path(), "--config", config_path, "volume", "list")
+
+
+@pytest.mark.root
+@mark_known_bug("K38", is_deterministic=False)
+def test_frozen_file_system_stops_only_its_own_disk(stack, start_cluster, tmp_path):
+    mount_path = tmp_path / "mount"
+    mount_path.mkdir()
+    run_tool("truncate", "--size", "512M", tmp_path / "image")
+    run_tool("mkfs.ext4", "-q", tmp_path / "image")
+    run_tool("mount", "-o", "loop", tmp_path / "image", mount_path)
+    stack.callback(run_tool, "umount", "--lazy", mount_path)
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    cluster.run_command("disk", "add", "server0", mount_path / "frozen.img", "--size", "256M")
+    run_tool("fsfreeze", "--freeze", mount_path)
+    try:
+        cluster.wait_for_disk("server0/frozen", "missing")
+        time.sleep(2)
+        check_promise(cluster.get_disk("server0/disk0", "up"), "the other disk is missing too")
+    finally:
+        run_tool("fsfreeze", "--unfreeze", mount_path)
+
+
+@mark_known_bug("K21", is_deterministic=True)
+def test_sparse_disk_files_share_the_space_of_their_file_system(start_cluster, tmp_path):
+    capacity_bytes = shutil.disk_usage(tmp_path).total
+    cluster = start_cluster(server_count=4, disks_per_server=2, agent_count=1,
+                            disk_size=str(capacity_bytes // MIB * MIB))
+    writable_bytes = wait_until(lambda: cluster.get_cluster_status()["writable_bytes"],
+                                "the disks have reported")
+    free_bytes = shutil.disk_usage(cluster.directory).free
+    check_promise(3 * writable_bytes < 2 * free_bytes,
+                  f"writable_bytes={writable_bytes} with free_bytes={free_bytes}")
