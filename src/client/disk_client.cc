@@ -156,6 +156,9 @@ struct DiskClient::State {
   }
 
   void mark_unreachable(Disk& disk, std::string reason) {
+    if (disk.health.reachable) {
+      disk.health.unreachable_time = runtime.get_time();
+    }
     if (std::exchange(disk.health.reachable, false) && !disk.lost) {
       spdlog::warn("disk {} is unreachable: {}", describe_disk(disk.id), reason);
     }
@@ -234,6 +237,7 @@ struct DiskClient::State {
     const uint64_t append_bytes = request.origin.appended_nonce ? request.origin.load_bytes : 0;
     health.records[lane_index].begin_request(request.disk_entry, append_bytes, now);
     request.server_record = &(*health.server_records)[lane_index];
+    request.server_entry.disk_record = &health.records[lane_index];
     request.server_record->begin_request(request.server_entry, append_bytes, now);
   }
 
@@ -260,7 +264,11 @@ struct DiskClient::State {
     request.server_record->end_request(request.server_entry, now);
     disk.health.outstanding_bytes -= request.origin.load_bytes;
     lanes.end_request(request.origin);
-    if (!had_window && is_append) {
+    bool has_reopened = !had_window && is_append;
+    for (FlowRecord& server_record : *disk.health.server_records) {
+      has_reopened |= server_record.release_stalled_appends(now);
+    }
+    if (has_reopened) {
       for (const auto& [recent_rate, reopened] : window_waiters) {
         reopened->notify_all();
       }

@@ -36,6 +36,15 @@ bool has_all_disks(const std::vector<DiskReport>& disks, const ActiveColumns& co
          });
 }
 
+// An old image can have as many columns as expected, but others.
+bool may_lack_columns(const DiskStatus& status, const std::vector<ColumnId>& columns) {
+  uint64_t digest = 0;
+  for (const ColumnId column_id : columns) {
+    digest += hash_column_id(column_id);
+  }
+  return status.column_count < columns.size() || status.column_digest.value_or(digest) != digest;
+}
+
 struct Prober {
   template <typename Request>
   Task<Result<typename Request::Reply>> call_address(std::string address, Request request) {
@@ -199,7 +208,7 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   for (DiskReport& disk : cluster.disks) {
     if (std::vector<ColumnId>& columns = active_columns[disk.record.id];
         disk.status &&
-        (disk.status->column_count < columns.size() || disk.status->catching_up_column_count > 0)) {
+        (may_lack_columns(*disk.status, columns) || disk.status->catching_up_column_count > 0)) {
       prober.probes.spawn(prober.list_columns(disk, std::move(columns)));
     }
   }

@@ -175,9 +175,13 @@ void DiskMonitor::start_and_stop_probes() {
   }
 }
 
+// A probe from before a pause of the controller says nothing about the time since.
 bool DiskMonitor::is_missing(const MonitoredDisk& disk) const {
+  const ControllerOptions& options = context_.options;
+  const TimePoint now = context_.runtime.get_time();
   return disk.failure_count >= kMissingFailureCountMin && disk.outage_time &&
-         context_.runtime.get_time() - *disk.outage_time >= context_.options.missing_timeout;
+         now - *disk.outage_time >= options.missing_timeout &&
+         now - disk.probe_time <= 2 * (options.missing_timeout + options.probe_interval);
 }
 
 void DiskMonitor::evaluate_disks() {

@@ -87,7 +87,8 @@ constexpr ProblemType kServerInMaintenance{
     "maintenance exit SERVER`"};
 constexpr ProblemType kDrainBlocked{
     Health::Degraded, "drain_blocked",
-    "no disk in a suitable failure domain has room for a column of a draining disk; add one, or "
+    "no disk in a suitable failure domain has room for a column of a draining disk, or another "
+    "member of that column is in maintenance; add a disk, end the maintenance, or "
     "run `firn disk drain ID --cancel`"};
 constexpr ProblemType kMetadataIncomplete{
     Health::Error, "metadata_incomplete",
@@ -372,7 +373,8 @@ class HealthEvaluator {
           name != volume_names_.end()) {
         const std::string message = fmt::format(
             "no member of column {} has a valid copy of {} blocks at block {} of extent {}.{}; "
-            "`firn volume salvage` copies the rest and lists the missing byte ranges",
+            "`firn volume salvage` of the volume, and of each of its clones, copies the rest and "
+            "lists the missing byte ranges",
             range.column_id.index, range.block_count, range.first_block, range.extent_id.generation,
             range.extent_id.counter);
         add_problem({Health::Error, "damaged_range", message}, disk_ids, {name->second});

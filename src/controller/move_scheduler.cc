@@ -78,6 +78,10 @@ void MoveScheduler::observe_disks() {
       (record.draining ? draining_ids : target_ids).insert(record.id);
     }
   }
+  std::erase_if(blocked_disk_ids_, [this](DiskId disk_id) {
+    const DiskStatus* status = monitor_.find_status(disk_id);
+    return status != nullptr && status->column_count == 0;
+  });
   if (target_ids != target_ids_ || draining_ids != draining_ids_) {
     if (!std::ranges::includes(known_disk_ids_, target_ids)) {
       known_disk_ids_.insert(target_ids.begin(), target_ids.end());
@@ -259,6 +263,17 @@ Task<> MoveScheduler::compute_plan() {
 
   MovePlan plan = plan_moves(input);
   blocked_disk_ids_ = std::move(plan.blocked_disk_ids);
+  const auto is_in_maintenance = [this](DiskId disk_id) {
+    const DiskRecord* disk = context_.find_disk(disk_id);
+    return disk != nullptr && disk->in_maintenance && !draining_ids_.contains(disk_id);
+  };
+  for (const MovableColumn& column : input.columns) {
+    if (std::ranges::any_of(column.disk_ids, is_in_maintenance)) {
+      std::ranges::copy_if(column.disk_ids,
+                           std::inserter(blocked_disk_ids_, blocked_disk_ids_.end()),
+                           [this](DiskId disk_id) { return draining_ids_.contains(disk_id); });
+    }
+  }
   for (const ColumnMove& move : plan.moves) {
     Move& queued = queued_moves_.emplace_back();
     static_cast<ColumnMove&>(queued) = move;

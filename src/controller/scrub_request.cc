@@ -20,13 +20,20 @@ class Scrubber {
   Scrubber(Clock& clock, RpcClient& rpc, std::function<void(const ScrubOutcome&)> report_progress)
       : clock_(clock), rpc_(rpc), report_progress_(std::move(report_progress)) {}
 
-  Task<> scrub_disk(const DiskReport& disk, const std::vector<QueuedReplica>& replicas) {
+  Task<> scrub_disk(const DiskReport& disk, const std::vector<QueuedReplica>& replicas,
+                    const ScrubOutcome& previous) {
     for (const QueuedReplica& replica : replicas) {
       const ScrubColumnRequest request{
           make_replica_target(*replica.volume, replica.column_index, disk.record.id)};
       Semaphore& lock = column_locks_.try_emplace(request.target.column_id, 1).first->second;
       const Semaphore::Permit permit = co_await lock.acquire();
-      const Result<void> result = co_await scrub_replica(disk, request);
+      const std::pair key(request.target.column_id, disk.record.id);
+      Result<void>& result = outcome.results[key];
+      if (previous.results.contains(key)) {
+        result = previous.results.at(key);
+      } else {
+        result = co_await scrub_replica(disk, request);
+      }
       if (result) {
         ++outcome.scrubbed_count;
       } else {
@@ -70,7 +77,7 @@ class Scrubber {
 }  // namespace
 
 Task<ScrubOutcome> scrub_replicas(Clock& clock, RpcClient& rpc, const ClusterHealth& cluster,
-                                  ScrubSelection selection,
+                                  ScrubSelection selection, const ScrubOutcome& previous,
                                   std::function<void(const ScrubOutcome&)> report_progress) {
   Scrubber scrubber(clock, rpc, std::move(report_progress));
   std::map<DiskId, std::vector<QueuedReplica>> queues;
@@ -92,7 +99,7 @@ Task<ScrubOutcome> scrub_replicas(Clock& clock, RpcClient& rpc, const ClusterHea
   }
   TaskScope tasks;
   for (const DiskReport& disk : cluster.disks) {
-    tasks.spawn(scrubber.scrub_disk(disk, queues[disk.record.id]));
+    tasks.spawn(scrubber.scrub_disk(disk, queues[disk.record.id], previous));
   }
   co_await tasks.join();
   co_return std::move(scrubber.outcome);

@@ -10,6 +10,7 @@ namespace {
 constexpr uint32_t kSlotCount = 1024;
 constexpr Threshold kConcurrentColumnCountMax(64);
 constexpr int kAttemptCountMax = 3;
+constexpr Duration kDeferredScrubInterval = 5s;
 constexpr const char* kCursorKey = "scrub/next_slot";
 
 }  // namespace
@@ -17,6 +18,17 @@ constexpr const char* kCursorKey = "scrub/next_slot";
 ScrubScheduler::ScrubScheduler(ClusterContext& context, const DiskMonitor& monitor)
     : context_(context), monitor_(monitor) {
   tasks_.spawn(run_slots());
+  tasks_.spawn(run_deferred_scrubs());
+}
+
+Task<> ScrubScheduler::run_deferred_scrubs() {
+  while (true) {
+    co_await context_.runtime.sleep_for(kDeferredScrubInterval);
+    const auto replicas = std::exchange(deferred_replicas_, {});
+    for (const auto& [volume_name, column_id, disk_id] : replicas) {
+      co_await scrub_member(volume_name, column_id, disk_id);
+    }
+  }
 }
 
 Task<> ScrubScheduler::run_slots() {
@@ -78,32 +90,39 @@ Task<Result<void>> ScrubScheduler::scrub_column(std::string volume_name, ColumnI
   if (volume == nullptr) {
     co_return {};
   }
-  const Duration retry_delay =
-      context_.options.retry_delay_min +
-      std::min(context_.options.scrub_interval / kSlotCount, context_.options.retry_delay_max);
   const ColumnMembership membership = volume->columns[column_id.index];
   for (const ColumnMember& member : membership.members) {
-    Result<void> result = co_await scrub_replica(volume_name, column_id, member.disk_id);
-    for (int attempt_count = 1; !result && attempt_count < kAttemptCountMax; ++attempt_count) {
-      co_await context_.runtime.sleep_for(retry_delay);
-      result = co_await scrub_replica(volume_name, column_id, member.disk_id);
-    }
-    if (!result) {
-      spdlog::warn("scrub of volume {} column {} on disk {} failed: {}", volume_name,
-                   column_id.index, context_.describe_disk(member.disk_id), result.error().message);
-    }
+    co_await scrub_member(volume_name, column_id, member.disk_id);
   }
   co_return {};
 }
 
-// Skips a disk that is not a healthy, active member.
+Task<> ScrubScheduler::scrub_member(std::string volume_name, ColumnId column_id, DiskId disk_id) {
+  const Duration retry_delay =
+      context_.options.retry_delay_min +
+      std::min(context_.options.scrub_interval / kSlotCount, context_.options.retry_delay_max);
+  Result<void> result = co_await scrub_replica(volume_name, column_id, disk_id);
+  for (int attempt_count = 1; !result && attempt_count < kAttemptCountMax; ++attempt_count) {
+    co_await context_.runtime.sleep_for(retry_delay);
+    result = co_await scrub_replica(volume_name, column_id, disk_id);
+  }
+  if (!result) {
+    spdlog::warn("scrub of volume {} column {} on disk {} failed: {}", volume_name, column_id.index,
+                 context_.describe_disk(disk_id), result.error().message);
+  }
+}
+
+// Skips a disk that is no active member, and defers one that is not healthy.
 Task<Result<void>> ScrubScheduler::scrub_replica(std::string volume_name, ColumnId column_id,
                                                  DiskId disk_id) {
   const VolumeRecord* volume = context_.find_column_volume(volume_name, column_id);
   const ColumnMember* member =
       volume == nullptr ? nullptr : volume->columns[column_id.index].find_member(disk_id);
-  if (member == nullptr || member->state != MemberState::Active ||
-      monitor_.get_condition(disk_id) != DiskCondition::Healthy) {
+  if (member == nullptr || member->state != MemberState::Active) {
+    co_return {};
+  }
+  if (monitor_.get_condition(disk_id) != DiskCondition::Healthy) {
+    deferred_replicas_.emplace(volume_name, column_id, disk_id);
     co_return {};
   }
   const ScrubColumnRequest request{make_replica_target(*volume, column_id.index, disk_id)};

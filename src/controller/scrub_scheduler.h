@@ -2,7 +2,9 @@
 // each column to one, and the metadata store holds the next slot, so a new leader continues there.
 #pragma once
 
+#include <set>
 #include <string>
+#include <tuple>
 
 #include "controller/cluster_context.h"
 #include "controller/disk_monitor.h"
@@ -15,13 +17,17 @@ class ScrubScheduler {
 
  private:
   Task<> run_slots();
+  Task<> run_deferred_scrubs();
   Task<size_t> scrub_slot(uint32_t slot_index);
   Task<Result<void>> scrub_column(std::string volume_name, ColumnId column_id);
+  Task<> scrub_member(std::string volume_name, ColumnId column_id, DiskId disk_id);
   Task<Result<void>> scrub_replica(std::string volume_name, ColumnId column_id, DiskId disk_id);
   Task<Result<void>> save_cursor(uint32_t slot_index);
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;
+  // Replicas whose disk did not respond at their time, with the name of their volume.
+  std::set<std::tuple<std::string, ColumnId, DiskId>> deferred_replicas_;
   TaskScope tasks_;
 };
 

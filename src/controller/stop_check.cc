@@ -92,6 +92,23 @@ Result<void> check_replicas_fit(const ClusterHealth& cluster, const Topology& to
   return {};
 }
 
+// The end of a move replaces an active member, which the record does not name, with a joining one.
+// `joining_ids` are those that keep running.
+size_t count_remaining_domains(const Topology& topology, const ColumnMembership& column,
+                               const std::vector<DiskId>& remaining_ids,
+                               const std::vector<DiskId>& joining_ids) {
+  size_t count = topology.count_domains(remaining_ids);
+  if (column.count_members(MemberState::Active) >= kReplicaCount &&
+      column.count_members(MemberState::Joining) > 0) {
+    for (const DiskId replaced_id : remaining_ids) {
+      std::vector<DiskId> later_ids = joining_ids;
+      std::ranges::remove_copy(remaining_ids, std::back_inserter(later_ids), replaced_id);
+      count = std::min<size_t>(count, topology.count_domains(later_ids));
+    }
+  }
+  return count;
+}
+
 }  // namespace
 
 StopCheck check_server_stop(const ClusterHealth& cluster,
@@ -108,6 +125,7 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
          record.lifecycle == VolumeLifecycle::Ready && index < record.columns.size(); ++index) {
       bool is_affected = false;
       std::vector<DiskId> remaining_ids;
+      std::vector<DiskId> joining_ids;
       std::set<std::string> awaited_names;
       for (const ColumnMember& member : record.columns[index].members) {
         const DiskReport* disk = disks[member.disk_id];
@@ -117,10 +135,15 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
                    is_ready(*disk, {record.id, index})) {
           remaining_ids.push_back(member.disk_id);
         } else {
+          if (disk != nullptr && member.state == MemberState::Joining &&
+              !disk->record.in_maintenance) {
+            joining_ids.push_back(member.disk_id);
+          }
           awaited_names.insert(disk != nullptr ? disk->record.name : format_id(member.disk_id));
         }
       }
-      if (is_affected && topology.count_domains(remaining_ids) < kRemainingDomainCountMin) {
+      if (is_affected && count_remaining_domains(topology, record.columns[index], remaining_ids,
+                                                 joining_ids) < kRemainingDomainCountMin) {
         ++check.unsafe_column_count;
         check.unsafe_volume_names.insert(record.name);
         check.awaited_disk_names.merge(awaited_names);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/random.h"
 #include "base/request_statistics.h"
 #include "base/settings_stamp.h"
 #include "rpc/message.h"
@@ -89,8 +90,11 @@ struct ReplicaStatus {
   // The part of the disk that is free outside its reserve, and that no write or repair waits for.
   // Its inverse is the price of space.
   float free_fraction = 1;
+  uint64_t incarnation = 0;  // See DiskStatus.
+  // How often other members have listed this replica in that incarnation, as they do at a restart.
+  uint32_t listing_count = 0;
   FIRN_FIELDS(newer_state, space_state, space_grant)
-  FIRN_ADDED_FIELDS(is_incomplete, free_fraction)
+  FIRN_ADDED_FIELDS(is_incomplete, free_fraction, incarnation, listing_count)
 };
 
 struct ReplicaReply {
@@ -106,6 +110,10 @@ struct DamagedRange {
   uint32_t block_count = 0;
   FIRN_FIELDS(column_id, extent_id, first_block, block_count)
 };
+
+inline uint64_t hash_column_id(ColumnId column_id) {
+  return SeededRandom(column_id.volume_id + column_id.index).generate();
+}
 
 struct DiskStatus {
   uint64_t capacity_bytes = 0;
@@ -125,11 +133,12 @@ struct DiskStatus {
   uint64_t device_written_bytes = 0;  // All writes, including the journal and device checks.
   // The capacity outside the reserve, as far as the file system under a sparse file provides it.
   std::optional<uint64_t> usable_bytes;
-  bool is_file_system_full = false;  // The disk is a sparse file that cannot grow.
+  bool is_file_system_full = false;       // The disk is a sparse file that cannot grow.
+  std::optional<uint64_t> column_digest;  // The sum of hash_column_id() over its columns.
   FIRN_FIELDS(capacity_bytes, used_bytes, space_state, failure, incarnation, column_count,
               catching_up_column_count, appended_bytes, read_bytes, copied_bytes,
               repaired_block_count, damaged_ranges, reads, appends)
-  FIRN_ADDED_FIELDS(device_written_bytes, usable_bytes, is_file_system_full)
+  FIRN_ADDED_FIELDS(device_written_bytes, usable_bytes, is_file_system_full, column_digest)
 };
 
 // Performs no disk I/O. Any request for a disk that the server does not have fails with
@@ -182,8 +191,10 @@ struct FenceRequest {
   };
   ReplicaTarget target;
   std::optional<uint64_t> writer_id;  // Empty for a caller that only reads.
+  // For a salvage: a restarted disk also answers before it has compared the column.
+  bool accepts_uncompared = false;
   FIRN_FIELDS(target)
-  FIRN_ADDED_FIELDS(writer_id)
+  FIRN_ADDED_FIELDS(writer_id, accepts_uncompared)
 };
 
 struct ListedRecord {
@@ -216,7 +227,9 @@ struct ListTailRequest {
   };
   ReplicaTarget target;
   ExtentId first_extent_id;
+  bool accepts_uncompared = false;  // See FenceRequest.
   FIRN_FIELDS(target, first_extent_id)
+  FIRN_ADDED_FIELDS(accepts_uncompared)
 };
 
 // Appends the payload as one record (format/block.h) and replies once it and all earlier records of
@@ -368,7 +381,10 @@ struct CopyColumnRequest {
   static constexpr RpcMethod kMethod = RpcMethod::CopyColumn;
   using Reply = ReplicaReply;
   ReplicaTarget target;
+  // The sources are as full as the target will be, so the column may extend into their reserve.
+  bool may_use_reserve = false;
   FIRN_FIELDS(target)
+  FIRN_ADDED_FIELDS(may_use_reserve)
 };
 
 // Verifies every block that the manifest requires and repairs from the other members. Replies when

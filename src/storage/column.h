@@ -121,6 +121,7 @@ struct Column {
   // active members of one membership. One of them would have known a newer membership with data.
   bool compared = false;
   std::shared_ptr<CatchUp> catch_up;
+  uint32_t listing_count = 0;                      // See ReplicaStatus.
   std::map<ExtentId, uint32_t> repairing_extents;  // The highest reported block count.
   std::map<ExtentId, BlockSet> damaged_blocks;
   Semaphore copy_lock{1};

@@ -10,7 +10,7 @@ namespace firn::storage {
 namespace {
 
 constexpr Threshold kRecoveryConcurrency(16);
-constexpr size_t kDamagedRangeCountMax = 4096;  // Per status reply.
+constexpr size_t kDamagedRangeCountMax = 4096;  // Per reply, besides one per column.
 
 size_t get_manifest_extent_count(const Column& column) {
   return column.manifest ? column.manifest->extents.size() : 0;
@@ -94,12 +94,15 @@ DiskStatus Disk::get_status() const {
                     .copied_bytes = counters_.copied_bytes,
                     .repaired_block_count = counters_.repaired_block_count,
                     .device_written_bytes = file_->get_written_bytes()};
+  status.column_digest = 0;
   for (const auto& [column_id, column] : columns_) {
+    *status.column_digest += hash_column_id(column_id);
     status.used_bytes += column->extents.size() * superblock_.get_slot_bytes();
     status.catching_up_column_count += column->is_catching_up(get_id()) ? 1 : 0;
     for (const auto& [extent_id, blocks] : column->damaged_blocks) {
       for (const BlockRange& range : blocks.get_ranges()) {
-        if (status.damaged_ranges.size() < kDamagedRangeCountMax) {
+        if (status.damaged_ranges.size() < kDamagedRangeCountMax ||
+            status.damaged_ranges.back().column_id != column_id) {
           status.damaged_ranges.push_back(
               {column_id, extent_id, range.begin, range.get_block_count()});
         }

@@ -41,6 +41,7 @@ class Disk {
 
   Clock& get_clock() const { return runtime_; }
   DiskId get_id() const { return superblock_.disk_id; }
+  uint64_t get_incarnation() const { return incarnation_; }
   const Superblock& get_superblock() const { return superblock_; }
   // Holds ErrorCode::Io after a failed write, sync or device check.
   const Result<void>& get_health() const { return journal_.get_health(); }

@@ -9,9 +9,7 @@ constexpr Duration kCheckInterval = 5s;
 // One failed read is no reason to replace a disk.
 constexpr int kReadAttemptCount = 3;
 constexpr Duration kReadRetryInterval = 500ms;
-// A device may accept a discard of an unmapped block although it fails writes.
-constexpr Duration kUnwrittenDurationMax = 1h;
-// The writes of a busy device check it, and on a file system a discard would delay them.
+// The writes of a busy device check it.
 constexpr Duration kUnwrittenDurationMin = 1s;
 
 Task<Result<void>> check_reads(Clock& clock, DiskFile& file, const Superblock& superblock) {
@@ -23,20 +21,10 @@ Task<Result<void>> check_reads(Clock& clock, DiskFile& file, const Superblock& s
   co_return result;
 }
 
-// A discard and a sync take the path of a write, but wear nothing (journal/device-health.md). Only
-// a write tells whether a device that refuses the discard has failed.
+// Only a write tells whether a device takes writes. It is of zeros, so that a device which the
+// operator is erasing stays empty.
 Task<Result<void>> check_writes(MonitoredFile& file) {
-  const Result<void> discarded = co_await file.discard(kDeviceCheckOffset, kBlockBytes);
-  if (!discarded || file.get_time_since_write() >= kUnwrittenDurationMax) {
-    // Zeros, so that a device which the operator is erasing stays empty.
-    const Buffer zeros = pad_to_blocks({}, kBlockBytes);
-    co_return co_await file.write_durably(kDeviceCheckOffset, zeros);
-  }
-  // A sync of other writes would hide a missing one from the tests of power loss.
-  if (file.has_unsynced_writes()) {
-    co_return Result<void>{};
-  }
-  co_return co_await file.sync();
+  return file.write_durably(kDeviceCheckOffset, pad_to_blocks({}, kBlockBytes));
 }
 
 }  // namespace

@@ -52,6 +52,12 @@ void DiskService::start_catch_up() {
   }
 }
 
+void DiskService::describe_replica(Column* column, ReplicaStatus& status) {
+  disk_->describe_space(column, status);
+  status.incarnation = disk_->get_incarnation();
+  status.listing_count = column != nullptr ? column->listing_count : 0;
+}
+
 Result<DiskService::ColumnPointer> DiskService::admit_target(const ReplicaTarget& target,
                                                              CatchUpPolicy policy) {
   FIRN_RETURN_IF_ERROR(disk_->get_health());
@@ -118,7 +124,7 @@ Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, B
   } else {
     FIRN_CO_RETURN_IF_ERROR(co_await disk_->append(**column, request, std::move(payload), form));
   }
-  disk_->describe_space(column->get(), reply.fields.status);
+  describe_replica(column->get(), reply.fields.status);
   co_return reply;
 }
 
@@ -204,6 +210,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, ListTail
 
 DiskService::Outcome DiskService::execute_request(ColumnPointer column, ListReplicaRequest& request,
                                                   ListReplicaRequest::Reply& reply) {
+  ++column->listing_count;
   co_await column->drain_appends();
   // Members that restart together must accept each other's listings before any has compared.
   reply.status.is_incomplete = column->lacks_blocks();
@@ -281,7 +288,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, CopyColu
                          "disk {} is not a joining member of column {} in version {}",
                          format_id(disk_->get_id()), format_column_id(column->id), version);
   }
-  Result<void> result = co_await repairer_.copy_column(*column, version);
+  Result<void> result = co_await repairer_.copy_column(*column, version, request.may_use_reserve);
   if (column->state.membership.version != version) {
     reply.status.newer_state = column->state;
     result = {};

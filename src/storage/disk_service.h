@@ -26,7 +26,7 @@ class DiskService {
   void fail_disk(const Error& cause) { disk_->fail(cause); }
   const Disk& get_disk() const { return *disk_; }
   void describe_space(ColumnId column_id, ReplicaStatus& status) {
-    disk_->describe_space(disk_->find_column(column_id).value_or(nullptr).get(), status);
+    describe_replica(disk_->find_column(column_id).value_or(nullptr).get(), status);
   }
 
   Task<Result<Message<ReplicaReply>>> append(AppendRequest request, Buffer payload,
@@ -54,7 +54,7 @@ class DiskService {
     } else {
       FIRN_CO_RETURN_IF_ERROR(co_await execute_request(*column, request, reply));
     }
-    disk_->describe_space(column->get(), reply.status);
+    describe_replica(column->get(), reply.status);
     co_return reply;
   }
 
@@ -62,10 +62,16 @@ class DiskService {
   enum class CatchUpPolicy : uint8_t { Reject, Serve };
   using ColumnPointer = std::shared_ptr<Column>;
 
+  void describe_replica(Column* column, ReplicaStatus& status);
   // Returns the column after installing the state of `target`, unless the column's is newer.
   Result<ColumnPointer> admit_target(const ReplicaTarget& target, CatchUpPolicy policy);
   template <typename Request>
   Result<ColumnPointer> admit_request(const Request& request) {
+    if constexpr (requires { request.accepts_uncompared; }) {
+      if (request.accepts_uncompared) {
+        return admit_target(request.target, CatchUpPolicy::Serve);
+      }
+    }
     return admit_target(request.target, CatchUpPolicy::Reject);
   }
   Result<ColumnPointer> admit_request(const ListReplicaRequest& request);

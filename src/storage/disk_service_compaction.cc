@@ -13,7 +13,7 @@ Task<Result<CompactRequest::Reply>> DiskService::handle_request(CompactRequest r
   const Result<ColumnPointer> column = admit_request(request);
   FIRN_CO_RETURN_IF_ERROR(column);
   CompactRequest::Reply reply;
-  disk_->describe_space(column->get(), reply.status);
+  describe_replica(column->get(), reply.status);
   if ((*column)->rejects_state(request.target.state)) {
     reply.status.newer_state = (*column)->state;
     co_return reply;

@@ -221,7 +221,20 @@ struct StorageServer::State {
     tasks.spawn(serve_until_displaced(record));
   }
 
+  // A new disk joins the maintenance of its server.
+  Task<bool> is_in_maintenance() {
+    RecordCache<DiskRecord>& records = disk_client.get_disk_records();
+    if (!records.is_loaded()) {
+      co_await runtime.wait_for(records.get_change_condition(), kRunningCheckTimeout);
+    }
+    co_return std::ranges::any_of(records.get_records(), [&](const auto& entry) {
+      return entry.second.server_name == options.server_name && entry.second.in_maintenance &&
+             entry.second.state != DiskState::Lost;
+    });
+  }
+
   Task<> serve_until_displaced(DiskRecord record) {
+    record.in_maintenance = co_await is_in_maintenance();
     DiskService& service = *services.at(record.id);
     storage::DiskRegistration registration(runtime, metadata, rpc_client, record,
                                            service.get_disk().get_status().incarnation);

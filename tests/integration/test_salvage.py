@@ -1,5 +1,7 @@
 """`volume salvage` of a volume whose checkpoint directory has blocks without a valid copy."""
 
+import json
+
 import pytest
 
 from support.block_io import make_pattern, open_export, run_tool, verify_pattern, write_pattern
@@ -42,6 +44,15 @@ def verify_intact_or_missing(handle, report, offset, content):
     assert matches, f"offset={offset} is neither intact nor reported as missing"
 
 
+def salvage_without_directory(cluster):
+    exit_status, output, _ = cluster.start_command(
+        "volume", "salvage", "volume", "copy").wait_for_output()
+    report = json.loads(output)
+    assert (exit_status, report["directory_lost"]) == (1, True)
+    assert "obsolete" in report["error"]
+    return report
+
+
 def salvage_two_generations_without_directory(cluster):
     cluster.run_command("volume", "create", "volume", "--size", "64M", "--iops-limit", 5000)
     for seed, size in [(1, 8 * MIB), (2, 2 * MIB)]:
@@ -49,9 +60,7 @@ def salvage_two_generations_without_directory(cluster):
             write_pattern(handle, seed, size)
         cluster.detach_volume("volume")
     damage_directory(cluster, [0])
-    report = cluster.run_command("volume", "salvage", "volume", "copy")
-    assert report["directory_lost"]
-    return report
+    return salvage_without_directory(cluster)
 
 
 def test_damaged_rows_cost_only_their_pages_and_extents(cluster):
@@ -95,7 +104,7 @@ def test_missing_ranges_span_several_replies(cluster):
     cluster.detach_volume("volume")
     damage_directory(cluster, [0])
 
-    report = cluster.run_command("volume", "salvage", "volume", "copy")
+    report = salvage_without_directory(cluster)
     ranges = report["missing_ranges"]
     assert len(ranges) > 2 * 65536
     assert all(first["offset"] + first["size"] < second["offset"]

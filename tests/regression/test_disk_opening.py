@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import signal
 import subprocess
 
@@ -13,6 +14,7 @@ from support.polling import wait_until
 from support.units import KIB, MIB
 
 DATA_BYTES = 4 * MIB
+TWO_THREADS = {"disks_per_server": 2, "settings": {"server.threads": "2"}}
 
 
 @pytest.fixture
@@ -88,7 +90,7 @@ def test_second_server_does_not_write_to_a_disk_in_use(start_cluster, stack, has
 @pytest.mark.root
 @pytest.mark.parametrize("is_formatted", [True, False])
 def test_two_paths_on_different_threads_are_not_both_opened(start_cluster, stack, is_formatted):
-    cluster = start_small_cluster(start_cluster)
+    cluster = start_small_cluster(start_cluster, **TWO_THREADS)
     cluster.inject_fault("kill", "server0")
     path = cluster.get_disk_path("server0/disk0" if is_formatted else "server0/empty")
     run_tool("truncate", "--size", "1G", path)
@@ -105,7 +107,8 @@ def test_server_starts_with_only_an_added_disk(start_cluster, stack):
                         "--size", "1G")
     cluster.inject_fault("kill", "server0")
     cluster.wait_for_disk("server0/added", "missing")
-    assert wait_for_start(*start_server(stack, cluster, "server0", "--disk-size", 0,
+    cluster.config_path.write_text(re.sub(r"disk_size = .*", "", cluster.config_path.read_text()))
+    assert wait_for_start(*start_server(stack, cluster, "server0",
                                         "--disk", cluster.directory / "removed"))
     cluster.wait_for_disk("server0/added", "up")
 
@@ -130,7 +133,7 @@ def test_server_waits_for_an_added_disk_during_boot(start_cluster, stack):
 
 
 def test_overwritten_disk_does_not_stop_the_other_threads(start_cluster, stack):
-    cluster = start_small_cluster(start_cluster, disks_per_server=2)
+    cluster = start_small_cluster(start_cluster, **TWO_THREADS)
     cluster.inject_fault("kill", "server0")
     paths = [cluster.get_disk_path(f"server0/disk{index}") for index in range(2)]
     with paths[1].open("r+b") as image:

@@ -62,7 +62,13 @@ Result<ScrubSelection> select_replicas(const ClusterHealth& cluster,
       return make_error(ErrorCode::NotFound,
                         "volume '{}' does not exist; `firn volume list` shows the volumes", name);
     }
-    selection.volume_ids.insert(volume->record.id);
+    // A clone also reads the columns of its ancestors.
+    for (auto report = volume; report != cluster.volumes.end() &&
+                               selection.volume_ids.insert(report->record.id).second &&
+                               report->record.origin;) {
+      report = std::ranges::find(cluster.volumes, report->record.origin->volume_id,
+                                 [](const VolumeReport& other) { return other.record.id; });
+    }
   }
   for (const std::string& text : arguments.disks) {
     const auto disk = select_disk(cluster, text);
@@ -129,10 +135,17 @@ CommandTask run_scrub(ClusterClient& client, const InspectionArguments& argument
         printer.print_line(fmt::format("scrubbed {} of {} replicas", outcome.scrubbed_count,
                                        outcome.replica_count));
       };
-  const ScrubOutcome outcome =
-      co_await scrub_replicas(*client.runtime, *client.rpc, *before, *selection, report_progress);
-  const auto after = co_await query_readable_cluster(client);
-  FIRN_CO_RETURN_IF_ERROR(after);
+  // Each further round scrubs the successors of replicas that have moved away meanwhile.
+  constexpr int kRoundCountMax = 4;
+  ScrubOutcome outcome;
+  Result<ClusterHealth> after = before;
+  for (int round = 0; round == 0 || (round < kRoundCountMax && !outcome.failures.empty());
+       ++round) {
+    outcome = co_await scrub_replicas(*client.runtime, *client.rpc, *after, *selection, outcome,
+                                      report_progress);
+    after = co_await query_readable_cluster(client);
+    FIRN_CO_RETURN_IF_ERROR(after);
+  }
   co_return describe_scrub(outcome, *selection, *before, *after);
 }
 

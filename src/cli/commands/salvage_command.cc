@@ -31,9 +31,13 @@ CommandOutput describe_salvage(const SalvageArguments& arguments,
       fmt::format("Copied {} from volume '{}' to volume '{}'.\n", format_size(reply.copied_bytes),
                   arguments.name, arguments.destination_name)};
   if (reply.directory_lost) {
-    output.text +=
+    const Error error{
+        ErrorCode::DataLoss,
         "The checkpoint directory is unreadable, so the data comes from the log alone. Any copied "
-        "range may hold an obsolete write; check the content before using it.\n";
+        "range may hold an obsolete write; check the content before using it."};
+    output.json.update(describe_error(error));
+    output.text += error.message + "\n";
+    output.exit_status = 1;
   } else if (reply.log_truncated) {
     output.text += "The log has a gap: saved writes that follow it are missing.\n";
   }

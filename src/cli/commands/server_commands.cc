@@ -11,6 +11,7 @@
 #include "cli/operations/reports.h"
 #include "cli/support/progress_printer.h"
 #include "controller/disk_administration.h"
+#include "controller/disk_loss.h"
 #include "controller/stop_check.h"
 
 namespace firn {
@@ -54,6 +55,12 @@ Task<Result<SelectedServers>> check_servers(ClusterClient& client,
       servers.disk_ids.push_back(disk->record.id);
     }
     servers.check = check_server_stop(*cluster, servers.names);
+    if (servers.check.unsafe_column_count == 0 && !arguments.force) {
+      // The check knows only the columns that etcd has.
+      const std::set<DiskId> disk_ids(servers.disk_ids.begin(), servers.disk_ids.end());
+      const DiskLossEnvironment environment{*client.runtime, *client.metadata, *client.rpc};
+      FIRN_CO_RETURN_IF_ERROR(co_await check_columns_recorded(environment, disk_ids));
+    }
     if (servers.check.unsafe_column_count == 0 || client.runtime->get_time() >= deadline) {
       co_return servers;
     }

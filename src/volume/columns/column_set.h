@@ -8,6 +8,7 @@
 #include "client/disk_client.h"
 #include "metadata/record_store.h"
 #include "runtime/concurrency.h"
+#include "volume/columns/restart_tracker.h"
 #include "volume/common/volume_options.h"
 #include "volume/common/work_scheduler.h"
 
@@ -91,12 +92,16 @@ class ColumnSet {
   Task<Result<typename Request::Reply>> call_member(uint32_t index, DiskId disk_id, Request request,
                                                     BufferChain payload) {
     request.target = {disk_id, get_column_id(index), {generation_, get_membership(index)}};
+    if constexpr (requires { request.accepts_uncompared; }) {
+      request.accepts_uncompared = accepts_uncompared_members_;
+    }
     auto reply =
         co_await environment_.disks.call_with_payload(std::move(request), std::move(payload));
     if (!reply) {
       record_error(index, disk_id, reply.error());
       co_return forward_error(reply);
     }
+    columns_[index].restarts.record_reply(disk_id, reply->fields.status);
     FIRN_CO_RETURN_IF_ERROR(record_reply(index, disk_id, reply->fields.status));
     co_return std::move(reply->fields);
   }
@@ -132,8 +137,12 @@ class ColumnSet {
     if (disk_ids.size() < 2) {
       outcome = make_error(ErrorCode::Unavailable, "column {} has fewer than two members", index);
     }
+    const RestartTracker& restarts = columns_[index].restarts;
+    const uint64_t change_count = restarts.get_change_count();
+    MemberIncarnations incarnations;
     const auto call_one = [&](DiskId disk_id) -> Task<> {
       const auto reply = co_await make_call(disk_id);
+      incarnations.emplace_back(disk_id, restarts.get_incarnation(disk_id));
       if (!reply) {
         outcome = forward_error(reply);
       }
@@ -143,6 +152,9 @@ class ColumnSet {
       calls.spawn(call_one(disk_id));
     }
     co_await calls.join();
+    if (outcome && restarts.get_change_count() != change_count) {
+      outcome = co_await check_incarnations(index, std::move(incarnations));
+    }
     if (outcome) {
       renew_lease(send_time);
     }
@@ -224,12 +236,20 @@ class ColumnSet {
   // Adopts the memberships in the metadata store.
   Task<Result<void>> refresh_memberships();
   ColumnRole get_role() const { return role_; }
+  // See FenceRequest::accepts_uncompared.
+  void accept_uncompared_members() { accepts_uncompared_members_ = true; }
 
  private:
   struct Column {
     ColumnMembership membership;
     std::vector<Replica> write_set;
+    RestartTracker restarts;
   };
+  using MemberIncarnations = absl::InlinedVector<std::pair<DiskId, uint64_t>, 4>;
+
+  // Fails unless every member still has its incarnation. One that has restarted since its reply
+  // may be an old image, which has compared the column before the others had the request.
+  Task<Result<void>> check_incarnations(uint32_t index, MemberIncarnations incarnations);
 
   Duration get_deadline(RpcLane lane) const;
   void set_membership(uint32_t index, const ColumnMembership& membership);
@@ -267,6 +287,7 @@ class ColumnSet {
   TypicalLatency append_latency_;
   uint32_t highest_stamp_counter_ = 0;
   bool has_added_columns_ = false;
+  bool accepts_uncompared_members_ = false;
   TimePoint lease_expiry_ = TimePoint::min();
   Result<void> health_;
   Condition lease_changed_;

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMembershipRefreshInterval = 2s;
 constexpr Duration kFollowerRefreshInterval = 30s;
+// Longer than the restart of a server.
+constexpr Duration kSkippedMemberTimeout = 30s;
 constexpr Duration kRepairRefreshInterval = 100ms;
 // A larger batch would leave the other members idle, and delay the parts that are read first.
 constexpr Threshold kBatchBytesMax(256 * kKiB, kBlockBytes);
@@ -314,7 +316,10 @@ bool ExtentReader::is_final_error(DiskId disk_id, ErrorCode code) {
   }
   const auto& records = environment_.disks.get_disk_records().get_records();
   const auto record = records.find(format_id(disk_id));
-  return skip_unreachable_members_ ||
+  const DiskHealth& health = environment_.disks.get_health(disk_id);
+  const bool is_gone = !health.reachable && environment_.runtime.get_time() >=
+                                                health.unreachable_time + kSkippedMemberTimeout;
+  return (skip_unreachable_members_ && is_gone) ||
          (record != records.end() && record->second.state == DiskState::Lost);
 }
 

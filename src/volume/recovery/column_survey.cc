@@ -75,6 +75,19 @@ Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index
   for (const DiskId disk_id : column.get_silent_disks()) {
     queries.spawn(query_until_answered(disk_id));
   }
+  // An absent member has an earlier state of the column, which is better than none.
+  const auto query_as_last_resort = [&](DiskId disk_id) -> Task<> {
+    co_await runtime.sleep_for(kSalvageTimeout / 2);
+    if (column.answers.empty()) {
+      co_await query_until_answered(disk_id);
+    }
+  };
+  TaskScope absent_queries;
+  for (const ColumnMember& member : column.membership.members) {
+    if (mode == RecoveryMode::Salvage && !member.is_in_write_set()) {
+      absent_queries.spawn(query_as_last_resort(member.disk_id));
+    }
+  }
   const TimePoint start_time = runtime.get_time();
   TimePoint deadline =
       mode == RecoveryMode::Salvage ? start_time + kSalvageTimeout : TimePoint::max();

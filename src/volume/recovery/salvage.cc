@@ -10,7 +10,8 @@ namespace firn {
 namespace {
 
 constexpr size_t kCopiesInFlightMax = 64;
-constexpr Duration kReadTimeout = 30s;
+// Longer than the reader waits for an unreachable member.
+constexpr Duration kReadTimeout = 60s;
 
 struct SalvagedMap {
   PageSet unknown_pages;  // What they do not map is missing, not zero.
@@ -70,6 +71,9 @@ class Salvage {
     const Result<MapPager::PagePins> pins =
         co_await store_.pager.load_range(first_sector, end_sector - first_sector);
     const bool page_unreadable = has_error_code(pins, ErrorCode::DataLoss);
+    // The page that replaces an unreadable one must stay resident too.
+    const MapPager::PagePins replacement_pin(
+        store_.map, std::vector<uint32_t>(page_unreadable ? 1 : 0, page_index));
     if (page_unreadable) {
       store_.map.begin_load(page_index);
       FIRN_CO_RETURN_IF_ERROR(store_.map.finish_load(page_index, std::vector<Fragment>()));
@@ -166,6 +170,7 @@ Task<Result<SalvageVolumeRequest::Reply>> salvage_volume(VolumeEnvironment envir
                                                          VolumeRecord source,
                                                          BlockDevice& destination) {
   VolumeStore store(environment, source);
+  store.columns.accept_uncompared_members();
   store.reader.skip_unreachable_members();
   store.ancestors.skip_unreachable_members();
   const Result<SalvagedMap> map = co_await load_map(store);

@@ -157,6 +157,27 @@ TEST_F(FullImageTest, MemberFetchesAnAppendThatTheOthersReceivedAfterItsCatchUp)
       cluster.get_rpc().call_with_payload(get_server(0).get_address(), read, no_payload))));
 }
 
+// The writer sees no error: server0 has answered, and its end reaches the writer only later.
+TEST_F(FullImageTest, WriteIsNotSavedByAMemberThatHasSinceReturnedAsAnOldImage) {
+  ASSERT_TRUE(verify_and_sync(guest));
+  Network& network = world.get_network();
+  const Disk::Image image = get_server(0).disks[0]->take_snapshot();
+  network.block_link(get_agent(0).get_host(), get_server(1).get_host());
+  network.block_link(get_agent(0).get_host(), get_server(2).get_host());
+  guest.submit_request({nbd::Command::Write, 0, 8});
+  world.run_for(10ms);
+  network.block_link(get_server(0).get_host(), get_agent(0).get_host());
+  restore_image(0, image);
+  world.run_for(50ms);
+  network.unblock_link(get_agent(0).get_host(), get_server(1).get_host());
+  network.unblock_link(get_agent(0).get_host(), get_server(2).get_host());
+  world.run_for(10ms);
+  EXPECT_GT(world.run(guest.get_status()).value().undurable_bytes, 0);
+  network.heal_partitions();
+  EXPECT_TRUE(verify_and_sync(guest));
+  EXPECT_TRUE(verify_recovery());
+}
+
 struct FullImageWithSpareTest : FullImageTest {
   FullImageWithSpareTest() : FullImageTest(4) {}
 };

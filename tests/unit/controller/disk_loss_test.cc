@@ -47,6 +47,15 @@ TEST_F(DiskLossTest, CountsNoSilentMember) {
   EXPECT_TRUE(world_.run(start_declaration({get_disk_id(1), get_disk_id(2)})));
 }
 
+TEST_F(DiskLossTest, CountsNoRestartedMemberThatHasComparedWithNobody) {
+  for (size_t index = 0; index < 3; ++index) {
+    kill_server(index);
+  }
+  start_server(0);
+  world_.run_for(10s);
+  expect_refusal({get_disk_id(1), get_disk_id(2)});
+}
+
 TEST_F(DiskLossTest, CountsNoAbsentMember) {
   mark_absent(get_disk_id(2));
   kill_server(1);

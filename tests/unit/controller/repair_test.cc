@@ -287,6 +287,29 @@ TEST_F(RepairTest, ScrubsEveryReplicaOncePerIntervalAcrossRestarts) {
   EXPECT_THAT(get_disk(0).get_counters().data_read_count - read_count, testing::AnyOf(1, 2));
 }
 
+TEST_F(RepairTest, ScrubsAReplicaWhoseDiskWasSilentAtItsTime) {
+  options_.scrub_interval = 200s;
+  options_.lost_grace_period = 1h;
+  start_with_volume(3, 1);
+  const VolumeRecord volume = read_volume();
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    const PutManifestRequest request{
+        {get_disk_id(index), {volume.id, 0}, {1, volume.columns[0]}},
+        {{1, 1}, {1, 2}, {{.extent_id = {1, 1}, .nonce = 77, .block_count = 1}}}};
+    ASSERT_TRUE(call_address(read_disk(get_disk_id(index)).address, request));
+  }
+  const auto get_read_count = [&](size_t index) {
+    return get_disk(index).get_counters().data_read_count;
+  };
+  const std::array initial_counts{get_read_count(0), get_read_count(1)};
+  world_.get_network().block_link(controller_process_.get_host(), servers_[0].process->get_host());
+  ASSERT_TRUE(wait_until([&] { return get_read_count(1) > initial_counts[1]; }, 250s));
+  world_.run_for(20s);
+  ASSERT_EQ(get_read_count(0), initial_counts[0]);
+  world_.get_network().heal_partitions();
+  EXPECT_TRUE(wait_until([&] { return get_read_count(0) > initial_counts[0]; }, 60s));
+}
+
 class RandomFaultTest : public RepairTest, public testing::WithParamInterface<uint64_t> {
  protected:
   RandomFaultTest() : RepairTest(GetParam()) {}

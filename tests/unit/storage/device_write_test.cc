@@ -17,16 +17,23 @@ TEST(DeviceWriteTest, StatusCountsEveryWrittenByte) {
   EXPECT_EQ(status.device_written_bytes, cluster.servers[0].disk.get_counters().written_bytes);
 }
 
-TEST(DeviceWriteTest, IdleDiskIsWrittenOncePerHour) {
+TEST(DeviceWriteTest, IdleDiskIsWrittenOnlyByItsChecks) {
   TestCluster cluster;
   cluster.create_column(1);
   cluster.world.run_for(1min);
   const sim::Disk& disk = cluster.servers[0].disk;
   const uint64_t earlier_bytes = disk.get_counters().written_bytes;
-  cluster.world.run_for(58min);
-  EXPECT_EQ(disk.get_counters().written_bytes, earlier_bytes);
-  cluster.world.run_for(10min);
-  EXPECT_EQ(disk.get_counters().written_bytes, earlier_bytes + kBlockBytes);
+  cluster.world.run_for(1h);
+  EXPECT_NEAR(disk.get_counters().written_bytes - earlier_bytes, 720 * kBlockBytes, kBlockBytes);
+}
+
+TEST(DeviceWriteTest, IdleDiskThatFailsOnlyWritesIsFoundWithinTwoChecks) {
+  TestCluster cluster;
+  cluster.create_column(1);
+  cluster.world.run_for(1min);
+  cluster.servers[0].faults.fails_only_writes = true;
+  cluster.world.run_for(10s);
+  EXPECT_NE(cluster.probe_disk(0).failure, "");
 }
 
 TEST(DeviceWriteTest, DiskWithoutDiscardsIsCheckedByWritesAndStaysHealthy) {

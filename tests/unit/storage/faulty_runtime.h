@@ -15,6 +15,7 @@ struct DiskFaults {
   std::vector<uint64_t>
       discarded_offsets;  // Recorded, because a simulated discard may have no effect.
   bool refuses_discards = false;
+  bool fails_only_writes = false;
 };
 
 class FaultyDiskFile final : public DiskFile {
@@ -33,6 +34,9 @@ class FaultyDiskFile final : public DiskFile {
   Task<Result<void>> write(uint64_t offset, Buffer source) override {
     if (offset + source.size() > faults_.no_space_from_offset) {
       co_return make_error(ErrorCode::NoSpace, "injected ENOSPC");
+    }
+    if (faults_.fails_only_writes) {
+      co_return make_error(ErrorCode::Io, "injected write error");
     }
     faults_.unreadable_offsets.erase(
         faults_.unreadable_offsets.lower_bound(offset),

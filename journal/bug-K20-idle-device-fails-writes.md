@@ -1,0 +1,14 @@
+# K20: An idle device that failed writes counted as healthy for an hour
+
+**Found by:** Already recorded by the developers (models).
+
+**Symptom:** Health stayed `ok` while the device accepted discards but no writes.
+
+**Cause:** The periodic check discarded a block and wrote it only hourly, to save wear.
+
+**Fix:** The check writes the block every 5 s while the disk is idle. A disk with bad sectors that still takes writes is repaired in place,
+as before: no promise replaces it, and it is a full copy after each repair.
+
+**Cost:** 71 MB of writes per idle disk and day.
+
+**Test:** `DeviceWriteTest.IdleDiskThatFailsOnlyWritesIsFoundWithinTwoChecks`.

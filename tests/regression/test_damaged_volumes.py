@@ -1,0 +1,193 @@
+"""Salvage, scrub and the reports of damage."""
+
+import contextlib
+import json
+import time
+
+import nbd
+import pytest
+
+from support.block_io import open_export, run_tool, verify_pattern, write_pattern
+from support.disk_images import find_copies, flip_bit, get_marker
+from support.known_bugs import check_promise, mark_known_bug
+from support.polling import wait_until
+from support.units import KIB, MIB
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(server_count=3, disks_per_server=1, disk_size="512M", agent_count=1,
+                         settings={"server.extent_blocks": "256"})
+
+
+def write_volume(cluster, size, seed=1, name="data"):
+    with open_export(cluster.run_command("volume", "attach", name)["uri"]) as handle:
+        write_pattern(handle, seed, size)
+    cluster.detach_volume(name)
+
+
+def create_volume(cluster, size, *options):
+    cluster.run_command("volume", "create", "data", "--size", size, *options)
+    write_volume(cluster, size)
+
+
+def verify_volume(cluster, name, size, start=0):
+    with open_export(cluster.run_command("volume", "attach", name)["uri"]) as handle:
+        verify_pattern(handle, 1, size, start)
+
+
+def damage_all_copies(cluster, marker, alignment=1):
+    copies = find_copies(cluster, marker)
+    assert len(copies) == 3
+    for disk_name, offsets in copies.items():
+        for offset in filter(lambda offset: offset % alignment == 0, offsets):
+            flip_bit(cluster, disk_name, offset)
+
+
+def list_problem_codes(cluster):
+    return [problem["code"] for problem in cluster.get_cluster_status()["problems"]]
+
+
+def destroy_disks(cluster, server_names):
+    for fault in ("kill", "wipe", "restart"):
+        cluster.inject_faults(fault, server_names)
+
+
+def test_salvage_continues_after_unreadable_map_pages(cluster):
+    create_volume(cluster, 48 * MIB)
+    damage_all_copies(cluster, b"FMAP", alignment=4 * KIB)
+    report = cluster.run_command("volume", "salvage", "data", "copy")
+    last_range = report["missing_ranges"][-1]
+    assert last_range["offset"] + last_range["size"] > 16 * MIB
+
+
+def test_salvage_copies_from_a_last_member_that_has_restarted(cluster):
+    create_volume(cluster, 4 * MIB)
+    destroy_disks(cluster, ["server0", "server1"])
+    cluster.inject_fault("restart", "server2")
+    assert cluster.run_command("volume", "salvage", "data", "copy")["log_truncated"]
+    verify_volume(cluster, "copy", 4 * MIB)
+
+
+def test_salvage_copies_from_a_last_member_that_is_absent(cluster):
+    create_volume(cluster, 4 * MIB)
+    cluster.inject_fault("kill", "server2")
+    write_volume(cluster, MIB, seed=2)
+    destroy_disks(cluster, ["server0", "server1"])
+    cluster.inject_fault("restart", "server2")
+    assert cluster.run_command("volume", "salvage", "data", "copy")["log_truncated"]
+    verify_volume(cluster, "copy", 4 * MIB)
+
+
+def test_salvage_waits_for_servers_that_restart(cluster):
+    cluster.run_command("volume", "create", "data", "--size", 8 * MIB)
+    content = bytes(range(256)) * 16
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        for offset in reversed(range(0, 8 * MIB, len(content))):
+            handle.pwrite(content, offset)
+    cluster.detach_volume("data")
+    cluster.inject_faults("slow", cluster.disk_names, "--delay-ms", 200)
+    salvage = cluster.start_command("volume", "salvage", "data", "copy")
+    wait_until(lambda: any(volume["name"] == "copy" for volume in cluster.run_command(
+        "volume", "list")) and cluster.get_volume_status("copy")["written_bytes"], "it has copied")
+    cluster.inject_faults("kill", cluster.server_names)
+    time.sleep(1)
+    cluster.inject_faults("restart", cluster.server_names)
+    assert salvage.wait_for_result()["missing_ranges"] == []
+
+
+def test_scrub_of_a_clone_covers_what_it_inherits(cluster):
+    create_volume(cluster, 4 * MIB)
+    cluster.run_command("snapshot", "create", "data@base")
+    cluster.run_command("volume", "clone", "data@base", "clone")
+    damage_all_copies(cluster, get_marker(1, MIB))
+    exit_status, output, _ = cluster.start_command("scrub", "clone").wait_for_output()
+    assert exit_status == 1 and '"data"' in output
+
+
+def test_many_damaged_ranges_hide_no_other_volume(cluster):
+    for name in ("first", "second"):
+        cluster.run_command("volume", "create", name, "--size", 40 * MIB)
+        write_volume(cluster, 40 * MIB, name=name)
+    for disk_name in cluster.disk_names:
+        cluster.inject_fault("corrupt", disk_name, "--every", 2)
+    output = cluster.start_command("scrub").wait_for_output()[1]
+    assert json.loads(output)["damaged_volumes"] == ["first", "second"]
+
+
+def test_scrub_follows_a_replica_that_moves(start_cluster):
+    cluster = start_cluster(server_count=4, disks_per_server=1, agent_count=1,
+                            settings={"server.scrub_bytes_per_second": "2M"})
+    create_volume(cluster, 32 * MIB)
+    scrub = cluster.start_command("scrub")
+    time.sleep(1)
+    cluster.run_command("disk", "drain", "server0/disk0", "--wait")
+    assert scrub.wait_for_result()["failures"] == []
+
+
+def test_status_finds_a_missing_replica_on_a_disk_with_as_many_others(cluster):
+    path = cluster.get_disk_path("server0/disk0")
+    cluster.run_command("volume", "create", "old", "--size", MIB)
+    cluster.inject_fault("kill", "server0")
+    backup_path = cluster.directory / "backup"
+    run_tool("cp", "--sparse=always", path, backup_path)
+    cluster.inject_fault("restart", "server0")
+    cluster.wait_for_redundancy()
+    cluster.run_command("volume", "delete", "old", "--yes")
+    create_volume(cluster, MIB)
+    cluster.inject_faults("kill", ["controller0", "server0"])
+    backup_path.replace(path)
+    cluster.inject_fault("restart", "server0")
+    wait_until(lambda: not {"disk_catching_up", "disk_missing"} & set(list_problem_codes(cluster)),
+               "server0 has caught up")
+    assert cluster.start_command("server", "ok-to-stop", "server1").wait_for_output()[0] == 1
+
+
+def test_overwrite_ends_the_report_of_an_unreadable_range(cluster):
+    create_volume(cluster, 4 * MIB)
+    damage_all_copies(cluster, get_marker(1, MIB))
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        with pytest.raises(nbd.Error):
+            handle.pread(64 * KIB, MIB)
+        assert "unreadable_range" in list_problem_codes(cluster)
+        handle.pwrite(bytes(32 * KIB), MIB + 32 * KIB)
+        assert "unreadable_range" in list_problem_codes(cluster)
+        handle.zero(32 * KIB, MIB)
+        assert "unreadable_range" not in list_problem_codes(cluster)
+
+
+@mark_known_bug("N47", is_deterministic=True)
+def test_damage_is_still_reported_after_a_restart(cluster):
+    create_volume(cluster, 4 * MIB)
+    damage_all_copies(cluster, get_marker(1, MIB))
+    cluster.start_command("scrub").wait_for_output()
+    assert "damaged_range" in list_problem_codes(cluster)
+    for name in cluster.server_names:
+        cluster.inject_fault("restart", name)
+        cluster.wait_for_redundancy()
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: "damaged_range" in list_problem_codes(cluster), "it is reported", 5)
+    check_promise("damaged_range" in list_problem_codes(cluster), "the damage is forgotten")
+
+
+@mark_known_bug("K44", is_deterministic=True)
+def test_unreadable_snapshot_does_not_keep_the_space_of_another(cluster):
+    create_volume(cluster, 16 * MIB)
+    cluster.run_command("snapshot", "create", "data@damaged")
+    map_copies = find_copies(cluster, b"FMAP")
+    write_volume(cluster, 16 * MIB, seed=2)
+    cluster.run_command("snapshot", "create", "data@deleted")
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        handle.trim(16 * MIB, 0)
+        cluster.run_command("volume", "sync", "data")
+        for disk_name, offsets in map_copies.items():
+            for offset in offsets:
+                flip_bit(cluster, disk_name, offset)
+        cluster.run_command("snapshot", "delete", "data@deleted", "--yes")
+
+        def is_freed():
+            return cluster.get_volume_status("data")["used_bytes"] < 24 * MIB
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(is_freed, "the snapshot's space is freed", 10)
+        check_promise(is_freed(), "the deleted snapshot still uses its space")
