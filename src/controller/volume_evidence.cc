@@ -48,9 +48,10 @@ bool derive_history(VolumeRecord& record, const VolumeEvidence& evidence, const 
     return candidate.generation >= root.stamp.generation &&
            !lacks_attachment(candidate, root.attachment_id);
   };
-  // A root without an attachment cannot show which of the two descends from it.
-  if (includes_writer(record) && root.attachment_id != 0 &&
-      record.ended_attachments.size() < kEndedAttachmentCountMax) {
+  // Only an attachment shows whether a record descends from the root. All descend from the first.
+  const bool is_provable =
+      root.attachment_id != 0 && record.ended_attachments.size() < kEndedAttachmentCountMax;
+  if (root.stamp.generation == 0 || (is_provable && includes_writer(record))) {
     return true;
   }
   const Result<VolumeRecord> labeled =

@@ -254,7 +254,7 @@ TEST_F(AgentTest, KeepsItsBufferWhenTheRecordVanishesWhileItRuns) {
   guest.allow_end();
   const std::optional<std::string> original = replace_volume_record(std::nullopt);
   world.run_for(30s);
-  ASSERT_TRUE(has_error_code(world.run(guest.get_status()), ErrorCode::NotFound));
+  ASSERT_TRUE(is_success(world.run(guest.get_status())));
   EXPECT_EQ(count_buffers(), 1);
   replace_volume_record(original);
   for (size_t index = 0; index < 4; ++index) {

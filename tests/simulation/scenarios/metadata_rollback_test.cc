@@ -150,7 +150,11 @@ TEST_F(MetadataRollbackTest, ReplacedAttachmentThatOnlyReadDoesNotResume) {
   change_record([](VolumeRecord& record) { record.generation += 10; });
   cluster.start_node(get_agent(0));
   EXPECT_FALSE(world.run(reader.wait_until_idle(20s)));
+  // The other agent has found the attachment that the record lacks.
+  EXPECT_TRUE(volume.read_record().is_outdated);
+  cluster.start_node(controller);
   attach_and_write(get_agent(1));
+  EXPECT_FALSE(reader.is_ready());
 }
 
 // The controller keeps its writer of a detached volume for the next request.
