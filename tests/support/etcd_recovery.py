@@ -1,12 +1,34 @@
 """Replaces the etcd of a development cluster with an empty or an older one."""
 
+import json
+import re
 import shutil
 from collections.abc import Collection
 from pathlib import Path
 from typing import Optional
 
+from support.block_io import run_tool
 from support.dev_cluster import DevCluster
 from support.polling import wait_until
+
+
+def run_etcdctl(cluster: DevCluster, *arguments: object) -> str:
+    [endpoint] = set(re.findall(r"http://127.0.0.1:\d+", cluster.config_path.read_text()))
+    return run_tool("env", "ETCDCTL_API=3", "etcdctl", "--endpoints", endpoint, *arguments)
+
+
+def save_etcd_snapshot(cluster: DevCluster, name: str = "etcd-snapshot") -> Path:
+    """Like save_etcd_copy(), but through `etcdctl snapshot restore`, which starts a new log."""
+    snapshot_path = cluster.directory / f"{name}.db"
+    first_port = json.loads((cluster.directory / "dev.json").read_text())["first_port"]
+    peer_url = f"http://127.0.0.1:{first_port}"
+    run_etcdctl(cluster, "snapshot", "save", snapshot_path)
+    run_etcdctl(
+        cluster, "snapshot", "restore", snapshot_path, "--name", "etcd0",
+        "--data-dir", cluster.directory / name, "--initial-cluster", f"etcd0={peer_url}",
+        "--initial-advertise-peer-urls", peer_url,
+    )
+    return cluster.directory / name
 
 
 def save_etcd_copy(cluster: DevCluster, name: str = "etcd-copy") -> Path:

@@ -1,0 +1,545 @@
+"""Commands and the controller on an etcd that is older than the disks.
+
+Most tests use a copy of etcd's data directory, which only the disks can expose.
+"""
+
+import threading
+import time
+
+import nbd
+import pytest
+
+from support.block_io import open_export, run_tool, verify_pattern, write_pattern
+from support.command_line import CommandError
+from support.etcd_recovery import (
+    begin_recovery, finish_recovery, list_problem_codes, replace_etcd,
+    run_etcdctl, save_etcd_copy, save_etcd_snapshot, wait_for_labels,
+)
+from support.known_bugs import check_promise, mark_known_bug
+from support.polling import TIMEOUT_SECONDS, wait_until
+from support.units import MIB
+from support.volume_content import fill_volume, verify_volume
+
+FIRST_SERVERS = ["server0", "server1", "server2"]
+LAST_SERVERS = ["server3", "server4", "server5"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(server_count=3, disks_per_server=1)
+
+
+@pytest.fixture
+def wide_cluster(start_cluster):
+    return start_cluster(server_count=6, disks_per_server=1, agent_count=1)
+
+
+def list_volumes(cluster):
+    return {volume["name"]: volume for volume in cluster.run_command("volume", "list")}
+
+
+def create_volume(cluster, name, *options):
+    return cluster.run_command("volume", "create", name, "--size", "4M", *options)
+
+
+def set_maintenance(cluster, server_names, is_enabled):
+    for name in server_names:
+        arguments = ["enter", name, "--force"] if is_enabled else ["exit", name]
+        cluster.run_command("server", "maintenance", *arguments)
+
+
+def run_without_servers(cluster, server_names, function):
+    """Keeps `function` from placing a column on `server_names`."""
+    set_maintenance(cluster, server_names, True)
+    result = function()
+    set_maintenance(cluster, server_names, False)
+    return result
+
+
+def save_copy_during_creation(cluster, name, *arguments):
+    """The volume must have a member on server0, and no disk that could replace it."""
+    create_volume(cluster, f"before-{name}", "--stripe-width", 3)
+    cluster.inject_fault("pause", "server0")
+    creation = cluster.start_command("volume", *arguments, "--stripe-width", 3)
+    wait_until(lambda: f"volumes/{name}\n" in run_etcdctl(cluster, "get", "--prefix", "/firn"),
+               "the record exists")
+    copy_directory = save_etcd_copy(cluster)
+    cluster.inject_fault("resume", "server0")
+    creation.wait_for_result()
+    return copy_directory
+
+
+def advance_revision(cluster, revision_count):
+    for index in range(revision_count):
+        run_etcdctl(cluster, "put", "/unrelated", index)
+
+
+def run_rebuild(cluster, *options):
+    return cluster.start_command("metadata", "rebuild", "--yes", *options).wait_for_output()[0]
+
+
+def wait_for_rebuild(cluster):
+    """The command can fail while the controller runs a rebuild too."""
+    wait_until(lambda: run_rebuild(cluster) == 0, "the rebuild is complete", interval_seconds=0.5)
+
+
+def wait_for_missing_disks(cluster, server_names):
+    for name in server_names:
+        cluster.wait_for_disk(f"{name}/disk0", "missing")
+
+
+def roll_back_without_controller(cluster, copy_directory):
+    """Nothing marks a record as outdated before the next command."""
+    wait_for_labels(cluster)
+    cluster.terminate_process("controller0")
+    replace_etcd(cluster, copy_directory)
+
+
+def verify_after_resume(uri, seed):
+    """A writer that a rebuild has fenced may accept a connection, and then close it."""
+    def verify_export():
+        try:
+            with open_export(uri) as handle:
+                verify_pattern(handle, seed, handle.get_size())
+            return True
+        except nbd.Error:
+            return False
+    wait_until(verify_export, "the attachment serves", interval_seconds=0.2)
+
+
+def test_creating_record_is_not_placed_on_empty_disks(wide_cluster):
+    cluster = wide_cluster
+    copy_directory = run_without_servers(cluster, LAST_SERVERS, lambda: save_copy_during_creation(
+        cluster, "data", "create", "data", "--size", "4M"))
+    fill_volume(cluster, "data", 1)
+    wait_for_labels(cluster)
+    begin_recovery(cluster, copy_directory, FIRST_SERVERS)
+    set_maintenance(cluster, LAST_SERVERS, False)
+    finish_recovery(cluster)
+    wait_for_missing_disks(cluster, FIRST_SERVERS)
+    time.sleep(8)  # After missing_timeout, the controller could replace the members.
+    assert list_volumes(cluster)["data"]["lifecycle"] == "creating"
+    cluster.start()
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "data", 1)
+
+
+def test_creating_clone_survives_the_deletion_of_its_source(cluster):
+    uri = cluster.attach_new_volume("source", "4M")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+    cluster.run_command("snapshot", "create", "source@base")
+    copy_directory = save_copy_during_creation(cluster, "copy", "clone", "source@base", "copy")
+    fill_volume(cluster, "copy", 2)
+    cluster.run_command("volume", "flatten", "copy")
+    wait_until(lambda: cluster.run_command("snapshot", "list", "source")[0]["clone_count"] == 0,
+               "the source releases the clone")
+    cluster.run_command("snapshot", "delete", "source@base", "--yes")
+    wait_for_labels(cluster)
+    replace_etcd(cluster, copy_directory)
+    wait_until(lambda: list_volumes(cluster).get("copy", {}).get("lifecycle") != "creating",
+               "the controller has handled the record")
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "copy", 2)
+
+
+def test_deletion_of_a_creating_record_waits_for_its_disks(wide_cluster):
+    cluster = wide_cluster
+    copy_directory = run_without_servers(cluster, LAST_SERVERS, lambda: save_copy_during_creation(
+        cluster, "parent", "create", "parent", "--size", "4M"))
+    fill_volume(cluster, "parent", 1)
+    cluster.run_command("snapshot", "create", "parent@base")
+    run_without_servers(cluster, FIRST_SERVERS, lambda: cluster.run_command(
+        "volume", "clone", "parent@base", "child", "--stripe-width", 3))
+    wait_for_labels(cluster)
+    begin_recovery(cluster, copy_directory, FIRST_SERVERS)
+    finish_recovery(cluster)
+    assert "confirmed" in cluster.run_refused_command("volume", "delete", "parent", "--yes")
+    cluster.start()
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "child", 1)
+
+
+@pytest.fixture
+def backup_paths(cluster, tmp_path):
+    """A full and an incremental backup. The volume `standby` is restored to the first."""
+    full_path, incremental_path = tmp_path / "monday", tmp_path / "tuesday"
+    create_volume(cluster, "source")
+    for seed, name in enumerate(["monday", "tuesday"]):
+        fill_volume(cluster, "source", seed)
+        cluster.run_command("snapshot", "create", f"source@{name}")
+    cluster.run_command("volume", "export", "source@monday", full_path, "--format", "stream")
+    cluster.run_command("volume", "export", "source@tuesday", incremental_path, "--since", "monday")
+    cluster.run_command("volume", "import", full_path, "standby", "--apply")
+    return full_path, incremental_path
+
+
+def test_incremental_import_is_refused_on_a_changed_volume(cluster, backup_paths):
+    copy_directory = save_etcd_copy(cluster)
+    fill_volume(cluster, "standby", 7)
+    roll_back_without_controller(cluster, copy_directory)
+    importing = cluster.start_command("volume", "import", backup_paths[1], "standby", "--apply")
+    wait_until(lambda: "metadata_outdated" in list_problem_codes(cluster), "the record is marked")
+    cluster.inject_fault("restart", "controller0")
+    with pytest.raises(CommandError, match="may have been written"):
+        importing.wait_for_result()
+    verify_volume(cluster, "standby", 7)
+
+
+def create_unrecorded_volume(cluster, save_etcd):
+    """Returns an etcd that lacks `db`, which is on FIRST_SERVERS."""
+    run_without_servers(
+        cluster, FIRST_SERVERS, lambda: create_volume(cluster, "other", "--stripe-width", 3))
+    wait_for_labels(cluster)
+    copy_directory = save_etcd(cluster)
+    run_without_servers(
+        cluster, LAST_SERVERS, lambda: create_volume(cluster, "db", "--stripe-width", 3))
+    fill_volume(cluster, "db", 1)
+    wait_for_labels(cluster)
+    return copy_directory
+
+
+def test_rebuild_is_incomplete_while_registered_servers_are_silent(wide_cluster):
+    cluster = wide_cluster
+    begin_recovery(cluster, create_unrecorded_volume(cluster, save_etcd_copy), FIRST_SERVERS)
+    assert run_rebuild(cluster) == 1
+    cluster.start()
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "db", 1)
+
+
+def test_controller_declares_no_disk_lost_that_it_has_never_audited(wide_cluster):
+    cluster = wide_cluster
+    copy_directory = create_unrecorded_volume(cluster, save_etcd_copy)
+    begin_recovery(cluster, copy_directory, FIRST_SERVERS)
+    cluster.settings["controller.lost_grace_period"] = "5s"
+    cluster.start()
+    cluster.inject_faults("kill", ["controller0", *FIRST_SERVERS])
+    replace_etcd(cluster, copy_directory)
+    cluster.inject_fault("restart", "controller0")
+    wait_for_missing_disks(cluster, FIRST_SERVERS)
+    time.sleep(8)  # The grace period ends.
+    cluster.start()
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "db", 1)
+
+
+def test_disks_of_an_unrecorded_volume_are_not_given_up(wide_cluster):
+    cluster = wide_cluster
+    replace_etcd(cluster, create_unrecorded_volume(cluster, save_etcd_copy))
+    disk_names = [f"{name}/disk0" for name in FIRST_SERVERS]
+    message = cluster.run_refused_command("disk", "replace", *disk_names, "--yes")
+    assert "firn metadata rebuild" in message
+    disk_ids = [cluster.wait_for_disk(name, "up")["id"] for name in disk_names]
+    for disk_id in disk_ids[:2]:
+        cluster.run_command("disk", "declare-lost", disk_id, "--yes")
+    message = cluster.run_refused_command("disk", "declare-lost", disk_ids[2], "--yes")
+    assert "no working copy" in message
+
+
+def create_namesake(cluster, save_etcd):
+    """Returns the exit status of a creation of `db` while only silent disks know that volume."""
+    begin_recovery(cluster, create_unrecorded_volume(cluster, save_etcd), FIRST_SERVERS)
+    finish_recovery(cluster)
+    wait_for_missing_disks(cluster, FIRST_SERVERS)
+    return cluster.start_command("volume", "create", "db", "--size", "4M").wait_for_output()[0]
+
+
+def test_restored_snapshot_keeps_the_name_of_an_unreachable_volume(wide_cluster):
+    assert create_namesake(wide_cluster, save_etcd_snapshot) == 1
+    wide_cluster.start()
+    wait_until(lambda: "db" in list_volumes(wide_cluster), "the controller restores the volume")
+    verify_volume(wide_cluster, "db", 1)
+
+
+@mark_known_bug("K15", is_deterministic=True)
+def test_copied_etcd_keeps_the_name_of_an_unreachable_volume(wide_cluster):
+    check_promise(create_namesake(wide_cluster, save_etcd_copy) != 0, "a new volume took the name")
+
+
+def test_deleted_volume_does_not_take_the_name_of_its_successor(start_cluster):
+    cluster = start_cluster(server_count=4, disks_per_server=1, agent_count=1)
+    old_id = create_volume(cluster, "db")["id"]
+    wait_for_labels(cluster)
+    copy_directory = save_etcd_copy(cluster)
+    cluster.inject_fault("kill", "server3")
+    wait_for_missing_disks(cluster, ["server3"])
+    cluster.run_command("volume", "delete", "db", "--yes")
+    uri = cluster.attach_new_volume("db", "4M")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+    wait_for_labels(cluster)
+    begin_recovery(cluster, copy_directory)
+    assert run_rebuild(cluster) == 1
+    assert run_rebuild(cluster, "--discard", old_id) == 0
+    assert list(list_volumes(cluster)) == ["db"]
+    finish_recovery(cluster)
+    verify_after_resume(uri, 1)
+
+
+def test_resize_without_a_controller_survives_the_loss_of_etcd(cluster):
+    create_volume(cluster, "data")
+    cluster.terminate_process("controller0")
+    cluster.run_command("volume", "resize", "data", "--size", "8M")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert list_volumes(cluster)["data"]["size_bytes"] == 8 * MIB
+
+
+def test_settings_do_not_change_before_the_record_is_restored(cluster):
+    create_volume(cluster, "data")
+    cluster.run_command("volume", "set", "data", "--shared", "true")
+    copy_directory = save_etcd_copy(cluster)
+    cluster.run_command("volume", "set", "data", "--label", "owner=a")
+    roll_back_without_controller(cluster, copy_directory)
+    assert "unchanged" in cluster.run_refused_command("volume", "set", "data", "--shared", "false")
+    assert run_rebuild(cluster) == 0
+    volume = cluster.run_command("volume", "set", "data", "--shared", "false")
+    assert (volume["shared"], volume["labels"]) == (False, {"owner": "a"})
+
+
+def test_disks_confirm_no_settings_that_they_do_not_store(cluster):
+    create_volume(cluster, "data")
+    copy_directory = save_etcd_copy(cluster)
+    # The next leader stores the same record with a revision that the old etcd does not reach.
+    advance_revision(cluster, 100)
+    cluster.inject_fault("restart", "controller0")
+    create_volume(cluster, "other")
+    roll_back_without_controller(cluster, copy_directory)
+    change = ["volume", "set", "data", "--flush-mode", "durable"]
+    if cluster.start_command(*change).wait_for_output()[0] != 0:
+        assert run_rebuild(cluster) == 0
+        cluster.run_command(*change)
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert list_volumes(cluster)["data"]["flush_mode"] == "durable"
+
+
+def test_detach_finds_an_unrecorded_attachment(cluster):
+    create_volume(cluster, "data")
+    copy_directory = save_etcd_copy(cluster)
+    cluster.run_command("volume", "attach", "data")
+    roll_back_without_controller(cluster, copy_directory)
+    for _ in ("unmarked", "marked"):
+        assert "rolled back" in cluster.run_refused_command("volume", "detach", "data")
+
+
+def test_changed_content_is_not_restorable(cluster):
+    create_volume(cluster, "data")
+    fill_volume(cluster, "data", 1)
+    assert cluster.get_volume_status("data")["restorable_attachments"]
+    copy_directory = save_etcd_copy(cluster)
+    fill_volume(cluster, "data", 2)
+    roll_back_without_controller(cluster, copy_directory)
+    assert cluster.get_volume_status("data")["restorable_attachments"] == []
+    assert list_volumes(cluster)["data"]["restorable_attachments"] == []
+
+
+def start_attach_on_later_revision(cluster, copy_directory, name):
+    """The claim orders the old record after the label of the same generation."""
+    roll_back_without_controller(cluster, copy_directory)
+    advance_revision(cluster, 100)
+    attaching = cluster.start_command("volume", "attach", name, "--agent", "agent1")
+    wait_until(lambda: "metadata_outdated" in list_problem_codes(cluster), "the record is marked")
+    cluster.inject_fault("restart", "controller0")
+    return attaching
+
+
+def test_attach_without_force_leaves_an_unrecorded_attachment(cluster):
+    create_volume(cluster, "data")
+    copy_directory = save_etcd_copy(cluster)
+    uri = cluster.run_command("volume", "attach", "data", "--agent", "agent0")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+    with pytest.raises(CommandError):
+        start_attach_on_later_revision(cluster, copy_directory, "data").wait_for_result()
+    wait_for_rebuild(cluster)
+    verify_after_resume(uri, 1)
+
+
+def test_clone_waits_for_the_record_of_a_parent_that_has_moved(wide_cluster):
+    cluster = wide_cluster
+    run_without_servers(
+        cluster, LAST_SERVERS, lambda: create_volume(cluster, "parent", "--stripe-width", 3))
+    fill_volume(cluster, "parent", 1)
+    cluster.run_command("snapshot", "create", "parent@base")
+    run_without_servers(cluster, FIRST_SERVERS, lambda: cluster.run_command(
+        "volume", "clone", "parent@base", "child", "--stripe-width", 3))
+    copy_directory = save_etcd_copy(cluster)
+    cluster.run_command("disk", "drain", *(f"{name}/disk0" for name in FIRST_SERVERS), "--wait")
+    wait_until(lambda: not any(disk["column_count"] for disk in cluster.list_disks()
+                               if disk["server"] in FIRST_SERVERS), "the drained disks are empty")
+    roll_back_without_controller(cluster, copy_directory)
+    restart = threading.Timer(3, cluster.inject_fault, ["restart", "controller0"])
+    restart.start()
+    try:
+        verify_volume(cluster, "child", 1)
+    finally:
+        restart.join(TIMEOUT_SECONDS)
+
+
+def test_added_disk_registers_again(cluster):
+    create_volume(cluster, "data")
+    copy_directory = save_etcd_copy(cluster)
+    cluster.run_command(
+        "disk", "add", "server0", cluster.directory / "server0/added.img", "--size", "1G")
+    cluster.run_command("disk", "drain", "server0/disk0", "--wait")
+    fill_volume(cluster, "data", 1)
+    wait_for_labels(cluster)
+    replace_etcd(cluster, copy_directory)
+    wait_until(lambda: list_volumes(cluster)["data"]["generation"] > 65536, "it is restored")
+    verify_volume(cluster, "data", 1)
+
+
+def test_running_agent_registers_in_an_empty_etcd(cluster):
+    cluster.attach_new_volume("data", "4M")
+    roll_back_without_controller(cluster, None)
+    wait_until(lambda: len(cluster.run_command("agent", "list")) == 2, "the agents are registered")
+
+
+def test_empty_etcd_does_not_fence_a_writer(cluster):
+    create_volume(cluster, "data")
+    fill_volume(cluster, "data", 1)
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        roll_back_without_controller(cluster, None)
+        cluster.inject_fault("corrupt", "server0/disk0")
+        for _ in range(10):
+            verify_pattern(handle, 1, 4 * MIB)
+            time.sleep(0.3)
+
+
+def test_restore_after_a_rebuild_adds_the_keys_of_the_backup(cluster, tmp_path):
+    cluster.run_command("cluster", "defaults", "--flush-mode", "durable")
+    cluster.run_command("project", "create", "tenant", "--quota", "100M")
+    create_volume(cluster, "data", "--project", "tenant")
+    cluster.run_command("metadata", "backup", tmp_path / "backup")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
+    finish_recovery(cluster)
+    assert [row["quota_bytes"] for row in cluster.run_command("project", "list")] == [100 * MIB]
+    assert create_volume(cluster, "new")["flush_mode"] == "durable"
+
+
+def get_version_key(cluster):
+    keys = run_etcdctl(cluster, "get", "--prefix", "--keys-only", "/firn").split()
+    return next(key for key in keys if key.endswith("/rpc/version_min"))
+
+
+def test_etcd_from_before_the_upgrade_does_not_enable_rpc_version_1(cluster):
+    key = get_version_key(cluster)
+    cluster.inject_faults("kill", ["controller0", *cluster.agent_names, *cluster.server_names])
+    # agent1 stays down, so nothing shows that it has left release 0.1.0.
+    run_etcdctl(cluster, "del", key)
+    cluster.inject_faults("restart", [*cluster.server_names, "controller0", "agent0"])
+    wait_until(lambda: run_etcdctl(cluster, "get", key), "the key is written again")
+
+
+def read_after_rollback_of_etcd_and_one_disk(cluster, save_etcd):
+    """Returns the first byte, or None if the attach is refused while server2 is down."""
+    def save_block(content):
+        with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+            handle.pwrite(content * 4096, 0)
+        cluster.detach_volume("data")
+
+    create_volume(cluster, "data")
+    save_block(b"O")
+    wait_for_labels(cluster)
+    copy_directory = save_etcd(cluster)
+    cluster.inject_faults("kill", ["server0", "server1"])
+    image_path, old_path = cluster.get_disk_path("server0/disk0"), cluster.directory / "old.img"
+    run_tool("cp", "--sparse=always", image_path, old_path)
+    cluster.inject_fault("restart", "server0")
+    save_block(b"N")
+    cluster.inject_faults("kill", ["controller0", *cluster.agent_names, "server0", "server2"])
+    old_path.rename(image_path)
+    replace_etcd(cluster, copy_directory)
+    cluster.inject_faults("restart", ["server0", "server1", "agent0"])
+    try:
+        uri = cluster.run_command("volume", "attach", "data", "--agent", "agent0")["uri"]
+    except CommandError:
+        return None
+    with open_export(uri) as handle:
+        return handle.pread(512, 0)[:1]
+
+
+@mark_known_bug("K1", is_deterministic=True)
+def test_copied_etcd_and_old_image_serve_no_old_content(cluster):
+    content = read_after_rollback_of_etcd_and_one_disk(cluster, save_etcd_copy)
+    check_promise(content != b"O", "the attach served the content from before the saved write")
+
+
+def test_restored_snapshot_and_old_image_serve_no_old_content(cluster):
+    assert read_after_rollback_of_etcd_and_one_disk(cluster, save_etcd_snapshot) is None
+    cluster.inject_fault("restart", "controller0")
+    wait_until(lambda: "metadata_outdated" in list_problem_codes(cluster), "the record is marked")
+    cluster.start()
+    wait_for_rebuild(cluster)
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        assert handle.pread(512, 0)[:1] == b"N"
+
+
+def test_agent_keeps_and_resumes_the_buffer_of_an_unrecorded_attachment(cluster):
+    create_volume(cluster, "data")
+    copy_directory = save_etcd_copy(cluster)
+    uri = cluster.run_command("volume", "attach", "data", "--agent", "agent0")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+    wait_for_labels(cluster)
+    begin_recovery(cluster, copy_directory)
+    cluster.inject_faults("restart", [*cluster.agent_names, "controller0"])
+    verify_after_resume(uri, 1)
+
+
+def test_key_of_a_crashed_agent_does_not_finish_the_upgrade(cluster):
+    """Its successor may run release 0.1.0."""
+    key = get_version_key(cluster)
+    cluster.inject_faults("kill", ["controller0", *cluster.agent_names, *cluster.server_names])
+    for path in cluster.directory.glob("server*/rpc-version-min-*"):
+        path.unlink()
+    run_etcdctl(cluster, "del", key)
+    cluster.inject_faults("restart", [*cluster.server_names, "controller0", "agent0"])
+    upgraded_key = key.replace("version_min", "upgraded/agent/agent0")
+    wait_until(lambda: run_etcdctl(cluster, "get", upgraded_key), "agent0 has its key")
+    cluster.inject_fault("kill", "agent0")
+    cluster.inject_fault("restart", "agent1")
+    time.sleep(2)  # agent1 checks the other daemons.
+    assert not run_etcdctl(cluster, "get", key)
+    cluster.inject_fault("restart", "agent0")
+    wait_until(lambda: run_etcdctl(cluster, "get", key), "the upgrade is complete")
+
+
+@mark_known_bug("K9", is_deterministic=True)
+def test_rebuild_without_a_backup_keeps_a_quota(cluster):
+    cluster.run_command("project", "create", "tenant", "--quota", "100M")
+    create_volume(cluster, "data", "--project", "tenant")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    quotas = [row["quota_bytes"] for row in cluster.run_command("project", "list")]
+    check_promise(quotas == [100 * MIB], f"the quotas are {quotas}")
+
+
+def test_deleted_parent_of_a_clone_is_not_discarded(cluster):
+    parent_id = create_volume(cluster, "parent")["id"]
+    fill_volume(cluster, "parent", 1)
+    cluster.run_command("snapshot", "create", "parent@base")
+    cluster.run_command("volume", "clone", "parent@base", "child")
+    cluster.run_command("volume", "delete", "parent", "--yes")
+    wait_for_labels(cluster)
+    begin_recovery(cluster, None, ["server2"])
+    assert run_rebuild(cluster, "--discard", parent_id) == 1
+    cluster.start()
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "child", 1)
+
+
+def test_backup_is_not_replaced_before_it_is_restored(cluster, tmp_path):
+    create_volume(cluster, "data")
+    backup = ["metadata", "backup", tmp_path / "backup"]
+    revision = cluster.run_command(*backup)["revision"]
+    begin_recovery(cluster)
+    advance_revision(cluster, revision)
+    assert run_rebuild(cluster) == 0
+    assert "lost its content" in cluster.run_refused_command(*backup)
+    cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
+    cluster.run_command(*backup)
