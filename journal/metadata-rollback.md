@@ -112,4 +112,5 @@ because a creation writes only to etcd and to its own disks. Writing names to ev
 refusing creations while any disk is silent would stop them for most of the time in a large cluster. Neither was built, because nothing is lost: the new volume
 is the empty one that was asked for, and the rebuild keeps both.
 
-**A record that is still `creating`.** Its deletion waits for no disk. That needs a snapshot of etcd from within the creation, and an outage of its disks.
+Both arguments assume that etcd holds the same bytes in both histories. That is true of a copy of its data directory, but not of
+`etcdctl snapshot restore`, which [is detected](bug-K1-old-etcd-and-old-image.md).
