@@ -15,6 +15,22 @@ constexpr size_t kRecentSyncCountMax = 1024;
 // Longer than the interval at which the destination of a migration asks for the root.
 constexpr Duration kHandoverExpectationDuration = 10s;
 
+// A remainder on both sides keeps the whole range, so that the list does not grow.
+std::vector<ByteRange> subtract_range(const std::vector<ByteRange>& ranges, ByteRange removed) {
+  const uint64_t removed_end = removed.offset + removed.size;
+  std::vector<ByteRange> remainders;
+  for (const ByteRange& range : ranges) {
+    const uint64_t end = range.offset + range.size;
+    const uint64_t new_offset =
+        removed.offset <= range.offset ? std::max(range.offset, removed_end) : range.offset;
+    const uint64_t new_end = removed_end >= end ? std::min(end, removed.offset) : end;
+    if (new_offset < new_end) {
+      remainders.push_back({new_offset, new_end - new_offset});
+    }
+  }
+  return remainders;
+}
+
 }  // namespace
 
 Volume::Volume(VolumeEnvironment environment, const VolumeRecord& record,
@@ -244,6 +260,11 @@ bool Volume::append_operation(OperationPiece operation, WritePayload payload, Ti
   }
   if (operation.sector_count != 0) {
     last_write_time_ = now;
+  }
+  if (!unreadable_ranges_.empty()) {
+    unreadable_ranges_ =
+        subtract_range(unreadable_ranges_,
+                       {operation.sector * kSectorBytes, operation.sector_count * kSectorBytes});
   }
   written_bytes_ += operation.get_payload_bytes();
   zeroed_bytes_ += operation.sector_count * kSectorBytes - operation.get_payload_bytes();
