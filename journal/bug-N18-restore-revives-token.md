@@ -10,9 +10,10 @@ that name.
 **Fix.** A volume records its project's id, which its label carries to the disks, and a token must have that id. A
 rebuild gives a restored project the id that its volumes have, and so does `project create` for a project whose record
 was lost. A deletion leaves a tombstone, so a deleted project's id is never adopted.
+A project that a backup restores without any volume gets a new id, because nothing shows that it still existed.
 
-**Cost.** Volumes that joined their project under an earlier release have no id until `volume set --project`. A backup
-still restores a project that was deleted after it, and that project's unrevoked tokens with it, if no volume shows a
-successor.
+**Cost.** Such a project needs new tokens. Volumes that joined their project under an earlier release have no id until
+`volume set --project`. An older etcd snapshot, which the rebuild cannot tell from a current store by its projects,
+still revives a deleted project's unrevoked tokens if no volume shows a successor.
 
-**Test.** `tests/regression/test_project_isolation.py::test_restored_backup_does_not_give_a_successor_to_an_ended_token`
+**Test.** `tests/regression/test_project_isolation.py`, the two tests on a restored backup

@@ -134,6 +134,10 @@ class MetadataRebuilder {
     const bool awaits_disks = require_silent_disks();
     report_.is_complete = report_.deferred_volumes.empty() && !awaits_disks;
     if (report_.is_complete) {
+      if (options_.backup) {
+        FIRN_CO_RETURN_IF_ERROR(co_await renew_unproven_projects(
+            metadata_, options_.backup->content.entries, runtime_));
+      }
       FIRN_CO_RETURN_IF_ERROR(co_await mark_complete());
     } else if (awaits_disks) {
       FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));

@@ -121,4 +121,34 @@ Task<Result<void>> restore_project_ids(MetadataStore& store) {
   co_return Result<void>();
 }
 
+Task<Result<void>> renew_unproven_projects(MetadataStore& store, std::vector<KeyValue> saved,
+                                           Runtime& runtime) {
+  const auto volumes = co_await list_readable_records<VolumeRecord>(store);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  std::set<std::string> used_names;
+  for (const VolumeRecord& volume : volumes->records) {
+    if (!volume.is_retired()) {
+      used_names.insert(volume.project);
+    }
+  }
+  for (const KeyValue& entry : saved) {
+    if (!entry.key.starts_with(ProjectRecord::kPrefix)) {
+      continue;
+    }
+    const Result<ProjectRecord> project = decode_record<ProjectRecord>(entry.value.value_or(""));
+    if (!project || used_names.contains(project->name)) {
+      continue;
+    }
+    const RecordMutation<ProjectRecord> replace_id = [&](std::optional<ProjectRecord>& record) {
+      if (record && record->id == project->id) {
+        record->id = std::max<uint64_t>(runtime.generate_random(), 1);
+      }
+      return Result<void>();
+    };
+    const auto updated = co_await update_record(store, project->name, replace_id);
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  co_return Result<void>();
+}
+
 }  // namespace firn

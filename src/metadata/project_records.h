@@ -7,6 +7,7 @@
 
 #include "metadata/provisioning_records.h"
 #include "metadata/record_store.h"
+#include "runtime/runtime.h"
 
 namespace firn {
 
@@ -28,5 +29,10 @@ Task<Result<std::multimap<std::string, uint64_t>>> list_assigned_projects(Metada
 // A restored record may be that of a deleted project whose name has passed to another. Gives it the
 // id that the volumes of that name have.
 Task<Result<void>> restore_project_ids(MetadataStore& store);
+
+// The projects among `saved`, the keys of a backup, may have been deleted since. Gives each
+// restored one that has no volume a new id, which ends its tokens.
+Task<Result<void>> renew_unproven_projects(MetadataStore& store, std::vector<KeyValue> saved,
+                                           Runtime& runtime);
 
 }  // namespace firn

@@ -8,6 +8,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kOverwriteLookupTimeout = 1s;
+constexpr Duration kMeasuredPageCost = 5us;
 
 // Of the thread's time, until the operation is in the map (journal/work-scheduler.md).
 Duration estimate_cost(const OperationPiece& operation) {
@@ -27,6 +28,7 @@ Admission::Admission(Access store, LogWriter& log, WriteBuffer& buffer, Maintena
 Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
   Runtime& runtime = store_.environment.runtime;
   Waiter waiter;
+  waiter.operation = operation;
   waiters_.push_back(waiter);
   const absl::Cleanup remove_waiter = [this, &waiter] {
     waiter.unlink();
@@ -35,7 +37,11 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
     }
   };
   while (&waiters_.front() != &waiter) {
-    co_await waiter.became_first.wait();
+    if (is_measurement_due(waiter)) {
+      waiter.freed_bytes = co_await measure_freed_bytes(waiter);
+    } else {
+      co_await waiter.became_first.wait();
+    }
   }
   for (Result<MapPager::PagePins> pages;;) {
     if (work_.must_wait()) {
@@ -45,12 +51,21 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
     const TimePoint now = runtime.get_time();
     const std::optional<Obstacle> obstacle = find_obstacle(operation, now);
     if (!obstacle) {
+      overdraft_bytes_ += exceeds_quota(operation) ? operation.get_payload_bytes() : 0;
+      overdraft_bytes_ -= std::min(overdraft_bytes_, waiter.freed_bytes.value_or(0));
       pacer_.add_write(operation.get_payload_bytes());
       work_.add_cost(estimate_cost(operation));
       co_return now;
     }
     waiter.wait_start_time = std::min(waiter.wait_start_time, now);
     waiter.reason = obstacle->reason;
+    if (obstacle->reason == BackpressureReason::ProjectQuota) {
+      for (Waiter& later : waiters_) {
+        if (is_measurement_due(later)) {
+          later.became_first.notify_all();
+        }
+      }
+    }
     if (obstacle->reason == BackpressureReason::ClusterFull) {
       space_requester_.request_space(log_.estimate_required_space(operation.get_payload_bytes()),
                                      now);
@@ -131,7 +146,7 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
   if (maintenance_.is_tail_full()) {
     return BackpressureReason::CheckpointBacklog;
   }
-  if (exceeds_quota(operation)) {
+  if (exceeds_quota(operation) && !is_covered_by_waiting_trims()) {
     return BackpressureReason::ProjectQuota;
   }
   return check_space(operation, now);
@@ -144,7 +159,7 @@ LimitChargeRequest::Reply Admission::limit_charge(std::optional<uint64_t> charge
 
 uint64_t Admission::get_charged_bytes() const {
   return compute_charged_bytes(store_.map.get_live_bytes(),
-                               store_.extents.get_retained_space().referenced_bytes);
+                               store_.extents.get_retained_space().charged_bytes);
 }
 
 // The map does not have the undurable writes yet, so all of them count as growth.
@@ -154,13 +169,66 @@ bool Admission::exceeds_quota(const OperationPiece& operation) {
           charged_bytes_max_) {
     return false;
   }
+  return count_mapped_sectors(operation.sector, operation.sector_count) < operation.sector_count;
+}
+
+uint64_t Admission::count_mapped_sectors(uint64_t sector, uint64_t sector_count) {
   uint64_t mapped_sector_count = 0;
-  if (store_.map.access_range(operation.sector, operation.sector_count)) {
-    store_.map.visit_range(operation.sector, operation.sector_count, [&](const MappedRange& range) {
+  if (store_.map.access_range(sector, sector_count)) {
+    store_.map.visit_range(sector, sector_count, [&](const MappedRange& range) {
       mapped_sector_count += range.sector_count;
     });
   }
-  return mapped_sector_count < operation.sector_count;
+  return mapped_sector_count;
+}
+
+// The map must have every admitted operation, or it could show sectors that are freed already.
+bool Admission::is_measurement_due(const Waiter& waiter) {
+  return waiter.operation.kind == OperationKind::Zero && !waiter.freed_bytes &&
+         waiters_.front().reason == BackpressureReason::ProjectQuota &&
+         !log_.get_oldest_undurable_time();
+}
+
+Task<uint64_t> Admission::measure_freed_bytes(const Waiter& trim) {
+  const uint64_t end_sector = trim.operation.sector + trim.operation.sector_count;
+  for (const Waiter& other : waiters_) {
+    if (&other == &trim) {
+      break;
+    }
+    if (other.operation.kind == OperationKind::Zero && other.operation.sector < end_sector &&
+        trim.operation.sector < other.operation.sector + other.operation.sector_count) {
+      co_return 0;
+    }
+  }
+  uint64_t freed_bytes = 0;
+  for (uint64_t sector = trim.operation.sector; sector < end_sector; sector += kPageSectors) {
+    const uint64_t sector_count = std::min<uint64_t>(kPageSectors, end_sector - sector);
+    const Result<MapPager::PagePins> pages =
+        co_await run_with_timeout(store_.environment.runtime, kOverwriteLookupTimeout,
+                                  store_.pager.load_range(sector, sector_count));
+    if (!pages) {
+      break;
+    }
+    freed_bytes += count_mapped_sectors(sector, sector_count) * kSectorBytes;
+    if (work_.add_cost(kMeasuredPageCost)) {
+      co_await work_.wait_for_slice();
+    }
+  }
+  co_return freed_bytes;
+}
+
+// The trims cannot pass the writes before them, so those writes may use what the trims will free.
+bool Admission::is_covered_by_waiting_trims() {
+  uint64_t added_bytes = overdraft_bytes_;
+  uint64_t freed_bytes = 0;
+  for (const Waiter& waiter : waiters_) {
+    added_bytes += waiter.operation.get_payload_bytes();
+    freed_bytes += waiter.freed_bytes.value_or(0);
+    if (freed_bytes >= added_bytes) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::optional<BackpressureReason> Admission::check_space(const OperationPiece& operation,

@@ -61,7 +61,10 @@ class Admission {
     Duration retry_delay = kPollInterval;
   };
   struct Waiter : ListHook {
-    Condition became_first;
+    OperationPiece operation;
+    Condition became_first;  // Also notified when is_measurement_due().
+    // What a trim takes from the charge. Measured only while it waits behind a write at the quota.
+    std::optional<uint64_t> freed_bytes;
     std::optional<BackpressureReason> reason;  // As of its latest check.
     TimePoint wait_start_time = TimePoint::max();
   };
@@ -72,6 +75,12 @@ class Admission {
   std::optional<BackpressureReason> check_space(const OperationPiece& operation, TimePoint now);
   uint64_t get_charged_bytes() const;
   bool exceeds_quota(const OperationPiece& operation);
+  // Returns 0 unless the pages of the range are resident.
+  uint64_t count_mapped_sectors(uint64_t sector, uint64_t sector_count);
+  bool is_measurement_due(const Waiter& waiter);
+  // Returns 0 if an earlier trim overlaps this one.
+  Task<uint64_t> measure_freed_bytes(const Waiter& trim);
+  bool is_covered_by_waiting_trims();
   std::optional<Obstacle> check_pace(TimePoint now);
   // A limit on the undurable data is only a symptom while the log waits for space.
   BackpressureReason get_root_cause(BackpressureReason limit, TimePoint now) const;
@@ -89,6 +98,7 @@ class Admission {
   WritePacer pacer_;
   SpaceRequester space_requester_{store_.columns};
   uint64_t charged_bytes_max_ = kUnlimitedCharge;
+  uint64_t overdraft_bytes_ = 0;  // Written beyond the limit, and not yet made up for by trims.
   bool paused_ = false;
 };
 

@@ -83,6 +83,19 @@ def test_restored_backup_does_not_give_a_successor_to_an_ended_token(api, tmp_pa
         assert api.send_request(successor, "GET", path)[0] == 200
 
 
+def test_restored_backup_does_not_revive_the_token_of_a_deleted_project(api, tmp_path):
+    cluster = api.cluster
+    ended, kept = api.create_tenant("deleted"), api.create_tenant("kept")
+    path = api.create_volume(kept, "data")
+    cluster.run_command("metadata", "backup", tmp_path / "backup")
+    cluster.run_command("project", "delete", "deleted")
+    cluster.inject_faults("kill", cluster.agent_names)
+    replace_etcd(cluster, cluster.server_names)
+    cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
+    assert api.send_request(ended, "GET", "/volumes")[0] == 403
+    assert api.send_request(kept, "GET", path)[0] == 200
+
+
 @pytest.mark.parametrize("is_move", [False, True])
 def test_deletion_of_a_project_notices_a_new_volume(api, etcd_gate, thread_pool, is_move):
     api.start(etcd_gate.config_path)

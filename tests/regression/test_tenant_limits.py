@@ -5,8 +5,11 @@ import socket
 import time
 from concurrent.futures import FIRST_COMPLETED, wait
 
+import pytest
+
 from support.api_server import write_volume
 from support.block_io import open_export, write_pattern
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import GIB, KIB, MIB
 
@@ -135,6 +138,61 @@ def test_charge_follows_a_volume_whose_host_has_failed(api):
         cookie = handle.aio_pwrite(b"x" * 12 * MIB, MIB)
         wait_until(lambda: handle.poll(50) >= 0 and handle.aio_command_completed(cookie),
                    "a write below the quota completes", 60)
+
+
+def test_trim_releases_the_waiting_write_before_it(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 4 * MIB)
+    cluster.run_command("volume", "create", "data", "--size", "1G", "--project", "acme")
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+        write_cookie = handle.aio_pwrite(b"x" * 2 * MIB, 4 * MIB)
+        # Together these free one MiB, which is too little.
+        for offset in (0, 0, 0, 100 * MIB):
+            handle.aio_trim(MIB, offset)
+        assert write_until_waiting(cluster, "data", handle, 2 * MIB, MIB) == 0
+        assert not handle.aio_command_completed(write_cookie)
+        handle.aio_trim(3 * MIB, MIB)
+        wait_until(lambda: handle.poll(50) >= 0 and handle.aio_in_flight() == 0,
+                   "all requests complete", 60)
+        assert handle.pread(6 * MIB, 0) == bytes(4 * MIB) + b"x" * 2 * MIB
+
+
+def create_volume_with_snapshot(api, write_count=1):
+    """Returns the URI of the attached volume, whose extents are mostly empty."""
+    api.create_tenant("acme", GIB)
+    uri = api.cluster.attach_new_volume("data", IMAGE_BYTES, "--project", "acme")["uri"]
+    with open_export(uri) as handle:
+        for seed in range(write_count):
+            write_pattern(handle, seed, MIB)
+            api.cluster.run_command("volume", "sync", "data")
+    api.cluster.run_command("snapshot", "create", "data@kept")
+    return uri
+
+
+def test_overwrites_do_not_raise_the_charge(api):
+    with open_export(create_volume_with_snapshot(api)) as handle:
+        initial_bytes = get_charged_bytes(api.cluster)
+        for seed in range(4):
+            write_pattern(handle, seed, MIB)
+            api.cluster.run_command("volume", "sync", "data")
+        assert get_charged_bytes(api.cluster) < initial_bytes + MIB // 2
+
+
+@pytest.mark.parametrize("write_count", [
+    1, pytest.param(6, id="garbage", marks=mark_known_bug("N79", is_deterministic=False)),
+])
+def test_deletion_of_a_cloned_snapshot_does_not_raise_the_charge(api, write_count):
+    cluster = api.cluster
+    create_volume_with_snapshot(api, write_count)
+    cluster.detach_volume("data")
+    cluster.run_command("volume", "clone", "data@kept", "copy")
+    initial_bytes = get_charged_bytes(cluster)
+    cluster.run_command("snapshot", "delete", "data@kept", "--yes")
+    for _ in range(25):
+        time.sleep(0.2)
+        charged_bytes = get_charged_bytes(cluster)
+        check_promise(charged_bytes < initial_bytes + MIB, f"{initial_bytes=} {charged_bytes=}")
 
 
 def test_quota_limits_the_volumes_and_labels_of_a_project(api):

@@ -156,7 +156,9 @@ void ExtentTable::account_immovable(const Extent& extent, int64_t sign) {
   const auto occupied_bytes = static_cast<int64_t>(get_occupied_bytes(extent));
   retained_space_.occupied_bytes += sign * occupied_bytes;
   const int64_t retained_bytes = std::min<int64_t>(extent.retained_bytes, occupied_bytes);
-  retained_space_.charged_bytes += sign * retained_bytes;
+  // A clone base retains whole slots, also their unwritten ends.
+  retained_space_.charged_bytes +=
+      sign * std::min(retained_bytes, int64_t{extent.appended_blocks} * int64_t{kBlockDataBytes});
   // The garbage of an open extent cannot be freed yet.
   retained_space_.referenced_bytes += sign * (extent.open ? occupied_bytes : retained_bytes);
 }
