@@ -344,7 +344,7 @@ MUTATIONS = (
             Substitution(
                 "src/volume/volume.cc",
                 "co_await checkpointer_->commit_recovered_directory(state->root);"
-                " tasks_.spawn(checkpointer_->write_checkpoint());",
+                " if (!is_full) { tasks_.spawn(checkpointer_->write_checkpoint()); }",
                 "",
             ),
         ),
