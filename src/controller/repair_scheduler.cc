@@ -552,7 +552,8 @@ Task<> RepairScheduler::send_state(Replica& replica, CreateColumnRequest creatio
 }
 
 Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target) {
-  const CopyColumnRequest request{target};
+  const CopyColumnRequest request{
+      target, get_copy_space().needs_reserve(target.state.membership, target.disk_id)};
   replica.is_copying = true;
   const Result<void> result =
       co_await context_.call_replica(request, context_.options.transfer_timeout);

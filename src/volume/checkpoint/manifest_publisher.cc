@@ -13,6 +13,18 @@ constexpr Duration kRetryIntervalMax = 30s;
 constexpr Duration kCollectCost = 30ns;
 constexpr Duration kUpdateCost = 150ns;
 constexpr Duration kSendCost = 30ns;
+constexpr Duration kMemberPollInterval = 10ms;
+constexpr double kUrgentFreeFractionMax = 0.25;
+
+// False if the disk has left the write set, or is silent while space is scarce.
+bool is_member_awaited(const ColumnSet& columns, uint32_t column_index, DiskId disk_id,
+                       TimePoint now) {
+  const std::vector<ColumnSet::Replica>& write_set = columns.get_write_set(column_index);
+  const auto replica = std::ranges::find(write_set, disk_id, &ColumnSet::Replica::disk_id);
+  return replica != write_set.end() &&
+         (columns.get_space_offer().mean_free_fraction >= kUrgentFreeFractionMax ||
+          !columns.is_silent(*replica, now));
+}
 
 }  // namespace
 
@@ -124,7 +136,20 @@ Task<> ManifestPublisher::send_manifests(uint32_t column_index) {
     co_await wait_until_updated(column);
     const GenerationStamp stamp = column.manifest.stamp;
     const std::optional<ManifestDelta> delta = build_delta(column);
-    const auto update = [&](DiskId disk_id) { return update_member(column_index, disk_id, delta); };
+    // The other members free no further space until this attempt has ended.
+    const auto update = [&](DiskId disk_id) -> Task<Result<void>> {
+      std::optional<Result<void>> updated;
+      Condition finished;
+      TaskScope request;
+      request.spawn(store_result(update_member(column_index, disk_id, delta), updated, finished));
+      while (!updated &&
+             (column.manifest.stamp == stamp ||
+              is_member_awaited(store_.columns, column_index, disk_id, runtime.get_time()))) {
+        co_await runtime.wait_for(finished, kMemberPollInterval);
+      }
+      co_return updated.value_or(make_error(
+          ErrorCode::Timeout, "disk {} has not stored the manifest", format_id(disk_id)));
+    };
     const Result<void> result = co_await store_.columns.run_on_write_set(column_index, update);
     if (result && column.base_stamp < stamp) {
       column.base_stamp = stamp;

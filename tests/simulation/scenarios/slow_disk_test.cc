@@ -97,9 +97,23 @@ TEST(SlowDiskTest, IsUsedAgainBeforeTheOtherDisksFill) {
     scenario.guest.submit_request({nbd::Command::Write, sector, 128, true});
     ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(10s))));
   }
-  // An equal share is 16 MiB.
-  expect_known_bug("K65",
-                   [&] { EXPECT_GE(count_written_bytes(scenario.get_server(0)), 8 * kMiB); });
+  // An equal share is 16 MiB, and the measurements of its latency alone are below 2 MiB.
+  const uint64_t written_bytes = count_written_bytes(scenario.get_server(0));
+  EXPECT_GE(written_bytes, 4 * kMiB);
+  expect_known_bug("K65", [&] { EXPECT_GE(written_bytes, 8 * kMiB); }, /*is_strict=*/false);
+}
+
+// The volume fits only if the slow disk takes nearly its share.
+TEST(SlowDiskTest, WritesDoNotStopWhileItHasSpace) {
+  ClusterOptions options = Scenario::get_default_options(6);
+  options.disk_bytes = 24 * kMiB;
+  options.server.extent_blocks = 32;
+  Scenario scenario(options, 30 * kMiB, FlushMode::Durable);
+  add_disk_latency(scenario.get_server(0), 8ms);
+  for (uint32_t sector = 0; sector < scenario.guest.get_sector_count(); sector += 128) {
+    scenario.guest.submit_request({nbd::Command::Write, sector, 128, true});
+    ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(10s)))) << sector;
+  }
 }
 
 }  // namespace
