@@ -6,12 +6,13 @@ Found by an independent tester (a model), volume, upgrade and reports part.
 waited after a sweep, and those of an idle clone after its parent had moved.
 
 **Cause.** A restarted server knew no addresses of the peers with which it must compare its columns. A snapshot's reader
-insisted on the record of a newer generation. A clone refreshed its parent's members only when it read.
+insisted on the record of a newer generation, and on those of the volume's ancestors. A clone refreshed its parent's
+members only when it read.
 
 **Fix.** A server saves the disk records in its state directory, and uses them if etcd does not answer within a second.
 The reader continues with a newer root from the disks if that changes its view; only a failure still needs the record.
-Clones and snapshots refresh their members every 30 s. Reads still wait if all members of a column were replaced in the
-30 s before the outage.
+It keeps the ancestors' members from its previous view. Clones and snapshots refresh their members every 30 s. Reads
+still wait if all members of a column were replaced in the 30 s before the outage.
 
 **Cost.** One read of etcd every 30 s per attached snapshot and ancestor, also when idle. A server with one thread has a
 second one for its watch.

@@ -14,5 +14,6 @@ attachment, which starts after all others, is still refused after a loss of etcd
 
 **Cost.** The upgrade ends only while every registered daemon runs.
 
-**Test.** `test_key_of_a_crashed_agent_does_not_finish_the_upgrade` in `tests/regression/test_old_etcd.py`, and two
-tests about an unfinished upgrade in `tests/unit/cli/rpc_version_tracker_test.cc`.
+**Test.** `test_key_of_a_crashed_agent_does_not_finish_the_upgrade` and `test_volumes_widen_only_after_the_upgrade` in
+`tests/regression/test_old_etcd.py`, and two tests about an unfinished upgrade in
+`tests/unit/cli/rpc_version_tracker_test.cc`.

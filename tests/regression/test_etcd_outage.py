@@ -3,8 +3,10 @@
 import time
 
 import nbd
+import pytest
 
 from support.block_io import make_pattern, open_export, verify_pattern, write_pattern
+from support.etcd_recovery import list_volume_servers
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import KIB, MIB
 from support.volume_content import fill_volume
@@ -38,11 +40,15 @@ def test_server_restarts_without_etcd(start_cluster):
     restart.wait_for_output()
 
 
-def test_attached_snapshot_follows_a_sweep_without_etcd(start_cluster):
+@pytest.mark.parametrize("is_clone", [False, True])
+def test_attached_snapshot_follows_a_sweep_without_etcd(start_cluster, is_clone):
     cluster = start_cluster(
         server_count=3, disks_per_server=1, settings={"server.extent_blocks": "256"})
     size = 32 * MIB
-    cluster.run_command("volume", "create", "data", "--size", size)
+    cluster.run_command("volume", "create", "parent" if is_clone else "data", "--size", size)
+    if is_clone:
+        cluster.run_command("snapshot", "create", "parent@base")
+        cluster.run_command("volume", "clone", "parent@base", "data")
     fill_volume(cluster, "data", 1)
     cluster.run_command("snapshot", "create", "data@monday")
     expected = bytearray(b"".join(make_pattern(1, offset) for offset in range(0, size, MIB)))
@@ -61,3 +67,18 @@ def test_attached_snapshot_follows_a_sweep_without_etcd(start_cluster):
         for offset in range(0, size, MIB):
             is_intact = read_with_timeout(reader, MIB, offset) == expected[offset:offset + MIB]
             assert is_intact, f"wrong data at offset {offset}"
+
+
+def test_idle_clone_knows_where_its_parent_has_moved(start_cluster):
+    cluster = start_cluster(server_count=6, disks_per_server=1, agent_count=1)
+    cluster.run_command("volume", "create", "parent", "--size", "4M", "--stripe-width", 3)
+    fill_volume(cluster, "parent", 1)
+    cluster.run_command("snapshot", "create", "parent@base")
+    cluster.run_command("volume", "clone", "parent@base", "child")
+    with open_export(cluster.run_command("volume", "attach", "child")["uri"]) as handle:
+        disk_names = [f"{name}/disk0" for name in list_volume_servers(cluster, "parent")]
+        cluster.run_command("disk", "drain", *disk_names, "--wait")
+        time.sleep(40)  # A clone reads the record of its parent every 30 s.
+        cluster.inject_fault("kill", "etcd0")
+        is_intact = read_with_timeout(handle, MIB, 0) == make_pattern(1, 0)
+        assert is_intact

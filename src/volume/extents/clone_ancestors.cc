@@ -56,10 +56,26 @@ Task<Result<void>> CloneAncestors::open(std::vector<Ancestor> ancestors) {
   co_return co_await run_in_parallel(entries_.size() - first_index, kAncestorCountMax, open_one);
 }
 
+void CloneAncestors::copy_records(const CloneAncestors& previous) {
+  for (const Entry& entry : previous.entries_) {
+    if (entry.source && entry.source->columns.check_health()) {
+      VolumeRecord& record = copied_records_[entry.ancestor.volume_id] =
+          entry.source->initial_record;
+      for (uint32_t index = 0; index < entry.source->columns.size(); ++index) {
+        record.columns[index] = entry.source->columns.get_membership(index);
+      }
+    }
+  }
+}
+
 Task<Result<void>> CloneAncestors::open_source(Entry& entry) {
   const Ancestor& ancestor = entry.ancestor;
-  const auto record =
-      co_await find_volume_by_id(environment_.metadata, ancestor.name, ancestor.volume_id);
+  Result<std::optional<VolumeRecord>> record;
+  if (auto copied = copied_records_.extract(ancestor.volume_id)) {
+    record = std::move(copied.mapped());
+  } else {
+    record = co_await find_volume_by_id(environment_.metadata, ancestor.name, ancestor.volume_id);
+  }
   if (has_error_code(record, ErrorCode::NotFound)) {
     co_return make_error(ErrorCode::DataLoss, "{}", record.error().message);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -17,6 +18,8 @@ class CloneAncestors {
   // Reads the memberships of the `ancestors` that no earlier call has listed. An ancestor without a
   // record is no error, because the clone may refer to none of its extents. Reads of them wait.
   Task<Result<void>> open(std::vector<Ancestor> ancestors);
+  // Makes open() use the memberships that `previous` knows, so that it needs no metadata store.
+  void copy_records(const CloneAncestors& previous);
   // Includes the volume's own columns.
   uint32_t get_column_count() const { return column_count_; }
   // See ExtentReader. Call it before open().
@@ -25,8 +28,11 @@ class CloneAncestors {
  private:
   struct Source {
     Source(VolumeEnvironment environment, const VolumeRecord& record)
-        : columns(environment, record, ColumnRole::Follower), reader(environment, columns) {}
+        : initial_record(record),
+          columns(environment, record, ColumnRole::Follower),
+          reader(environment, columns) {}
 
+    VolumeRecord initial_record;
     ColumnSet columns;
     ExtentReader reader;
   };
@@ -48,6 +54,7 @@ class CloneAncestors {
   uint32_t column_count_;
   bool skip_unreachable_members_ = false;
   std::deque<Entry> entries_;
+  std::map<VolumeId, VolumeRecord> copied_records_;
 };
 
 }  // namespace firn

@@ -126,6 +126,9 @@ Task<Result<std::shared_ptr<SnapshotView>>> SnapshotReader::load_view() {
   Result<void> loaded;
   for (Duration timeout = kRefreshDelayMin;;) {
     const auto view = std::make_shared<SnapshotView>(environment_, record_);
+    if (view_) {
+      view->store.ancestors.copy_records(view_->store.ancestors);
+    }
     Result<Root> root;
     const auto find_root = [&]() -> Task<Result<void>> {
       root = co_await fence_columns(view->store, RecoveryMode::Follow);
