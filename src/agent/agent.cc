@@ -36,7 +36,7 @@ struct Agent::State {
         disks(runtime, metadata, rpc, options.volume.bulk_backlog_bytes_min),
         scheduler(runtime, options.volume.work_slice, options.volume.simulated_time_factor),
         environment{runtime, metadata, disks, options.volume, scheduler},
-        registration(runtime, metadata, options),
+        registration(runtime, metadata, rpc, options),
         attachments(environment, rpc, options),
         snapshots(environment, options, attachments),
         transfers(environment, attachments),
@@ -67,6 +67,15 @@ struct Agent::State {
     const Result<void> result = co_await attachments.detach(std::move(request));
     FIRN_CO_RETURN_IF_ERROR(result);
     co_return EmptyReply{};
+  }
+
+  Task<Result<PauseVolumeRequest::Reply>> handle_request(PauseVolumeRequest request) const {
+    co_return attachments.pause_volume(request);
+  }
+
+  Task<Result<GetAgentNameRequest::Reply>> handle_request(GetAgentNameRequest /*request*/) const {
+    const GetAgentNameRequest::Reply reply{options.name};
+    co_return reply;
   }
 
   Task<Result<OpenIncomingRequest::Reply>> handle_request(OpenIncomingRequest request) {
@@ -202,6 +211,8 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
     : state_(std::make_unique<State>(runtime, metadata, std::move(options))) {
   state_->add_handler<AttachVolumeRequest>();
   state_->add_handler<DetachVolumeRequest>();
+  state_->add_handler<PauseVolumeRequest>();
+  state_->add_handler<GetAgentNameRequest>();
   state_->add_handler<OpenIncomingRequest>();
   state_->add_handler<GetCheckpointRootRequest>();
   state_->add_handler<HandOverRequest>();
@@ -237,8 +248,9 @@ Task<Result<void>> Agent::start() {
 }
 
 Task<Result<void>> Agent::stop(Duration timeout) {
-  // An outage of the metadata store neither fails the stop nor delays it for long.
-  constexpr Duration kMarkTimeout = 2s;
+  // An outage of the metadata store neither fails the stop nor delays it for long. The time
+  // covers the failover from a dead etcd member, and the election of a leader.
+  constexpr Duration kMarkTimeout = 8s;
   Runtime& runtime = state_->environment.runtime;
   const Result<void> saved =
       co_await run_with_timeout(runtime, timeout, state_->attachments.stop());

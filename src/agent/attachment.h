@@ -30,7 +30,10 @@ class Attachment {
   // Returns null if the attachment does not serve.
   std::unique_ptr<Endpoint> take_endpoint() { return std::move(endpoint_); }
   // Disconnects all clients and closes the endpoint.
-  void stop_serving() { endpoint_.reset(); }
+  void stop_serving() {
+    endpoint_.reset();
+    volume_.stop_closing_epochs();
+  }
   // See Endpoint::set_suspended().
   void set_suspended(bool is_suspended) {
     if (endpoint_) {
@@ -54,9 +57,8 @@ class Attachment {
   }
   bool is_serving() const { return endpoint_ != nullptr; }
   VolumeStatus get_status() const;
-  uint32_t get_connection_count() const {
-    return endpoint_ ? endpoint_->get_connection_count() : 0;
-  }
+  // See Endpoint::count_clients().
+  uint32_t count_clients() const { return endpoint_ ? endpoint_->count_clients() : 0; }
 
  private:
   VolumeOptions options_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/clean_detach.h"
 #include "agent/client_connections.h"
 #include "agent/ownership.h"
 #include "metadata/volume_identity.h"
@@ -9,7 +10,6 @@
 namespace firn {
 namespace {
 
-constexpr Duration kCleanDetachTimeout = 1s;
 constexpr Duration kFinalCheckpointTimeout = 10s;
 // How long an attach waits for the agent to start. Covers the check of its name after a reboot.
 constexpr Duration kStartTimeout = 5s;
@@ -90,6 +90,11 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeR
     FIRN_CO_RETURN_IF_ERROR(validate_name("export", request.export_alias));
   }
   co_await wait_until_listed();
+  const bool replaces_own = request.force && request.replaces_own_attachment;
+  if (replaces_own) {
+    const Result<void> detached = co_await detach_replaced_attachment(request);
+    FIRN_CO_RETURN_IF_ERROR(detached);
+  }
   const SlotReference slot(*this, request.name);
   const Semaphore::Permit permit = co_await slot->mutex.acquire();
   FIRN_CO_RETURN_IF_ERROR(check_running());
@@ -102,7 +107,8 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeR
     FIRN_CO_RETURN_IF_ERROR(check_volume_id(*record, *request.volume_id));
     FIRN_CO_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
   }
-  if (!slot->attachment) {
+  if (!slot->attachment ||
+      (replaces_own && slot->attachment->get_record().id == request.replaced_attachment_id)) {
     FIRN_CO_RETURN_IF_ERROR(record);
     const Result<void> started = co_await claim_and_start(request, std::move(*record), *slot);
     FIRN_CO_RETURN_IF_ERROR(started);
@@ -172,13 +178,28 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   co_return Result<void>{};
 }
 
+Result<PauseVolumeRequest::Reply> AttachmentManager::pause_volume(
+    const PauseVolumeRequest& request) const {
+  const auto attachment = find_attachment(request.name, request.attachment_id);
+  if (has_error_code(attachment, ErrorCode::Unavailable)) {
+    const auto entry = slots_.find(request.name);
+    const std::optional<Error> error =
+        entry == slots_.end() ? std::nullopt : entry->second.resume_error;
+    if (!error || !is_permanent(*error)) {
+      return PauseVolumeRequest::Reply{};
+    }
+  }
+  FIRN_RETURN_IF_ERROR(attachment);
+  return (*attachment)->get_volume().pause_temporarily();
+}
+
 Task<Result<void>> AttachmentManager::wait_for_clients(const Slot& slot,
                                                        DetachVolumeRequest request) const {
   const std::function<uint32_t()> count_connections = [&]() -> uint32_t {
     if (slot.incoming) {
-      return slot.incoming->endpoint->get_connection_count();
+      return slot.incoming->endpoint->count_clients();
     }
-    return slot.attachment ? slot.attachment->get_connection_count() : 0;
+    return slot.attachment ? slot.attachment->count_clients() : 0;
   };
   if (request.force) {
     co_return Result<void>{};
@@ -214,6 +235,7 @@ Result<std::shared_ptr<Attachment>> AttachmentManager::find_attachment(
 Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
                                                        std::unique_ptr<WriteBuffer> buffer,
                                                        Slot& slot) {
+  slot.buffer_mapping = buffer->get_mapping();
   const auto attachment = std::make_shared<Attachment>(environment_, record, std::move(buffer));
   slot.starting = true;
   RecoveryHints hints;
@@ -259,12 +281,20 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
   auto buffer = create_buffer(record, attachment.id);
   FIRN_CO_RETURN_IF_ERROR(buffer);
   if (record.is_attached() && !is_owner(record)) {
-    co_await run_with_timeout(runtime, kCleanDetachTimeout, request_clean_detach(record));
+    const Result<void> requested =
+        co_await request_clean_detach(runtime, environment_.metadata, rpc_, record);
+    if (!requested) {
+      buffers_.remove_file({record.name, attachment.id});
+      co_return requested;
+    }
   }
   const Result<Claim> claim =
       co_await claim_volume(environment_.metadata, record, attachment, request.force);
   Result<void> result;
   if (claim) {
+    remove_attachment(
+        record.name, slot,
+        {ErrorCode::Fenced, fmt::format("volume {} was attached again", record.name)});
     if (slot.incoming) {
       buffers_.remove_file({record.name, slot.incoming->record.id});
       close_incoming(slot);
@@ -286,18 +316,19 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
   co_return result;
 }
 
-Task<Result<void>> AttachmentManager::request_clean_detach(VolumeRecord record) const {
-  // Otherwise the detach would pass the volume to the incoming attachment.
-  if (record.incoming) {
-    const Result<void> cancelled =
-        co_await cancel_incoming(environment_.metadata, record.name, record.incoming->id);
-    FIRN_CO_RETURN_IF_ERROR(cancelled);
+// Precedes the lock of the slot, which the detach needs.
+Task<Result<void>> AttachmentManager::detach_replaced_attachment(AttachVolumeRequest request) {
+  FIRN_CO_RETURN_IF_ERROR(check_running());
+  const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, request.name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  FIRN_CO_RETURN_IF_ERROR(check_volume_id(*record, request.volume_id.value_or(record->id)));
+  FIRN_CO_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
+  if (!is_owner(*record) || record->attachment->id != request.replaced_attachment_id) {
+    co_return Result<void>{};
   }
-  OwnerClient owner(environment_.metadata, rpc_, record);
-  const DetachVolumeRequest request{record.name, true, record.attachment->id};
-  const auto reply = co_await owner.call(request);
-  FIRN_CO_RETURN_IF_ERROR(reply);
-  co_return Result<void>{};
+  FIRN_CO_RETURN_IF_ERROR(check_attachable(*record, request.force, request.transfer_id));
+  co_return co_await request_clean_detach(environment_.runtime, environment_.metadata, rpc_,
+                                          *record);
 }
 
 Task<> AttachmentManager::remove_after_failure(std::string name,

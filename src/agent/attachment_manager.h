@@ -22,6 +22,7 @@ class AttachmentManager {
 
   Task<Result<AttachVolumeRequest::Reply>> attach(AttachVolumeRequest request);
   Task<Result<void>> detach(DetachVolumeRequest request);
+  Result<PauseVolumeRequest::Reply> pause_volume(const PauseVolumeRequest& request) const;
   // Fails unless the volume is attached here, with `attachment_id` if that is set.
   Result<std::shared_ptr<Attachment>> find_attachment(
       const std::string& name, std::optional<AttachmentId> attachment_id) const;
@@ -62,6 +63,8 @@ class AttachmentManager {
     std::shared_ptr<Attachment> attachment;
     std::shared_ptr<Incoming> incoming;
     Renewal renewal;
+    // Of the latest write buffer. A call that a disk never answers can keep it alive.
+    std::weak_ptr<WriteBuffer::Mapping> buffer_mapping;
     std::optional<Error> resume_error;  // Set while the attachment is still to be resumed.
     bool starting = false;
     size_t user_count = 0;
@@ -84,7 +87,7 @@ class AttachmentManager {
   Task<Result<void>> start_attachment(VolumeRecord record, std::unique_ptr<WriteBuffer> buffer,
                                       Slot& slot);
   Task<Result<void>> claim_and_start(AttachVolumeRequest request, VolumeRecord record, Slot& slot);
-  Task<Result<void>> request_clean_detach(VolumeRecord record) const;
+  Task<Result<void>> detach_replaced_attachment(AttachVolumeRequest request);
   Task<> remove_after_failure(std::string name, std::shared_ptr<Attachment> attachment);
   void remove_attachment(const std::string& name, Slot& slot, Error reason);
 

@@ -24,6 +24,14 @@ Task<Result<void>> wait_until_quiescent(Clock& clock, Volume& volume) {
   co_return co_await volume.drain();
 }
 
+// A full store refuses this transaction. Any other fails its comparison, and changes nothing.
+Task<bool> accepts_changes(MetadataStore& store, VolumeRecord record) {
+  const Result<Revision> revision =
+      co_await store.compare_and_swap(get_record_key<VolumeRecord>(record.name),
+                                      std::numeric_limits<int64_t>::max(), encode_record(record));
+  co_return has_error_code(revision, ErrorCode::Conflict);
+}
+
 // Keeps the retry interval from delaying the destruction of an attachment that has ended.
 Task<Result<void>> wait_for_failure(Volume& volume) {
   co_await volume.wait_for_failure();
@@ -59,17 +67,19 @@ Task<bool> AttachmentManager::end_generation(std::string name, Slot& slot, Attac
   Volume& volume = attachment.get_volume();
   // The resume needs the metadata store and every column, which the current writer does not.
   const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, name);
-  bool have_disks_responded = false;
+  bool can_resume = false;
   if (record) {
-    have_disks_responded = co_await probe_disks(environment_, *record);
+    can_resume = co_await probe_disks(environment_, *record);
+  }
+  if (can_resume) {
+    can_resume = co_await accepts_changes(environment_.metadata, *record);
   }
   const Semaphore::Permit permit = co_await slot.mutex.acquire();
   if (!record || record->is_outdated || slot.attachment.get() != &attachment) {
     co_return false;
   }
   if (volume.is_generation_exhausted() ||
-      (have_disks_responded &&
-       volume.get_status().whole_column_count == volume.get_column_count())) {
+      (can_resume && volume.get_status().whole_column_count == volume.get_column_count())) {
     attachment.set_suspended(true);
     const Result<void> quiescent = co_await run_with_timeout(runtime, kQuiescenceTimeout,
                                                              wait_until_quiescent(runtime, volume));

@@ -29,6 +29,12 @@ Task<std::vector<VolumeRecord>> AttachmentManager::begin_resume() {
     co_await runtime.sleep_for(kRetryInterval);
     listing = co_await list_readable_records<VolumeRecord>(environment_.metadata);
   }
+  auto files = buffers_.list_files();
+  while (!files) {
+    spdlog::warn("{}", files.error().message);
+    co_await runtime.sleep_for(kRetryInterval);
+    files = buffers_.list_files();
+  }
   std::set<std::string> undecided_names;  // Their records cannot tell who the owner is.
   for (const auto& [name, error] : listing->decoding_errors) {
     undecided_names.insert(name);
@@ -42,7 +48,7 @@ Task<std::vector<VolumeRecord>> AttachmentManager::begin_resume() {
       undecided_names.insert(record.name);
     }
   }
-  for (const BufferDirectory::File& file : buffers_.list_files()) {
+  for (const BufferDirectory::File& file : *files) {
     if (undecided_names.erase(file.volume_name) != 0) {
       tasks_.spawn(resume_until_settled(file.volume_name));
     }
@@ -85,7 +91,9 @@ Task<Result<void>> AttachmentManager::stop() {
 }
 
 Result<void> AttachmentManager::check_buffers_saved() const {
-  for (const BufferDirectory::File& file : buffers_.list_files()) {
+  const auto files = buffers_.list_files();
+  FIRN_RETURN_IF_ERROR(files);
+  for (const BufferDirectory::File& file : *files) {
     if (buffers_.may_hold_undurable_writes(file)) {
       return make_error(ErrorCode::Unavailable,
                         "write buffer {} may hold unsaved writes; start the agent again, with "
@@ -193,8 +201,8 @@ Task<Result<void>> AttachmentManager::resume(VolumeRecord record, Slot& slot) {
   const AttachmentId attachment_id = record.attachment->id;
   const std::string path = buffers_.get_path({record.name, attachment_id});
   // Recovery checks the size. A record that is too small must not end the attachment.
-  auto buffer =
-      WriteBuffer::open(environment_.runtime, path, record.id, attachment_id, kVolumeBytesMax);
+  auto buffer = WriteBuffer::open(environment_.runtime, path, record.id, attachment_id,
+                                  kVolumeBytesMax, slot.buffer_mapping);
   if (has_error_code(buffer, ErrorCode::NotFound) &&
       !buffers_.is_own_location(record.attachment->buffer_location)) {
     spdlog::error(

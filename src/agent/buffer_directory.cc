@@ -34,9 +34,11 @@ bool BufferDirectory::is_own_location(std::string_view location) const {
   return location == get_location() || location == format_location(options_, "");
 }
 
-std::vector<BufferDirectory::File> BufferDirectory::list_files() const {
+Result<std::vector<BufferDirectory::File>> BufferDirectory::list_files() const {
+  const auto paths = runtime_.list_shared_memory(options_.buffer_directory);
+  FIRN_RETURN_IF_ERROR(paths);
   std::vector<File> files;
-  for (const std::string& path : runtime_.list_shared_memory(options_.buffer_directory)) {
+  for (const std::string& path : *paths) {
     const std::string file_name = path.substr(path.rfind('/') + 1);
     const std::string volume_name = file_name.substr(0, file_name.rfind('.'));
     const Result<AttachmentId> id = parse_id(file_name.substr(file_name.rfind('.') + 1));
@@ -48,8 +50,8 @@ std::vector<BufferDirectory::File> BufferDirectory::list_files() const {
 }
 
 bool BufferDirectory::has_file(const File& file) const {
-  return std::ranges::count(runtime_.list_shared_memory(options_.buffer_directory),
-                            get_path(file)) != 0;
+  const auto paths = runtime_.list_shared_memory(options_.buffer_directory);
+  return !paths || std::ranges::count(*paths, get_path(file)) != 0;
 }
 
 void BufferDirectory::remove_file(const File& file) {

@@ -26,7 +26,8 @@ class BufferDirectory {
   std::string get_location() const;
   // Also accepts this directory's location without a machine id, as release 0.1.0 recorded it.
   bool is_own_location(std::string_view location) const;
-  std::vector<File> list_files() const;
+  Result<std::vector<File>> list_files() const;
+  // Also true if the directory cannot be listed.
   bool has_file(const File& file) const;
   // Also ends the attachment in the ClientDirectory.
   void remove_file(const File& file);

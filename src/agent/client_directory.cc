@@ -2,13 +2,17 @@
 
 #include <absl/strings/str_split.h>
 
+#include <array>
+
 namespace firn {
 namespace {
 
 // The smallest size with which Runtime creates a file. No page of it is allocated.
 constexpr uint64_t kFileBytes = 1;
-constexpr std::string_view kWriterSuffix = "writer";
-constexpr std::string_view kEarlyFlushSuffix = "early_flush";
+// Indexed by MarkerKind. Earlier releases ignore the last two.
+constexpr std::array<std::string_view, 4> kSuffixes{"writer", "early_flush", "connection",
+                                                    "blocked"};
+constexpr int kCreationAttemptCountMax = 8;
 
 std::string get_file_name(const std::string& path) {
   return path.substr(path.rfind('/') + 1);
@@ -19,7 +23,12 @@ std::string get_file_name(const std::string& path) {
 Result<void> ClientDirectory::add_marker(const std::string& client_id, const ClientMarker& marker) {
   for (const std::string& path :
        {get_index_path(client_id, marker.attachment_id), get_marker_path(client_id, marker)}) {
-    FIRN_RETURN_IF_ERROR(runtime_.open_shared_memory(path, kFileBytes));
+    auto file = runtime_.open_shared_memory(path, kFileBytes);
+    // Another thread may remove the empty parent directory.
+    for (int count = 1; !file && count < kCreationAttemptCountMax; ++count) {
+      file = runtime_.open_shared_memory(path, kFileBytes);
+    }
+    FIRN_RETURN_IF_ERROR(file);
   }
   return {};
 }
@@ -28,44 +37,51 @@ void ClientDirectory::remove_marker(const std::string& client_id, const ClientMa
   remove_file(get_marker_path(client_id, marker));
 }
 
-std::vector<ClientMarker> ClientDirectory::list_markers(const std::string& client_id) const {
+Result<std::vector<ClientMarker>> ClientDirectory::list_markers(
+    const std::string& client_id) const {
+  const auto paths = runtime_.list_shared_memory(path_ + "/" + client_id);
+  FIRN_RETURN_IF_ERROR(paths);
   std::vector<ClientMarker> markers;
-  for (const std::string& path : runtime_.list_shared_memory(path_ + "/" + client_id)) {
+  for (const std::string& path : *paths) {
     const std::vector<std::string> parts = absl::StrSplit(get_file_name(path), '.');
-    if (parts.size() != 3 || (parts[2] != kWriterSuffix && parts[2] != kEarlyFlushSuffix)) {
+    const auto* const suffix = std::ranges::find(kSuffixes, parts.back());
+    if (parts.size() != 3 || suffix == kSuffixes.end()) {
       continue;
     }
     const Result<VolumeId> volume_id = parse_id(parts[0]);
     const Result<AttachmentId> attachment_id = parse_id(parts[1]);
     if (volume_id && attachment_id) {
-      markers.push_back({*volume_id, *attachment_id,
-                         parts[2] == kWriterSuffix ? MarkerKind::Writer : MarkerKind::EarlyFlush});
+      markers.push_back(
+          {*volume_id, *attachment_id, static_cast<MarkerKind>(suffix - kSuffixes.begin())});
     }
   }
   return markers;
 }
 
-std::vector<std::string> ClientDirectory::list_clients(AttachmentId attachment_id) const {
-  std::vector<std::string> paths =
-      runtime_.list_shared_memory(path_ + "/" + format_id(attachment_id));
-  std::ranges::transform(paths, paths.begin(), get_file_name);
+Result<std::vector<std::string>> ClientDirectory::list_clients(AttachmentId attachment_id) const {
+  auto paths = runtime_.list_shared_memory(path_ + "/" + format_id(attachment_id));
+  FIRN_RETURN_IF_ERROR(paths);
+  std::ranges::transform(*paths, paths->begin(), get_file_name);
   return paths;
 }
 
+// A marker that a failed listing leaves behind can only make its client wait.
 void ClientDirectory::remove_client(const std::string& client_id, AttachmentId attachment_id) {
-  remove_markers(client_id, attachment_id, MarkerKind::Writer);
+  remove_markers(client_id, attachment_id, /*is_early_flush=*/false);
   remove_file(get_index_path(client_id, attachment_id));
 }
 
 void ClientDirectory::remove_attachment(AttachmentId attachment_id) {
-  for (const std::string& client_id : list_clients(attachment_id)) {
+  for (const std::string& client_id :
+       list_clients(attachment_id).value_or(std::vector<std::string>())) {
     remove_client(client_id, attachment_id);
   }
 }
 
 void ClientDirectory::remove_early_flush_markers(AttachmentId attachment_id) {
-  for (const std::string& client_id : list_clients(attachment_id)) {
-    remove_markers(client_id, attachment_id, MarkerKind::EarlyFlush);
+  for (const std::string& client_id :
+       list_clients(attachment_id).value_or(std::vector<std::string>())) {
+    remove_markers(client_id, attachment_id, /*is_early_flush=*/true);
   }
 }
 
@@ -73,7 +89,7 @@ std::string ClientDirectory::get_marker_path(const std::string& client_id,
                                              const ClientMarker& marker) const {
   return fmt::format("{}/{}/{}.{}.{}", path_, client_id, format_id(marker.volume_id),
                      format_id(marker.attachment_id),
-                     marker.kind == MarkerKind::Writer ? kWriterSuffix : kEarlyFlushSuffix);
+                     kSuffixes.at(std::to_underlying(marker.kind)));
 }
 
 std::string ClientDirectory::get_index_path(const std::string& client_id,
@@ -82,15 +98,16 @@ std::string ClientDirectory::get_index_path(const std::string& client_id,
 }
 
 void ClientDirectory::remove_markers(const std::string& client_id, AttachmentId attachment_id,
-                                     MarkerKind kind) {
-  for (const ClientMarker& marker : list_markers(client_id)) {
-    if (marker.attachment_id == attachment_id && marker.kind == kind) {
+                                     bool is_early_flush) {
+  for (const ClientMarker& marker : list_markers(client_id).value_or(std::vector<ClientMarker>())) {
+    if (marker.attachment_id == attachment_id &&
+        (marker.kind == MarkerKind::EarlyFlush) == is_early_flush) {
       remove_marker(client_id, marker);
     }
   }
 }
 
-// Also removes the parent directory if it is empty. A concurrent add_marker() can fail for that.
+// Also removes the parent directory if it is empty.
 void ClientDirectory::remove_file(const std::string& path) {
   runtime_.remove_shared_memory(path);
   runtime_.remove_shared_memory(path.substr(0, path.rfind('/')));

@@ -16,12 +16,15 @@ namespace firn {
 enum class MarkerKind : uint8_t {
   Writer,      // The client writes to the volume.
   EarlyFlush,  // The client may have seen flushes of the volume complete that are not durable.
+  Connection,  // The client is connected, or the agent has ended its connection.
+  Blocked,     // Another volume has lost the client's flushes during that connection.
 };
 
 struct ClientMarker {
   VolumeId volume_id = 0;
   AttachmentId attachment_id = 0;
   MarkerKind kind = MarkerKind::Writer;
+  bool operator==(const ClientMarker&) const = default;
 };
 
 // `client_id` is a result of Stream::get_peer_process_id().
@@ -31,10 +34,10 @@ class ClientDirectory {
 
   Result<void> add_marker(const std::string& client_id, const ClientMarker& marker);
   void remove_marker(const std::string& client_id, const ClientMarker& marker);
-  std::vector<ClientMarker> list_markers(const std::string& client_id) const;
+  Result<std::vector<ClientMarker>> list_markers(const std::string& client_id) const;
   // The clients for which the attachment maintains markers.
-  std::vector<std::string> list_clients(AttachmentId attachment_id) const;
-  // Removes the Writer marker. An EarlyFlush marker stays, as evidence of lost writes.
+  Result<std::vector<std::string>> list_clients(AttachmentId attachment_id) const;
+  // Removes the markers, except that an EarlyFlush marker stays, as evidence of lost writes.
   void remove_client(const std::string& client_id, AttachmentId attachment_id);
   // For an attachment that has ended: calls remove_client() for each of its clients.
   void remove_attachment(AttachmentId attachment_id);
@@ -44,7 +47,8 @@ class ClientDirectory {
  private:
   std::string get_marker_path(const std::string& client_id, const ClientMarker& marker) const;
   std::string get_index_path(const std::string& client_id, AttachmentId attachment_id) const;
-  void remove_markers(const std::string& client_id, AttachmentId attachment_id, MarkerKind kind);
+  void remove_markers(const std::string& client_id, AttachmentId attachment_id,
+                      bool is_early_flush);
   void remove_file(const std::string& path);
 
   Runtime& runtime_;

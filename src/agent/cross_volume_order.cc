@@ -18,6 +18,8 @@ constexpr Duration kWritePollInterval = 2ms;
 // A volume without a flush for this long removes its EarlyFlush markers, and stops polling.
 constexpr Duration kIdleDuration = 1s;
 constexpr Duration kSourceTimeout = 1s;
+// After a restart, a client that has not reconnected in this time may have closed the volume.
+constexpr Duration kWriterMarkerTimeout = 20s;
 
 Task<Result<void>> wait_for_source_writes(std::shared_ptr<OwnerClient> source) {
   co_return co_await source->flush(true);
@@ -31,17 +33,35 @@ CrossVolumeOrder::CrossVolumeOrder(Runtime& runtime, ClientDirectory directory,
       directory_(std::move(directory)),
       volume_name_(volume.name),
       volume_id_(volume.id),
-      attachment_id_(attachment_id) {
-  for (const std::string& client_id : directory_.list_clients(attachment_id_)) {
-    Client& client = clients_[client_id];
-    client.may_reconnect = true;
-    for (const ClientMarker& marker : directory_.list_markers(client_id)) {
-      client.has_early_flush_marker |=
-          marker.attachment_id == attachment_id_ && marker.kind == MarkerKind::EarlyFlush;
-    }
+      attachment_id_(attachment_id) {}
+
+Result<void> CrossVolumeOrder::restore_clients() {
+  const auto client_ids = directory_.list_clients(attachment_id_);
+  FIRN_RETURN_IF_ERROR(client_ids);
+  for (const std::string& client_id : *client_ids) {
+    const auto markers = directory_.list_markers(client_id);
+    FIRN_RETURN_IF_ERROR(markers);
+    const auto has_marker = [&](MarkerKind kind) {
+      return std::ranges::count(*markers, make_marker(kind)) != 0;
+    };
+    clients_[client_id] = {.may_reconnect = true,
+                           .has_connection_marker = has_marker(MarkerKind::Connection),
+                           .has_early_flush_marker = has_marker(MarkerKind::EarlyFlush)};
   }
   if (!clients_.empty()) {
     release_task_.spawn(release_early_flush_markers());
+    expiry_task_.spawn(expire_writer_markers());
+  }
+  return {};
+}
+
+// A client that reconnects later adds its marker again before it writes.
+Task<> CrossVolumeOrder::expire_writer_markers() {
+  co_await runtime_.sleep_for(kWriterMarkerTimeout);
+  for (const auto& [client_id, client] : clients_) {
+    if (!client.has_writer_marker) {
+      directory_.remove_marker(client_id, make_marker(MarkerKind::Writer));
+    }
   }
 }
 
@@ -64,16 +84,38 @@ void CrossVolumeOrder::stop() {
   remove_early_flush_markers();
 }
 
-void CrossVolumeOrder::add_connection(const std::string& client_id) {
-  for (auto& [id, client] : clients_) {
-    client.may_reconnect = false;
+Result<void> CrossVolumeOrder::add_connection(const std::string& client_id) {
+  if (client_id.empty()) {
+    return make_error(ErrorCode::Unavailable, "cannot identify the client's process");
   }
   Client& client = clients_[client_id];
-  ++client.connection_count;
-  if (source_) {
-    add_early_flush_marker(client_id, client);
+  const Result<void> added = add_connection_markers(client_id, client);
+  if (added) {
+    ++client.connection_count;
+    client.may_reconnect = false;
+    for (auto& [other_id, other] : clients_) {
+      other.may_reconnect &= other.has_connection_marker;
+    }
+  } else {
+    spdlog::warn("volume {}: refusing a connection: {}", volume_name_, added.error().message);
   }
   update_clients();
+  return added;
+}
+
+Result<void> CrossVolumeOrder::add_connection_markers(const std::string& client_id,
+                                                      Client& client) {
+  if (client.connection_count == 0 && !client.may_reconnect) {
+    FIRN_RETURN_IF_ERROR(remove_ended_markers(client_id));
+  }
+  if (source_) {
+    FIRN_RETURN_IF_ERROR(add_early_flush_marker(client_id, client));
+  }
+  if (!client.has_connection_marker) {
+    FIRN_RETURN_IF_ERROR(directory_.add_marker(client_id, make_marker(MarkerKind::Connection)));
+    client.has_connection_marker = true;
+  }
+  return {};
 }
 
 void CrossVolumeOrder::remove_connection(const std::string& client_id) {
@@ -83,8 +125,34 @@ void CrossVolumeOrder::remove_connection(const std::string& client_id) {
     directory_.remove_marker(client_id, make_marker(MarkerKind::Writer));
     client.has_writer_marker = false;
     client.may_write = false;
+    if (!client.may_reconnect) {
+      directory_.remove_marker(client_id, make_marker(MarkerKind::Connection));
+      client.has_connection_marker = false;
+    }
   }
   update_clients();
+}
+
+void CrossVolumeOrder::expect_reconnections() {
+  for (auto& [client_id, client] : clients_) {
+    client.may_reconnect |= client.connection_count > 0;
+  }
+}
+
+uint32_t CrossVolumeOrder::count_absent_clients(const std::string& client_id) {
+  uint32_t absent_count = 0;
+  for (auto& [id, client] : clients_) {
+    if (client.connection_count == 0 && client.has_connection_marker && id != client_id) {
+      if (runtime_.has_process_ended(id)) {
+        client.may_reconnect = false;
+        client.has_connection_marker = false;
+      } else {
+        ++absent_count;
+      }
+    }
+  }
+  update_clients();
+  return absent_count;
 }
 
 void CrossVolumeOrder::update_clients() {
@@ -102,7 +170,8 @@ void CrossVolumeOrder::update_clients() {
 }
 
 bool CrossVolumeOrder::has_foreign_marker(const std::string& client_id, MarkerKind kind) const {
-  return std::ranges::any_of(directory_.list_markers(client_id), [&](const ClientMarker& marker) {
+  const auto markers = directory_.list_markers(client_id);
+  return !markers || std::ranges::any_of(*markers, [&](const ClientMarker& marker) {
     return marker.volume_id != volume_id_ && marker.kind == kind;
   });
 }
@@ -131,23 +200,46 @@ Task<> CrossVolumeOrder::wait_until_writable() {
 
 bool CrossVolumeOrder::try_permit_writes(const std::string& client_id, Client& client) {
   if (!client.has_writer_marker) {
-    // Only here: a write that already waits when the other volume loses its flushes waits for good.
-    remove_ended_markers(client_id);
     client.has_writer_marker =
         directory_.add_marker(client_id, make_marker(MarkerKind::Writer)).has_value();
   }
-  return client.has_writer_marker && !has_foreign_marker(client_id, MarkerKind::EarlyFlush);
+  // In this order, because remove_ended_markers() adds the second before it removes the first.
+  if (!client.has_writer_marker || has_foreign_marker(client_id, MarkerKind::EarlyFlush)) {
+    return false;
+  }
+  const auto markers = directory_.list_markers(client_id);
+  return markers && std::ranges::count(*markers, make_marker(MarkerKind::Blocked)) == 0;
 }
 
-// The agent of an earlier attachment of this volume may never run again to remove its markers.
-void CrossVolumeOrder::remove_ended_markers(const std::string& client_id) {
-  for (const ClientMarker& marker : directory_.list_markers(client_id)) {
-    const bool is_replaced =
-        marker.volume_id == volume_id_ && marker.attachment_id != attachment_id_;
-    if (is_replaced || directory_.list_clients(marker.attachment_id).empty()) {
-      directory_.remove_marker(client_id, marker);
+// For a new connection, which earlier losses do not concern: the process id may have been reused.
+Result<void> CrossVolumeOrder::remove_ended_markers(const std::string& client_id) {
+  const auto markers = directory_.list_markers(client_id);
+  FIRN_RETURN_IF_ERROR(markers);
+  std::vector<ClientMarker> ended_markers{make_marker(MarkerKind::Blocked)};
+  std::vector<ClientMarker> blocked_markers;
+  for (const ClientMarker& marker : *markers) {
+    if (marker.attachment_id == attachment_id_) {
+      continue;
+    }
+    const auto client_ids = directory_.list_clients(marker.attachment_id);
+    FIRN_RETURN_IF_ERROR(client_ids);
+    // The agent of an earlier attachment of this volume may never run again to remove its markers.
+    const bool is_replaced = marker.volume_id == volume_id_ && volume_ != nullptr;
+    if (is_replaced || client_ids->empty()) {
+      ended_markers.push_back(marker);
+    } else if (marker.kind == MarkerKind::Connection) {
+      blocked_markers.push_back({marker.volume_id, marker.attachment_id, MarkerKind::Blocked});
     }
   }
+  if (std::ranges::count(ended_markers, MarkerKind::EarlyFlush, &ClientMarker::kind) != 0) {
+    for (const ClientMarker& marker : blocked_markers) {
+      FIRN_RETURN_IF_ERROR(directory_.add_marker(client_id, marker));
+    }
+  }
+  for (const ClientMarker& marker : ended_markers) {
+    directory_.remove_marker(client_id, marker);
+  }
+  return {};
 }
 
 bool CrossVolumeOrder::prepare_flush() {
@@ -168,27 +260,27 @@ bool CrossVolumeOrder::try_permit_early_flushes(const std::string& client_id, Cl
   if (has_foreign_marker(client_id, MarkerKind::Writer)) {
     return false;
   }
-  add_early_flush_marker(client_id, client);
-  is_releasing_ =
-      client.has_early_flush_marker && has_foreign_marker(client_id, MarkerKind::Writer);
-  return client.has_early_flush_marker && !is_releasing_;
+  if (const Result<void> added = add_early_flush_marker(client_id, client); !added) {
+    spdlog::warn("volume {}: {}", volume_name_, added.error().message);
+    return false;
+  }
+  is_releasing_ = has_foreign_marker(client_id, MarkerKind::Writer);
+  return !is_releasing_;
 }
 
-void CrossVolumeOrder::add_early_flush_marker(const std::string& client_id, Client& client) {
-  const Result<void> added = directory_.add_marker(client_id, make_marker(MarkerKind::EarlyFlush));
-  if (!added) {
-    spdlog::warn("volume {}: {}", volume_name_, added.error().message);
-    return;
-  }
+Result<void> CrossVolumeOrder::add_early_flush_marker(const std::string& client_id,
+                                                      Client& client) {
+  FIRN_RETURN_IF_ERROR(directory_.add_marker(client_id, make_marker(MarkerKind::EarlyFlush)));
   client.has_early_flush_marker = true;
   if (release_task_.empty()) {
     release_task_.spawn(release_early_flush_markers());
   }
+  return {};
 }
 
 void CrossVolumeOrder::remove_early_flush_markers() {
-  directory_.remove_early_flush_markers(attachment_id_);
   for (auto& [client_id, client] : clients_) {
+    directory_.remove_marker(client_id, make_marker(MarkerKind::EarlyFlush));
     client.has_early_flush_marker = false;
   }
   is_releasing_ = false;

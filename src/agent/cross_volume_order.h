@@ -5,6 +5,9 @@
 // the client has no Writer marker of another volume. A volume admits a client's writes only under
 // a Writer marker, and after the EarlyFlush markers of the other volumes are gone. Each side adds
 // its marker before it lists the others, so at least one of the two sees the conflict.
+//
+// The EarlyFlush marker of an attachment that has lost its flushes stays. It holds back the writes
+// on the connections that the client had then, until the client itself closes them.
 #pragma once
 
 #include <map>
@@ -24,6 +27,8 @@ class CrossVolumeOrder {
   CrossVolumeOrder(Runtime& runtime, ClientDirectory directory, const VolumeRecord& volume,
                    AttachmentId attachment_id);
 
+  // Reads the markers of an earlier agent process. Precedes the first connection.
+  Result<void> restore_clients();
   // The clients continue those of `source`, and so have seen its flushes complete.
   void set_source(std::shared_ptr<OwnerClient> source) { source_ = std::move(source); }
   // `volume` must stay valid until release_volume(), stop() or destruction.
@@ -33,8 +38,13 @@ class CrossVolumeOrder {
   // For an attachment that has saved everything and accepts no more writes.
   void stop();
 
-  void add_connection(const std::string& client_id);
+  Result<void> add_connection(const std::string& client_id);
   void remove_connection(const std::string& client_id);
+  // Call it before the agent ends the connections.
+  void expect_reconnections();
+  // Counts the running processes, except `client_id`, whose connections the agent has ended and
+  // that have not reconnected.
+  uint32_t count_absent_clients(const std::string& client_id = {});
 
   bool may_write() const { return may_write_; }
   // Returns when may_write() is true, or there is no volume. One call at a time.
@@ -51,23 +61,27 @@ class CrossVolumeOrder {
  private:
   struct Client {
     uint32_t connection_count = 0;
-    // An earlier agent process had the connection. QEMU reconnects only at its next request.
+    // The agent has ended the connection. QEMU reconnects only at its next request.
     bool may_reconnect = false;
+    bool has_connection_marker = false;
     bool has_early_flush_marker = false;
     bool has_writer_marker = false;
     bool may_write = false;
   };
 
   ClientMarker make_marker(MarkerKind kind) const { return {volume_id_, attachment_id_, kind}; }
+  // Also true if the markers cannot be listed.
   bool has_foreign_marker(const std::string& client_id, MarkerKind kind) const;
-  void remove_ended_markers(const std::string& client_id);
+  Result<void> add_connection_markers(const std::string& client_id, Client& client);
+  Result<void> remove_ended_markers(const std::string& client_id);
   bool try_permit_writes(const std::string& client_id, Client& client);
   bool try_permit_early_flushes(const std::string& client_id, Client& client);
-  void add_early_flush_marker(const std::string& client_id, Client& client);
+  Result<void> add_early_flush_marker(const std::string& client_id, Client& client);
   void remove_early_flush_markers();
   // Removes the clients that have left, and recomputes `may_write_`.
   void update_clients();
   Task<> release_early_flush_markers();
+  Task<> expire_writer_markers();
   bool is_idle() const;
   Task<Result<void>> wait_for_acknowledged_flushes();
 
@@ -85,6 +99,7 @@ class CrossVolumeOrder {
   bool is_releasing_ = false;  // No marker is added or used until the current ones are removed.
   TimePoint last_flush_time_ = TimePoint::min();
   TaskScope release_task_;
+  TaskScope expiry_task_;
 };
 
 }  // namespace firn

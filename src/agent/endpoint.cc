@@ -25,9 +25,36 @@ Endpoint::Endpoint(Runtime& runtime, const VolumeRecord& volume, const Attachmen
                .export_alias = attachment.export_alias,
                .memory_budget = agent.volume.memory_budget},
       is_transfer_(attachment.transfer_id != 0),
+      protocol_(attachment.protocol),
       gate_(runtime),
       order_(runtime, ClientDirectory(runtime, agent.client_directory), volume, attachment.id),
       server_(create_frontend_server(runtime, *this, attachment.protocol, volume.id, options_)) {}
+
+Result<void> Endpoint::listen() {
+  if (is_transfer_) {
+    return {};
+  }
+  FIRN_RETURN_IF_ERROR(order_.restore_clients());
+  return server_->listen();
+}
+
+void Endpoint::announce_size(bool may_disconnect) {
+  if (may_disconnect && protocol_ == FrontendProtocol::Nbd) {
+    order_.expect_reconnections();
+  }
+  server_->announce_size(may_disconnect);
+}
+
+Result<void> Endpoint::add_connection(const std::string& client_id) {
+  const uint32_t absent_count = order_.count_absent_clients(client_id);
+  if (absent_count > 0 && get_connection_count() + absent_count >= options_.max_connections) {
+    return make_error(ErrorCode::Conflict,
+                      "the export is in use (max_connections={}) by a running process that has not "
+                      "reconnected yet; end that process, or detach the volume with --force",
+                      options_.max_connections);
+  }
+  return order_.add_connection(client_id);
+}
 
 void Endpoint::serve_incoming(std::shared_ptr<OwnerClient> source, Condition& write_arrived) {
   source_ = std::move(source);

@@ -34,21 +34,23 @@ class Endpoint final : public BlockDevice {
   // interrupts the device's operations, and they continue on the next device.
   void release_device();
   // The attachment of a transfer has no socket.
-  Result<void> listen() { return is_transfer_ ? Result<void>() : server_->listen(); }
-  void announce_size(bool may_disconnect) { server_->announce_size(may_disconnect); }
+  Result<void> listen();
+  void announce_size(bool may_disconnect);
   // Adopts the rate limits, and the size for the time without a device.
   void apply_settings(const VolumeRecord& record);
 
   const std::string& get_socket_path() const { return options_.socket_path; }
   const std::string& get_export_name() const { return options_.export_name; }
   uint32_t get_connection_count() const { return server_->get_connection_count(); }
+  // Includes the running clients that have not reconnected since the agent ended their connections.
+  uint32_t count_clients() { return get_connection_count() + order_.count_absent_clients(); }
   Duration get_throttled_time() const { return gate_.get_throttled_time(); }
   const CrossVolumeOrder& get_order() const { return order_; }
   // Whether a write waits for serve_device().
   bool needs_ownership() const { return needs_ownership_; }
 
   uint64_t get_size() const override;
-  void add_connection(const std::string& client_id) override { order_.add_connection(client_id); }
+  Result<void> add_connection(const std::string& client_id) override;
   void remove_connection(const std::string& client_id) override {
     order_.remove_connection(client_id);
   }
@@ -87,6 +89,7 @@ class Endpoint final : public BlockDevice {
   Runtime& runtime_;
   NbdExportOptions options_;
   bool is_transfer_;
+  FrontendProtocol protocol_;
   RequestGate gate_;
   CrossVolumeOrder order_;
   Semaphore gate_queue_{1};

@@ -21,6 +21,7 @@ class OwnerClient {
 
   AttachmentId get_attachment_id() const { return attachment_id_; }
 
+  Task<Result<void>> find_address();
   // Reads the agent's address from the metadata store at first, and after it was unreachable.
   template <typename Request>
   Task<Result<Message<typename Request::Reply>>> call(Request request) {
@@ -43,8 +44,6 @@ class OwnerClient {
   Task<Result<void>> flush(bool must_save);
 
  private:
-  Task<Result<void>> find_address();
-
   MetadataStore& metadata_;
   RpcClient& rpc_;
   std::string volume_name_;

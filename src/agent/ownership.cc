@@ -35,8 +35,15 @@ void record_saved_state(VolumeRecord& record, const VolumeStatus& status) {
       std::reduce(status.column_garbage_bytes.begin(), status.column_garbage_bytes.end());
 }
 
-void record_attachment_end(VolumeRecord& record) {
-  record.add_ended_attachment(record.attachment->id, record.attachment->stopped_epoch.value_or(0));
+void record_attachment_end(VolumeRecord& record, bool is_abandoned = false) {
+  const AttachmentRecord& attachment = *record.attachment;
+  record.add_ended_attachment(attachment.id, attachment.stopped_epoch.value_or(0));
+  // An attachment serves only after its lease wait.
+  if (is_abandoned || attachment.transfer_id != 0 ||
+      (record.lease_wait_pending && !attachment.lost)) {
+    std::ranges::find(record.ended_attachments, attachment.id, &EndedAttachment::id)
+        ->had_no_client = true;
+  }
   // Its guest remembers every write that the ending attachment acknowledged.
   record.incoming.reset();
 }
@@ -120,8 +127,8 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
                         record.attachment->agent_name);
     }
     if (record.attachment) {
-      record.lease_wait_pending = true;
       record_attachment_end(record);
+      record.lease_wait_pending = true;
     }
     if (record.lease_wait_pending) {
       record.record_content_change();
@@ -193,7 +200,7 @@ Task<Result<void>> abandon_claim(MetadataStore& store, Claim claim) {
                             [replaced = claim.replaced_attachment,
                              generation = claim.record.generation](VolumeRecord& record) {
                               record_unchanged_generation(record, generation);
-                              record_attachment_end(record);
+                              record_attachment_end(record, /*is_abandoned=*/true);
                               record.attachment = replaced;
                             });
 }

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/agent_probe.h"
+#include "runtime/concurrency.h"
+
 namespace firn {
 namespace {
 
@@ -18,11 +21,20 @@ bool is_same_agent(const AgentRecord& first, const AgentRecord& second) {
          get_first_address(first) == get_first_address(second);
 }
 
+std::unexpected<Error> make_name_conflict(const AgentRecord& record) {
+  return make_error(ErrorCode::Conflict,
+                    "another running agent has the name '{}' (address {}); give this agent a "
+                    "unique name with agent.name or --name, or stop the other one",
+                    record.name, get_first_address(record));
+}
+
 }  // namespace
 
-Registration::Registration(Runtime& runtime, MetadataStore& metadata, const AgentOptions& options)
+Registration::Registration(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
+                           const AgentOptions& options)
     : runtime_(runtime),
       metadata_(metadata),
+      rpc_(rpc),
       own_record_{.name = options.name,
                   .shard_addresses = options.shard_addresses,
                   .boot_id = runtime.get_boot_id(),
@@ -61,7 +73,17 @@ Task<Result<void>> Registration::attempt_registration() {
   if (is_same_agent(**record, own_record_)) {
     co_return Result<void>{};
   }
-  co_await runtime_.sleep_for(kChallengeTimeout);
+  const TimePoint deadline = runtime_.get_time() + kChallengeTimeout;
+  // The registered agent may not see the challenge in time, if its etcd member has failed.
+  if (const std::string address = get_first_address(**record);
+      !address.empty() && std::ranges::count(own_record_.shard_addresses, address) == 0) {
+    const Result<bool> is_running = co_await run_with_timeout(
+        runtime_, kChallengeTimeout, probe_agent(rpc_, address, own_record_.name));
+    if (is_running.value_or(false)) {
+      co_return make_name_conflict(**record);
+    }
+  }
+  co_await runtime_.sleep_until(deadline);
   co_return co_await replace_unanswered_record(**record);
 }
 
@@ -76,10 +98,7 @@ Task<Result<void>> Registration::replace_unanswered_record(AgentRecord challenge
       return make_error(ErrorCode::Unavailable, "its record has changed during the challenge");
     }
     if (record && record->answer_count >= challenged.challenge_count) {
-      return make_error(ErrorCode::Conflict,
-                        "another running agent has the name '{}' (address {}); give this agent a "
-                        "unique name with agent.name or --name, or stop the other one",
-                        record->name, get_first_address(*record));
+      return make_name_conflict(*record);
     }
     record = own_record_;
     return {};

@@ -4,12 +4,14 @@
 
 #include "agent/agent.h"
 #include "metadata/record_store.h"
+#include "rpc/rpc_client.h"
 
 namespace firn {
 
 class Registration {
  public:
-  Registration(Runtime& runtime, MetadataStore& metadata, const AgentOptions& options);
+  Registration(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
+               const AgentOptions& options);
 
   // Waits for the metadata store. Fails with ErrorCode::Conflict if another running agent has the
   // name. After a success, shard 0 answers the challenges of other agents until its destruction.
@@ -23,6 +25,7 @@ class Registration {
 
   Runtime& runtime_;
   MetadataStore& metadata_;
+  RpcClient& rpc_;
   AgentRecord own_record_;
   bool answers_challenges_;
   TaskScope tasks_;

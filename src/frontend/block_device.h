@@ -55,7 +55,8 @@ class BlockDevice {
   virtual DirtyBitmap* get_dirty_bitmap() { return nullptr; }
   // A front end brackets the requests of each connection with these two calls, and passes
   // Stream::get_peer_process_id(). It omits the second call when it is destroyed.
-  virtual void add_connection(const std::string& /*client_id*/) {}
+  // It refuses the connection if the first call fails.
+  virtual Result<void> add_connection(const std::string& /*client_id*/) { return {}; }
   virtual void remove_connection(const std::string& /*client_id*/) {}
   // `size` is at most kRequestBytesMax.
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t size) = 0;

@@ -110,7 +110,7 @@ struct NbdServer::State : ConnectionList {
     const std::string client_id = stream->get_peer_process_id();
     Connection connection(runtime, std::move(stream));
     StreamReader reader(*connection.stream, nbd::kReceiveBufferBytes);
-    const nbd::HandshakeOptions handshake_options = make_handshake_options();
+    const nbd::HandshakeOptions handshake_options = make_handshake_options(client_id);
     Task<Result<nbd::Session>> handshake =
         nbd::negotiate_session(*connection.stream, reader, handshake_options);
     // The handshake does not suspend after admit_connection() succeeds, so it cannot time out then.
@@ -126,7 +126,6 @@ struct NbdServer::State : ConnectionList {
     handshake_permit = Semaphore::Permit();
 
     connections.push_back(connection);
-    device.add_connection(client_id);
     // Every request has finished or been cancelled before a successor can be admitted.
     TaskScope transmission;
     transmission.spawn(serve_requests(connection, reader, *session));
@@ -156,17 +155,17 @@ struct NbdServer::State : ConnectionList {
     connection.ended.notify_all();
   }
 
-  nbd::HandshakeOptions make_handshake_options() {
+  nbd::HandshakeOptions make_handshake_options(const std::string& client_id) {
     return {.export_name = options.export_name,
             .export_alias = options.export_alias,
             .multiple_connections = options.max_connections > 1,
             .get_export_size = [this] { return device.get_size(); },
             .read_only = device.is_read_only(),
             .dirty_bitmap = device.get_dirty_bitmap(),
-            .admit_connection = [this] { return admit_connection(); }};
+            .admit_connection = [this, client_id] { return admit_connection(client_id); }};
   }
 
-  Task<Result<void>> admit_connection() {
+  Task<Result<void>> admit_connection(std::string client_id) {
     for (uint32_t index = 0; connection_count >= options.max_connections; ++index) {
       const bool has_closing_connection =
           std::ranges::any_of(connections, [](const Connection& other) {
@@ -184,6 +183,7 @@ struct NbdServer::State : ConnectionList {
       }
       co_await runtime.wait_for(connection_ended, kAdmissionInterval);
     }
+    FIRN_CO_RETURN_IF_ERROR(device.add_connection(client_id));
     ++connection_count;
     co_return Result<void>();
   }

@@ -88,6 +88,7 @@ void visit_fields(T& record, Visitor visit) {
     visit("saved_epoch", record.saved_epoch);
     visit("has_current_content", Added{record.has_current_content});
     visit("last_write_unix_us", Added{record.last_write_unix_us});
+    visit("had_no_client", Added{record.had_no_client});
   } else if constexpr (std::is_same_v<Record, CloneOrigin>) {
     visit("volume_id", Hexadecimal{record.volume_id});
     visit("volume_name", record.volume_name);

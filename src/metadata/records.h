@@ -50,6 +50,8 @@ struct EndedAttachment {
   // maintain this field drop it. Valid only while `lease_wait_pending` is clear.
   bool has_current_content = false;
   uint64_t last_write_unix_us = 0;  // 0 if unknown.
+  // Its attach did not complete, or it belonged to a transfer.
+  bool had_no_client = false;
   bool operator==(const EndedAttachment&) const = default;
 };
 

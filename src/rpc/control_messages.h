@@ -1,6 +1,7 @@
 // Requests that agents and the controller answer. All are safe to repeat and to interrupt.
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <vector>
@@ -51,8 +52,10 @@ struct AttachVolumeRequest {
   std::optional<VolumeId> volume_id;  // If set, another volume with that name is not attached.
   FrontendProtocol protocol = FrontendProtocol::Nbd;
   std::optional<ProjectIdentity> required_project;  // See check_volume_project().
+  // `force` also replaces `replaced_attachment_id` on this agent, instead of returning it.
+  bool replaces_own_attachment = false;
   FIRN_FIELDS(name, force, max_connections, export_alias, transfer_id, replaced_attachment_id)
-  FIRN_ADDED_FIELDS(volume_id, protocol, required_project)
+  FIRN_ADDED_FIELDS(volume_id, protocol, required_project, replaces_own_attachment)
 };
 
 // Saves every acknowledged write, then ends the attachment. `force` disconnects clients. An
@@ -64,6 +67,30 @@ struct DetachVolumeRequest {
   bool force = false;
   std::optional<AttachmentId> attachment_id;  // If set, no other attachment is detached.
   FIRN_FIELDS(name, force, attachment_id)
+};
+
+// Makes the attachment answer no request of its clients for kDuration from now, and save its
+// writes. Replies at once, also while the agent is still resuming the attachment.
+struct PauseVolumeRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::PauseVolume;
+  static constexpr std::chrono::seconds kDuration{2};
+  struct Reply {
+    bool is_saved = false;  // Every acknowledged write is.
+    uint64_t durable_sequence = 0;
+    FIRN_FIELDS(is_saved, durable_sequence)
+  };
+  std::string name;
+  AttachmentId attachment_id = 0;
+  FIRN_FIELDS(name, attachment_id)
+};
+
+struct GetAgentNameRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::GetAgentName;
+  struct Reply {
+    std::string name;
+    FIRN_FIELDS(name)
+  };
+  FIRN_FIELDS()
 };
 
 // The operations whose lag is at most `upper_bound_us` and exceeds the next lower bound.

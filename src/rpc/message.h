@@ -70,8 +70,12 @@ enum class RpcMethod : uint16_t {
   HandOver,
   GetCheckpointRoot,
   ForwardFlush,
+  // Agent, for a forced attach.
+  PauseVolume,
   // Agent, for the controller.
   LimitCharge = 78,
+  // Agent, for commands and other agents.
+  GetAgentName,
   // Controller.
   CreateVolume = 96,
   DeleteVolume,

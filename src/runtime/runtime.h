@@ -40,7 +40,7 @@ class Stream {
   // Negative if the stream has none.
   virtual int get_descriptor() const { return -1; }
   // For a Unix socket, a file name that is equal for all connections of the peer's process.
-  // Processes that cannot be distinguished have the same one.
+  // Processes that cannot be distinguished have the same one. Empty after a failure.
   virtual std::string get_peer_process_id() const { return "unknown"; }
   // Leaves the event loop, unless bytes are queued. No other call may be in progress. Afterwards,
   // any one thread may destroy the stream, or attach() it to its own runtime of the same kind.
@@ -130,8 +130,10 @@ class Runtime : public Clock {
   // Existing mappings stay valid. Also removes an empty directory. Does nothing if `path` is
   // missing.
   virtual void remove_shared_memory(const std::string& path) = 0;
-  // Returns the sorted paths of the files in `directory`.
-  virtual std::vector<std::string> list_shared_memory(const std::string& directory) = 0;
+  // Returns the sorted paths of the files in `directory`, which may be missing.
+  virtual Result<std::vector<std::string>> list_shared_memory(const std::string& directory) = 0;
+  // `process_id` is a result of Stream::get_peer_process_id(). Returns false after a failure.
+  virtual bool has_process_ended(const std::string& /*process_id*/) { return false; }
   // Changes when the host restarts.
   virtual uint64_t get_boot_id() const = 0;
   // The wall clock, for comparisons with the times of files. No protocol may depend on it.

@@ -94,7 +94,8 @@ Task<Result<void>> DetachedVolume::run_recovery(SnapshotChange first_change) {
   FIRN_CO_RETURN_IF_ERROR(rewritten);
   // The next attach reports the same recovered epoch as if this writer had not existed.
   log_.emplace(state.replay.cut, state.replay.write_unix_us);
-  checkpointer_.emplace(store_, *log_, state.attachment_id);
+  checkpointer_.emplace(store_, *log_, state.attachment_id, state.root.predecessor,
+                        state.root.predecessor_write_unix_us);
   co_await checkpointer_->write_checkpoint();
   snapshots_.emplace(store_, *log_, *checkpointer_);
   co_return Result<void>{};

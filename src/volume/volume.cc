@@ -38,7 +38,8 @@ Volume::Volume(VolumeEnvironment environment, const VolumeRecord& record,
     : store_(environment, record),
       runtime_(environment.runtime),
       buffer_(std::move(buffer)),
-      flush_mode_(record.flush_mode) {
+      flush_mode_(record.flush_mode),
+      ended_attachments_(record.ended_attachments) {
   initial_write_unix_us_ = record.attachment && record.attachment->last_write_unix_us != 0
                                ? record.attachment->last_write_unix_us
                                : runtime_.get_unix_time() / 1us;
@@ -68,7 +69,13 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   // Sequence numbers and epochs continue only within an attachment.
   uint64_t recovered_write_unix_us = 0;
   const bool resumed = state->attachment_id == buffer_->get_attachment_id();
-  if (resumed) {
+  // A failed attach or an export has changed nothing, and has not told what it recovered.
+  const auto previous =
+      std::ranges::find(ended_attachments_, state->attachment_id, &EndedAttachment::id);
+  const bool is_recovery_unreported = state->root.predecessor && state->replay.cut.sequence == 0 &&
+                                      previous != ended_attachments_.end() &&
+                                      previous->had_no_client;
+  if (resumed || is_recovery_unreported) {
     recovery.predecessor = state->root.predecessor;
     recovered_write_unix_us = state->root.predecessor_write_unix_us;
   } else if (recovery.is_lease_wait_pending) {
@@ -275,7 +282,7 @@ Task<Result<void>> Volume::sync(std::optional<uint64_t> sync_id) {
   while (true) {
     FIRN_CO_RETURN_IF_ERROR(check_health());
     // A request and its retry may both be waiting for admission.
-    if (sync_id && std::ranges::count(recent_sync_ids_, *sync_id) != 0) {
+    if (!closes_epochs_ || (sync_id && std::ranges::count(recent_sync_ids_, *sync_id) != 0)) {
       co_return co_await drain();
     }
     const TimePoint now = runtime_.get_time();
@@ -348,9 +355,33 @@ void Volume::expect_handover() {
 }
 
 void Volume::set_paused(bool paused) {
+  is_paused_ = paused;
+  apply_pause();
+}
+
+PauseVolumeRequest::Reply Volume::pause_temporarily() {
+  if (!std::exchange(pause_deadline_, runtime_.get_time() + PauseVolumeRequest::kDuration)) {
+    tasks_.spawn(run_temporary_pause());
+  }
+  log_->request_send();
+  const uint64_t sequence = log_->get_durable_position().watermark.sequence;
+  return {sequence == log_->get_appended_position().watermark.sequence, sequence};
+}
+
+Task<> Volume::run_temporary_pause() {
+  apply_pause();
+  while (runtime_.get_time() < *pause_deadline_) {
+    co_await runtime_.sleep_until(*pause_deadline_);
+  }
+  pause_deadline_.reset();
+  apply_pause();
+}
+
+void Volume::apply_pause() {
+  const bool paused = is_paused_ || pause_deadline_;
   admission_->set_paused(paused);
   // A checkpoint now lengthens the pause.
-  store_.map.set_rewrites_deferred(paused);
+  store_.map.set_rewrites_deferred(is_paused_);
   store_.columns.get_lease_condition().notify_all();
 }
 
@@ -477,7 +508,7 @@ VolumeStatus Volume::get_status() const {
     status.whole_column_count +=
         write_set.size() >= 3 && std::ranges::none_of(write_set, is_silent) ? 1 : 0;
   }
-  status.snapshot_bytes = store_.extents.get_retained_space().referenced_bytes;
+  status.snapshot_bytes = store_.extents.get_retained_space().charged_bytes;
   status.used_bytes = SpaceView(store_).get_used_bytes();
   status.recovered_write_unix_us = get_committed_root().predecessor_write_unix_us;
   status.last_write_unix_us = last_write_time_

@@ -76,6 +76,10 @@ class Volume final : public BlockDevice {
   void expect_handover();
   // While it is paused, the volume admits no operation and answers no request.
   void set_paused(bool paused);
+  // See PauseVolumeRequest. Independent of set_paused().
+  PauseVolumeRequest::Reply pause_temporarily();
+  // Makes sync() a drain(), so that the last epoch can be recorded.
+  void stop_closing_epochs() { closes_epochs_ = false; }
   // While it is set, flushes that are admitted wait for durability in either flush mode.
   void set_flushes_wait(bool flushes_wait);
   // Whether a BlockDevice request is in progress.
@@ -119,6 +123,8 @@ class Volume final : public BlockDevice {
   // Returns false, and has no effect, if the connection may not commit.
   bool append_operation(OperationPiece operation, WritePayload payload, TimePoint now,
                         ConnectionId connection_id = kSoleConnectionId);
+  void apply_pause();
+  Task<> run_temporary_pause();
   Task<> run_final_checkpoint();
   Task<Result<void>> wait_for_lease();
   Task<> forward_notifications(Condition& source);
@@ -131,6 +137,10 @@ class Volume final : public BlockDevice {
   FlushMode flush_mode_;
   bool flushes_wait_ = false;
   bool is_interrupted_ = false;
+  bool closes_epochs_ = true;
+  bool is_paused_ = false;
+  std::optional<TimePoint> pause_deadline_;
+  std::vector<EndedAttachment> ended_attachments_;
   IntrusiveList<ActiveRequest> requests_;
   uint64_t written_bytes_ = 0;
   std::optional<TimePoint> last_write_time_;

@@ -66,12 +66,13 @@ constexpr auto kMessageTypes = describe_methods<
     RepairExtentRequest, CreateColumnRequest, DropColumnRequest, ListColumnsRequest,
     CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest, CompactRequest, RelayAppendRequest,
     ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest, OpenIncomingRequest,
-    ForwardReadRequest, ForwardFlushRequest, GetCheckpointRootRequest, HandOverRequest,
-    GetVolumeStatusRequest, SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest,
-    SalvageVolumeRequest, ListVolumeRangesRequest, ReadVolumeChunkRequest, WriteVolumeChunkRequest,
-    CreateVolumeRequest, DeleteVolumeRequest, ChangeSnapshotsRequest, ListSnapshotsRequest,
-    ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest, ProbeControllerRequest,
-    InjectFaultRequest, ListMissingRangesRequest, LimitChargeRequest>();
+    ForwardReadRequest, ForwardFlushRequest, PauseVolumeRequest, GetAgentNameRequest,
+    GetCheckpointRootRequest, HandOverRequest, GetVolumeStatusRequest, SyncVolumeRequest,
+    WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest, ListVolumeRangesRequest,
+    ReadVolumeChunkRequest, WriteVolumeChunkRequest, CreateVolumeRequest, DeleteVolumeRequest,
+    ChangeSnapshotsRequest, ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest,
+    DetachSnapshotRequest, ProbeControllerRequest, InjectFaultRequest, ListMissingRangesRequest,
+    LimitChargeRequest>();
 
 }  // namespace
 

@@ -4,6 +4,7 @@ import time
 
 import nbd
 
+from support.block_io import open_export
 from support.polling import TIMEOUT_SECONDS
 
 BLOCK_BYTES = 4096
@@ -21,3 +22,9 @@ def wait_for_reply(handle: nbd.NBD, cookie: int, timeout_seconds: float = TIMEOU
             return False
         handle.poll(20)
     return True
+
+
+def read_block(uri: str) -> str:
+    """Returns the text of the first block, as make_block() has stored it."""
+    with open_export(uri) as handle:
+        return bytes(handle.pread(BLOCK_BYTES, 0)).strip(b"\0 ").decode()

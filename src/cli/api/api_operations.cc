@@ -274,13 +274,20 @@ ApiTask serve_attach_volume(ApiCall& call) {
                                     .replaced_attachment_id = *replaced_id,
                                     .volume_id = call.volume.id,
                                     .protocol = find_protocol(call.body.value("protocol", "")),
-                                    .required_project = call.client.required_project};
+                                    .required_project = call.client.required_project,
+                                    .replaces_own_attachment = true};
   const OpenIncomingRequest incoming_request{request.name, *source_id, request.max_connections,
                                              request.required_project};
   auto task = *source_id != 0 ? attach_volume(call.client, agent_name, incoming_request)
                               : attach_volume(call.client, agent_name, request);
   const auto reply = co_await task;
   FIRN_CO_RETURN_IF_ERROR(reply);
+  if (reply->attachment_id == *replaced_id) {
+    co_return make_error(ErrorCode::Conflict,
+                         "agent '{}' runs an earlier release, which does not replace its own "
+                         "attachment; detach that with force=true, then attach",
+                         agent_name);
+  }
   co_return describe_attachment(*reply, agent_name, /*is_read_only=*/false, "vda");
 }
 

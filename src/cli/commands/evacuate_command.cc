@@ -1,12 +1,16 @@
 // `firn agent evacuate`: takes every volume from the agent of a dead hypervisor.
+#include <fcntl.h>
+
 #include <CLI/CLI.hpp>
 #include <algorithm>
 
 #include "agent/ownership.h"
+#include "base/checksum.h"
 #include "cli/commands/cluster_action.h"
 #include "cli/commands/command_tree.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/reports.h"
+#include "cli/support/files.h"
 #include "cli/support/guest_config.h"
 
 namespace firn {
@@ -22,14 +26,64 @@ struct EvacuateArguments {
   bool assume_yes = false;
 };
 
-// Returns those of `agent_names` that answer a request.
+// Marks the attachments that recover the volumes of `agent_name`, so that a repetition finds those
+// that a failure has left.
+uint64_t get_transfer_id(const std::string& agent_name) {
+  constexpr uint64_t kEvacuationTag = 0x6576616300000000;
+  return kEvacuationTag | compute_checksum(as_byte_span(agent_name));
+}
+
+bool is_being_evacuated(const VolumeRecord& volume, const std::string& agent_name) {
+  return volume.attachment && volume.attachment->transfer_id == get_transfer_id(agent_name);
+}
+
+Task<Result<bool>> probe_registered_agent(ClusterClient& client, std::string agent_name) {
+  const auto address = co_await find_agent_address(client, agent_name, "");
+  FIRN_CO_RETURN_IF_ERROR(address);
+  co_return co_await run_with_timeout(*client.runtime, kProbeTimeout,
+                                      probe_agent(*client.rpc, *address, agent_name));
+}
+
+// Whether `agent` may still have a write buffer with unsaved writes of `volume`, if its host runs.
+bool may_have_unsaved_writes(ClusterClient& client, const AgentRecord& agent,
+                             const VolumeRecord& volume) {
+  if (!is_owned_by(volume, agent.name) || volume.attachment->lost ||
+      volume.attachment->stopped_epoch) {
+    return false;
+  }
+  const Path path = Path(agent.buffer_directory) /
+                    fmt::format("{}.{}", volume.name, format_id(volume.attachment->id));
+  return agent.boot_id != client.runtime->get_boot_id() ||
+         !has_error_code(open_file(path, O_RDONLY), ErrorCode::NotFound);
+}
+
+// Only a running host refuses a connection, so its agent can resume from the write buffers.
+Task<Result<void>> check_host_down(ClusterClient& client, AgentRecord agent,
+                                   const std::vector<VolumeRecord>& volumes) {
+  const Result<bool> probed = co_await probe_registered_agent(client, agent.name);
+  if (!probed && probed.error().message.contains(describe_errno(ECONNREFUSED)) &&
+      std::ranges::any_of(volumes, [&](const VolumeRecord& volume) {
+        return may_have_unsaved_writes(client, agent, volume);
+      })) {
+    co_return make_error(
+        ErrorCode::Conflict,
+        "the host of agent '{}' runs, but the agent does not; start it, which loses "
+        "no write, or pass --force to give up its unsaved writes",
+        agent.name);
+  }
+  co_return Result<void>();
+}
+
+// Returns those of `agent_names` that have started and answer a request.
 Task<std::vector<std::string>> find_responding_agents(ClusterClient& client,
                                                       std::vector<std::string> agent_names) {
   const auto probe = [&](size_t index) -> Task<Result<void>> {
-    const auto address = co_await find_agent_address(client, agent_names[index], "");
     bool has_responded = false;
-    if (address) {
-      const auto status = co_await get_volume_status(client, *address, "");
+    if (const Result<bool> probed = co_await probe_registered_agent(client, agent_names[index]);
+        probed) {
+      const GetVolumeStatusRequest request;
+      const auto status = co_await run_with_timeout(
+          *client.runtime, kProbeTimeout, call_agent(client, agent_names[index], "", request));
       has_responded = has_error_code(status, ErrorCode::NotFound);
     }
     if (!has_responded) {
@@ -51,9 +105,16 @@ Task<Result<std::vector<std::string>>> select_destinations(ClusterClient& client
     FIRN_CO_RETURN_IF_ERROR(agents);
     std::ranges::transform(*agents, std::back_inserter(names), &AgentRecord::name);
   }
-  names.push_back(arguments.agent_name);
-  std::vector<std::string> responding = co_await find_responding_agents(client, names);
-  if (std::erase(responding, arguments.agent_name) != 0 && !arguments.force) {
+  std::erase(names, arguments.agent_name);
+  std::optional<Result<bool>> probed;
+  Condition probe_finished;
+  TaskScope probe;
+  probe.spawn(
+      store_result(probe_registered_agent(client, arguments.agent_name), probed, probe_finished));
+  const std::vector<std::string> responding = co_await find_responding_agents(client, names);
+  co_await probe.join();
+  // An agent that is still starting has its write buffers, and resumes their guests.
+  if (*probed && !arguments.force) {
     co_return make_error(ErrorCode::Conflict,
                          "agent '{}' responds, so its guests may be running; migrate or stop them, "
                          "or pass --force to take their disks",
@@ -97,7 +158,8 @@ Task<Result<void>> evacuate_volume(ClusterClient& client, const EvacuateArgument
       co_await end_other_attachments(*client.metadata, listed, arguments.agent_name);
   FIRN_CO_RETURN_IF_ERROR(current);
   const VolumeRecord& volume = *current;
-  if (!is_owned_by(volume, arguments.agent_name)) {
+  if (!is_owned_by(volume, arguments.agent_name) &&
+      !is_being_evacuated(volume, arguments.agent_name)) {
     row["state"] = "not_owned";
     co_return Result<void>();
   }
@@ -117,7 +179,8 @@ Task<Result<void>> evacuate_volume(ClusterClient& client, const EvacuateArgument
                               .volume_id = volume.id,
                               .protocol = previous.protocol};
   if (!keep_attached) {
-    request.transfer_id = volume.is_importing() ? volume.import->transfer_id : previous.id;
+    request.transfer_id =
+        volume.is_importing() ? volume.import->transfer_id : get_transfer_id(arguments.agent_name);
   }
   const auto reply = co_await attach_volume(client, destination_name, request);
   FIRN_CO_RETURN_IF_ERROR(reply);
@@ -149,7 +212,8 @@ CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& argumen
   auto volumes = co_await list_records<VolumeRecord>(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(volumes);
   std::erase_if(*volumes, [&](const VolumeRecord& volume) {
-    return !is_used_by(volume, arguments.agent_name);
+    return !is_used_by(volume, arguments.agent_name) &&
+           !is_being_evacuated(volume, arguments.agent_name);
   });
   CommandOutput output{{{"agent", arguments.agent_name}, {"volumes", Json::array()}},
                        fmt::format("Agent '{}' has no volumes.\n", arguments.agent_name)};
@@ -167,6 +231,10 @@ CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& argumen
     // The agent may have returned, and resumed its guests, while the prompt waited.
     destinations = co_await select_destinations(client, arguments);
     FIRN_CO_RETURN_IF_ERROR(destinations);
+  }
+  if (!arguments.force) {
+    const Result<void> is_down = co_await check_host_down(client, **agent, *volumes);
+    FIRN_CO_RETURN_IF_ERROR(is_down);
   }
 
   Json rows(volumes->size(), Json::object());
@@ -202,7 +270,7 @@ void add_evacuate_command(CLI::App& agent, CommandContext& context) {
                   "Leave the volumes attached to these agents")
       ->delimiter(',')
       ->allow_extra_args(false);
-  command.add_flag("--force", arguments->force, "Proceed although the agent responds");
+  command.add_flag("--force", arguments->force, "Proceed although the agent or its host responds");
   add_yes_flag(command, arguments->assume_yes);
   set_cluster_action(command, context, arguments, run_evacuate);
 }

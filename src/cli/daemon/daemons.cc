@@ -197,6 +197,19 @@ class FormattedDiskReports {
   std::vector<std::optional<bool>> reports_;
 };
 
+// Commands find the local agent without this file too, so a full file system does not stop it.
+void publish_local_agent(const Config& config, const AgentRecord& record) {
+  const Path path = get_local_agent_path(config);
+  const std::string content = encode_record(record);
+  if (read_file(path) == content) {
+    return;
+  }
+  std::ignore = remove_path(path);
+  if (const Result<void> written = write_file(path, content); !written) {
+    spdlog::warn("{}; commands on this host need etcd to find the agent", written.error().message);
+  }
+}
+
 }  // namespace
 
 Result<void> run_server(const Config& config, const DevelopmentOptions& development) {
@@ -274,7 +287,7 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
   for (size_t index = 0; index < shard_count; ++index) {
     record.shard_addresses.push_back(config.agent.get_advertised_address(index));
   }
-  FIRN_RETURN_IF_ERROR(write_file(get_local_agent_path(config), encode_record(record)));
+  publish_local_agent(config, record);
   const std::string machine_id =
       is_loopback_address(record.shard_addresses.front()) ? read_machine_id("/") : "";
   VolumeOptions volume_options = config.volume;

@@ -11,7 +11,7 @@
 namespace firn {
 namespace {
 
-// How long a sync or wait is repeated after its first transient error.
+// How long a sync or wait is repeated after the first transient error of an outage.
 constexpr Duration kAgentRestartTimeout = 30s;
 // How often a pending sync or wait checks that its attachment still exists.
 constexpr Duration kAttachmentCheckInterval = 1s;
@@ -228,10 +228,20 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
       }
       FIRN_CO_RETURN_IF_ERROR(check_attachment(name, *location, attachment_id));
       attachment_id = location->attachment->id;
+      bool has_returned = false;
+      if (deadline) {
+        const auto status = co_await get_volume_status(client, location->address, name);
+        has_returned = status.has_value();
+      }
+      const TimePoint start_time = clock.get_time();
       auto reply = co_await request_durability(client, location->address, name, *attachment_id,
                                                epoch, sync_id);
       if (reply || !(may_be_restarting(reply.error()) || has_attachment_ended(reply.error()))) {
         co_return reply;
+      }
+      // The agent has served this request for a while, so its failure begins another outage.
+      if (has_returned && clock.get_time() > start_time + kAttachmentCheckInterval) {
+        deadline.reset();
       }
       error.message =
           fmt::format("agent '{}': {}", location->attachment->agent_name, reply.error().message);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "agent/agent_probe.h"
 #include "cli/config/config.h"
 #include "metadata/record_store.h"
 #include "rpc/rpc_client.h"
@@ -60,7 +61,13 @@ Task<Result<typename Request::Reply>> call_agent(ClusterClient& client, std::str
                                                  std::string volume_name, Request request) {
   const auto address = co_await find_agent_address(client, agent_name, volume_name);
   FIRN_CO_RETURN_IF_ERROR(address);
-  auto reply = co_await client.rpc->call(*address, request);
+  const Result<bool> probed = co_await probe_agent(*client.rpc, *address, agent_name);
+  Result<typename Request::Reply> reply;
+  if (probed) {
+    reply = co_await client.rpc->call(*address, request);
+  } else {
+    reply = forward_error(probed);
+  }
   if (!reply && is_transient(reply.error())) {
     reply.error().message = fmt::format("agent '{}': {}", agent_name, reply.error().message);
   }

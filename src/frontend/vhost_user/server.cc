@@ -67,7 +67,10 @@ class VhostUserServer final : public FrontendServer {
       co_return;
     }
     const std::string client_id = stream->get_peer_process_id();
-    device_.add_connection(client_id);
+    if (const Result<void> added = device_.add_connection(client_id); !added) {
+      log_failure(added.error());
+      co_return;
+    }
     {
       vhost_user::Session session(runtime_, device_, std::move(socket), options_.serial);
       sessions_.push_back(session);

@@ -39,8 +39,11 @@ class FaultRuntime : public Runtime {
     return base_.open_shared_memory(path, create_size);
   }
   void remove_shared_memory(const std::string& path) override { base_.remove_shared_memory(path); }
-  std::vector<std::string> list_shared_memory(const std::string& directory) override {
+  Result<std::vector<std::string>> list_shared_memory(const std::string& directory) override {
     return base_.list_shared_memory(directory);
+  }
+  bool has_process_ended(const std::string& process_id) override {
+    return base_.has_process_ended(process_id);
   }
   uint64_t get_boot_id() const override { return base_.get_boot_id(); }
   Duration get_unix_time() const override { return base_.get_unix_time(); }

@@ -1,9 +1,13 @@
 #include "runtime/uring/peer_process.h"
 
+#include <absl/strings/numbers.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/syscall.h>
 
+#include <filesystem>
 #include <optional>
 
 #include "runtime/uring/posix.h"
@@ -15,33 +19,65 @@ namespace {
 constexpr int kPeerPidfdOption = 77;
 constexpr int64_t kPidFileSystemMagic = 0x50494446;
 
+bool is_resource_shortage(int error_number) {
+  return error_number == EMFILE || error_number == ENFILE || error_number == ENOMEM;
+}
+
 // Before pidfs, all pidfds share one inode.
-std::optional<ino_t> find_pidfs_inode(int socket) {
-  int descriptor = -1;
-  socklen_t size = sizeof(descriptor);
-  if (::getsockopt(socket, SOL_SOCKET, kPeerPidfdOption, &descriptor, &size) != 0) {
-    return std::nullopt;
-  }
-  const FileDescriptor process(descriptor);
+std::optional<std::string> find_pidfs_id(const FileDescriptor& process) {
   struct statfs file_system{};
   struct stat status{};
   if (::fstatfs(process.get(), &file_system) != 0 || file_system.f_type != kPidFileSystemMagic ||
       ::fstat(process.get(), &status) != 0) {
     return std::nullopt;
   }
-  return status.st_ino;
+  return fmt::format("pidfs-{}", status.st_ino);
+}
+
+std::string format_pid(pid_t pid) {
+  return fmt::format("pid-{}", pid);
+}
+
+bool may_be_running_as(pid_t pid, const std::string& process_id) {
+  const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+  if (!process.is_open()) {
+    return is_resource_shortage(errno);
+  }
+  // A pidfd becomes readable when its process exits, also before the parent has waited for it.
+  pollfd exit_event{.fd = process.get(), .events = POLLIN};
+  return (process_id == format_pid(pid) || process_id == find_pidfs_id(process)) &&
+         ::poll(&exit_event, 1, 0) != 1;
 }
 
 }  // namespace
 
 std::string identify_peer_process(int socket) {
-  if (const std::optional<ino_t> inode = find_pidfs_inode(socket)) {
-    return fmt::format("pidfs-{}", *inode);
+  int descriptor = -1;
+  socklen_t size = sizeof(descriptor);
+  if (::getsockopt(socket, SOL_SOCKET, kPeerPidfdOption, &descriptor, &size) == 0) {
+    if (std::optional<std::string> process_id = find_pidfs_id(FileDescriptor(descriptor))) {
+      return std::move(*process_id);
+    }
+  } else if (is_resource_shortage(errno)) {
+    // The PID would give the process a second identity.
+    return "";
   }
   ucred credentials{};
-  socklen_t size = sizeof(credentials);
+  size = sizeof(credentials);
   ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  return fmt::format("pid-{}", credentials.pid);
+  return format_pid(credentials.pid);
+}
+
+bool has_peer_process_ended(const std::string& process_id) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid) &&
+                       may_be_running_as(pid, process_id)) {
+      return false;
+    }
+  }
+  return !error;
 }
 
 }  // namespace firn

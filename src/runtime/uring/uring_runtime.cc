@@ -14,6 +14,7 @@
 #include "runtime/offload/offloaded_stream.h"
 #include "runtime/uring/direct_disk.h"
 #include "runtime/uring/mapped_file.h"
+#include "runtime/uring/peer_process.h"
 #include "runtime/uring/socket_listener.h"
 #include "runtime/uring/socket_stream.h"
 #include "runtime/uring/worker_thread.h"
@@ -165,17 +166,24 @@ void UringRuntime::remove_shared_memory(const std::string& path) {
   std::filesystem::remove(path, error);
 }
 
-std::vector<std::string> UringRuntime::list_shared_memory(const std::string& directory) {
+Result<std::vector<std::string>> UringRuntime::list_shared_memory(const std::string& directory) {
   std::vector<std::string> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
-    if (entry->is_regular_file(error)) {
+    if (std::error_code removal; entry->is_regular_file(removal)) {
       paths.push_back(entry->path());
     }
   }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return make_system_error(error.value(), "list", directory);
+  }
   std::ranges::sort(paths);
   return paths;
+}
+
+bool UringRuntime::has_process_ended(const std::string& process_id) {
+  return has_peer_process_ended(process_id);
 }
 
 uint64_t UringRuntime::get_boot_id() const {

@@ -60,7 +60,8 @@ class UringRuntime : public Runtime {
   Result<std::unique_ptr<SharedMemory>> open_shared_memory(const std::string& path,
                                                            uint64_t create_size) override;
   void remove_shared_memory(const std::string& path) override;
-  std::vector<std::string> list_shared_memory(const std::string& directory) override;
+  Result<std::vector<std::string>> list_shared_memory(const std::string& directory) override;
+  bool has_process_ended(const std::string& process_id) override;
   uint64_t get_boot_id() const override;
   Duration get_unix_time() const override {
     return std::chrono::system_clock::now().time_since_epoch();

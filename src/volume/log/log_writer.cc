@@ -155,9 +155,11 @@ void LogWriter::send_open_entry() {
   current_write_rate_.add_amount(open_payload_bytes_, now);
   EntryHeader header{store_.id, store_.columns.get_generation(), appended_.entry_index++,
                      durable_.watermark.sequence};
-  // The write buffer does not state when a previous process acknowledged its operations.
-  if (const TimePoint time = std::exchange(last_write_time_, TimePoint::min());
-      time >= creation_time_) {
+  if (TimePoint time = std::exchange(last_write_time_, TimePoint::min());
+      time != TimePoint::min()) {
+    // The write buffer does not state when a previous process acknowledged its operations, and the
+    // result must not be earlier than any of them.
+    time = std::max(time, creation_time_);
     appended_.write_unix_us = (store_.environment.runtime.get_unix_time() - (now - time)) / 1us;
   }
   header.write_unix_us = appended_.write_unix_us;

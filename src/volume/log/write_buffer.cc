@@ -32,12 +32,17 @@ class WriteBuffer::Mapping {
             memory->get_bytes().subspan(header_.get_segment_offset(index), header_.segment_bytes)};
   }
 
+  void add_reference() { ++reference_count_; }
+  AttachmentId get_attachment_id() const { return header_.attachment_id; }
+
   void remove_reference() {
     if (--reference_count_ == 0) {
-      delete this;
+      const std::shared_ptr<Mapping> last_owner = std::move(self);
     }
   }
 
+  std::shared_ptr<Mapping> self;  // Set while there is a reference.
+  bool has_write_buffer = false;
   std::unique_ptr<SharedMemory> memory;
   // Allocated and unreferenced. The last one was used most recently and is probably still cached.
   std::vector<uint32_t> free_segments;
@@ -54,16 +59,24 @@ class WriteBuffer::Mapping {
 
   BufferFileHeader header_;
   std::vector<Segment> segments_;
-  size_t reference_count_ = 1;
+  size_t reference_count_ = 0;
 };
 
-WriteBuffer::WriteBuffer(std::unique_ptr<SharedMemory> memory, const BufferFileHeader& header)
-    : header_(header),
-      mapping_(new Mapping(std::move(memory), header)),
-      file_(mapping_->memory->get_bytes()) {}
+WriteBuffer::WriteBuffer(const std::shared_ptr<Mapping>& mapping, const BufferFileHeader& header)
+    : header_(header), mapping_(mapping.get()), file_(mapping_->memory->get_bytes()) {
+  mapping_->self = mapping;
+  mapping_->add_reference();
+  mapping_->has_write_buffer = true;
+  mapping_->free_segments.clear();
+}
 
 WriteBuffer::~WriteBuffer() {
+  mapping_->has_write_buffer = false;
   mapping_->remove_reference();
+}
+
+std::weak_ptr<WriteBuffer::Mapping> WriteBuffer::get_mapping() const {
+  return mapping_->self;
 }
 
 Result<std::unique_ptr<WriteBuffer>> WriteBuffer::create(Runtime& runtime, const std::string& path,
@@ -80,7 +93,8 @@ Result<std::unique_ptr<WriteBuffer>> WriteBuffer::create(Runtime& runtime, const
   auto memory = runtime.open_shared_memory(path, header.get_segment_offset(header.segment_count));
   FIRN_RETURN_IF_ERROR(memory);
   FIRN_RETURN_IF_ERROR((*memory)->allocate(0, header.get_segment_offset(1)));
-  std::unique_ptr<WriteBuffer> buffer(new WriteBuffer(std::move(*memory), header));
+  std::unique_ptr<WriteBuffer> buffer(
+      new WriteBuffer(std::make_shared<Mapping>(std::move(*memory), header), header));
   buffer->store_mark(BufferFileHeader::kCommittedMarkOffset, 0);
   buffer->store_mark(BufferFileHeader::kDurableMarkOffset, 0);
   buffer->file_[BufferFileHeader::kSegmentFlagsOffset] = 1;
@@ -95,11 +109,18 @@ Result<std::unique_ptr<WriteBuffer>> WriteBuffer::create(Runtime& runtime, const
 Result<std::unique_ptr<WriteBuffer>> WriteBuffer::open(Runtime& runtime, const std::string& path,
                                                        VolumeId volume_id,
                                                        AttachmentId attachment_id,
-                                                       uint64_t volume_bytes) {
-  auto memory = runtime.open_shared_memory(path, 0);
-  FIRN_RETURN_IF_ERROR(memory);
+                                                       uint64_t volume_bytes,
+                                                       const std::weak_ptr<Mapping>& previous) {
+  // With the same mapping, the segments of earlier payloads stay out of use until they are gone.
+  std::shared_ptr<Mapping> mapping = previous.lock();
+  Result<std::unique_ptr<SharedMemory>> memory;
+  if (!mapping || mapping->has_write_buffer || mapping->get_attachment_id() != attachment_id) {
+    mapping.reset();
+    memory = runtime.open_shared_memory(path, 0);
+    FIRN_RETURN_IF_ERROR(memory);
+  }
   const Result<BufferFileContent> content =
-      decode_buffer_file((*memory)->get_bytes(), volume_bytes);
+      decode_buffer_file((mapping ? mapping->memory : *memory)->get_bytes(), volume_bytes);
   FIRN_RETURN_IF_ERROR(content);
   const BufferFileHeader& header = content->header;
   if (header.volume_id != volume_id || header.attachment_id != attachment_id ||
@@ -107,7 +128,10 @@ Result<std::unique_ptr<WriteBuffer>> WriteBuffer::open(Runtime& runtime, const s
     return make_error(ErrorCode::Corrupt, "write buffer {} is from another attachment or boot",
                       path);
   }
-  std::unique_ptr<WriteBuffer> buffer(new WriteBuffer(std::move(*memory), header));
+  if (!mapping) {
+    mapping = std::make_shared<Mapping>(std::move(*memory), header);
+  }
+  std::unique_ptr<WriteBuffer> buffer(new WriteBuffer(mapping, header));
   buffer->committed_sequence_ = content->committed_sequence;
   buffer->durable_sequence_ = content->durable_sequence;
   // Their sequence number will be assigned again. Erasing the last one first keeps the earlier ones

@@ -27,18 +27,23 @@ using BufferedPieces = absl::InlinedVector<BufferedPiece, 2>;
 // Destroying a WriteBuffer leaves the file as it is. Payloads stay valid afterwards.
 class WriteBuffer {
  public:
+  class Mapping;
+
   static Result<std::unique_ptr<WriteBuffer>> create(Runtime& runtime, const std::string& path,
                                                      VolumeId volume_id, AttachmentId attachment_id,
                                                      const VolumeOptions& options);
   // Fails with ErrorCode::NotFound or ErrorCode::Corrupt if the acknowledged operations of this
   // attachment are gone for good: the file is missing, damaged, foreign or from another boot.
+  // `previous` may be the mapping of an earlier WriteBuffer, whose payloads keep the file locked.
   static Result<std::unique_ptr<WriteBuffer>> open(Runtime& runtime, const std::string& path,
                                                    VolumeId volume_id, AttachmentId attachment_id,
-                                                   uint64_t volume_bytes);
+                                                   uint64_t volume_bytes,
+                                                   const std::weak_ptr<Mapping>& previous = {});
   WriteBuffer(const WriteBuffer&) = delete;
   WriteBuffer& operator=(const WriteBuffer&) = delete;
   ~WriteBuffer();
 
+  std::weak_ptr<Mapping> get_mapping() const;
   AttachmentId get_attachment_id() const { return header_.attachment_id; }
   uint64_t get_committed_sequence() const { return committed_sequence_; }
   uint64_t get_durable_sequence() const { return durable_sequence_; }
@@ -73,9 +78,7 @@ class WriteBuffer {
   bool release_slice();
 
  private:
-  class Mapping;
-
-  WriteBuffer(std::unique_ptr<SharedMemory> memory, const BufferFileHeader& header);
+  WriteBuffer(const std::shared_ptr<Mapping>& mapping, const BufferFileHeader& header);
   uint64_t get_piece_capacity() const;
   bool is_allocated(uint32_t segment_index) const {
     return file_[BufferFileHeader::kSegmentFlagsOffset + segment_index] != 0;

@@ -100,6 +100,12 @@ Task<Result<Guest*>> VolumeClient::attach_volume(Node& agent, bool force) {
                reply->attachment_id, reply->generation);
   unresolved_attach_count_ -= force ? 1 : 0;
   adopt_handover();
+  // A rollback of the store frees the generation of a destination that has fenced no disk.
+  if (handover_source_ != nullptr && reply->generation == current_generation_ &&
+      cluster_.get_world().get_metadata_service().was_replaced() &&
+      history_.find_attachment(reply->attachment_id) == nullptr) {
+    revert_handover();
+  }
   if (handover_source_ != nullptr && reply->generation >= current_generation_ &&
       reply->attachment_id != handover_source_->get_history().get_id()) {
     handover_source_ = nullptr;
@@ -226,10 +232,14 @@ void VolumeClient::follow_replaced_metadata() {
 }
 
 void VolumeClient::revert_handover_if_unrecorded() {
-  if (handover_source_ == nullptr ||
-      !has_live_attachment(read_record(), handover_source_->get_history().get_id())) {
-    return;
+  if (handover_source_ != nullptr &&
+      has_live_attachment(read_record(), handover_source_->get_history().get_id())) {
+    revert_handover();
   }
+}
+
+// Reports a violation if the destination has acknowledged a write.
+void VolumeClient::revert_handover() {
   cluster_.get_report().increment_counter("rebuild.handover_reverted");
   current_generation_ =
       history_.revert_handover(handover_source_->get_history(), current_guest_->get_history());

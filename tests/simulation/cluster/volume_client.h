@@ -75,6 +75,7 @@ class VolumeClient {
   Guest& add_guest(Node& agent, const AttachVolumeRequest::Reply& reply);
   void add_workload(Guest& guest);
   void revert_handover_if_unrecorded();
+  void revert_handover();
   void check_recovered_epoch(const AttachVolumeRequest::Reply& reply);
 
   Cluster& cluster_;

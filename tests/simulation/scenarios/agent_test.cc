@@ -264,6 +264,50 @@ TEST_F(AgentTest, KeepsItsBufferWhenTheRecordVanishesWhileItRuns) {
   EXPECT_TRUE(verify_and_sync(guest));
 }
 
+TEST_F(AgentTest, ForcedAttachWaitsForAnOwnerThatKeepsSaving) {
+  world.get_network().get_conditions().socket_buffer_bytes = 8 * kKiB;
+  world.get_network().set_send_rate(owner.get_host(), 400 * kKiB);
+  for (uint32_t sector = 0; sector < kSectorsPerMiB; sector += 64) {
+    guest.submit_request({nbd::Command::Write, sector, 64});
+    world.run_for(2ms);
+  }
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(100ms))));
+  const Duration start_time = world.get_elapsed_time();
+  const Result<Guest*> successor = world.run(volume.attach_volume(get_agent(1), true));
+  ASSERT_TRUE(is_success(successor));
+  EXPECT_GT(world.get_elapsed_time() - start_time, 2s);
+  ASSERT_TRUE(verify_and_sync(**successor));
+  EXPECT_EQ((*successor)->get_history().get_base_image(), guest.get_history().get_applied_image());
+}
+
+TEST_F(AgentTest, OwnerServesAgainAfterAnAbandonedForcedAttach) {
+  for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
+    world.get_network().block_link(owner.get_host(), get_server(index).get_host());
+  }
+  guest.submit_request({nbd::Command::Write, 0, 64});
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(100ms))));
+  const AttachVolumeRequest request{.name = "volume", .force = true};
+  ASSERT_TRUE(
+      has_error_code(world.run(cluster.call(get_agent(1), request, 3s)), ErrorCode::Timeout));
+  Cluster::kill_node(get_agent(1));
+  world.get_network().heal_partitions();
+  guest.submit_request({nbd::Command::Write, 64, 64});
+  EXPECT_TRUE(verify_and_sync(guest));
+  EXPECT_EQ(guest.get_failure_count(), 0);
+}
+
+TEST_F(AgentTest, RefusesTheNameOfARunningAgentThatCannotSeeTheChallenge) {
+  world.get_network().block_link(owner.get_host(), world.get_metadata_service().get_host());
+  EXPECT_TRUE(has_error_code(start_clone(), ErrorCode::Conflict));
+}
+
+// A failover from a dead member delays the first request by 2 s.
+TEST_F(AgentTest, StopIsRecordedThroughASlowMetadataService) {
+  world.get_metadata_service().get_conditions().latency = {700ms, 700ms};
+  ASSERT_TRUE(is_success(world.run(owner.agent->stop(10s))));
+  EXPECT_TRUE(read_volume().attachment->stopped_epoch);
+}
+
 TEST_F(AgentTest, RemovesTheBufferOfAReplacedAttachment) {
   kill_owner_with_undurable_writes();
   ASSERT_TRUE(is_success(world.run(volume.attach_volume(get_agent(1), true))));

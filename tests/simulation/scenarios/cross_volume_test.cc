@@ -243,11 +243,34 @@ TEST_F(CrossVolumeTest, MigratedClientWaitsForEarlyFlushesOfTheSource) {
   expect_data_write_waits_for_log(destination_client);
 }
 
+TEST_F(CrossVolumeTest, MigratedClientWaitsForWritesThatItFlushedOnTheDestination) {
+  connect(log_volume, client);
+  block_log_disks();
+  ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1))));
+  for (CounterVolume* target : {&log_volume, &data_volume}) {
+    const OpenIncomingRequest request{target->name, target->attachment.attachment_id};
+    target->attachment = world.run(cluster.call(get_agent(1), request)).value();
+  }
+  connect(log_volume, destination_client);
+  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  expect_data_write_waits_for_log(destination_client);
+}
+
+TEST_F(CrossVolumeTest, FlushesAreEarlyAgainIfOtherVolumeDoesNotReconnect) {
+  write_to_both_volumes();
+  restart_agent();
+  connect(log_volume, client);
+  world.run_for(30s);
+  block_log_disks();
+  EXPECT_TRUE(has_succeeded(start(flush(log_volume))));
+  expect_data_write_waits_for_log(client);
+}
+
 TEST_F(CrossVolumeTest, DetachLeavesNoMarker) {
   connect(log_volume, client);
   ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
   const SharedMemoryFileSystem& files = get_agent(0).get_host().get_shared_memory();
-  EXPECT_EQ(files.list_files("/dev/shm/firn-clients/client").size(), 2);
+  EXPECT_EQ(files.list_files("/dev/shm/firn-clients/client").size(), 3);
   ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), DetachVolumeRequest{"log", true}))));
   EXPECT_TRUE(files.list_files("/dev/shm/firn-clients/client").empty());
 }

@@ -179,5 +179,23 @@ TEST_F(MigrationTest, SourceThatCannotSaveKeepsOwnership) {
   EXPECT_TRUE(write_and_verify(guest));
 }
 
+TEST_F(MigrationTest, RollbackOfTheStoreFreesTheGenerationOfAnUnusedHandover) {
+  Guest& successor = switch_over();
+  MetadataService& service = world.get_metadata_service();
+  const KeyValueList snapshot = service.list_values("");
+  Cluster::cut_power(get_agent(1));
+  ASSERT_TRUE(is_success(world.run(migration.force_handover())));
+  volume.allow_ends();
+  ASSERT_EQ(volume.get_guest(), &successor);
+  Cluster::cut_power(get_agent(0));
+  service.restore_values(snapshot);
+  cluster.start_node(get_agent(0));
+  world.run_for(10s);
+  const Result<Guest*> restarted = world.run(volume.attach_volume(get_agent(0), true));
+  ASSERT_TRUE(is_success(restarted));
+  EXPECT_EQ(volume.get_generation(), 2);
+  EXPECT_TRUE(verify_and_sync(**restarted));
+}
+
 }  // namespace
 }  // namespace firn::sim

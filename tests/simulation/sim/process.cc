@@ -137,7 +137,7 @@ void Process::remove_shared_memory(const std::string& path) {
   }
 }
 
-std::vector<std::string> Process::list_shared_memory(const std::string& directory) {
+Result<std::vector<std::string>> Process::list_shared_memory(const std::string& directory) {
   return host_.get_shared_memory().list_files(directory);
 }
 

@@ -74,7 +74,7 @@ class Process final : public Runtime {
   Result<std::unique_ptr<SharedMemory>> open_shared_memory(const std::string& path,
                                                            uint64_t create_size) override;
   void remove_shared_memory(const std::string& path) override;
-  std::vector<std::string> list_shared_memory(const std::string& directory) override;
+  Result<std::vector<std::string>> list_shared_memory(const std::string& directory) override;
   uint64_t get_boot_id() const override;
   Duration get_unix_time() const override { return get_time().time_since_epoch(); }
   uint64_t generate_random() override { return random_.generate(); }

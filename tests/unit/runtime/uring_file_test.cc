@@ -121,11 +121,12 @@ TEST_F(UringSharedMemoryTest, IsPrivateAndSparse) {
 
 TEST_F(UringSharedMemoryTest, ListsAndRemovesFiles) {
   ASSERT_TRUE(runtime->open_shared_memory(get_path("buffers/a"), kMiB));
-  EXPECT_THAT(runtime->list_shared_memory(get_path("buffers")),
+  EXPECT_THAT(runtime->list_shared_memory(get_path("buffers")).value(),
               testing::ElementsAre(get_path("buffers/a"), path));
   runtime->remove_shared_memory(path);
   EXPECT_TRUE(has_error_code(runtime->open_shared_memory(path, 0), ErrorCode::NotFound));
-  EXPECT_TRUE(runtime->list_shared_memory(get_path("missing")).empty());
+  EXPECT_TRUE(runtime->list_shared_memory(get_path("missing")).value().empty());
+  EXPECT_FALSE(runtime->list_shared_memory(get_path("buffers/a")));
 }
 
 }  // namespace

@@ -32,7 +32,7 @@ TEST(SimulatedHostTest, SharedMemorySurvivesKillButNotPowerLoss) {
   EXPECT_EQ((*process.open_shared_memory("/shm/buffer", 0))->get_bytes()[5], 9);
   const uint64_t boot_id = process.get_boot_id();
   process.get_host().lose_power();
-  EXPECT_TRUE(process.list_shared_memory("/shm").empty());
+  EXPECT_TRUE(process.list_shared_memory("/shm").value().empty());
   EXPECT_NE(process.get_boot_id(), boot_id);
 }
 

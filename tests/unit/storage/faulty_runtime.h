@@ -86,7 +86,7 @@ class FaultyRuntime final : public Runtime {
   void remove_shared_memory(const std::string& path) override {
     process_.remove_shared_memory(path);
   }
-  std::vector<std::string> list_shared_memory(const std::string& directory) override {
+  Result<std::vector<std::string>> list_shared_memory(const std::string& directory) override {
     return process_.list_shared_memory(directory);
   }
   uint64_t get_boot_id() const override { return process_.get_boot_id(); }

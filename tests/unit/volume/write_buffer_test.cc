@@ -105,6 +105,23 @@ TEST_F(WriteBufferTest, PinnedSegmentDoesNotBlockReuseOfOthers) {
   EXPECT_TRUE(std::ranges::equal(pinned[0].payload.get_span(), payloads_[0]));
 }
 
+TEST_F(WriteBufferTest, OpensAgainWhileAnEarlierPayloadIsPinned) {
+  const BufferedPieces pinned = append_write(8);
+  buffer_->set_durable_sequence(1);
+  const std::weak_ptr<WriteBuffer::Mapping> mapping = buffer_->get_mapping();
+  const auto open = [&] {
+    return WriteBuffer::open(process_, kPath, kVolumeId, kAttachmentId, kGiB, mapping);
+  };
+  EXPECT_TRUE(has_error_code(open(), ErrorCode::Conflict));
+  ASSERT_TRUE(has_error_code(reopen(), ErrorCode::Conflict));
+  buffer_ = open().value();
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_FALSE(append_write(40).empty());
+    buffer_->set_durable_sequence(buffer_->get_committed_sequence());
+  }
+  EXPECT_TRUE(std::ranges::equal(pinned[0].payload.get_span(), payloads_[0]));
+}
+
 TEST_F(WriteBufferTest, MemoryAllocatedAheadServesWritesAndIsReleased) {
   const VolumeOptions options{.buffer_segment_bytes = 256 * kKiB};
   buffer_.reset();

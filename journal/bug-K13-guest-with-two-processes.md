@@ -1,0 +1,22 @@
+# K13: a guest that reaches two `fast` volumes through two processes (open)
+
+**Found by** the developers (models), who had already recorded it.
+
+**How it shows.** One process flushes `log`, and another then writes to `data`. After a host failure `data` has the write, and `log` lacks the flushed record.
+
+**Cause.** Firn relates volumes by the process at the other end of their sockets.
+
+**Why it is not fixed.** The dependency passes between the processes where no agent sees it: through the kernel, a pipe or another host.
+Two independent tenants can send exactly the same requests at the same times, so an agent must treat both cases alike. These designs were
+considered, and none was built:
+
+| Design | Why not |
+|---|---|
+| Make every flush wait once a host has two writing clients | Every hypervisor has, so this removes `fast` mode, which the brief requires |
+| Hold each write until all earlier flushes of the host are saved | One volume whose disks stall would stop all guests of its host, and a lost flush would stop them for good |
+| Relate processes by user, session, parent or cgroup | libvirt's guests share a user and a parent, and two `nbd-client` units share none but the user. It slows unrelated guests and still misses related ones |
+| Let the operator name a group of volumes | An option that must be set is no fix, and `--flush-mode durable` already is one |
+
+None of them covers two hosts.
+
+**Test.** `tests/regression/test_lost_flush_order.py::test_guest_that_reaches_its_volumes_through_two_processes`, an expected failure.

@@ -1,0 +1,16 @@
+# N26: after an agent restart, an idle NBD guest no longer counted as a client
+
+**Found by** an independent tester (a model), frontends part.
+
+**How it showed.** QEMU reconnects only at its next request. Until then a second writer was admitted, and `volume detach` needed no `--force`.
+
+**Cause.** Only open sockets were counted. `volume resize --reconnect` had the same gap.
+
+**Fix.** A `Connection` marker stays when the agent ends a connection. It counts as one connection until its process reconnects
+or exits. The agent finds that process among those in `/proc`, by the identity that the marker names, and only when another client or a detach asks.
+
+**Cost.** A process that closed the volume while the agent was down, and keeps running, holds its slot: the agent cannot tell it from an
+idle QEMU. Other clients are refused, and a detach needs `--force`. A client that the agent's `/proc` does not show is not protected,
+and neither is one that connected to an earlier release and has been idle since the upgrade.
+
+**Test.** `tests/regression/test_absent_client.py::test_idle_client_keeps_its_connection_slot`.

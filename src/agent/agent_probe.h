@@ -1,0 +1,15 @@
+// Finds out which agent runs at an address, which can pass from one agent to another.
+#pragma once
+
+#include <string>
+
+#include "rpc/rpc_client.h"
+
+namespace firn {
+
+// Returns true if the agent `name` answers at `address`, also while it starts, and false if an
+// agent of an earlier release does, which tells no name. Fails with ErrorCode::NotFound for another
+// agent.
+Task<Result<bool>> probe_agent(RpcClient& rpc, std::string address, std::string name);
+
+}  // namespace firn

@@ -1,0 +1,64 @@
+#include "agent/clean_detach.h"
+
+#include "agent/owner_client.h"
+#include "agent/ownership.h"
+#include "rpc/transient_error.h"
+#include "runtime/concurrency.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kAnswerTimeout = 1s;
+// For an owner that has answered, and saves nothing.
+constexpr Duration kProgressTimeout = 10s;
+constexpr Duration kPollInterval = 10ms;
+
+// Returns the time that the owner is given for its detach.
+Task<Duration> wait_until_saved(Clock& clock, OwnerClient& owner, PauseVolumeRequest request) {
+  std::optional<uint64_t> durable_sequence;
+  for (TimePoint deadline = clock.get_time();;) {
+    const auto reply = co_await run_with_timeout(clock, kAnswerTimeout, owner.call(request));
+    if (has_error_code(reply, ErrorCode::UnsupportedVersion)) {
+      // An agent of an earlier release saves its writes only in the detach.
+      co_return kProgressTimeout;
+    }
+    if (reply && reply->fields.is_saved) {
+      co_return kAnswerTimeout;
+    }
+    if (reply && reply->fields.durable_sequence > durable_sequence) {
+      durable_sequence = reply->fields.durable_sequence;
+      deadline = clock.get_time() + kProgressTimeout;
+    }
+    if (clock.get_time() >= deadline || (!reply && !is_transient(reply.error()))) {
+      co_return reply ? kAnswerTimeout : 0s;
+    }
+    co_await clock.sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace
+
+Task<Result<void>> request_clean_detach(Clock& clock, MetadataStore& metadata, RpcClient& rpc,
+                                        VolumeRecord record) {
+  // Otherwise the detach would pass the volume to the incoming attachment.
+  if (record.incoming) {
+    const Result<void> cancelled =
+        co_await cancel_incoming(metadata, record.name, record.incoming->id);
+    FIRN_CO_RETURN_IF_ERROR(cancelled);
+  }
+  // A slow metadata store must not use up the owner's time.
+  OwnerClient owner(metadata, rpc, record);
+  const Result<void> found = co_await owner.find_address();
+  if (!found) {
+    co_return found.error().code == ErrorCode::NotFound ? Result<void>() : found;
+  }
+  const PauseVolumeRequest pause_request{record.name, record.attachment->id};
+  const Duration timeout = co_await wait_until_saved(clock, owner, pause_request);
+  if (timeout > 0s) {
+    const DetachVolumeRequest request{record.name, true, record.attachment->id};
+    co_await run_with_timeout(clock, timeout, owner.call(request));
+  }
+  co_return Result<void>{};
+}
+
+}  // namespace firn

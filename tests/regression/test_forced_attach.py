@@ -1,0 +1,79 @@
+"""What a forced attach and an evacuation do with an owner that is not gone."""
+
+import contextlib
+import socket
+import time
+
+import nbd
+import pytest
+
+from support.agent_process import get_agent_states, read_command_line, run_agent
+from support.block_io import open_export
+from support.nbd_requests import make_block, read_block
+from support.polling import wait_until
+
+
+def test_forced_attach_waits_for_an_owner_through_a_disk_stall(small_cluster):
+    cluster = small_cluster
+    with open_export(cluster.attach_new_volume("data", "1M")["uri"]) as handle:
+        cluster.pause_processes(cluster.server_names)
+        handle.pwrite(make_block("flushed"), 0, nbd.CMD_FLAG_FUA)
+        attach = cluster.start_command("volume", "attach", "data", "--agent", "agent1", "--force")
+        time.sleep(3)
+        assert cluster.get_volume_status("data")["agent"] == "agent0"
+        cluster.inject_faults("resume", cluster.server_names)
+        assert read_block(attach.wait_for_result()["uri"]) == "flushed"
+
+
+def test_api_replaces_an_attachment_on_the_same_agent(small_cluster, api):
+    token = api.create_tenant("tenant")
+    path = api.create_volume(token, "data") + "/attachments"
+    body = {"agent": "agent0", "max_connections": 2}
+    old = api.call_operation(token, "POST", path, body)
+    with open_export(old["uri"]) as handle:
+        handle.pwrite(make_block("old"), 0)
+        body["replaces"] = old["attachment_id"]
+        new = api.call_operation(token, "POST", path, body)
+        assert new["attachment_id"] != old["attachment_id"]
+        with pytest.raises(nbd.Error):
+            handle.pwrite(make_block("stale"), 0)
+    assert read_block(new["uri"]) == "old"
+    assert api.call_operation(token, "POST", path, body)["attachment_id"] == new["attachment_id"]
+
+
+@pytest.mark.parametrize("is_starting", [False, True])
+def test_evacuation_leaves_the_buffers_of_a_running_host(small_cluster, is_starting):
+    cluster = small_cluster
+    uri = cluster.attach_new_volume("data", "1M")["uri"]
+    command = read_command_line(cluster, "agent0")
+    with open_export(uri) as handle:
+        cluster.inject_fault("partition", "agent0")
+        handle.pwrite(make_block("flushed"), 0, nbd.CMD_FLAG_FUA)
+        cluster.inject_fault("kill", "agent0")
+    with contextlib.ExitStack() as stack:
+        if is_starting:
+            silent_etcd = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+            endpoint = f"http://127.0.0.1:{silent_etcd.getsockname()[1]}"
+            stack.enter_context(run_agent(cluster, [*command, "--etcd", endpoint]))
+            wait_until(lambda: get_agent_states(cluster)["agent0"] == "up", "agent0 answers")
+        assert "--force" in cluster.run_refused_command("agent", "evacuate", "agent0", "--yes")
+    cluster.inject_fault("restart", "agent0")
+    cluster.run_command("volume", "sync", "data")
+    assert read_block(uri) == "flushed"
+
+
+def test_repeated_evacuation_ends_its_own_attachment(small_cluster):
+    cluster = small_cluster
+    cluster.attach_new_volume("data", "1M")
+    cluster.inject_fault("power-loss", "agent0")
+    cluster.pause_processes(cluster.server_names)  # Keeps the recovery from completing.
+    evacuation = cluster.start_command("agent", "evacuate", "agent0", "--yes")
+    wait_until(lambda: cluster.run_command("volume", "list", "--agent", "agent1"), "agent1 owns it")
+    evacuation.kill()
+    evacuation.wait_for_output()
+    cluster.inject_fault("kill", "agent1")
+    cluster.inject_faults("resume", cluster.server_names)
+    cluster.inject_fault("restart", "agent1")
+    [volume] = cluster.run_command("agent", "evacuate", "agent0", "--yes")["volumes"]
+    assert volume["state"] == "detached"
+    cluster.run_command("volume", "attach", "data", "--agent", "agent1")

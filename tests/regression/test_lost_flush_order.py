@@ -1,0 +1,121 @@
+"""A write waits for its client's flushes of another volume, also if they are lost or unknown."""
+
+import contextlib
+import resource
+import time
+from pathlib import Path
+
+import nbd
+import pytest
+
+from support.block_io import open_export, run_tool
+from support.known_bugs import check_promise, mark_known_bug
+from support.nbd_requests import BLOCK_BYTES, make_block, read_block, wait_for_reply
+from support.polling import wait_until
+
+WAIT_SECONDS = 1.5
+
+
+class LogAndData:
+    """This process has flushed a record on `log`, which agent0 cannot save. agent1 has `data`."""
+
+    def __init__(self, cluster, stack):
+        self.cluster = cluster
+        self.stack = stack
+        self.log_attachment = cluster.attach_new_volume("log", "1M")
+        self.data_uri = self.attach_volume("data")
+        self.log = self.connect(self.log_attachment["uri"])
+        self.data = self.connect(self.data_uri)
+        cluster.inject_fault("partition", "agent0")
+        self.log.pwrite(make_block("record"), 0, nbd.CMD_FLAG_FUA)
+
+    def attach_volume(self, name):
+        self.cluster.run_command("volume", "create", name, "--size", "1M")
+        return self.cluster.run_command("volume", "attach", name, "--agent", "agent1")["uri"]
+
+    def connect(self, uri):
+        return self.stack.enter_context(open_export(uri))
+
+    def lose_log(self):
+        self.cluster.inject_fault("power-loss", "agent0")
+        self.cluster.inject_fault("restart", "agent0")
+        clients = Path(self.log_attachment["socket_path"]).parents[1] / "clients"
+        index_path = clients / self.log_attachment["attachment_id"]
+        assert clients.is_dir()
+        wait_until(lambda: not index_path.exists(), "agent0 has ended the attachment")
+
+
+@pytest.fixture
+def volumes(small_cluster):
+    with contextlib.ExitStack() as stack:
+        yield LogAndData(small_cluster, stack)
+
+
+def is_write_admitted(handle):
+    return wait_for_reply(handle, handle.aio_pwrite(make_block("page"), 0), WAIT_SECONDS)
+
+
+def test_first_write_after_the_loss_waits(volumes):
+    volumes.lose_log()
+    assert not is_write_admitted(volumes.data)
+    assert volumes.cluster.get_volume_status("data")["backpressure_reason"] == "other_volume"
+
+
+def test_write_waits_after_a_restart_of_its_agent(volumes):
+    volumes.lose_log()
+    volumes.cluster.inject_fault("restart", "agent1")
+    volumes.cluster.run_command("volume", "sync", "data")
+    assert not is_write_admitted(volumes.connect(volumes.data_uri))
+
+
+def test_new_connection_to_a_third_volume_admits_no_earlier_connection(volumes):
+    volumes.lose_log()
+    volumes.connect(volumes.attach_volume("third")).pwrite(make_block("unrelated"), 0)
+    assert not is_write_admitted(volumes.data)
+
+
+def test_write_waits_while_its_agent_has_no_descriptors(volumes):
+    cookie = volumes.data.aio_pwrite(make_block("page"), 0)
+    wait_until(
+        lambda: volumes.cluster.get_volume_status("data")["backpressure_reason"] == "other_volume",
+        "the write waits",
+    )
+    process_id = volumes.cluster.list_processes()["agent1"]["pid"]
+    limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
+    time.sleep(0.2)
+    resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
+    assert not wait_for_reply(volumes.data, cookie, WAIT_SECONDS)
+    volumes.cluster.inject_fault("heal")
+    assert wait_for_reply(volumes.data, cookie)
+
+
+def test_read_passes_a_write_that_waits_for_another_volume(volumes):
+    volumes.data.aio_pwrite(make_block("page"), 0)
+    assert wait_for_reply(volumes.data, volumes.data.aio_pread(nbd.Buffer(BLOCK_BYTES), 0), 20)
+
+
+def test_destination_refuses_a_client_that_it_cannot_record(small_cluster):
+    source = small_cluster.attach_new_volume("log", "1M")
+    incoming = small_cluster.run_command(
+        "volume", "attach", "log", "--agent", "agent1", "--migrate-from", source["attachment_id"]
+    )
+    obstacle = Path(source["socket_path"]).parents[1] / "clients" / incoming["attachment_id"]
+    obstacle.touch()
+    with pytest.raises(nbd.Error):
+        read_block(incoming["uri"])
+    obstacle.unlink()
+    assert read_block(incoming["uri"]) == ""
+
+
+@mark_known_bug("K13", is_deterministic=True)
+def test_guest_that_reaches_its_volumes_through_two_processes(volumes):
+    volumes.data.shutdown()
+    run_tool("qemu-io", "-f", "raw", "-c", "write -P 68 0 4k", volumes.data_uri)
+    volumes.cluster.run_command("volume", "sync", "data")
+    volumes.lose_log()
+    record = read_block(volumes.cluster.run_command("volume", "attach", "log")["uri"])
+    check_promise(
+        record == "record" or read_block(volumes.data_uri) == "",
+        "data has a write without the record that was flushed on log before it",
+    )
