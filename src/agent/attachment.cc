@@ -9,6 +9,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kShortGracePeriod = 30ms;
+constexpr Duration kMigrationPollInterval = 1s;
 
 }  // namespace
 
@@ -58,6 +59,10 @@ void Attachment::serve(std::unique_ptr<Endpoint> endpoint) {
     volume_.limit_charge(kInitialChargeLimit);
     quota_task_.spawn(end_initial_charge_limit(environment_, claimed_record_.project, volume_));
   }
+  // The destination may have asked an earlier process for that.
+  if (claimed_record_.incoming) {
+    save_flushes_during_migration();
+  }
   endpoint_->serve_device(volume_);
   reply_.socket_path = endpoint_->get_socket_path();
   reply_.export_name = endpoint_->get_export_name();
@@ -77,6 +82,25 @@ Task<Result<void>> Attachment::reload_settings() {
     endpoint_->apply_settings(*record);
   }
   co_return Result<void>();
+}
+
+void Attachment::save_flushes_during_migration() {
+  has_new_save_request_ = true;
+  if (migration_task_.empty()) {
+    migration_task_.spawn(wait_for_migration_end());
+  }
+}
+
+Task<> Attachment::wait_for_migration_end() {
+  volume_.set_destination_waits(true);
+  for (bool has_ended = false; !has_ended;) {
+    co_await environment_.runtime.sleep_for(kMigrationPollInterval);
+    has_new_save_request_ = false;
+    const Result<VolumeRecord> record =
+        co_await firn::get_volume(environment_.metadata, claimed_record_.name);
+    has_ended = record && !record->incoming && !has_new_save_request_;
+  }
+  volume_.set_destination_waits(false);
 }
 
 VolumeStatus Attachment::get_status() const {

@@ -27,6 +27,9 @@ class Attachment {
   void serve(std::unique_ptr<Endpoint> endpoint);
   // Applies the settings of the current record. Fails unless that has this attachment's generation.
   Task<Result<void>> reload_settings();
+  // Makes flushes wait for durability until the volume has no incoming attachment. The destination
+  // then need not know when its guest has switched over.
+  void save_flushes_during_migration();
   // Returns null if the attachment does not serve.
   std::unique_ptr<Endpoint> take_endpoint() { return std::move(endpoint_); }
   // Disconnects all clients and closes the endpoint.
@@ -61,6 +64,8 @@ class Attachment {
   uint32_t count_clients() const { return endpoint_ ? endpoint_->count_clients() : 0; }
 
  private:
+  Task<> wait_for_migration_end();
+
   VolumeOptions options_;
   VolumeEnvironment environment_;  // Refers to `options_`.
   VolumeRecord claimed_record_;
@@ -71,7 +76,9 @@ class Attachment {
   FlushMode flush_mode_ = claimed_record_.flush_mode;
   // The replies to concurrent reads of the record can arrive in any order.
   Semaphore reload_mutex_{1};
+  bool has_new_save_request_ = false;
   TaskScope quota_task_;
+  TaskScope migration_task_;
 };
 
 }  // namespace firn

@@ -231,6 +231,9 @@ Task<Result<void>> AttachmentManager::flush_for_destination(ForwardFlushRequest 
   const auto attachment = find_attachment(request.name, request.source_id);
   FIRN_CO_RETURN_IF_ERROR(attachment);
   Volume& volume = (*attachment)->get_volume();
+  if (request.must_save) {
+    (*attachment)->save_flushes_during_migration();
+  }
   if (request.must_save || volume.get_flush_mode() == FlushMode::Durable) {
     co_return co_await volume.drain();
   }

@@ -82,6 +82,7 @@ bool has_incoming_attachment(const VolumeRecord& record, AttachmentId attachment
 
 Result<void> check_attachable(const VolumeRecord& record, bool force, uint64_t transfer_id) {
   FIRN_RETURN_IF_ERROR(check_record_current(record));
+  FIRN_RETURN_IF_ERROR(check_not_retired(record));
   if (record.lifecycle != VolumeLifecycle::Ready) {
     return make_error(ErrorCode::Conflict, "volume {} is being {}", record.name,
                       record.lifecycle == VolumeLifecycle::Creating ? "created" : "deleted");

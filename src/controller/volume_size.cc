@@ -21,6 +21,7 @@ Task<Result<VolumeRecord>> resize_volume(MetadataStore& metadata, std::string na
   const auto set_size = [&](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume_id.value_or(record.id)));
     FIRN_RETURN_IF_ERROR(check_volume_project(record, required_project));
+    FIRN_RETURN_IF_ERROR(check_not_retired(record));
     if (record.lifecycle != VolumeLifecycle::Ready) {
       return make_error(ErrorCode::Conflict,
                         "volume '{}' is being created or deleted; see `firn volume list`",

@@ -26,6 +26,18 @@ inline Result<void> check_volume_project(const VolumeRecord& record,
   return {};
 }
 
+// The record that keeps a deleted volume's extents for its clones has no content of its own.
+inline Result<void> check_not_retired(const VolumeRecord& record) {
+  if (record.is_retired()) {
+    return make_error(
+        ErrorCode::Conflict,
+        "volume '{}' was deleted, and only keeps data for its clones; use the clones, "
+        "and salvage them if that data is damaged",
+        record.name);
+  }
+  return {};
+}
+
 // Reads the record of `volume` again. Fails with ErrorCode::NotFound if that volume was deleted.
 inline Task<Result<void>> check_volume_exists(MetadataStore& store, VolumeRecord volume) {
   const Result<VolumeRecord> current = co_await get_volume(store, volume.name);

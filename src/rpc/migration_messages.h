@@ -33,6 +33,7 @@ struct ForwardReadRequest {
 
 // A flush on the destination of the live attachment `source_id`. With `must_save`, or in durable
 // mode, replies when every write that the source has acknowledged is saved. Closes no epoch.
+// After `must_save`, the source acknowledges no flush early until the migration has ended.
 struct ForwardFlushRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ForwardFlush;
   using Reply = EmptyReply;

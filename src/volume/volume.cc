@@ -40,9 +40,7 @@ Volume::Volume(VolumeEnvironment environment, const VolumeRecord& record,
       buffer_(std::move(buffer)),
       flush_mode_(record.flush_mode),
       ended_attachments_(record.ended_attachments) {
-  initial_write_unix_us_ = record.attachment && record.attachment->last_write_unix_us != 0
-                               ? record.attachment->last_write_unix_us
-                               : runtime_.get_unix_time() / 1us;
+  initial_write_unix_us_ = record.attachment ? record.attachment->last_write_unix_us : 0;
   store_.writer.get_replicator().set_flush_mode(flush_mode_);
 }
 
@@ -127,14 +125,20 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   buffer_->set_durable_sequence(watermark.sequence);
   // Their age is unknown, so nothing is acknowledged until they are durable.
   const TimePoint expired_time = runtime_.get_time() - store_.environment.options.undurable_age_max;
+  uint64_t logged_write_unix_us = resumed ? state->replay.write_unix_us : 0;
   for (BufferedPiece& buffered : buffer_->take_recovered_pieces()) {
     if (!buffered.piece.is_within(store_.size_bytes)) {
       co_return make_error(ErrorCode::Corrupt, "the write buffer exceeds volume {}: sector={}",
                            store_.name, buffered.piece.sector);
     }
     if (buffered.piece.sequence > watermark.sequence) {
+      logged_write_unix_us = buffered.piece.sector_count == 0 ? logged_write_unix_us : 0;
       log_->append(std::move(buffered), expired_time);
     }
+  }
+  if (initial_write_unix_us_ == 0) {
+    initial_write_unix_us_ =
+        logged_write_unix_us != 0 ? logged_write_unix_us : runtime_.get_unix_time() / 1us;
   }
   snapshots_.emplace(store_, LogView(*log_), *checkpointer_).get_sweeper().start();
   maintenance_.emplace(store_, store_.size_bytes, *log_, *checkpointer_);
@@ -213,7 +217,7 @@ Task<Result<void>> Volume::submit(Operation& operation) {
     if (!admission_time) {
       co_return record_refusal(forward_error(admission_time));
     }
-    must_drain |= operation.flush && flushes_wait_;
+    must_drain |= operation.flush && (flushes_wait_ || destination_waits_);
     // Only reserved space is certain, so any other operation is acknowledged once it is stored.
     must_drain |= !admission_->has_reserved_space(piece);
     if (!append_operation(piece, std::exchange(operation.payload, {}), *admission_time,

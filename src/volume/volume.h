@@ -82,6 +82,8 @@ class Volume final : public BlockDevice {
   void stop_closing_epochs() { closes_epochs_ = false; }
   // While it is set, flushes that are admitted wait for durability in either flush mode.
   void set_flushes_wait(bool flushes_wait);
+  // Likewise, on behalf of the destination of a migration.
+  void set_destination_waits(bool destination_waits) { destination_waits_ = destination_waits; }
   // Whether a BlockDevice request is in progress.
   bool has_requests() const { return !requests_.empty(); }
   // Whether a read or an allocation query is in progress.
@@ -136,6 +138,7 @@ class Volume final : public BlockDevice {
   std::unique_ptr<WriteBuffer> buffer_;
   FlushMode flush_mode_;
   bool flushes_wait_ = false;
+  bool destination_waits_ = false;
   bool is_interrupted_ = false;
   bool closes_epochs_ = true;
   bool is_paused_ = false;

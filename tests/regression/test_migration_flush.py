@@ -1,9 +1,12 @@
 """A flush on the destination of a migration covers the writes that the source has acknowledged."""
 
+import subprocess
+
 import pytest
 
 from support.block_io import open_export
 from support.nbd_requests import BLOCK_BYTES, make_block, wait_for_reply
+from support.polling import TIMEOUT_SECONDS
 
 WAIT_SECONDS = 1.5
 
@@ -49,3 +52,19 @@ def test_fast_flush_does_not_wait_for_the_disks(cluster):
         source.pwrite(make_block("new"), 0)
         assert wait_for_reply(destination, destination.aio_flush())
         cluster.inject_faults("resume", cluster.server_names)
+
+
+def test_source_flushes_wait_if_the_destination_process_writes_to_another_volume(cluster):
+    attachment = cluster.attach_new_volume("log", "4M")
+    cluster.run_command("volume", "create", "other", "--size", "4M")
+    other_uri = cluster.run_command("volume", "attach", "other", "--agent", "agent1")["uri"]
+    incoming = open_destination(cluster, "log", attachment)
+    source_command = ["qemu-io", "-f", "raw", "-c", "write -f 0 4k", attachment["uri"]]
+    with open_export(incoming["uri"]), open_export(other_uri) as other:
+        other.pwrite(make_block("other"), 0)
+        cluster.pause_processes(cluster.server_names)
+        with subprocess.Popen(source_command) as source:
+            with pytest.raises(subprocess.TimeoutExpired):
+                source.wait(WAIT_SECONDS)
+            cluster.inject_faults("resume", cluster.server_names)
+            assert source.wait(TIMEOUT_SECONDS) == 0

@@ -100,3 +100,15 @@ def test_recovered_write_time_covers_a_write_that_a_restart_logs_again(small_clu
     assert read_block(attachment["uri"]) == "second"
     reported_time = datetime.datetime.fromisoformat(attachment["recovered_write_time"]).timestamp()
     assert reported_time > write_time - 1
+
+
+def test_last_write_time_outlasts_a_crash_of_the_agent(small_cluster):
+    cluster = small_cluster
+    write_block(cluster.attach_new_volume("data", "1M")["uri"], "saved")
+    cluster.run_command("volume", "sync", "data")
+    crash_time = time.time()
+    time.sleep(0.1)
+    cluster.inject_fault("restart", "agent0")
+    cluster.run_command("volume", "sync", "data")
+    write_time = cluster.get_volume_status("data")["last_write_unix_seconds"]
+    assert crash_time - 60 < write_time < crash_time
