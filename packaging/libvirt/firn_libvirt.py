@@ -26,6 +26,7 @@ import shlex
 import socket
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 from typing import Any, Iterator, Optional
@@ -38,6 +39,7 @@ IMAGE_MAGIC = b"LibvirtQemudSave"
 IMAGE_HEADER_BYTES = 65536  # Covers the start of the domain XML.
 COMMAND_TIMEOUT_SECONDS = 120
 RESUME_INTERVAL_SECONDS = 1
+DETACH_RETRY_INTERVAL_SECONDS = 5
 STATUS_TIMEOUT_SECONDS = 30
 VIRSH_START_TIMEOUT_SECONDS = 20
 RESTORE_ATTEMPT_COUNT_MAX = 3
@@ -92,6 +94,7 @@ class Owner:
     is_prepared: bool = True  # If true, libvirt will call the `release` hook.
     open_time: float = 0  # Distinguishes a repeated migration, which gets the same attachment.
     has_ended_unsaved: bool = False  # The guest ran on after any image of its memory.
+    is_released: bool = False  # The QEMU process has ended, so anyone may repeat the detach.
 
 
 def run_program(*command: str) -> str:
@@ -290,6 +293,20 @@ def detach_volume(volume_name: str, owner: Owner) -> None:
         get_owner_path(volume_name).unlink()
 
 
+def update_owner(volume_name: str, owner: Owner, **changes: Any) -> Owner:
+    """Stores nothing unless `owner` is current."""
+    updated = dataclasses.replace(owner, **changes)
+    with lock_volume(volume_name):
+        if read_owner(volume_name) == owner:
+            write_owner(volume_name, updated)
+    return updated
+
+
+def repeat_failed_detach(volume_name: str) -> None:
+    if (owner := read_owner(volume_name)) and owner.is_released:
+        detach_volume(volume_name, owner)
+
+
 def list_domain_owners(uuid: str) -> dict[str, Owner]:
     return {name: owner for name, owner in list_owners().items() if owner.domain_uuid == uuid}
 
@@ -313,9 +330,7 @@ def record_stop(domain: Domain) -> None:
     owners = list_domain_owners(domain.uuid)
     for volume_name, owner in owners.items():
         if job.get("async") != SAVE_JOB:
-            with lock_volume(volume_name):
-                if read_owner(volume_name) == owner:
-                    write_owner(volume_name, dataclasses.replace(owner, has_ended_unsaved=True))
+            update_owner(volume_name, owner, has_ended_unsaved=True)
     # An offline migration leaves incoming attachments, to which a detach would pass the volumes. A
     # guest that is paused without a job may have moved, if libvirtd restarted during a migration.
     if job.get("async") == SAVE_JOB or (
@@ -330,12 +345,15 @@ def record_stop(domain: Domain) -> None:
 
 def detach_volumes(domain: Domain) -> None:
     """Also runs after a failed start, and covers disks that were unplugged since the start."""
+    owners = {
+        volume_name: update_owner(volume_name, owner, is_released=True)
+        for volume_name, owner in list_domain_owners(domain.uuid).items()
+    }
     errors = []
     try:
         resolve_unnamed_disks(domain)
     except HookError as error:
         errors.append(f"a hot-plugged volume may still be attached: {error}")
-    owners = list_domain_owners(domain.uuid)
     steps = [
         (volume_name, functools.partial(detach_volume, volume_name, owner))
         for volume_name, owner in owners.items()
@@ -353,6 +371,7 @@ def detach_volumes(domain: Domain) -> None:
 
 
 def prepare_volume(domain: Domain, disk: Disk) -> None:
+    repeat_failed_detach(disk.volume_name)
     with lock_volume(disk.volume_name):
         owner = read_owner(disk.volume_name)
         if owner and not owner.is_prepared and owner.attachment_id == disk.attachment_id:
@@ -539,6 +558,8 @@ def needs_incoming_attachment(disk: Disk) -> bool:
 def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
     """Returns `xml` with the new attachments."""
     resolve_unnamed_disks(domain)
+    for disk in domain.disks:
+        repeat_failed_detach(disk.volume_name)
     disks = list(filter(needs_incoming_attachment, domain.disks))
     try:
         for disk in disks:
@@ -656,7 +677,10 @@ def resume_guests() -> None:
             restart_silent_devices(domain)
         except HookError as error:
             print(error, file=sys.stderr)
-    socket_paths = {domain.uuid: list_socket_paths(domain) for domain in domains}
+    # The source of a migration must stay paused until libvirt has decided where the guest runs.
+    socket_paths = {
+        domain.uuid: list_socket_paths(domain) for domain in domains if not read_status(domain)[1]
+    }
     if not any(socket_paths.values()):
         return
     for uuid in run_virsh("list", "--state-paused", "--uuid").split():
@@ -669,7 +693,19 @@ def resume_guests() -> None:
             print(f"resumed domain {uuid}", file=sys.stderr)
 
 
+def repeat_failed_detaches() -> None:
+    while True:
+        time.sleep(DETACH_RETRY_INTERVAL_SECONDS)
+        for volume_name in list_owners():
+            try:
+                repeat_failed_detach(volume_name)
+            except HookError as error:
+                print(f"volume {volume_name} may still be attached: {error}", file=sys.stderr)
+
+
 def main(arguments: list[str]) -> int:
+    if arguments == ["resume-guests"]:
+        threading.Thread(target=repeat_failed_detaches, daemon=True).start()
     while arguments == ["resume-guests"]:
         try:
             resume_guests()

@@ -1,13 +1,17 @@
 """The libvirt hook with hot-plugged disks, concurrent commands and slow programs."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import configure_second_host
+from support.etcd_gate import READ_PATH, EtcdGate
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.vhost_user import open_device
@@ -169,3 +173,32 @@ def test_service_resumes_a_guest_whose_disks_have_changed_since_its_start(cluste
     wait_until(lambda: "I/O error" in host.run_virsh("domstate", "--reason", "guest"), "it pauses")
     cluster.inject_fault("restart", "agent0")
     wait_until(lambda: get_read_count() > read_count, "the guest continues", 60)
+
+
+@pytest.mark.parametrize("delay_seconds", [1, 6])
+def test_migration_completes_although_etcd_is_slow(
+    cluster, second_command_line, host, delay_seconds
+):
+    host.run_virsh("undefine", "guest")
+    host.define_empty_domain("guest", "")
+    host.run_virsh("start", "guest")
+    plug_new_volume(cluster, host, "plugged")
+    with (
+        run_libvirt(second_command_line) as second, contextlib.closing(EtcdGate(cluster)) as gate,
+        ThreadPoolExecutor() as executor,
+    ):
+        host.wrap_program("firn", f"export FIRN_CONFIG={gate.config_path}")
+        with gate.hold_next(READ_PATH, holds_response=True, key="volumes/plugged") as hold:
+            migration = executor.submit(host.try_migration, "guest", second)
+            hold.wait_until_reached()
+            time.sleep(delay_seconds)
+        assert migration.result().returncode == 0, migration.result().stderr
+        wait_until(lambda: cluster.get_volume_status("plugged")["agent"] == "agent1", "it moves")
+
+
+def test_detach_is_repeated_when_the_agent_returns(cluster, host):
+    host.run_virsh("start", "guest")
+    cluster.inject_fault("kill", "agent0")
+    host.run_virsh("destroy", "guest")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(lambda: cluster.get_volume_status("volume")["state"] == "detached", "it detaches")

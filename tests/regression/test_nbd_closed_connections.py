@@ -8,6 +8,8 @@ import nbd
 import pytest
 
 from support.block_io import duplicate_socket, open_export
+from support.known_bugs import check_promise, mark_known_bug
+from support.nbd_requests import wait_for_reply
 from support.polling import wait_until
 from support.units import KIB, MIB
 
@@ -105,3 +107,20 @@ def test_unread_replies_take_little_memory(cluster):
             while True:
                 connection.sendall(requests)
         assert cluster.get_resident_bytes("agent0", "RssAnon") - initial_bytes < 16 * MIB
+
+
+@mark_known_bug("K35", is_deterministic=False)
+def test_clients_that_stall_within_a_write_do_not_block_another_volume(start_cluster):
+    cluster = start_cluster(
+        server_count=3, disks_per_server=1, agent_count=1, settings={"agent.memory_limit": "32M"}
+    )
+    uris = [cluster.attach_new_volume(f"volume{index}", "64M")["uri"] for index in range(4)]
+    with contextlib.ExitStack() as stack:
+        for uri in uris[1:]:
+            connection = stack.enter_context(connect_socket(uri))
+            connection.settimeout(0.3)
+            with contextlib.suppress(TimeoutError):
+                connection.sendall(encode_request(WRITE, 0, 32 * MIB, bytes(16 * MIB)))
+        handle = stack.enter_context(open_export(uris[0]))
+        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(8 * MIB)), 0)
+        check_promise(wait_for_reply(handle, cookie, 5), "a write of 8 MiB has waited for 5 s")

@@ -284,7 +284,7 @@ Task<> Session::watch_for_paused_guest() {
     }
     // A disconnection during a migration would discard the log.
     if (has_completion && !memory_.is_logging()) {
-      end_connection({ErrorCode::Closed, "requests have completed while the guest is paused"});
+      end_connection({ErrorCode::Unavailable, "requests have completed while the guest is paused"});
       co_return;
     }
     has_completion = !is_unchanged(&RingProgress::used_index);

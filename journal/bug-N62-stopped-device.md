@@ -1,0 +1,20 @@
+# N62: An agent restart while the device was stopped hung the disk (partly fixed)
+
+**Found by:** An independent tester (a model), frontends part.
+
+**Symptom:** After an agent restart while a vhost-user-blk guest was paused, booting or switching over, its disk hung at once or at the next
+restart. The guest saw no later resize, and QEMU sometimes aborted.
+
+**Cause:** At a disconnection, QEMU 7.2 removes its handlers of the socket, and reinstalls them in a cleanup that it skips for a stopped
+device. It then reconnects only the socket, and sends nothing on it.
+
+**Fix:** The agent logs a connection that stays silent for 2 s, and creates a file beside the socket. `firn-libvirt-resume` pauses and
+resumes a running guest that has such a file, which starts the device.
+
+**Still open:** QEMU without libvirt needs that by hand, and the missed resizes and the aborts remain. No option of the device or message of
+the protocol restores the handlers. Only a second daemon that keeps the connection open across restarts would avoid the disconnection.
+
+**Cost:** Under libvirt, such a guest waits about 3 s longer at each agent restart.
+
+**Test:** `test_service_starts_the_device_of_a_libvirt_guest_again` in `tests/regression/test_vhost_user_paused_guest.py`.
+`test_guest_continues_after_a_restart_during_its_pause_and_a_later_one` is expected to fail.
