@@ -202,3 +202,16 @@ def test_detach_is_repeated_when_the_agent_returns(cluster, host):
     host.run_virsh("destroy", "guest")
     cluster.inject_fault("restart", "agent0")
     wait_until(lambda: cluster.get_volume_status("volume")["state"] == "detached", "it detaches")
+
+
+def test_save_after_a_failed_migration_detaches_the_volume(cluster, host):
+    host.run_virsh("start", "guest")
+    source_id = cluster.get_volume_status("volume")["attachment_id"]
+    cluster.run_command(
+        "volume", "attach", "volume", "--agent", "agent1", "--migrate-from", source_id
+    )
+    cluster.inject_fault("power-loss", "agent1")
+    host.run_disk_command("guest", 0, "write -P 1 0 512")
+    host.run_virsh("managedsave", "guest")
+    assert cluster.get_volume_status("volume")["state"] == "detached"
+    host.run_virsh("start", "guest")

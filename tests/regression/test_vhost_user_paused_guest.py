@@ -53,8 +53,7 @@ class PausableQemu(Qemu):
         self.run_command("cont")
         return True
 
-    def has_open_request(self):
-        queue = self.run_command("x-query-virtio-queue-status", path=DEVICE_PATH, queue=0)
+    def has_open_request(self, queue):
         commands = [f"xp /1hx {queue[ring] + 2}" for ring in ("vring-avail", "vring-used")]
         available_index, used_index = (
             self.run_command("human-monitor-command", **{"command-line": command}).split()[-1]
@@ -103,11 +102,14 @@ def test_guest_that_is_saved_across_an_agent_restart_is_restored(
 ):
     def restart_agent():
         cluster.inject_fault("restart", "agent0")
-        wait_until(lambda: guest.is_device_started() and not guest.has_open_request(),
+        wait_until(lambda: guest.is_device_started() and not guest.has_open_request(queue),
                    "the agent has completed the request")
 
     cluster.inject_fault("kill", "agent0")
-    wait_until(lambda: not guest.is_device_started() and guest.has_open_request(), "it waits")
+    wait_until(lambda: not guest.is_device_started(), "QEMU has noticed the disconnection")
+    # This command would stop the queue of a started device.
+    queue = guest.run_command("x-query-virtio-queue-status", path=DEVICE_PATH, queue=0)
+    wait_until(lambda: guest.has_open_request(queue), "the guest waits")
     guest.run_command("stop")
     if not restarts_during_save:
         restart_agent()
