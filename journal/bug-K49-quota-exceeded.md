@@ -8,11 +8,13 @@
 concurrent clones were checked against the same usage, and rollbacks and flattens were not checked.
 
 **Fix.** An attachment in a project with a quota admits no growth until it has a limit, and the controller starts a
-round early for it. The volumes share what is left: half equally, half among those that grow, and in turns when little
-is left. Clones, snapshots, rollbacks and flattens reserve their growth in etcd before they measure the project.
+round early for it. The volumes share what is left: first what waiting writes need, then half equally and half among
+those that grow. (A first version gave a small remainder to one volume per round. A tester (a model) showed that 4 KiB
+writes then waited 30 s far below the quota.) Clones, snapshots, rollbacks and flattens reserve their growth in etcd
+before they measure the project.
 
 **Cost.** The first allocating write after an attach, a restart or a migration waits for the controller. After 3 s
 without one, that volume alone may grow to the whole quota. Without a controller, other volumes stop at their share. A
 flatten, or a killed command, holds its reservation for two minutes. A rollback at the quota can be refused.
 
-**Test.** `tests/regression/test_tenant_limits.py`, the first four tests; `tests/unit/controller/quota_shares_test.cc`
+**Test.** `tests/regression/test_tenant_limits.py`, the first five tests; `tests/unit/controller/quota_shares_test.cc`

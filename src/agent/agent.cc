@@ -147,11 +147,7 @@ struct Agent::State {
   Task<Result<LimitChargeRequest::Reply>> handle_request(LimitChargeRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    Volume& volume = (*attachment)->get_volume();
-    LimitChargeRequest::Reply reply = volume.limit_charge(request.charged_bytes_max);
-    reply.may_be_waiting = volume.get_status().backpressure_reason ==
-                           get_reason_name(BackpressureReason::ProjectQuota);
-    co_return reply;
+    co_return (*attachment)->get_volume().limit_charge(request.charged_bytes_max);
   }
 
   Task<Result<SalvageVolumeRequest::Reply>> handle_request(SalvageVolumeRequest request) {

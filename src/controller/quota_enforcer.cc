@@ -41,7 +41,7 @@ Task<> QuotaEnforcer::run_rounds() {
   while (!projects_->is_loaded()) {
     co_await projects_->get_change_condition().wait();
   }
-  for (;; ++round_index_) {
+  while (true) {
     const TimePoint start_time = context_.runtime.get_time();
     std::vector<Attachment> attachments = list_attachments();
     co_await send_requests(attachments);
@@ -101,8 +101,7 @@ void QuotaEnforcer::assign_limits(std::vector<Attachment>& attachments) {
     const uint64_t excess_bytes = charges[project_name] - used_bytes;
     std::vector<QuotaDemand> demands;
     std::ranges::transform(members, std::back_inserter(demands), &Attachment::demand);
-    const std::vector<uint64_t> shares =
-        compute_quota_shares(quota_bytes - used_bytes, demands, round_index_);
+    const std::vector<uint64_t> shares = compute_quota_shares(quota_bytes - used_bytes, demands);
     for (size_t index = 0; index < members.size(); ++index) {
       // Above the quota, what a volume trims is not its own to allocate again.
       const uint64_t charged_bytes = members[index]->reply->charged_bytes;
@@ -185,11 +184,8 @@ std::map<std::string, uint64_t> QuotaEnforcer::update_charges(
     const uint64_t charged_bytes = attachment.reply->charged_bytes;
     uint64_t& sample =
         sampled_bytes_.try_emplace(attachment.volume_id, charged_bytes).first->second;
-    const bool has_grown = std::exchange(sample, charged_bytes) < charged_bytes;
-    if (attachment.reply->may_be_waiting || has_grown) {
-      attachment.demand =
-          attachment.reply->may_be_waiting ? QuotaDemand::Waiting : QuotaDemand::Growing;
-    }
+    attachment.demand = {std::exchange(sample, charged_bytes) < charged_bytes,
+                         attachment.reply->waiting_bytes};
   }
   const std::map<VolumeId, uint64_t> samples = std::exchange(sampled_bytes_, {});
   std::map<std::string, uint64_t> charges;

@@ -25,7 +25,7 @@ class QuotaEnforcer {
     LimitChargeRequest request;
     Generation generation = 0;
     std::optional<LimitChargeRequest::Reply> reply;
-    QuotaDemand demand = QuotaDemand::Idle;
+    QuotaDemand demand{};
   };
 
   Task<> run_rounds();
@@ -56,7 +56,6 @@ class QuotaEnforcer {
     bool has_answered = false;
   };
   std::map<VolumeId, Writer> writers_;
-  uint64_t round_index_ = 0;
   TaskScope tasks_;
 };
 

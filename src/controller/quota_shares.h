@@ -7,13 +7,14 @@
 
 namespace firn {
 
-enum class QuotaDemand : uint8_t { Idle, Growing, Waiting };
+struct QuotaDemand {
+  bool has_grown = false;      // Since the previous round.
+  uint64_t waiting_bytes = 0;  // What a waiting write needs.
+};
 
-// Returns by how much each volume may grow; the sum is at most `free_bytes`. Once equal shares
-// might be smaller than a write, one volume gets everything: of those with the highest demand, each
-// in turn as `round_index` increases.
+// Returns by how much each volume may grow; the sum is at most `free_bytes`. The waiting writes
+// come first. Half of the rest is for all volumes, and half for those that grow or wait.
 std::vector<uint64_t> compute_quota_shares(uint64_t free_bytes,
-                                           std::span<const QuotaDemand> demands,
-                                           uint64_t round_index);
+                                           std::span<const QuotaDemand> demands);
 
 }  // namespace firn

@@ -25,9 +25,9 @@ struct LimitChargeRequest {
   struct Reply {
     uint64_t charged_bytes = 0;
     uint64_t charged_bytes_max = 0;
-    bool may_be_waiting = true;  // False if no write waits for a higher limit.
+    uint64_t waiting_bytes = 0;  // The room that a write needs which waits for a higher limit.
     FIRN_FIELDS(charged_bytes, charged_bytes_max)
-    FIRN_ADDED_FIELDS(may_be_waiting)
+    FIRN_ADDED_FIELDS(waiting_bytes)
   };
   std::string name;
   AttachmentId attachment_id = 0;

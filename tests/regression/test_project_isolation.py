@@ -137,11 +137,16 @@ def test_volume_does_not_join_a_project_that_is_deleted_meanwhile(api, etcd_gate
     assert [volume["project"] for volume in cluster.run_command("volume", "list")] == [None]
 
 
-def test_escaped_nul_does_not_end_the_path(api):
+def test_nul_does_not_end_the_path(api):
     token = api.create_tenant("acme", MIB)
     path = api.create_volume(token, "data")
     snapshot_path = api.create_snapshot(token, path, "empty")
     assert api.send_request(token, "DELETE", snapshot_path.replace(path, path + "%00"))[0] == 400
     assert api.send_request(token, "DELETE", f"{path}%00")[0] == 400
     assert api.send_request(api.administrator, "PUT", "/projects/acme%00x", {})[0] == 400
+    connection = api.open_connection()
+    target = snapshot_path.replace(path, path + "\0")
+    connection.send(f"DELETE /v1{target} HTTP/1.1\r\nHost: localhost\r\n"
+                    f"Authorization: Bearer {token}\r\n\r\n".encode())
+    assert b" 200 " not in connection.sock.recv(4096)
     assert len(api.call_operation(token, "GET", f"{path}/snapshots")) == 1

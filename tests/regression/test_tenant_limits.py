@@ -85,6 +85,25 @@ def test_volumes_share_what_is_left_of_the_quota(api):
         assert count_written_mib() < 21
 
 
+def test_small_writes_do_not_wait_for_a_turn_far_below_the_quota(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 32 * MIB)
+    with contextlib.ExitStack() as stack:
+        handles = [
+            stack.enter_context(open_export(
+                cluster.attach_new_volume(f"volume{index}", "8M", "--project", "acme")["uri"]))
+            for index in range(3)
+        ]
+        for index in range(15):
+            for handle in handles:
+                handle.pwrite(b"x" * 4 * KIB, index * 4 * KIB)
+            time.sleep(0.2)
+        # Each volume keeps a share, so it needs no further round.
+        cluster.inject_fault("kill", "controller0")
+        for index, handle in enumerate(handles):
+            assert write_until_waiting(cluster, f"volume{index}", handle, MIB, MIB) == MIB
+
+
 def test_concurrent_clones_do_not_exceed_the_quota(api):
     cluster = api.cluster
     create_image(cluster)

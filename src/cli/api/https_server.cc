@@ -28,6 +28,7 @@ thread_local std::string last_library_message;
 struct Exchange {
   HttpRequest request;
   size_t received_bytes = 0;
+  const char* target_end = nullptr;  // Of the request line's target, until the head is read.
 };
 
 void log_library_message(void* /*closure*/, const char* format, va_list arguments) {
@@ -84,6 +85,18 @@ MHD_Result send_response(MHD_Connection* connection, HttpResponse reply) {
   return result;
 }
 
+void* begin_exchange(void* /*closure*/, const char* target, MHD_Connection* /*connection*/) {
+  return new Exchange{.target_end = target + std::strlen(target)};
+}
+
+// The library accepts a NUL byte in the target, and passes only what precedes it. The rest then
+// lies between that and `version`, which points into the same request line.
+bool is_target_truncated(const Exchange& exchange, const char* version) {
+  const uintptr_t gap_size =
+      reinterpret_cast<uintptr_t>(version) - reinterpret_cast<uintptr_t>(exchange.target_end);
+  return gap_size > 1 && gap_size < kHeaderBytesMax;
+}
+
 int get_socket(MHD_Connection* connection) {
   return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
 }
@@ -100,11 +113,15 @@ void track_connection(void* closure, MHD_Connection* connection, void** /*state*
 
 // Called after the headers, for each part of the body, and at its end.
 MHD_Result advance_exchange(void* closure, MHD_Connection* connection, const char* path,
-                            const char* method, const char* /*version*/, const char* data,
+                            const char* method, const char* version, const char* data,
                             size_t* data_size, void** state) {
   auto* exchange = static_cast<Exchange*>(*state);
-  if (exchange == nullptr) {
-    *state = exchange = new Exchange{read_request_head(connection, method, path)};
+  if (exchange->target_end != nullptr) {
+    exchange->request = read_request_head(connection, method, path);
+    if (is_target_truncated(*exchange, version)) {
+      return MHD_NO;
+    }
+    exchange->target_end = nullptr;
     if (!exchange->request.is_oversize) {
       return MHD_YES;
     }
@@ -155,6 +172,7 @@ Result<std::unique_ptr<HttpsServer>> HttpsServer::start(const std::string& addre
       MHD_OPTION_CONNECTION_TIMEOUT, static_cast<unsigned>(to_seconds(kHttpIdleTimeout)),
       MHD_OPTION_NOTIFY_COMPLETED, end_exchange, nullptr,
       MHD_OPTION_UNESCAPE_CALLBACK, decode_percent_escapes, nullptr,
+      MHD_OPTION_URI_LOG_CALLBACK, begin_exchange, nullptr,
       MHD_OPTION_END);
   // clang-format on
   if (server->daemon_ == nullptr) {

@@ -10,28 +10,32 @@
 namespace firn {
 namespace {
 
-using enum QuotaDemand;
 using testing::ElementsAre;
 
+constexpr QuotaDemand kIdle;
+constexpr QuotaDemand kGrowing{.has_grown = true};
+constexpr QuotaDemand kWaiting{.waiting_bytes = kMiB};
+
 TEST(QuotaSharesTest, SharesNeverExceedWhatIsLeft) {
-  const std::array demands{Idle, Idle, Growing, Waiting, Idle, Waiting, Growing};
+  const std::array demands{kIdle, kIdle, kGrowing, kWaiting, kIdle, kWaiting, kGrowing};
   for (uint64_t free_bytes = 0; free_bytes < kTiB; free_bytes = (3 * free_bytes) + 1) {
     for (size_t count = 0; count <= demands.size(); ++count) {
-      const auto shares = compute_quota_shares(free_bytes, std::span(demands).first(count), count);
+      const auto shares = compute_quota_shares(free_bytes, std::span(demands).first(count));
       EXPECT_LE(std::reduce(shares.begin(), shares.end()), free_bytes);
     }
   }
 }
 
-TEST(QuotaSharesTest, IdleVolumesKeepAShareOfALargeRemainder) {
-  EXPECT_THAT(compute_quota_shares(4 * kGiB, std::array{Idle, Growing}, 0),
-              ElementsAre(kGiB, 3 * kGiB));
+TEST(QuotaSharesTest, EveryVolumeKeepsAShare) {
+  EXPECT_THAT(compute_quota_shares(4 * kMiB, std::array{kIdle, kGrowing}),
+              ElementsAre(kMiB, 3 * kMiB));
+  EXPECT_THAT(compute_quota_shares(400 * kMiB, std::vector(16, kGrowing)),
+              testing::Each(25 * kMiB));
 }
 
-TEST(QuotaSharesTest, WaitingVolumesGetASmallRemainderInTurns) {
-  const std::array demands{Waiting, Growing, Waiting};
-  EXPECT_THAT(compute_quota_shares(kMiB, demands, 0), ElementsAre(kMiB, 0, 0));
-  EXPECT_THAT(compute_quota_shares(kMiB, demands, 1), ElementsAre(0, 0, kMiB));
+TEST(QuotaSharesTest, WaitingWriteGetsTheRoomThatItNeeds) {
+  EXPECT_THAT(compute_quota_shares(kMiB, std::array{kGrowing, kWaiting, kWaiting}),
+              ElementsAre(0, kMiB, 0));
 }
 
 }  // namespace
