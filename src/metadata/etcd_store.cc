@@ -104,9 +104,9 @@ struct EtcdStore::State {
     }
   }
 
-  HttpRequest make_request(size_t index, std::string_view path, std::string body) const {
-    HttpRequest request{options.endpoints[index] + std::string(path), std::move(body),
-                        path != kEtcdTransactionPath, path == kEtcdListPath};
+  HttpClientRequest make_request(size_t index, std::string_view path, std::string body) const {
+    HttpClientRequest request{options.endpoints[index] + std::string(path), std::move(body),
+                              path != kEtcdTransactionPath, path == kEtcdListPath};
     request.host_addresses = host_addresses[index];
     if (token && !token->empty()) {
       request.header = (request.is_grpc ? "token: " : "Authorization: ") + *token;

@@ -99,7 +99,7 @@ class HttpClient::Worker {
   }
 
   // Starts transfer `id`, or cancels it if `request` is empty.
-  void enqueue_command(uint64_t id, std::optional<HttpRequest> request) {
+  void enqueue_command(uint64_t id, std::optional<HttpClientRequest> request) {
     {
       const std::lock_guard lock(mutex_);
       commands_.emplace_back(id, std::move(request));
@@ -108,12 +108,12 @@ class HttpClient::Worker {
   }
 
  private:
-  using Command = std::pair<uint64_t, std::optional<HttpRequest>>;
+  using Command = std::pair<uint64_t, std::optional<HttpClientRequest>>;
 
   struct ActiveTransfer {
     uint64_t id = 0;
     CURL* handle = nullptr;
-    HttpRequest request;
+    HttpClientRequest request;
     curl_slist* headers = nullptr;
     curl_slist* host_addresses = nullptr;
     std::string received_bytes;
@@ -152,7 +152,7 @@ class HttpClient::Worker {
     }
   }
 
-  void add_transfer(uint64_t id, HttpRequest request) {
+  void add_transfer(uint64_t id, HttpClientRequest request) {
     CURL* handle = curl_easy_init();
     FIRN_CHECK(handle != nullptr);
     ActiveTransfer& transfer = active_[id] = {id, handle, std::move(request)};
@@ -257,7 +257,7 @@ HttpClient::HttpClient(UringRuntime& runtime, HttpOptions options)
 
 HttpClient::~HttpClient() = default;
 
-HttpTransfer::HttpTransfer(HttpClient& client, HttpRequest request)
+HttpTransfer::HttpTransfer(HttpClient& client, HttpClientRequest request)
     : client_(client), id_(client.next_transfer_id_++) {
   client_.transfers_->emplace(id_, this);
   client_.worker_->enqueue_command(id_, std::move(request));

@@ -24,7 +24,7 @@ struct HttpOptions {
   std::string key_file;
 };
 
-struct HttpRequest {
+struct HttpClientRequest {
   std::string url;
   std::string body;
   // libcurl repeats a request whose reused connection closes. Other requests get a new connection.
@@ -67,7 +67,7 @@ class HttpClient {
 // One request, without a timeout. Construction starts it and destruction cancels it.
 class HttpTransfer {
  public:
-  HttpTransfer(HttpClient& client, HttpRequest request);
+  HttpTransfer(HttpClient& client, HttpClientRequest request);
   HttpTransfer(const HttpTransfer&) = delete;
   HttpTransfer& operator=(const HttpTransfer&) = delete;
   ~HttpTransfer();
