@@ -104,7 +104,7 @@ def test_destination_refuses_a_client_that_it_cannot_record(small_cluster):
     obstacle.touch()
     with pytest.raises(nbd.Error):
         read_block(incoming["uri"])
-    obstacle.unlink()
+    obstacle.unlink(missing_ok=True)  # The cleanup of the refused client may have removed it.
     assert read_block(incoming["uri"]) == ""
 
 

@@ -191,6 +191,8 @@ TEST_F(MigrationTest, RollbackOfTheStoreFreesTheGenerationOfAnUnusedHandover) {
   service.restore_values(snapshot);
   cluster.start_node(get_agent(0));
   world.run_for(10s);
+  // Ends the connection from before the power loss.
+  std::ignore = world.run(guest.get_status());
   const Result<Guest*> restarted = world.run(volume.attach_volume(get_agent(0), true));
   ASSERT_TRUE(is_success(restarted));
   EXPECT_EQ(volume.get_generation(), 2);
