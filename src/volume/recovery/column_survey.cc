@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kRetryInterval = 25ms;
 constexpr Duration kIncompleteRetryInterval = 250ms;
+constexpr Duration kRepairInterval = 1s;
+// Repairs that make no progress for this fraction of `recovery_timeout` are given up.
+constexpr int kRepairTimeoutDivisor = 4;
+constexpr size_t kRepairConcurrency = 64;
 constexpr Duration kGracePeriodMax = 3s;
 constexpr Duration kSalvageTimeout = 10s;
 
@@ -227,6 +231,58 @@ void remove_lagging_members(ColumnAnswers<Listing>& column, uint64_t rewritten_b
   }
 }
 
+uint64_t get_rewritten_bytes_max(const VolumeStore& store) {
+  return std::max(store.columns.get_space_offer().get_headroom_bytes() / 2 / store.columns.size(),
+                  store.extents.get_slot_bytes());
+}
+
+// Returns a request for each damaged copy of an extent, up to the first record that nobody lists.
+std::vector<RepairExtentRequest> list_repairs(ColumnId column_id,
+                                              const ColumnAnswers<Listing>& column) {
+  std::map<ExtentId, std::map<uint32_t, uint32_t>> block_counts;  // By first block.
+  std::vector<RepairExtentRequest> requests;
+  for (const auto& [disk_id, listing] : column.answers) {
+    for (const ListedExtent& extent : listing.extents) {
+      for (const ListedRecord& record : extent.records) {
+        block_counts[extent.extent_id][record.first_block] =
+            get_record_block_count(record.record_bytes);
+      }
+      if (extent.corrupt) {
+        requests.push_back({disk_id, column_id, {extent.extent_id, extent.nonce, ExtentKind::Log}});
+      }
+    }
+  }
+  for (RepairExtentRequest& request : requests) {
+    for (const auto& [first_block, block_count] : block_counts[request.extent.extent_id]) {
+      request.extent.block_count += first_block == request.extent.block_count ? block_count : 0;
+    }
+  }
+  return requests;
+}
+
+// Where no member can leave the write set, the damaged ones fetch the records from each other,
+// which takes no space. Returns the bytes that recovery would rewrite in those columns.
+Task<uint64_t> request_repairs(VolumeStore& store,
+                               std::span<const ColumnAnswers<Listing>> columns) {
+  uint64_t total_bytes = 0;
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    const uint64_t size = count_rewritten_bytes(columns[index], std::nullopt);
+    if (size <= get_rewritten_bytes_max(store)) {
+      continue;
+    }
+    const std::vector<RepairExtentRequest> requests =
+        list_repairs(store.columns.get_column_id(index), columns[index]);
+    total_bytes += requests.empty() ? 0 : size;
+    const auto send_request = [&](size_t request_index) -> Task<Result<void>> {
+      auto call = store.environment.disks.call(requests[request_index]);
+      co_await run_with_timeout(store.environment.runtime, kRepairInterval, std::move(call));
+      co_return Result<void>();
+    };
+    co_await run_in_parallel(requests.size(), kRepairConcurrency, send_request);
+  }
+  co_return total_bytes;
+}
+
 }  // namespace
 
 Task<Result<Root>> fence_columns(VolumeStore& store, RecoveryMode mode) {
@@ -297,11 +353,24 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
     }
   };
   const AnswerFilter<Listing> filter_listings = [&](ColumnAnswers<Listing>& column) {
-    const uint64_t headroom_bytes = store.columns.get_space_offer().get_headroom_bytes();
-    remove_lagging_members(column, std::max(headroom_bytes / 2 / store.columns.size(),
-                                            store.extents.get_slot_bytes()));
+    remove_lagging_members(column, get_rewritten_bytes_max(store));
   };
   auto columns = co_await survey_columns(store, mode, list_tail, filter_listings);
+  Runtime& runtime = store.environment.runtime;
+  TimePoint progress_deadline;
+  for (uint64_t least_bytes = UINT64_MAX; columns && mode == RecoveryMode::Exact;) {
+    const uint64_t damaged_bytes = co_await request_repairs(store, *columns);
+    if (damaged_bytes < least_bytes) {
+      least_bytes = damaged_bytes;
+      progress_deadline =
+          runtime.get_time() + (store.environment.options.recovery_timeout / kRepairTimeoutDivisor);
+    }
+    if (damaged_bytes == 0 || runtime.get_time() >= progress_deadline) {
+      break;
+    }
+    co_await runtime.sleep_for(kRepairInterval);
+    columns = co_await survey_columns(store, mode, list_tail, filter_listings);
+  }
   FIRN_CO_RETURN_IF_ERROR(columns);
   std::vector<ColumnTail> tails;
   for (ColumnAnswers<Listing>& column : *columns) {

@@ -160,9 +160,9 @@ class LongTailTest : public testing::Test {
   static ClusterOptions get_tail_options() {
     ClusterOptions options = get_full_cluster_options(3);
     options.server.extent_blocks = 128;
-    options.server.repair_bytes_per_second = kMiB;
+    options.server.repair_bytes_per_second = 4 * kMiB;
     options.volume.checkpoint_bytes_min = options.volume.space_slack_bytes = kGiB;
-    options.volume.recovery_timeout = 10s;
+    options.volume.recovery_timeout = 30s;
     return options;
   }
 
@@ -177,17 +177,28 @@ class LongTailTest : public testing::Test {
     Cluster::cut_power(scenario_.get_agent(0));
   }
 
+  void corrupt_blocks(size_t server_index) {
+    Disk& disk = *scenario_.get_server(server_index).disks[0];
+    for (const uint64_t offset : disk.list_written_offsets()) {
+      if (offset > 2 * kMiB && offset / Disk::kBlockBytes % 16 == 8 * server_index) {
+        disk.corrupt_byte(offset);
+      }
+    }
+  }
+
   Scenario scenario_{get_tail_options(), 15 * kMiB};
 };
 
 TEST_F(LongTailTest, RecoversBesideACorruptMember) {
   ASSERT_NO_FATAL_FAILURE(write_and_crash());
-  Disk& disk = *scenario_.get_server(0).disks[0];
-  for (const uint64_t offset : disk.list_written_offsets()) {
-    if (offset > 2 * kMiB && offset % (16 * Disk::kBlockBytes) == 0) {
-      disk.corrupt_byte(offset);
-    }
-  }
+  corrupt_blocks(0);
+  EXPECT_TRUE(scenario_.verify_recovery());
+}
+
+TEST_F(LongTailTest, RecoversBesideTwoMembersWithDifferentCorruptBlocks) {
+  ASSERT_NO_FATAL_FAILURE(write_and_crash());
+  corrupt_blocks(0);
+  corrupt_blocks(1);
   EXPECT_TRUE(scenario_.verify_recovery());
 }
 
