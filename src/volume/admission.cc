@@ -134,10 +134,11 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
   }
   // The age limit has a margin for the time between this check and the client's receipt.
   if (const std::optional<TimePoint> oldest_time = log_.get_oldest_undurable_time();
-      oldest_time && (now - *oldest_time >= options.undurable_age_max * 19 / 20 ||
-                      log_.get_undurable_bytes() + payload_bytes > options.undurable_bytes_max ||
-                      buffer_.get_committed_sequence() - buffer_.get_durable_sequence() >=
-                          options.undurable_operations_max)) {
+      oldest_time &&
+      (now - *oldest_time >= options.undurable_age_max * 19 / 20 ||
+       log_.get_undurable_bytes() + payload_bytes > log_.get_undurable_bytes_max(now) ||
+       buffer_.get_committed_sequence() - buffer_.get_durable_sequence() >=
+           options.undurable_operations_max)) {
     return get_root_cause(BackpressureReason::UndurableLimit, now);
   }
   if (operation.kind == OperationKind::Write && !memory_.admit_write(payload_bytes, now)) {

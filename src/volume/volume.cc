@@ -220,6 +220,8 @@ Task<Result<void>> Volume::submit(Operation& operation) {
     must_drain |= operation.flush && (flushes_wait_ || destination_waits_);
     // Only reserved space is certain, so any other operation is acknowledged once it is stored.
     must_drain |= !admission_->has_reserved_space(piece);
+    // So is a write that the disks may not save within the age limit.
+    must_drain |= piece.get_payload_bytes() > log_->get_undurable_bytes_max(*admission_time);
     if (!append_operation(piece, std::exchange(operation.payload, {}), *admission_time,
                           operation.connection_id)) {
       co_return make_error(ErrorCode::Closed, "the connection has failed: offset={} size={}",

@@ -109,60 +109,58 @@ TEST_P(OverloadPacingTest, DelaysAllWritesEvenlyAndFairly) {
   }
   SCOPED_TRACE(description);
 
-  const auto check_pacing = [&] {
-    // Until the first measurement, each volume takes what it is offered.
-    world.run_for(kConvergenceTime);
-    std::vector<double> share_bytes;
-    share_bytes.reserve(volume_count);
-    for (VolumeClient& volume : volumes) {
-      share_bytes.push_back(
-          -static_cast<double>(get_status(world, *volume.get_guest()).written_bytes));
-    }
-    for (VolumeClient& volume : volumes) {
-      const Duration onset_latency = volume.get_guest()->take_latency_max();
-      EXPECT_LE(to_seconds(onset_latency), 0.05);
-    }
-    double lag_max = 0;
-    for (Duration elapsed{}; elapsed < kMeasurementTime; elapsed += 50ms) {
-      world.run_for(50ms);
-      for (VolumeClient& volume : volumes) {
-        lag_max = std::max(lag_max, get_status(world, *volume.get_guest()).durability_lag_seconds);
-      }
-    }
-    EXPECT_LE(lag_max, 1);
-    writers.cancel();
-    for (VolumeClient& volume : volumes) {
-      ASSERT_TRUE(is_success(world.run(volume.get_guest()->wait_until_idle(1min))));
-    }
-    for (VolumeClient& volume : volumes) {
-      ASSERT_TRUE(is_success(world.run(volume.get_guest()->sync_volume())));
-    }
-    const double seconds = to_seconds(cluster.get_report().get_time() - start_time);
-
-    double written_bytes = 0;
-    double appended_bytes = 0;
-    for (size_t index = 0; index < volume_count; ++index) {
-      Guest& guest = *volumes[index].get_guest();
-      const VolumeStatus status = get_status(world, guest);
-      EXPECT_LE(to_seconds(guest.take_latency_max()), 0.05);
-      EXPECT_LE(status.durability_lag_max_seconds, 1);
-      share_bytes[index] += static_cast<double>(status.written_bytes);
-      written_bytes += static_cast<double>(status.written_bytes);
-      appended_bytes += static_cast<double>(status.appended_bytes);
-    }
-    const double mean_bytes =
-        std::reduce(share_bytes.begin(), share_bytes.end()) / static_cast<double>(volume_count);
-    for (const double bytes : share_bytes) {
-      EXPECT_NEAR(bytes / mean_bytes, 1, 0.2);
-    }
-    EXPECT_GE(written_bytes / seconds, 0.95 * capacity);
-    EXPECT_LE(appended_bytes / written_bytes, 1.1);
-  };
-  if (bottleneck == Bottleneck::AgentLink) {
-    check_pacing();
-  } else {
-    expect_known_bug("K34", check_pacing, /*is_strict=*/false);
+  // Until the first measurement, each volume takes what it is offered.
+  world.run_for(kConvergenceTime);
+  std::vector<double> share_bytes;
+  share_bytes.reserve(volume_count);
+  for (VolumeClient& volume : volumes) {
+    share_bytes.push_back(
+        -static_cast<double>(get_status(world, *volume.get_guest()).written_bytes));
   }
+  world.run_for(kMeasurementTime);
+  writers.cancel();
+  for (VolumeClient& volume : volumes) {
+    ASSERT_TRUE(is_success(world.run(volume.get_guest()->wait_until_idle(1min))));
+  }
+  for (VolumeClient& volume : volumes) {
+    ASSERT_TRUE(is_success(world.run(volume.get_guest()->sync_volume())));
+  }
+  const double seconds = to_seconds(cluster.get_report().get_time() - start_time);
+
+  double written_bytes = 0;
+  double appended_bytes = 0;
+  double latency_max = 0;
+  double lag_max = 0;
+  for (size_t index = 0; index < volume_count; ++index) {
+    Guest& guest = *volumes[index].get_guest();
+    const VolumeStatus status = get_status(world, guest);
+    latency_max = std::max(latency_max, to_seconds(guest.take_latency_max()));
+    lag_max = std::max(lag_max, status.durability_lag_max_seconds);
+    share_bytes[index] += static_cast<double>(status.written_bytes);
+    written_bytes += static_cast<double>(status.written_bytes);
+    appended_bytes += static_cast<double>(status.appended_bytes);
+  }
+  const double mean_bytes =
+      std::reduce(share_bytes.begin(), share_bytes.end()) / static_cast<double>(volume_count);
+  const auto check_limits = [&](double latency_limit, double lag_limit, double share_deviation,
+                                double utilization_min) {
+    EXPECT_LE(latency_max, latency_limit);
+    EXPECT_LE(lag_max, lag_limit);
+    for (const double bytes : share_bytes) {
+      EXPECT_NEAR(bytes / mean_bytes, 1, share_deviation);
+    }
+    EXPECT_GE(written_bytes / seconds, utilization_min * capacity);
+  };
+  const auto check_goals = [&] { check_limits(0.05, 1, 0.2, 0.95); };
+  if (bottleneck == Bottleneck::AgentLink) {
+    check_goals();
+  } else {
+    if (bottleneck == Bottleneck::Disks) {
+      check_limits(0.1, 1.9, 0.4, 0.75);
+    }
+    expect_known_bug("K63", check_goals, /*is_strict=*/false);
+  }
+  EXPECT_LE(appended_bytes / written_bytes, 1.1);
   EXPECT_THAT(cluster.get_report().get_violations(), testing::IsEmpty());
 }
 
@@ -207,14 +205,47 @@ TEST(UnpacedWriteTest, TheOutageOfOneServerOfThreeDelaysNoWrite) {
   EXPECT_LT(to_seconds(measure_peak_latency(scenario, 50ms, 350ms, pause_server)), 0.001);
 }
 
-TEST(UnpacedWriteTest, ABurstOverLinksWithJitterDelaysNoWrite) {
+TEST(UnpacedWriteTest, JitterDelaysOnlyTheStartOfABurst) {
   ClusterOptions options = get_options(16);
   options.disks_per_server = 2;
   Scenario scenario(options, kVolumeBytes);
   const auto add_jitter = [&] {
     scenario.world.get_network().get_conditions().latency = {50us, 20ms};
   };
+  // Until the first entries are stored, the disks could be arbitrarily slow.
+  EXPECT_LT(to_seconds(measure_peak_latency(scenario, 0ms, 200ms, add_jitter)), 0.05);
   EXPECT_LT(to_seconds(measure_peak_latency(scenario, 0ms, 400ms, add_jitter)), 0.001);
+}
+
+class SlowBurstTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (size_t index = 0; index < 3; ++index) {
+      scenario_.get_server(index).disks[0]->get_conditions().write_bytes_per_second = 6'000'000;
+    }
+  }
+
+  Scenario scenario_{get_options(3), 32 * kMiB};
+};
+
+TEST_F(SlowBurstTest, IsPacedFromItsStart) {
+  TaskScope writer;
+  writer.spawn(submit_writes(scenario_.cluster, scenario_.guest, {kPeakRate / 2, 8, 128}));
+  scenario_.world.run_for(4s);
+  writer.cancel();
+  ASSERT_TRUE(is_success(scenario_.world.run(scenario_.guest.wait_until_idle(1min))));
+  ASSERT_TRUE(is_success(scenario_.world.run(scenario_.guest.sync_volume())));
+  EXPECT_LT(to_seconds(scenario_.guest.take_latency_max()), 2);
+  const double lag_max = get_status(scenario_.world, scenario_.guest).durability_lag_max_seconds;
+  EXPECT_LT(lag_max, 4);
+  expect_known_bug("K52", [&] { EXPECT_LT(lag_max, 2); }, /*is_strict=*/false);
+}
+
+TEST_F(SlowBurstTest, ALargeWriteIsSavedWithinTheAgeLimitOfItsAcknowledgement) {
+  scenario_.guest.submit_request({nbd::Command::Write, 0, 32 * kSectorsPerMiB});
+  ASSERT_TRUE(is_success(scenario_.world.run(scenario_.guest.wait_until_idle(1min))));
+  scenario_.world.run_for(2s);
+  EXPECT_EQ(get_status(scenario_.world, scenario_.guest).undurable_bytes, 0);
 }
 
 }  // namespace

@@ -192,6 +192,13 @@ TEST(FullFileSystemTest, ContinuesOnTwoCopies) {
 // Returns the undurable bytes at which writes wait while all disks stall.
 uint64_t measure_undurable_limit(uint64_t disk_bytes, std::string_view expected_reason) {
   Scenario scenario({.server_count = 3, .disk_bytes = disk_bytes}, 32 * kMiB);
+  // The disks must have shown that they save that much within the age limit.
+  scenario.world.get_network().get_conditions().socket_buffer_bytes = 16 * kMiB;
+  for (int count = 0; count < 24; ++count) {
+    scenario.guest.submit_request({nbd::Command::Write, 0, 2 * kSectorsPerMiB});
+    EXPECT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
+  }
+  EXPECT_TRUE(is_success(scenario.world.run(scenario.guest.sync_volume())));
   for (size_t index = 0; index < 3; ++index) {
     scenario.get_server(index).disks[0]->stall(10s);
   }

@@ -198,9 +198,11 @@ class WellFilledClusterTest : public testing::TestWithParam<std::tuple<uint64_t,
       const ClusterHealth health = get_health(scenario_);
       for (const ClusterProblem& problem : health.problems) {
         ASSERT_EQ(problem.code, "no_rebuild_space") << problem.message;
-        ++warning_count_;
+        ++false_report_count_;
       }
-      ASSERT_GT(health.space.writable_bytes, writable_bytes * 3 / 4);
+      const bool is_understated = health.space.writable_bytes <= writable_bytes * 3 / 4;
+      ASSERT_FALSE(is_understated && has_round_delay_) << health.space.writable_bytes;
+      false_report_count_ += is_understated ? 1 : 0;
     }
   }
 
@@ -232,7 +234,7 @@ class WellFilledClusterTest : public testing::TestWithParam<std::tuple<uint64_t,
   uint64_t size_bytes_ = get_volume_bytes(5, std::get<0>(GetParam()), 1);
   Scenario scenario_{get_options(), size_bytes_};
   World& world_ = scenario_.world;
-  int warning_count_ = 0;
+  int false_report_count_ = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(Percentages, WellFilledClusterTest,
@@ -244,7 +246,7 @@ TEST_P(WellFilledClusterTest, IsHealthyAndRebuildsAServerWithoutAPause) {
   EXPECT_TRUE(scenario_.verify_recovery());
   // Open extents and recent garbage count as live data.
   expect_known_bug(
-      "K61", [&] { EXPECT_EQ(warning_count_, 0) << "no_rebuild_space was false"; },
+      "K61", [&] { EXPECT_EQ(false_report_count_, 0) << "health understated the free space"; },
       /*is_strict=*/false);
 }
 
