@@ -47,9 +47,11 @@ def test_attached_snapshot_follows_a_sweep_without_etcd(start_cluster, is_clone)
     size = 32 * MIB
     cluster.run_command("volume", "create", "parent" if is_clone else "data", "--size", size)
     if is_clone:
+        fill_volume(cluster, "parent", 1)
         cluster.run_command("snapshot", "create", "parent@base")
         cluster.run_command("volume", "clone", "parent@base", "data")
-    fill_volume(cluster, "data", 1)
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as writer:
+        write_pattern(writer, 1, size - MIB * is_clone)
     cluster.run_command("snapshot", "create", "data@monday")
     expected = bytearray(b"".join(make_pattern(1, offset) for offset in range(0, size, MIB)))
     with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as writer:

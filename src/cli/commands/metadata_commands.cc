@@ -64,7 +64,11 @@ Result<void> check_replaceable(const Config& config, const Path& path, const Met
   const auto lacks_keys = [](const MetadataBackup& candidate) {
     return std::ranges::count(candidate.content.entries, kLacksBackupKey, &KeyValue::key) != 0;
   };
-  if (is_rebuilding || (lacks_keys(backup) && !lacks_keys(*previous))) {
+  const bool was_rebuilding =
+      std::ranges::any_of(previous->content.entries, [](const KeyValue& entry) {
+        return entry.key == kRebuildStateKey && entry.value == kRebuildIncomplete;
+      });
+  if ((is_rebuilding && !was_rebuilding) || (lacks_keys(backup) && !lacks_keys(*previous))) {
     return make_error(ErrorCode::Conflict,
                       "etcd has lost its content, and has not been restored from '{}' completely; "
                       "run `firn metadata restore`, or keep that file and choose another path",
