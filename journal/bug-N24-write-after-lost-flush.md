@@ -8,13 +8,11 @@ next write, to `data`, was acknowledged and saved.
 **Cause.** The `EarlyFlush` marker of the ended attachment is the evidence of the loss. The first write on a connection deleted it, so
 only a write that was already waiting was held back, and an agent restart released even that one.
 
-**Fix.** Each connection has a `Connection` marker, which outlasts the agent. The evidence is deleted only when the process opens a
-connection that does not replace one that the agent has ended. Before that, each connection that it still has gets a `Blocked`
-marker, which only its disconnection removes. Earlier releases ignore both kinds.
+**Fix.** Each connection has a `Connection` marker, which outlasts the agent. The evidence is deleted only when the process itself opens or
+closes a connection. Before that, each of its connections to other volumes gets a `Blocked` marker, which only its disconnection
+removes. A new connection gets one too, unless the process had closed the lost volume and has no blocked connection. Earlier releases ignore both kinds.
 
-**Not covered.** A connection that the process opens after the loss starts afresh, as the manual says of a client that has disconnected.
-Holding those back too would stop an unrelated guest for good where process ids are reused or shared, as before Linux 6.9.
+**Cost.** One more empty file per connected client. A process that serves several guests cannot write to a volume that it opens after
+such a loss until it has disconnected once. Before Linux 6.9 the same can happen to a process that gets the PID of the one that had the loss.
 
-**Cost.** One more empty file per connected client.
-
-**Tests.** The first three of `tests/regression/test_lost_flush_order.py`.
+**Tests.** The first four of `tests/regression/test_lost_flush_order.py`.

@@ -133,6 +133,7 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
     if (slot->incoming && request.attachment_id == slot->incoming->record.id) {
       const Result<void> disconnected = co_await wait_for_clients(*slot, request);
       FIRN_CO_RETURN_IF_ERROR(disconnected);
+      const bool has_clients = slot->incoming && slot->incoming->endpoint->count_clients() > 0;
       const Result<void> cancelled =
           co_await cancel_incoming(environment_.metadata, request.name, *request.attachment_id);
       FIRN_CO_RETURN_IF_ERROR(cancelled);
@@ -140,6 +141,10 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
       record = co_await reconcile_slot(request.name, *slot);
       FIRN_CO_RETURN_IF_ERROR(record);
       if (!slot->attachment) {
+        // The guest stays on the source, so no client here depends on its flushes.
+        if (!has_clients) {
+          clients_.remove_early_flush_markers(*request.attachment_id);
+        }
         co_return Result<void>{};
       }
     }
@@ -183,10 +188,13 @@ Result<PauseVolumeRequest::Reply> AttachmentManager::pause_volume(
   const auto attachment = find_attachment(request.name, request.attachment_id);
   if (has_error_code(attachment, ErrorCode::Unavailable)) {
     const auto entry = slots_.find(request.name);
-    const std::optional<Error> error =
-        entry == slots_.end() ? std::nullopt : entry->second.resume_error;
-    if (!error || !is_permanent(*error)) {
+    if (entry == slots_.end()) {
       return PauseVolumeRequest::Reply{};
+    }
+    const Slot& slot = entry->second;
+    if (!slot.resume_error || !is_permanent(*slot.resume_error)) {
+      // A new attachment that is still recovering has acknowledged nothing.
+      return PauseVolumeRequest::Reply{.is_saved = listed_ && !slot.resume_error && !slot.incoming};
     }
   }
   FIRN_RETURN_IF_ERROR(attachment);

@@ -65,9 +65,16 @@ Result<std::vector<std::string>> ClientDirectory::list_clients(AttachmentId atta
   return paths;
 }
 
-// A marker that a failed listing leaves behind can only make its client wait.
 void ClientDirectory::remove_client(const std::string& client_id, AttachmentId attachment_id) {
-  remove_markers(client_id, attachment_id, /*is_early_flush=*/false);
+  const std::vector<ClientMarker> markers = list_own_markers(client_id, attachment_id);
+  const bool has_lost_flushes =
+      std::ranges::count(markers, MarkerKind::EarlyFlush, &ClientMarker::kind) != 0;
+  for (const ClientMarker& marker : markers) {
+    if (!has_lost_flushes || marker.kind == MarkerKind::Writer ||
+        marker.kind == MarkerKind::Blocked) {
+      remove_marker(client_id, marker);
+    }
+  }
   remove_file(get_index_path(client_id, attachment_id));
 }
 
@@ -81,7 +88,11 @@ void ClientDirectory::remove_attachment(AttachmentId attachment_id) {
 void ClientDirectory::remove_early_flush_markers(AttachmentId attachment_id) {
   for (const std::string& client_id :
        list_clients(attachment_id).value_or(std::vector<std::string>())) {
-    remove_markers(client_id, attachment_id, /*is_early_flush=*/true);
+    for (const ClientMarker& marker : list_own_markers(client_id, attachment_id)) {
+      if (marker.kind == MarkerKind::EarlyFlush) {
+        remove_marker(client_id, marker);
+      }
+    }
   }
 }
 
@@ -97,14 +108,13 @@ std::string ClientDirectory::get_index_path(const std::string& client_id,
   return fmt::format("{}/{}/{}", path_, format_id(attachment_id), client_id);
 }
 
-void ClientDirectory::remove_markers(const std::string& client_id, AttachmentId attachment_id,
-                                     bool is_early_flush) {
-  for (const ClientMarker& marker : list_markers(client_id).value_or(std::vector<ClientMarker>())) {
-    if (marker.attachment_id == attachment_id &&
-        (marker.kind == MarkerKind::EarlyFlush) == is_early_flush) {
-      remove_marker(client_id, marker);
-    }
-  }
+// Empty after a failure. A marker that is then not removed can only make its client wait.
+std::vector<ClientMarker> ClientDirectory::list_own_markers(const std::string& client_id,
+                                                            AttachmentId attachment_id) const {
+  std::vector<ClientMarker> markers = list_markers(client_id).value_or(std::vector<ClientMarker>());
+  std::erase_if(markers,
+                [&](const ClientMarker& marker) { return marker.attachment_id != attachment_id; });
+  return markers;
 }
 
 // Also removes the parent directory if it is empty.

@@ -17,7 +17,7 @@ enum class MarkerKind : uint8_t {
   Writer,      // The client writes to the volume.
   EarlyFlush,  // The client may have seen flushes of the volume complete that are not durable.
   Connection,  // The client is connected, or the agent has ended its connection.
-  Blocked,     // Another volume has lost the client's flushes during that connection.
+  Blocked,     // Another volume has lost the client's flushes, so that connection admits no write.
 };
 
 struct ClientMarker {
@@ -37,7 +37,8 @@ class ClientDirectory {
   Result<std::vector<ClientMarker>> list_markers(const std::string& client_id) const;
   // The clients for which the attachment maintains markers.
   Result<std::vector<std::string>> list_clients(AttachmentId attachment_id) const;
-  // Removes the markers, except that an EarlyFlush marker stays, as evidence of lost writes.
+  // Removes the markers, except that an EarlyFlush marker stays, as evidence of lost writes, and
+  // with it the Connection marker.
   void remove_client(const std::string& client_id, AttachmentId attachment_id);
   // For an attachment that has ended: calls remove_client() for each of its clients.
   void remove_attachment(AttachmentId attachment_id);
@@ -47,8 +48,8 @@ class ClientDirectory {
  private:
   std::string get_marker_path(const std::string& client_id, const ClientMarker& marker) const;
   std::string get_index_path(const std::string& client_id, AttachmentId attachment_id) const;
-  void remove_markers(const std::string& client_id, AttachmentId attachment_id,
-                      bool is_early_flush);
+  std::vector<ClientMarker> list_own_markers(const std::string& client_id,
+                                             AttachmentId attachment_id) const;
   void remove_file(const std::string& path);
 
   Runtime& runtime_;

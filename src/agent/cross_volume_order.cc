@@ -106,7 +106,7 @@ Result<void> CrossVolumeOrder::add_connection(const std::string& client_id) {
 Result<void> CrossVolumeOrder::add_connection_markers(const std::string& client_id,
                                                       Client& client) {
   if (client.connection_count == 0 && !client.may_reconnect) {
-    FIRN_RETURN_IF_ERROR(remove_ended_markers(client_id));
+    FIRN_RETURN_IF_ERROR(remove_ended_markers(client_id, /*is_connecting=*/true));
   }
   if (source_) {
     FIRN_RETURN_IF_ERROR(add_early_flush_marker(client_id, client));
@@ -128,6 +128,8 @@ void CrossVolumeOrder::remove_connection(const std::string& client_id) {
     if (!client.may_reconnect) {
       directory_.remove_marker(client_id, make_marker(MarkerKind::Connection));
       client.has_connection_marker = false;
+      // After a failure, the next connection may wait too.
+      std::ignore = remove_ended_markers(client_id, /*is_connecting=*/false);
     }
   }
   update_clients();
@@ -211,12 +213,15 @@ bool CrossVolumeOrder::try_permit_writes(const std::string& client_id, Client& c
   return markers && std::ranges::count(*markers, make_marker(MarkerKind::Blocked)) == 0;
 }
 
-// For a new connection, which earlier losses do not concern: the process id may have been reused.
-Result<void> CrossVolumeOrder::remove_ended_markers(const std::string& client_id) {
+// Turns the evidence of lost flushes into Blocked markers, which end with their connections.
+// Otherwise it would block a later process with the same id.
+Result<void> CrossVolumeOrder::remove_ended_markers(const std::string& client_id,
+                                                    bool is_connecting) {
   const auto markers = directory_.list_markers(client_id);
   FIRN_RETURN_IF_ERROR(markers);
-  std::vector<ClientMarker> ended_markers{make_marker(MarkerKind::Blocked)};
-  std::vector<ClientMarker> blocked_markers;
+  std::vector<ClientMarker> ended_markers;
+  std::vector<ClientMarker> connections;
+  bool is_blocked = false;
   for (const ClientMarker& marker : *markers) {
     if (marker.attachment_id == attachment_id_) {
       continue;
@@ -224,17 +229,34 @@ Result<void> CrossVolumeOrder::remove_ended_markers(const std::string& client_id
     const auto client_ids = directory_.list_clients(marker.attachment_id);
     FIRN_RETURN_IF_ERROR(client_ids);
     // The agent of an earlier attachment of this volume may never run again to remove its markers.
-    const bool is_replaced = marker.volume_id == volume_id_ && volume_ != nullptr;
+    const bool is_replaced = is_connecting && marker.volume_id == volume_id_ && volume_ != nullptr;
     if (is_replaced || client_ids->empty()) {
       ended_markers.push_back(marker);
     } else if (marker.kind == MarkerKind::Connection) {
-      blocked_markers.push_back({marker.volume_id, marker.attachment_id, MarkerKind::Blocked});
+      connections.push_back(marker);
+    } else {
+      is_blocked |= marker.kind == MarkerKind::Blocked && marker.volume_id != volume_id_;
     }
   }
-  if (std::ranges::count(ended_markers, MarkerKind::EarlyFlush, &ClientMarker::kind) != 0) {
-    for (const ClientMarker& marker : blocked_markers) {
-      FIRN_RETURN_IF_ERROR(directory_.add_marker(client_id, marker));
+  for (const ClientMarker& lost : ended_markers) {
+    if (lost.kind != MarkerKind::EarlyFlush) {
+      continue;
     }
+    const ClientMarker lost_connection{lost.volume_id, lost.attachment_id, MarkerKind::Connection};
+    is_blocked |=
+        lost.volume_id != volume_id_ && std::ranges::count(ended_markers, lost_connection) != 0;
+    for (ClientMarker connection : connections) {
+      connection.kind = MarkerKind::Blocked;
+      if (connection.volume_id != lost.volume_id) {
+        FIRN_RETURN_IF_ERROR(directory_.add_marker(client_id, connection));
+      }
+    }
+  }
+  // An id that the agent cannot relate to one running process may stand for any number of them.
+  if (is_connecting && is_blocked && !runtime_.has_process_ended(client_id)) {
+    FIRN_RETURN_IF_ERROR(directory_.add_marker(client_id, make_marker(MarkerKind::Blocked)));
+  } else {
+    ended_markers.push_back(make_marker(MarkerKind::Blocked));
   }
   for (const ClientMarker& marker : ended_markers) {
     directory_.remove_marker(client_id, marker);

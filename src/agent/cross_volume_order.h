@@ -6,8 +6,8 @@
 // a Writer marker, and after the EarlyFlush markers of the other volumes are gone. Each side adds
 // its marker before it lists the others, so at least one of the two sees the conflict.
 //
-// The EarlyFlush marker of an attachment that has lost its flushes stays. It holds back the writes
-// on the connections that the client had then, until the client itself closes them.
+// The EarlyFlush marker of an attachment that has lost its flushes stays. It holds back the
+// client's writes to other volumes, on each connection until the client itself closes that.
 #pragma once
 
 #include <map>
@@ -73,7 +73,8 @@ class CrossVolumeOrder {
   // Also true if the markers cannot be listed.
   bool has_foreign_marker(const std::string& client_id, MarkerKind kind) const;
   Result<void> add_connection_markers(const std::string& client_id, Client& client);
-  Result<void> remove_ended_markers(const std::string& client_id);
+  // For a connection that the client itself opens or closes.
+  Result<void> remove_ended_markers(const std::string& client_id, bool is_connecting);
   bool try_permit_writes(const std::string& client_id, Client& client);
   bool try_permit_early_flushes(const std::string& client_id, Client& client);
   Result<void> add_early_flush_marker(const std::string& client_id, Client& client);

@@ -68,10 +68,18 @@ def test_write_waits_after_a_restart_of_its_agent(volumes):
     assert not is_write_admitted(volumes.connect(volumes.data_uri))
 
 
-def test_new_connection_to_a_third_volume_admits_no_earlier_connection(volumes):
+def test_volumes_that_are_opened_after_the_loss_wait_too(volumes):
     volumes.lose_log()
-    volumes.connect(volumes.attach_volume("third")).pwrite(make_block("unrelated"), 0)
+    for name in ("third", "fourth"):
+        assert not is_write_admitted(volumes.connect(volumes.attach_volume(name)))
     assert not is_write_admitted(volumes.data)
+
+
+def test_disconnection_ends_the_wait(volumes):
+    volumes.lose_log()
+    volumes.data.shutdown()
+    handle = volumes.connect(volumes.data_uri)
+    assert wait_for_reply(handle, handle.aio_pwrite(make_block("page"), 0))
 
 
 def test_write_waits_while_its_agent_has_no_descriptors(volumes):
