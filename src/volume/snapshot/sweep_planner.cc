@@ -88,7 +88,10 @@ Task<Result<void>> SweepPlanner::defer_expiring_extents(std::vector<SnapshotEntr
 Task<SweepPass> SweepPlanner::select_victims(uint64_t freed_bytes_min, uint64_t move_count_max) {
   const bool is_flattening = store_.catalog.flatten_requested;
   if (is_flattening && !store_.columns.is_full()) {
-    co_return co_await select_inherited_victims(move_count_max);
+    SweepPass pass = co_await select_inherited_victims(move_count_max);
+    if (!pass.victim_indexes.empty() || !pass.lacks_space) {
+      co_return pass;
+    }
   }
   SweepPass pass = co_await select_sparse_victims(freed_bytes_min, move_count_max);
   pass.lacks_space |= is_flattening;
@@ -98,11 +101,20 @@ Task<SweepPass> SweepPlanner::select_victims(uint64_t freed_bytes_min, uint64_t 
 Task<SweepPass> SweepPlanner::select_inherited_victims(uint64_t move_count_max) {
   const ExtentTable& extents = store_.extents;
   const uint64_t copied_bytes_max = get_copied_bytes_max();
+  const MapWriteCost map_cost = co_await estimate_map_writes();
+  // The copies stop at a full disk, but the maps that refer to them would use up its reserve.
+  const uint64_t written_bytes_max = store_.columns.get_space_offer().free_bytes;
   SweepPass pass;
   uint64_t copied_bytes = 0;
   for (uint32_t index = 0; index < references_.size(); ++index) {
     const Extent& extent = extents.get(index);
     if (extent.exists && extents.is_inherited(extent) && references_[index].byte_count > 0) {
+      if (copied_bytes + references_[index].byte_count +
+              map_cost.get_bytes(pass.move_count + references_[index].range_count) >
+          written_bytes_max) {
+        pass.lacks_space = true;
+        break;
+      }
       pass.victim_indexes.push_back(index);
       pass.move_count += references_[index].range_count;
       copied_bytes += references_[index].byte_count;
@@ -118,7 +130,7 @@ Task<SweepPass> SweepPlanner::select_inherited_victims(uint64_t move_count_max) 
   co_return pass;
 }
 
-Task<uint64_t> SweepPlanner::count_page_bytes() {
+Task<SweepPlanner::MapWriteCost> SweepPlanner::estimate_map_writes() {
   uint64_t size = 0;
   for (uint32_t index = 0; index < references_.size(); ++index) {
     size += store_.extents.get(index).kind == ExtentKind::Map ? references_[index].byte_count : 0;
@@ -126,7 +138,16 @@ Task<uint64_t> SweepPlanner::count_page_bytes() {
       co_await work_.wait_for_slice();
     }
   }
-  co_return size;
+  MapWriteCost cost{.directory_bytes = count_directory_bytes(store_.catalog.snapshots),
+                    .page_count = 1};
+  cost.page_bytes = size - std::min(size, cost.directory_bytes);
+  for (uint32_t index = 0; index < store_.map.get_page_count(); ++index) {
+    cost.page_count += store_.map.find_page(index) != nullptr ? 1 : 0;
+    if (work_.add_cost(kExtentCost)) {
+      co_await work_.wait_for_slice();
+    }
+  }
+  co_return cost;
 }
 
 Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
@@ -148,13 +169,7 @@ Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
   VictimQueue queue(store_, policy, get_copied_bytes, work_);
   co_await queue.rank_extents();
 
-  // Each move may rewrite all versions of one page, and the pass all directories.
-  const uint64_t page_bytes = co_await count_page_bytes();
-  const uint64_t page_count = 1 + (store_.map.get_live_bytes() / kSectorBytes / kPageSectors);
-  const uint64_t directory_bytes = count_directory_bytes(store_.catalog.snapshots);
-  const auto estimate_map_bytes = [&](uint64_t move_count) {
-    return directory_bytes + (page_bytes / page_count * std::min(move_count, page_count));
-  };
+  const MapWriteCost map_cost = co_await estimate_map_writes();
   // A pass frees nothing before its end, so all that it writes must fit.
   const ColumnSet::SpaceOffer offer = store_.columns.get_space_offer();
   const uint64_t reserve_bytes = std::max(offer.get_headroom_bytes() - offer.free_bytes,
@@ -171,7 +186,7 @@ Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
       break;
     }
     const uint64_t move_count = pass.move_count + references_[victim->index].range_count;
-    if (copied_bytes + victim->copied_bytes + estimate_map_bytes(move_count) > written_bytes_max) {
+    if (copied_bytes + victim->copied_bytes + map_cost.get_bytes(move_count) > written_bytes_max) {
       pass.lacks_space = true;
       break;
     }
@@ -183,7 +198,7 @@ Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
   if (freed_bytes < store_.extents.get_slot_bytes()) {
     co_return SweepPass{.lacks_space = pass.lacks_space};
   }
-  pass.may_use_reserve = copied_bytes + estimate_map_bytes(pass.move_count) <= reserve_bytes;
+  pass.may_use_reserve = copied_bytes + map_cost.get_bytes(pass.move_count) <= reserve_bytes;
   co_return pass;
 }
 

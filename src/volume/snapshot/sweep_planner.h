@@ -45,11 +45,22 @@ class SweepPlanner {
   Task<SweepPass> select_victims(uint64_t freed_bytes_min, uint64_t move_count_max);
 
  private:
+  // Each move may rewrite all versions of one page, and the pass all directories.
+  struct MapWriteCost {
+    uint64_t directory_bytes = 0;
+    uint64_t page_bytes = 0;
+    uint64_t page_count = 0;
+
+    uint64_t get_bytes(uint64_t move_count) const {
+      return directory_bytes + (page_bytes / page_count * std::min(move_count, page_count));
+    }
+  };
+
   bool is_candidate(uint32_t index) const;
   uint64_t get_copied_bytes_max() const;
   Task<SweepPass> select_inherited_victims(uint64_t move_count_max);
   Task<SweepPass> select_sparse_victims(uint64_t freed_bytes_min, uint64_t move_count_max);
-  Task<uint64_t> count_page_bytes();
+  Task<MapWriteCost> estimate_map_writes();
 
   Access store_;
   LogView log_;

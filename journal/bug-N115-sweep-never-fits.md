@@ -1,0 +1,16 @@
+# N115: With many snapshots, a deletion freed nothing (partly fixed)
+
+**Found by:** An independent tester (a model), core part.
+
+**Symptom:** With 220 snapshots of a thin volume, no sweep started at 43% fill. With 96 snapshots, none started on a full cluster.
+
+**Cause:** A pass rewrites the directories of all snapshots before it frees anything. Its estimate also counted them twice, and took the
+number of pages from the live bytes.
+
+**Fix:** The estimate is corrected, which fixes the first case. The second is open: the directories must be replaced one snapshot at a time,
+with a checkpoint that frees the old one in between.
+
+**Cost:** None.
+
+**Test:** `test_deletion_frees_space_beside_many_snapshots` in `tests/regression/test_many_snapshots.py`, whose case with small disks is an
+expected failure.

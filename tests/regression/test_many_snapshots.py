@@ -1,0 +1,78 @@
+"""Passes that rewrite the directories of many snapshots of a thin volume."""
+
+import contextlib
+
+import nbd
+import pytest
+
+from support.block_io import open_export, write_pattern
+from support.known_bugs import check_promise, mark_known_bug
+from support.polling import wait_until
+from support.units import GIB, KIB, MIB
+
+VOLUME_BYTES = 128 * GIB
+
+
+def start_small_cluster(start_cluster, disk_size):
+    return start_cluster(server_count=3, disks_per_server=1, disk_size=disk_size, agent_count=1,
+                         settings={"server.extent_blocks": "128",
+                                   "agent.undurable_bytes_max": "32M",
+                                   "agent.space_slack_bytes": "4M"})
+
+
+def create_snapshots(cluster, handle, name):
+    """Their directories take about 40 MB."""
+    sector = nbd.Buffer.from_bytearray(bytearray(b"\1" * 512))
+    for index in range(100):
+        for offset in range(GIB + index * MIB, VOLUME_BYTES, 16 * MIB) if index < 3 else []:
+            handle.aio_pwrite(sector, offset, completion=lambda error: 1)
+            while handle.aio_in_flight() > (64 if offset < VOLUME_BYTES - 16 * MIB else 0):
+                handle.poll(-1)
+        cluster.run_command("snapshot", "create", f"{name}@snapshot{index}")
+
+
+def fill_cluster(cluster, handle, writable_bytes):
+    offset = 0
+    while cluster.run_command("df")["writable_bytes"] > writable_bytes:
+        write_pattern(handle, 1, 2 * MIB, start=offset)
+        cluster.run_command("volume", "sync", "neighbour")
+        offset += 2 * MIB
+
+
+def test_flatten_waits_until_the_directories_fit(start_cluster):
+    cluster = start_small_cluster(start_cluster, "128M")
+    with open_export(cluster.attach_new_volume("template", VOLUME_BYTES)["uri"]) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+    cluster.detach_volume("template")
+    cluster.run_command("snapshot", "create", "template@base")
+    cluster.run_command("volume", "clone", "template@base", "clone")
+    with open_export(cluster.run_command("volume", "attach", "clone")["uri"]) as handle:
+        create_snapshots(cluster, handle, "clone")
+    with open_export(cluster.attach_new_volume("neighbour", GIB)["uri"]) as handle:
+        fill_cluster(cluster, handle, 12 * MIB)
+        cluster.start_command("volume", "flatten", "clone").wait_for_output(5)
+        assert all(disk["used_bytes"] < 0.97 * disk["capacity_bytes"]
+                   for disk in cluster.list_disks())
+        write_pattern(handle, 2, MIB)
+        cluster.run_command("volume", "sync", "neighbour")
+
+
+@pytest.mark.parametrize("disk_size", [
+    "256M", pytest.param("128M", marks=mark_known_bug("N115", is_deterministic=False))])
+def test_deletion_frees_space_beside_many_snapshots(start_cluster, disk_size):
+    cluster = start_small_cluster(start_cluster, disk_size)
+    with open_export(cluster.attach_new_volume("data", VOLUME_BYTES)["uri"]) as handle:
+        write_pattern(handle, 1, 32 * MIB)
+        cluster.run_command("snapshot", "create", "data@old")
+        for offset in range(0, 32 * MIB, 128 * KIB):
+            handle.trim(112 * KIB, offset)
+        create_snapshots(cluster, handle, "data")
+    stored_bytes = cluster.get_volume_status("data")["stored_bytes"]
+    cluster.run_command("snapshot", "delete", "data@old", "--yes")
+
+    def is_freed():
+        return cluster.get_volume_status("data")["stored_bytes"] < stored_bytes - 8 * MIB
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(is_freed, "the space is freed", 120 if disk_size == "256M" else 10, 0.5)
+    check_promise(is_freed(), "the deletion has freed nothing")
