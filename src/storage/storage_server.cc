@@ -163,6 +163,7 @@ struct StorageServer::State {
     if (!status || !status->failure.empty()) {
       co_return Result<void>();
     }
+    has_running_original = true;
     co_return make_error(
         ErrorCode::AlreadyExists,
         "it has the same id as {}, which runs at {}, so it is a copy of that disk or "
@@ -294,6 +295,7 @@ struct StorageServer::State {
   StorageServerOptions options;
   std::string address;
   std::vector<DiskId> disk_ids;
+  bool has_running_original = false;  // A server with only copies starts, and takes added disks.
   storage::AlignedBufferPool buffers;
   RpcClient rpc_client;
   DiskClient disk_client;
@@ -321,7 +323,8 @@ Task<Result<void>> StorageServer::start() {
   const auto may_be_usable = [](const storage::OpenedDisk& opened) {
     return opened.disk || opened.obstacle == OpenObstacle::Stalled;
   };
-  if (std::ranges::none_of(*disks, may_be_usable) && !state.options.report_no_disk()) {
+  if (std::ranges::none_of(*disks, may_be_usable) && !state.has_running_original &&
+      !state.options.report_no_disk()) {
     co_return forward_error(disks->front().disk);
   }
   state.add_handlers();

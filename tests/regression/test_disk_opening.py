@@ -83,7 +83,7 @@ def test_second_server_does_not_write_to_a_disk_in_use(start_cluster, stack, has
     cluster.inject_fault("kill", "server0")
     if not has_etcd:
         cluster.inject_fault("kill", "etcd0")
-    assert not wait_for_start(*start_server(stack, cluster, "second", "--disk", device))
+    wait_for_start(*start_server(stack, cluster, "second", "--disk", device))
     assert get_written_sector_count(device) == sector_count
 
 
