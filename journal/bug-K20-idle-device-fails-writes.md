@@ -9,6 +9,7 @@
 **Fix:** The check writes the block every 5 s while the disk is idle. A disk with bad sectors that still takes writes is repaired in place,
 as before: no promise replaces it, and it is a full copy after each repair.
 
-**Cost:** 71 MB of writes per idle disk and day.
+**Cost:** 71 MB of writes per idle disk and day. Counted against one guest that commits 16 KiB a minute on an otherwise idle cluster, that raises
+the device amplification of `LoneCommitTest` from under 6 to 40.
 
 **Test:** `DeviceWriteTest.IdleDiskThatFailsOnlyWritesIsFoundWithinTwoChecks`.

@@ -6,7 +6,7 @@
 
 **Cause:** A stalled disk counts as failed only if it is much slower than every other server, so each excused the other for good.
 
-**Fix:** A disk that has been silent for 4 s is no longer evidence of a general overload.
+**Fix:** Disks that have been silent for 4 s no longer excuse each other.
 
 **Cost:** Writes wait for those 4 s.
 

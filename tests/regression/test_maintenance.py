@@ -31,7 +31,7 @@ def test_added_disk_joins_the_maintenance_of_its_server(cluster):
     cluster.run_command("server", "maintenance", "enter", "server0")
     cluster.run_command("disk", "add", "server0", cluster.get_disk_path("server0/new"),
                         "--size", "1G")
-    assert cluster.wait_for_disk("server0/new", "up")["in_maintenance"]
+    assert "maintenance" in cluster.wait_for_disk("server0/new", "up").values()
 
 
 def test_no_stop_is_approved_on_an_empty_etcd(cluster):

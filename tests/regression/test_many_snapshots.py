@@ -21,7 +21,7 @@ def start_small_cluster(start_cluster, disk_size):
 
 
 def create_snapshots(cluster, handle, name):
-    """Their directories take about 40 MB."""
+    """Their directories take tens of megabytes."""
     sector = nbd.Buffer.from_bytearray(bytearray(b"\1" * 512))
     for index in range(100):
         for offset in range(GIB + index * MIB, VOLUME_BYTES, 16 * MIB) if index < 3 else []:
@@ -57,22 +57,25 @@ def test_flatten_waits_until_the_directories_fit(start_cluster):
         cluster.run_command("volume", "sync", "neighbour")
 
 
-@pytest.mark.parametrize("disk_size", [
-    "256M", pytest.param("128M", marks=mark_known_bug("N115", is_deterministic=False))])
-def test_deletion_frees_space_beside_many_snapshots(start_cluster, disk_size):
-    cluster = start_small_cluster(start_cluster, disk_size)
+@pytest.mark.parametrize("is_full", [
+    False, pytest.param(True, marks=mark_known_bug("N115", is_deterministic=False))])
+def test_deletion_frees_space_beside_many_snapshots(start_cluster, is_full):
+    cluster = start_small_cluster(start_cluster, "256M")
     with open_export(cluster.attach_new_volume("data", VOLUME_BYTES)["uri"]) as handle:
         write_pattern(handle, 1, 32 * MIB)
         cluster.run_command("snapshot", "create", "data@old")
         for offset in range(0, 32 * MIB, 128 * KIB):
             handle.trim(112 * KIB, offset)
         create_snapshots(cluster, handle, "data")
+    if is_full:
+        with open_export(cluster.attach_new_volume("neighbour", GIB)["uri"]) as handle:
+            fill_cluster(cluster, handle, 12 * MIB)
     stored_bytes = cluster.get_volume_status("data")["stored_bytes"]
     cluster.run_command("snapshot", "delete", "data@old", "--yes")
 
     def is_freed():
-        return cluster.get_volume_status("data")["stored_bytes"] < stored_bytes - 8 * MIB
+        return cluster.get_volume_status("data")["stored_bytes"] < stored_bytes - 16 * MIB
 
     with contextlib.suppress(TimeoutError):
-        wait_until(is_freed, "the space is freed", 120 if disk_size == "256M" else 10, 0.5)
+        wait_until(is_freed, "the space is freed", 10 if is_full else 60, 0.5)
     check_promise(is_freed(), "the deletion has freed nothing")

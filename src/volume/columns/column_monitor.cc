@@ -195,9 +195,10 @@ std::string ColumnMonitor::get_server_name(DiskId disk_id) const {
 
 // A stalled disk has failed if it has been silent for kOutlierFactor times as long as any request
 // to another server has recently waited. Otherwise its stall may be the onset of a general
-// overload. Disks that hang are no evidence of one, or they would excuse each other for good.
+// overload. Two disks that hang do not excuse each other.
 std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
   std::map<std::string, Duration> longest_waits;  // By server.
+  std::map<std::string, Duration> longest_waits_without_hangs;
   std::map<DiskId, Duration> silence_durations;
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     for (const Replica& replica : columns_.get_write_set(index)) {
@@ -207,8 +208,11 @@ std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
       }
       const Duration silence_duration = std::max(health.get_silence(RpcLane::Normal, now),
                                                  health.get_silence(RpcLane::Bulk, now));
+      const std::string server_name = get_server_name(replica.disk_id);
+      longest_waits[server_name] =
+          std::max(longest_waits[server_name], health.get_longest_wait(now));
       if (silence_duration < kHangDuration) {
-        Duration& longest_wait = longest_waits[get_server_name(replica.disk_id)];
+        Duration& longest_wait = longest_waits_without_hangs[server_name];
         longest_wait = std::max(longest_wait, health.get_longest_wait(now));
       }
       if (columns_.is_stalled(health, now)) {
@@ -220,7 +224,9 @@ std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
   for (const auto& [disk_id, silence_duration] : silence_durations) {
     const std::string server_name = get_server_name(disk_id);
     const Duration wait_max = silence_duration / kOutlierFactor;
-    if (std::ranges::all_of(longest_waits, [&](const auto& entry) {
+    const auto& waits =
+        silence_duration < kHangDuration ? longest_waits : longest_waits_without_hangs;
+    if (std::ranges::all_of(waits, [&](const auto& entry) {
           return entry.first == server_name || entry.second < wait_max;
         })) {
       failed_ids.insert(disk_id);

@@ -105,7 +105,7 @@ class LoneCommitTest : public CheckpointCostTest, public testing::WithParamInter
       uint64_t size = 0;
       for (const Node& node : cluster.get_nodes()) {
         for (const Disk* disk : node.disks) {
-          size += disk->get_counters().written_bytes;
+          size += disk->get_counters().data_written_bytes;
         }
       }
       return size;

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "simulation/sim/process.h"
+#include "storage/superblock.h"
 
 namespace firn::sim {
 namespace {
@@ -224,6 +225,9 @@ void Disk::complete_operation(Operation& operation) {
     case OperationType::Write:
       ++counters_.write_count;
       counters_.written_bytes += operation.write.bytes.size();
+      if (operation.write.offset != storage::kDeviceCheckOffset) {
+        counters_.data_written_bytes += operation.write.bytes.size();
+      }
       operation.has_failed = scheduler_.draw_boolean(conditions_.write_error_probability);
       if (operation.durable) {
         operation.has_failed |= scheduler_.draw_boolean(conditions_.sync_error_probability);

@@ -31,6 +31,7 @@ struct DiskCounters {
   uint64_t write_count = 0;
   uint64_t sync_count = 0;
   uint64_t written_bytes = 0;
+  uint64_t data_written_bytes = 0;  // Without the block that only the device checks write.
 };
 
 // What a power loss does to each write that no completed sync covers.

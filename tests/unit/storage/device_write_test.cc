@@ -76,9 +76,9 @@ class LoneAppendTest : public testing::Test, protected TestCluster {
 
 TEST_F(LoneAppendTest, WritesOneJournalBlock) {
   append_lone_records(1);
-  const uint64_t earlier_bytes = disk_.get_counters().written_bytes;
+  const uint64_t earlier_bytes = disk_.get_counters().data_written_bytes;
   append_lone_records(10);
-  EXPECT_EQ((disk_.get_counters().written_bytes - earlier_bytes) / kBlockBytes,
+  EXPECT_EQ((disk_.get_counters().data_written_bytes - earlier_bytes) / kBlockBytes,
             (records_.size() - 1) * (kRecordBlocks + 1));
 }
 
