@@ -14,7 +14,7 @@ it covers all threads and processes of a host without etcd. Formatting is serial
 empty device would draw two ids.
 
 **Cost:** A server that starts without etcd waits 2 s longer. A copy cannot take over from a paused original on the same host. Not covered:
-a device that is configured on two hosts, while the starting server reaches neither etcd nor the other host. Refusing then would keep every
+a device that is configured on two hosts, while the starting server cannot reach etcd or the other host. Refusing then would keep every
 server from starting without etcd.
 
 **Test:** The first three tests of `tests/regression/test_disk_opening.py`.

@@ -1,4 +1,5 @@
 #include "simulation/random/random_run.h"
+#include "controller/disk_administration.h"
 
 #include "base/threshold.h"
 #include "format/block.h"
@@ -242,7 +243,19 @@ class RandomRun {
 
   Task<> require_complete_replicas() {
     return require_success("all replicas are complete",
-                           [this] { return audit_replicas(cluster_); });
+                           [this] { return end_maintenance_and_audit(); });
+  }
+
+  // The fault marks one disk, but a new disk joins the maintenance of its server.
+  Task<Result<void>> end_maintenance_and_audit() {
+    const std::vector<DiskRecord> disks = cluster_.list_records<DiskRecord>();
+    for (const DiskRecord& disk : disks) {
+      if (disk.in_maintenance && disk.state != DiskState::Lost) {
+        FIRN_CO_RETURN_IF_ERROR(co_await set_disk_maintenance(
+            cluster_.get_client().get_metadata_store(), disk.id, false));
+      }
+    }
+    co_return co_await audit_replicas(cluster_);
   }
 
   Task<> verify_healing() {
