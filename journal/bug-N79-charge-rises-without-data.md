@@ -7,11 +7,15 @@
 **Cause.** The charge used the cleaner's total of retained space. That counts an open extent with all later writes, and
 each extent that a clone needs as a whole slot.
 
-**Fix.** The charge has a total of its own: per extent, the retained bytes, and at most what was written to it. Still
-open: once a reference scan has run, the garbage in the extents of a clone's base is charged, because the directory
-stores such an extent as wholly retained. Telling the two apart needs a new version of that format.
+**Fix, in part.** The charge has a total of its own: per extent, the retained bytes, and at most what was written to it.
+The same steps now give 32 to 48 MiB, and 48 to 49 MiB.
+
+**Still open.** An extent's one stored number, `retained_bytes`, includes more than snapshots hold: the live data that
+was appended after a snapshot to an extent that was then open, and the garbage in the extents of a clone's base. Both
+are charged. A second number in memory would only postpone the rise to the next attach, so the fix needs a new version
+of the directory.
 
 **Cost.** None.
 
-**Test.** `tests/regression/test_tenant_limits.py`: `test_overwrites_do_not_raise_the_charge`,
-`test_deletion_of_a_cloned_snapshot_does_not_raise_the_charge` (its case `garbage` is an expected failure)
+**Test.** `tests/regression/test_tenant_limits.py`: `test_overwrites_do_not_raise_the_charge` and
+`test_deletion_of_a_cloned_snapshot_does_not_raise_the_charge`. Their cases `first` and `garbage` are expected failures.

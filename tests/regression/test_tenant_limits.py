@@ -7,6 +7,7 @@ from concurrent.futures import FIRST_COMPLETED, wait
 
 import pytest
 
+from integration.test_projects import create_project
 from support.api_server import write_volume
 from support.block_io import open_export, write_pattern
 from support.known_bugs import check_promise, mark_known_bug
@@ -189,13 +190,18 @@ def create_volume_with_snapshot(api, write_count=1):
     return uri
 
 
-def test_overwrites_do_not_raise_the_charge(api):
+@pytest.mark.parametrize("earlier_count", [
+    pytest.param(0, id="first", marks=mark_known_bug("N79", is_deterministic=False)),
+    pytest.param(1, id="later"),
+])
+def test_overwrites_do_not_raise_the_charge(api, earlier_count):
     with open_export(create_volume_with_snapshot(api)) as handle:
-        initial_bytes = get_charged_bytes(api.cluster)
-        for seed in range(4):
+        charges = [get_charged_bytes(api.cluster)]
+        for seed in range(5):
             write_pattern(handle, seed, MIB)
             api.cluster.run_command("volume", "sync", "data")
-        assert get_charged_bytes(api.cluster) < initial_bytes + MIB // 2
+            charges.append(get_charged_bytes(api.cluster))
+    check_promise(charges[-1] < charges[earlier_count] + MIB // 2, f"{charges=}")
 
 
 @pytest.mark.parametrize("write_count", [
@@ -212,6 +218,29 @@ def test_deletion_of_a_cloned_snapshot_does_not_raise_the_charge(api, write_coun
         time.sleep(0.2)
         charged_bytes = get_charged_bytes(cluster)
         check_promise(charged_bytes < initial_bytes + MIB, f"{initial_bytes=} {charged_bytes=}")
+
+
+@mark_known_bug("N116", is_deterministic=False)
+def test_snapshots_of_a_small_tenant_do_not_fill_the_disks(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="512M", agent_count=1)
+    create_project(cluster, "acme", 16 * MIB)
+    cluster.run_command("volume", "create", "data", "--size", "64M", "--project", "acme")
+
+    def write_with_timeout(handle, size):
+        cookie = handle.aio_pwrite(b"x" * size, 0)
+        deadline = time.monotonic() + 15
+        while not handle.aio_command_completed(cookie):
+            handle.poll(100)
+            check_promise(time.monotonic() < deadline, "a write waits in a cluster without data")
+
+    with open_export(cluster.attach_new_volume("neighbour", "64M")["uri"]) as neighbour:
+        for index in range(60):
+            with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+                write_with_timeout(handle, 4 * KIB)
+            cluster.run_command("volume", "detach", "data", "--force")
+            if cluster.start_command("snapshot", "create", f"data@{index}").wait_for_output()[0]:
+                break
+        write_with_timeout(neighbour, 32 * MIB)
 
 
 def test_quota_limits_the_volumes_and_labels_of_a_project(api):
