@@ -10,7 +10,7 @@ namespace firn {
 inline constexpr uint64_t kInitialChargeLimit = 1;
 
 // Lifts kInitialChargeLimit if the project has no quota. If no controller replaces it within a few
-// seconds, lets the volume grow to the whole quota.
+// seconds, derives a limit from the records of the project's volumes.
 Task<> end_initial_charge_limit(VolumeEnvironment environment, std::string project_name,
                                 Volume& volume);
 

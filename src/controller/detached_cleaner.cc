@@ -19,6 +19,7 @@ constexpr uint64_t kFreedExtentCountMin = 8;
 constexpr double kFillStep = 0.025;
 // Probes do not state the reserve of a disk, which is at most this fraction of it.
 constexpr double kReserveFractionMax = 0.25;
+constexpr double kSnapshotDueFill = 0.5;
 constexpr double kUnreachableFill = std::numeric_limits<double>::infinity();
 constexpr Duration kRetryDelayMax = 10min;
 
@@ -45,7 +46,8 @@ double estimate_due_fill(const VolumeRecord& record, const VolumeOptions& option
     return 0;
   }
   if (record.stored_bytes < record.live_bytes + get_freed_bytes_min(record)) {
-    return kUnreachableFill;
+    // Snapshots can retain many nearly empty extents, whose slots `stored_bytes` does not show.
+    return record.snapshot_bytes != 0 ? kSnapshotDueFill : kUnreachableFill;
   }
   const double share =
       compute_garbage_share(record.stored_bytes - record.live_bytes, record.live_bytes);

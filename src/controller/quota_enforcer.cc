@@ -105,9 +105,12 @@ void QuotaEnforcer::assign_limits(std::vector<Attachment>& attachments) {
     for (size_t index = 0; index < members.size(); ++index) {
       // Above the quota, what a volume trims is not its own to allocate again.
       const uint64_t charged_bytes = members[index]->reply->charged_bytes;
+      // An agent of an earlier release could not ask for more than its share.
+      const uint64_t share_bytes =
+          members[index]->reply->waiting_bytes ? shares[index] : quota_bytes - used_bytes;
       members[index]->request.charged_bytes_max =
           quota_bytes == 0 ? kUnlimitedCharge
-                           : charged_bytes - std::min(charged_bytes, excess_bytes) + shares[index];
+                           : charged_bytes - std::min(charged_bytes, excess_bytes) + share_bytes;
     }
   }
 }
@@ -185,7 +188,7 @@ std::map<std::string, uint64_t> QuotaEnforcer::update_charges(
     uint64_t& sample =
         sampled_bytes_.try_emplace(attachment.volume_id, charged_bytes).first->second;
     attachment.demand = {std::exchange(sample, charged_bytes) < charged_bytes,
-                         attachment.reply->waiting_bytes};
+                         attachment.reply->waiting_bytes.value_or(0)};
   }
   const std::map<VolumeId, uint64_t> samples = std::exchange(sampled_bytes_, {});
   std::map<std::string, uint64_t> charges;

@@ -25,7 +25,8 @@ struct LimitChargeRequest {
   struct Reply {
     uint64_t charged_bytes = 0;
     uint64_t charged_bytes_max = 0;
-    uint64_t waiting_bytes = 0;  // The room that a write needs which waits for a higher limit.
+    // The room that a write needs which waits for a higher limit, or 0. Earlier releases omit it.
+    std::optional<uint64_t> waiting_bytes;
     FIRN_FIELDS(charged_bytes, charged_bytes_max)
     FIRN_ADDED_FIELDS(waiting_bytes)
   };

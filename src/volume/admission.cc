@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kOverwriteLookupTimeout = 1s;
 constexpr Duration kMeasuredPageCost = 5us;
+// The excess over the limit up to which an overdraft may begin.
+constexpr uint64_t kExcessBytesMax = 4 * kMiB;
 
 // Of the thread's time, until the operation is in the map (journal/work-scheduler.md).
 Duration estimate_cost(const OperationPiece& operation) {
@@ -31,6 +33,8 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
   waiter.operation = operation;
   waiters_.push_back(waiter);
   const absl::Cleanup remove_waiter = [this, &waiter] {
+    // A trim that is cancelled frees nothing, so the overdraft ends and the excess remains.
+    overdraft_bytes_ = waiter.freed_bytes ? 0 : overdraft_bytes_;
     waiter.unlink();
     if (!waiters_.empty()) {
       waiters_.front().became_first.notify_all();
@@ -52,7 +56,8 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
     const std::optional<Obstacle> obstacle = find_obstacle(operation, now);
     if (!obstacle) {
       overdraft_bytes_ += exceeds_quota(operation) ? operation.get_payload_bytes() : 0;
-      overdraft_bytes_ -= std::min(overdraft_bytes_, waiter.freed_bytes.value_or(0));
+      const uint64_t freed_bytes = std::exchange(waiter.freed_bytes, std::nullopt).value_or(0);
+      overdraft_bytes_ -= std::min(overdraft_bytes_, freed_bytes);
       pacer_.add_write(operation.get_payload_bytes());
       work_.add_cost(estimate_cost(operation));
       co_return now;
@@ -155,7 +160,7 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
 
 LimitChargeRequest::Reply Admission::limit_charge(std::optional<uint64_t> charged_bytes_max) {
   charged_bytes_max_ = charged_bytes_max.value_or(charged_bytes_max_);
-  LimitChargeRequest::Reply reply{get_charged_bytes(), charged_bytes_max_};
+  LimitChargeRequest::Reply reply{get_charged_bytes(), charged_bytes_max_, 0};
   if (!waiters_.empty() && waiters_.front().reason == BackpressureReason::ProjectQuota) {
     reply.waiting_bytes =
         log_.get_undurable_bytes() + waiters_.front().operation.get_payload_bytes();
@@ -225,6 +230,11 @@ Task<uint64_t> Admission::measure_freed_bytes(const Waiter& trim) {
 
 // The trims cannot pass the writes before them, so those writes may use what the trims will free.
 bool Admission::is_covered_by_waiting_trims() {
+  // Otherwise a client that cancels its trims could use the same sectors again and again.
+  if (overdraft_bytes_ == 0 &&
+      get_charged_bytes() + log_.get_undurable_bytes() > charged_bytes_max_ + kExcessBytesMax) {
+    return false;
+  }
   uint64_t added_bytes = overdraft_bytes_;
   uint64_t freed_bytes = 0;
   for (const Waiter& waiter : waiters_) {

@@ -5,6 +5,7 @@ import socket
 import time
 from concurrent.futures import FIRST_COMPLETED, wait
 
+import nbd
 import pytest
 
 from integration.test_projects import create_project
@@ -176,6 +177,24 @@ def test_trim_releases_the_waiting_write_before_it(api):
         wait_until(lambda: handle.poll(50) >= 0 and handle.aio_in_flight() == 0,
                    "all requests complete", 60)
         assert handle.pread(6 * MIB, 0) == bytes(4 * MIB) + b"x" * 2 * MIB
+
+
+def test_cancelled_trims_do_not_release_writes_repeatedly(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 16 * MIB)
+    cluster.run_command("volume", "create", "data", "--size", "1G", "--project", "acme")
+    write_volume(cluster, "data", 1, 15 * MIB)
+    for end_offset in range(15 * MIB, 47 * MIB, 8 * MIB):
+        handle = nbd.NBD()
+        handle.connect_uri(cluster.run_command("volume", "attach", "data")["uri"])
+        cookie = handle.aio_pwrite(b"x" * 8 * MIB, end_offset)
+        handle.aio_trim(end_offset, 0)
+        deadline = time.monotonic() + 2
+        while time.monotonic() < deadline and not handle.aio_command_completed(cookie):
+            handle.poll(10)
+        del handle
+        cluster.run_command("volume", "detach", "data", "--force")
+    assert get_charged_bytes(cluster) <= 32 * MIB
 
 
 def create_volume_with_snapshot(api, write_count=1):

@@ -33,6 +33,10 @@ Task<Result<std::optional<uint64_t>>> estimate_growth(ClusterClient& client, Vol
     co_return std::optional(live_bytes);
   }
   const auto list = co_await list_snapshots(client, volume.name, /*measure_usage=*/true);
+  // A damaged snapshot must not prevent a rollback to another one.
+  if (has_error_code(list, ErrorCode::DataLoss) || has_error_code(list, ErrorCode::Corrupt)) {
+    co_return std::optional<uint64_t>();
+  }
   FIRN_CO_RETURN_IF_ERROR(list);
   uint64_t growth_bytes = 0;
   for (size_t index = 0; index < list->usages.size(); ++index) {
