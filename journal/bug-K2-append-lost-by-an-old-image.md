@@ -15,4 +15,4 @@ column after each restart, and could starve slow disks beside a repeated catch-u
 
 **Cost:** 12 bytes per reply, and one round trip for the requests that span a listing. The guard needs upgraded servers and agents.
 
-**Test:** `FullImageTest.WriteIsNotSavedByAMemberThatHasSinceReturnedAsAnOldImage`.
+**Test:** `SlowRedirectTest.WriteIsNotSavedByAMemberThatHasSinceReturnedAsAnOldImage`.

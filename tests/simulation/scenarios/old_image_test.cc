@@ -157,8 +157,18 @@ TEST_F(FullImageTest, MemberFetchesAnAppendThatTheOthersReceivedAfterItsCatchUp)
       cluster.get_rpc().call_with_payload(get_server(0).get_address(), read, no_payload))));
 }
 
+struct SlowRedirectTest : testing::Test, Scenario {
+  static ClusterOptions get_options() {
+    ClusterOptions options = get_default_options(3);
+    options.volume.redirect_deadline_min = 1s;
+    return options;
+  }
+
+  SlowRedirectTest() : Scenario(get_options()) {}
+};
+
 // The writer sees no error: server0 has answered, and its end reaches the writer only later.
-TEST_F(FullImageTest, WriteIsNotSavedByAMemberThatHasSinceReturnedAsAnOldImage) {
+TEST_F(SlowRedirectTest, WriteIsNotSavedByAMemberThatHasSinceReturnedAsAnOldImage) {
   ASSERT_TRUE(verify_and_sync(guest));
   Network& network = world.get_network();
   const Disk::Image image = get_server(0).disks[0]->take_snapshot();
@@ -167,8 +177,10 @@ TEST_F(FullImageTest, WriteIsNotSavedByAMemberThatHasSinceReturnedAsAnOldImage) 
   guest.submit_request({nbd::Command::Write, 0, 8});
   world.run_for(10ms);
   network.block_link(get_server(0).get_host(), get_agent(0).get_host());
-  restore_image(0, image);
-  world.run_for(50ms);
+  Cluster::kill_node(get_server(0));
+  get_server(0).disks[0]->restore_snapshot(image);
+  cluster.start_node(get_server(0));
+  world.run_for(200ms);
   network.unblock_link(get_agent(0).get_host(), get_server(1).get_host());
   network.unblock_link(get_agent(0).get_host(), get_server(2).get_host());
   world.run_for(10ms);
