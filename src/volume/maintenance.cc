@@ -142,8 +142,12 @@ Task<> Maintenance::run_checkpoints() {
     if (checkpointer_.get_committed_position().byte_count == previous_position &&
         store_.extents.get_dead_bytes() >= previous_dead_bytes) {
       // The cleaner may only have emptied more than was deleted, while writes wait for that space.
-      co_await runtime.sleep_for(cleaner_.is_running() || get_headroom() == 0 ? kShortRetryInterval
-                                                                              : kRetryInterval);
+      const uint64_t dead_bytes = store_.extents.get_dead_bytes();
+      const TimePoint retry_time = runtime.get_time() + kRetryInterval;
+      do {
+        co_await runtime.sleep_for(kShortRetryInterval);
+      } while (runtime.get_time() < retry_time && !cleaner_.is_running() && get_headroom() > 0 &&
+               store_.extents.get_dead_bytes() <= dead_bytes);
     }
   }
 }

@@ -247,6 +247,26 @@ TEST(FullClusterAttachTest, AttachingAndDetachingClonesTakesNoSpace) {
   EXPECT_LE(get_health(scenario).disks[0].status->used_bytes, used_bytes);
 }
 
+// The volumes have more columns than the reserve has slots.
+TEST(FullClusterAttachTest, EveryVolumeCanSaveATrim) {
+  ClusterOptions options = get_full_cluster_options(3);
+  options.disk_bytes = 16 * kMiB;
+  Scenario scenario(options, 16 * kKiB);
+  World& world = scenario.world;
+  std::deque<VolumeClient> volumes;
+  for (int index = 0; index < 40; ++index) {
+    scenario.attach_new_volume(volumes.emplace_back(
+        scenario.cluster,
+        CreateVolumeRequest{.name = fmt::format("small{}", index), .size_bytes = 16 * kKiB}));
+  }
+  VolumeClient runaway(scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes});
+  ASSERT_FALSE(world.run(scenario.attach_new_volume(runaway).write_sequentially(10s)));
+  for (VolumeClient& volume : volumes) {
+    volume.get_guest()->submit_request({nbd::Command::Trim, 0, 8, true});
+    ASSERT_TRUE(is_success(world.run(volume.get_guest()->wait_until_idle(20s))));
+  }
+}
+
 TEST(DetachedSnapshotSpaceTest, SnapshotsOfADetachedVolumeLeaveNoGarbage) {
   constexpr uint64_t kSlotBytes = 256 * kKiB;
   Scenario scenario(Scenario::get_default_options(3), 8 * kSlotBytes);

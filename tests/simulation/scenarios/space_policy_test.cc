@@ -376,6 +376,42 @@ TEST(SpacePolicyTest, LargeLogEntriesFillTheirExtents) {
   EXPECT_TRUE(is_success(scenario.world.run(audit_disk_space(scenario.cluster, 3 * (19 * kMiB)))));
 }
 
+TEST(SpacePolicyTest, LargeWriteGetsSpaceBesideABusyNeighbour) {
+  const uint64_t size_bytes = get_volume_bytes(3, 55, 1);
+  ClusterOptions options = get_full_cluster_options(3);
+  options.volume.undurable_bytes_max = 4 * kMiB;
+  Scenario scenario(options, size_bytes);
+  World& world = scenario.world;
+  VolumeClient quiet(scenario.cluster, {.name = "quiet", .size_bytes = 3 * kMiB});
+  Guest& guest = scenario.attach_new_volume(quiet);
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  ASSERT_TRUE(overwrite_randomly(world, scenario.guest, size_bytes, 1s));
+  TaskScope load;
+  load.spawn(overwrite_continually(scenario.cluster, scenario.guest, 10us));
+  guest.submit_request({nbd::Command::Write, 0, guest.get_sector_count()});
+  EXPECT_TRUE(is_success(world.run(guest.wait_until_idle(2s))));
+}
+
+// Each extent gains less garbage than would make it a victim.
+TEST(SpacePolicyTest, ScatteredOverwritesContinueOnAFullCluster) {
+  ClusterOptions options = get_full_cluster_options(3);
+  options.disk_bytes = 36 * kMiB;
+  options.server.extent_blocks = 8;
+  options.controller.undurable_bytes_max = options.volume.undurable_bytes_max = 64 * kKiB;
+  Scenario scenario(options, 24 * kMiB);
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  VolumeClient runaway(scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes});
+  ASSERT_FALSE(world.run(scenario.attach_new_volume(runaway).write_sequentially(10s)));
+  const auto check_overwrites = [&] {
+    for (uint32_t sector = 0; sector < scenario.guest.get_sector_count(); sector += 64) {
+      scenario.guest.submit_request({nbd::Command::Write, sector, 1});
+      ASSERT_TRUE(is_success(world.run(scenario.guest.wait_until_idle(10s)))) << sector;
+    }
+  };
+  expect_known_bug("K36", check_overwrites, /*is_strict=*/false);
+}
+
 TEST(SpacePolicyTest, GrowthIsHeldBackBeforeOverwrites) {
   ClusterOptions options = get_full_cluster_options(3);
   Scenario scenario(options, 256 * kKiB);
