@@ -57,7 +57,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FullClusterOverwriteTest,
 // In these, copies took the whole reserve, two disks filled before the others, and open extents
 // held all garbage.
 INSTANTIATE_TEST_SUITE_P(Regressions, FullClusterOverwriteTest,
-                         testing::Values(std::tuple(62, 3), std::tuple(96, 2), std::tuple(145, 2)));
+                         testing::Values(std::tuple(62, 3), std::tuple(96, 2), std::tuple(145, 2),
+                                         std::tuple(24, 2)));
 
 // Sends one request at a time, until it is cancelled.
 Task<> overwrite_continually(Cluster& cluster, Guest& guest, Duration interval) {
@@ -72,6 +73,54 @@ Task<> overwrite_continually(Cluster& cluster, Guest& guest, Duration interval) 
     co_await cluster.get_client().sleep_for(interval);
   }
 }
+
+// Keeps 16 requests pending, until it is cancelled.
+Task<> overwrite_concurrently(Cluster& cluster, Guest& guest) {
+  const uint32_t block_count = guest.get_sector_count() / kWriteSectors;
+  while (true) {
+    while (guest.get_pending_count() < 16) {
+      const auto index =
+          static_cast<uint32_t>(cluster.get_world().draw_integer(0, block_count - 1));
+      guest.submit_request({nbd::Command::Write, index * kWriteSectors, kWriteSectors});
+    }
+    co_await cluster.get_client().sleep_for(200us);
+  }
+}
+
+void limit_disk_rates(Scenario& scenario, uint64_t bytes_per_second) {
+  for (Node& node : scenario.cluster.get_nodes()) {
+    for (Disk* disk : node.disks) {
+      disk->get_conditions().write_bytes_per_second = bytes_per_second;
+    }
+  }
+}
+
+class ConcurrentCleaningTest : public testing::TestWithParam<int> {};
+
+// Slow disks keep many copies of both volumes in flight while they compete for the reserve.
+TEST_P(ConcurrentCleaningTest, WritesNeverStop) {
+  World draws(GetParam());
+  const size_t server_count = draws.draw_integer(3, 4);
+  ClusterOptions options = get_full_cluster_options(server_count);
+  options.volume.cleaning = GetParam() % 3 == 2 ? CleaningMode::Server : CleaningMode::Agent;
+  const uint64_t size_bytes = get_volume_bytes(server_count, draws.draw_integer(60, 76), 2);
+  Scenario scenario(options, size_bytes);
+  VolumeClient other(scenario.cluster, {.name = "other", .size_bytes = size_bytes});
+  const std::array guests{&scenario.guest, &scenario.attach_new_volume(other)};
+  limit_disk_rates(scenario, draws.draw_integer(20, 80) * 1'000'000);
+  TaskScope load;
+  for (Guest* guest : guests) {
+    ASSERT_TRUE(is_success(scenario.world.run(guest->write_sequentially(10s))));
+    load.spawn(overwrite_concurrently(scenario.cluster, *guest));
+    scenario.world.run_for(1s);
+  }
+  load.cancel();
+  for (Guest* guest : guests) {
+    EXPECT_TRUE(scenario.verify_and_sync(*guest));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ConcurrentCleaningTest, testing::Range(0, get_seed_count()));
 
 class NeighbourGarbageTest : public testing::TestWithParam<int> {};
 
@@ -386,8 +435,10 @@ TEST(SpacePolicyTest, LargeWriteGetsSpaceBesideABusyNeighbour) {
   Guest& guest = scenario.attach_new_volume(quiet);
   ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
   ASSERT_TRUE(overwrite_randomly(world, scenario.guest, size_bytes, 1s));
+  limit_disk_rates(scenario, 80'000'000);
   TaskScope load;
-  load.spawn(overwrite_continually(scenario.cluster, scenario.guest, 10us));
+  load.spawn(overwrite_concurrently(scenario.cluster, scenario.guest));
+  world.run_for(1s);
   guest.submit_request({nbd::Command::Write, 0, guest.get_sector_count()});
   EXPECT_TRUE(is_success(world.run(guest.wait_until_idle(2s))));
 }
