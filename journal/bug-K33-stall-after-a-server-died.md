@@ -11,4 +11,4 @@ stopped. And each manifest waited 1 s for the dead member before the next was se
 
 **Cost.** On such a cluster, cleaned data keeps two copies. New writes have two copies when no whole column has space, as before.
 
-**Test.** `DeadServerTest`, and `WellFilledClusterTest` with its original limit of 100 ms. WFRESULT Its original demand that health never understates the free space remains an expected failure (K61): open extents and recent garbage count as live data.
+**Test.** `DeadServerTest`, and `WellFilledClusterTest` with its original limit of 100 ms. Its original demand that health never understates the free space remains an expected failure (K61): open extents and recent garbage count as live data.
