@@ -10,6 +10,9 @@ had been weakened to allow it.
 **Fix:** Admission has one queue in arrival order. Letting only other processes pass was rejected: a forking proxy gives one client a
 process per connection.
 
+Requests that are still in the sockets of two open connections have no order that the agent can see, because a Unix stream has no
+timestamps. They arrive when their connection is below its limits.
+
 **Cost:** A volume with a waiting write accepts no trim. A full cluster is left by deleting data, adding disks, or trimming a volume without
 a waiting write.
 

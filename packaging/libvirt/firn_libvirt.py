@@ -55,7 +55,7 @@ PREPARE_TIMEOUT_SECONDS = 60
 STATUS_DIRECTORY = Path("/run/libvirt/qemu")
 INCOMING_MIGRATION_JOB = "migration in"
 OUTGOING_MIGRATION_JOB = "migration out"
-SAVE_JOB = "save"
+SAVE_JOBS = ("save", "snapshot")  # A snapshot stops the domain with --halt.
 COPY_STORAGE_FLAGS = 0x40 | 0x80  # VIR_MIGRATE_NON_SHARED_DISK and VIR_MIGRATE_NON_SHARED_INC.
 VIRSH_COMMAND = ("env", "LC_ALL=C", "virsh", "--connect", "qemu:///system")
 
@@ -329,11 +329,11 @@ def record_stop(domain: Domain) -> None:
     state, job = read_status(domain)
     owners = list_domain_owners(domain.uuid)
     for volume_name, owner in owners.items():
-        if job.get("async") != SAVE_JOB:
+        if job.get("async") not in SAVE_JOBS:
             update_owner(volume_name, owner, has_ended_unsaved=True)
     # An offline migration leaves incoming attachments, to which a detach would pass the volumes. A
     # guest that is paused without a job may have moved, if libvirtd restarted during a migration.
-    if job.get("async") == SAVE_JOB or (
+    if job.get("async") in SAVE_JOBS or (
         state in ("running", "shutdown", "crashed") and job.get("async") != OUTGOING_MIGRATION_JOB
     ):
         resolve_unnamed_disks(domain)
@@ -679,7 +679,8 @@ def resume_guests() -> None:
             print(error, file=sys.stderr)
     # The source of a migration must stay paused until libvirt has decided where the guest runs.
     socket_paths = {
-        domain.uuid: list_socket_paths(domain) for domain in domains if not read_status(domain)[1]
+        domain.uuid: list_socket_paths(domain)
+        for domain in domains if read_status(domain)[1].get("async") != OUTGOING_MIGRATION_JOB
     }
     if not any(socket_paths.values()):
         return

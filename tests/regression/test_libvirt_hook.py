@@ -215,3 +215,14 @@ def test_save_after_a_failed_migration_detaches_the_volume(cluster, host):
     host.run_virsh("managedsave", "guest")
     assert cluster.get_volume_status("volume")["state"] == "detached"
     host.run_virsh("start", "guest")
+
+
+def test_memory_file_of_a_snapshot_that_halts_its_guest_is_restored(host):
+    memory_path = host.directory / "guest.memory"
+    host.run_virsh("start", "guest")
+    host.run_disk_command("guest", 0, "write -P 1 0 512")
+    host.run_virsh(
+        "snapshot-create-as", "guest", "--no-metadata", "--halt", "--memspec", memory_path,
+        "--diskspec", "vda,snapshot=no",
+    )
+    host.run_virsh("restore", memory_path)
