@@ -14,7 +14,10 @@ resumes a running guest that has such a file, which starts the device.
 **Still open:** QEMU without libvirt needs that by hand, and the missed resizes and the aborts remain. No option of the device or message of
 the protocol restores the handlers. Only a second daemon that keeps the connection open across restarts would avoid the disconnection.
 
-**Cost:** Under libvirt, such a guest waits about 3 s longer at each agent restart.
+The first version repeated that every second for a device without a driver, as an independent tester (a model) showed. The service now
+acts once per connection.
+
+**Cost:** A `virsh suspend` at that very moment is undone. Under libvirt, such a guest waits about 3 s longer at each agent restart.
 
 **Test:** `test_service_starts_the_device_of_a_libvirt_guest_again` in `tests/regression/test_vhost_user_paused_guest.py`.
 `test_guest_continues_after_a_restart_during_its_pause_and_a_later_one` is expected to fail.

@@ -662,10 +662,14 @@ def is_listening(socket_path: Path) -> bool:
 
 def restart_silent_devices(domain: Domain) -> None:
     """The agent marks a vhost-user-blk connection that QEMU has reopened without its device."""
-    if any(Path(f"{path.resolve()}.silent").exists() for path in list_socket_paths(domain)):
+    marker_paths = [Path(f"{path.resolve()}.silent") for path in list_socket_paths(domain)]
+    if any(path.exists() for path in marker_paths):
         state, job = read_status(domain)
         if state == "running" and not job:
             run_virsh(f"suspend {domain.uuid}; resume {domain.uuid}")
+            # A device without a driver stays silent, and starts by itself when it gets one.
+            for path in marker_paths:
+                path.unlink(missing_ok=True)
             print(f"restarted the disks of domain {domain.uuid}", file=sys.stderr)
 
 

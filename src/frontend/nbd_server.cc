@@ -35,7 +35,7 @@ struct Connection : ListHook {
   const CloseDetector& socket;  // `stream` owns it, and may use it on another thread.
   std::unique_ptr<Stream> stream;
   uint64_t close_number = kOpen;
-  bool is_closing = false;  // The requests before NBD_CMD_DISC have started.
+  bool is_closing = false;  // See PeerMonitor::record_disconnect.
   Condition ended;
 };
 
@@ -57,7 +57,7 @@ struct ConnectionList {
 
 class ConnectionMonitor final : public nbd::PeerMonitor {
  public:
-  ConnectionMonitor(ConnectionList& list, const Connection& connection)
+  ConnectionMonitor(ConnectionList& list, Connection& connection)
       : list_(list), connection_(connection) {}
 
   bool has_peer_closed() override {
@@ -81,9 +81,14 @@ class ConnectionMonitor final : public nbd::PeerMonitor {
     }
   }
 
+  void record_disconnect() override {
+    connection_.is_closing = true;
+    list_.last_request_started.notify_all();
+  }
+
  private:
   ConnectionList& list_;
-  const Connection& connection_;
+  Connection& connection_;
 };
 
 }  // namespace
@@ -145,8 +150,6 @@ struct NbdServer::State : ConnectionList {
                                    options.memory_budget);
     const Result<void> received = co_await transmission.receive_requests();
     if (received) {
-      connection.is_closing = true;
-      last_request_started.notify_all();
       co_await transmission.finish_requests();
       co_await send_remaining_replies(*connection.stream);
     } else {

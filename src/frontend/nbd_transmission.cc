@@ -29,6 +29,7 @@ Task<Result<void>> Transmission::receive_requests() {
     const Result<Request> request = consume_request_header(std::move(header));
     FIRN_CO_RETURN_IF_ERROR(request);
     if (request->command == Command::Disconnect) {
+      monitor_.record_disconnect();
       co_return Result<void>();
     }
     const auto valid = validate_request(*request, session_);
@@ -79,10 +80,22 @@ Task<Result<void>> Transmission::receive_remaining_requests(Request first_reques
     request = consume_request_header(std::move(header));
     FIRN_CO_RETURN_IF_ERROR(request);
   }
-  for (; !remaining.empty(); remaining.pop_front()) {
-    auto& [request, payload] = remaining.front();
-    co_await wait_for_turn(request, 0);
-    start_request(request, std::move(payload), {});
+  // Other connections wait for the modifications, so those do not wait for the client to read.
+  co_await monitor_.wait_for_closed_predecessors();
+  for (auto& [request, payload] : remaining) {
+    if (is_modification(request)) {
+      while (!has_capacity(request)) {
+        co_await request_finished_.wait();
+      }
+      start_request(request, std::move(payload), {});
+    }
+  }
+  monitor_.record_disconnect();
+  for (const auto& entry : remaining) {
+    if (!is_modification(entry.first)) {
+      co_await wait_for_turn(entry.first, 0);
+      start_request(entry.first, {}, {});
+    }
   }
   co_return Result<void>();
 }

@@ -25,9 +25,11 @@ class PeerMonitor {
   virtual ~PeerMonitor() = default;
   // Whether the client can send nothing beyond the bytes that the socket already has.
   virtual bool has_peer_closed() = 0;
-  // Whether a connection that has closed before this one may still start a request.
+  // Whether a connection that has closed before this one may still start a write, trim or flush.
   virtual bool has_closed_predecessor() = 0;
   virtual Task<> wait_for_closed_predecessors() = 0;
+  // The writes, trims and flushes before NBD_CMD_DISC have started.
+  virtual void record_disconnect() = 0;
 };
 
 // Starts the requests of one connection on a BlockDevice in arrival order, and replies to each when

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -165,6 +166,9 @@ def test_service_resumes_a_guest_whose_disks_have_changed_since_its_start(cluste
     # Without an operating system, only the reset completes the removal.
     host.run_virsh("detach-disk", "guest", "vda", "--live")
     host.run_virsh("reset", "guest")
+    wait_until(lambda: "vda" not in host.run_virsh("domblklist", "guest"), "the disk is removed")
+    # The boot order of that reset may still have named the removed disk.
+    host.run_virsh("reset", "guest")
     wait_until(get_read_count, "the firmware reads the boot sector")
     cluster.detach_volume("volume")
     read_count = get_read_count()
@@ -226,3 +230,12 @@ def test_memory_file_of_a_snapshot_that_halts_its_guest_is_restored(host):
         "--diskspec", "vda,snapshot=no",
     )
     host.run_virsh("restore", memory_path)
+
+
+def test_service_pauses_a_guest_once_for_a_device_that_stays_silent(cluster, host):
+    host.run_virsh("start", "guest")
+    attachment = plug_new_volume(cluster, host, "plugged", *VHOST_USER)
+    marker_path = Path(f"{attachment['socket_path']}.silent")
+    marker_path.touch()  # The agent keeps it while the device has no driver.
+    wait_until(lambda: not marker_path.exists(), "the service has handled the marker", 60)
+    assert host.run_virsh("domstate", "guest") == "running"

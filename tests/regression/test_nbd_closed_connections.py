@@ -13,7 +13,7 @@ from support.nbd_requests import wait_for_reply
 from support.polling import wait_until
 from support.units import KIB, MIB
 
-WRITE, DISCONNECT, FLUSH, TRIM = 1, 2, 3, 4
+READ, WRITE, DISCONNECT, FLUSH, TRIM = 0, 1, 2, 3, 4
 REQUEST_COUNT_MAX = 512
 
 
@@ -62,6 +62,19 @@ def test_write_of_a_closed_connection_never_follows_a_newer_one(
         handle.pwrite(b"N" * 512, MIB)
         wait_for_connection_count(cluster, 1)
         assert handle.pread(512, MIB) == b"N" * 512
+
+
+def test_half_closed_client_that_reads_no_replies_does_not_block_other_writes(cluster):
+    uri = attach_volume(cluster, 2)
+    with open_export(uri) as handle, connect_socket(uri) as connection:
+        connection.sendall(
+            encode_request(READ, 0, MIB) * 100 + encode_request(WRITE, 0, payload=b"O" * KIB)
+            + encode_request(DISCONNECT)
+        )
+        connection.shutdown(socket.SHUT_WR)
+        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"N" * 512)), 0)
+        assert wait_for_reply(handle, cookie, 30)
+        assert handle.pread(KIB, 0) == b"N" * 512 + b"O" * 512
 
 
 def test_requests_before_disconnect_finish_although_their_replies_fail(cluster):
