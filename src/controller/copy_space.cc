@@ -8,6 +8,7 @@ namespace {
 // A member may exceed its limit by this fraction of the usable bytes, so that the variation of the
 // sizes ends no copy.
 constexpr double kMemberFillTolerance = 0.03;
+constexpr double kEqualFillTolerance = 0.01;
 // The reserve is at most a third of the usable bytes, unless a file system limits them.
 constexpr double kActiveFillMax = 4.0 / 3;
 
@@ -70,15 +71,17 @@ bool CopySpace::can_hold_column(ColumnId column_id, const ColumnMembership& memb
   const uint64_t column_bytes = garbage_.get_column_live_bytes(column_id);
   const uint64_t live_bytes = get_live_bytes(disk_id) +
                               (joining_members_.contains({column_id, disk_id}) ? 0 : column_bytes);
+  // On a full cluster, a disk may become as full as the column's other members are.
+  const double fill_max =
+      std::max(kLiveFillMax, get_active_fill_max(membership) + kEqualFillTolerance);
   if (membership.find_member(disk_id) == nullptr) {
     // The disk may also hold replicas that no write set includes.
     return static_cast<double>(std::max(live_bytes, space.live_bytes + column_bytes)) <=
-           kLiveFillMax * usable_bytes;
+           fill_max * usable_bytes;
   }
-  // On a full cluster, a disk that returns may become as full as it was, or as its partners are.
+  // One that returns may also become as full as it was.
   const double bytes_max =
-      std::max(std::max(kLiveFillMax, get_active_fill_max(membership)) * usable_bytes,
-               static_cast<double>(status->used_bytes));
+      std::max(fill_max * usable_bytes, static_cast<double>(status->used_bytes));
   return static_cast<double>(live_bytes) <= bytes_max + (kMemberFillTolerance * usable_bytes);
 }
 

@@ -112,6 +112,20 @@ TEST(RepairSpaceTest, ServerThatWasDownWhileTheClusterFilledJoinsAgain) {
   EXPECT_EQ(count_members(scenario.volume.read_record(), MemberState::Active), 3);
 }
 
+TEST(RepairSpaceTest, EqualDiskReplacesADeadOneOnAFullCluster) {
+  ClusterOptions options = get_options(4);
+  options.late_server_count = 1;
+  Scenario scenario(options, kDiskBytes);
+  ASSERT_FALSE(scenario.world.run(scenario.guest.write_sequentially(10s)));
+  Cluster::cut_power(scenario.get_server(2));
+  scenario.world.run_for(10s);
+  scenario.cluster.start_node(scenario.get_server(3));
+  scenario.world.run_for(40s);
+  const ColumnMembership membership = scenario.volume.read_record().columns[0];
+  EXPECT_EQ(membership.count_members(MemberState::Active), 3);
+  EXPECT_NE(membership.find_member(scenario.get_server(3).disk_ids.front()), nullptr);
+}
+
 TEST(RepairSpaceTest, DrainSkipsADiskWhoseFileSystemLacksTheSpace) {
   FileSystem file_system{.capacity_bytes = 8 * kMiB};
   ClusterOptions options = get_options(5);
