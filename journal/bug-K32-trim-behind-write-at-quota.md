@@ -8,11 +8,14 @@ space.
 **Cause.** A volume admits operations in order, which the prefix promise requires.
 
 **Fix.** The order stays. A trim that waits behind such a write counts the sectors that it will free, and the writes
-before it are admitted if they add no more. Overlapping trims count once, and what was written beyond the limit is
-deducted from later trims, so a client that disconnects gains nothing twice.
+before it are admitted if they add no more. Overlapping trims count once. A tester (a model) showed that a client could
+cancel its trim by disconnecting, and repeat that without bound. So such an overdraft begins only while the volume is at
+most 4 MiB above its limit.
 
-**Cost.** The charge exceeds the limit until the trim is applied. A guest that sends no trim, or too small ones, still
-waits with all its requests; the operator raises the quota or frees space in another volume. This entry covers the
-quota, not a full cluster.
+**Cost.** The charge exceeds the limit until the trim is applied. A client that cancels the trim keeps that excess,
+once, which is at most what the trim would have freed. A guest that sends no trim, or too small ones, still waits with
+all its requests; the operator raises the quota or frees space in another volume. This entry covers the quota, not a
+full cluster.
 
-**Test.** `tests/regression/test_tenant_limits.py::test_trim_releases_the_waiting_write_before_it`
+**Test.** `tests/regression/test_tenant_limits.py::test_trim_releases_the_waiting_write_before_it`,
+`test_cancelled_trims_do_not_release_writes_repeatedly`

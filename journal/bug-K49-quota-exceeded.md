@@ -14,7 +14,9 @@ writes then waited 30 s far below the quota.) Clones, snapshots, rollbacks and f
 before they measure the project.
 
 **Cost.** The first allocating write after an attach, a restart or a migration waits for the controller. After 3 s
-without one, that volume alone may grow to the whole quota. Without a controller, other volumes stop at their share. A
-flatten, or a killed command, holds its reservation for two minutes. A rollback at the quota can be refused.
+without one, the agent derives a limit from the charges at the last detaches, which may be too high. An agent of an
+earlier release cannot ask for a larger share, and still gets all that is left. Without a controller, other volumes stop
+at their share. A flatten, or a killed command, holds its reservation for two minutes. A rollback at the quota can be
+refused.
 
 **Test.** `tests/regression/test_tenant_limits.py`, the first five tests; `tests/unit/controller/quota_shares_test.cc`

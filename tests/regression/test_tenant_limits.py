@@ -184,12 +184,15 @@ def test_cancelled_trims_do_not_release_writes_repeatedly(api):
     api.create_tenant("acme", 16 * MIB)
     cluster.run_command("volume", "create", "data", "--size", "1G", "--project", "acme")
     write_volume(cluster, "data", 1, 15 * MIB)
-    for end_offset in range(15 * MIB, 47 * MIB, 8 * MIB):
+    cluster.inject_faults("slow", cluster.disk_names, "--delay-ms", 20)
+    for end_offset in range(15 * MIB, 39 * MIB, 4 * MIB):
         handle = nbd.NBD()
         handle.connect_uri(cluster.run_command("volume", "attach", "data")["uri"])
-        cookie = handle.aio_pwrite(b"x" * 8 * MIB, end_offset)
+        # The second write waits until the first is saved, and the trim with it.
+        cookie = handle.aio_pwrite(b"x" * 4 * MIB, end_offset)
+        handle.aio_pwrite(b"x" * 8 * MIB, end_offset + 4 * MIB)
         handle.aio_trim(end_offset, 0)
-        deadline = time.monotonic() + 2
+        deadline = time.monotonic() + 1.5
         while time.monotonic() < deadline and not handle.aio_command_completed(cookie):
             handle.poll(10)
         del handle
@@ -239,18 +242,15 @@ def test_deletion_of_a_cloned_snapshot_does_not_raise_the_charge(api, write_coun
         check_promise(charged_bytes < initial_bytes + MIB, f"{initial_bytes=} {charged_bytes=}")
 
 
-@mark_known_bug("N116", is_deterministic=False)
-def test_snapshots_of_a_small_tenant_do_not_fill_the_disks(start_cluster):
+def test_snapshots_of_a_small_tenant_do_not_keep_the_disks_full(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="512M", agent_count=1)
     create_project(cluster, "acme", 16 * MIB)
     cluster.run_command("volume", "create", "data", "--size", "64M", "--project", "acme")
 
     def write_with_timeout(handle, size):
         cookie = handle.aio_pwrite(b"x" * size, 0)
-        deadline = time.monotonic() + 15
-        while not handle.aio_command_completed(cookie):
-            handle.poll(100)
-            check_promise(time.monotonic() < deadline, "a write waits in a cluster without data")
+        wait_until(lambda: handle.poll(50) >= 0 and handle.aio_command_completed(cookie),
+                   "a write completes in a cluster without data", interval_seconds=0)
 
     with open_export(cluster.attach_new_volume("neighbour", "64M")["uri"]) as neighbour:
         for index in range(60):
