@@ -15,3 +15,4 @@ distinguishes it from a host of 0.1.0 that is down, which must be able to return
 **Cost.** A file in `server.state_directory`.
 
 **Test.** `test_etcd_from_before_the_upgrade_does_not_enable_rpc_version_1` in `tests/regression/test_old_etcd.py`.
+`test_retired_host_does_not_keep_rpc_version_1_enabled` is expected to fail.

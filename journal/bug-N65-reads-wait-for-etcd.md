@@ -17,4 +17,5 @@ still wait if all members of a column were replaced in the 30 s before the outag
 **Cost.** One read of etcd every 30 s per attached snapshot and ancestor, also when idle. A server with one thread has a
 second one for its watch.
 
-**Test.** `tests/regression/test_etcd_outage.py`.
+**Test.** `tests/regression/test_etcd_outage.py`, where `test_idle_clone_knows_a_move_just_before_the_outage` is
+expected to fail.

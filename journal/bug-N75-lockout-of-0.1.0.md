@@ -1,4 +1,4 @@
-# N75: agents of 0.1.0 were locked out during an upgrade
+# N75: agents of 0.1.0 were locked out during an upgrade (mostly fixed)
 
 Found by an independent tester (a model), upgrade part.
 
@@ -17,3 +17,4 @@ attachment, which starts after all others, is still refused after a loss of etcd
 **Test.** `test_key_of_a_crashed_agent_does_not_finish_the_upgrade` and `test_volumes_widen_only_after_the_upgrade` in
 `tests/regression/test_old_etcd.py`, and two tests about an unfinished upgrade in
 `tests/unit/cli/rpc_version_tracker_test.cc`.
+`test_loss_of_etcd_does_not_lock_out_an_idle_agent_of_the_previous_release` is expected to fail.

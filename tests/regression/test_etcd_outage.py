@@ -7,21 +7,23 @@ import pytest
 
 from support.block_io import make_pattern, open_export, verify_pattern, write_pattern
 from support.etcd_recovery import list_volume_servers
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import KIB, MIB
 from support.volume_content import fill_volume
 
 
-def wait_for_completion(handle, cookie):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def wait_for_completion(handle, cookie, timeout_seconds=TIMEOUT_SECONDS):
+    deadline = time.monotonic() + timeout_seconds
     while not handle.aio_command_completed(cookie):
-        assert time.monotonic() < deadline, "the request has not completed"
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the request has not completed after {timeout_seconds} s")
         handle.poll(100)
 
 
-def read_with_timeout(handle, size, offset):
+def read_with_timeout(handle, size, offset, timeout_seconds=TIMEOUT_SECONDS):
     buffer = nbd.Buffer(size)
-    wait_for_completion(handle, handle.aio_pread(buffer, offset))
+    wait_for_completion(handle, handle.aio_pread(buffer, offset), timeout_seconds)
     return buffer.to_bytearray()
 
 
@@ -71,16 +73,32 @@ def test_attached_snapshot_follows_a_sweep_without_etcd(start_cluster, is_clone)
             assert is_intact, f"wrong data at offset {offset}"
 
 
-def test_idle_clone_knows_where_its_parent_has_moved(start_cluster):
+def read_clone_after_move(start_cluster, delay_seconds, timeout_seconds):
+    """Returns whether a read completes if etcd stops `delay_seconds` after the parent has moved."""
     cluster = start_cluster(server_count=6, disks_per_server=1, agent_count=1)
     cluster.run_command("volume", "create", "parent", "--size", "4M", "--stripe-width", 3)
     fill_volume(cluster, "parent", 1)
     cluster.run_command("snapshot", "create", "parent@base")
     cluster.run_command("volume", "clone", "parent@base", "child")
     with open_export(cluster.run_command("volume", "attach", "child")["uri"]) as handle:
-        disk_names = [f"{name}/disk0" for name in list_volume_servers(cluster, "parent")]
-        cluster.run_command("disk", "drain", *disk_names, "--wait")
-        time.sleep(40)  # A clone reads the record of its parent every 30 s.
+        server_names = list_volume_servers(cluster, "parent")
+        cluster.run_command("disk", "drain", *(f"{name}/disk0" for name in server_names), "--wait")
+        time.sleep(delay_seconds)
         cluster.inject_fault("kill", "etcd0")
-        is_intact = read_with_timeout(handle, MIB, 0) == make_pattern(1, 0)
-        assert is_intact
+        try:
+            content = read_with_timeout(handle, MIB, 0, timeout_seconds)
+        except TimeoutError:
+            return False
+    is_intact = content == make_pattern(1, 0)
+    assert is_intact
+    return True
+
+
+def test_idle_clone_knows_where_its_parent_has_moved(start_cluster):
+    """A clone reads the record of its parent every 30 s."""
+    assert read_clone_after_move(start_cluster, 40, TIMEOUT_SECONDS)
+
+
+@mark_known_bug("N65", is_deterministic=False)
+def test_idle_clone_knows_a_move_just_before_the_outage(start_cluster):
+    check_promise(read_clone_after_move(start_cluster, 3, 10), "the read waits for etcd")

@@ -502,6 +502,24 @@ def begin_upgrade(cluster):
     return key
 
 
+@mark_known_bug("K27", is_deterministic=True)
+def test_retired_host_does_not_keep_rpc_version_1_enabled(cluster):
+    key = begin_upgrade(cluster)
+    time.sleep(2)  # agent0 checks the other daemons.
+    check_promise(run_etcdctl(cluster, "get", key), "the stopped agent1 keeps version 1 enabled")
+
+
+@mark_known_bug("N75", is_deterministic=False)
+def test_loss_of_etcd_does_not_lock_out_an_idle_agent_of_the_previous_release(cluster):
+    create_volume(cluster, "data")
+    key = begin_upgrade(cluster)
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    cluster.inject_faults("restart", ["controller0", "agent0"])
+    time.sleep(2)  # agent0 checks the other daemons.
+    check_promise(not run_etcdctl(cluster, "get", key), "version 1 is refused before agent1 starts")
+
+
 def test_volumes_widen_only_after_the_upgrade(cluster):
     """An agent that returns to release 0.1.0 leaves `supports_widening` in its record."""
     create_volume(cluster, "data")
