@@ -7,7 +7,8 @@ Found by an independent tester (a model), upgrade part.
 **Cause.** The check for remaining copies knew only the columns in the records.
 
 **Fix.** It lists the columns of every disk, and uses the disks' own memberships for each volume whose record is missing
-or older. `disk replace` refuses a working disk with such a column, because the drain would not move it.
+or older. `disk replace` and `disk drain --wait` fail for a working disk with such a column, because the drain would not
+move it.
 
 **Cost.** Both commands query all disks instead of the members of the affected columns.
 

@@ -14,8 +14,9 @@ namespace {
 constexpr Threshold kColumnConcurrency(128);
 constexpr GenerationStamp kLastStamp{UINT32_MAX, UINT32_MAX};
 constexpr Duration kRequestTimeout = 2s;
-// A survey that overlaps a change of the generation or a membership is repeated.
-constexpr int kAttemptCountMax = 5;
+// A survey is repeated if it overlaps a change of the generation or a membership, or if disks that
+// it requires are slow.
+constexpr int kAttemptCountMax = 4;
 
 struct ReplicaCollector {
   Task<Result<void>> query_column(uint32_t index) {
@@ -132,6 +133,9 @@ Task<Result<VolumeRecord>> get_confirmed_volume(Clock& clock, MetadataStore& met
     FIRN_CO_RETURN_IF_ERROR(survey);
     if ((*is_restored ? survey->has_silent_member : survey->awaits_disks) &&
         policy == SilentDiskPolicy::Refuse) {
+      if (attempt_count < kAttemptCountMax) {
+        continue;
+      }
       co_return make_error(ErrorCode::Unavailable,
                            "too few disks of volume '{}' respond to confirm its record; `firn "
                            "status` names the others",

@@ -188,13 +188,17 @@ std::vector<ColumnAuditor::Listing> ColumnAuditor::select_due_disks() {
   const TimePoint now = context_.runtime.get_time();
   const Revision revision = context_.volumes.get_revision();
   const bool is_rolled_back = revision < std::exchange(store_revision_, revision);
+  // A disk that the store has lost registers again with the same incarnation.
+  for (auto& [disk_id, disk] : disks_) {
+    if (is_rolled_back || context_.find_disk(disk_id) == nullptr) {
+      disk.audit_time.reset();
+      disk.due_time = {};
+    }
+  }
   std::vector<Listing> listings;
   for (const auto& [key, record] : context_.disks.get_records()) {
     AuditedDisk& disk = disks_[record.id];
     const DiskStatus* status = monitor_.find_status(record.id);
-    if (is_rolled_back) {
-      disk.audit_time.reset();
-    }
     if (is_rolled_back || status == nullptr || !status->failure.empty()) {
       disk.due_time = {};
       continue;

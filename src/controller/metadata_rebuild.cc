@@ -107,6 +107,9 @@ class MetadataRebuilder {
       evidence.settle_column_count();
     }
     if (!volumes_.empty()) {
+      if (lacks_backup_) {
+        FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, kLacksBackupKey, "1"));
+      }
       FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
       FIRN_CO_RETURN_IF_ERROR(co_await register_unknown_members());
     }
@@ -161,9 +164,7 @@ class MetadataRebuilder {
     const std::string prefix(VolumeRecord::kPrefix);
     const Result<KeyValueList> volumes = co_await metadata_.list(prefix);
     FIRN_CO_RETURN_IF_ERROR(volumes);
-    if (!options_.backup && volumes->entries.empty()) {
-      co_return co_await create_key(metadata_, kLacksBackupKey, "1");
-    }
+    lacks_backup_ = !options_.backup && volumes->entries.empty();
     const Result<KeyValue> mark = co_await metadata_.get(kLacksBackupKey);
     FIRN_CO_RETURN_IF_ERROR(mark);
     if (!options_.backup || (!volumes->entries.empty() && !mark->value)) {
@@ -663,6 +664,7 @@ class MetadataRebuilder {
   std::map<VolumeId, std::string> outdated_names_;
   std::set<VolumeId> parent_ids_;  // The origins of clones.
   Revision survey_revision_ = 0;   // Of the store, before the survey.
+  bool lacks_backup_ = false;
   bool is_survey_conclusive_ = false;
   bool has_unsurveyed_disks_ = false;
   RebuildReport report_;

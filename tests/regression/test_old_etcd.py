@@ -59,12 +59,12 @@ def run_without_servers(cluster, server_names, function):
 def save_copy_during_creation(cluster, name, *arguments):
     """The volume must have a member on server0, and no disk that could replace it."""
     create_volume(cluster, f"before-{name}", "--stripe-width", 3)
-    cluster.inject_fault("pause", "server0")
+    cluster.inject_fault("stall", "server0/disk0", "--seconds", 60)
     creation = cluster.start_command("volume", *arguments, "--stripe-width", 3)
     wait_until(lambda: f"volumes/{name}\n" in run_etcdctl(cluster, "get", "--prefix", "/firn"),
                "the record exists")
     copy_directory = save_etcd_copy(cluster)
-    cluster.inject_fault("resume", "server0")
+    cluster.inject_fault("heal")
     creation.wait_for_result()
     return copy_directory
 
@@ -230,6 +230,9 @@ def test_disks_of_an_unrecorded_volume_are_not_given_up(wide_cluster):
     disk_names = [f"{name}/disk0" for name in FIRST_SERVERS]
     message = cluster.run_refused_command("disk", "replace", *disk_names, "--yes")
     assert "firn metadata rebuild" in message
+    message = cluster.run_refused_command("disk", "drain", disk_names[2], "--wait")
+    assert "firn metadata rebuild" in message
+    cluster.run_command("disk", "drain", disk_names[2], "--cancel")
     disk_ids = [cluster.wait_for_disk(name, "up")["id"] for name in disk_names]
     for disk_id in disk_ids[:2]:
         cluster.run_command("disk", "declare-lost", disk_id, "--yes")
@@ -395,6 +398,19 @@ def test_running_agent_registers_in_an_empty_etcd(cluster):
     cluster.attach_new_volume("data", "4M")
     roll_back_without_controller(cluster, None)
     wait_until(lambda: len(cluster.run_command("agent", "list")) == 2, "the agents are registered")
+
+
+def test_running_controller_reports_the_volumes_that_an_empty_etcd_lacks(cluster):
+    create_volume(cluster, "data")
+    time.sleep(3)  # The controller finishes its first audits.
+    replace_etcd(cluster)
+    wait_until(lambda: "volume_unrecorded" in list_problem_codes(cluster), "it is reported")
+
+
+def test_rebuild_without_volumes_does_not_stop_backups(cluster, tmp_path):
+    cluster.run_command("metadata", "backup", tmp_path / "backup")
+    assert run_rebuild(cluster) == 0
+    assert cluster.run_command("metadata", "backup", tmp_path / "backup")["volume_count"] == 0
 
 
 def test_empty_etcd_does_not_fence_a_writer(cluster):

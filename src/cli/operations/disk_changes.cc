@@ -114,7 +114,7 @@ Task<Result<void>> wait_until_unused(ClusterClient& client, std::set<DiskId> dis
       }
     }
     if (remaining_count == 0) {
-      co_return {};
+      co_return co_await check_columns_recorded(get_loss_environment(client), disk_ids);
     }
     for (const DiskId disk_id : disk_ids) {
       const auto disk = disks.get_records().find(format_id(disk_id));
@@ -174,7 +174,6 @@ Task<Result<size_t>> retire_disks(ClusterClient& client, const ClusterHealth& cl
   }
   const std::set<ColumnId> column_ids = list_cluster_columns(cluster, disk_ids);
   FIRN_CO_RETURN_IF_ERROR(co_await wait_until_unused(client, disk_ids, column_ids));
-  FIRN_CO_RETURN_IF_ERROR(co_await check_columns_recorded(environment, disk_ids));
   FIRN_CO_RETURN_IF_ERROR(co_await declare_disks_lost(environment, disk_ids));
   co_return column_ids.size();
 }
