@@ -9,7 +9,7 @@ import pytest
 
 from support.agent_process import get_agent_states, read_command_line, run_agent
 from support.block_io import open_export
-from support.nbd_requests import make_block, read_block
+from support.nbd_requests import flush_into_partition, make_block, read_block
 from support.polling import wait_until
 
 
@@ -20,7 +20,7 @@ def test_forced_attach_waits_for_an_owner_through_a_disk_stall(small_cluster):
         handle.pwrite(make_block("flushed"), 0, nbd.CMD_FLAG_FUA)
         attach = cluster.start_command("volume", "attach", "data", "--agent", "agent1", "--force")
         time.sleep(3)
-        assert cluster.get_volume_status("data")["agent"] == "agent0"
+        assert not cluster.run_command("volume", "list", "--agent", "agent1")
         cluster.inject_faults("resume", cluster.server_names)
         assert read_block(attach.wait_for_result()["uri"]) == "flushed"
 
@@ -47,8 +47,7 @@ def test_evacuation_leaves_the_buffers_of_a_running_host(small_cluster, is_start
     uri = cluster.attach_new_volume("data", "1M")["uri"]
     command = read_command_line(cluster, "agent0")
     with open_export(uri) as handle:
-        cluster.inject_fault("partition", "agent0")
-        handle.pwrite(make_block("flushed"), 0, nbd.CMD_FLAG_FUA)
+        write_count = flush_into_partition(cluster, "agent0", handle, "flushed")
         cluster.inject_fault("kill", "agent0")
     with contextlib.ExitStack() as stack:
         if is_starting:
@@ -59,7 +58,7 @@ def test_evacuation_leaves_the_buffers_of_a_running_host(small_cluster, is_start
         assert "--force" in cluster.run_refused_command("agent", "evacuate", "agent0", "--yes")
     cluster.inject_fault("restart", "agent0")
     cluster.run_command("volume", "sync", "data")
-    assert read_block(uri) == "flushed"
+    assert int(read_block(uri).split()[1]) >= write_count
 
 
 def test_repeated_evacuation_ends_its_own_attachment(small_cluster):

@@ -10,7 +10,9 @@ import pytest
 
 from support.block_io import open_export, run_tool
 from support.known_bugs import check_promise, mark_known_bug
-from support.nbd_requests import BLOCK_BYTES, make_block, read_block, wait_for_reply
+from support.nbd_requests import (
+    BLOCK_BYTES, flush_into_partition, make_block, read_block, wait_for_reply,
+)
 from support.polling import wait_until
 
 WAIT_SECONDS = 1.5
@@ -26,8 +28,7 @@ class LogAndData:
         self.data_uri = self.attach_volume("data")
         self.log = self.connect(self.log_attachment["uri"])
         self.data = self.connect(self.data_uri)
-        cluster.inject_fault("partition", "agent0")
-        self.log.pwrite(make_block("record"), 0, nbd.CMD_FLAG_FUA)
+        self.flush_count = flush_into_partition(cluster, "agent0", self.log, "record")
 
     def attach_volume(self, name):
         self.cluster.run_command("volume", "create", name, "--size", "1M")
@@ -122,8 +123,8 @@ def test_guest_that_reaches_its_volumes_through_two_processes(volumes):
     run_tool("qemu-io", "-f", "raw", "-c", "write -P 68 0 4k", volumes.data_uri)
     volumes.cluster.run_command("volume", "sync", "data")
     volumes.lose_log()
-    record = read_block(volumes.cluster.run_command("volume", "attach", "log")["uri"])
+    recovered_epoch = volumes.cluster.run_command("volume", "attach", "log")["recovered_epoch"]
     check_promise(
-        record == "record" or read_block(volumes.data_uri) == "",
+        recovered_epoch >= volumes.flush_count or read_block(volumes.data_uri) == "",
         "data has a write without the record that was flushed on log before it",
     )

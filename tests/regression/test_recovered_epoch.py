@@ -45,6 +45,8 @@ def test_attachments_without_a_client_pass_the_recovered_epoch_on(start_cluster,
             # The attach commits its checkpoint, and cannot record the end of its lease wait.
             cluster.pause_processes(["etcd0"])
             time.sleep(1)
+            if not attach.is_running():
+                pytest.skip("the attach completed before etcd was paused")
             attach.kill()
             cluster.inject_fault("power-loss", "agent1")
             cluster.inject_fault("resume", "etcd0")
@@ -88,18 +90,21 @@ def test_recovered_write_time_covers_a_write_that_a_restart_logs_again(small_clu
     uri = cluster.attach_new_volume("data", "1M")["uri"]
     write_block(uri, "first")
     cluster.run_command("volume", "sync", "data")
-    time.sleep(1.5)  # The reported time has a resolution of 1 s or better.
+    time.sleep(0.5)
     with open_export(uri) as handle:
-        cluster.inject_fault("partition", "agent0")
+        cluster.pause_processes(cluster.server_names)
         write_time = time.time()
         handle.pwrite(make_block("second"), 0)
-        cluster.inject_fault("restart", "agent0")
+        cluster.inject_fault("kill", "agent0")
+    # Otherwise the servers would find the write in their sockets.
+    cluster.inject_faults("kill", cluster.server_names)
+    cluster.start()
     cluster.run_command("volume", "sync", "data")
     cluster.inject_fault("power-loss", "agent0")
     attachment = cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")
     assert read_block(attachment["uri"]) == "second"
     reported_time = datetime.datetime.fromisoformat(attachment["recovered_write_time"]).timestamp()
-    assert reported_time > write_time - 1
+    assert reported_time > write_time - 0.1
 
 
 def test_last_write_time_outlasts_a_crash_of_the_agent(small_cluster):

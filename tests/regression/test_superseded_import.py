@@ -23,7 +23,10 @@ def test_replaced_import_leaves_later_writes_alone(small_cluster, tmp_path):
     first_import = cluster.start_command("volume", "import", image_path, "restored")
     wait_until(lambda: is_importing(cluster, "restored"), "the first import has begun")
     time.sleep(1)  # The command records its own transfer after it has created the volume.
-    cluster.run_command("volume", "import", image_path, "restored", "--agent", "agent1")
+    arguments = ["volume", "import", image_path, "restored", "--agent", "agent1"]
+    # If the first command is slower than that, it replaces the second one once.
+    if cluster.start_command(*arguments).wait_for_output()[0] != 0:
+        cluster.run_command(*arguments)
     attachment = cluster.run_command("volume", "attach", "restored", "--agent", "agent1")
     with open_export(attachment["uri"]) as handle:
         handle.pwrite(make_block("guest"), 0)
