@@ -239,3 +239,20 @@ def test_service_pauses_a_guest_once_for_a_device_that_stays_silent(cluster, hos
     marker_path.touch()  # The agent keeps it while the device has no driver.
     wait_until(lambda: not marker_path.exists(), "the service has handled the marker", 60)
     assert host.run_virsh("domstate", "guest") == "running"
+
+
+@mark_known_bug("N130", is_deterministic=True)
+def test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart(cluster, host):
+    def is_connected():
+        return cluster.get_volume_status("plugged")["connection_count"] == 1
+
+    host.run_virsh("start", "guest")
+    plug_new_volume(cluster, host, "plugged", *VHOST_USER)
+    assert is_connected()
+    cluster.inject_fault("restart", "agent0")
+    with contextlib.suppress(TimeoutError):
+        wait_until(is_connected, "QEMU reconnects", 10)
+    has_reconnected = is_connected()
+    host.run_virsh("managedsave guest; start guest")
+    assert is_connected()
+    check_promise(has_reconnected, "QEMU has reconnected only after a save and a restore")

@@ -11,6 +11,7 @@ from support.units import KIB, MIB
 from support.vhost_user import LOG_BYTES, BlockRequest, VhostUserDriver, open_device
 
 BLOCK_BYTES = 64 * KIB
+LOG_TAG_MASK = 0x7FFE
 STALL_REASONS = ("lease_expired", "undurable_limit")
 
 
@@ -71,6 +72,24 @@ def test_migrated_guest_is_served_unless_logged_pages_were_lost(
         # After a failed migration, the source's memory is whole.
         source.connect_device(socket_path)
         assert source.run_request("flush", 0) == 0
+
+
+def test_idle_second_device_is_not_served_after_a_restore_into_the_same_file(
+    cluster, socket_path, log_file
+):
+    cluster.run_command("volume", "create", "second", "--size", "1M")
+    attachment = cluster.run_command("volume", "attach", "second", "--protocol", "vhost-user-blk")
+    with (
+        contextlib.closing(VhostUserDriver()) as first,
+        contextlib.closing(VhostUserDriver(first)) as second,
+    ):
+        first.connect_device(socket_path, log_file)
+        second.connect_device(attachment["socket_path"], log_file)
+        assert first.run_request("read", 0, bytearray(BLOCK_BYTES)) == 0
+        wait_until(lambda: second.get_used_flags() & LOG_TAG_MASK, "the idle ring is tagged", 30)
+        second.frontend_address = 2 * MIB
+        second.connect_device(attachment["socket_path"])
+        assert "outdated pages" in (cluster.directory / "logs/agent0.log").read_text()
 
 
 @pytest.mark.parametrize("remaining_bytes", [0, BLOCK_BYTES - 512])

@@ -56,11 +56,16 @@ class BlockRequest:
 class VhostUserDriver:
     """The memory and the requests in flight outlive a connection, as those of a guest do."""
 
-    def __init__(self) -> None:
+    def __init__(self, first_device: Optional["VhostUserDriver"] = None) -> None:
+        """With `first_device`, it is the second device of that guest."""
         self.size = 0
-        self._memory_file = os.memfd_create("guest")
-        os.ftruncate(self._memory_file, _MEMORY_BYTES)
-        self._memory = mmap.mmap(self._memory_file, _MEMORY_BYTES)
+        self.frontend_address = 0  # Of the memory, as the back end learns it.
+        self._file_offset = _MEMORY_BYTES if first_device else 0
+        self._memory_file: int = (
+            os.dup(first_device._memory_file) if first_device else os.memfd_create("guest")
+        )
+        os.ftruncate(self._memory_file, self._file_offset + _MEMORY_BYTES)
+        self._memory = mmap.mmap(self._memory_file, _MEMORY_BYTES, offset=self._file_offset)
         self._words = memoryview(self._memory).cast("H")
         self._kick_event = _create_event()
         self._call_event = _create_event()
@@ -85,10 +90,11 @@ class VhostUserDriver:
             self.size = struct.unpack("<12xQ", config)[0] * 512
             features = _FEATURES | (0 if log_file is None else _LOG_ALL)
             self._send_message(_SET_FEATURES, struct.pack("<Q", features))
-            table = struct.pack("<I4xQQQQ", 1, 0, _MEMORY_BYTES, 0, 0)
+            base = self.frontend_address
+            table = struct.pack("<I4xQQQQ", 1, 0, _MEMORY_BYTES, base, self._file_offset)
             self._send_message(_SET_MEMORY_TABLE, table, [self._memory_file])
             self._send_message(_SET_QUEUE_SIZE, struct.pack("<II", 0, _QUEUE_SIZE))
-            addresses = struct.pack("<8xQQQ8x", 0, _USED_OFFSET, _AVAILABLE_OFFSET)
+            addresses = struct.pack("<8xQQQ8x", base, base + _USED_OFFSET, base + _AVAILABLE_OFFSET)
             self._send_message(_SET_QUEUE_ADDRESSES, addresses)
             self._send_message(_SET_QUEUE_CALL, bytes(8), [self._call_event])
             self._send_message(_SET_QUEUE_KICK, bytes(8), [self._kick_event])
@@ -146,6 +152,9 @@ class VhostUserDriver:
         os.write(self._call_event, struct.pack("Q", 2**64 - 2))
         for descriptor in (self._call_event, self._kick_event):
             os.set_blocking(descriptor, True)
+
+    def get_used_flags(self) -> int:
+        return self._words[_USED_OFFSET // 2]
 
     def get_word_behind_used_ring(self) -> int:
         """The driver has no event index, so its used ring has no `avail_event`."""

@@ -40,6 +40,24 @@ Result<void> GuestMemory::set_log(const FileDescriptor& file, LogRange range) {
   return {};
 }
 
+void GuestMemory::set_logging(bool is_logging) {
+  is_logging_ = is_logging;
+  if (!is_logging) {
+    set_log_tagged(false);
+  }
+}
+
+void GuestMemory::set_log_tagged(bool is_tagged) const {
+  for (const MappedRegion& mapped : regions_) {
+    mapped.mapping->set_log_tagged(is_tagged);
+  }
+}
+
+bool GuestMemory::is_file_log_tagged() const {
+  return std::ranges::any_of(
+      regions_, [](const MappedRegion& mapped) { return mapped.mapping->is_file_log_tagged(); });
+}
+
 void GuestMemory::mark_all_dirty() const {
   for (const MappedRegion& mapped : regions_) {
     mark_dirty(mapped.mapping->get_bytes());
@@ -49,7 +67,7 @@ void GuestMemory::mark_all_dirty() const {
 uint64_t GuestMemory::get_identity(uint64_t frontend_address) const {
   for (const auto& [region, mapping] : regions_) {
     if (frontend_address - region.frontend_address < region.size) {
-      return boot_id_ + mapping->get_file_number();
+      return boot_id_ + mapping->get_file_number() + frontend_address;
     }
   }
   return boot_id_;

@@ -19,7 +19,7 @@ class GuestMemory {
   Result<void> set_regions(std::span<const MemoryRegion> regions,
                            std::span<const FileDescriptor> files);
   Result<void> set_log(const FileDescriptor& file, LogRange range);
-  void set_logging(bool is_logging) { is_logging_ = is_logging; }
+  void set_logging(bool is_logging);
   bool is_logging() const { return is_logging_; }
   // False while logging is on but the log has not arrived.
   bool is_ready() const { return !is_logging_ || log_ != nullptr; }
@@ -39,11 +39,14 @@ class GuestMemory {
     }
   }
   void mark_all_dirty() const;
-  // Distinguishes the memory at `frontend_address` from a migrated or restored copy of it.
+  // Distinguishes the memory at `frontend_address` from a migrated or restored copy of it. A copy
+  // in the same file has another address, because the front end's address space is randomized.
   uint64_t get_identity(uint64_t frontend_address) const;
   // See PeerMapping.
   bool has_faulted() const;
   bool detect_fault() const;
+  void set_log_tagged(bool is_tagged) const;
+  bool is_file_log_tagged() const;
 
  private:
   struct MappedRegion {

@@ -156,6 +156,13 @@ bool PeerMapping::is_mapping_of(const FileDescriptor& file) const {
   return ::fstat(file.get(), &status) == 0 && status.st_dev == device_ && status.st_ino == inode_;
 }
 
+bool PeerMapping::is_file_log_tagged() const {
+  const std::lock_guard guard(get_registry().lock);
+  return std::ranges::any_of(get_registry().mappings, [this](const PeerMapping& other) {
+    return other.is_log_tagged_ && other.device_ == device_ && other.inode_ == inode_;
+  });
+}
+
 bool PeerMapping::recover_from_fault(const void* address) {
   if (reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(pages_.data()) >=
       pages_.size()) {

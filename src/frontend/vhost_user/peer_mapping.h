@@ -30,6 +30,9 @@ class PeerMapping : public ListHook {
   bool is_mapping_of(const FileDescriptor& file) const;
   // Differs between the files of one boot, unless they are in different file systems.
   uint64_t get_file_number() const { return inode_; }
+  // The devices of one guest share this flag, across threads, through their mappings of its file.
+  void set_log_tagged(bool is_tagged) { is_log_tagged_ = is_tagged; }
+  bool is_file_log_tagged() const;
 
   // For the signal handler. Returns false unless `address` is in this mapping and now accessible.
   bool recover_from_fault(const void* address);
@@ -43,6 +46,7 @@ class PeerMapping : public ListHook {
   uint64_t end_offset_ = 0;
   dev_t device_ = 0;
   ino_t inode_ = 0;
+  std::atomic<bool> is_log_tagged_ = false;
   std::atomic<bool> has_faulted_ = false;
 };
 

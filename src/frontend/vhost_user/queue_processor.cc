@@ -17,6 +17,7 @@ constexpr uint64_t kReadBytesInFlightMax = kRequestBytesMax;
 constexpr size_t kBatchRequestCount = 16;
 // Copying less takes no longer than handing it to another thread.
 constexpr size_t kJobBytesMin = 64 * kKiB;
+constexpr Duration kLogTagPollInterval = 2ms;
 
 // After any other error the attachment has ended. The guest then waits, as QEMU makes it do with
 // NBD, instead of receiving an error.
@@ -72,6 +73,9 @@ QueueProcessor::QueueProcessor(Runtime& runtime, BlockDevice& device, const Gues
     queue.settings->send_interrupt();
     tasks_.spawn(receive_kicks(queue.settings->kick_event));
   }
+  if (memory_.is_logging()) {
+    tasks_.spawn(copy_log_tag_of_other_devices());
+  }
   tasks_.spawn(process_queues());
   start_polling();
   poll_memory();
@@ -111,6 +115,23 @@ Task<> QueueProcessor::receive_kicks(std::shared_ptr<FileDescriptor> kick_event)
     start_polling();
     poll_memory();
   }
+}
+
+// Every queue gets the tag, so that it stays until the front end has stopped the last one.
+void QueueProcessor::set_log_tags() {
+  has_set_log_tags_ = true;
+  for (Queue& queue : queues_) {
+    queue.ring.set_log_tag();
+  }
+  memory_.set_log_tagged(true);
+}
+
+// The guest may write what it has read from one device to an idle one.
+Task<> QueueProcessor::copy_log_tag_of_other_devices() {
+  while (!memory_.is_file_log_tagged()) {
+    co_await runtime_.sleep_for(kLogTagPollInterval);
+  }
+  set_log_tags();
 }
 
 void QueueProcessor::start_polling() {
@@ -248,11 +269,8 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
     fail({});
     co_return;
   }
-  // Every queue gets the tag, so that it stays until the front end has stopped the last one.
-  if (memory_.is_logging() && !std::exchange(has_set_log_tags_, true)) {
-    for (Queue& queue : queues_) {
-      queue.ring.set_log_tag();
-    }
+  if (memory_.is_logging() && !has_set_log_tags_) {
+    set_log_tags();
   }
   *request->status_byte = request->status;
   memory_.mark_dirty({request->status_byte, 1});

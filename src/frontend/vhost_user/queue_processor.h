@@ -65,6 +65,8 @@ class QueueProcessor final : private PollSource, private DeviceConnection {
   Result<void> open_queues(std::span<const QueueSettings* const> queues);
   Task<> receive_kicks(std::shared_ptr<FileDescriptor> kick_event);
   Task<> process_queues();
+  void set_log_tags();
+  Task<> copy_log_tag_of_other_devices();
   void start_polling();
   bool has_capacity() const;
   bool has_startable_request();

@@ -7,7 +7,7 @@
 //
 // QEMU 7.2 discards the dirty log of a connection that closes, but still copies the used ring. So
 // the ring has a *log tag* while the log may have entries that QEMU has not read. The tag
-// identifies the memory file, and a copy of the memory that has the tag may lack pages.
+// identifies the memory, and a copy of the memory that has the tag may lack pages.
 #pragma once
 
 #define VIRTIO_RING_NO_LEGACY
