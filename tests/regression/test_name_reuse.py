@@ -78,7 +78,7 @@ def test_resize_does_not_disconnect_the_client_of_another_volume(small_cluster, 
         cluster.run_command("volume", "rename", "data", "kept")
         with open_export(cluster.attach_new_volume("data", "1M")["uri"]) as handle:
             cluster.run_command("volume", "resize", "data", "--size", "4M")
-            hold.released.set()
+            hold.release()
             pending.wait_for_result()
             assert handle.pread(512, 0) == bytes(512)
 

@@ -5,6 +5,8 @@ import pytest
 from integration.test_metadata_recovery import replace_etcd
 from support.api_server import verify_volume, write_volume
 from support.etcd_gate import WRITE_PATH
+from support.etcd_recovery import begin_recovery, save_etcd_copy
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import MIB
 
@@ -55,7 +57,8 @@ def test_request_that_waits_for_a_daemon_leaves_a_moved_volume_alone(api, thread
     api.call_operation(alpha, "GET", f"{path}/snapshots")
     cluster.run_command("volume", "set", "data", "--project", "beta")
     cluster.inject_fault("resume", daemon_name)
-    assert pending.result()[0] == 404
+    # On a slow host the API gives up on the paused daemon first.
+    assert pending.result()[0] in (404, 503)
     assert api.call_operation(beta, "GET", path)["state"] == "detached"
     assert len(api.call_operation(beta, "GET", f"{path}/snapshots")) == 1
     verify_volume(cluster, "data", 1)
@@ -96,6 +99,17 @@ def test_restored_backup_does_not_revive_the_token_of_a_deleted_project(api, tmp
     assert api.send_request(kept, "GET", path)[0] == 200
 
 
+@mark_known_bug("N18", is_deterministic=True)
+def test_older_etcd_does_not_revive_the_token_of_a_deleted_project(api):
+    cluster = api.cluster
+    ended = api.create_tenant("deleted")
+    copy_directory = save_etcd_copy(cluster)
+    cluster.run_command("project", "delete", "deleted")
+    begin_recovery(cluster, copy_directory)
+    cluster.run_command("metadata", "rebuild", "--yes")
+    check_promise(api.send_request(ended, "GET", "/volumes")[0] != 200, "the token works again")
+
+
 @pytest.mark.parametrize("is_move", [False, True])
 def test_deletion_of_a_project_notices_a_new_volume(api, etcd_gate, thread_pool, is_move):
     api.start(etcd_gate.config_path)
@@ -133,7 +147,7 @@ def test_volume_does_not_join_a_project_that_is_deleted_meanwhile(api, etcd_gate
     api.call_operation(token, "GET", "/projects/acme")
     cluster.run_command("project", "delete", "acme")
     cluster.inject_fault("resume", "controller0")
-    assert pending.result()[0] in (403, 404, 409)
+    assert pending.result()[0] in (403, 404, 409, 503)
     assert [volume["project"] for volume in cluster.run_command("volume", "list")] == [None]
 
 

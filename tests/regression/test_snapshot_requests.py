@@ -3,6 +3,7 @@
 import pytest
 
 from support.api_server import verify_volume, write_volume
+from support.block_io import open_export, verify_pattern
 from support.etcd_gate import READ_PATH, WRITE_PATH
 from support.polling import wait_until
 from support.units import MIB
@@ -56,11 +57,13 @@ def test_rollback_that_took_effect_is_not_reported_as_refused(small_cluster, etc
     with etcd_gate.hold_next(WRITE_PATH, key="volumes/data", skip_count=2) as hold:
         pending = cluster.start_command("snapshot", "rollback", "data@old", "--yes")
         hold.wait_until_reached()
-        cluster.run_command("volume", "attach", "data")
+        uri = cluster.run_command("volume", "attach", "data")["uri"]
         cluster.inject_fault("kill", "controller0")
     cluster.inject_fault("restart", "controller0")
     exit_status, stdout, _ = pending.wait_for_output()
-    assert exit_status == 0 or '"unavailable"' in stdout, stdout
+    if '"unavailable"' not in stdout:
+        with open_export(uri) as handle:
+            verify_pattern(handle, 1 if exit_status == 0 else 2, MIB)
 
 
 @pytest.mark.parametrize("held_process", ["agent0", "controller0"])

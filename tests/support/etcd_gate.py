@@ -6,15 +6,20 @@ import json
 import re
 import socket
 import threading
+import time
 import urllib.request
 from pathlib import Path
 from typing import Iterator, Optional
+
+import pytest
 
 from support.dev_cluster import DevCluster
 from support.polling import TIMEOUT_SECONDS
 
 READ_PATH = b"/kv/range"
 WRITE_PATH = b"/kv/txn"
+# A process abandons a request to etcd after 2 s, and then continues without it.
+HOLD_SECONDS_MAX = 1.8
 
 
 class Hold:
@@ -24,14 +29,23 @@ class Hold:
         self.holds_response = holds_response
         self.skip_count = skip_count
         self.reached = threading.Event()
-        self.released = threading.Event()
+        self._released = threading.Event()
+        self._start_time: Optional[float] = None
 
     def wait_until_reached(self) -> None:
         assert self.reached.wait(TIMEOUT_SECONDS), f"no request for {self.path!r} arrived"
 
     def block_until_released(self) -> None:
+        self._start_time = time.monotonic()
         self.reached.set()
-        self.released.wait()
+        self._released.wait()
+
+    def release(self) -> None:
+        """Skips the test if the host was too slow to produce the intended order of events."""
+        start_time, self._start_time = self._start_time, None
+        self._released.set()
+        if start_time is not None and time.monotonic() - start_time > HOLD_SECONDS_MAX:
+            pytest.skip(f"the request was held for more than {HOLD_SECONDS_MAX} s")
 
 
 class EtcdGate:
@@ -83,7 +97,7 @@ class EtcdGate:
             yield hold
         finally:
             self._hold = None
-            hold.released.set()
+            hold.release()
 
     def _take_hold(self, request: bytes) -> Optional[Hold]:
         with self._lock:
