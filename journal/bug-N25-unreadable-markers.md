@@ -18,4 +18,4 @@ are readable, and a connection whose markers cannot be created is refused. The s
 **Cost.** While `agent.client_directory` has no free inode, new connections are refused. Their writes already waited then.
 
 **Tests.** `test_write_waits_while_its_agent_has_no_descriptors` and `test_destination_refuses_a_client_that_it_cannot_record` in
-`tests/regression/test_lost_flush_order.py`. The four others were found by reading, and have no test of their own.
+`tests/regression/test_lost_flush_order.py`. `PeerProcessTest` covers the identity. The three others were found by reading, and have no test of their own.

@@ -44,8 +44,14 @@ Result<void> CrossVolumeOrder::restore_clients() {
     const auto has_marker = [&](MarkerKind kind) {
       return std::ranges::count(*markers, make_marker(kind)) != 0;
     };
+    bool is_connected = has_marker(MarkerKind::Connection);
+    // An earlier release has recorded only the connections that wrote.
+    if (!is_connected && has_marker(MarkerKind::Writer)) {
+      is_connected =
+          directory_.add_marker(client_id, make_marker(MarkerKind::Connection)).has_value();
+    }
     clients_[client_id] = {.may_reconnect = true,
-                           .has_connection_marker = has_marker(MarkerKind::Connection),
+                           .has_connection_marker = is_connected,
                            .has_early_flush_marker = has_marker(MarkerKind::EarlyFlush)};
   }
   if (!clients_.empty()) {
