@@ -8,6 +8,8 @@
 
 **Fix.** Any answer of the evacuated agent now requires `--force`. [K11](bug-K11-evacuation-after-agent-crash.md) covers a dead process.
 
+A tester of this fix (a model) found that an agent which restarted between the first probe and the check of its host passed both. That last check now also refuses an agent that answers.
+
 **Cost.** None.
 
-**Test.** `tests/regression/test_forced_attach.py::test_evacuation_leaves_the_buffers_of_a_running_host[True]`.
+**Tests.** `test_evacuation_leaves_the_buffers_of_a_running_host[True]` and `test_evacuation_refuses_an_agent_that_returns_during_the_probes` in `tests/regression/test_forced_attach.py`.

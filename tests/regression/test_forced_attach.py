@@ -76,3 +76,18 @@ def test_repeated_evacuation_ends_its_own_attachment(small_cluster):
     [volume] = cluster.run_command("agent", "evacuate", "agent0", "--yes")["volumes"]
     assert volume["state"] == "detached"
     cluster.run_command("volume", "attach", "data", "--agent", "agent1")
+
+
+def test_evacuation_refuses_an_agent_that_returns_during_the_probes(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=3)
+    attachment = cluster.attach_new_volume("data", "1M")
+    cluster.inject_fault("pause", "agent2")  # The command waits for its answer.
+    cluster.inject_fault("kill", "agent0")
+    evacuation = cluster.start_command("agent", "evacuate", "agent0", "--yes")
+    time.sleep(0.5)
+    cluster.inject_fault("restart", "agent0")
+    exit_status, _, stderr = evacuation.wait_for_output()
+    assert exit_status == 1 and "--force" in stderr
+    assert cluster.run_command("volume", "sync", "data")["attachment_id"] == (
+        attachment["attachment_id"]
+    )

@@ -57,11 +57,21 @@ bool may_have_unsaved_writes(ClusterClient& client, const AgentRecord& agent,
          !has_error_code(open_file(path, O_RDONLY), ErrorCode::NotFound);
 }
 
+std::unexpected<Error> refuse_responding_agent(const std::string& agent_name) {
+  return make_error(ErrorCode::Conflict,
+                    "agent '{}' responds, so its guests may be running; migrate or stop them, "
+                    "or pass --force to take their disks",
+                    agent_name);
+}
+
 // Only a running host refuses a connection, so its agent can resume from the write buffers.
 Task<Result<void>> check_host_down(ClusterClient& client, AgentRecord agent,
                                    const std::vector<VolumeRecord>& volumes) {
   const Result<bool> probed = co_await probe_registered_agent(client, agent.name);
-  if (!probed && probed.error().message.contains(describe_errno(ECONNREFUSED)) &&
+  if (probed) {
+    co_return refuse_responding_agent(agent.name);
+  }
+  if (probed.error().message.contains(describe_errno(ECONNREFUSED)) &&
       std::ranges::any_of(volumes, [&](const VolumeRecord& volume) {
         return may_have_unsaved_writes(client, agent, volume);
       })) {
@@ -115,10 +125,7 @@ Task<Result<std::vector<std::string>>> select_destinations(ClusterClient& client
   co_await probe.join();
   // An agent that is still starting has its write buffers, and resumes their guests.
   if (*probed && !arguments.force) {
-    co_return make_error(ErrorCode::Conflict,
-                         "agent '{}' responds, so its guests may be running; migrate or stop them, "
-                         "or pass --force to take their disks",
-                         arguments.agent_name);
+    co_return refuse_responding_agent(arguments.agent_name);
   }
   for (const std::string& name : arguments.destination_names) {
     if (std::ranges::count(responding, name) == 0) {
