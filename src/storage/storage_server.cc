@@ -204,6 +204,14 @@ struct StorageServer::State {
     FIRN_CO_RETURN_IF_ERROR(opened);
     FIRN_CO_RETURN_IF_ERROR(opened->disk);
     const AddDiskRequest::Reply reply{(*opened->disk)->get_id()};
+    // The command cannot see a disk that is not registered yet, but then selects the same thread.
+    if (const DiskService* existing = find_service(ids_by_name[request.name]);
+        existing != nullptr && existing->get_disk().get_health() &&
+        existing->get_disk().check_progress()) {
+      co_return make_error(ErrorCode::AlreadyExists,
+                           "disk {}/{} exists; choose another name with --name",
+                           options.server_name, request.name);
+    }
     FIRN_CO_RETURN_IF_ERROR(options.record_added_disk(added));
     add_disk(request.name, std::move(*opened->disk));
     co_return reply;
@@ -217,6 +225,7 @@ struct StorageServer::State {
                             .address = address,
                             .capacity_bytes = disk->get_superblock().get_capacity_bytes(),
                             .extent_blocks = disk->get_superblock().extent_blocks};
+    ids_by_name[name] = record.id;
     services.emplace(record.id,
                      std::make_unique<DiskService>(runtime, std::move(disk), peers, options));
     tasks.spawn(serve_until_displaced(record));
@@ -295,6 +304,7 @@ struct StorageServer::State {
   StorageServerOptions options;
   std::string address;
   std::vector<DiskId> disk_ids;
+  std::map<std::string, DiskId> ids_by_name;
   bool has_running_original = false;  // A server with only copies starts, and takes added disks.
   storage::AlignedBufferPool buffers;
   RpcClient rpc_client;

@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from support.api_server import ApiServer
 from support.block_io import open_export, run_tool, write_pattern
 from support.command_line import get_binary_path
 from support.known_bugs import check_promise, mark_known_bug
@@ -51,6 +52,27 @@ def test_server_runs_while_nobody_reads_its_log(start_cluster, stack):
     with open_export(cluster.attach_new_volume("data", MIB)["uri"]) as handle:
         write_pattern(handle, 1, MIB)
     cluster.run_command("volume", "sync", "data")
+
+
+def test_api_makes_no_change_before_its_record_is_written(small_cluster, stack, thread_pool):
+    log_path = small_cluster.directory / "api.log"
+    os.mkfifo(log_path)
+    pipe = os.open(log_path, os.O_RDWR | os.O_NONBLOCK)
+    stack.callback(log_path.unlink)
+    stack.callback(os.close, pipe)
+    api = ApiServer(small_cluster)
+    stack.callback(api.stop)
+    api.start()
+    path = api.create_volume(api.administrator, "data")
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(pipe, b"\n")
+
+    deletion = thread_pool.submit(api.send_request, api.administrator, "DELETE", path)
+    time.sleep(2)
+    assert len(small_cluster.run_command("volume", "list")) == 1
+    os.read(pipe, MIB)
+    assert deletion.result()[0] == 200
 
 
 def answer_name_queries(server, delay_seconds):

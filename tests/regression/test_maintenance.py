@@ -4,7 +4,6 @@ import pytest
 
 from support.block_io import open_export, write_pattern
 from support.etcd_recovery import list_problem_codes, list_volume_servers, replace_etcd
-from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import MIB
 
@@ -43,12 +42,10 @@ def test_no_stop_is_approved_on_an_empty_etcd(cluster):
     assert "metadata rebuild" in cluster.run_refused_command("server", "ok-to-stop", *server_names)
 
 
-@mark_known_bug("N108", is_deterministic=False)
 def test_at_most_one_of_two_concurrent_additions_gets_a_name(cluster):
     for index in range(6):
         commands = [
             cluster.start_command("disk", "add", "server0", cluster.directory / f"{index}-{suffix}",
                                   "--name", f"new{index}", "--size", "256M") for suffix in "ab"]
         exit_statuses = [command.wait_for_output()[0] for command in commands]
-        assert 0 in exit_statuses
-        check_promise(exit_statuses != [0, 0], "two disks have one name and one link")
+        assert sorted(exit_statuses) == [0, 1]

@@ -254,6 +254,7 @@ Result<void> run_shards(const Config& config, const DevelopmentOptions& developm
   FIRN_RETURN_IF_ERROR(credentials);
   credentials->version_policy = std::make_shared<RpcVersionPolicy>();
   const sigset_t stop_signals = prepare_daemon_process();
+  start_log_thread();
 
   ShardGroup group(config, development, daemon, *credentials, shard_count, event_loop,
                    create_shard);

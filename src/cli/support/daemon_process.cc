@@ -9,7 +9,8 @@ namespace {
 
 constexpr size_t kQueuedLogMessageCountMax = 4096;
 
-// The queue is written at a normal exit. While it is full, the oldest messages are dropped.
+}  // namespace
+
 void start_log_thread() {
   const std::shared_ptr<spdlog::logger> previous = spdlog::default_logger();
   spdlog::init_thread_pool(kQueuedLogMessageCountMax, 1);
@@ -19,8 +20,6 @@ void start_log_thread() {
   logger->set_level(previous->level());
   spdlog::set_default_logger(logger);
 }
-
-}  // namespace
 
 sigset_t prepare_daemon_process() {
   rlimit limit{};
@@ -33,7 +32,6 @@ sigset_t prepare_daemon_process() {
   ::sigaddset(&stop_signals, SIGTERM);
   ::sigaddset(&stop_signals, SIGINT);
   ::pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-  start_log_thread();
   return stop_signals;
 }
 
