@@ -80,3 +80,151 @@ One file per design decision: the problem, the options with their figures, and w
 - [Growing a volume](volume-resize.md)
 - [Widening volumes and growing disks](widening.md)
 - [One scheduler per thread, and one memory budget](work-scheduler.md)
+- [What the correctness fixes cost in speed](cost-of-fixes.md)
+
+## Bugs
+
+One file per bug: who found it, its cause, the fix or what was tried, the cost and the test. The README lists the [open ones](../README.md#known-issues).
+
+- [N1: A clone of a running volume made that volume unreadable](bug-N1-retained-bytes.md)
+- [N2: a migration's destination confirmed a flush that saved nothing](bug-N2-flush-on-destination.md)
+- [N3: An agent restart during a migration left outdated pages in the guest](bug-N3-lost-dirty-log.md)
+- [N4: A second path to a disk rolled its journal back](bug-N4-second-path-to-a-disk.md)
+- [N5: an import that a repetition had replaced overwrote later writes](bug-N5-superseded-import.md)
+- [N6: Settings applied out of order](bug-N6-settings-out-of-order.md)
+- [N7: A saved write got the data of a later write](bug-N7-spliced-pages.md)
+- [N8: the controller created a live volume again](bug-N8-creating-record-on-old-etcd.md)
+- [N9: an incremental import overwrote a changed volume](bug-N9-import-on-old-etcd.md)
+- [N10: a rebuild on an old etcd completed with three servers silent](bug-N10-rebuild-ignores-silent-servers.md)
+- [N11: `disk replace` discarded an unrecorded volume](bug-N11-replace-discards-unrecorded-volume.md)
+- [N12: A second domain took a hot-plugged volume](bug-N12-second-domain.md)
+- [N13: `import --replace` destroys a volume that took the name](bug-N13-import-replaces-unconfirmed-volume.md)
+- [N14: A snapshot command follows its volume to a new name](bug-N14-snapshot-command-follows-rename.md)
+- [N15: A repeated rollback undoes a later one](bug-N15-repeated-rollback.md)
+- [N16: `declare-lost` trusted a copy that was never compared](bug-N16-declare-lost-trusts-old-image.md)
+- [N17: A token reaches a volume that has moved to another project](bug-N17-token-reaches-moved-volume.md)
+- [N18: A restored backup gives a later project's volumes to an ended token](bug-N18-restore-revives-token.md)
+- [N19: A project is deleted while a volume joins it](bug-N19-project-deleted-with-volume.md)
+- [N20: An escaped NUL truncates the path of a request](bug-N20-nul-in-path.md)
+- [N21: One project exhausts etcd, extent slots or label space](bug-N21-uncharged-consumption.md)
+- [N22: an etcd from before the upgrade enabled RPC version 1 again](bug-N22-old-etcd-enables-rpc-version-1.md)
+- [N23: An export kept the mode of an old partial file](bug-N23-partial-file-mode.md)
+- [N24: a write survived although the flush before it was lost on another volume](bug-N24-write-after-lost-flush.md)
+- [N25: a marker that could not be created or listed counted as absent](bug-N25-unreadable-markers.md)
+- [N26: after an agent restart, an idle NBD guest no longer counted as a client](bug-N26-idle-guest-after-restart.md)
+- [N27: the API's `replaces` did not fence an attachment on the same agent](bug-N27-replaces-on-same-agent.md)
+- [N28: Attach, export and salvage deliver another volume](bug-N28-command-reads-other-volume.md)
+- [N29: The hook ignored a hot-plugged volume with a dot in its name](bug-N29-dotted-name.md)
+- [N30: Outdated memory was restored beside a rollback, or without the agent's status](bug-N30-unchecked-restore.md)
+- [N31: The agent overwrote firmware memory behind the used ring](bug-N31-event-field.md)
+- [N32: A guest that was saved across an agent restart could not be restored (partly fixed)](bug-N32-save-across-restart.md)
+- [N33: A snapshot after a resize has the old size](bug-N33-snapshot-has-old-size.md)
+- [N34: A rollback reports a refusal after it has replaced the content](bug-N34-refused-rollback-took-effect.md)
+- [N35: Writes before `DISC` were dropped](bug-N35-writes-before-disconnect.md)
+- [N36: Waiting writes outlived their connection](bug-N36-waiting-writes.md)
+- [N37: `agent evacuate` took the volumes of an agent that was starting](bug-N37-evacuation-of-starting-agent.md)
+- [N38: a failed attach or an export erased the recovered epoch](bug-N38-recovered-epoch-forgotten.md)
+- [N39: `volume wait` denied an epoch that `sync` had reported, and failed at a second restart](bug-N39-wait-denies-saved-epoch.md)
+- [N40: attach, detach and status trusted an old record](bug-N40-commands-trust-an-old-record.md)
+- [N41: a deleted volume took its successor's name](bug-N41-deleted-volume-keeps-name.md)
+- [N42: A backup to a block device or to /dev/stdout could not be restored](bug-N42-unrestorable-backups.md)
+- [N43: A restore with `--replace` restored nothing](bug-N43-replace-restores-nothing.md)
+- [N44: `import -` ignored the position of a redirected file](bug-N44-stdin-position.md)
+- [N45: Salvage ignored a last copy that had restarted or was absent](bug-N45-salvage-ignores-last-member.md)
+- [N46: `ok-to-stop` approved a stop that halted a volume](bug-N46-unsafe-stop-approved.md)
+- [N47: The reports of damage were wrong (partly fixed)](bug-N47-damage-reports.md)
+- [N48: The API answers 404 for a volume that exists](bug-N48-api-denies-existing-volume.md)
+- [N49: with one etcd member off, a second agent took a running one's name, and a clean stop left volumes `lost`](bug-N49-dead-etcd-member.md)
+- [N50: a renamed agent answered for its old name](bug-N50-renamed-agent.md)
+- [N51: A scrub failed beside a move, and `drain_blocked` was wrong](bug-N51-scrub-and-drain-reports.md)
+- [N52: writes stopped for good beside garbage](bug-N52-cleaner-stops-writes.md)
+- [N53: one corrupt or joining member blocked recovery on full disks](bug-N53-recovery-on-full-disks.md)
+- [N54: a repair filled its target and stopped writes](bug-N54-repair-fills-its-target.md)
+- [N55: on a full cluster, a waiting write did not continue after disks were added](bug-N55-full-cluster-ignores-added-disks.md)
+- [N56: a drain was accepted without the space](bug-N56-drain-without-space.md)
+- [N57: One hung disk closed the window of its whole server](bug-N57-hung-disk-closes-server-window.md)
+- [N58: Two disks that hung together stopped the writes](bug-N58-two-hung-disks.md)
+- [N59: One hung block device made all disks of its thread missing](bug-N59-kernel-workers.md)
+- [N60: a renewal stopped the guest after a hung disk, or while etcd was full](bug-N60-renewal-stops-guest.md)
+- [N61: Salvage aborted the agent at an unreadable map page](bug-N61-salvage-aborts-agent.md)
+- [N62: An agent restart while the device was stopped hung the disk (partly fixed)](bug-N62-stopped-device.md)
+- [N63: A vhost-user front end could stop its agent thread](bug-N63-blocked-thread.md)
+- [N64: A UEFI guest with a large boot image did not boot](bug-N64-large-request.md)
+- [N65: attached volumes, snapshots and clones waited for etcd (mostly fixed)](bug-N65-reads-wait-for-etcd.md)
+- [N66: With the first name server down, etcd was unreachable](bug-N66-slow-name-lookup.md)
+- [N67: A stalled reader of the log stopped the volumes](bug-N67-blocked-log.md)
+- [N68: A server did not start, or ignored an added disk](bug-N68-server-start.md)
+- [N69: an agent did not restart while its socket directory's file system was full](bug-N69-full-socket-directory.md)
+- [N70: A guest with changed disks stayed paused after an agent restart](bug-N70-paused-guest.md)
+- [N71: The hook crashed when etcd was slow](bug-N71-slow-etcd.md)
+- [N72: attaches took the reserve, and a server never rejoined a full cluster](bug-N72-attach-and-rejoin-when-full.md)
+- [N73: a large write starved beside a busy neighbour](bug-N73-large-write-starves.md)
+- [N74: A project waits below its quota after a host failure](bug-N74-stale-charge-after-host-failure.md)
+- [N75: agents of 0.1.0 were locked out during an upgrade (mostly fixed)](bug-N75-lockout-of-0.1.0.md)
+- [N76: an agent on an old or empty etcd gave up its attachments](bug-N76-agent-on-old-etcd.md)
+- [N77: a disk that was newer than etcd blocked the restoration](bug-N77-added-disk-stays-unregistered.md)
+- [N78: Waiting requests or idle connections shut out other API clients](bug-N78-api-connections-exhausted.md)
+- [N79: Overwrites and the deletion of a snapshot raise the charge](bug-N79-charge-rises-without-data.md)
+- [N80: Three dead agents stop every snapshot command](bug-N80-dead-agents-stop-snapshot-commands.md)
+- [N81: A snapshot is both deleted and attached](bug-N81-attached-snapshot-deleted.md)
+- [N82: A save after an offline migration moved the volume](bug-N82-offline-migration.md)
+- [N83: a repeated evacuation exited with 0 and left a volume attached without a socket](bug-N83-repeated-evacuation.md)
+- [N84: A resumed controller removed a healthy disk](bug-N84-paused-leader-replaces-disk.md)
+- [N85: repairs and moves broke the rules of placement](bug-N85-placement-of-replacements.md)
+- [N86: The scheduled scrub skipped a briefly silent disk for a cycle](bug-N86-scrub-skips-silent-disk.md)
+- [N87: An image from before a growth did not open on the grown device](bug-N87-old-image-on-grown-device.md)
+- [N88: space was not returned](bug-N88-space-not-returned.md)
+- [N89: flushes and reads waited for requests that they do not depend on](bug-N89-needless-waits.md)
+- [N90: a restore after a rebuild ignored the backup](bug-N90-restore-after-rebuild.md)
+- [N91: An export stayed attached after SIGHUP, and an import lost its agent](bug-N91-transfer-hangup-and-address.md)
+- [N92: An empty token file blocks revocation; labels carry terminal controls](bug-N92-token-file-and-label-controls.md)
+- [N93: the simulator reported two attachments with one generation](bug-N93-checker-after-rollback.md)
+- [N94: QEMU corrupted migrations of the test guests](bug-N94-emulated-migration.md)
+- [N101: discarding a deleted parent destroyed its clones](bug-N101-discard-destroys-clones.md)
+- [N102: A short outage during a salvage turned intact data into zeros](bug-N102-salvage-gives-up-on-outage.md)
+- [N103: The scrub of a clone omitted what it inherits](bug-N103-scrub-omits-inherited-data.md)
+- [N104: a periodic backup replaced the last good one after a loss of etcd](bug-N104-backup-replaced-during-rebuild.md)
+- [N105: Many damaged ranges of one volume hid the damage of others](bug-N105-damage-list-hides-volumes.md)
+- [N106: the salvage of a deleted parent copied nothing and reported no loss](bug-N106-salvage-of-deleted-parent.md)
+- [N107: A disk that was added during maintenance was not in maintenance](bug-N107-added-disk-ignores-maintenance.md)
+- [N108: Two concurrent `disk add` commands with one name both succeeded](bug-N108-concurrent-disk-add.md)
+- [N109: a migration into a process that already wrote to a volume lost the order of two volumes](bug-N109-migration-into-shared-process.md)
+- [N110: A failed migration stayed pending, and the next stop moved the volume](bug-N110-failed-migration.md)
+- [N111: one crash of the agent made the libvirt hook refuse a saved guest](bug-N111-restore-refused-after-agent-crash.md)
+- [N112: A failed detach blocked the migration back](bug-N112-stale-owner.md)
+- [N113: A saved vhost-user-blk guest misses a resize (open)](bug-N113-resize-of-saved-guest.md)
+- [N114: A flatten filled the disks and stopped every volume on them](bug-N114-flatten-exhausts-reserve.md)
+- [N115: With many snapshots, a deletion freed nothing (partly fixed)](bug-N115-sweep-never-fits.md)
+- [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
+- [N130: A hot-plugged vhost-user-blk disk does not reconnect (open)](bug-N130-hot-plugged-reconnection.md)
+- [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
+- [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
+- [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)
+- [K4: deleting a rolled-back `creating` record destroyed a clone's data](bug-K4-deleting-a-creating-record.md)
+- [K5: A write of a closed NBD connection overwrote a newer one](bug-K5-closed-connection.md)
+- [K6: A copied, edited or piped memory file was restored (partly fixed)](bug-K6-copied-memory-file.md)
+- [K7: An rbd diff that is damaged, or of another image, applies (open)](bug-K7-rbd-diff-unverifiable.md)
+- [K8: A damaged incremental backup from a pipe destroyed its base](bug-K8-damaged-pipe-destroys-base.md)
+- [K9: a rebuild lost a confirmed resize (partly fixed)](bug-K9-rebuild-loses-confirmed-changes.md)
+- [K10: settings that were confirmed on an old etcd reverted](bug-K10-settings-revert.md)
+- [K11: `agent evacuate` dropped flushed writes after only the agent's process had died](bug-K11-evacuation-after-agent-crash.md)
+- [K12: Requests of another connection passed a write that waited for space](bug-K12-passed-write.md)
+- [K13: a guest that reaches two `fast` volumes through two processes (open)](bug-K13-guest-with-two-processes.md)
+- [K14: a clone's read of intact data failed on an old etcd](bug-K14-clone-reports-data-loss.md)
+- [K15: a creation took the name of an unreachable volume (partly fixed)](bug-K15-creation-takes-a-name.md)
+- [K16: Zeros from a shrunk memory file replaced saved data](bug-K16-shrunk-memory.md)
+- [K18: Salvage returned obsolete data with status 0](bug-K18-salvage-without-directory-status.md)
+- [K20: An idle device that failed writes counted as healthy for an hour](bug-K20-idle-device-fails-writes.md)
+- [K22: `recovered_write_time` was earlier than a write that survived](bug-K22-recovered-write-time.md)
+- [K25: Volume data crossed the network unprotected by default](bug-K25-tls-off-by-default.md)
+- [K32: At a quota, a guest's trims wait behind its own write](bug-K32-trim-behind-write-at-quota.md)
+- [K33: writes stopped after a server died on a well-filled cluster](bug-K33-stall-after-a-server-died.md)
+- [K34: the first burst was not paced (partly fixed)](bug-K34-unpaced-burst.md)
+- [K35: Stalled clients delay a neighbour's large write (open)](bug-K35-stalled-clients.md)
+- [K39: an empty etcd disconnected a guest](bug-K39-empty-etcd-fences-writer.md)
+- [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)
+- [K45: A client could not reconnect while its old writes waited](bug-K45-reconnection-refused.md)
+- [K49: Attaches, clones, rollbacks and flattens exceed a quota](bug-K49-quota-exceeded.md)
+- [K58: A migration or save right after a start lacked the metadata](bug-K58-late-metadata.md)
+- [K65: a slow disk stays underused while the others fill (open)](bug-K65-slow-disk-underused.md)
+- [K69: The migration test passed without dirty logging](bug-K69-dirty-log-test.md)

@@ -34,8 +34,7 @@ Result<std::shared_ptr<void>> DiskIdLocks::lock_disk_id(DiskId disk_id) {
   sockaddr_un address{.sun_family = AF_UNIX};
   fmt::format_to(address.sun_path + 1, "firn-{:08x}-disk-{}", cluster_checksum_,
                  format_id(disk_id));
-  const auto lock =
-      std::make_shared<FileDescriptor>(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  auto lock = std::make_shared<FileDescriptor>(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (lock->is_open() &&
       ::bind(lock->get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0) {
     locks_[disk_id] = lock;
