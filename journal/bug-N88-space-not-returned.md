@@ -10,4 +10,4 @@ Found by an independent tester (a model), volume part. The storage part found th
 
 **Cost.** Slots stay allocated if the journal was also rewritten within those 30 s. K54 remains: after a rename, salvage or rebuild, a detached volume is not cleaned until it has been attached.
 
-**Test.** `DetachedSnapshotSpaceTest` and `DiscardsSlotsThatWereFreedJustBeforeARestart`.
+**Test.** `DetachedSnapshotSpaceTest` and `DiscardsSlotsThatWereFreedJustBeforeARestart`. `IsCleanedAfterARename` is expected to fail.

@@ -1,6 +1,8 @@
 // The space policy for garbage that no attachment's cleaner sees: under snapshots, and in detached
 // volumes.
+#include "controller/volume_rename.h"
 #include "simulation/cluster/snapshot_client.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -232,6 +234,13 @@ TEST_F(DetachedGarbageTest, SnapshotIsSweptButItsDataIsNotTakenForGarbage) {
   world_.run_for(2min);
   EXPECT_EQ(volume_.read_record().generation, detached.generation + 1);
   EXPECT_TRUE(is_success(world_.run(snapshot.verify_content(scenario_.get_agent(1)))));
+}
+
+TEST_F(DetachedGarbageTest, IsCleanedAfterARename) {
+  MetadataStore& metadata = cluster_.get_client().get_metadata_store();
+  ASSERT_TRUE(is_success(world_.run(rename_volume(metadata, detach_volume(), "renamed"))));
+  world_.run_for(2min);
+  expect_known_bug("K54", [&] { EXPECT_TRUE(is_space_freed()); });
 }
 
 TEST_F(DetachedGarbageTest, IsCleanedAfterItsAttachmentWasLost) {
