@@ -10,9 +10,7 @@ Found by an independent tester (a model), storage part. The history part found t
 by 3% leaves, and its partial copy is dropped. While any column is incomplete, the sizes come from listings of the disks; for the first seconds they are the volume's mean.
 A column with one copy is repaired regardless.
 
-**What failed.** A limit of 95%. The reported garbage includes 3 to 5% of padding that no cleaner frees, so such copies did not fit.
-The first version also kept an equal replacement from receiving its columns at 93%, as an independent tester (a model) found.
-A new member may now become as full as its partners (`EqualDiskReplacesADeadOneOnAFullCluster`).
+**What failed.** A limit of 95%. The reported garbage includes 3 to 5% of padding that no cleaner frees, so such copies did not fit. The first version also caused [N125](bug-N125-equal-replacement-not-filled.md).
 
 **Cost.** A column that fits nowhere stays degraded. During repairs the controller lists every disk each 5 s. A partial copy stays if the leader changes during it.
 
