@@ -114,6 +114,7 @@ def test_guest_that_is_saved_across_an_agent_restart_is_restored(
     if not restarts_during_save:
         restart_agent()
         wait_for_log(cluster, "while the guest is paused")
+        wait_until(lambda: cluster.get_volume_status("volume")["connection_count"], "it reconnects")
     state = guest.save_state(restart_agent if restarts_during_save else lambda: None)
     restored = PausableQemu(stack, cluster, boot_files, guest.attachment, is_incoming=True)
     check_promise(restored.load_state(state), "QEMU has rejected the saved state")

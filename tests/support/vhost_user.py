@@ -147,9 +147,11 @@ class VhostUserDriver:
 
     def make_events_block(self) -> None:
         """A write to the call event and a read of the kick event would then wait."""
-        with contextlib.suppress(BlockingIOError):
-            os.read(self._call_event, 8)
-        os.write(self._call_event, struct.pack("Q", 2**64 - 2))
+        while select.select([], [self._call_event], [], 0)[1]:
+            try:
+                os.write(self._call_event, struct.pack("Q", 2**64 - 2))
+            except BlockingIOError:  # An interrupt has arrived.
+                os.read(self._call_event, 8)
         for descriptor in (self._call_event, self._kick_event):
             os.set_blocking(descriptor, True)
 

@@ -262,6 +262,7 @@ void Session::start_processor() {
 
 std::vector<RingProgress> Session::list_ring_progress() const {
   std::vector<RingProgress> progress;
+  progress.reserve(queues_.size());
   for (const auto& [queue_index, queue] : queues_) {
     progress.push_back(Virtqueue::load_progress(memory_, queue.size, queue.addresses));
   }
