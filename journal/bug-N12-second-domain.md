@@ -10,6 +10,8 @@ After an agent restart the second guest won the connection and overwrote the vol
 **Fix:** The hook reads the actual disks of all active domains from libvirt's status files, and refuses a socket that another domain has, or
 that has a client.
 
+The `release` hook of such a refused start leaves the other domain's pending migration alone.
+
 **Cost:** One more `volume status` per disk and start. A QEMU outside libvirt is seen only while it is connected.
 
 **Test:** `test_start_refuses_a_volume_that_another_domain_has_hot_plugged` in `tests/regression/test_libvirt_hook.py`.

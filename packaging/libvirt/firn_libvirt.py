@@ -311,8 +311,10 @@ def list_domain_owners(uuid: str) -> dict[str, Owner]:
     return {name: owner for name, owner in list_owners().items() if owner.domain_uuid == uuid}
 
 
-def complete_migration(disk: Disk) -> None:
+def complete_migration(domain: Domain, disk: Disk) -> None:
     """Passes a volume that the operator has attached on to the destination of a migration."""
+    # The start may have been refused because another domain has the volume.
+    check_socket_unused(domain, disk.volume_name, disk.socket_path or "")
     status = get_volume_status(disk.volume_name)
     if status["attachment_id"] == disk.attachment_id and status["incoming_attachment_id"]:
         run_volume_command("detach", disk.volume_name, "--attachment", status["attachment_id"])
@@ -358,7 +360,7 @@ def detach_volumes(domain: Domain) -> None:
         (volume_name, functools.partial(detach_volume, volume_name, owner))
         for volume_name, owner in owners.items()
     ] + [
-        (disk.volume_name, functools.partial(complete_migration, disk))
+        (disk.volume_name, functools.partial(complete_migration, domain, disk))
         for disk in domain.disks if disk.socket_path
     ]
     for volume_name, step in steps:

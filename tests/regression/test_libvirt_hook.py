@@ -179,23 +179,27 @@ def test_service_resumes_a_guest_whose_disks_have_changed_since_its_start(cluste
     wait_until(lambda: get_read_count() > read_count, "the guest continues", 60)
 
 
-@pytest.mark.parametrize("delay_seconds", [1, 6])
+@pytest.mark.parametrize("is_first_request_refused", [False, True])
 def test_migration_completes_although_etcd_is_slow(
-    cluster, second_command_line, host, delay_seconds
+    cluster, second_command_line, host, is_first_request_refused
 ):
     host.run_virsh("undefine", "guest")
     host.define_empty_domain("guest", "")
     host.run_virsh("start", "guest")
     plug_new_volume(cluster, host, "plugged")
-    with (
-        run_libvirt(second_command_line) as second, contextlib.closing(EtcdGate(cluster)) as gate,
-        ThreadPoolExecutor() as executor,
-    ):
-        host.wrap_program("firn", f"export FIRN_CONFIG={gate.config_path}")
-        with gate.hold_next(READ_PATH, holds_response=True, key="volumes/plugged") as hold:
+    gate = EtcdGate(cluster)
+    with run_libvirt(second_command_line) as second, ThreadPoolExecutor() as executor:
+        first_call = f"mkdir {host.directory}/called 2> /dev/null"
+        host.wrap_program("firn", f"{first_call} && export FIRN_CONFIG={gate.config_path}")
+        if is_first_request_refused:
+            gate.close()
             migration = executor.submit(host.try_migration, "guest", second)
-            hold.wait_until_reached()
-            time.sleep(delay_seconds)
+        else:
+            with gate.hold_next(READ_PATH, holds_response=True, key="volumes/plugged") as hold:
+                migration = executor.submit(host.try_migration, "guest", second)
+                hold.wait_until_reached()
+                time.sleep(0.6)
+            migration.add_done_callback(lambda _: gate.close())
         assert migration.result().returncode == 0, migration.result().stderr
         wait_until(lambda: cluster.get_volume_status("plugged")["agent"] == "agent1", "it moves")
 
@@ -256,3 +260,17 @@ def test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart(cluster, 
     host.run_virsh("managedsave guest; start guest")
     assert is_connected()
     check_promise(has_reconnected, "QEMU has reconnected only after a save and a restore")
+
+
+def test_refused_start_does_not_complete_the_migration_of_another_domain(cluster, host):
+    host.run_virsh("start", "guest")
+    attachment = plug_new_volume(cluster, host, "plugged")
+    host.define_empty_domain("second", attachment["libvirt_xml"])
+    source_id = attachment["attachment_id"]
+    cluster.run_command(
+        "volume", "attach", "plugged", "--agent", "agent1", "--migrate-from", source_id
+    )
+    host.wrap_program("firn", f'echo "$@" >> {host.directory}/commands')
+    (host.directory / "commands").touch()
+    assert "in use by domain guest" in host.try_virsh("start", "second").stderr
+    assert "detach" not in (host.directory / "commands").read_text()

@@ -35,6 +35,11 @@ def log_file():
     os.close(descriptor)
 
 
+def wait_for_refusal(cluster):
+    path = cluster.directory / "logs/agent0.log"
+    wait_until(lambda: "outdated pages" in path.read_text(), "the agent refuses the device", 30)
+
+
 def test_connection_that_starts_during_a_migration_marks_all_pages(socket_path, log_file):
     with contextlib.closing(VhostUserDriver()) as driver:
         driver.connect_device(socket_path, log_file)
@@ -64,7 +69,7 @@ def test_migrated_guest_is_served_unless_logged_pages_were_lost(
             destination.connect_device(socket_path)
             destination.poll_queue(1)
             if has_completed_read and not is_log_read:
-                assert "outdated pages" in (cluster.directory / "logs/agent0.log").read_text()
+                wait_for_refusal(cluster)
                 assert not results and cluster.get_volume_status("volume")["written_bytes"] == 0
             else:
                 wait_until(lambda: results or destination.poll_queue(1), "the write completes")
@@ -89,7 +94,7 @@ def test_idle_second_device_is_not_served_after_a_restore_into_the_same_file(
         wait_until(lambda: second.get_used_flags() & LOG_TAG_MASK, "the idle ring is tagged", 30)
         second.frontend_address = 2 * MIB
         second.connect_device(attachment["socket_path"])
-        assert "outdated pages" in (cluster.directory / "logs/agent0.log").read_text()
+        wait_for_refusal(cluster)
 
 
 @pytest.mark.parametrize("remaining_bytes", [0, BLOCK_BYTES - 512])
