@@ -105,7 +105,10 @@ def test_scrub_of_a_clone_covers_what_it_inherits(cluster):
     assert exit_status == 1 and '"data"' in output
 
 
-def test_many_damaged_ranges_hide_no_other_volume(cluster):
+def test_many_damaged_ranges_hide_no_other_volume(start_cluster):
+    # Each damaged block costs several small transfers, which take minutes on a busy device.
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1,
+                            parent_directory="/dev/shm")
     for name in ("first", "second"):
         cluster.run_command("volume", "create", name, "--size", 40 * MIB)
         write_volume(cluster, 40 * MIB, name=name)

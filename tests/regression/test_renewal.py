@@ -16,7 +16,7 @@ QUEUE_DEPTH = 4
 def test_waiting_writes_continue_on_added_disks(start_cluster):
     cluster = start_cluster(
         server_count=3, disks_per_server=1, disk_size=f"{DISK_MIB}M", agent_count=1,
-        settings={"controller.widening_interval": "1s"},
+        settings={"controller.widening_interval": "1s", "controller.rebalance_interval": "0s"},
     )
     with open_export(cluster.attach_new_volume("data", "1G")["uri"]) as handle:
         for index in range(DISK_MIB):
@@ -35,7 +35,7 @@ def test_waiting_writes_continue_on_added_disks(start_cluster):
             path = cluster.get_disk_path(f"{name}/added")
             cluster.run_command("disk", "add", name, path, "--size", "512M")
         assert all(wait_for_reply(handle, cookie, 60) for cookie in cookies)
-        assert cluster.get_volume_status("data")["generation"] > 1
+        wait_until(lambda: cluster.get_volume_status("data")["generation"] > 1, "it has widened")
         assert handle.pread(MIB, index * MIB) == make_pattern(QUEUE_DEPTH - 1, 0)
         for offset in range(0, index * MIB, MIB):
             assert handle.pread(MIB, offset) == make_pattern(1, offset)
