@@ -94,12 +94,11 @@ class MetadataRebuilder {
     FIRN_CO_RETURN_IF_ERROR(co_await restore_backup_keys());
     const Result<bool> is_restored = co_await is_store_restored(metadata_);
     FIRN_CO_RETURN_IF_ERROR(is_restored);
-    const Result<KeyValueList> state = co_await metadata_.list(kRebuildStateKey);
-    FIRN_CO_RETURN_IF_ERROR(state);
-    survey_revision_ = state->revision;
     FIRN_CO_RETURN_IF_ERROR(co_await survey_disks());
     if (*is_restored) {
       FIRN_CO_RETURN_IF_ERROR(co_await mark_unconfirmed_records());
+      // A survey shows nothing about a record that has changed since it began.
+      FIRN_CO_RETURN_IF_ERROR(co_await survey_disks());
     }
     // After the survey, so that a record is never older than what the disks reported.
     FIRN_CO_RETURN_IF_ERROR(co_await select_volumes());
@@ -214,7 +213,15 @@ class MetadataRebuilder {
     co_return {};
   }
 
+  // Replaces the results of an earlier call.
   Task<Result<void>> survey_disks() {
+    const Result<KeyValueList> state = co_await metadata_.list(kRebuildStateKey);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    survey_revision_ = state->revision;
+    volumes_.clear();
+    availability_ = {};
+    report_.responding_server_names.clear();
+    report_.silent_disk_ids.clear();
     const auto records = co_await list_records<DiskRecord>(metadata_);
     FIRN_CO_RETURN_IF_ERROR(records);
     for (const DiskRecord& record : *records) {

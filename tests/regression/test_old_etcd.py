@@ -280,6 +280,27 @@ def test_deleted_volume_does_not_take_the_name_of_its_successor(start_cluster):
     verify_after_resume(uri, 1)
 
 
+def test_successor_keeps_its_name_if_a_server_is_down_at_a_restoration(start_cluster):
+    cluster = start_cluster(server_count=4, disks_per_server=1, agent_count=1)
+    create_volume(cluster, "db")
+    fill_volume(cluster, "db", 1)
+    wait_for_labels(cluster)
+    snapshot_directory = save_etcd_snapshot(cluster)
+    cluster.inject_fault("kill", "server3")
+    wait_for_missing_disks(cluster, ["server3"])
+    cluster.run_command("volume", "delete", "db", "--yes")
+    new_id = create_volume(cluster, "db")["id"]
+    fill_volume(cluster, "db", 2)
+    wait_for_labels(cluster)
+    replace_etcd(cluster, snapshot_directory)
+
+    def find_successor_name():
+        return next((name for name, volume in list_volumes(cluster).items()
+                     if volume["id"] == new_id), None)
+
+    assert wait_until(find_successor_name, "the controller restores the volume") == "db"
+
+
 def test_resize_without_a_controller_survives_the_loss_of_etcd(cluster):
     create_volume(cluster, "data")
     cluster.terminate_process("controller0")
