@@ -24,3 +24,5 @@ must be restarted, although its volume is intact. The tag has 14 bits, so one su
 so it can still write outdated pages to disks that are not vhost-user-blk.
 
 **Test:** `test_vhost_user_live_save.py`, and the first three tests of `tests/regression/test_vhost_user_memory.py`.
+
+The case `kill` of the first is the expected failure for what remains.

@@ -7,6 +7,7 @@ import pytest
 
 from integration.guest import SHARED_MEMORY_ARGUMENTS, build_boot_files
 from integration.test_migration import Qemu
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import MIB
 
@@ -36,9 +37,10 @@ class SteppedQemu(Qemu):
                    "the migration has completed")
 
 
-@pytest.mark.parametrize("restarts_agent", [False, True])
+@pytest.mark.parametrize("agent_fault", [
+    None, "restart", pytest.param("kill", marks=mark_known_bug("N3", is_deterministic=False))])
 def test_restored_guest_has_the_data_of_a_read_during_its_save(
-    start_cluster, tmp_path, restarts_agent
+    start_cluster, tmp_path, agent_fault
 ):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
     boot_files = build_boot_files(tmp_path, "guest_buffer.sh")
@@ -63,8 +65,9 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
             state += part
             page_count += part.count(b"A" * 4096)
         source.run_step("READ_SECOND")
-        if restarts_agent:
-            cluster.inject_fault("restart", "agent0")
+        if agent_fault:
+            cluster.inject_fault(agent_fault, "agent0")
+        if agent_fault == "restart":
             # QEMU has started the device again once it reports that.
             path = "/machine/peripheral-anon/device[0]/virtio-backend"
             wait_until(
@@ -75,6 +78,8 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
         state += stream.read()
         source.wait_for_migration()
         source.quit()
+    cluster.start()
+    wait_until(lambda: cluster.get_volume_status("volume")["connection_count"] == 0, "it resumes")
 
     with contextlib.ExitStack() as stack:
         restored = SteppedQemu(stack, cluster, boot_files, attachment, is_incoming=True)
@@ -84,4 +89,5 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
             restored.wait_for_migration()
         restored.run_command("cont")
         restored.run_step("CHECKED")
-        assert "wrong_byte_count=0 " in restored.console_path.read_text()
+        check_promise("wrong_byte_count=0 " in restored.console_path.read_text(),
+                      "the guest has outdated pages")
