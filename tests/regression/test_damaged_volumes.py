@@ -173,7 +173,7 @@ def test_damage_is_still_reported_after_a_restart(cluster):
     check_promise("damaged_range" in list_problem_codes(cluster), "the damage is forgotten")
 
 
-@mark_known_bug("K44", is_deterministic=True)
+@mark_known_bug("K44", is_deterministic=False)
 def test_unreadable_snapshot_does_not_keep_the_space_of_another(cluster):
     create_volume(cluster, 16 * MIB)
     cluster.run_command("snapshot", "create", "data@damaged")
