@@ -196,6 +196,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N114: A flatten filled the disks and stopped every volume on them](bug-N114-flatten-exhausts-reserve.md)
 - [N115: With many snapshots, a deletion freed nothing (partly fixed)](bug-N115-sweep-never-fits.md)
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
+- [N125: an equal replacement never received all columns on a full cluster](bug-N125-equal-replacement-not-filled.md)
 - [N130: A hot-plugged vhost-user-blk disk does not reconnect (open)](bug-N130-hot-plugged-reconnection.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
@@ -225,6 +226,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)
 - [K45: A client could not reconnect while its old writes waited](bug-K45-reconnection-refused.md)
 - [K49: Attaches, clones, rollbacks and flattens exceed a quota](bug-K49-quota-exceeded.md)
+- [K53: The manual contradicted itself in 19 places (partly fixed)](bug-K53-manual-contradictions.md)
 - [K58: A migration or save right after a start lacked the metadata](bug-K58-late-metadata.md)
 - [K65: a slow disk stays underused while the others fill (open)](bug-K65-slow-disk-underused.md)
 - [K69: The migration test passed without dirty logging](bug-K69-dirty-log-test.md)

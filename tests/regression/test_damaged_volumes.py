@@ -177,15 +177,13 @@ def test_damage_is_still_reported_after_a_restart(cluster):
 def test_unreadable_snapshot_does_not_keep_the_space_of_another(cluster):
     create_volume(cluster, 16 * MIB)
     cluster.run_command("snapshot", "create", "data@damaged")
-    map_copies = find_copies(cluster, b"FMAP")
     write_volume(cluster, 16 * MIB, seed=2)
     cluster.run_command("snapshot", "create", "data@deleted")
     with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
         handle.trim(16 * MIB, 0)
         cluster.run_command("volume", "sync", "data")
-        for disk_name, offsets in map_copies.items():
-            for offset in offsets:
-                flip_bit(cluster, disk_name, offset)
+        time.sleep(2)  # A running sweep would move the pages.
+        damage_all_copies(cluster, b"FMAP")
         cluster.run_command("snapshot", "delete", "data@deleted", "--yes")
 
         def is_freed():
