@@ -25,3 +25,9 @@ declared lost, as after a loss of etcd. An attach sends two more requests to etc
 
 **Test.** `test_restored_snapshot_and_old_image_serve_no_old_content` in `tests/regression/test_old_etcd.py`.
 `test_copied_etcd_and_old_image_serve_no_old_content` is expected to fail.
+
+**Review (model-labelled):** The argument holds only if no responding host has seen etcd after the copy was taken. That
+agents keep nothing across a reboot is a design choice, and the argument ignores servers outside the column. A narrower
+fix is possible, and was not tried: every server and agent durably stores the highest etcd revision that it has seen,
+and a lower revision is treated as a restoration. That would detect a copy in most clusters, until etcd's revision
+passes the stored one. No fix exists if all of those hosts are old or silent too.

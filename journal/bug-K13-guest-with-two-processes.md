@@ -20,3 +20,8 @@ considered, and none was built:
 None of them covers two hosts.
 
 **Test.** `tests/regression/test_lost_flush_order.py::test_guest_that_reaches_its_volumes_through_two_processes`, an expected failure.
+
+**Review (model-labelled):** The argument holds across hosts: two unrelated clients send the same requests, so only
+flushes that wait for the disks can order them, and that is `durable` mode. On one host it shows a conflict, not an
+impossibility. The second design would keep the order there, at the cost of the isolation between volumes. Relating
+processes by cgroup or session would cover some guests. Neither was tried, so the bug stays open.

@@ -13,3 +13,8 @@ is complete. With a copy of etcd's data directory the name can still be taken, a
 
 **Test.** `test_restored_snapshot_keeps_the_name_of_an_unreachable_volume` in `tests/regression/test_old_etcd.py`.
 `test_copied_etcd_keeps_the_name_of_an_unreachable_volume` is expected to fail.
+
+**Review (model-labelled):** [The argument](metadata-rollback.md#beyond-the-fault-model) shows only that no fix is
+complete. It names two untried designs itself, and rejects the complete one, refusing creations while a disk is silent,
+for its cost. The stored revision that the review of [K1](bug-K1-old-etcd-and-old-image.md) proposes would cover most
+cases without that cost. The remainder is open, not impossible. It loses no data.

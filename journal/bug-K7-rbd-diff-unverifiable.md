@@ -14,3 +14,6 @@ refusal would have to refuse correct diffs. Reading from Ceph directly would be 
 during the final pause.
 
 **Test:** The expected failure `test_damaged_rbd_diff_is_refused` in `tests/regression/test_transfer_files.py`.
+
+**Review (model-labelled):** The argument holds: every such input is also a correct diff of some image, so only a second
+source of information can expose it. The comparison of digests is that source. It is a procedure, so the bug stays open.

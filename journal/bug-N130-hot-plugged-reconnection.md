@@ -14,3 +14,6 @@ long as its memory takes to write.
 
 **Test:** `test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart` in `tests/regression/test_libvirt_hook.py` is expected to
 fail. It also checks the remedy.
+
+**Review (model-labelled):** The defect is libvirt's, but a fix is not shown to be impossible. The resume service could
+save and restore the guest, whose disk otherwise hangs indefinitely. It was not tried.

@@ -17,3 +17,6 @@ A project that a backup restores without any volume gets a new id, because nothi
 still revives a deleted project's unrevoked tokens if no volume shows a successor.
 
 **Test.** `tests/regression/test_project_isolation.py`, the two tests on a restored backup
+
+**Review (model-labelled):** The remainder is open, not impossible. A rebuild after a rollback could end every project's
+tokens, at the cost of issuing new ones, or the disks could keep the tombstones of projects.

@@ -18,3 +18,6 @@ attachment, which starts after all others, is still refused after a loss of etcd
 `tests/regression/test_old_etcd.py`, and two tests about an unfinished upgrade in
 `tests/unit/cli/rpc_version_tracker_test.cc`.
 `test_loss_of_etcd_does_not_lock_out_an_idle_agent_of_the_previous_release` is expected to fail.
+
+**Review (model-labelled):** That nothing records the agent makes detection impossible, but not a fix: after a loss of
+etcd during an upgrade, version 1 could stay enabled until the operator ends the upgrade. That would widen K27.

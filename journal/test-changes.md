@@ -3,6 +3,7 @@
 A changed fault test must be as strict as before, or replace one that was wrong. This review covers the changes to existing
 tests from 3621afa to 1548417 that [independent-check.md](independent-check.md) does not, and the three checks that its author
 changed. It is model-labelled, and the reviewer wrote none of the changes. A verdict comes from reading unless it names a run.
+Each section describes the tests at its own commit. [The last one](#changes-after-5078e2d) has their current state.
 
 ## Tightened
 
@@ -119,7 +120,7 @@ The first two tests were not edited. The product changed under them, and they st
 | Process tests with the default disks of 1 GiB | A stalled volume holds 70 MB of undurable data, against 193 MB before. The tests above cover the limit |
 | `write_buffer_fuzzer`, sequence numbers below 2^47 | A higher mark with a valid checksum needs that many writes in one attachment |
 | The mutation `stalled_disk_is_missing` | Added and removed within this release. Named scenarios cover the rule; random runs do not |
-| `P1_migration_source`, the exemption `outdated_record` | After a rollback of etcd, a destination may open beside a source that was replaced. The exemption needs a generation below the newest, and later reads and writes are still checked |
+| `P1_migration_source`, the exemption `outdated_record` | After a rollback of etcd, a destination may open beside a source that was replaced. The exemption needs a generation below the newest, and later reads and writes are still checked. It was removed [later](#changes-after-5078e2d) |
 
 ### As strict or stricter
 
@@ -162,7 +163,7 @@ The verdicts are model-labelled, and come from reading unless they give a measur
 | Test | Reason |
 |---|---|
 | `test_space_exhaustion.py`, the assertion on `df` | An added check. It is loose: `writable_bytes` may be a sixth of the free bytes while a write waits |
-| `ManifestDeltaTest` | The same bound on the delta. It waits 130 s instead of 20 s, because a short log now waits two minutes for its checkpoint |
+| `ManifestDeltaTest` | The same bound on the delta. It waited 130 s instead of 20 s, because a short log waited two minutes for its checkpoint. The 20 s were restored [later](#changes-after-5078e2d) |
 | `audit_replicas` | The health is `ok` exactly if there is no problem, so every other problem still fails it. Random runs cannot detect a false `no_rebuild_space`; `CapacityTest` can |
 | `RebalancingFillsANewServerAndThenStops` | Width 4 is what its four usable disks gave before widening existed. No assertion changed |
 | `RefusesAnUnknownVersion` | 3 is now the first unknown version of the superblock |
@@ -176,7 +177,7 @@ The verdicts are model-labelled, and come from reading unless they give a measur
 
 ### After that review
 
-The first two proposed restorations were made; the other two were not. These changes have no independent review:
+The first two proposed restorations were made then. The original salvage test and the health check before the wait returned [later](#changes-after-5078e2d). These changes have no independent review:
 
 - The salvage test also runs with 64 blocks, and `P1_migration_source` is exempt only after etcd was replaced.
 - `EtcdCluster::send_signal` waits until a member has stopped. At a load average of 110, `LeavesASilentMember` got an answer after its SIGSTOP had been sent; that cause is inferred.
@@ -184,7 +185,7 @@ The first two proposed restorations were made; the other two were not. These cha
 
 ## Changes with the fixes of deletions and settings
 
-These await a review by a model that did not write them.
+They were reviewed in the next section. The changes of `WellFilledClusterTest`, `RecordCacheTest` and `check_round_trip` were revised [later](#changes-after-5078e2d).
 
 | Test | Change |
 |---|---|
@@ -214,9 +215,9 @@ A model that wrote none of these changes read the differences of `tests/` from 4
 |---|---|---|
 | `OffloadedStreamTest`, in place of `ReceiveThreadTest` | Each piece was one repeated byte, so a misplaced or reused block within it matched | Restored with a period of 251 bytes; passes |
 | `AssignmentTest` | At most two workers, instead of an exact number | Restored as exactly two; passes |
-| `WellFilledClusterTest` | 200 ms per write instead of 100, raised after the new policy had failed the old limit. At 58%, `no_rebuild_space` is allowed | Not restored. It runs more draws, and requires full health at 56% |
-| `OverloadPacingTest` with limited disks | These cases are new, but their limits were raised afterwards: 100 ms instead of 50, and a lag of 1.5 s instead of 1 | Not restored. The cases with a limited link keep their limits, and now use the default lanes |
-| `SlowDisksLimitTheBytesInFlight` | The lower bound is 256 KiB instead of 1 MiB. The upper one is stricter | Follows the new windows |
+| `WellFilledClusterTest` | 200 ms per write instead of 100, raised after the new policy had failed the old limit. At 58%, `no_rebuild_space` is allowed | The 100 ms were restored [later](#changes-after-5078e2d). Full health is an expected failure (K61) |
+| `OverloadPacingTest` with limited disks | These cases are new, but their limits were raised afterwards: 100 ms instead of 50, and a lag of 1.5 s instead of 1 | The original limits returned [later](#changes-after-5078e2d), as an expected failure (K63) |
+| `SlowDisksLimitTheBytesInFlight` | The lower bound is 256 KiB instead of 1 MiB. The upper one is stricter | Raised to 500 KiB [later](#changes-after-5078e2d) |
 | The guest test of vhost-user-blk | It sleeps for 0.5 s, and no longer confirms that a request waits | Not restored. `test_requests_in_flight_survive_restarts` asserts it |
 | Named scenarios | They had two read workers, and the simulated socket imitated the receive thread. They now run without offloading | Two thirds of the random runs offload |
 | `Migration::finish` | It infers no handover after a rebuild during the migration, so it then does not require every acknowledged write | Accepted: the rebuilt record proves no handover. The prefix, saved data and P3 are still checked |
@@ -225,15 +226,81 @@ A model that wrote none of these changes read the differences of `tests/` from 4
 
 | Test | Reason |
 |---|---|
-| The salvage test with 64 blocks, and `P1_migration_source` | Both are stricter. The exemption holds for the rest of a run after any replacement of etcd |
+| The salvage test with 64 blocks, and `P1_migration_source` | Both are stricter. The exemption was removed [later](#changes-after-5078e2d) |
 | `EtcdCluster::send_signal`, `test_oversize_files_are_refused` | The originals raced, or measured the wrong process. No limit changed |
 | `CounterTest` | The original's 50 spare extents could end within one read of etcd. It still crosses the limit and allows no reconnection. Three renewals are now required of three times the writes |
-| `repeated_flush` in the history recorder | One further possible epoch per restart or repeated flush, only in the test that reconnects. The checks of data are unchanged |
+| `repeated_flush` in the history recorder | One further possible epoch per restart or repeated flush, only in the test that reconnects. The checks of data are unchanged. Narrowed [later](#changes-after-5078e2d) |
 | `RequestGateTest`, `WorkPacerTest`, `LargeReadLimiterTest` | Their mechanisms are deleted. `WorkSchedulerTest` and `NeighbourTest` check shares, a light load, and writes beside reads |
 | `SendJobTest`, `CancelledOperationsKeepBuffersUntilCompletion`, `WorkerThreadTest`, `BlockReadTest` on a worker | Sends are synchronous, and workers have neither a main task nor reads |
 | `ChecksumTest` for streaming, `BlockTest`, `CompactionTest` | `WritePayloadTest` replaces the first. The others add damage and a wrong nonce |
 | `LoneCommitTest`, `LoneAppendTest` | Stricter: they no longer subtract device checks |
 | `P5_refusal`, `first_refused_index_`, the outage in random runs, `IdlePaddingTest`, `test_block_device.py`, `test_stored_formats.py` | Narrower exemptions, or added checks |
 | `HandshakeTest` | Another cluster is still refused by name, as `Unavailable` |
-| `ForcedAttachWaitsForAnOwnerThatKeepsSaving` | Added and removed with its feature. The manual states the fixed second |
+| `ForcedAttachWaitsForAnOwnerThatKeepsSaving` | This verdict was wrong: its removal hid a bug (K3). It was restored [later](#changes-after-5078e2d) |
 | `MemoryPoolTest`, `LaneStatisticsTest`, `SpaceUsageTest`, `DiskClientTest`, `RecordCacheTest`, `archive.py`, renamed mutations | They follow new constants, interfaces and names. `mutations.py --match-only` passed on 76d71dd |
+
+## Changes after 5078e2d
+
+A reviewer who wrote none of these changes read every difference in the files of `tests/`, `spec/`, `.ci/` and `scripts/` that existed at 5078e2d, up to 37a2a31.
+The review is model-labelled. A verdict comes from reading unless it names a run. Files that only gained tests or helper functions, or follow a changed signature, are not listed.
+
+### Weaker than at 5078e2d
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `WellFilledClusterTest`, health | `no_rebuild_space` at 56% with a delay between rounds was a failure, and is part of the expected failure K61. The setup may take 400 rounds instead of 80 | The restored workload without a delay shows K61, and both share the check | **Not accepted.** In one run the six cases at 56% with a delay had no false report, so they can still require that |
+| `OverloadPacingTest`, limited disks | The volumes of one agent may differ by 40% instead of 20% before the test fails. The lag has one limit of 1.9 s, without that of 1.5 s after convergence | The original workload and limits are back, as the expected failure K63 | **Not accepted** for the shares: the former limit should stay required. The lag was a sample of the same maximum, so little is lost there |
+| `ABurstOverLinksWithJitterDelaysNoWrite`, now `JitterDelaysOnlyTheStartOfABurst` | A write may take 50 ms in the first 200 ms. The limit of 1 ms applies afterwards | [K34](bug-K34-unpaced-burst.md): a burst is paced until the disks have shown their rate | A relaxed limit, accepted as the recorded cost of a required fix. The measured wait is 17 ms, so 50 ms is loose. Only a second burst must be free of delays |
+| `ReserveLimitTest` | It writes 48 MiB first, with larger socket buffers | K34: the undurable limit starts at 8 MB | A changed workload, accepted: the limits are unchanged, and are reached only after a measured rate. The process tests of P3 still do not assert that they reach 256 MB, which K34 makes less likely |
+| `require_complete_replicas` in random runs | The simulated operator ends every maintenance before the audit | N107: an added disk inherits its server's maintenance, which the fault does not end | Accepted; the audit is unchanged. It ends all marks, not only inherited ones, so a mark that wrongly returns is no longer noticed here |
+
+### Restored or stricter
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `WellFilledClusterTest`, writes | 100 ms per write again, and also the workload without a delay | K33 | Restored. Full health is an expected failure: in one run, 9 of the 12 cases without a delay showed it |
+| `OverloadPacingTest` | 6 seeds, the workload with two agents, convergence in 1.5 s and the original limits | K63 | Restored for a limited link. In one run, 10 of the 12 cases with limited disks showed K63. Those with two agents have no hard limit on time |
+| `ForcedAttachWaitsForAnOwnerThatKeepsSaving` | It exists again | K3 | Restored |
+| `IsUsedAgainBeforeTheOtherDisksFill` | 8 MiB is an expected failure; 4 MiB stays required | K65 | As strict. The bug is listed as open |
+| `WritesNeverStopWhileSpaceIsReclaimable` | The higher fill, and four further cases | N52 | Restored |
+| `BusyVolumeGetsTheSpaceOfAnIdleOne` | A ratio of 1.6 instead of 1.45 | It had been lowered | Restored |
+| `ManifestDeltaTest` | It waits 20 s instead of 130 s | It had been raised | Restored |
+| `RecordCacheTest` | It waits 2 s, and a restoration of the simulated etcd ends its watches | A restart of etcd breaks every stream | Restored |
+| `test_log_of_all_generations_replaces_a_lost_directory` | The default extents instead of 520 blocks | It had been adapted | Restored |
+| `P1_migration_source` | No exemption `outdated_record` | It is not needed | Restored |
+| `P4_read` for block status | Only a migration's destination may report zeros as allocated | It has no block map | Stricter. The exemption lasts beyond the handover, which is longer than needed |
+| `SlowDisksLimitTheBytesInFlight` | At least 500 KiB instead of 256 KiB | The bound was needlessly low | Stricter |
+| `test_requests_in_flight_survive_restarts` | A further epoch only for a sync that overlaps a restart | Every restart allowed one | Stricter |
+| `FullClusterSnapshotTest` | No pass of writes may fit after a refused snapshot | An early `NoSpace` passed | Stricter |
+| `check_round_trip` of the fuzzers | Added fields that are present must match | They were not compared | Stricter |
+| `RecoversExactlyTheUndurableOperations` | Refused operations in every second round | K16 | Stricter |
+| `rpc_message_fuzzer`, `scripts/test.sh` | Three more messages; the regression tests run too | They are new | Stricter |
+
+### Replaced, and as strict
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `ConnectionOrderTest`, two cases | Only reads pass a waiting write, until its connection ends | K12: they required the reordering that is the bug | Accepted. The content is checked before and after |
+| `test_project_at_its_quota_stops_only_its_own_growth` | It closes the waiting connection before it overwrites and trims | K12 | Accepted. It also requires that a flush waits, and that new growth still does |
+| `test_damaged_backup_leaves_the_base`, `test_ceph_import.py` | A damaged pipe must leave the base, byte for byte | K8: they required an unattachable volume | Stricter |
+| `test_backup_restores_after_crashes_during_export_and_apply` | The whole stream is sent, and throttled disks keep the import unfinished | K8: nothing is written before the stream is complete | Accepted. Power is still lost within the import, and the test has the two refusals that the previous one lost |
+| `test_salvage.py`, a lost directory | Status 1 and its message instead of status 0 | K18 | Accepted. The checks of ranges and data are unchanged |
+| `SocketSenderTest`, `ReusedMemoryTest` | No sends by reference, and no `CopiesIfNoPipeCanBeCreated`. An append's payload must now be unchanged | N7: splicing is removed | Accepted: the removed case tested removed code, and the last is stricter |
+| `IdleDiskIsWrittenOncePerHour`, now `IdleDiskIsWrittenOnlyByItsChecks` | 720 blocks per hour, within one, instead of 1 | K20: every check writes | Accepted as the cost of the fix. A new case requires the detection |
+| `LoneAppendTest`, `LoneCommitTest` | They omit writes to the block of the device check | K20 | Accepted. The bounds are unchanged, and the previous row bounds that block |
+| `KeepsItsBufferWhenTheRecordVanishesWhileItRuns` | The attachment must remain, instead of ending | K39: it required the bug | Accepted. The checks of buffer and content are unchanged |
+| `ReplacedAttachmentThatOnlyReadDoesNotResume` | A controller runs before the last attach | N76: the rollback is now noticed | Accepted, with two more assertions |
+| `DetachLeavesNoMarker` | Three markers before the detach instead of two | A connection has a marker | Accepted. None may remain |
+| `OnlyReplacementsThatWereNeverActiveAreDropped`, now `NoCopyStartsAndTheDeadMemberStays` | No copy may start, and the server dies 6 s later | N54: it required copies that cannot fit | Accepted. The dead member must still stay, and `CopyThatNoLongerFitsGivesItsSpaceBack` covers a dropped replacement. A death within the first 6 s is not covered |
+| `VolumeClient::attach_volume` | It undoes a handover whose generation is reused after a replacement of etcd | N93: the checker was wrong | Accepted. An acknowledged write of the destination is still a violation |
+| The guests of `guest.py` and `libvirt_host.py` | 8 KiB more memory | N94: QEMU's own defect under emulation | Accepted. No assertion changed |
+| The mutation of the checkpoint after a recovery | It matches the new source text | That code changed | Accepted. The mutation was not run |
+
+### The new regression tests
+
+The skips, the suppressed exceptions and most expected failures of `tests/regression` were read as a sample. None of those has a check that cannot fail.
+Only `check_promise` satisfies an expected failure, so a failure in its setup fails the test. These are weak:
+
+- `test_recovered_epoch.py` skips one case if the attach completes before etcd is paused, so a loaded host can omit it.
+- `test_restored_snapshot_and_old_image_serve_no_old_content` and `test_restored_snapshot_keeps_the_name_of_an_unreachable_volume` accept a refusal for any reason. Their later steps require the right data.
+- An expected failure that is not strict, such as K61 and K63, has no bound, so it does not show if its bug gets worse.
