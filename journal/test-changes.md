@@ -215,7 +215,7 @@ A model that wrote none of these changes read the differences of `tests/` from 4
 |---|---|---|
 | `OffloadedStreamTest`, in place of `ReceiveThreadTest` | Each piece was one repeated byte, so a misplaced or reused block within it matched | Restored with a period of 251 bytes; passes |
 | `AssignmentTest` | At most two workers, instead of an exact number | Restored as exactly two; passes |
-| `WellFilledClusterTest` | 200 ms per write instead of 100, raised after the new policy had failed the old limit. At 58%, `no_rebuild_space` is allowed | The 100 ms were restored [later](#changes-after-5078e2d). Full health is an expected failure (K61) |
+| `WellFilledClusterTest` | 200 ms per write instead of 100, raised after the new policy had failed the old limit. At 58%, `no_rebuild_space` is allowed | The 100 ms were restored [later](#changes-after-5078e2d). Full health is required at 56% with a delay between rounds, and is otherwise an expected failure (K61) |
 | `OverloadPacingTest` with limited disks | These cases are new, but their limits were raised afterwards: 100 ms instead of 50, and a lag of 1.5 s instead of 1 | The original limits returned [later](#changes-after-5078e2d), as an expected failure (K63) |
 | `SlowDisksLimitTheBytesInFlight` | The lower bound is 256 KiB instead of 1 MiB. The upper one is stricter | Raised to 500 KiB [later](#changes-after-5078e2d) |
 | The guest test of vhost-user-blk | It sleeps for 0.5 s, and no longer confirms that a request waits | Not restored. `test_requests_in_flight_survive_restarts` asserts it |
@@ -248,8 +248,8 @@ The review is model-labelled. A verdict comes from reading unless it names a run
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `WellFilledClusterTest`, health | `no_rebuild_space` at 56% with a delay between rounds was a failure, and is part of the expected failure K61. The setup may take 400 rounds instead of 80 | The restored workload without a delay shows K61, and both share the check | **Not accepted.** In one run the six cases at 56% with a delay had no false report, so they can still require that |
-| `OverloadPacingTest`, limited disks | The volumes of one agent may differ by 40% instead of 20% before the test fails. The lag has one limit of 1.9 s, without that of 1.5 s after convergence | The original workload and limits are back, as the expected failure K63 | **Not accepted** for the shares: the former limit should stay required. The lag was a sample of the same maximum, so little is lost there |
+| `WellFilledClusterTest`, health | `no_rebuild_space` at 56% with a delay between rounds was a failure, and became part of the expected failure K61. The setup may take 400 rounds instead of 80 | The restored workload without a delay shows K61, and both share the check | Not accepted, and restored by the reviewer: at 56% with a delay, any problem fails the test again. None of 24 draws had one. The 400 rounds stay; they bound only the setup, and every round is checked |
+| `OverloadPacingTest`, limited disks | The volumes of one agent may differ by 40% instead of 20% before the test fails. The lag has one limit of 1.9 s, without that of 1.5 s after convergence | The original workload and limits are back, as the expected failure K63 | **Not accepted** for the shares, and not restored: 20% for one agent is checked only within K63, and whether it still holds was not measured. The lag was a sample of the same maximum, so little is lost there |
 | `ABurstOverLinksWithJitterDelaysNoWrite`, now `JitterDelaysOnlyTheStartOfABurst` | A write may take 50 ms in the first 200 ms. The limit of 1 ms applies afterwards | [K34](bug-K34-unpaced-burst.md): a burst is paced until the disks have shown their rate | A relaxed limit, accepted as the recorded cost of a required fix. The measured wait is 17 ms, so 50 ms is loose. Only a second burst must be free of delays |
 | `ReserveLimitTest` | It writes 48 MiB first, with larger socket buffers | K34: the undurable limit starts at 8 MB | A changed workload, accepted: the limits are unchanged, and are reached only after a measured rate. The process tests of P3 still do not assert that they reach 256 MB, which K34 makes less likely |
 | `require_complete_replicas` in random runs | The simulated operator ends every maintenance before the audit | N107: an added disk inherits its server's maintenance, which the fault does not end | Accepted; the audit is unchanged. It ends all marks, not only inherited ones, so a mark that wrongly returns is no longer noticed here |
@@ -258,7 +258,7 @@ The review is model-labelled. A verdict comes from reading unless it names a run
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `WellFilledClusterTest`, writes | 100 ms per write again, and also the workload without a delay | K33 | Restored. Full health is an expected failure: in one run, 9 of the 12 cases without a delay showed it |
+| `WellFilledClusterTest`, writes | 100 ms per write again, and also the workload without a delay | K33 | Restored. Full health in the other cases is an expected failure: in one run, 9 of the 12 cases without a delay showed it |
 | `OverloadPacingTest` | 6 seeds, the workload with two agents, convergence in 1.5 s and the original limits | K63 | Restored for a limited link. In one run, 10 of the 12 cases with limited disks showed K63. Those with two agents have no hard limit on time |
 | `ForcedAttachWaitsForAnOwnerThatKeepsSaving` | It exists again | K3 | Restored |
 | `IsUsedAgainBeforeTheOtherDisksFill` | 8 MiB is an expected failure; 4 MiB stays required | K65 | As strict. The bug is listed as open |

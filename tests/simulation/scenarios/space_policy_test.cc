@@ -247,6 +247,7 @@ class WellFilledClusterTest : public testing::TestWithParam<std::tuple<uint64_t,
       const ClusterHealth health = get_health(scenario_);
       for (const ClusterProblem& problem : health.problems) {
         ASSERT_EQ(problem.code, "no_rebuild_space") << problem.message;
+        ASSERT_FALSE(has_round_delay_ && std::get<0>(GetParam()) == 56) << problem.message;
         ++false_report_count_;
       }
       const bool is_understated = health.space.writable_bytes <= writable_bytes * 3 / 4;
