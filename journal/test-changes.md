@@ -249,7 +249,7 @@ The review is model-labelled. A verdict comes from reading unless it names a run
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
 | `WellFilledClusterTest`, health | `no_rebuild_space` at 56% with a delay between rounds was a failure, and became part of the expected failure K61. The setup may take 400 rounds instead of 80 | The restored workload without a delay shows K61, and both share the check | Not accepted, and restored by the reviewer: at 56% with a delay, any problem fails the test again. None of 24 draws had one. The 400 rounds stay; they bound only the setup, and every round is checked |
-| `OverloadPacingTest`, limited disks | The volumes of one agent may differ by 40% instead of 20% before the test fails. The lag has one limit of 1.9 s, without that of 1.5 s after convergence | The original workload and limits are back, as the expected failure K63 | **Not accepted** for the shares, and not restored: 20% for one agent is checked only within K63, and whether it still holds was not measured. The lag was a sample of the same maximum, so little is lost there |
+| `OverloadPacingTest`, limited disks | The volumes of one agent may differ by 40% instead of 20% before the test fails. The lag has one limit of 1.9 s, without that of 1.5 s after convergence | The original workload and limits are back, as the expected failure K63 | Not accepted for the shares, and restored as the reviewer proposed: more than 20% between the volumes of one agent fails the test again. The six committed draws pass. The lag was a sample of the same maximum, so little is lost there |
 | `ABurstOverLinksWithJitterDelaysNoWrite`, now `JitterDelaysOnlyTheStartOfABurst` | A write may take 50 ms in the first 200 ms. The limit of 1 ms applies afterwards | [K34](bug-K34-unpaced-burst.md): a burst is paced until the disks have shown their rate | A relaxed limit, accepted as the recorded cost of a required fix. The measured wait is 17 ms, so 50 ms is loose. Only a second burst must be free of delays |
 | `ReserveLimitTest` | It writes 48 MiB first, with larger socket buffers | K34: the undurable limit starts at 8 MB | A changed workload, accepted: the limits are unchanged, and are reached only after a measured rate. The process tests of P3 still do not assert that they reach 256 MB, which K34 makes less likely |
 | `require_complete_replicas` in random runs | The simulated operator ends every maintenance before the audit | N107: an added disk inherits its server's maintenance, which the fault does not end | Accepted; the audit is unchanged. It ends all marks, not only inherited ones, so a mark that wrongly returns is no longer noticed here |
