@@ -1,12 +1,19 @@
 // Small disks that a test can fill, and a workload for them.
 #pragma once
 
+#include <cstdlib>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
 
 inline constexpr uint32_t kWriteSectors = 32;
 inline constexpr uint64_t kDiskBytes = 30 * kMiB;
+
+inline int get_space_seed_count() {
+  const char* text = std::getenv("FIRN_SPACE_SEED_COUNT");
+  return text != nullptr ? std::stoi(text) : 6;
+}
 
 inline ClusterOptions get_full_cluster_options(size_t server_count) {
   ClusterOptions options = Scenario::get_default_options(server_count);

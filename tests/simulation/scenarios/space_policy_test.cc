@@ -1,6 +1,4 @@
 // Overwrites on well-filled clusters. FIRN_SPACE_SEED_COUNT sets the number of seeds.
-#include <cstdlib>
-
 #include "simulation/scenarios/full_cluster.h"
 #include "simulation/scenarios/known_bug.h"
 
@@ -47,13 +45,9 @@ TEST_P(FullClusterOverwriteTest, WritesNeverStopWhileSpaceIsReclaimable) {
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
-int get_seed_count() {
-  const char* text = std::getenv("FIRN_SPACE_SEED_COUNT");
-  return text != nullptr ? std::stoi(text) : 6;
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, FullClusterOverwriteTest,
-                         testing::Combine(testing::Range(0, get_seed_count()), testing::Values(2)));
+                         testing::Combine(testing::Range(0, get_space_seed_count()),
+                                          testing::Values(2)));
 // In these, copies took the whole reserve, two disks filled before the others, and open extents
 // held all garbage.
 INSTANTIATE_TEST_SUITE_P(Regressions, FullClusterOverwriteTest,
@@ -120,7 +114,7 @@ TEST_P(ConcurrentCleaningTest, WritesNeverStop) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ConcurrentCleaningTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, ConcurrentCleaningTest, testing::Range(0, get_space_seed_count()));
 
 class NeighbourGarbageTest : public testing::TestWithParam<int> {};
 
@@ -174,7 +168,7 @@ TEST_P(NeighbourGarbageTest, GrowthNeverStopsWhileAnotherVolumeCanFreeSpace) {
   EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, NeighbourGarbageTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, NeighbourGarbageTest, testing::Range(0, get_space_seed_count()));
 
 TEST(SpacePolicyTest, BusyVolumeGetsTheSpaceOfAnIdleOne) {
   const uint64_t size_bytes = get_volume_bytes(3, 60, 2);
@@ -289,7 +283,7 @@ class WellFilledClusterTest : public testing::TestWithParam<std::tuple<uint64_t,
 
 INSTANTIATE_TEST_SUITE_P(Percentages, WellFilledClusterTest,
                          testing::Combine(testing::Values(56, 58), testing::Bool(),
-                                          testing::Range(0, get_seed_count())));
+                                          testing::Range(0, get_space_seed_count())));
 
 TEST_P(WellFilledClusterTest, IsHealthyAndRebuildsAServerWithoutAPause) {
   ASSERT_NO_FATAL_FAILURE(rebuild_server(100ms));
