@@ -24,7 +24,7 @@ class Attachment {
   // Recovers the volume, and waits until earlier writers have stopped.
   Task<Result<void>> recover(RecoveryHints hints);
   // Requires a successful recover(), and an endpoint that listens.
-  void serve(std::unique_ptr<Endpoint> endpoint);
+  void serve(std::unique_ptr<Endpoint> endpoint, RpcClient& rpc);
   // Applies the settings of the current record. Fails unless that has this attachment's generation.
   Task<Result<void>> reload_settings();
   // Makes flushes wait for durability until the volume has no incoming attachment. The destination

@@ -264,7 +264,7 @@ Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
     FIRN_CO_RETURN_IF_ERROR(endpoint->listen());
   }
   close_incoming(slot);
-  attachment->serve(std::move(endpoint));
+  attachment->serve(std::move(endpoint), rpc_);
   if (stopping_) {
     attachment->stop_serving();
   }

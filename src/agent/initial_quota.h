@@ -10,8 +10,8 @@ namespace firn {
 inline constexpr uint64_t kInitialChargeLimit = 1;
 
 // Lifts kInitialChargeLimit if the project has no quota. If no controller replaces it within a few
-// seconds, derives a limit from the records of the project's volumes.
-Task<> end_initial_charge_limit(VolumeEnvironment environment, std::string project_name,
-                                Volume& volume);
+// seconds, derives a limit from the charges of the project's volumes.
+Task<> end_initial_charge_limit(VolumeEnvironment environment, RpcClient& rpc,
+                                std::string project_name, Volume& volume);
 
 }  // namespace firn

@@ -57,6 +57,23 @@ def test_new_attachment_does_not_grow_beyond_the_quota(api):
     write_volume(cluster, "data", 3, 8 * MIB)
 
 
+def test_agent_restart_without_a_controller_keeps_the_quota(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 8 * MIB)
+    for name in ("full", "empty"):
+        cluster.run_command("volume", "create", name, "--size", "1G", "--project", "acme")
+    with open_export(cluster.run_command("volume", "attach", "full")["uri"]) as handle:
+        write_pattern(handle, 1, 8 * MIB)
+    attachment = cluster.run_command("volume", "attach", "empty")
+    cluster.inject_fault("kill", "controller0")
+    cluster.inject_fault("restart", attachment["agent"])
+    for name in ("full", "empty"):
+        wait_until(lambda name=name: cluster.start_command(
+            "volume", "sync", name).wait_for_output()[0] == 0, f"volume {name} is served")
+    with open_export(attachment["uri"]) as handle:
+        assert write_until_waiting(cluster, "empty", handle, 0, 2 * MIB) == 0
+
+
 def test_volumes_share_what_is_left_of_the_quota(api):
     cluster = api.cluster
     api.create_tenant("acme", 12 * MIB)
