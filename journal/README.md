@@ -196,6 +196,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N114: A flatten filled the disks and stopped every volume on them](bug-N114-flatten-exhausts-reserve.md)
 - [N115: With many snapshots, a deletion freed nothing (partly fixed)](bug-N115-sweep-never-fits.md)
 - [N160: Without a controller, each agent restart granted the quota again (partly fixed)](bug-N160-quota-after-agent-restarts.md)
+- [N161: Overwrites wait for space beside a failed disk (open)](bug-N161-stall-beside-a-failed-disk.md)
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
 - [N125: an equal replacement never received all columns on a full cluster](bug-N125-equal-replacement-not-filled.md)
 - [N130: A hot-plugged vhost-user-blk disk does not reconnect (open)](bug-N130-hot-plugged-reconnection.md)

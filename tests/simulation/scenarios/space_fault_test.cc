@@ -1,13 +1,12 @@
 // Random faults that stay in place on a well-filled cluster.
 #include "simulation/scenarios/full_cluster.h"
+#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
 
-class PersistentFaultSpaceTest : public testing::TestWithParam<int> {};
-
-TEST_P(PersistentFaultSpaceTest, CleaningRecoveryAndCopiesFinish) {
-  World draws(GetParam());
+void run_fault_scenario(int seed) {
+  World draws(seed);
   const size_t server_count = draws.draw_integer(3, 5);
   const uint64_t live_percent = draws.draw_integer(45, server_count == 5 ? 66 : 76);
   const size_t server_index = draws.draw_integer(0, server_count - 1);
@@ -49,8 +48,22 @@ TEST_P(PersistentFaultSpaceTest, CleaningRecoveryAndCopiesFinish) {
   EXPECT_TRUE(scenario.verify_and_sync(guest));
 }
 
+class PersistentFaultSpaceTest : public testing::TestWithParam<int> {};
+
+TEST_P(PersistentFaultSpaceTest, CleaningRecoveryAndCopiesFinish) {
+  run_fault_scenario(GetParam());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PersistentFaultSpaceTest,
                          testing::Range(0, get_space_seed_count()));
+
+TEST(PersistentFaultStallTest, OverwritesContinueDuringARepair) {
+  const auto run_seeds = [] {
+    run_fault_scenario(68);
+    run_fault_scenario(72);
+  };
+  expect_known_bug("N161", run_seeds, /*is_strict=*/false);
+}
 
 }  // namespace
 }  // namespace firn::sim
