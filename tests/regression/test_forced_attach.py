@@ -1,8 +1,12 @@
 """What a forced attach and an evacuation do with an owner that is not gone."""
 
 import contextlib
+import json
+import select
+import signal
 import socket
 import time
+from pathlib import Path
 
 import nbd
 import pytest
@@ -10,7 +14,7 @@ import pytest
 from support.agent_process import get_agent_states, read_command_line, run_agent
 from support.block_io import open_export
 from support.nbd_requests import flush_into_partition, make_block, read_block
-from support.polling import wait_until
+from support.polling import TIMEOUT_SECONDS, wait_until
 
 
 def test_forced_attach_waits_for_an_owner_through_a_disk_stall(small_cluster):
@@ -91,3 +95,44 @@ def test_evacuation_refuses_an_agent_that_returns_during_the_probes(start_cluste
     assert cluster.run_command("volume", "sync", "data")["attachment_id"] == (
         attachment["attachment_id"]
     )
+
+
+@contextlib.contextmanager
+def pause_unanswered_detach(cluster, *options):
+    """Kills agent0, and yields a `volume detach data` that is paused in its request to it."""
+    [path] = Path(cluster.read_config()["agent"]["socket_directory"]).glob("agent-*.json")
+    addresses = json.loads(path.read_text())["shard_addresses"]
+    cluster.inject_fault("kill", "agent0")
+    with contextlib.ExitStack() as stack:
+        listeners = [
+            stack.enter_context(socket.create_server((host, int(port))))
+            for host, port in (address.split(":") for address in addresses)
+        ]
+        detach = cluster.start_command("volume", "detach", "data", *options)
+        assert select.select(listeners, [], [], TIMEOUT_SECONDS)[0]
+        detach.send_signal(signal.SIGSTOP)
+    try:
+        yield detach
+    finally:
+        detach.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("names_attachment", [False, True])
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_detach_of_an_attachment_that_ends_meanwhile(small_cluster, is_saved, names_attachment):
+    cluster = small_cluster
+    attachment_id = cluster.attach_new_volume("data", "1M")["attachment_id"]
+    options = ["--attachment", attachment_id] if names_attachment else []
+    cluster.inject_fault("kill", "controller0")  # It connects to agents too.
+    with pause_unanswered_detach(cluster, *options) as detach:
+        if is_saved:
+            cluster.inject_fault("restart", "agent0")
+            cluster.run_command("volume", "sync", "data")
+            cluster.detach_volume("data")
+        uri = cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")["uri"]
+        with open_export(uri) as handle:
+            handle.pwrite(make_block("successor"), 0)
+        if not names_attachment:
+            cluster.detach_volume("data")
+    exit_status, _, stderr = detach.wait_for_output()
+    assert (exit_status, "may be lost" in stderr) == ((0, False) if is_saved else (1, True))

@@ -45,6 +45,9 @@ class Command:
     def kill(self) -> None:
         self._process.kill()
 
+    def send_signal(self, signal_number: int) -> None:
+        self._process.send_signal(signal_number)
+
     def wait_for_output(self, timeout_seconds: float = TIMEOUT_SECONDS) -> tuple[int, str, str]:
         """Returns exit status, stdout and stderr. Kills the process after `timeout_seconds`."""
         try:

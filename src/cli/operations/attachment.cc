@@ -118,6 +118,23 @@ bool has_attachment_ended(const Error& error) {
   return error.code == ErrorCode::Conflict || error.code == ErrorCode::Fenced;
 }
 
+// For an attachment that has ended although its agent did not confirm the detach.
+Result<void> check_clean_end(const VolumeRecord& record, const AttachmentRecord& attachment) {
+  // Only the end of an attachment that has saved everything sets either field.
+  const auto proves_clean_end = [&](const EndedAttachment& ended) {
+    return ended.id == attachment.id &&
+           (ended.has_current_content || ended.last_write_unix_us != 0);
+  };
+  if (std::ranges::none_of(record.ended_attachments, proves_clean_end)) {
+    return make_error(ErrorCode::Conflict,
+                      "agent '{}' did not confirm the detach, and attachment {} of volume '{}' has "
+                      "ended meanwhile; its undurable writes may be lost: see recovered_epoch of "
+                      "the attach or evacuation that replaces it",
+                      attachment.agent_name, format_id(attachment.id), record.name);
+  }
+  return {};
+}
+
 Task<Result<void>> clear_lost_attachment(ClusterClient& client, std::string name,
                                          AttachmentId attachment_id) {
   const auto clear = [&](VolumeRecord& record) -> Result<void> {
@@ -158,7 +175,9 @@ Task<Result<void>> detach_incoming(ClusterClient& client, std::string name, bool
         "{}; repeat the command when the agent responds, or with --force if its guest has ended",
         reply.error().message);
   }
-  co_return Result<void>();
+  // It may have owned the volume in the meantime.
+  co_return record->find_saved_epoch(incoming.id) ? check_clean_end(*record, incoming)
+                                                  : Result<void>();
 }
 
 }  // namespace
@@ -300,6 +319,9 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     // The agent may have ended the attachment, or found it lost, in the meantime.
     const auto record = co_await get_volume(*client.metadata, name);
     FIRN_CO_RETURN_IF_ERROR(record);
+    if (!record->attachment || record->attachment->id != attachment->id) {
+      FIRN_CO_RETURN_IF_ERROR(check_clean_end(*record, *attachment));
+    }
     if (attachment_id && record->attachment && record->attachment->id != *attachment_id) {
       co_return attachment;
     }
