@@ -237,7 +237,7 @@ Task<Result<void>> AttachmentManager::flush_for_destination(ForwardFlushRequest 
   if (request.must_save || volume.get_flush_mode() == FlushMode::Durable) {
     co_return co_await volume.drain();
   }
-  co_return Result<void>{};
+  co_return co_await volume.wait_for_flush_admission();
 }
 
 Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {

@@ -304,6 +304,13 @@ Task<Result<void>> Volume::sync(std::optional<uint64_t> sync_id) {
   }
 }
 
+Task<Result<void>> Volume::wait_for_flush_admission() {
+  while (check_health() && !admission_->try_admit_flush(runtime_.get_time())) {
+    co_await runtime_.wait_for(log_->get_durable_condition(), Admission::kPollInterval);
+  }
+  co_return check_health();
+}
+
 Task<Result<void>> Volume::wait_for_epoch(uint64_t epoch) {
   while (log_->get_durable_position().watermark.epoch < epoch) {
     FIRN_CO_RETURN_IF_ERROR(check_health());

@@ -63,6 +63,8 @@ class Volume final : public BlockDevice {
   // Closes an epoch, ahead of writes that wait for admission, and returns when it is durable.
   // If a recent call with the same `sync_id` has closed one, this is drain().
   Task<Result<void>> sync(std::optional<uint64_t> sync_id);
+  // Returns when a flush could be acknowledged before it is durable. Closes no epoch.
+  Task<Result<void>> wait_for_flush_admission();
   Task<Result<void>> wait_for_epoch(uint64_t epoch);
   // Returns when every acknowledged operation is durable.
   Task<Result<void>> drain();
