@@ -13,7 +13,7 @@ namespace {
 // Further connections wait in the listen queue.
 constexpr uint64_t kHandshakeCountMax = 16;
 constexpr Duration kHandshakeTimeout = 10s;
-// For sending the last replies before a stream is closed.
+// For sending the last replies of a failed handshake.
 constexpr Duration kCloseTimeout = 5s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
@@ -35,7 +35,8 @@ struct Connection : ListHook {
   const CloseDetector& socket;  // `stream` owns it, and may use it on another thread.
   std::unique_ptr<Stream> stream;
   uint64_t close_number = kOpen;
-  bool is_closing = false;  // See PeerMonitor::record_disconnect.
+  bool is_closing = false;             // See PeerMonitor::record_disconnect.
+  bool has_finished_requests = false;  // Only replies remain to be sent.
   Condition ended;
 };
 
@@ -151,7 +152,8 @@ struct NbdServer::State : ConnectionList {
     const Result<void> received = co_await transmission.receive_requests();
     if (received) {
       co_await transmission.finish_requests();
-      co_await send_remaining_replies(*connection.stream);
+      connection.has_finished_requests = true;
+      co_await connection.stream->wait_until_sent(0);
     } else {
       log_failure("connection", received.error());
     }
@@ -191,10 +193,11 @@ struct NbdServer::State : ConnectionList {
     co_return Result<void>();
   }
 
-  // Cancels the waiting requests of one client that has closed its socket. None was acknowledged.
+  // Ends one connection whose client has closed its socket, or reads no reply after NBD_CMD_DISC.
+  // None of its waiting requests was acknowledged.
   bool end_closed_connection() {
     for (Connection& connection : connections) {
-      if (connection.socket.has_peer_closed()) {
+      if (connection.has_finished_requests || connection.socket.has_peer_closed()) {
         connection.ended.notify_all();
         return true;
       }

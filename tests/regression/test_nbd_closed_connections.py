@@ -90,6 +90,16 @@ def test_requests_before_disconnect_finish_although_their_replies_fail(cluster):
         assert handle.pread(count * KIB, 0).count(b"W") == count * KIB
 
 
+def test_replies_after_disconnect_wait_until_another_client_needs_the_slot(cluster):
+    uri = attach_volume(cluster, 2)
+    with connect_socket(uri) as replaced, connect_socket(uri) as connection:
+        for sender in (connection, replaced):
+            sender.sendall(encode_request(READ, 0, 32 * MIB) + encode_request(DISCONNECT))
+        with open_export(uri), connection.makefile("rb") as replies:  # The handshake takes 8 s.
+            received_bytes = len(replies.read())
+    assert received_bytes > 32 * MIB
+
+
 def test_waiting_writes_end_with_a_connection_that_is_at_its_limit(cluster):
     uri = attach_volume(cluster, 1)
     with connect_socket(uri) as connection:
