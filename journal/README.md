@@ -200,6 +200,12 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
 - [N125: an equal replacement never received all columns on a full cluster](bug-N125-equal-replacement-not-filled.md)
 - [N130: A hot-plugged vhost-user-blk disk does not reconnect (open)](bug-N130-hot-plugged-reconnection.md)
+- [N180: A detach succeeded although its attachment had lost writes](bug-N180-detach-reports-lost-writes-as-saved.md)
+- [N181: A disconnection by the agent released a write that depended on a lost flush](bug-N181-agent-disconnection-releases-write.md)
+- [N182: On the destination of a migration, a read returned a later write](bug-N182-write-passes-forwarded-read.md)
+- [N183: The destination of a migration acknowledged a flush beyond the age limit](bug-N183-forwarded-flush-ignores-age-limit.md)
+- [N184: Writes waited indefinitely for a flush that was saved](bug-N184-saved-flush-counts-as-lost.md)
+- [N185: NBD replies were truncated 5 s after DISC](bug-N185-replies-truncated-after-disconnect.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

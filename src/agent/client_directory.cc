@@ -13,6 +13,8 @@ constexpr uint64_t kFileBytes = 1;
 constexpr std::array<std::string_view, 4> kSuffixes{"writer", "early_flush", "connection",
                                                     "blocked"};
 constexpr int kCreationAttemptCountMax = 8;
+// Earlier releases take it for a client without markers.
+constexpr const char* kActiveFileName = "active";
 
 std::string get_file_name(const std::string& path) {
   return path.substr(path.rfind('/') + 1);
@@ -20,17 +22,19 @@ std::string get_file_name(const std::string& path) {
 
 }  // namespace
 
+Result<void> ClientDirectory::add_attachment(AttachmentId attachment_id) {
+  return create_file(get_index_path(kActiveFileName, attachment_id));
+}
+
+Result<bool> ClientDirectory::has_attachment_ended(AttachmentId attachment_id) const {
+  const auto paths = runtime_.list_shared_memory(path_ + "/" + format_id(attachment_id));
+  FIRN_RETURN_IF_ERROR(paths);
+  return paths->empty();
+}
+
 Result<void> ClientDirectory::add_marker(const std::string& client_id, const ClientMarker& marker) {
-  for (const std::string& path :
-       {get_index_path(client_id, marker.attachment_id), get_marker_path(client_id, marker)}) {
-    auto file = runtime_.open_shared_memory(path, kFileBytes);
-    // Another thread may remove the empty parent directory.
-    for (int count = 1; !file && count < kCreationAttemptCountMax; ++count) {
-      file = runtime_.open_shared_memory(path, kFileBytes);
-    }
-    FIRN_RETURN_IF_ERROR(file);
-  }
-  return {};
+  FIRN_RETURN_IF_ERROR(create_file(get_index_path(client_id, marker.attachment_id)));
+  return create_file(get_marker_path(client_id, marker));
 }
 
 void ClientDirectory::remove_marker(const std::string& client_id, const ClientMarker& marker) {
@@ -62,6 +66,7 @@ Result<std::vector<std::string>> ClientDirectory::list_clients(AttachmentId atta
   auto paths = runtime_.list_shared_memory(path_ + "/" + format_id(attachment_id));
   FIRN_RETURN_IF_ERROR(paths);
   std::ranges::transform(*paths, paths->begin(), get_file_name);
+  std::erase(*paths, kActiveFileName);
   return paths;
 }
 
@@ -83,6 +88,7 @@ void ClientDirectory::remove_attachment(AttachmentId attachment_id) {
        list_clients(attachment_id).value_or(std::vector<std::string>())) {
     remove_client(client_id, attachment_id);
   }
+  remove_file(get_index_path(kActiveFileName, attachment_id));
 }
 
 void ClientDirectory::remove_early_flush_markers(AttachmentId attachment_id) {
@@ -115,6 +121,16 @@ std::vector<ClientMarker> ClientDirectory::list_own_markers(const std::string& c
   std::erase_if(markers,
                 [&](const ClientMarker& marker) { return marker.attachment_id != attachment_id; });
   return markers;
+}
+
+Result<void> ClientDirectory::create_file(const std::string& path) {
+  auto file = runtime_.open_shared_memory(path, kFileBytes);
+  // Another thread may remove the empty parent directory.
+  for (int count = 1; !file && count < kCreationAttemptCountMax; ++count) {
+    file = runtime_.open_shared_memory(path, kFileBytes);
+  }
+  FIRN_RETURN_IF_ERROR(file);
+  return {};
 }
 
 // Also removes the parent directory if it is empty.

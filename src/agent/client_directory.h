@@ -3,6 +3,7 @@
 //
 //   DIRECTORY/CLIENT/VOLUME.ATTACHMENT.KIND   a marker
 //   DIRECTORY/ATTACHMENT/CLIENT               exists while the attachment maintains such markers
+//   DIRECTORY/ATTACHMENT/active           exists from before its first marker until it ends
 #pragma once
 
 #include <string>
@@ -32,6 +33,10 @@ class ClientDirectory {
  public:
   ClientDirectory(Runtime& runtime, std::string path) : runtime_(runtime), path_(std::move(path)) {}
 
+  // Precedes the attachment's first marker. remove_attachment() reverts it.
+  Result<void> add_attachment(AttachmentId attachment_id);
+  // For an attachment that has had a marker. Once it is true, the attachment changes no marker.
+  Result<bool> has_attachment_ended(AttachmentId attachment_id) const;
   Result<void> add_marker(const std::string& client_id, const ClientMarker& marker);
   void remove_marker(const std::string& client_id, const ClientMarker& marker);
   Result<std::vector<ClientMarker>> list_markers(const std::string& client_id) const;
@@ -50,6 +55,7 @@ class ClientDirectory {
   std::string get_index_path(const std::string& client_id, AttachmentId attachment_id) const;
   std::vector<ClientMarker> list_own_markers(const std::string& client_id,
                                              AttachmentId attachment_id) const;
+  Result<void> create_file(const std::string& path);
   void remove_file(const std::string& path);
 
   Runtime& runtime_;

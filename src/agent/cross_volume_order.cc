@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "runtime/concurrency.h"
 #include "volume/common/idle_time.h"
 
@@ -111,6 +113,7 @@ Result<void> CrossVolumeOrder::add_connection(const std::string& client_id) {
 
 Result<void> CrossVolumeOrder::add_connection_markers(const std::string& client_id,
                                                       Client& client) {
+  FIRN_RETURN_IF_ERROR(directory_.add_attachment(attachment_id_));
   if (client.connection_count == 0 && !client.may_reconnect) {
     FIRN_RETURN_IF_ERROR(remove_ended_markers(client_id, /*is_connecting=*/true));
   }
@@ -223,8 +226,21 @@ bool CrossVolumeOrder::try_permit_writes(const std::string& client_id, Client& c
 // Otherwise it would block a later process with the same id.
 Result<void> CrossVolumeOrder::remove_ended_markers(const std::string& client_id,
                                                     bool is_connecting) {
-  const auto markers = directory_.list_markers(client_id);
+  auto markers = directory_.list_markers(client_id);
   FIRN_RETURN_IF_ERROR(markers);
+  std::set<AttachmentId> ended_ids;
+  for (const ClientMarker& marker : *markers) {
+    const Result<bool> has_ended = directory_.has_attachment_ended(marker.attachment_id);
+    FIRN_RETURN_IF_ERROR(has_ended);
+    if (*has_ended) {
+      ended_ids.insert(marker.attachment_id);
+    }
+  }
+  // Another thread may have saved its flushes and removed their markers since the first listing.
+  if (!ended_ids.empty()) {
+    markers = directory_.list_markers(client_id);
+    FIRN_RETURN_IF_ERROR(markers);
+  }
   std::vector<ClientMarker> ended_markers;
   std::vector<ClientMarker> connections;
   bool is_blocked = false;
@@ -232,11 +248,9 @@ Result<void> CrossVolumeOrder::remove_ended_markers(const std::string& client_id
     if (marker.attachment_id == attachment_id_) {
       continue;
     }
-    const auto client_ids = directory_.list_clients(marker.attachment_id);
-    FIRN_RETURN_IF_ERROR(client_ids);
     // The agent of an earlier attachment of this volume may never run again to remove its markers.
     const bool is_replaced = is_connecting && marker.volume_id == volume_id_ && volume_ != nullptr;
-    if (is_replaced || client_ids->empty()) {
+    if (is_replaced || ended_ids.contains(marker.attachment_id)) {
       ended_markers.push_back(marker);
     } else if (marker.kind == MarkerKind::Connection) {
       connections.push_back(marker);

@@ -42,6 +42,9 @@ class CrossVolumeOrder {
   void remove_connection(const std::string& client_id);
   // Call it before the agent ends the connections.
   void expect_reconnections();
+  void expect_reconnection(const std::string& client_id) {
+    clients_.at(client_id).may_reconnect = true;
+  }
   // Counts the running processes, except `client_id`, whose connections the agent has ended and
   // that have not reconnected.
   uint32_t count_absent_clients(const std::string& client_id = {});

@@ -153,7 +153,16 @@ Task<> Endpoint::wait_for_query_admission(uint64_t size) {
   }
 }
 
-Task<> Endpoint::wait_for_admission(RequestGate::Cost cost) {
+bool Endpoint::overlaps_earlier_read(ByteRange range, uint64_t arrival_number) {
+  return std::ranges::any_of(pending_reads_, [&](const PendingRead& pending) {
+    return pending.arrival_number < arrival_number &&
+           pending.range.offset < range.offset + range.size &&
+           range.offset < pending.range.offset + pending.range.size;
+  });
+}
+
+Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, ByteRange range) {
+  const uint64_t arrival_number = next_arrival_number_;
   const bool modifies_data = cost.has_value();
   // The operation enters both queues on arrival.
   TaskScope gate_task;
@@ -171,6 +180,9 @@ Task<> Endpoint::wait_for_admission(RequestGate::Cost cost) {
     }
   }
   co_await gate_task.join();
+  while (overlaps_earlier_read(range, arrival_number)) {
+    co_await pending_read_removed_.wait();
+  }
   do {
     while (is_blocked()) {
       co_await device_assigned_.wait();
@@ -188,6 +200,14 @@ std::unexpected<Error> Endpoint::refuse_request() {
 }
 
 Task<Result<Buffer>> Endpoint::read_in_turn(uint64_t offset, uint64_t size) {
+  PendingRead pending;
+  pending.range = {offset, size};
+  pending.arrival_number = next_arrival_number_++;
+  pending_reads_.push_back(pending);
+  absl::Cleanup remove_pending_read = [this, &pending] {
+    pending.unlink();
+    pending_read_removed_.notify_all();
+  };
   co_await wait_for_query_admission(size);
   while (const std::shared_ptr<OwnerClient> source = source_) {
     Result<Buffer> content = co_await source->read(offset, size);
@@ -204,6 +224,7 @@ Task<Result<Buffer>> Endpoint::read_in_turn(uint64_t offset, uint64_t size) {
   if (device_ == nullptr) {
     co_return refuse_request();
   }
+  std::move(remove_pending_read).Invoke();
   co_return co_await device_->read(offset, size);
 }
 
@@ -212,8 +233,9 @@ Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   const RequestGate::Cost cost =
       is_flush ? std::nullopt : RequestGate::Cost(operation.payload.size());
   if (device_ == nullptr || is_blocked() || !is_idle(operation_queue_) ||
-      (!is_flush && !order_.may_write()) || !try_admit(cost)) {
-    co_await wait_for_admission(cost);
+      (!is_flush && (!order_.may_write() || !pending_reads_.empty())) || !try_admit(cost)) {
+    const ByteRange range{operation.offset, operation.size};
+    co_await wait_for_admission(cost, range);
   }
   if (is_flush && source_) {
     co_return co_await flush_source();

@@ -54,6 +54,9 @@ class Endpoint final : public BlockDevice {
   void remove_connection(const std::string& client_id) override {
     order_.remove_connection(client_id);
   }
+  void expect_reconnection(const std::string& client_id) override {
+    order_.expect_reconnection(client_id);
+  }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override;
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId connection_id) override;
@@ -68,6 +71,11 @@ class Endpoint final : public BlockDevice {
   struct StartedOperation : ListHook {
     bool is_interrupted = false;
   };
+  // A read that has not started on the device: it waits, or is forwarded and may be repeated.
+  struct PendingRead : ListHook {
+    ByteRange range;
+    uint64_t arrival_number = 0;
+  };
 
   // The operations that a renewal has interrupted start again before all other requests.
   bool is_blocked() const { return is_suspended_ || !interrupted_operations_.empty(); }
@@ -80,7 +88,9 @@ class Endpoint final : public BlockDevice {
   // After these two, the caller must start the request without suspending. Operations start in
   // arrival order, and queries pass them.
   Task<> wait_for_query_admission(uint64_t size);
-  Task<> wait_for_admission(RequestGate::Cost cost);
+  Task<> wait_for_admission(RequestGate::Cost cost, ByteRange range);
+  // Whether a pending read with a lower arrival number overlaps `range`.
+  bool overlaps_earlier_read(ByteRange range, uint64_t arrival_number);
   std::unexpected<Error> refuse_request();
   Task<Result<Buffer>> read_in_turn(uint64_t offset, uint64_t size);
   Task<Result<void>> submit(Volume::Operation operation);
@@ -97,6 +107,9 @@ class Endpoint final : public BlockDevice {
   // Both in arrival order.
   IntrusiveList<StartedOperation> started_operations_;
   IntrusiveList<StartedOperation> interrupted_operations_;
+  IntrusiveList<PendingRead> pending_reads_;
+  uint64_t next_arrival_number_ = 0;
+  Condition pending_read_removed_;
   uint64_t size_bytes_ = 0;
   // At most one of these two is set.
   std::shared_ptr<OwnerClient> source_;

@@ -58,6 +58,9 @@ class BlockDevice {
   // It refuses the connection if the first call fails.
   virtual Result<void> add_connection(const std::string& /*client_id*/) { return {}; }
   virtual void remove_connection(const std::string& /*client_id*/) {}
+  // Precedes remove_connection() if the front end has ended a connection that the client still
+  // uses.
+  virtual void expect_reconnection(const std::string& /*client_id*/) {}
   // `size` is at most kRequestBytesMax.
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t size) = 0;
   // `payload` has at most kRequestBytesMax bytes. `flush` also closes the epoch (FUA).

@@ -14,6 +14,7 @@ from support.nbd_requests import (
     BLOCK_BYTES, flush_into_partition, make_block, read_block, wait_for_reply,
 )
 from support.polling import wait_until
+from support.vhost_user import BlockRequest, open_device
 
 WAIT_SECONDS = 1.5
 
@@ -69,6 +70,35 @@ def test_write_waits_after_a_restart_of_its_agent(volumes):
     assert not is_write_admitted(volumes.connect(volumes.data_uri))
 
 
+def test_write_waits_after_the_agent_has_disconnected_a_paused_guest(volumes):
+    cluster = volumes.cluster
+    cluster.run_command("volume", "create", "third", "--size", "1M")
+    socket_path = cluster.run_command(
+        "volume", "attach", "third", "--agent", "agent1", "--protocol", "vhost-user-blk"
+    )["socket_path"]
+    results = []
+    with open_device(socket_path) as driver:
+        volumes.data.shutdown()
+        cluster.detach_volume("data")
+        volumes.lose_log()
+        cluster.inject_fault("restart", "agent1")
+        cluster.run_command("volume", "sync", "third")
+        for kind in ("read", "write"):
+            driver.submit_request(
+                BlockRequest(kind, 0, BLOCK_BYTES, bytearray(BLOCK_BYTES), results.append)
+            )
+        driver.reads_config = False
+        driver.connect_device(socket_path)
+        wait_until(
+            lambda: driver.poll_queue(0.1) or not driver.is_connected(), "the agent disconnects"
+        )
+        assert results == [0]
+        driver.connect_device(socket_path)
+        time.sleep(WAIT_SECONDS)
+        status = cluster.get_volume_status("third")
+        assert (status["written_bytes"], status["backpressure_reason"]) == (0, "other_volume")
+
+
 def test_volumes_that_are_opened_after_the_loss_wait_too(volumes):
     volumes.lose_log()
     for name in ("third", "fourth"):
@@ -102,6 +132,26 @@ def test_write_waits_while_its_agent_has_no_descriptors(volumes):
 def test_read_passes_a_write_that_waits_for_another_volume(volumes):
     volumes.data.aio_pwrite(make_block("page"), 0)
     assert wait_for_reply(volumes.data, volumes.data.aio_pread(nbd.Buffer(BLOCK_BYTES), 0), 20)
+
+
+def test_saved_flushes_of_other_agent_threads_block_no_write(start_cluster, thread_pool):
+    cluster = start_cluster(
+        server_count=3, disks_per_server=1, disk_size="8G", agent_count=1,
+        settings={"agent.threads": "4"},
+    )
+    uris = [cluster.attach_new_volume(f"volume{index}", "1M")["uri"] for index in range(9)]
+    deadline = time.monotonic() + 5
+
+    def repeat_connections(index):
+        while time.monotonic() < deadline:
+            with open_export(uris[index]) as other:
+                if index > 2:
+                    other.flush()
+            time.sleep(0.03 if index > 2 else 0)
+
+    with open_export(uris[0]) as handle:
+        list(thread_pool.map(repeat_connections, range(1, len(uris))))
+        assert wait_for_reply(handle, handle.aio_pwrite(make_block("page"), 0), 30)
 
 
 def test_destination_refuses_a_client_that_it_cannot_record(small_cluster):

@@ -2,11 +2,12 @@
 
 import subprocess
 
+import nbd
 import pytest
 
 from support.block_io import open_export
 from support.nbd_requests import BLOCK_BYTES, make_block, wait_for_reply
-from support.polling import TIMEOUT_SECONDS
+from support.polling import TIMEOUT_SECONDS, wait_until
 
 WAIT_SECONDS = 1.5
 
@@ -68,3 +69,35 @@ def test_source_flushes_wait_if_the_destination_process_writes_to_another_volume
                 source.wait(WAIT_SECONDS)
             cluster.inject_faults("resume", cluster.server_names)
             assert source.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_fast_flush_waits_beyond_the_age_limit(cluster):
+    attachment = cluster.attach_new_volume("data", "4M")
+    incoming = open_destination(cluster, "data", attachment)
+    with open_export(attachment["uri"]) as source, open_export(incoming["uri"]) as destination:
+        cluster.pause_processes(cluster.server_names)
+        source.pwrite(make_block("new"), 0)
+        wait_until(
+            lambda: cluster.get_volume_status("data")["durability_lag_seconds"] > 2,
+            "the write exceeds the age limit",
+        )
+        cookie = destination.aio_flush()
+        assert not wait_for_reply(destination, cookie, WAIT_SECONDS)
+        cluster.inject_faults("resume", cluster.server_names)
+        assert wait_for_reply(destination, cookie)
+
+
+def test_first_write_does_not_pass_a_forwarded_read(cluster):
+    """The read is forwarded in eight parts, and the source pauses before the last one."""
+    attachment = cluster.attach_new_volume("data", "32M")
+    incoming = open_destination(cluster, "data", attachment)
+    with open_export(incoming["uri"]) as destination:
+        size = destination.get_size()
+        content = nbd.Buffer(size)
+        cluster.pause_processes(["agent0"])
+        read_cookie = destination.aio_pread(content, 0)
+        write_cookie = destination.aio_pwrite(make_block("later"), size - BLOCK_BYTES)
+        cluster.inject_fault("resume", "agent0")
+        assert wait_for_reply(destination, read_cookie)
+        assert wait_for_reply(destination, write_cookie)
+        assert content.to_bytearray().count(0) == size

@@ -113,7 +113,7 @@ def test_write_from_shrunk_memory_and_later_requests_have_no_effect(
         cluster.inject_faults("resume", cluster.server_names)
         wait_until(lambda: cluster.get_volume_status("volume")["connection_count"] == 0,
                    "the agent closes the connection")
-    cluster.detach_volume("volume")
+    cluster.run_command("volume", "detach", "volume", "--force")  # This process may reconnect.
     with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
         assert handle.pread(len(saved_data), 0).count(b"A") == len(saved_data)
 

@@ -59,6 +59,7 @@ class VhostUserDriver:
     def __init__(self, first_device: Optional["VhostUserDriver"] = None) -> None:
         """With `first_device`, it is the second device of that guest."""
         self.size = 0
+        self.reads_config = True  # QEMU does not when it reconnects.
         self.frontend_address = 0  # Of the memory, as the back end learns it.
         self._file_offset = _MEMORY_BYTES if first_device else 0
         self._memory_file: int = (
@@ -86,8 +87,9 @@ class VhostUserDriver:
         connection.settimeout(TIMEOUT_SECONDS)
         self._socket = connection
         try:
-            config = self._call_backend(_GET_CONFIG, struct.pack("<III8x", 0, 8, 0))
-            self.size = struct.unpack("<12xQ", config)[0] * 512
+            if self.reads_config:
+                config = self._call_backend(_GET_CONFIG, struct.pack("<III8x", 0, 8, 0))
+                self.size = struct.unpack("<12xQ", config)[0] * 512
             features = _FEATURES | (0 if log_file is None else _LOG_ALL)
             self._send_message(_SET_FEATURES, struct.pack("<Q", features))
             base = self.frontend_address

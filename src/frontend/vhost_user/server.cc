@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "frontend/vhost_user/session.h"
+#include "runtime/close_detector.h"
 
 namespace firn {
 namespace {
@@ -78,6 +79,10 @@ class VhostUserServer final : public FrontendServer {
       marking.spawn(mark_while_silent(session));
       const Error reason = co_await session.serve_connection();
       log_failure(reason);
+      if (session.has_received_message() &&
+          !dynamic_cast<const CloseDetector&>(*stream).has_peer_closed()) {
+        device_.expect_reconnection(client_id);
+      }
     }
     device_.remove_connection(client_id);
     connection_ended_.notify_all();
