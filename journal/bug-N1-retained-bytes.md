@@ -16,3 +16,8 @@ of the loader bound indexes and ranges, which the writer does not compute by acc
 
 **Test:** `tests/regression/test_cloned_volumes.py`, and `ExtentTableTest.ClampsRetainedBytes` for a directory that was stored with the
 larger value.
+
+**Default extents in the simulator.** Seeds from 10^12 use them. The first attempt gave 70% of these seeds disks of only 20
+extents, and in 1 of 1,100 seeds four small volumes filled those with their open extents, so that a snapshot was refused
+with `no_space`. Only the filler volume may fill a simulated cluster, so these disks now have the 33 extents that all
+other seeds have at least.

@@ -9,3 +9,4 @@ endif()
 add_test(NAME simulate_quick COMMAND firn_simulate --seeds 100 --jobs 2)
 # A volume that stays above its space bound without victims (journal/cleaner-backpressure.md).
 add_test(NAME simulate_space_bound COMMAND firn_simulate --seed 1090335066)
+add_test(NAME simulate_default_extents COMMAND firn_simulate --seed 1000000000000 --seeds 60 --jobs 2)

@@ -97,7 +97,7 @@ StorageServerOptions draw_server_options(World& world) {
 
 }  // namespace
 
-RandomOptions draw_options(World& world) {
+RandomOptions draw_options(World& world, bool has_default_extents) {
   RandomOptions options;
   options.workload = draw_workload(world);
   ClusterOptions& cluster = options.cluster;
@@ -108,10 +108,14 @@ RandomOptions draw_options(World& world) {
   cluster.controller_count = draw_choice(world, {1, 1, 2});
   cluster.offload_worker_count = draw_choice(world, {0, 1, 3});
   cluster.server = draw_server_options(world);
+  if (has_default_extents) {
+    cluster.server.extent_blocks = StorageServerOptions().extent_blocks;
+  }
   cluster.controller = draw_controller_options(world);
   cluster.volume = draw_volume_options(world, options.workload.large_sectors_max * kSectorBytes);
   const uint64_t extent_bytes = uint64_t{cluster.server.extent_blocks} * kBlockBytes;
-  cluster.disk_bytes = world.draw_boolean(0.3) ? 8 * kMiB + 32 * extent_bytes : 64 * kMiB;
+  cluster.disk_bytes =
+      std::max(8 * kMiB + 32 * extent_bytes, world.draw_boolean(0.3) ? 0 : 64 * kMiB);
 
   const uint64_t disk_count = cluster.server_count * cluster.disks_per_server;
   for (int index = draw_choice(world, {1, 1, 1, 2}); index > 0; --index) {

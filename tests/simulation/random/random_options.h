@@ -23,7 +23,7 @@ T draw_choice(World& world, std::initializer_list<T> choices) {
 }
 
 // Sizes are small, so that a run of seconds reaches every limit.
-RandomOptions draw_options(World& world);
+RandomOptions draw_options(World& world, bool has_default_extents);
 // Also enlarges the disks, because only the filler volume may fill the cluster.
 void enable_snapshots(RandomOptions& options);
 std::string format_options(const RandomOptions& options);

@@ -24,6 +24,7 @@ constexpr Duration kRunTimeout = 30min;
 // After an outage of the metadata service, a controller may see the end of a drain this late.
 constexpr Duration kWatchDelayMax = 5s;
 constexpr Duration kConvergenceCheckDuration = 4s;
+constexpr uint64_t kFirstDefaultExtentSeed = 1'000'000'000'000;
 constexpr uint64_t kSnapshotSeedInterval = 3;
 
 class RandomRun {
@@ -345,7 +346,7 @@ class RandomRun {
 RunResult run_seed(uint64_t seed, spdlog::level::level_enum log_level) {
   World world(seed);
   const SimulatedLog log(world, log_level);
-  RandomOptions options = draw_options(world);
+  RandomOptions options = draw_options(world, seed >= kFirstDefaultExtentSeed);
   if (seed % kSnapshotSeedInterval == 0) {
     enable_snapshots(options);
   }
