@@ -198,7 +198,14 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N160: Without a controller, each agent restart granted the quota again (partly fixed)](bug-N160-quota-after-agent-restarts.md)
 - [N161: Overwrites wait for space beside a failed disk (open)](bug-N161-stall-beside-a-failed-disk.md)
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
+- [N121: A salvage reported obsolete content as complete](bug-N121-salvage-forgets-missing-quorum.md)
+- [N122: `disk add` refused the name of a retired disk](bug-N122-name-of-retired-disk.md)
+- [N123: A repeated `disk replace` returned before the copies existed](bug-N123-repeated-replace-returns-early.md)
+- [N124: The documented upgrade left the old API running](bug-N124-upgrade-omits-api.md)
 - [N125: an equal replacement never received all columns on a full cluster](bug-N125-equal-replacement-not-filled.md)
+- [N126: SIGHUP ended a daemon for good](bug-N126-sighup-ends-daemons.md)
+- [N127: `firn status` reported an error while a volume was deleted](bug-N127-status-during-deletion.md)
+- [N128: `firn scrub` failed while volumes came and went](bug-N128-scrub-during-deletions.md)
 - [N130: A hot-plugged vhost-user-blk disk does not reconnect (open)](bug-N130-hot-plugged-reconnection.md)
 - [N180: A detach succeeded although its attachment had lost writes](bug-N180-detach-reports-lost-writes-as-saved.md)
 - [N181: A disconnection by the agent released a write that depended on a lost flush](bug-N181-agent-disconnection-releases-write.md)

@@ -45,6 +45,29 @@ bool may_lack_columns(const DiskStatus& status, const std::vector<ColumnId>& col
   return status.column_count < columns.size() || status.column_digest.value_or(digest) != digest;
 }
 
+// The disks drop the columns of a volume that is deleted after its record was read.
+Task<Result<void>> remove_deleted_volumes(MetadataStore& metadata, ClusterHealth& cluster) {
+  std::set<VolumeId> volume_ids;
+  for (const DiskReport& disk : cluster.disks) {
+    for (const ColumnId column_id : disk.missing_columns) {
+      volume_ids.insert(column_id.volume_id);
+    }
+  }
+  if (volume_ids.empty()) {
+    co_return {};
+  }
+  const auto listing = co_await list_readable_records<VolumeRecord>(metadata);
+  FIRN_CO_RETURN_IF_ERROR(listing);
+  for (const VolumeRecord& volume : listing->records) {
+    if (volume.lifecycle != VolumeLifecycle::Deleting) {
+      volume_ids.erase(volume.id);
+    }
+  }
+  std::erase_if(cluster.volumes,
+                [&](const VolumeReport& volume) { return volume_ids.contains(volume.record.id); });
+  co_return {};
+}
+
 struct Prober {
   template <typename Request>
   Task<Result<typename Request::Reply>> call_address(std::string address, Request request) {
@@ -213,6 +236,7 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
     }
   }
   co_await prober.probes.join();
+  FIRN_CO_RETURN_IF_ERROR(co_await remove_deleted_volumes(metadata, cluster));
   evaluate_health(cluster);
   co_return cluster;
 }

@@ -200,6 +200,10 @@ struct StorageServer::State {
                            options.server_name);
     }
     const StorageDiskOptions added{request.name, request.path, request.create_size};
+    const DiskId predecessor_id = ids_by_name[request.name];
+    const auto predecessor = co_await find_record<DiskRecord>(metadata, format_id(predecessor_id));
+    FIRN_CO_RETURN_IF_ERROR(predecessor);
+    const bool is_predecessor_lost = *predecessor && (*predecessor)->state == DiskState::Lost;
     auto opened = co_await open_disk(added, std::bind_front(&State::check_added_disk, this));
     FIRN_CO_RETURN_IF_ERROR(opened);
     FIRN_CO_RETURN_IF_ERROR(opened->disk);
@@ -207,7 +211,8 @@ struct StorageServer::State {
     // The command cannot see a disk that is not registered yet, but then selects the same thread.
     if (const DiskService* existing = find_service(ids_by_name[request.name]);
         existing != nullptr && existing->get_disk().get_health() &&
-        existing->get_disk().check_progress()) {
+        existing->get_disk().check_progress() &&
+        !(is_predecessor_lost && existing->get_disk().get_id() == predecessor_id)) {
       co_return make_error(ErrorCode::AlreadyExists,
                            "disk {}/{} exists; choose another name with --name",
                            options.server_name, request.name);

@@ -79,6 +79,25 @@ def test_salvage_copies_from_a_last_member_that_is_absent(cluster):
     verify_volume(cluster, "copy", 4 * MIB)
 
 
+def test_salvage_from_an_absent_member_stays_doubtful_when_the_others_return(start_cluster):
+    cluster = start_cluster(server_count=6, disks_per_server=1, disk_size="512M", agent_count=1)
+    create_volume(cluster, 4 * MIB, "--stripe-width", 3)
+    absent_name, *other_names = [disk["name"].split("/")[0] for disk in
+                                 cluster.get_volume_status("data")["columns"][0]["disks"]]
+    cluster.inject_fault("kill", absent_name)
+    write_volume(cluster, 4 * MIB, seed=2)
+    cluster.inject_faults("kill", other_names)
+    cluster.inject_fault("restart", absent_name)
+    for name in other_names:
+        cluster.wait_for_disk(f"{name}/disk0", "missing")
+    salvage = cluster.start_command("volume", "salvage", "data", "copy")
+    time.sleep(13)  # Between the end of the fence round and the end of the listing round.
+    cluster.inject_faults("restart", other_names)
+    if not salvage.wait_for_result()["log_truncated"]:
+        with open_export(cluster.run_command("volume", "attach", "copy")["uri"]) as handle:
+            verify_pattern(handle, 2, 4 * MIB)
+
+
 def test_salvage_waits_for_servers_that_restart(cluster):
     cluster.run_command("volume", "create", "data", "--size", 8 * MIB)
     content = bytes(range(256)) * 16

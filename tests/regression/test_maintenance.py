@@ -1,8 +1,15 @@
 """Maintenance beside drains, added disks and a lost etcd."""
 
+import os
+import signal
+import time
+from pathlib import Path
+
 import pytest
 
 from support.block_io import open_export, write_pattern
+from support.command_line import CommandLine
+from support.etcd_gate import READ_PATH
 from support.etcd_recovery import list_problem_codes, list_volume_servers, replace_etcd
 from support.polling import wait_until
 from support.units import MIB
@@ -49,3 +56,66 @@ def test_at_most_one_of_two_concurrent_additions_gets_a_name(cluster):
                                   "--name", f"new{index}", "--size", "256M") for suffix in "ab"]
         exit_statuses = [command.wait_for_output()[0] for command in commands]
         assert sorted(exit_statuses) == [0, 1]
+
+
+def test_new_disk_takes_the_name_of_a_retired_one(small_cluster):
+    def add_disk(file_name):
+        small_cluster.run_command("disk", "add", "server0", small_cluster.directory / file_name,
+                                  "--size", "1G", "--name", "slot1")
+
+    add_disk("old.img")
+    small_cluster.run_command("disk", "replace", "server0/slot1", "--yes")
+    add_disk("new.img")
+    small_cluster.wait_for_disk("server0/slot1", "up")
+
+
+def test_daemons_ignore_sighup(small_cluster):
+    processes = small_cluster.list_processes()
+    for name in [*small_cluster.server_names, "controller0", "agent0"]:
+        os.kill(processes[name]["pid"], signal.SIGHUP)
+    time.sleep(0.5)
+    assert small_cluster.list_processes() == processes
+    small_cluster.attach_new_volume("data", "1M")
+
+
+def test_replacement_of_a_lost_disk_waits_for_its_running_repair(start_cluster):
+    cluster = start_cluster(server_count=4, disks_per_server=1, agent_count=1,
+                            settings={"server.repair_bytes_per_second": "2M"})
+    uri = cluster.attach_new_volume("data", 12 * MIB, "--stripe-width", 3)["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 12 * MIB)
+    cluster.detach_volume("data")
+    disk = cluster.get_volume_status("data")["columns"][0]["disks"][0]
+    cluster.inject_fault("kill", disk["name"].split("/")[0])
+    cluster.run_command("disk", "declare-lost", disk["id"], "--yes")
+    wait_until(lambda: disk["id"] not in str(cluster.get_volume_status("data")["columns"]),
+               "the disk has left its column")
+    cluster.run_command("disk", "replace", disk["id"], "--yes")
+    assert cluster.get_cluster_status()["degraded_column_count"] == 0
+
+
+def test_upgrade_procedure_names_every_packaged_service():
+    source_directory = Path(__file__).parents[2]
+    manual = (source_directory / "docs/operations.md").read_text()
+    procedure = manual.split("\n## Upgrading\n")[1].split("```console")[0]
+    names = [path.stem for path in source_directory.glob("packaging/*/*.service")]
+    assert names and [name for name in names if name not in procedure] == []
+
+
+def test_status_is_ok_beside_a_deletion(small_cluster, etcd_gate):
+    small_cluster.run_command("volume", "create", "data", "--size", MIB)
+    with etcd_gate.hold_next(READ_PATH, holds_response=True, key="volumes/") as hold:
+        status = CommandLine(etcd_gate.config_path).start_command("status")
+        hold.wait_until_reached()
+        small_cluster.run_command("volume", "delete", "data", "--yes")
+    assert status.wait_for_result()["problems"] == []
+
+
+def test_scrub_covers_only_the_volumes_of_its_start(small_cluster, etcd_gate):
+    small_cluster.run_command("volume", "create", "old", "--size", MIB)
+    with etcd_gate.hold_next(READ_PATH, holds_response=True, key="volumes/") as hold:
+        scrub = CommandLine(etcd_gate.config_path).start_command("scrub")
+        hold.wait_until_reached()
+        small_cluster.run_command("volume", "create", "new", "--size", MIB)
+        small_cluster.run_command("volume", "delete", "old", "--yes")
+    assert scrub.wait_for_result()["replica_count"] == 0

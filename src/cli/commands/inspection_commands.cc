@@ -139,10 +139,16 @@ CommandTask run_scrub(ClusterClient& client, const InspectionArguments& argument
   constexpr int kRoundCountMax = 4;
   ScrubOutcome outcome;
   Result<ClusterHealth> after = before;
+  ScrubSelection initial_selection = *selection;
+  if (selection->volume_ids.empty()) {
+    for (const VolumeReport& volume : before->volumes) {
+      initial_selection.volume_ids.insert(volume.record.id);
+    }
+  }
   for (int round = 0; round == 0 || (round < kRoundCountMax && !outcome.failures.empty());
        ++round) {
-    outcome = co_await scrub_replicas(*client.runtime, *client.rpc, *after, *selection, outcome,
-                                      report_progress);
+    outcome = co_await scrub_replicas(*client.runtime, *client.rpc, *after, initial_selection,
+                                      outcome, report_progress);
     after = co_await query_readable_cluster(client);
     FIRN_CO_RETURN_IF_ERROR(after);
   }

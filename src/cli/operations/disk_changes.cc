@@ -84,9 +84,17 @@ Task<Result<DiskRecord>> add_disk(ClusterClient& client, std::string server_name
 
 std::set<ColumnId> list_cluster_columns(const ClusterHealth& cluster,
                                         const std::set<DiskId>& disk_ids) {
+  const bool has_lost_disk = std::ranges::any_of(cluster.disks, [&](const DiskReport& disk) {
+    return disk.record.state == DiskState::Lost && disk_ids.contains(disk.record.id);
+  });
   std::set<ColumnId> column_ids;
   for (const VolumeReport& volume : cluster.volumes) {
     column_ids.merge(list_member_columns(volume.record, disk_ids));
+    for (uint32_t index = 0; has_lost_disk && index < volume.record.columns.size(); ++index) {
+      if (!is_complete_without(volume.record.columns[index], disk_ids)) {
+        column_ids.insert({volume.record.id, index});
+      }
+    }
   }
   return column_ids;
 }

@@ -16,7 +16,8 @@ namespace firn {
 Task<Result<DiskRecord>> add_disk(ClusterClient& client, std::string server_name,
                                   AddDiskRequest request);
 
-// Returns the columns that have a member in `disk_ids`.
+// Returns the columns that have a member in `disk_ids`. A lost disk leaves its columns before they
+// are repaired, so with one of those every degraded column counts.
 std::set<ColumnId> list_cluster_columns(const ClusterHealth& cluster,
                                         const std::set<DiskId>& disk_ids);
 

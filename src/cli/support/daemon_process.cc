@@ -27,6 +27,8 @@ sigset_t prepare_daemon_process() {
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+  // systemd counts a death by SIGHUP as a clean exit, and would not restart the daemon.
+  static_cast<void>(std::signal(SIGHUP, SIG_IGN));
   sigset_t stop_signals;
   ::sigemptyset(&stop_signals);
   ::sigaddset(&stop_signals, SIGTERM);

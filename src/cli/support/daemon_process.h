@@ -5,8 +5,8 @@
 
 namespace firn {
 
-// Raises the descriptor limit and ignores SIGPIPE. Blocks SIGTERM and SIGINT, also for the threads
-// that start later, and returns that set.
+// Raises the descriptor limit and ignores SIGPIPE and SIGHUP. Blocks SIGTERM and SIGINT, also for
+// the threads that start later, and returns that set.
 sigset_t prepare_daemon_process();
 
 // Moves the writing of the log to a thread, so that a stalled reader blocks no caller. While its

@@ -285,7 +285,7 @@ Task<uint64_t> request_repairs(VolumeStore& store,
 
 }  // namespace
 
-Task<Result<Root>> fence_columns(VolumeStore& store, RecoveryMode mode) {
+Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode) {
   FIRN_CO_RETURN_IF_ERROR(store.columns.check_health());
   const MemberQuery<FenceRequest::Reply> send_fence = [&](uint32_t index, DiskId disk_id) {
     return store.columns.fence_member(index, disk_id);
@@ -329,11 +329,14 @@ Task<Result<Root>> fence_columns(VolumeStore& store, RecoveryMode mode) {
   const Result<void> required =
       co_await store.columns.require_lease_wait_if_unknown(root->attachment_id);
   FIRN_CO_RETURN_IF_ERROR(required);
-  co_return root;
+  SurveyedRoot surveyed{
+      std::move(*root),
+      std::ranges::all_of(*columns, &ColumnAnswers<FenceRequest::Reply>::has_quorum)};
+  co_return surveyed;
 }
 
 Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMode mode,
-                                                 const Root& root) {
+                                                 const SurveyedRoot& root) {
   const MemberQuery<Listing> list_tail = [&](uint32_t index,
                                              DiskId disk_id) -> Task<Result<Listing>> {
     const uint32_t counter =
@@ -375,7 +378,7 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
   std::vector<ColumnTail> tails;
   for (ColumnAnswers<Listing>& column : *columns) {
     ColumnTail& tail = tails.emplace_back();
-    tail.has_quorum = column.has_quorum();
+    tail.has_quorum = root.has_quorum && column.has_quorum();
     tail.covers_write_set = std::ranges::all_of(column.get_silent_disks(), [&](DiskId disk_id) {
       return column.membership.mark_absent(disk_id);
     });

@@ -18,17 +18,23 @@ enum class RecoveryMode : uint8_t {
   Follow,
 };
 
+struct SurveyedRoot : Root {
+  // Whether every column had a quorum. If not, which only a salvage accepts, a later root may
+  // exist.
+  bool has_quorum = false;
+};
+
 struct ColumnTail {
   std::vector<std::vector<ListedExtent>> listings;  // One per member that answered.
-  bool has_quorum = false;
-  bool covers_write_set = false;  // No silent member remains in the write set.
+  bool has_quorum = false;                          // In both rounds.
+  bool covers_write_set = false;                    // No silent member remains in the write set.
 };
 
 // Installs this writer's generation on every column, and returns the highest root.
-Task<Result<Root>> fence_columns(VolumeStore& store, RecoveryMode mode);
+Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode);
 
 // Returns, per column, the log extents that may hold entries after `root`.
 Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMode mode,
-                                                 const Root& root);
+                                                 const SurveyedRoot& root);
 
 }  // namespace firn

@@ -5,7 +5,7 @@
 namespace firn {
 
 Task<Result<RecoveredState>> recover_store(VolumeStore& store, RecoveryMode mode) {
-  const Result<Root> root = co_await fence_columns(store, mode);
+  const Result<SurveyedRoot> root = co_await fence_columns(store, mode);
   FIRN_CO_RETURN_IF_ERROR(root);
   RecoveredState state{root->attachment_id, store.environment.runtime.get_time()};
 

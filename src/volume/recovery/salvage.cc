@@ -19,7 +19,7 @@ struct SalvagedMap {
   bool directory_lost = false;
 };
 
-Task<Result<SalvagedMap>> replay_partial_checkpoint(VolumeStore& store, const Root& root) {
+Task<Result<SalvagedMap>> replay_partial_checkpoint(VolumeStore& store, const SurveyedRoot& root) {
   Result<PageSet> unknown_pages = co_await load_partial_checkpoint(store, root);
   FIRN_CO_RETURN_IF_ERROR(unknown_pages);
   auto tails = co_await list_tails(store, RecoveryMode::Salvage, root);
@@ -42,7 +42,7 @@ Task<Result<SalvagedMap>> load_map(VolumeStore& store) {
     map.log_truncated = !state->replay.completeness;
     co_return map;
   }
-  const Result<Root> root = co_await fence_columns(store, RecoveryMode::Salvage);
+  const Result<SurveyedRoot> root = co_await fence_columns(store, RecoveryMode::Salvage);
   FIRN_CO_RETURN_IF_ERROR(root);
   if (!root->directory) {
     co_return forward_error(state);
