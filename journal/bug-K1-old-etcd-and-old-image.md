@@ -17,17 +17,32 @@ stores a lower bound of it in etcd. A restored snapshot keeps its revision and v
 would not do: it is computed from the peer URLs and the token, which a restoration may repeat. While the bound is
 violated, an attach needs every active member, and the rebuild marks each volume with a silent member as outdated before
 it stores a new bound. The controller starts that rebuild by itself. A copy of the data directory, and a snapshot from
-before the bound was first stored, stay undetected.
+before the bound was first stored, stayed undetected.
 
 **Cost.** After a restoration, one dead server stops its volumes, also running ones, until it returns or its disks are
 declared lost, as after a loss of etcd. An attach sends two more requests to etcd, and the leader four per
 `reconcile_interval`.
 
-**Test.** `test_restored_snapshot_and_old_image_serve_no_old_content` in `tests/regression/test_old_etcd.py`.
-`test_copied_etcd_and_old_image_serve_no_old_content` is expected to fail.
+**Second fix, for a copy of the data directory.** A reviewer (a model) noted that the argument ignores what other hosts
+have seen. Each server now saves the highest revision of a linearizable read, so a lagging member of etcd causes no
+false report. On a lower one it stores a bound that every etcd violates, which holds after the revision has caught up.
+A starting server does that before it opens its disks. Revisions are compared only under one random id of the store: an
+empty etcd gets a new id and is left to the operator's procedure. A detection also replaces the id, so that a server
+which returns later does not start a second rebuild. Snapshot changes, clones, snapshot listings and exports, and salvage
+bypassed the first fix, and now use the same guard.
 
-**Review (model-labelled):** The argument holds only if no responding host has seen etcd after the copy was taken. That
-agents keep nothing across a reboot is a design choice, and the argument ignores servers outside the column. A narrower
-fix is possible, and was not tried: every server and agent durably stores the highest etcd revision that it has seen,
-and a lower revision is treated as a restoration. That would detect a copy in most clusters, until etcd's revision
-passes the stored one. No fix exists if all of those hosts are old or silent too.
+Polling every second, and a watch of all volume records, were rejected for their load on etcd. A server reads the
+revision every 5 s, and after a fence, a column creation, a change of a disk record or a broken watch.
+
+**Cost of the second fix.** Per server: a thread with an etcd client, three watches, and one read and one synced file
+write every 5 s, or on average at most every second. While etcd is down, a server starts a second later.
+
+**Not fixed.** No running server may have a later revision: all were down since the copy, or their state directories are
+equally old, or the copy has passed their revision before they start. A running server needs a moment to report, and
+an attach can precede that. Behind a proxy that hides etcd's raft index, the operator must start the rebuild.
+
+**Test.** In `tests/regression/test_old_etcd.py`: `test_restored_snapshot_and_old_image_serve_no_old_content`,
+`test_copied_etcd_and_old_image_serve_no_old_content`, `test_each_use_of_a_copy_is_reported_once` and
+`test_restored_snapshot_and_old_image_export_no_old_snapshot`. The tests of the disks' own checks now disable the saved
+revisions, so that they still meet an undetected rollback.
+`test_undetectable_copy_and_old_image_serve_no_old_content` is expected to fail.

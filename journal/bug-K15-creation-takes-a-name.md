@@ -7,14 +7,12 @@ Already recorded by the developers (models).
 **Cause.** Nothing showed that etcd was old.
 
 **Fix.** A [restored snapshot is detected](bug-K1-old-etcd-and-old-image.md), and creations are refused until a rebuild
-is complete. With a copy of etcd's data directory the name can still be taken, and both volumes are kept.
+is complete. So is a copy of etcd's data directory, if a running server has saved a later revision. The name can
+still be taken if none has, for example if the copy is less than 5 s older than the outage. Both volumes are then kept.
+Only refusing creations while any two servers are silent would close that, and it would stop them in every rack outage.
 
 **Cost.** After a restoration, creations wait for the disks of all servers but one.
 
-**Test.** `test_restored_snapshot_keeps_the_name_of_an_unreachable_volume` in `tests/regression/test_old_etcd.py`.
-`test_copied_etcd_keeps_the_name_of_an_unreachable_volume` is expected to fail.
-
-**Review (model-labelled):** [The argument](metadata-rollback.md#beyond-the-fault-model) shows only that no fix is
-complete. It names two untried designs itself, and rejects the complete one, refusing creations while a disk is silent,
-for its cost. The stored revision that the review of [K1](bug-K1-old-etcd-and-old-image.md) proposes would cover most
-cases without that cost. The remainder is open, not impossible. It loses no data.
+**Test.** `test_restored_snapshot_keeps_the_name_of_an_unreachable_volume` and
+`test_copied_etcd_keeps_the_name_of_an_unreachable_volume` in `tests/regression/test_old_etcd.py`.
+`test_undetectable_copy_keeps_the_name_of_an_unreachable_volume` is expected to fail.

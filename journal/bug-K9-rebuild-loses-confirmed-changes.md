@@ -7,11 +7,16 @@ rebuild. So was the completion of an import.
 
 **Cause.** Only the controller copied these changes to the disks, after the command had returned.
 
-**Fix.** `volume resize` and `volume import` store the label on two disks before they return, as `volume set` does. Not
-fixed: a rebuild without a backup forgets quotas and the marks of disks, which no disk stores, and cannot find a volume
-on servers that nothing names.
+**Fix.** `volume resize` and `volume import` store the label on two disks before they return, as `volume set` does.
+Storage servers save the projects and the defaults in their state directories, and offer them to an etcd that lacks them.
+A complete rebuild takes the copy with the highest revision, but a project only if a volume has its id.
 
-**Cost.** A resize fails unless two of the up to six disks with the label respond.
+**Not fixed.** A rebuild without a backup forgets the marks of disks. Adding them to those copies was not tried:
+an outdated `lost` is final and destroys data. A rebuild cannot find a volume on servers that
+nothing names.
 
-**Test.** `test_resize_without_a_controller_survives_the_loss_of_etcd` in `tests/regression/test_old_etcd.py`.
-`test_rebuild_without_a_backup_keeps_a_quota` is expected to fail.
+**Cost.** A resize fails unless two of the up to six disks with the label respond. Two watches and files per server.
+
+**Test.** In `tests/regression/test_old_etcd.py`: `test_resize_without_a_controller_survives_the_loss_of_etcd`,
+`test_rebuild_without_a_backup_keeps_a_quota` and `test_rebuild_takes_the_latest_quota_and_defaults_of_any_server`.
+`test_rebuild_without_a_backup_keeps_a_maintenance_mark` is expected to fail.

@@ -13,10 +13,15 @@ was lost. A deletion leaves a tombstone, so a deleted project's id is never adop
 A project that a backup restores without any volume gets a new id, because nothing shows that it still existed.
 
 **Cost.** Such a project needs new tokens. Volumes that joined their project under an earlier release have no id until
-`volume set --project`. An older etcd snapshot, which the rebuild cannot tell from a current store by its projects,
-still revives a deleted project's unrevoked tokens if no volume shows a successor.
+`volume set --project`.
 
-**Test.** `tests/regression/test_project_isolation.py`, the two tests on a restored backup
+**Second fix, for an older etcd.** A snapshot or a copy of etcd still revived the project with its tokens. Every storage
+server now watches the tombstones of projects, saves them in its state directory, and creates them again in an etcd that
+lacks them. A tombstone is true for ever, so that needs no detection of the rollback. A complete rebuild then removes the
+project's record. Ending all tokens after a rollback was rejected, because it would stop every tenant. The API cannot keep
+the tombstones, because its service may write no file.
 
-**Review (model-labelled):** The remainder is open, not impossible. A rebuild after a rollback could end every project's
-tokens, at the cost of issuing new ones, or the disks could keep the tombstones of projects.
+**Cost of the second fix.** One watch and one file per server. The token works until the first server has reached the
+older etcd. No disk serves before that, unless etcd started after the servers, which then need a moment.
+
+**Test.** `tests/regression/test_project_isolation.py`, the two tests on a restored backup and the two on an older etcd.

@@ -151,6 +151,7 @@ struct Agent::State {
   }
 
   Task<Result<SalvageVolumeRequest::Reply>> handle_request(SalvageVolumeRequest request) {
+    FIRN_CO_RETURN_IF_ERROR(co_await attachments.get_recoverable_volume(request.name));
     const Result<VolumeRecord> source =
         co_await claim_generation(environment.metadata, request.name, request.volume_id);
     FIRN_CO_RETURN_IF_ERROR(source);

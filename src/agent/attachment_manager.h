@@ -28,6 +28,8 @@ class AttachmentManager {
       const std::string& name, std::optional<AttachmentId> attachment_id) const;
 
   // In attachment_manager_resume.cc.
+  // See get_volume_for_recovery().
+  Task<Result<VolumeRecord>> get_recoverable_volume(std::string name);
   // Finds the attachments that an earlier process left, and resumes them in the background.
   // Returns the volume records that it read.
   Task<std::vector<VolumeRecord>> begin_resume();

@@ -6,7 +6,6 @@
 #include "agent/attachment_manager.h"
 #include "agent/ownership.h"
 #include "client/record_confirmation.h"
-#include "metadata/restore_detection.h"
 
 namespace firn {
 namespace {
@@ -173,14 +172,13 @@ Task<> AttachmentManager::resume_until_settled(std::string name) {
   slot->resume_error.reset();
 }
 
+Task<Result<VolumeRecord>> AttachmentManager::get_recoverable_volume(std::string name) {
+  return get_volume_for_recovery(environment_.runtime, environment_.metadata, rpc_,
+                                 std::move(name));
+}
+
 Task<Result<VolumeRecord>> AttachmentManager::reconcile_slot(std::string name, Slot& slot) {
-  // Until a rebuild has compared a restored store with the disks, two members are too few.
-  const Result<bool> is_restored = co_await is_store_restored(environment_.metadata);
-  FIRN_CO_RETURN_IF_ERROR(is_restored);
-  Task<Result<VolumeRecord>> read =
-      *is_restored ? get_confirmed_volume(environment_.runtime, environment_.metadata, rpc_, name)
-                   : get_volume(environment_.metadata, name);
-  Result<VolumeRecord> record = co_await read;
+  Result<VolumeRecord> record = co_await get_recoverable_volume(name);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (slot.attachment && !has_live_attachment(*record, slot.attachment->get_record().id)) {
     remove_attachment(name, slot,

@@ -62,7 +62,7 @@ Task<Result<SnapshotState>> SnapshotService::handle_request(ChangeSnapshotsReque
 
 Task<Result<VolumeRecord>> SnapshotService::get_ready_volume(std::string name) {
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", name));
-  Result<VolumeRecord> record = co_await get_volume(environment_.metadata, name);
+  Result<VolumeRecord> record = co_await attachments_.get_recoverable_volume(name);
   if (record && record->lifecycle != VolumeLifecycle::Ready) {
     co_return make_error(ErrorCode::Conflict, "volume {} is being created or deleted", name);
   }

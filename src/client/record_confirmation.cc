@@ -153,4 +153,13 @@ Task<Result<VolumeRecord>> get_confirmed_volume(Clock& clock, MetadataStore& met
   }
 }
 
+Task<Result<VolumeRecord>> get_volume_for_recovery(Clock& clock, MetadataStore& metadata,
+                                                   RpcClient& rpc, std::string name) {
+  const Result<bool> is_restored = co_await is_store_restored(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_restored);
+  Task<Result<VolumeRecord>> read =
+      *is_restored ? get_confirmed_volume(clock, metadata, rpc, name) : get_volume(metadata, name);
+  co_return co_await read;
+}
+
 }  // namespace firn

@@ -41,4 +41,9 @@ Task<Result<VolumeRecord>> get_confirmed_volume(Clock& clock, MetadataStore& met
                                                 RpcClient& rpc, std::string name,
                                                 SilentDiskPolicy policy = SilentDiskPolicy::Refuse);
 
+// Like get_volume(), but like get_confirmed_volume() while is_store_restored(): until a rebuild has
+// compared that store with the disks, two members are too few. Precedes each use of the content.
+Task<Result<VolumeRecord>> get_volume_for_recovery(Clock& clock, MetadataStore& metadata,
+                                                   RpcClient& rpc, std::string name);
+
 }  // namespace firn

@@ -9,6 +9,8 @@
 #include "controller/tombstone_archive.h"
 #include "controller/unrecorded_clones.h"
 #include "controller/volume_evidence.h"
+#include "metadata/key_creation.h"
+#include "metadata/lost_keys.h"
 #include "metadata/outdated_record.h"
 #include "metadata/project_records.h"
 #include "metadata/rebuild_state.h"
@@ -22,19 +24,11 @@ namespace {
 constexpr Threshold kDiskConcurrency(256, 2);
 constexpr Threshold kVolumeConcurrency(16);
 constexpr Threshold kKeyConcurrency(16);
+constexpr int kConflictCountMax = 8;
 constexpr size_t kNamePrefixLengthMax = 40;
 constexpr GenerationStamp kLastStamp{UINT32_MAX, UINT32_MAX};
 
 using Step = std::function<Task<Result<void>>(size_t)>;
-
-Task<Result<void>> create_key(MetadataStore& metadata, std::string key, std::string value) {
-  const std::optional<std::string> present_value = std::move(value);
-  const Result<Revision> revision = co_await metadata.compare_and_swap(key, 0, present_value);
-  if (!has_error_code(revision, ErrorCode::Conflict)) {
-    FIRN_CO_RETURN_IF_ERROR(revision);
-  }
-  co_return {};
-}
 
 // Returns an empty record without a valid label.
 VolumeRecord get_labeled_record(const VolumeEvidence& evidence) {
@@ -109,7 +103,7 @@ class MetadataRebuilder {
       if (lacks_backup_) {
         FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, kLacksBackupKey, "1"));
       }
-      FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
+      FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(true));
       FIRN_CO_RETURN_IF_ERROR(co_await register_unknown_members());
     }
     std::vector<VolumeId> volume_ids;
@@ -136,21 +130,35 @@ class MetadataRebuilder {
     const bool awaits_disks = require_silent_disks();
     report_.is_complete = report_.deferred_volumes.empty() && !awaits_disks;
     if (report_.is_complete) {
+      FIRN_CO_RETURN_IF_ERROR(co_await remove_deleted_projects(metadata_));
+      FIRN_CO_RETURN_IF_ERROR(co_await restore_lost_keys(metadata_));
       if (options_.backup) {
         FIRN_CO_RETURN_IF_ERROR(co_await renew_unproven_projects(
             metadata_, options_.backup->content.entries, runtime_));
       }
       FIRN_CO_RETURN_IF_ERROR(co_await mark_complete());
     } else if (awaits_disks) {
-      FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
+      FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(true));
     }
     co_return std::move(report_);
   }
 
   // True if rebuild() would have completed, but a disk has registered since its survey.
   bool has_unsurveyed_disks() const { return has_unsurveyed_disks_; }
+  // True if rebuild() failed because a controller or another rebuild changed a key meanwhile.
+  bool has_write_conflict() const { return has_write_conflict_; }
 
  private:
+  template <typename T>
+  Result<T> record_write_conflict(Result<T> written) {
+    has_write_conflict_ |= has_error_code(written, ErrorCode::Conflict);
+    return written;
+  }
+
+  Task<Result<void>> set_incomplete(bool is_incomplete) {
+    co_return record_write_conflict(co_await set_rebuild_incomplete(metadata_, is_incomplete));
+  }
+
   template <typename Request>
   Task<Result<typename Request::Reply>> call_disk(DiskId disk_id, Request request) {
     return run_with_timeout(runtime_, options_.request_timeout,
@@ -183,7 +191,8 @@ class MetadataRebuilder {
 
   Task<Result<void>> restore_key(const KeyValue& entry) {
     if (entry.key == kRebuildStateKey || entry.key == kLogOffsetKey ||
-        entry.key == kLacksBackupKey) {
+        entry.key == kLacksBackupKey || entry.key == kStoreIdKey ||
+        entry.key.starts_with(kLostKeyPrefix)) {
       co_return {};
     }
     // Agents and controllers write their own records when they start.
@@ -280,7 +289,7 @@ class MetadataRebuilder {
   // The responding members of a column may be a stale one and an old image, which agree with a
   // restored store. Only the silent member could contradict them.
   Task<Result<void>> mark_unconfirmed_records() {
-    FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
+    FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(true));
     auto records = co_await list_records<VolumeRecord>(metadata_);
     FIRN_CO_RETURN_IF_ERROR(records);
     const auto has_silent_member = [this](const VolumeRecord& record) {
@@ -290,17 +299,17 @@ class MetadataRebuilder {
       });
     };
     const Step mark = [&](size_t index) -> Task<Result<void>> {
-      const auto mark_outdated = [&](VolumeRecord& record) -> Result<void> {
-        record.is_outdated |=
-            record.lifecycle == VolumeLifecycle::Ready && has_silent_member(record);
-        return {};
+      const RecordMutation<VolumeRecord> mark_outdated = [&](std::optional<VolumeRecord>& record) {
+        if (record && record->lifecycle == VolumeLifecycle::Ready && has_silent_member(*record)) {
+          record->is_outdated = true;
+        }
+        return Result<void>();
       };
-      const auto marked =
-          co_await update_unchecked_volume(metadata_, (*records)[index].name, mark_outdated);
+      const auto marked = co_await update_record(metadata_, (*records)[index].name, mark_outdated);
       co_return marked ? Result<void>() : forward_error(marked);
     };
     FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(records->size(), kKeyConcurrency.get(), mark));
-    co_return co_await record_log_offset(metadata_);
+    co_return record_write_conflict(co_await record_log_offset(metadata_));
   }
 
   // Leaves in `volumes_` those that need a record.
@@ -455,10 +464,10 @@ class MetadataRebuilder {
 
   // The mark keeps the name reserved, and the parent of a clone in existence.
   Task<Result<void>> remove_record(const KeyValue& entry) {
-    FIRN_CO_RETURN_IF_ERROR(co_await set_rebuild_incomplete(metadata_, true));
+    FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(true));
     const std::optional<std::string> no_value;
-    FIRN_CO_RETURN_IF_ERROR(
-        co_await metadata_.compare_and_swap(entry.key, entry.revision, no_value));
+    FIRN_CO_RETURN_IF_ERROR(record_write_conflict(
+        co_await metadata_.compare_and_swap(entry.key, entry.revision, no_value)));
     co_return {};
   }
 
@@ -552,7 +561,7 @@ class MetadataRebuilder {
     if (!state->value && !is_survey_conclusive_) {
       co_return {};
     }
-    co_return co_await set_rebuild_incomplete(metadata_, false);
+    co_return co_await set_incomplete(false);
   }
 
   Task<Result<void>> restore_or_defer_volume(VolumeId volume_id) {
@@ -674,6 +683,7 @@ class MetadataRebuilder {
   bool lacks_backup_ = false;
   bool is_survey_conclusive_ = false;
   bool has_unsurveyed_disks_ = false;
+  bool has_write_conflict_ = false;
   RebuildReport report_;
 };
 
@@ -682,9 +692,12 @@ class MetadataRebuilder {
 Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
                                              RpcClient& rpc, RebuildOptions options) {
   std::vector<VolumeRecord> restored_volumes;
-  while (true) {
+  for (int conflict_count = 0;;) {
     MetadataRebuilder rebuilder(runtime, metadata, rpc, options);
     Result<RebuildReport> report = co_await rebuilder.rebuild();
+    if (!report && rebuilder.has_write_conflict() && ++conflict_count < kConflictCountMax) {
+      continue;
+    }
     FIRN_CO_RETURN_IF_ERROR(report);
     report->current_volume_count -= std::min(report->current_volume_count, restored_volumes.size());
     std::ranges::move(report->restored_volumes, std::back_inserter(restored_volumes));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/record_confirmation.h"
 #include "controller/snapshot_metadata.h"
 
 namespace firn {
@@ -188,7 +189,11 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
     }
     return {};
   };
-  const auto claimed = co_await update_volume(context_.metadata, record.name, claim_generation);
+  Result<VolumeRecord> claimed = co_await get_volume_for_recovery(
+      context_.runtime, context_.metadata, context_.rpc, record.name);
+  if (claimed) {
+    claimed = co_await update_volume(context_.metadata, record.name, claim_generation);
+  }
   if (!claimed) {
     // The record may only have moved to its retired name.
     const bool is_missing = claimed.error().code == ErrorCode::NotFound;

@@ -78,6 +78,23 @@ Task<Result<void>> delete_project_record(MetadataStore& store, ProjectIdentity p
   }
 }
 
+Task<Result<void>> remove_deleted_projects(MetadataStore& store) {
+  const auto listing = co_await list_readable_records<ProjectRecord>(store);
+  FIRN_CO_RETURN_IF_ERROR(listing);
+  for (const ProjectRecord& record : listing->records) {
+    const Result<bool> is_deleted = co_await is_project_deleted(store, record.id);
+    FIRN_CO_RETURN_IF_ERROR(is_deleted);
+    if (*is_deleted) {
+      const ProjectIdentity project{record.name, record.id};
+      const Result<void> removed = co_await delete_project_record(store, project);
+      if (!has_error_code(removed, ErrorCode::Conflict)) {
+        FIRN_CO_RETURN_IF_ERROR(removed);
+      }
+    }
+  }
+  co_return Result<void>();
+}
+
 Task<Result<std::multimap<std::string, uint64_t>>> list_assigned_projects(MetadataStore& store) {
   const auto volumes = co_await list_readable_records<VolumeRecord>(store);
   FIRN_CO_RETURN_IF_ERROR(volumes);

@@ -23,6 +23,9 @@ Task<Result<void>> confirm_project(MetadataStore& store, ProjectIdentity project
 // Fails with ErrorCode::Conflict if the project has volumes. Succeeds if it is deleted already.
 Task<Result<void>> delete_project_record(MetadataStore& store, ProjectIdentity project);
 
+// Removes the records that a backup or an older store has restored beside their tombstones.
+Task<Result<void>> remove_deleted_projects(MetadataStore& store);
+
 // Returns, by name, the ids of the undeleted projects to which volumes are assigned.
 Task<Result<std::multimap<std::string, uint64_t>>> list_assigned_projects(MetadataStore& store);
 

@@ -1,4 +1,4 @@
-// Projects and the defaults of new volumes. The disks have no copy of these records.
+// Projects and the defaults of new volumes. See metadata/lost_keys.h for their copies.
 #pragma once
 
 #include "metadata/records.h"

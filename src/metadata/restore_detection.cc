@@ -5,15 +5,21 @@
 namespace firn {
 namespace {
 
+// A bound that every store violates.
+constexpr int64_t kRestoredOffset = INT64_MAX;
+
 Task<Result<void>> write_log_offset(MetadataStore& metadata, bool replaces_value) {
   const Result<RaftPosition> position = co_await metadata.get_raft_position();
-  FIRN_CO_RETURN_IF_ERROR(position);
+  if (!replaces_value || !has_error_code(position, ErrorCode::UnsupportedVersion)) {
+    FIRN_CO_RETURN_IF_ERROR(position);
+  }
   // Its revision includes every entry up to `position`, which makes the difference a lower bound.
   const Result<KeyValueList> stored = co_await metadata.list(kLogOffsetKey);
   FIRN_CO_RETURN_IF_ERROR(stored);
   if (stored->entries.empty() || replaces_value) {
     const Revision revision = stored->entries.empty() ? 0 : stored->entries.front().revision;
-    const std::optional<std::string> value = std::to_string(position->index - stored->revision);
+    const std::optional<std::string> value =
+        position ? std::optional(std::to_string(position->index - stored->revision)) : std::nullopt;
     FIRN_CO_RETURN_IF_ERROR(co_await metadata.compare_and_swap(kLogOffsetKey, revision, value));
   }
   co_return {};
@@ -27,6 +33,9 @@ Task<Result<bool>> is_store_restored(MetadataStore& metadata) {
   int64_t offset_min = 0;
   if (!entry->value || !absl::SimpleAtoi(*entry->value, &offset_min)) {
     co_return false;
+  }
+  if (offset_min == kRestoredOffset) {
+    co_return true;
   }
   const Result<RaftPosition> position = co_await metadata.get_raft_position();
   if (has_error_code(position, ErrorCode::UnsupportedVersion)) {
@@ -44,6 +53,21 @@ Task<Result<void>> initialize_log_offset(MetadataStore& metadata) {
 
 Task<Result<void>> record_log_offset(MetadataStore& metadata) {
   return write_log_offset(metadata, true);
+}
+
+Task<Result<void>> mark_store_restored(MetadataStore& metadata) {
+  const std::optional<std::string> value = std::to_string(kRestoredOffset);
+  while (true) {
+    const Result<KeyValue> entry = co_await metadata.get(kLogOffsetKey);
+    FIRN_CO_RETURN_IF_ERROR(entry);
+    if (entry->value == value) {
+      co_return {};
+    }
+    const auto written = co_await metadata.compare_and_swap(kLogOffsetKey, entry->revision, value);
+    if (!has_error_code(written, ErrorCode::Conflict)) {
+      co_return written ? Result<void>() : forward_error(written);
+    }
+  }
 }
 
 }  // namespace firn

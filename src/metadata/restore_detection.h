@@ -3,7 +3,7 @@
 // An entry of the store's log adds at most one revision, so the log index minus the revision never
 // decreases. A restoration keeps the revision and starts a new log. The store holds a lower bound
 // of that difference, which a restored store violates. A copy of etcd's data directory includes the
-// log, and is not detected.
+// log. The storage servers detect it by its revision, and call mark_store_restored().
 #pragma once
 
 #include "metadata/metadata_store.h"
@@ -11,6 +11,8 @@
 namespace firn {
 
 inline constexpr const char* kLogOffsetKey = "rebuild/log_offset";
+// A random id, which the storage servers write. They compare only revisions under the same id.
+inline constexpr const char* kStoreIdKey = "rebuild/store_id";
 
 // True from a restoration until record_log_offset(). False for a store without the key.
 Task<Result<bool>> is_store_restored(MetadataStore& metadata);
@@ -18,5 +20,7 @@ Task<Result<bool>> is_store_restored(MetadataStore& metadata);
 // report its log position.
 Task<Result<void>> initialize_log_offset(MetadataStore& metadata);
 Task<Result<void>> record_log_offset(MetadataStore& metadata);
+// Makes is_store_restored() true, also for a store that does not report its log position.
+Task<Result<void>> mark_store_restored(MetadataStore& metadata);
 
 }  // namespace firn

@@ -49,6 +49,8 @@ struct StorageServerOptions {
   std::function<Result<std::shared_ptr<void>>(DiskId)> lock_disk_id = [](DiskId) {
     return std::shared_ptr<void>();
   };
+  // Called for each request that follows the creation or the claim of a volume in etcd.
+  std::function<void()> report_metadata_change = [] {};
   uint32_t extent_blocks = 2048;  // Applies when a disk is formatted.
   // Per disk. 0 means unlimited.
   uint64_t repair_bytes_per_second = 200 * kMiB;

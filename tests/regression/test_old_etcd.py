@@ -1,6 +1,6 @@
 """Commands and the controller on an etcd that is older than the disks.
 
-Most tests use a copy of etcd's data directory, which only the disks can expose.
+Most tests use a copy of etcd's data directory that only the disks can expose.
 """
 
 import threading
@@ -13,7 +13,7 @@ from support.block_io import open_export, run_tool, verify_pattern, write_patter
 from support.command_line import CommandError
 from support.etcd_recovery import (
     begin_recovery, finish_recovery, list_problem_codes, replace_etcd,
-    run_etcdctl, save_etcd_copy, save_etcd_snapshot, wait_for_labels,
+    run_etcdctl, save_etcd_copy, save_etcd_snapshot, save_undetectable_etcd_copy, wait_for_labels,
 )
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
@@ -63,7 +63,7 @@ def save_copy_during_creation(cluster, name, *arguments):
     creation = cluster.start_command("volume", *arguments, "--stripe-width", 3)
     wait_until(lambda: f"volumes/{name}\n" in run_etcdctl(cluster, "get", "--prefix", "/firn"),
                "the record exists")
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     cluster.inject_fault("heal")
     creation.wait_for_result()
     return copy_directory
@@ -175,7 +175,7 @@ def backup_paths(cluster, tmp_path):
 
 
 def test_incremental_import_is_refused_on_a_changed_volume(cluster, backup_paths):
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     fill_volume(cluster, "standby", 7)
     roll_back_without_controller(cluster, copy_directory)
     importing = cluster.start_command("volume", "import", backup_paths[1], "standby", "--apply")
@@ -201,7 +201,8 @@ def create_unrecorded_volume(cluster, save_etcd):
 
 def test_rebuild_is_incomplete_while_registered_servers_are_silent(wide_cluster):
     cluster = wide_cluster
-    begin_recovery(cluster, create_unrecorded_volume(cluster, save_etcd_copy), FIRST_SERVERS)
+    copy_directory = create_unrecorded_volume(cluster, save_undetectable_etcd_copy)
+    begin_recovery(cluster, copy_directory, FIRST_SERVERS)
     assert run_rebuild(cluster) == 1
     cluster.start()
     wait_for_rebuild(cluster)
@@ -210,7 +211,7 @@ def test_rebuild_is_incomplete_while_registered_servers_are_silent(wide_cluster)
 
 def test_controller_declares_no_disk_lost_that_it_has_never_audited(wide_cluster):
     cluster = wide_cluster
-    copy_directory = create_unrecorded_volume(cluster, save_etcd_copy)
+    copy_directory = create_unrecorded_volume(cluster, save_undetectable_etcd_copy)
     begin_recovery(cluster, copy_directory, FIRST_SERVERS)
     cluster.settings["controller.lost_grace_period"] = "5s"
     cluster.start()
@@ -226,7 +227,7 @@ def test_controller_declares_no_disk_lost_that_it_has_never_audited(wide_cluster
 
 def test_disks_of_an_unrecorded_volume_are_not_given_up(wide_cluster):
     cluster = wide_cluster
-    replace_etcd(cluster, create_unrecorded_volume(cluster, save_etcd_copy))
+    replace_etcd(cluster, create_unrecorded_volume(cluster, save_undetectable_etcd_copy))
     disk_names = [f"{name}/disk0" for name in FIRST_SERVERS]
     message = cluster.run_refused_command("disk", "replace", *disk_names, "--yes")
     assert "firn metadata rebuild" in message
@@ -255,16 +256,21 @@ def test_restored_snapshot_keeps_the_name_of_an_unreachable_volume(wide_cluster)
     verify_volume(wide_cluster, "db", 1)
 
 
-@mark_known_bug("K15", is_deterministic=True)
 def test_copied_etcd_keeps_the_name_of_an_unreachable_volume(wide_cluster):
     check_promise(create_namesake(wide_cluster, save_etcd_copy) != 0, "a new volume took the name")
+
+
+@mark_known_bug("K15", is_deterministic=True)
+def test_undetectable_copy_keeps_the_name_of_an_unreachable_volume(wide_cluster):
+    exit_status = create_namesake(wide_cluster, save_undetectable_etcd_copy)
+    check_promise(exit_status != 0, "a new volume took the name")
 
 
 def test_deleted_volume_does_not_take_the_name_of_its_successor(start_cluster):
     cluster = start_cluster(server_count=4, disks_per_server=1, agent_count=1)
     old_id = create_volume(cluster, "db")["id"]
     wait_for_labels(cluster)
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     cluster.inject_fault("kill", "server3")
     wait_for_missing_disks(cluster, ["server3"])
     cluster.run_command("volume", "delete", "db", "--yes")
@@ -313,7 +319,7 @@ def test_resize_without_a_controller_survives_the_loss_of_etcd(cluster):
 def test_settings_do_not_change_before_the_record_is_restored(cluster):
     create_volume(cluster, "data")
     cluster.run_command("volume", "set", "data", "--shared", "true")
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     cluster.run_command("volume", "set", "data", "--label", "owner=a")
     roll_back_without_controller(cluster, copy_directory)
     assert "unchanged" in cluster.run_refused_command("volume", "set", "data", "--shared", "false")
@@ -324,7 +330,7 @@ def test_settings_do_not_change_before_the_record_is_restored(cluster):
 
 def test_disks_confirm_no_settings_that_they_do_not_store(cluster):
     create_volume(cluster, "data")
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     # The next leader stores the same record with a revision that the old etcd does not reach.
     advance_revision(cluster, 100)
     cluster.inject_fault("restart", "controller0")
@@ -341,7 +347,7 @@ def test_disks_confirm_no_settings_that_they_do_not_store(cluster):
 
 def test_detach_finds_an_unrecorded_attachment(cluster):
     create_volume(cluster, "data")
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     cluster.run_command("volume", "attach", "data")
     roll_back_without_controller(cluster, copy_directory)
     for _ in ("unmarked", "marked"):
@@ -352,7 +358,7 @@ def test_changed_content_is_not_restorable(cluster):
     create_volume(cluster, "data")
     fill_volume(cluster, "data", 1)
     assert cluster.get_volume_status("data")["restorable_attachments"]
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     fill_volume(cluster, "data", 2)
     roll_back_without_controller(cluster, copy_directory)
     assert cluster.get_volume_status("data")["restorable_attachments"] == []
@@ -371,7 +377,7 @@ def start_attach_on_later_revision(cluster, copy_directory, name):
 
 def test_attach_without_force_leaves_an_unrecorded_attachment(cluster):
     create_volume(cluster, "data")
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     uri = cluster.run_command("volume", "attach", "data", "--agent", "agent0")["uri"]
     with open_export(uri) as handle:
         write_pattern(handle, 1, 4 * MIB)
@@ -389,7 +395,7 @@ def test_clone_waits_for_the_record_of_a_parent_that_has_moved(wide_cluster):
     cluster.run_command("snapshot", "create", "parent@base")
     run_without_servers(cluster, FIRST_SERVERS, lambda: cluster.run_command(
         "volume", "clone", "parent@base", "child", "--stripe-width", 3))
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     cluster.run_command("disk", "drain", *(f"{name}/disk0" for name in FIRST_SERVERS), "--wait")
     wait_until(lambda: not any(disk["column_count"] for disk in cluster.list_disks()
                                if disk["server"] in FIRST_SERVERS), "the drained disks are empty")
@@ -404,7 +410,7 @@ def test_clone_waits_for_the_record_of_a_parent_that_has_moved(wide_cluster):
 
 def test_added_disk_registers_again(cluster):
     create_volume(cluster, "data")
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     cluster.run_command(
         "disk", "add", "server0", cluster.directory / "server0/added.img", "--size", "1G")
     cluster.run_command("disk", "drain", "server0/disk0", "--wait")
@@ -463,6 +469,11 @@ def get_version_key(cluster):
     return next(key for key in keys if key.endswith("/rpc/version_min"))
 
 
+def get_key_value(cluster, key):
+    full_key = get_version_key(cluster).replace("rpc/version_min", key)
+    return run_etcdctl(cluster, "get", "--print-value-only", full_key)
+
+
 def test_etcd_from_before_the_upgrade_does_not_enable_rpc_version_1(cluster):
     key = get_version_key(cluster)
     cluster.inject_faults("kill", ["controller0", *cluster.agent_names, *cluster.server_names])
@@ -501,6 +512,39 @@ def read_after_rollback_of_etcd_and_one_disk(cluster, save_etcd):
 
 
 @mark_known_bug("K1", is_deterministic=True)
+def test_undetectable_copy_and_old_image_serve_no_old_content(cluster):
+    content = read_after_rollback_of_etcd_and_one_disk(cluster, save_undetectable_etcd_copy)
+    check_promise(content != b"O", "the attach served the content from before the saved write")
+
+
+def test_restored_snapshot_and_old_image_export_no_old_snapshot(cluster, tmp_path):
+    def save_with_snapshot(cluster):
+        cluster.run_command("snapshot", "create", "data@base")
+        return save_etcd_snapshot(cluster)
+
+    assert read_after_rollback_of_etcd_and_one_disk(cluster, save_with_snapshot) is None
+    for command in (["snapshot", "list", "data"],
+                    ["volume", "export", "data@base", tmp_path / "image", "--agent", "agent0"]):
+        cluster.run_refused_command(*command)
+
+
+def test_each_use_of_a_copy_is_reported_once(cluster):
+    create_volume(cluster, "data")
+    copy_directory = save_etcd_copy(cluster)
+    advance_revision(cluster, 200)
+    cluster.inject_faults("restart", cluster.server_names)
+    for _ in range(2):
+        begin_recovery(cluster, copy_directory, ["server2"])
+        assert "metadata_incomplete" in list_problem_codes(cluster)
+    assert run_rebuild(cluster) == 1
+    log_offset = get_key_value(cluster, "rebuild/log_offset")
+    cluster.inject_fault("restart", "server2")
+    assert get_key_value(cluster, "rebuild/log_offset") == log_offset
+    assert run_rebuild(cluster) == 0
+    cluster.inject_faults("restart", ["etcd0", *cluster.server_names])
+    assert "metadata_incomplete" not in list_problem_codes(cluster)
+
+
 def test_copied_etcd_and_old_image_serve_no_old_content(cluster):
     content = read_after_rollback_of_etcd_and_one_disk(cluster, save_etcd_copy)
     check_promise(content != b"O", "the attach served the content from before the saved write")
@@ -518,7 +562,7 @@ def test_restored_snapshot_and_old_image_serve_no_old_content(cluster):
 
 def test_agent_keeps_and_resumes_the_buffer_of_an_unrecorded_attachment(cluster):
     create_volume(cluster, "data")
-    copy_directory = save_etcd_copy(cluster)
+    copy_directory = save_undetectable_etcd_copy(cluster)
     uri = cluster.run_command("volume", "attach", "data", "--agent", "agent0")["uri"]
     with open_export(uri) as handle:
         write_pattern(handle, 1, 4 * MIB)
@@ -583,7 +627,6 @@ def test_key_of_a_crashed_agent_does_not_finish_the_upgrade(cluster):
     wait_until(lambda: run_etcdctl(cluster, "get", key), "the upgrade is complete")
 
 
-@mark_known_bug("K9", is_deterministic=True)
 def test_rebuild_without_a_backup_keeps_a_quota(cluster):
     cluster.run_command("project", "create", "tenant", "--quota", "100M")
     create_volume(cluster, "data", "--project", "tenant")
@@ -591,6 +634,30 @@ def test_rebuild_without_a_backup_keeps_a_quota(cluster):
     assert run_rebuild(cluster) == 0
     quotas = [row["quota_bytes"] for row in cluster.run_command("project", "list")]
     check_promise(quotas == [100 * MIB], f"the quotas are {quotas}")
+
+
+def test_rebuild_takes_the_latest_quota_and_defaults_of_any_server(cluster):
+    cluster.run_command("project", "create", "tenant", "--quota", "100M")
+    create_volume(cluster, "data", "--project", "tenant")
+    cluster.inject_fault("restart", "server0")
+    cluster.inject_fault("kill", "server0")
+    cluster.run_command("project", "set", "tenant", "--quota", "50M")
+    cluster.run_command("cluster", "defaults", "--flush-mode", "durable")
+    cluster.inject_fault("restart", "server1")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert [row["quota_bytes"] for row in cluster.run_command("project", "list")] == [50 * MIB]
+    assert cluster.run_command("cluster", "defaults")["flush_mode"] == "durable"
+
+
+@mark_known_bug("K9", is_deterministic=True)
+def test_rebuild_without_a_backup_keeps_a_maintenance_mark(cluster):
+    create_volume(cluster, "data")
+    set_maintenance(cluster, ["server0"], True)
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    is_marked = any("maintenance" in disk.values() for disk in cluster.list_disks())
+    check_promise(is_marked, "no disk is in maintenance")
 
 
 def test_deleted_parent_of_a_clone_is_not_discarded(cluster):

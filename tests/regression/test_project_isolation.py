@@ -5,8 +5,8 @@ import pytest
 from integration.test_metadata_recovery import replace_etcd
 from support.api_server import verify_volume, write_volume
 from support.etcd_gate import WRITE_PATH
-from support.etcd_recovery import begin_recovery, save_etcd_copy
-from support.known_bugs import check_promise, mark_known_bug
+from support.etcd_recovery import begin_recovery, save_etcd_copy, save_etcd_snapshot
+from support.known_bugs import check_promise
 from support.polling import wait_until
 from support.units import MIB
 
@@ -99,7 +99,6 @@ def test_restored_backup_does_not_revive_the_token_of_a_deleted_project(api, tmp
     assert api.send_request(kept, "GET", path)[0] == 200
 
 
-@mark_known_bug("N18", is_deterministic=True)
 def test_older_etcd_does_not_revive_the_token_of_a_deleted_project(api):
     cluster = api.cluster
     ended = api.create_tenant("deleted")
@@ -108,6 +107,17 @@ def test_older_etcd_does_not_revive_the_token_of_a_deleted_project(api):
     begin_recovery(cluster, copy_directory)
     cluster.run_command("metadata", "rebuild", "--yes")
     check_promise(api.send_request(ended, "GET", "/volumes")[0] != 200, "the token works again")
+    assert cluster.run_command("project", "list") == []
+
+
+def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_rebuild(api):
+    cluster = api.cluster
+    ended, kept = api.create_tenant("deleted"), api.create_tenant("kept")
+    snapshot_directory = save_etcd_snapshot(cluster)
+    cluster.run_command("project", "delete", "deleted")
+    begin_recovery(cluster, snapshot_directory)
+    assert api.send_request(ended, "GET", "/volumes")[0] == 403
+    assert api.send_request(kept, "GET", "/volumes")[0] == 200
 
 
 @pytest.mark.parametrize("is_move", [False, True])

@@ -1,5 +1,6 @@
 """Replaces the etcd of a development cluster with an empty or an older one."""
 
+import contextlib
 import json
 import re
 import shutil
@@ -38,6 +39,28 @@ def save_etcd_copy(cluster: DevCluster, name: str = "etcd-copy") -> Path:
         return Path(shutil.copytree(cluster.directory / "etcd0", cluster.directory / name))
     finally:
         cluster.inject_fault("resume", "etcd0")
+
+
+def disable_saved_revisions(cluster: DevCluster) -> None:
+    """Keeps the servers from detecting an older copy of the current etcd by its revision."""
+    def replace_with_directory(path: Path) -> bool:
+        with contextlib.suppress(FileExistsError, IsADirectoryError):
+            path.unlink()
+            path.mkdir()
+        return path.is_dir()
+
+    for name in cluster.server_names:
+        wait_until(
+            lambda: {*map(replace_with_directory, cluster.directory.glob(
+                f"{name}/etcd-*@revision-{'?' * 16}"))} == {True},
+            f"{name} cannot save the revision",
+        )
+
+
+def save_undetectable_etcd_copy(cluster: DevCluster) -> Path:
+    """Like save_etcd_copy(), but only the disks can expose this copy."""
+    disable_saved_revisions(cluster)
+    return save_etcd_copy(cluster)
 
 
 def replace_etcd(cluster: DevCluster, copy_directory: Optional[Path] = None) -> None:

@@ -6,12 +6,14 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <mutex>
 #include <stop_token>
 #include <thread>
 
 #include "cli/config/cluster_key.h"
 #include "cli/daemon/fault_service.h"
+#include "cli/daemon/rollback_monitor.h"
 #include "cli/daemon/saved_disk_records.h"
 #include "cli/support/daemon_process.h"
 #include "metadata/records.h"
@@ -21,6 +23,9 @@
 
 namespace firn {
 namespace {
+
+// Limits how long a hung state directory delays the start of a server.
+constexpr Duration kRollbackCheckTimeout = 10s;
 
 // An invalid key file, such as one that is being copied, leaves the keys as they are.
 void reload_keys_until_signal(const Path& key_file, KeyRing ring, const sigset_t& signals) {
@@ -35,6 +40,15 @@ void reload_keys_until_signal(const Path& key_file, KeyRing ring, const sigset_t
       spdlog::error("keeping the current cluster keys: {}", keys.error().message);
     }
     previous_error = keys ? "" : keys.error().message;
+  }
+}
+
+Task<> wait_for_stop(UringRuntime& uring, std::stop_token stop_token) {
+  const auto stopped = std::make_shared<Condition>();
+  const std::stop_callback<std::function<void()>> wake_thread(
+      stop_token, [&] { uring.post([stopped] { stopped->notify_all(); }); });
+  while (!stop_token.stop_requested()) {
+    co_await stopped->wait();
   }
 }
 
@@ -60,6 +74,15 @@ class ShardGroup {
         ::pthread_setname_np(::pthread_self(), "firn-watch");
         report_result("firn-watch", run_disk_watch(stop_token));
       });
+    }
+    if (is_server()) {
+      const std::future<void> checked = rollback_checked_.get_future();
+      rollback_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+        ::pthread_setname_np(::pthread_self(), "firn-rollback");
+        report_result("firn-rollback", run_rollback_monitor(stop_token));
+      });
+      // The disks must not confirm a record of an older etcd before that is marked as restored.
+      checked.wait_for(kRollbackCheckTimeout);
     }
   }
 
@@ -111,9 +134,6 @@ class ShardGroup {
     UringRuntime& uring = **runtime;
     const auto metadata = connect_to_etcd(uring);
     FIRN_RETURN_IF_ERROR(metadata);
-    Condition stopped;
-    const std::stop_callback wake_thread(stop_token,
-                                         [&] { uring.post([&stopped] { stopped.notify_all(); }); });
     SharedWatch::Store store(*disk_watch_, uring, **metadata,
                              std::bind_front(&UringRuntime::post, &uring));
     const auto follow_until_stopped = [&]() -> Task<> {
@@ -121,13 +141,54 @@ class ShardGroup {
       if (is_server()) {
         scope.spawn(maintain_saved_disk_records(uring, *disk_watch_, store,
                                                 get_state_path("disk-records")));
+        scope.spawn(report_disk_changes(store));
       }
       scope.spawn(disk_watch_->follow_store(uring, **metadata));
-      while (!stop_token.stop_requested()) {
-        co_await stopped.wait();
-      }
+      co_await wait_for_stop(uring, stop_token);
     };
     uring.run(follow_until_stopped());
+    return {};
+  }
+
+  Task<> report_disk_changes(SharedWatch::Store& store) {
+    const std::string prefix(DiskRecord::kPrefix);
+    while (true) {
+      Result<KeyValueList> changes = co_await store.list(prefix);
+      while (changes) {
+        changes = co_await store.wait_for_changes(prefix, changes->revision);
+        request_revision_check();
+      }
+    }
+  }
+
+  void request_revision_check() {
+    const std::scoped_lock lock(mutex_);
+    if (post_revision_check_) {
+      post_revision_check_();
+    }
+  }
+
+  void set_revision_check(std::function<void()> post_check) {
+    const std::scoped_lock lock(mutex_);
+    post_revision_check_ = std::move(post_check);
+  }
+
+  Result<void> run_rollback_monitor(const std::stop_token& stop_token) {
+    std::promise<void> checked =
+        std::move(rollback_checked_);  // Its destruction also ends the wait.
+    const auto runtime = UringRuntime::create();
+    FIRN_RETURN_IF_ERROR(runtime);
+    UringRuntime& uring = **runtime;
+    const auto metadata = connect_to_etcd(uring);
+    FIRN_RETURN_IF_ERROR(metadata);
+    // Several servers may share the state directory.
+    RollbackMonitor monitor(uring, **metadata,
+                            fmt::format("{}-{}@", get_state_path("etcd").string(), daemon_.name));
+    uring.run(monitor.start_monitoring());
+    set_revision_check([&] { uring.post([&monitor] { monitor.request_revision_check(); }); });
+    checked.set_value();
+    uring.run(wait_for_stop(uring, stop_token));
+    set_revision_check(nullptr);
     return {};
   }
 
@@ -164,7 +225,8 @@ class ShardGroup {
           uring, **metadata, *credentials_.version_policy, daemon_, options);
     }
     uring.run(wait_for_version_policy(uring, *credentials_.version_policy));
-    std::unique_ptr<Shard> shard = create_shard_({index, *runtime, uring, *store, credentials_});
+    std::unique_ptr<Shard> shard = create_shard_(
+        {index, *runtime, uring, *store, credentials_, [this] { request_revision_check(); }});
 
     Condition changed;
     const std::stop_callback wake_shard(stop_token,
@@ -240,9 +302,12 @@ class ShardGroup {
   size_t starting_count_;
   std::string ready_line_;
   Result<void> result_;
+  std::function<void()> post_revision_check_;  // Set while the RollbackMonitor runs.
 
   std::optional<SharedWatch> disk_watch_;  // Empty with a single shard.
   std::jthread watch_thread_;
+  std::promise<void> rollback_checked_;
+  std::jthread rollback_thread_;
 };
 
 }  // namespace

@@ -38,6 +38,7 @@ struct ShardContext {
   UringRuntime& event_loop;  // `runtime` without injected faults.
   MetadataStore& metadata;
   const RpcCredentials& credentials;
+  std::function<void()> request_revision_check;  // See RollbackMonitor. For a storage server.
 };
 
 using ShardFactory = std::function<std::unique_ptr<Shard>(const ShardContext&)>;
