@@ -198,6 +198,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N160: Without a controller, each agent restart granted the quota again (partly fixed)](bug-N160-quota-after-agent-restarts.md)
 - [N161: Overwrites wait for space beside a failed disk (open)](bug-N161-stall-beside-a-failed-disk.md)
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
+- [N119: a restore after a rebuild declared disks lost that were in use](bug-N119-restore-loses-used-disk.md)
+- [N120: a backup could not replace the file from which etcd was restored](bug-N120-backup-refused-after-restore.md)
 - [N121: A salvage reported obsolete content as complete](bug-N121-salvage-forgets-missing-quorum.md)
 - [N122: `disk add` refused the name of a retired disk](bug-N122-name-of-retired-disk.md)
 - [N123: A repeated `disk replace` returned before the copies existed](bug-N123-repeated-replace-returns-early.md)
@@ -207,6 +209,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N127: `firn status` reported an error while a volume was deleted](bug-N127-status-during-deletion.md)
 - [N128: `firn scrub` failed while volumes came and went](bug-N128-scrub-during-deletions.md)
 - [N130: A hot-plugged vhost-user-blk disk does not reconnect (open)](bug-N130-hot-plugged-reconnection.md)
+- [N140: a repeated clone failed after a rename of its source](bug-N140-repeated-clone-after-rename.md)
 - [N180: A detach succeeded although its attachment had lost writes](bug-N180-detach-reports-lost-writes-as-saved.md)
 - [N181: A disconnection by the agent released a write that depended on a lost flush](bug-N181-agent-disconnection-releases-write.md)
 - [N182: On the destination of a migration, a read returned a later write](bug-N182-write-passes-forwarded-read.md)
@@ -233,6 +236,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K20: An idle device that failed writes counted as healthy for an hour](bug-K20-idle-device-fails-writes.md)
 - [K22: `recovered_write_time` was earlier than a write that survived](bug-K22-recovered-write-time.md)
 - [K25: Volume data crossed the network unprotected by default](bug-K25-tls-off-by-default.md)
+- [K27: a retired host keeps RPC version 1 enabled (open)](bug-K27-retired-host-keeps-rpc-version-1.md)
 - [K32: At a quota, a guest's trims wait behind its own write](bug-K32-trim-behind-write-at-quota.md)
 - [K33: writes stopped after a server died on a well-filled cluster](bug-K33-stall-after-a-server-died.md)
 - [K34: the first burst was not paced (partly fixed)](bug-K34-unpaced-burst.md)

@@ -24,6 +24,7 @@ namespace {
 constexpr Threshold kDiskConcurrency(256, 2);
 constexpr Threshold kVolumeConcurrency(16);
 constexpr Threshold kKeyConcurrency(16);
+constexpr std::string_view kRestoredBackupPrefix = "rebuild/restored_backup/";
 constexpr int kConflictCountMax = 8;
 constexpr size_t kNamePrefixLengthMax = 40;
 constexpr GenerationStamp kLastStamp{UINT32_MAX, UINT32_MAX};
@@ -76,6 +77,23 @@ void keep_recorded_settings(VolumeRecord& restored, const VolumeRecord& recorded
     ++restored.flush_mode_version;
     ++restored.settings_version;
   }
+}
+
+bool has_later_column(const KeyValueList& backup, const std::vector<ColumnSummary>& columns) {
+  std::map<VolumeId, std::vector<ColumnMembership>> memberships;
+  for (const KeyValue& entry : backup.entries) {
+    if (entry.key.starts_with(VolumeRecord::kPrefix)) {
+      const auto record = decode_record<VolumeRecord>(*entry.value).value_or(VolumeRecord());
+      memberships[record.id] = record.columns;
+    }
+  }
+  const std::set<VolumeId> archived_ids = decode_archived_ids(backup.entries);
+  return std::ranges::any_of(columns, [&](const ColumnSummary& column) {
+    const ColumnId& id = column.column_id;
+    const std::vector<ColumnMembership>& saved = memberships[id.volume_id];
+    return !has_tombstone(backup, id.volume_id) && !archived_ids.contains(id.volume_id) &&
+           (id.index >= saved.size() || column.state.membership.version > saved[id.index].version);
+  });
 }
 
 class MetadataRebuilder {
@@ -177,10 +195,13 @@ class MetadataRebuilder {
     if (!options_.backup || (!volumes->entries.empty() && !mark->value)) {
       co_return {};
     }
+    has_volume_records_ = !volumes->entries.empty();
     const std::vector<KeyValue>& entries = options_.backup->content.entries;
     const Step restore = [&](size_t index) { return restore_key(entries[index]); };
     FIRN_CO_RETURN_IF_ERROR(
         co_await run_in_parallel(entries.size(), kKeyConcurrency.get(), restore));
+    const std::string restored_key = get_restored_backup_key(*options_.backup);
+    FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, restored_key, "1"));
     if (mark->value) {
       const std::optional<std::string> no_value;
       FIRN_CO_RETURN_IF_ERROR(
@@ -192,7 +213,7 @@ class MetadataRebuilder {
   Task<Result<void>> restore_key(const KeyValue& entry) {
     if (entry.key == kRebuildStateKey || entry.key == kLogOffsetKey ||
         entry.key == kLacksBackupKey || entry.key == kStoreIdKey ||
-        entry.key.starts_with(kLostKeyPrefix)) {
+        entry.key.starts_with(kLostKeyPrefix) || entry.key.starts_with(kRestoredBackupPrefix)) {
       co_return {};
     }
     // Agents and controllers write their own records when they start.
@@ -207,19 +228,46 @@ class MetadataRebuilder {
     }
     const Result<DiskRecord> saved = decode_record<DiskRecord>(*entry.value);
     FIRN_CO_RETURN_IF_ERROR(saved);
+    bool may_be_in_use = has_volume_records_;
+    if (saved->state == DiskState::Lost && !may_be_in_use) {
+      const Result<bool> has_joined = co_await has_joined_since_backup(saved->id);
+      FIRN_CO_RETURN_IF_ERROR(has_joined);
+      may_be_in_use = *has_joined;
+    }
     const RecordMutation<DiskRecord> merge = [&](std::optional<DiskRecord>& record) {
+      // A rebuild without the backup has let the disk register again, and receive columns.
+      if (saved->state == DiskState::Lost && may_be_in_use && record) {
+        record->draining |= record->state != DiskState::Lost;
+        return Result<void>();
+      }
       if (!record) {
         record = *saved;
         record->state = DiskState::Missing;
       }
       record->state = saved->state == DiskState::Lost ? DiskState::Lost : record->state;
-      record->draining = saved->draining;
-      record->in_maintenance = saved->in_maintenance;
+      record->draining |= saved->draining;
+      record->in_maintenance |= saved->in_maintenance;
       return Result<void>();
     };
     const auto record = co_await update_record(metadata_, format_id(saved->id), merge);
     FIRN_CO_RETURN_IF_ERROR(record);
     co_return {};
+  }
+
+  // Whether the disk responds, and has a column that is later than the backup.
+  Task<Result<bool>> has_joined_since_backup(DiskId disk_id) {
+    const auto disk = co_await find_record<DiskRecord>(metadata_, format_id(disk_id));
+    FIRN_CO_RETURN_IF_ERROR(disk);
+    if (!*disk || (*disk)->state == DiskState::Lost) {
+      co_return false;
+    }
+    disks_[disk_id] = **disk;
+    const ListColumnsRequest request{disk_id};
+    const auto reply = co_await call_disk(disk_id, request);
+    if (!reply) {
+      co_return false;
+    }
+    co_return has_later_column(options_.backup->content, reply->columns);
   }
 
   // Replaces the results of an earlier call.
@@ -681,6 +729,7 @@ class MetadataRebuilder {
   std::set<VolumeId> parent_ids_;  // The origins of clones.
   Revision survey_revision_ = 0;   // Of the store, before the survey.
   bool lacks_backup_ = false;
+  bool has_volume_records_ = false;  // Before the keys of the backup were restored.
   bool is_survey_conclusive_ = false;
   bool has_unsurveyed_disks_ = false;
   bool has_write_conflict_ = false;
@@ -688,6 +737,10 @@ class MetadataRebuilder {
 };
 
 }  // namespace
+
+std::string get_restored_backup_key(const MetadataBackup& backup) {
+  return fmt::format("{}{}", kRestoredBackupPrefix, backup.content.revision);
+}
 
 Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
                                              RpcClient& rpc, RebuildOptions options) {

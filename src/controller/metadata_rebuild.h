@@ -17,6 +17,9 @@ namespace firn {
 // Exists from a rebuild of an empty store until the keys of a backup are restored.
 inline constexpr const char* kLacksBackupKey = "rebuild/lacks_backup";
 
+// Returns the key that exists once the keys of `backup` are restored.
+std::string get_restored_backup_key(const MetadataBackup& backup);
+
 struct RebuildOptions {
   std::optional<MetadataBackup> backup;
   std::set<VolumeId> discarded_ids;  // Recorded as deleted, unless their record is current.

@@ -25,6 +25,12 @@ Result<void> validate_request(const CreateVolumeRequest& request) {
   return validate_volume_size(request.size_bytes);
 }
 
+// The source of a clone may be renamed between two requests.
+std::pair<VolumeId, SnapshotId> get_origin_ids(const std::optional<CloneOrigin>& origin) {
+  return origin ? std::pair(origin->volume_id, origin->snapshot_id)
+                : std::pair<VolumeId, SnapshotId>();
+}
+
 Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolumeRequest& request) {
   if (!volume.is_in_project({request.project, request.project_id})) {
     return make_error(ErrorCode::AlreadyExists,
@@ -36,7 +42,8 @@ Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolum
                       "volume '{}' is being deleted; try again when `firn volume list` omits it",
                       volume.name);
   }
-  if (volume.size_bytes != request.size_bytes || volume.origin != request.origin ||
+  if (volume.size_bytes != request.size_bytes ||
+      get_origin_ids(volume.origin) != get_origin_ids(request.origin) ||
       volume.flush_mode != request.flush_mode ||
       (request.stripe_width != 0 && volume.stripe_width != request.stripe_width)) {
     return make_error(ErrorCode::AlreadyExists,

@@ -123,14 +123,14 @@ def test_provisioned_settings_and_names_survive_the_loss_of_etcd(start_cluster, 
     cluster.run_command("volume", "rename", "clone", "golden")
     expected = cluster.run_command("volume", "set", "golden", "--remove-label", "old")
     assert (expected["id"], expected["labels"]) == (clone["id"], {"a": "b=c"})
-    for recovery, quota_bytes in ((["rebuild"], 0), (["restore", tmp_path / "backup"], 64 * MIB)):
+    for recovery in (["rebuild"], ["restore", tmp_path / "backup"]):
         cluster.inject_fault("kill", "agent0")
         replace_etcd(cluster, cluster.server_names)
         cluster.run_command("metadata", *recovery, "--yes")
         [volume] = cluster.run_command("volume", "list", "--project", "tenant", "--label", "a=b=c")
         assert expected.items() <= volume.items()
         [project] = cluster.run_command("project", "list")
-        assert (project["quota_bytes"], project["volume_count"]) == (quota_bytes, 1)
+        assert (project["quota_bytes"], project["volume_count"]) == (64 * MIB, 1)
     cluster.start()
     assert cluster.run_command("cluster", "defaults")["flush_mode"] == "durable"
     with open_export(cluster.run_command("volume", "attach", "golden")["uri"]) as handle:

@@ -129,3 +129,12 @@ def test_volume_with_an_undecodable_record_is_not_denied(api, etcd_gate):
                "the record is unreadable")
     for request in (("GET", path), ("DELETE", path), ("DELETE", "/projects/acme")):
         assert api.send_request(api.administrator, *request)[0] == 500, request
+
+
+def test_clone_is_repeatable_after_a_rename_of_its_source(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    cluster.run_command("volume", "create", "source", "--size", "4M")
+    cluster.run_command("snapshot", "create", "source@base")
+    clone_id = cluster.run_command("volume", "clone", "source@base", "copy")["id"]
+    cluster.run_command("volume", "rename", "source", "renamed")
+    assert cluster.run_command("volume", "clone", "renamed@base", "copy")["id"] == clone_id

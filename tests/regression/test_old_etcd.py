@@ -464,6 +464,62 @@ def test_restore_after_a_rebuild_adds_the_keys_of_the_backup(cluster, tmp_path):
     assert create_volume(cluster, "new")["flush_mode"] == "durable"
 
 
+@pytest.mark.parametrize("is_etcd_lost_again", [False, True])
+def test_restore_keeps_a_lost_disk_that_is_in_use_again(wide_cluster, tmp_path, is_etcd_lost_again):
+    cluster = wide_cluster
+    for name in FIRST_SERVERS:
+        disk_id = cluster.wait_for_disk(f"{name}/disk0", "up")["id"]
+        cluster.run_command("disk", "declare-lost", disk_id, "--yes")
+    create_volume(cluster, "old")
+    cluster.run_command("metadata", "backup", tmp_path / "backup")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    finish_recovery(cluster)
+    run_without_servers(
+        cluster, LAST_SERVERS, lambda: create_volume(cluster, "new", "--stripe-width", 3))
+    fill_volume(cluster, "new", 1)
+    if is_etcd_lost_again:
+        wait_for_labels(cluster)
+        begin_recovery(cluster)
+    set_maintenance(cluster, ["server5"], True)
+    cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
+    modes = {disk["server"]: disk["mode"] for disk in cluster.list_disks() if disk["mode"]}
+    assert modes == {**dict.fromkeys(FIRST_SERVERS, "draining"), "server5": "maintenance"}
+    cluster.start()
+    verify_volume(cluster, "new", 1)
+
+
+def test_backup_replaces_the_file_from_which_etcd_was_restored(cluster, tmp_path):
+    create_volume(cluster, "data")
+    advance_revision(cluster, 100)
+    backup = ["metadata", "backup", tmp_path / "backup"]
+    revision = cluster.run_command(*backup)["revision"]
+    begin_recovery(cluster)
+    cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
+    assert cluster.run_command(*backup)["revision"] < revision
+
+
+def test_rebuild_keeps_attach_detach_and_deletion_of_the_last_second(cluster):
+    for name in ("attached", "detached", "parent"):
+        create_volume(cluster, name)
+    cluster.run_command("volume", "attach", "detached")
+    cluster.run_command("snapshot", "create", "parent@base")
+    cluster.run_command("volume", "clone", "parent@base", "child")
+    wait_for_labels(cluster)
+    cluster.run_command("volume", "delete", "parent", "--yes")
+    cluster.inject_fault("kill", "controller0")
+    cluster.detach_volume("detached")
+    uri = cluster.run_command("volume", "attach", "attached")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    is_attached = {name: bool(volume["agent"]) for name, volume in list_volumes(cluster).items()}
+    assert is_attached == {"attached": True, "detached": False, "child": False}
+    finish_recovery(cluster)
+    verify_after_resume(uri, 1)
+
+
 def get_version_key(cluster):
     keys = run_etcdctl(cluster, "get", "--prefix", "--keys-only", "/firn").split()
     return next(key for key in keys if key.endswith("/rpc/version_min"))

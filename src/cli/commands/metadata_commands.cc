@@ -54,7 +54,11 @@ Result<void> check_replaceable(const Config& config, const Path& path, const Met
                       "'{}' exists and is no backup of this cluster; choose another path",
                       path.string());
   }
-  if (backup.content.revision < previous->content.revision ||
+  // A new etcd counts its revisions from 1.
+  const bool is_restored =
+      std::ranges::count(backup.content.entries, get_restored_backup_key(*previous),
+                         &KeyValue::key) != 0;
+  if ((backup.content.revision < previous->content.revision && !is_restored) ||
       (count_volumes(backup) == 0 && count_volumes(*previous) != 0)) {
     return make_error(ErrorCode::Conflict,
                       "etcd has no volumes or a lower revision than '{}', so it may have lost its "

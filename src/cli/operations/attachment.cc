@@ -311,6 +311,7 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     const auto attempt = [&] { return client.rpc->call(location->address, request); };
     const auto reply = co_await retry_for(*client.runtime, kProbeTimeout, attempt);
     if (reply) {
+      co_await publish_volume_label(client, name);
       co_return attachment;
     }
     if (!may_be_restarting(reply.error())) {
@@ -338,6 +339,9 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
   if (attachment) {
     const auto cleared = co_await clear_lost_attachment(client, name, attachment->id);
     FIRN_CO_RETURN_IF_ERROR(cleared);
+  }
+  if (location->attachment) {
+    co_await publish_volume_label(client, name);
   }
   co_return attachment;
 }

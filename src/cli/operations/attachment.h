@@ -5,6 +5,7 @@
 #include <string>
 
 #include "cli/operations/cluster_client.h"
+#include "cli/operations/volume_label.h"
 #include "cli/support/output.h"
 #include "rpc/control_messages.h"
 
@@ -77,6 +78,9 @@ Task<Result<AttachVolumeRequest::Reply>> attach_volume(ClusterClient& client,
   if (!reply && is_transient(reply.error())) {
     reply.error().message +=
         "; check that the agent runs and what `firn status` reports, then repeat the command";
+  }
+  if (reply) {
+    co_await publish_volume_label(client, request.name);
   }
   co_return reply;
 }

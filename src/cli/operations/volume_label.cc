@@ -11,7 +11,10 @@ namespace {
 
 constexpr int kAttemptCountMax = 8;
 
-Task<Result<void>> send_label(ClusterClient& client, VolumeRecord volume, Revision revision) {
+enum class AwaitedReplies : uint8_t { All, Quorum };
+
+Task<Result<void>> send_label(ClusterClient& client, VolumeRecord volume, Revision revision,
+                              AwaitedReplies awaited) {
   const std::string& name = volume.name;
   const VolumeLabel label = make_volume_label(volume, revision);
   std::vector<PutLabelRequest> requests;
@@ -24,6 +27,7 @@ Task<Result<void>> send_label(ClusterClient& client, VolumeRecord volume, Revisi
   }
   std::set<DiskId> labeled_ids;
   bool is_superseded = false;
+  Condition replied;
   const std::function<Task<Result<void>>(size_t)> send = [&](size_t index) -> Task<Result<void>> {
     const PutLabelRequest& request = requests[index];
     const auto disk =
@@ -34,11 +38,17 @@ Task<Result<void>> send_label(ClusterClient& client, VolumeRecord volume, Revisi
       is_superseded |= has_error_code(reply, ErrorCode::Fenced);
       if (reply) {
         labeled_ids.insert(request.disk_id);
+        replied.notify_all();
       }
     }
     co_return {};
   };
-  co_await run_in_parallel(requests.size(), requests.size(), send);
+  std::optional<Result<void>> sent;
+  TaskScope scope;
+  scope.spawn(store_result(run_in_parallel(requests.size(), requests.size(), send), sent, replied));
+  while (!sent && (awaited == AwaitedReplies::All || labeled_ids.size() < 2)) {
+    co_await replied.wait();
+  }
   if (is_superseded) {
     co_return make_error(ErrorCode::Fenced,
                          "the disks have later settings of volume '{}' than etcd had; check `firn "
@@ -55,9 +65,8 @@ Task<Result<void>> send_label(ClusterClient& client, VolumeRecord volume, Revisi
   co_return {};
 }
 
-}  // namespace
-
-Task<Result<void>> store_volume_label(ClusterClient& client, VolumeRecord volume) {
+Task<Result<void>> send_current_label(ClusterClient& client, VolumeRecord volume,
+                                      AwaitedReplies awaited) {
   Result<void> stored;
   for (int attempt_index = 0; attempt_index < kAttemptCountMax; ++attempt_index) {
     const auto found = co_await find_volume_by_id(*client.metadata, volume.name, volume.id);
@@ -81,7 +90,7 @@ Task<Result<void>> store_volume_label(ClusterClient& client, VolumeRecord volume
       co_return {};
     }
     volume = **record;
-    stored = co_await send_label(client, volume, entry->revision);
+    stored = co_await send_label(client, volume, entry->revision, awaited);
     if (!has_error_code(stored, ErrorCode::Fenced)) {
       co_return stored;
     }
@@ -90,6 +99,21 @@ Task<Result<void>> store_volume_label(ClusterClient& client, VolumeRecord volume
                        "other commands keep changing the settings of volume '{}', so its disks "
                        "have not confirmed them; repeat the command",
                        volume.name);
+}
+
+}  // namespace
+
+Task<Result<void>> store_volume_label(ClusterClient& client, VolumeRecord volume) {
+  return send_current_label(client, std::move(volume), AwaitedReplies::All);
+}
+
+Task<> publish_volume_label(ClusterClient& client, std::string name) {
+  const auto publish = [&]() -> Task<Result<void>> {
+    const Result<VolumeRecord> volume = co_await get_volume(*client.metadata, name);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    co_return co_await send_current_label(client, *volume, AwaitedReplies::Quorum);
+  };
+  co_await run_with_timeout(*client.runtime, kProbeTimeout, publish());
 }
 
 }  // namespace firn

@@ -10,4 +10,8 @@ namespace firn {
 // later ones.
 Task<Result<void>> store_volume_label(ClusterClient& client, VolumeRecord volume);
 
+// Likewise, for a change that is in effect and must not be reported as failed. Returns once two
+// disks have the label, or after kProbeTimeout. The controller then stores it later.
+Task<> publish_volume_label(ClusterClient& client, std::string name);
+
 }  // namespace firn

@@ -299,6 +299,7 @@ Task<Result<void>> delete_volume(ClusterClient& client, VolumeRecord volume) {
   }
   FIRN_CO_RETURN_IF_ERROR(remaining);
   if (!*remaining || (*remaining)->is_retired()) {
+    co_await publish_volume_label(client, get_retired_name(volume.id));
     co_return Result<void>();
   }
   FIRN_CO_RETURN_IF_ERROR(check_volume_project(**remaining, client.required_project));
