@@ -71,6 +71,7 @@ def test_old_backup_revives_no_stale_writer_or_member(start_cluster, tmp_path):
     )["uri"]
     with open_export(second_uri) as running_writer:
         write_pattern(running_writer, 2, 8 * MIB)
+        first_sector = running_writer.pread(512, 0)
         cluster.run_command("volume", "sync", "volume")
         replace_etcd(cluster, ["server0"])
         assert "lost its content" in cluster.run_refused_command("metadata", "backup", backup_path)
@@ -80,10 +81,10 @@ def test_old_backup_revives_no_stale_writer_or_member(start_cluster, tmp_path):
         for name in ["server1", "server2"]:
             cluster.inject_fault("restart", name)
             cluster.wait_for_disk(f"{name}/disk0", "up")
-        assert cluster.run_command(*restore)["lost_attachments"] == ["volume"]
+        assert cluster.run_command(*restore)["lost_attachments"] == []
         with pytest.raises(nbd.Error):
             while True:
-                running_writer.pwrite(bytes(512), 0)
+                running_writer.pwrite(first_sector, 0)
 
     members = cluster.get_volume_status("volume")["columns"][0]["disks"]
     assert [member["name"] for member in members if member["state"] != "active"] == [
@@ -91,10 +92,10 @@ def test_old_backup_revives_no_stale_writer_or_member(start_cluster, tmp_path):
     ]
     cluster.inject_fault("kill", "agent1")
     cluster.start()
-    for uri in [first_uri, second_uri]:
-        with pytest.raises(nbd.Error):
-            nbd.NBD().connect_uri(uri)
-    with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
+    with pytest.raises(nbd.Error):
+        nbd.NBD().connect_uri(first_uri)
+    assert cluster.run_command("volume", "attach", "volume", "--agent=agent1")["uri"] == second_uri
+    with open_export(second_uri) as handle:
         verify_pattern(handle, 2, 8 * MIB)
     cluster.wait_for_redundancy()
 
