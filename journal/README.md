@@ -208,8 +208,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N126: SIGHUP ended a daemon for good](bug-N126-sighup-ends-daemons.md)
 - [N127: `firn status` reported an error while a volume was deleted](bug-N127-status-during-deletion.md)
 - [N128: `firn scrub` failed while volumes came and went](bug-N128-scrub-during-deletions.md)
-- [N130: A hot-plugged vhost-user-blk disk does not reconnect (open)](bug-N130-hot-plugged-reconnection.md)
 - [N140: a repeated clone failed after a rename of its source](bug-N140-repeated-clone-after-rename.md)
+- [N130: A hot-plugged vhost-user-blk disk did not reconnect](bug-N130-hot-plugged-reconnection.md)
 - [N180: A detach succeeded although its attachment had lost writes](bug-N180-detach-reports-lost-writes-as-saved.md)
 - [N181: A disconnection by the agent released a write that depended on a lost flush](bug-N181-agent-disconnection-releases-write.md)
 - [N182: On the destination of a migration, a read returned a later write](bug-N182-write-passes-forwarded-read.md)

@@ -1,4 +1,4 @@
-# N130: A hot-plugged vhost-user-blk disk does not reconnect (open)
+# N130: A hot-plugged vhost-user-blk disk did not reconnect
 
 **Found by:** An independent tester (a model), review part.
 
@@ -6,14 +6,13 @@
 
 **Cause:** libvirt sends `chardev-add` with `"reconnect":0`, whatever the XML says.
 
-**Fix:** None. QEMU then never connects again, and refuses `chardev-change` for this device. Saving and restoring the guest connects the
-disk, because the new QEMU has it on its command line. The resume service does not do that by itself, because it would stop the guest for as
-long as its memory takes to write.
+**Fix:** QEMU refuses `chardev-change` for this device, but `add_client` gives it a connection. `firn-libvirt-resume` does that for a disk
+whose socket has had a listener and no connection at two checks 2 s apart.
 
-**Cost:** None.
+A connection that the service opens itself would not do: the agent identifies a client by the process that connected, to reserve its slot
+and to order its writes across volumes. So QEMU connects a temporary character device, and the service duplicates that descriptor with
+`pidfd_getfd`. Saving and restoring the guest would have stopped it for as long as its memory takes to write.
 
-**Test:** `test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart` in `tests/regression/test_libvirt_hook.py` is expected to
-fail. It also checks the remedy.
+**Cost:** Such a disk waits 2 to 4 s after the agent's return. libvirt marks the domain as tainted by a custom monitor command.
 
-**Review (model-labelled):** The defect is libvirt's, but a fix is not shown to be impossible. The resume service could
-save and restore the guest, whose disk otherwise hangs indefinitely. It was not tried.
+**Test:** `test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart` in `tests/regression/test_libvirt_hook.py`.

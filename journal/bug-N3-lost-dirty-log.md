@@ -16,13 +16,18 @@ agent that finds another tag does not serve the device. The guest's other device
 neither the address nor that copy, and an independent tester (a model) got outdated pages past it with a named memory file and with an idle
 second volume.
 
+A guest whose devices were stopped still ran, and could write outdated pages to its other disks or send them to its clients. The agent now
+offers the protocol's device status, for which QEMU waits after it has started the queues and before it runs the guest. With a foreign tag
+the agent withholds that reply, and creates a file beside the socket. `firn-libvirt-resume` destroys that domain, so the migration fails and
+libvirt resumes the source, whose memory is whole.
+
 Holding each completion until QEMU has read its log entries would stall reads for a whole pass over the memory. Keeping the connection open
 across a restart needs a second daemon that speaks the protocol.
 
-**Cost:** A restart during a migration repeats the copy of the memory. A guest whose migration completes while its source is disconnected
-must be restarted, although its volume is intact. The tag has 14 bits, so one such case in 16,383 goes undetected. The guest keeps running,
-so it can still write outdated pages to disks that are not vhost-user-blk.
+**Cost:** A restart during a migration repeats the copy of the memory. A migration that completes while its source is disconnected must be
+repeated, and such a save cannot be restored: its pages are not in the image. Each start of a device takes a few more round trips.
+
+**Still open:** The tag has 14 bits, all that the used ring has free, so one such case in 16,383 goes undetected. If the destination's agent
+also ends while it blocks QEMU, the guest runs until QEMU reconnects.
 
 **Test:** `test_vhost_user_live_save.py`, and the first three tests of `tests/regression/test_vhost_user_memory.py`.
-
-The case `kill` of the first is the expected failure for what remains.

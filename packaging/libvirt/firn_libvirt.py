@@ -14,8 +14,11 @@ docs/migration.md.
 the metadata of a running domain again. See docs/guests.md.
 """
 
+import collections
 import contextlib
+import ctypes
 import dataclasses
+import datetime
 import fcntl
 import functools
 import json
@@ -24,12 +27,13 @@ import re
 import select
 import shlex
 import socket
+import struct
 import subprocess
 import sys
 import threading
 import time
 from pathlib import Path
-from typing import Any, Iterator, Optional
+from typing import Any, BinaryIO, Callable, Iterator, Optional, Sequence
 from xml.dom import minidom
 from xml.etree import ElementTree
 from xml.sax.saxutils import escape
@@ -37,10 +41,18 @@ from xml.sax.saxutils import escape
 LINK_DIRECTORY = Path("/run/firn-libvirt")
 IMAGE_MAGIC = b"LibvirtQemudSave"
 IMAGE_HEADER_BYTES = 65536  # Covers the start of the domain XML.
+IMAGE_DEVICE_STATE_BYTES = 16 << 20  # Covers the state of the devices, which ends an image.
+# The header of instance 0, version 3 of the x86 real-time clock in QEMU's migration stream.
+RTC_SECTION_HEADER = b"\x0bmc146818rtc" + struct.pack(">II", 0, 3)
+RTC_SECTION_FORMAT = struct.Struct(">128s77xQQq")
+HOST_CLOCK_NANOSECONDS_MIN = 10**18  # QEMU's other clocks count from a boot.
 COMMAND_TIMEOUT_SECONDS = 120
+RECONNECT_DELAY_SECONDS = 2  # Exceeds the interval of QEMU's own reconnection.
 RESUME_INTERVAL_SECONDS = 1
 DETACH_RETRY_INTERVAL_SECONDS = 5
 STATUS_TIMEOUT_SECONDS = 30
+PIDFD_GETFD_SYSCALL_NUMBER = 438
+TEMPORARY_CHARDEV_NAME = "firn-reconnect"
 VIRSH_START_TIMEOUT_SECONDS = 20
 RESTORE_ATTEMPT_COUNT_MAX = 3
 ATTACHMENT_SOCKET_PATTERN = r"[0-9a-f]{16}\.sock"
@@ -81,6 +93,7 @@ class Domain:
     disks: list[Disk]
     # Of vhost-user-blk disks without an alias, which libvirt drops if the volume's name has a dot.
     unnamed_socket_paths: list[str]
+    vhost_user_paths: dict[str, Path]  # By the alias of the disk.
 
 
 @dataclasses.dataclass
@@ -97,11 +110,11 @@ class Owner:
     is_released: bool = False  # The QEMU process has ended, so anyone may repeat the detach.
 
 
-def run_program(*command: str) -> str:
+def run_program(*command: str, descriptors: Sequence[int] = ()) -> str:
     try:
         result = subprocess.run(
             command, stdin=subprocess.DEVNULL, capture_output=True, text=True,
-            timeout=COMMAND_TIMEOUT_SECONDS,
+            timeout=COMMAND_TIMEOUT_SECONDS, pass_fds=descriptors,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise HookError(str(error)) from error
@@ -146,6 +159,7 @@ def parse_domain(xml: bytes) -> Domain:
 
     disks = {}
     unnamed_socket_paths = []
+    vhost_user_paths = {}
     for element in root.iterfind("devices/disk"):
         is_writable = element.find("readonly") is None  # A snapshot's export is not.
         # After an external snapshot, the volume is the <backingStore> of its disk.
@@ -160,16 +174,20 @@ def parse_domain(xml: bytes) -> Domain:
         for source in element.iterfind(".[@type='vhostuser']/source[@path]"):
             path = Path(source.get("path", ""))
             alias = element.find("alias")
-            name = re.fullmatch(r"ua-firn-(.+)", "" if alias is None else alias.get("name", ""))
+            alias_name = "" if alias is None else alias.get("name", "")
+            name = re.fullmatch(r"ua-firn-(.+)", alias_name)
             if path == get_link_path(path.stem):
                 disks[path.stem] = make_linked_disk(path.stem, True)
             elif name and re.fullmatch(ATTACHMENT_SOCKET_PATTERN, path.name):
                 disks[name[1]] = Disk(name[1], path.stem, source.get("path"), True)
             elif re.fullmatch(ATTACHMENT_SOCKET_PATTERN, path.name):
                 unnamed_socket_paths.append(source.get("path", ""))
+            else:
+                continue
+            vhost_user_paths[alias_name] = path
     return Domain(
         root.findtext("name", ""), root.findtext("uuid", ""), list(disks.values()),
-        unnamed_socket_paths,
+        unnamed_socket_paths, vhost_user_paths,
     )
 
 
@@ -403,6 +421,39 @@ def attach_restored_volume(domain: Domain, disk: Disk) -> None:
     raise HookError(f"other commands keep opening volume {disk.volume_name}; repeat the restore")
 
 
+def decode_rtc_time(registers: bytes) -> float:
+    """Raises ValueError unless the MC146818 `registers` hold the current time of the guest."""
+    is_frozen, is_binary, has_24_hours = (registers[11] & mask for mask in (0x80, 0x04, 0x02))
+    century, year, month, day, hour, minute, second = (
+        value if is_binary else int(f"{value:x}")
+        for value in (registers[50], *registers[9:6:-1], registers[4] & 0x7F, *registers[2::-2])
+    )
+    if is_frozen:
+        raise ValueError("the guest is setting its real-time clock")
+    if not has_24_hours:
+        hour = hour % 12 + (12 if registers[4] & 0x80 else 0)
+    return datetime.datetime(
+        century * 100 + year, month, day, hour, minute, second, tzinfo=datetime.timezone.utc
+    ).timestamp()
+
+
+def read_image_time(file: BinaryIO) -> float:
+    """Returns an upper bound for the time at which QEMU wrote the image.
+
+    A copy has a new modification time, but keeps the state of the real-time clock: the guest's time
+    in whole seconds, and its distance from the host's clock.
+    """
+    status = os.fstat(file.fileno())
+    file.seek(max(0, status.st_size - IMAGE_DEVICE_STATE_BYTES))
+    _, header, section = file.read().rpartition(RTC_SECTION_HEADER)
+    with contextlib.suppress(ValueError, struct.error):
+        registers, guest_seconds, host_ns, offset_ns = RTC_SECTION_FORMAT.unpack_from(section)
+        if header and host_ns >= HOST_CLOCK_NANOSECONDS_MIN:
+            elapsed_seconds_max = decode_rtc_time(registers) + 1 - guest_seconds - offset_ns / 1e9
+            return min(status.st_mtime, host_ns / 1e9 + elapsed_seconds_max)
+    return status.st_mtime
+
+
 def find_image_time(domain: Domain) -> Optional[float]:
     """Returns when the image that libvirt is restoring was written.
 
@@ -421,8 +472,8 @@ def find_image_time(domain: Domain) -> Optional[float]:
                 if path.is_file() and path.stat().st_size > IMAGE_HEADER_BYTES:
                     with path.open("rb") as file:
                         header = file.read(IMAGE_HEADER_BYTES)
-                    if header.startswith(IMAGE_MAGIC) and domain.uuid.encode() in header:
-                        return path.stat().st_mtime
+                        if header.startswith(IMAGE_MAGIC) and domain.uuid.encode() in header:
+                            return read_image_time(file)
     return None
 
 
@@ -662,9 +713,92 @@ def is_listening(socket_path: Path) -> bool:
         return connection.connect_ex(str(socket_path)) == 0
 
 
+def list_marker_paths(domain: Domain, suffix: str) -> list[Path]:
+    return [Path(f"{path.resolve()}.{suffix}") for path in list_socket_paths(domain)]
+
+
+def destroy_outdated_guests() -> None:
+    """The agent blocks a QEMU whose memory lacks pages. Its end fails the migration or restore."""
+    for domain in list_active_domains():
+        if any(path.exists() for path in list_marker_paths(domain, "outdated")):
+            print(f"destroying domain {domain.uuid}, which has outdated pages", file=sys.stderr)
+            run_virsh("destroy", domain.uuid)
+
+
+def list_unconnected_sockets() -> set[Path]:
+    """The kernel lists a path once for its listener, and once for each connection."""
+    lines = Path("/proc/net/unix").read_text(errors="replace").splitlines()
+    counts = collections.Counter(path for line in lines for path in line.split(maxsplit=7)[7:])
+    return {
+        Path(path).resolve() for path, count in counts.items()
+        if count == 1 and re.fullmatch(f"/.*/{ATTACHMENT_SOCKET_PATTERN}", path)
+    }
+
+
+def run_monitor_command(domain: Domain, name: str, *descriptors: int, **arguments: Any) -> None:
+    run_program(
+        *VIRSH_COMMAND, "qemu-monitor-command", domain.uuid, "--return-value",
+        *(f"--pass-fds={descriptor}" for descriptor in descriptors),
+        json.dumps({"execute": name, "arguments": arguments}), descriptors=descriptors,
+    )
+
+
+def duplicate_connection(domain: Domain, socket_path: Path) -> socket.socket:
+    """Returns a duplicate of QEMU's connection to `socket_path`."""
+    process_id = int((STATUS_DIRECTORY / f"{domain.name}.pid").read_text())
+    process_descriptor = os.pidfd_open(process_id)
+    try:
+        for path in filter(Path.is_socket, Path(f"/proc/{process_id}/fd").iterdir()):
+            descriptor = ctypes.CDLL(None).syscall(
+                PIDFD_GETFD_SYSCALL_NUMBER, process_descriptor, int(path.name), 0
+            )
+            if descriptor >= 0:
+                with socket.socket(fileno=descriptor) as connection, contextlib.suppress(OSError):
+                    is_local = connection.family == socket.AF_UNIX
+                    if is_local and socket_path.name in os.fsdecode(connection.getpeername()):
+                        return socket.socket(fileno=connection.detach())
+    finally:
+        os.close(process_descriptor)
+    raise HookError(f"cannot duplicate the connection of process {process_id} to {socket_path}")
+
+
+def reconnect_device(domain: Domain, alias_name: str, socket_path: Path) -> None:
+    """Passes the character device of a vhost-user-blk disk a new connection.
+
+    The agent identifies a client by the process that connected, so QEMU opens that connection
+    itself, for a temporary character device.
+    """
+    name = TEMPORARY_CHARDEV_NAME
+    address = {"type": "unix", "data": {"path": str(socket_path)}}
+    backend = {"type": "socket", "data": {"addr": address, "server": False}}
+    try:
+        run_monitor_command(domain, "chardev-add", id=name, backend=backend)
+        with duplicate_connection(domain, socket_path) as connection:
+            run_monitor_command(domain, "getfd", connection.fileno(), fdname=name)
+        run_monitor_command(domain, "add_client", protocol=f"chr-vu-{alias_name}", fdname=name)
+        print(f"reconnected disk {alias_name} of domain {domain.uuid}", file=sys.stderr)
+    except (HookError, OSError) as error:
+        print(f"cannot reconnect disk {alias_name} of {domain.uuid}: {error}", file=sys.stderr)
+        with contextlib.suppress(HookError):
+            run_monitor_command(domain, "closefd", fdname=name)
+    with contextlib.suppress(HookError):
+        run_monitor_command(domain, "chardev-remove", id=name)
+
+
+def reconnect_devices() -> None:
+    """libvirt 9.0 drops <reconnect> when it hot-plugs a vhost-user-blk disk."""
+    unconnected_paths = list_unconnected_sockets()
+    time.sleep(RECONNECT_DELAY_SECONDS)
+    unconnected_paths &= list_unconnected_sockets()
+    for domain in list_active_domains():
+        for alias_name, path in domain.vhost_user_paths.items():
+            if path.resolve() in unconnected_paths:
+                reconnect_device(domain, alias_name, path.resolve())
+
+
 def restart_silent_devices(domain: Domain) -> None:
     """The agent marks a vhost-user-blk connection that QEMU has reopened without its device."""
-    marker_paths = [Path(f"{path.resolve()}.silent") for path in list_socket_paths(domain)]
+    marker_paths = list_marker_paths(domain, "silent")
     if any(path.exists() for path in marker_paths):
         state, job = read_status(domain)
         if state == "running" and not job:
@@ -701,24 +835,32 @@ def resume_guests() -> None:
 
 
 def repeat_failed_detaches() -> None:
+    for volume_name in list_owners():
+        try:
+            repeat_failed_detach(volume_name)
+        except HookError as error:
+            print(f"volume {volume_name} may still be attached: {error}", file=sys.stderr)
+
+
+def repeat_step(step: Callable[[], None], interval_seconds: float) -> None:
     while True:
-        time.sleep(DETACH_RETRY_INTERVAL_SECONDS)
-        for volume_name in list_owners():
-            try:
-                repeat_failed_detach(volume_name)
-            except HookError as error:
-                print(f"volume {volume_name} may still be attached: {error}", file=sys.stderr)
+        time.sleep(interval_seconds)
+        try:
+            step()
+        except HookError as error:
+            print(error, file=sys.stderr)
 
 
 def main(arguments: list[str]) -> int:
     if arguments == ["resume-guests"]:
-        threading.Thread(target=repeat_failed_detaches, daemon=True).start()
-    while arguments == ["resume-guests"]:
-        try:
-            resume_guests()
-        except HookError as error:
-            print(error, file=sys.stderr)
-        time.sleep(RESUME_INTERVAL_SECONDS)
+        # A step can wait for an agent or for a blocked QEMU, which must not delay the others.
+        for step_and_interval in (
+            (repeat_failed_detaches, DETACH_RETRY_INTERVAL_SECONDS),
+            (destroy_outdated_guests, RESUME_INTERVAL_SECONDS),
+            (reconnect_devices, 0),
+        ):
+            threading.Thread(target=repeat_step, args=step_and_interval, daemon=True).start()
+        repeat_step(resume_guests, RESUME_INTERVAL_SECONDS)
     try:
         if len(arguments) == 2 and arguments[0] == "record-attachments":
             run_virsh(*make_record_arguments(arguments[1]))

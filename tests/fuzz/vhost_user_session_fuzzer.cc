@@ -81,7 +81,7 @@ bool run_input(ByteSpan input) {
                       {guest.file.get(), guest.settings[0].kick_event->get(), channel[0].get()});
   }
   ::shutdown(frontend.get(), SHUT_WR);
-  vhost_user::Session session(*runtime, device, std::move(backend), "serial");
+  vhost_user::Session session(*runtime, device, std::move(backend), "serial", [] {});
   const Error reason = runtime->run(session.serve_connection());
   return reason.code == ErrorCode::Closed && device.get_operation_count() > 0;
 }

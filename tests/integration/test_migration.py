@@ -49,6 +49,7 @@ class Qemu:
         connection = stack.enter_context(socket.socket(socket.AF_UNIX))
         wait_until(lambda: connection.connect_ex(f"{prefix}.qmp") == 0, "QEMU has a monitor")
         connection.settimeout(TIMEOUT_SECONDS)
+        self._connection = connection
         self._monitor = stack.enter_context(connection.makefile("rw"))
         self.run_command("qmp_capabilities")
 

@@ -1,6 +1,5 @@
 """The libvirt hook with hot-plugged disks, concurrent commands and slow programs."""
 
-import contextlib
 import os
 import shutil
 import subprocess
@@ -10,8 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from integration.guest import build_boot_files
 from integration.libvirt_host import run_libvirt
-from integration.test_migration import configure_second_host
+from integration.test_migration import configure_second_host, wait_for_lines
 from support.etcd_gate import READ_PATH, EtcdGate
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
@@ -123,7 +123,17 @@ def test_copied_memory_file_is_refused_unless_its_guest_ended_with_a_save(host):
     assert REFUSED_RESTORE in host.try_virsh("restore", copy_path).stderr
 
 
-@mark_known_bug("K6", is_deterministic=True)
+def test_copied_memory_file_is_refused_after_a_write_in_a_later_second(host):
+    memory_path = save_memory_and_write(host)
+    time.sleep(1.1)  # The real-time clock in the image counts whole seconds.
+    host.run_disk_command("guest", 0, "write -P 2 0 512")
+    host.run_virsh("save", "guest", save_path := host.directory / "guest.save")
+    copy_path = shutil.copyfile(memory_path, host.directory / "guest.copy")
+    assert "after this image" in host.try_virsh("restore", copy_path).stderr
+    host.run_virsh("restore", shutil.copyfile(save_path, copy_path))
+
+
+@mark_known_bug("K6", is_deterministic=False)
 def test_copied_memory_file_is_refused_after_a_later_save(host):
     memory_path = save_memory_and_write(host)
     host.run_virsh("save", "guest", host.directory / "guest.save")
@@ -245,21 +255,20 @@ def test_service_pauses_a_guest_once_for_a_device_that_stays_silent(cluster, hos
     assert host.run_virsh("domstate", "guest") == "running"
 
 
-@mark_known_bug("N130", is_deterministic=True)
-def test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart(cluster, host):
-    def is_connected():
-        return cluster.get_volume_status("plugged")["connection_count"] == 1
-
-    host.run_virsh("start", "guest")
-    plug_new_volume(cluster, host, "plugged", *VHOST_USER)
-    assert is_connected()
-    cluster.inject_fault("restart", "agent0")
-    with contextlib.suppress(TimeoutError):
-        wait_until(is_connected, "QEMU reconnects", 10)
-    has_reconnected = is_connected()
-    host.run_virsh("managedsave guest; start guest")
-    assert is_connected()
-    check_promise(has_reconnected, "QEMU has reconnected only after a save and a restore")
+@pytest.mark.parametrize("volume_name", ["plugged", "web1.data"])
+def test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart(cluster, host, volume_name):
+    host.run_virsh("undefine", "guest")
+    boot_files = build_boot_files(host.directory, "guest_blocks.sh")
+    console_path = host.define_domain("guest", boot_files, "", True)
+    host.run_virsh("start", "guest", "--paused")
+    plug_new_volume(cluster, host, volume_name, *VHOST_USER)
+    host.run_virsh("resume", "guest")
+    wait_for_lines(console_path, "VERIFIED", 1)
+    for _ in range(2):
+        cluster.inject_fault("restart", "agent0")
+        wait_for_lines(console_path, "VERIFIED", 3)
+        assert cluster.get_volume_status(volume_name)["connection_count"] == 1
+    assert "MISMATCH" not in console_path.read_text()
 
 
 def test_refused_start_does_not_complete_the_migration_of_another_domain(cluster, host):

@@ -30,6 +30,8 @@ enum class RequestType : uint32_t {  // NOLINT(performance-enum-size): a wire fo
   SetQueueEnabled = 18,
   SetBackendChannel = 21,
   GetConfig = 24,
+  SetStatus = 39,
+  GetStatus = 40,
 };
 // The only request on the back end's channel.
 inline constexpr RequestType kConfigChanged{2};
@@ -47,6 +49,7 @@ inline constexpr uint64_t kProtocolSharedLog = make_feature_mask(1);
 inline constexpr uint64_t kProtocolAcknowledgement = make_feature_mask(3);
 inline constexpr uint64_t kProtocolBackendChannel = make_feature_mask(5);
 inline constexpr uint64_t kProtocolConfig = make_feature_mask(9);
+inline constexpr uint64_t kProtocolStatus = make_feature_mask(16);
 
 inline constexpr uint32_t kFlagVersion = 1;
 inline constexpr uint32_t kFlagVersionMask = 3;

@@ -1,6 +1,5 @@
 #include "frontend/vhost_user/server.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -15,6 +14,23 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // A client can reconnect before the end of its previous connection has been received.
 constexpr Duration kAdmissionTimeout = 1s;
 constexpr Duration kFirstMessageTimeout = 2s;
+// Of files beside the socket, for which packaging/libvirt/firn_libvirt.py looks.
+constexpr const char* kSilentMarkerSuffix = ".silent";
+constexpr const char* kOutdatedMarkerSuffix = ".outdated";
+
+// An empty file that exists for the lifetime of the object.
+class MarkerFile {
+ public:
+  explicit MarkerFile(std::string path) : path_(std::move(path)) {
+    const FileDescriptor file(::open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  }
+  MarkerFile(const MarkerFile&) = delete;
+  MarkerFile& operator=(const MarkerFile&) = delete;
+  ~MarkerFile() { ::unlink(path_.c_str()); }
+
+ private:
+  std::string path_;
+};
 
 class VhostUserServer final : public FrontendServer {
  public:
@@ -25,7 +41,9 @@ class VhostUserServer final : public FrontendServer {
     Result<std::unique_ptr<Listener>> listener = runtime_.listen(options_.socket_path);
     FIRN_RETURN_IF_ERROR(listener);
     listener_ = std::move(*listener);
-    ::unlink(get_marker_path().c_str());
+    for (const char* suffix : {kSilentMarkerSuffix, kOutdatedMarkerSuffix}) {
+      ::unlink((options_.socket_path + suffix).c_str());
+    }
     tasks_.spawn(accept_connections());
     return {};
   }
@@ -73,7 +91,14 @@ class VhostUserServer final : public FrontendServer {
       co_return;
     }
     {
-      vhost_user::Session session(runtime_, device_, std::move(socket), options_.serial);
+      std::optional<MarkerFile> outdated_marker;
+      vhost_user::Session session(runtime_, device_, std::move(socket), options_.serial, [&] {
+        spdlog::error(
+            "vhost-user front end is blocked, because its guest must not run with outdated pages; "
+            "kill that process, and resume the migration's source or boot the guest: socket={}",
+            options_.socket_path);
+        outdated_marker.emplace(options_.socket_path + kOutdatedMarkerSuffix);
+      });
       sessions_.push_back(session);
       TaskScope marking;
       marking.spawn(mark_while_silent(session));
@@ -88,9 +113,6 @@ class VhostUserServer final : public FrontendServer {
     connection_ended_.notify_all();
   }
 
-  // packaging/libvirt/firn_libvirt.py looks for this file.
-  std::string get_marker_path() const { return options_.socket_path + ".silent"; }
-
   // After a disconnection of a stopped device, QEMU 7.2 reconnects only the socket, for good. It
   // starts the device when it next resumes the guest.
   Task<> mark_while_silent(const vhost_user::Session& session) {
@@ -102,9 +124,7 @@ class VhostUserServer final : public FrontendServer {
         "vhost-user front end has not started its device; if its guest is running, pause and "
         "resume it: socket={}",
         options_.socket_path);
-    const std::string path = get_marker_path();
-    const FileDescriptor marker(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-    const absl::Cleanup remove_marker = [&path] { ::unlink(path.c_str()); };
+    const MarkerFile marker(options_.socket_path + kSilentMarkerSuffix);
     while (!session.has_received_message()) {
       co_await runtime_.sleep_for(kAcceptRetryDelay);
     }

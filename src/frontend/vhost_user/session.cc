@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolSharedLog |
                                        kProtocolAcknowledgement | kProtocolBackendChannel |
-                                       kProtocolConfig;
+                                       kProtocolConfig | kProtocolStatus;
 // A running guest answers an interrupt within this time.
 constexpr Duration kGuestReactionTimeout = 500ms;
 
@@ -26,6 +26,7 @@ std::optional<size_t> get_payload_bytes_min(RequestType type) {
     case GetProtocolFeatures:
     case GetQueueCount:
     case SetBackendChannel:
+    case GetStatus:
       return 0;
     case SetFeatures:
     case SetMemoryTable:
@@ -37,6 +38,7 @@ std::optional<size_t> get_payload_bytes_min(RequestType type) {
     case SetQueueError:
     case SetProtocolFeatures:
     case SetQueueEnabled:
+    case SetStatus:
       return sizeof(uint64_t);
     case SetLogBase:
       return sizeof(LogRange);
@@ -59,11 +61,13 @@ FileDescriptor take_descriptor(Message& message) {
 
 }  // namespace
 
-Session::Session(Runtime& runtime, BlockDevice& device, FileDescriptor socket, std::string serial)
+Session::Session(Runtime& runtime, BlockDevice& device, FileDescriptor socket, std::string serial,
+                 std::function<void()> handle_outdated_memory)
     : runtime_(runtime),
       device_(device),
       socket_(std::make_shared<FileDescriptor>(std::move(socket))),
       serial_(std::move(serial)),
+      handle_outdated_memory_(std::move(handle_outdated_memory)),
       memory_(runtime.get_boot_id()) {}
 
 Task<Error> Session::serve_connection() {
@@ -98,6 +102,11 @@ Result<void> Session::answer_message(Message message) {
     return make_error(ErrorCode::Corrupt, "unsupported message: request={} payload_size={}",
                       std::to_underlying(header.type), header.payload_size);
   }
+  // QEMU waits for this reply after it has started the queues, and before it runs the guest.
+  if (header.type == RequestType::GetStatus && has_outdated_memory_) {
+    handle_outdated_memory_();
+    return {};
+  }
   Result<Reply> reply = handle_message(message);
   FIRN_RETURN_IF_ERROR(reply);
   if (!*reply && (header.flags & kFlagNeedsReply) != 0) {
@@ -123,6 +132,11 @@ Result<Session::Reply> Session::handle_message(Message& message) {
       return make_reply(uint64_t{kQueueCountMax});
     case RequestType::GetConfig:
       return read_config(message);
+    case RequestType::GetStatus:
+      return make_reply(device_status_);
+    case RequestType::SetStatus:
+      device_status_ = message.get_payload<uint64_t>();
+      return Reply();
     case RequestType::SetBackendChannel:
       backend_channel_ = take_descriptor(message);
       return Reply();
@@ -249,6 +263,9 @@ void Session::start_processor() {
     // A previous connection may have logged pages, and QEMU discards its log without reading it.
     if (!std::exchange(has_started_, true)) {
       memory_.mark_all_dirty();
+      has_outdated_memory_ = std::ranges::any_of(started_queues, [&](const QueueSettings* queue) {
+        return Virtqueue::has_foreign_log_tag(memory_, queue->addresses);
+      });
       if (!frontend_size_) {
         tasks_.spawn(watch_for_paused_guest());
       }

@@ -15,7 +15,10 @@ namespace firn::vhost_user {
 class Session : public ListHook {
  public:
   // `serial` is the disk's serial number, and identifies the session in the log.
-  Session(Runtime& runtime, BlockDevice& device, FileDescriptor socket, std::string serial);
+  // `handle_outdated_memory` is called when the session blocks a front end whose guest must not
+  // run.
+  Session(Runtime& runtime, BlockDevice& device, FileDescriptor socket, std::string serial,
+          std::function<void()> handle_outdated_memory);
 
   // Returns the reason why the connection must be closed.
   Task<Error> serve_connection();
@@ -45,7 +48,9 @@ class Session : public ListHook {
   BlockDevice& device_;
   std::shared_ptr<FileDescriptor> socket_;
   std::string serial_;
+  std::function<void()> handle_outdated_memory_;
   uint64_t features_ = 0;
+  uint64_t device_status_ = 0;
   FileDescriptor backend_channel_;
   std::optional<uint64_t> frontend_size_;  // QEMU does not read the size when it reconnects.
   GuestMemory memory_;
@@ -53,6 +58,7 @@ class Session : public ListHook {
   bool has_received_message_ = false;
   bool has_stopped_queue_ = false;
   bool has_started_ = false;
+  bool has_outdated_memory_ = false;
   bool has_logged_violation_ = false;
   std::optional<Error> end_reason_;
   Condition ended_;

@@ -94,7 +94,7 @@ Result<Virtqueue> Virtqueue::open(const GuestMemory& memory, uint32_t size,
                       addresses.queue_index);
   }
   queue.descriptor_table_ = {table, table_bytes};
-  FIRN_RETURN_IF_ERROR(queue.recover_log_tag(compute_log_tag(memory, addresses)));
+  FIRN_RETURN_IF_ERROR(queue.recover_log_tag(addresses));
   FIRN_RETURN_IF_ERROR(queue.recover_pending_requests());
   queue.store_flags();
   queue.set_kicks_enabled(false);
@@ -129,16 +129,22 @@ void Virtqueue::set_log_tag() {
   store_flags();
 }
 
-Result<void> Virtqueue::recover_log_tag(uint16_t own_tag) {
-  const uint16_t tag = load_field(used_ring_ + kFlagsOffset) & kLogTagMask;
-  if (tag != 0 && tag != own_tag) {
+bool Virtqueue::has_foreign_log_tag(const GuestMemory& memory, const QueueAddresses& addresses) {
+  uint8_t* address = find_ring(memory, addresses.used_ring, sizeof(uint16_t));
+  const uint16_t tag = address == nullptr ? 0 : load_field(address) & kLogTagMask;
+  return tag != 0 && tag != compute_log_tag(memory, addresses);
+}
+
+Result<void> Virtqueue::recover_log_tag(const QueueAddresses& addresses) {
+  if (has_foreign_log_tag(*memory_, addresses)) {
     return make_error(
         ErrorCode::Corrupt,
         "the guest's memory may have outdated pages, because its migration or save "
         "completed while the source was disconnected from its agent; restart the guest");
   }
-  own_log_tag_ = own_tag;
-  has_log_tag_ = tag != 0 && memory_->is_logging();
+  own_log_tag_ = compute_log_tag(*memory_, addresses);
+  has_log_tag_ =
+      (load_field(used_ring_ + kFlagsOffset) & kLogTagMask) != 0 && memory_->is_logging();
   return {};
 }
 

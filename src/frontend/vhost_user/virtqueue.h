@@ -58,6 +58,9 @@ class Virtqueue {
   // Call it when the front end stops the queue, after which it reads the log.
   static void clear_log_tag(const GuestMemory& memory, const QueueAddresses& addresses);
 
+  // Whether the rings were copied from memory whose log QEMU has discarded.
+  static bool has_foreign_log_tag(const GuestMemory& memory, const QueueAddresses& addresses);
+
   // Returns zeros if the rings are invalid.
   static RingProgress load_progress(const GuestMemory& memory, uint32_t size,
                                     const QueueAddresses& addresses);
@@ -85,7 +88,7 @@ class Virtqueue {
  private:
   Virtqueue(const GuestMemory& memory, uint32_t size, bool has_event_index);
 
-  Result<void> recover_log_tag(uint16_t own_tag);
+  Result<void> recover_log_tag(const QueueAddresses& addresses);
   uint16_t recover_pending_count(uint16_t open_count);
   Result<void> recover_pending_requests();
   Result<void> add_pending_request(uint16_t index, PendingRequest request);
