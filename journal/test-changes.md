@@ -3,7 +3,7 @@
 A changed fault test must be as strict as before, or replace one that was wrong. This review covers the changes to existing
 tests from 3621afa to 1548417 that [independent-check.md](independent-check.md) does not, and the three checks that its author
 changed. It is model-labelled, and the reviewer wrote none of the changes. A verdict comes from reading unless it names a run.
-Each section describes the tests at its own commit. [The last one](#changes-after-5078e2d) has their current state.
+Each section describes the tests at its own commit. Later sections take precedence.
 
 ## Tightened
 
@@ -304,3 +304,21 @@ Only `check_promise` satisfies an expected failure, so a failure in its setup fa
 - `test_recovered_epoch.py` skips one case if the attach completes before etcd is paused, so a loaded host can omit it.
 - `test_restored_snapshot_and_old_image_serve_no_old_content` and `test_restored_snapshot_keeps_the_name_of_an_unreachable_volume` accept a refusal for any reason. Their later steps require the right data.
 - An expected failure that is not strict, such as K61 and K63, has no bound, so it does not show if its bug gets worse.
+
+## Changes after ae0ce1c
+
+A model that wrote none of these changes read the differences of `tests/` and `.ci/` from ae0ce1c to 640cdb7, so the verdicts are model-labelled.
+It ran the originals of the first four rows against the changed program. The other verdicts come from reading.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `test_old_backup_revives_no_stale_writer_or_member` | The second attachment must resume instead of being lost | K9: an attach stores its label, and the original fails | Accepted. The fencing, the old URI, the member and the data are still checked. But no process test now expects an entry in `lost_attachments` |
+| `test_provisioned_settings_and_names_survive_the_loss_of_etcd` | A rebuild must keep the quota | K9: it required the bug | Stricter |
+| `test_write_from_shrunk_memory_and_later_requests_have_no_effect` | `volume detach --force` | N181: a disconnected process that still runs counts as a client, and the original fails | Accepted as a cost of the fix. A forced detach saves the same writes |
+| `test_old_etcd.py`, the cases with a copy of etcd | The servers cannot save etcd's revision | K1: they would detect the copy before the guards under test apply | Accepted. No assertion changed. 15 of the 16 originals that were run still pass. `test_disks_of_an_unrecorded_volume_are_not_given_up` does not: its drain finishes with no column left instead of being refused |
+| The expected failures of K1, K9, K15 and N18 | They must pass. The remainders of the first three have new ones | Fixes | Stricter |
+| `test_restored_guest_has_the_data_of_a_read_during_its_save[kill]` | The restored guest must not run | N3: the image lacks pages | Accepted. It was an expected failure |
+| `test_copied_memory_file_is_refused_after_a_later_save` | Its expected failure is not strict | K6: the result depends on the second of the write | Accepted. A new case requires the refusal in a later second |
+| `test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart` | A guest verifies data through two restarts | N130 | Stricter for the reconnection. It no longer checks the connection after a save and a restore |
+| `draw_options` | Default extents from seed 10^12 | New coverage | Accepted. Lower seeds have the same draws and disk sizes |
+| `space_policy_test.cc`, `vhost_user_session_fuzzer`, `tests/support` | A moved function and new parameters | New tests | No check changed |
