@@ -208,6 +208,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N126: SIGHUP ended a daemon for good](bug-N126-sighup-ends-daemons.md)
 - [N127: `firn status` reported an error while a volume was deleted](bug-N127-status-during-deletion.md)
 - [N128: `firn scrub` failed while volumes came and went](bug-N128-scrub-during-deletions.md)
+- [N129: A clone skipped the quota beside a deletion (partly fixed)](bug-N129-clone-skips-quota.md)
 - [N140: a repeated clone failed after a rename of its source](bug-N140-repeated-clone-after-rename.md)
 - [N130: A hot-plugged vhost-user-blk disk did not reconnect](bug-N130-hot-plugged-reconnection.md)
 - [N180: A detach succeeded although its attachment had lost writes](bug-N180-detach-reports-lost-writes-as-saved.md)

@@ -31,36 +31,6 @@ std::pair<VolumeId, SnapshotId> get_origin_ids(const std::optional<CloneOrigin>&
                 : std::pair<VolumeId, SnapshotId>();
 }
 
-Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolumeRequest& request) {
-  if (!volume.is_in_project({request.project, request.project_id})) {
-    return make_error(ErrorCode::AlreadyExists,
-                      "the volume name '{}' is in use in another project; choose another name",
-                      volume.name);
-  }
-  if (volume.lifecycle == VolumeLifecycle::Deleting) {
-    return make_error(ErrorCode::Conflict,
-                      "volume '{}' is being deleted; try again when `firn volume list` omits it",
-                      volume.name);
-  }
-  if (volume.size_bytes != request.size_bytes ||
-      get_origin_ids(volume.origin) != get_origin_ids(request.origin) ||
-      volume.flush_mode != request.flush_mode ||
-      (request.stripe_width != 0 && volume.stripe_width != request.stripe_width)) {
-    return make_error(ErrorCode::AlreadyExists,
-                      "volume '{}' already exists with size {} bytes, stripe width {} and flush "
-                      "mode {}; choose another name, or delete it first",
-                      volume.name, volume.size_bytes, volume.stripe_width,
-                      volume.flush_mode == FlushMode::Fast ? "fast" : "durable");
-  }
-  if (volume.rate_limits != request.rate_limits || volume.labels != request.labels) {
-    return make_error(ErrorCode::AlreadyExists,
-                      "volume '{}' already exists with other rate limits or labels; change them "
-                      "with `firn volume set`",
-                      volume.name);
-  }
-  return {};
-}
-
 Result<void> check_deletable(const VolumeRecord& record) {
   if (record.is_attached()) {
     return make_error(ErrorCode::Conflict,
@@ -136,6 +106,36 @@ Task<Result<bool>> have_columns(ClusterContext& context, const std::vector<DiskR
 }
 
 }  // namespace
+
+Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolumeRequest& request) {
+  if (!volume.is_in_project({request.project, request.project_id})) {
+    return make_error(ErrorCode::AlreadyExists,
+                      "the volume name '{}' is in use in another project; choose another name",
+                      volume.name);
+  }
+  if (volume.lifecycle == VolumeLifecycle::Deleting) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' is being deleted; try again when `firn volume list` omits it",
+                      volume.name);
+  }
+  if (volume.size_bytes != request.size_bytes ||
+      get_origin_ids(volume.origin) != get_origin_ids(request.origin) ||
+      volume.flush_mode != request.flush_mode ||
+      (request.stripe_width != 0 && volume.stripe_width != request.stripe_width)) {
+    return make_error(ErrorCode::AlreadyExists,
+                      "volume '{}' already exists with size {} bytes, stripe width {} and flush "
+                      "mode {}; choose another name, or delete it first",
+                      volume.name, volume.size_bytes, volume.stripe_width,
+                      volume.flush_mode == FlushMode::Fast ? "fast" : "durable");
+  }
+  if (volume.rate_limits != request.rate_limits || volume.labels != request.labels) {
+    return make_error(ErrorCode::AlreadyExists,
+                      "volume '{}' already exists with other rate limits or labels; change them "
+                      "with `firn volume set`",
+                      volume.name);
+  }
+  return {};
+}
 
 VolumeManager::VolumeManager(ClusterContext& context, const DiskMonitor& monitor,
                              ColumnAuditor& auditor, SnapshotCoordinator& snapshots)

@@ -14,6 +14,9 @@
 
 namespace firn {
 
+// Succeeds if `request` repeats the creation of `volume`.
+Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolumeRequest& request);
+
 class VolumeManager {
  public:
   VolumeManager(ClusterContext& context, const DiskMonitor& monitor, ColumnAuditor& auditor,

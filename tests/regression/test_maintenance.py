@@ -9,7 +9,7 @@ import pytest
 
 from support.block_io import open_export, write_pattern
 from support.command_line import CommandLine
-from support.etcd_gate import READ_PATH
+from support.etcd_gate import LIST_PATH
 from support.etcd_recovery import list_problem_codes, list_volume_servers, replace_etcd
 from support.polling import wait_until
 from support.units import MIB
@@ -104,7 +104,7 @@ def test_upgrade_procedure_names_every_packaged_service():
 
 def test_status_is_ok_beside_a_deletion(small_cluster, etcd_gate):
     small_cluster.run_command("volume", "create", "data", "--size", MIB)
-    with etcd_gate.hold_next(READ_PATH, holds_response=True, key="volumes/") as hold:
+    with etcd_gate.hold_next(LIST_PATH, holds_response=True, key="disks/") as hold:
         status = CommandLine(etcd_gate.config_path).start_command("status")
         hold.wait_until_reached()
         small_cluster.run_command("volume", "delete", "data", "--yes")
@@ -113,7 +113,7 @@ def test_status_is_ok_beside_a_deletion(small_cluster, etcd_gate):
 
 def test_scrub_covers_only_the_volumes_of_its_start(small_cluster, etcd_gate):
     small_cluster.run_command("volume", "create", "old", "--size", MIB)
-    with etcd_gate.hold_next(READ_PATH, holds_response=True, key="volumes/") as hold:
+    with etcd_gate.hold_next(LIST_PATH, holds_response=True, key="volumes/") as hold:
         scrub = CommandLine(etcd_gate.config_path).start_command("scrub")
         hold.wait_until_reached()
         small_cluster.run_command("volume", "create", "new", "--size", MIB)

@@ -11,6 +11,8 @@ import pytest
 from integration.test_projects import create_project
 from support.api_server import write_volume
 from support.block_io import open_export, write_pattern
+from support.command_line import CommandLine
+from support.etcd_gate import READ_PATH
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import GIB, KIB, MIB
@@ -133,6 +135,26 @@ def test_concurrent_clones_do_not_exceed_the_quota(api):
     ]
     assert 1 <= [command.wait_for_output()[0] for command in commands].count(0) <= 2
     assert get_charged_bytes(cluster) <= 2 * IMAGE_BYTES
+
+
+@pytest.mark.parametrize("is_equal_clone", [
+    False, pytest.param(True, marks=mark_known_bug("N129", is_deterministic=True))])
+def test_clone_that_races_with_a_deletion_keeps_the_quota(small_cluster, etcd_gate, is_equal_clone):
+    cluster = small_cluster
+    create_image(cluster)
+    create_project(cluster, "acme", 2 * IMAGE_BYTES)
+    clone_arguments = ["volume", "clone", "image@base", "copy", "--project", "acme"]
+    if is_equal_clone:
+        cluster.run_command(*clone_arguments)
+    else:
+        cluster.run_command("volume", "create", "copy", "--size", IMAGE_BYTES, "--project", "acme")
+    cluster.run_command("project", "set", "acme", "--quota", IMAGE_BYTES // 2)
+    with etcd_gate.hold_next(READ_PATH, holds_response=True, key="volumes/copy") as hold:
+        clone = CommandLine(etcd_gate.config_path).start_command(*clone_arguments)
+        hold.wait_until_reached()
+        cluster.run_command("volume", "delete", "copy", "--yes")
+    check_promise(clone.wait_for_output()[0] == 1, "the clone was created beyond the quota")
+    assert get_charged_bytes(cluster) == 0
 
 
 def test_rollback_and_flatten_need_room_in_the_quota(api):

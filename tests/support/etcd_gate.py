@@ -17,6 +17,8 @@ from support.dev_cluster import DevCluster
 from support.polling import TIMEOUT_SECONDS
 
 READ_PATH = b"/kv/range"
+# A listing uses gRPC, which compresses its path and does not encode its key.
+LIST_PATH = b""
 WRITE_PATH = b"/kv/txn"
 # A process abandons a request to etcd after 2 s, and then continues without it.
 HOLD_SECONDS_MAX = 1.8
@@ -92,6 +94,8 @@ class EtcdGate:
         """
         full_key = (self._key_prefix + key).encode()
         encoded_key = base64.b64encode(full_key[:len(full_key) // 3 * 3])
+        if path == LIST_PATH:
+            encoded_key = full_key
         hold = self._hold = Hold(path, encoded_key, holds_response, skip_count)
         try:
             yield hold
@@ -131,7 +135,10 @@ class EtcdGate:
             while data := client.recv(65536):
                 # The body may follow the headers in a segment of its own.
                 request = data if data.startswith(b"POST ") else request + data
-                hold = self._take_hold(request) if data.endswith(b"}") else None
+                if request.startswith(b"PRI "):
+                    hold = self._take_hold(data)
+                else:
+                    hold = self._take_hold(request) if data.endswith(b"}") else None
                 if hold and hold.holds_response:
                     response_holds.append(hold)
                 elif hold:

@@ -9,6 +9,7 @@
 #include "cli/operations/rpc_upgrade.h"
 #include "cli/operations/snapshots.h"
 #include "cli/operations/volume_label.h"
+#include "controller/volume_manager.h"
 #include "controller/volume_rename.h"
 #include "controller/volume_size.h"
 #include "metadata/project_records.h"
@@ -64,7 +65,12 @@ Task<Result<QuotaReservation>> reserve_creation_quota(ClusterClient& client, Pro
                                                       CreateVolumeRequest& request) {
   const auto existing = co_await find_record<VolumeRecord>(*client.metadata, volume.name);
   FIRN_CO_RETURN_IF_ERROR(existing);
-  if (*existing || project.quota_bytes == 0) {
+  if (project.quota_bytes == 0) {
+    co_return QuotaReservation();
+  }
+  if (*existing) {
+    // The volume may be deleted before the controller compares them, which would then create one.
+    FIRN_CO_RETURN_IF_ERROR(check_same_parameters(**existing, request));
     co_return QuotaReservation();
   }
   const VolumeRecord record{.name = request.name, .labels = request.labels};
