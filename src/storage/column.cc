@@ -90,6 +90,19 @@ void Column::clear_damage(ExtentId extent_id, const BlockSet& valid_blocks) {
   }
 }
 
+std::vector<DamagedRange> Column::list_damaged_ranges(size_t range_count_max) const {
+  std::vector<DamagedRange> ranges;
+  for (const auto& [extent_id, blocks] : damaged_blocks) {
+    for (const BlockRange& range : blocks.get_ranges()) {
+      if (ranges.size() == range_count_max) {
+        return ranges;
+      }
+      ranges.push_back({id, extent_id, range.begin, range.get_block_count()});
+    }
+  }
+  return ranges;
+}
+
 void Column::append_snapshot_records(std::vector<uint8_t>& output) const {
   append_journal_record(ColumnStateRecord{id, state, reserve_bytes}, output);
   if (root) {

@@ -96,6 +96,7 @@ struct Column {
   // Returns when all appends that were admitted before the call have ended.
   Task<> drain_appends();
   void clear_damage(ExtentId extent_id, const BlockSet& valid_blocks);
+  std::vector<DamagedRange> list_damaged_ranges(size_t range_count_max) const;
   void append_snapshot_records(std::vector<uint8_t>& output) const;
 
   ColumnId id;

@@ -48,6 +48,7 @@ Task<Result<void>> Disk::open() {
   FIRN_CO_RETURN_IF_ERROR(columns);
   columns_ = std::move(*columns);
   slots_.finish_claims();
+  FIRN_CO_RETURN_IF_ERROR(co_await damage_list_.load_ranges());
   std::vector<Extent*> appended_extents;
   for (const auto& [column_id, column] : columns_) {
     reserve_bytes_ += column->reserve_bytes;
@@ -99,15 +100,10 @@ DiskStatus Disk::get_status() const {
     *status.column_digest += hash_column_id(column_id);
     status.used_bytes += column->extents.size() * superblock_.get_slot_bytes();
     status.catching_up_column_count += column->is_catching_up(get_id()) ? 1 : 0;
-    for (const auto& [extent_id, blocks] : column->damaged_blocks) {
-      for (const BlockRange& range : blocks.get_ranges()) {
-        if (status.damaged_ranges.size() < kDamagedRangeCountMax ||
-            status.damaged_ranges.back().column_id != column_id) {
-          status.damaged_ranges.push_back(
-              {column_id, extent_id, range.begin, range.get_block_count()});
-        }
-      }
-    }
+    const size_t range_count_max =
+        kDamagedRangeCountMax - std::min(status.damaged_ranges.size(), kDamagedRangeCountMax - 1);
+    std::ranges::copy(column->list_damaged_ranges(range_count_max),
+                      std::back_inserter(status.damaged_ranges));
   }
   status.usable_bytes = get_usable_bytes();
   status.is_file_system_full = backing_store_full_ || journal_.is_out_of_space() ||
@@ -304,6 +300,16 @@ Task<Result<void>> Disk::commit_metadata() {
   Result<void> result = co_await journal_.wait_until_durable(journal_.get_last_sequence());
   free_deleted_extents();
   co_return result;
+}
+
+Task<> Disk::store_damaged_ranges() {
+  if (!get_health()) {
+    co_return;
+  }
+  const Result<void> result = co_await damage_list_.store_ranges();
+  if (!result) {
+    std::ignore = handle_write_error(result.error());
+  }
 }
 
 Task<Result<void>> Disk::wait_until_state_durable(const Column& column) {

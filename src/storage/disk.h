@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "storage/aligned_buffer_pool.h"
+#include "storage/damage_list.h"
 #include "storage/disk_scheduler.h"
 #include "storage/journal_replay.h"
 #include "storage/monitored_file.h"
@@ -87,6 +88,8 @@ class Disk {
   // Returns when all earlier mutations are durable.
   Task<Result<void>> commit_metadata();
   Task<Result<void>> wait_until_state_durable(const Column& column);
+  // Makes Column::damaged_blocks durable. Every device check also calls it.
+  Task<> store_damaged_ranges();
   // Covers completed writes and all earlier mutations.
   Task<Result<void>> sync() { return journal_.sync(); }
 
@@ -147,6 +150,7 @@ class Disk {
   SlotAllocator slots_;
   IntrusiveList<Extent> open_extents_;
   ColumnMap columns_;
+  DamageList damage_list_{*file_, superblock_, columns_};
   std::deque<DeletedExtent> deleted_extents_;  // Until the deletion is durable.
   uint32_t pending_append_count_ = 0;
   uint64_t reserve_bytes_ = 0;

@@ -39,6 +39,7 @@ Task<> Disk::run_device_checks() {
     if (!result && result.error().code != ErrorCode::NoSpace) {
       journal_.fail(result.error());
     }
+    co_await store_damaged_ranges();
   }
 }
 

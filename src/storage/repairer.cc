@@ -417,6 +417,7 @@ Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool 
       disk_.add_stored_blocks(**extent, lost.blocks);
     }
   }
+  co_await disk_.store_damaged_ranges();
   FIRN_CO_RETURN_IF_ERROR(co_await disk_.commit_metadata());
   column.compared |= has_listed_all && column.state.membership.version == version;
   co_return disk_.check_writable(column);
@@ -505,6 +506,7 @@ Task<Result<void>> Repairer::repair_extents(Column& column, std::vector<Manifest
       record_damage(disk_.get_id(), column, lost, kExtentBlocksMax);
     }
   }
+  co_await disk_.store_damaged_ranges();
   co_return result;
 }
 

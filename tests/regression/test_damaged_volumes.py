@@ -178,7 +178,6 @@ def test_overwrite_ends_the_report_of_an_unreadable_range(cluster):
         assert "unreadable_range" not in list_problem_codes(cluster)
 
 
-@mark_known_bug("N47", is_deterministic=True)
 def test_damage_is_still_reported_after_a_restart(cluster):
     create_volume(cluster, 4 * MIB)
     damage_all_copies(cluster, get_marker(1, MIB))

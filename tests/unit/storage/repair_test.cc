@@ -1,3 +1,4 @@
+#include "storage/damage_list.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace firn::storage {
@@ -242,6 +243,67 @@ TEST_F(RepairTest, ScrubRepairsAndReportsDamageUntilItIsResolved) {
   servers[1].disk.write_bytes(offset, valid_block.get_span());
   ASSERT_TRUE(is_success(call(0, ScrubColumnRequest{get_target(0)})));
   EXPECT_TRUE(probe_disk(0).damaged_ranges.empty());
+}
+
+TEST_F(RepairTest, DamageAndItsRepairSurviveARestart) {
+  create_column(2);
+  append_to_servers({0, 1}, {1, 0, 4});
+  put_manifest({0, 1}, make_manifest(1, 2, {{1, 0, 4}}));
+  const uint64_t offset = find_block_offset(1, 1, 3);
+  const Buffer valid_block = servers[1].disk.read_bytes(offset, kBlockBytes);
+  corrupt_block(0, 1, 3);
+  corrupt_block(1, 1, 3);
+  ASSERT_TRUE(is_success(call(0, ScrubColumnRequest{get_target(0)})));
+  servers[0].disk.corrupt_byte(36 * kKiB);  // In the first copy of the damage list.
+  restart_server(0);
+  const std::vector<DamagedRange> ranges = probe_disk(0).damaged_ranges;
+  ASSERT_EQ(ranges.size(), 1);
+  EXPECT_EQ(std::tuple(ranges[0].extent_id.counter, ranges[0].first_block, ranges[0].block_count),
+            std::tuple(1, 3, 1));
+
+  ASSERT_TRUE(wait_until_caught_up(0));
+  servers[1].disk.write_bytes(offset, valid_block.get_span());
+  ASSERT_TRUE(is_success(call(0, ScrubColumnRequest{get_target(0)})));
+  restart_server(0);
+  EXPECT_TRUE(probe_disk(0).damaged_ranges.empty());
+}
+
+TEST_F(RepairTest, TheDamageListOmitsDeletedExtents) {
+  create_column(1);
+  std::vector<TestRecord> records;
+  for (uint32_t counter = 0; counter < 3; ++counter) {
+    records.push_back({counter, 0, 2});
+    append_to_servers({0}, records.back());
+    corrupt_block(0, counter, 1);
+  }
+  put_manifest({0}, make_manifest(1, 3, records));
+  ASSERT_TRUE(is_success(call(0, ScrubColumnRequest{get_target(0)})));
+  records.pop_back();
+  put_manifest({0}, make_manifest(2, 3, records));
+  restart_server(0);
+  EXPECT_EQ(probe_disk(0).damaged_ranges.size(), 2);
+}
+
+TEST_F(RepairTest, AFullDamageListKeepsARangeOfEveryVolume) {
+  const auto make_columns = [] {
+    ColumnMap columns;
+    for (const ColumnId column_id : {ColumnId{1, 0}, ColumnId{2, 0}}) {
+      columns.emplace(column_id, std::make_shared<Column>()).first->second->id = column_id;
+    }
+    return columns;
+  };
+  const auto file = add_server().disk.open(client).value();
+  const Superblock superblock{.disk_id = 1, .extent_blocks = kTestExtentBlocks};
+  const ColumnMap columns = make_columns();
+  for (uint32_t counter = 0; counter < 1000; ++counter) {
+    columns.at({1, 0})->damaged_blocks[{1, counter}].add({0, 1});
+  }
+  columns.at({2, 0})->damaged_blocks[{1, 0}].add({0, 1});
+  ASSERT_TRUE(is_success(world.run(DamageList(*file, superblock, columns).store_ranges())));
+  const ColumnMap loaded = make_columns();
+  ASSERT_TRUE(is_success(world.run(DamageList(*file, superblock, loaded).load_ranges())));
+  EXPECT_EQ(loaded.at({1, 0})->damaged_blocks.size(), 399);
+  EXPECT_EQ(loaded.at({2, 0})->damaged_blocks.size(), 1);
 }
 
 }  // namespace

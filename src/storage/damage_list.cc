@@ -1,0 +1,97 @@
+#include "storage/damage_list.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "storage/block_io.h"
+
+namespace firn::storage {
+namespace {
+
+constexpr uint64_t kCopyBytes = 12 * kKiB;
+constexpr std::array<uint64_t, 2> kCopyOffsets{36 * kKiB, 48 * kKiB};
+constexpr size_t kRangeCountMax = 400;
+
+struct StoredDamageList {
+  static constexpr FormatType kFormat{"FDMG", 1, "damage list"};
+
+  DiskId disk_id = 0;
+  std::vector<DamagedRange> ranges;
+  FIRN_FIELDS(disk_id, ranges)
+};
+
+}  // namespace
+
+Task<Result<void>> DamageList::load_ranges() {
+  if (columns_.empty()) {
+    stored_envelope_ = encode_ranges({});
+    co_return Result<void>();
+  }
+  std::vector<DamagedRange> ranges;
+  const Buffer bytes = Buffer::allocate_aligned(kCopyBytes);
+  for (const uint64_t offset : kCopyOffsets) {
+    co_await read_available_blocks(file_, offset, bytes);
+    Result<StoredDamageList> list = decode_envelope<StoredDamageList>(bytes.get_span());
+    if (has_error_code(list, ErrorCode::UnsupportedVersion)) {
+      co_return forward_error(list);
+    }
+    if (list && list->disk_id == superblock_.disk_id) {
+      ranges = std::move(list->ranges);
+      break;
+    }
+  }
+  for (const DamagedRange& range : ranges) {
+    const auto entry = columns_.find(range.column_id);
+    if (entry != columns_.end() && !entry->second->is_extent_deleted(range.extent_id) &&
+        uint64_t{range.first_block} + range.block_count <= superblock_.extent_blocks) {
+      entry->second->damaged_blocks[range.extent_id].add(
+          {range.first_block, range.first_block + range.block_count});
+    }
+  }
+  stored_envelope_ = encode_ranges(std::move(ranges));
+  co_return Result<void>();
+}
+
+Task<Result<void>> DamageList::store_ranges() {
+  const Semaphore::Permit lock = co_await store_lock_.acquire();
+  const Buffer envelope = encode_ranges(select_ranges());
+  if (std::ranges::equal(envelope.get_span(), stored_envelope_.get_span())) {
+    co_return Result<void>();
+  }
+  FIRN_CHECK(envelope.size() <= kCopyBytes);
+  stored_envelope_ = {};
+  const Buffer bytes = pad_to_blocks(envelope.get_span());
+  // In sequence, so that a power loss tears at most one copy.
+  for (const uint64_t offset : kCopyOffsets) {
+    FIRN_CO_RETURN_IF_ERROR(co_await file_.write_durably(offset, bytes));
+  }
+  stored_envelope_ = envelope;
+  co_return Result<void>();
+}
+
+// Selects round-robin by volume, so that a volume with many ranges displaces no other volume.
+std::vector<DamagedRange> DamageList::select_ranges() const {
+  std::map<VolumeId, size_t> range_counts;
+  std::multimap<size_t, DamagedRange> ranges_by_round;
+  for (const auto& [column_id, column] : columns_) {
+    for (const DamagedRange& range : column->list_damaged_ranges(kRangeCountMax)) {
+      ranges_by_round.emplace(range_counts[column_id.volume_id]++, range);
+      if (ranges_by_round.size() > kRangeCountMax) {
+        ranges_by_round.erase(std::prev(ranges_by_round.end()));
+      }
+    }
+  }
+  std::vector<DamagedRange> ranges;
+  ranges.reserve(ranges_by_round.size());
+  for (const auto& [round, range] : ranges_by_round) {
+    ranges.push_back(range);
+  }
+  return ranges;
+}
+
+Buffer DamageList::encode_ranges(std::vector<DamagedRange> ranges) const {
+  return encode_envelope(StoredDamageList{superblock_.disk_id, std::move(ranges)});
+}
+
+}  // namespace firn::storage
