@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import threading
@@ -107,24 +108,73 @@ def test_command_reaches_etcd_although_name_lookups_are_slow(small_cluster, stac
              tmp_path / "resolv.conf", get_binary_path(), "--config", config_path, "volume", "list")
 
 
-@pytest.mark.root
-@mark_known_bug("K38", is_deterministic=False)
-def test_frozen_file_system_stops_only_its_own_disk(stack, start_cluster, tmp_path):
-    mount_path = tmp_path / "mount"
-    mount_path.mkdir()
+@pytest.fixture
+def plain_cluster(start_cluster):
+    """Fault injection would map an undo log from the file system of each disk."""
+    return start_cluster(server_count=3, disks_per_server=1, agent_count=1, injects_faults=False)
+
+
+@pytest.fixture
+def mount_path(stack, tmp_path):
+    path = tmp_path / "mount"
+    path.mkdir()
     run_tool("truncate", "--size", "512M", tmp_path / "image")
     run_tool("mkfs.ext4", "-q", tmp_path / "image")
-    run_tool("mount", "-o", "loop", tmp_path / "image", mount_path)
-    stack.callback(run_tool, "umount", "--lazy", mount_path)
-    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
-    cluster.run_command("disk", "add", "server0", mount_path / "frozen.img", "--size", "256M")
-    run_tool("fsfreeze", "--freeze", mount_path)
+    run_tool("mount", "-o", "loop", tmp_path / "image", path)
+    stack.callback(run_tool, "umount", "--lazy", path)
+    return path
+
+
+@contextlib.contextmanager
+def freeze_file_system(path):
+    run_tool("fsfreeze", "--freeze", path)
     try:
-        cluster.wait_for_disk("server0/frozen", "missing")
-        time.sleep(2)
-        check_promise(cluster.get_disk("server0/disk0", "up"), "the other disk is missing too")
+        yield
     finally:
-        run_tool("fsfreeze", "--unfreeze", mount_path)
+        run_tool("fsfreeze", "--unfreeze", path)
+
+
+def check_only_one_disk_is_missing(cluster, disk_name):
+    cluster.wait_for_disk(disk_name, "missing")
+    time.sleep(2)
+    check_promise(cluster.get_disk("server0/disk0", "up"), "the other disk is missing too")
+
+
+@pytest.mark.root
+def test_frozen_file_system_stops_only_its_own_disk(mount_path, plain_cluster):
+    plain_cluster.run_command("disk", "add", "server0", mount_path / "frozen.img", "--size", "256M")
+    with freeze_file_system(mount_path):
+        check_only_one_disk_is_missing(plain_cluster, "server0/frozen")
+
+
+@pytest.mark.root
+def test_hung_fuse_file_system_stops_only_its_own_disk(stack, plain_cluster, tmp_path):
+    disk_path = tmp_path / "fuse" / "hung.img"
+    disk_path.parent.mkdir()
+    pid_path = tmp_path / "nbdfuse.pid"
+    process = stack.enter_context(subprocess.Popen(
+        ["nbdfuse", "-P", pid_path, disk_path, "--command", "nbdkit", "-s", "memory", "128M"]))
+    stack.callback(process.kill)
+    wait_until(pid_path.exists, "nbdfuse serves the file")
+    stack.callback(run_tool, "umount", "--lazy", disk_path.parent)
+    plain_cluster.run_command("disk", "add", "server0", disk_path)
+    process.send_signal(signal.SIGSTOP)
+    try:
+        check_only_one_disk_is_missing(plain_cluster, "server0/hung")
+    finally:
+        process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.root
+@mark_known_bug("K38", is_deterministic=False)
+def test_adding_a_disk_on_a_frozen_file_system_stops_no_other(mount_path, plain_cluster):
+    with freeze_file_system(mount_path):
+        addition = plain_cluster.start_command(
+            "disk", "add", "server0", mount_path / "frozen.img", "--size", "256M")
+        time.sleep(8)
+        is_other_disk_up = plain_cluster.get_disk("server0/disk0", "up")
+    addition.wait_for_output()
+    check_promise(is_other_disk_up, "the other disk is missing")
 
 
 @mark_known_bug("K21", is_deterministic=True)

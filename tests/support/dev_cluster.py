@@ -30,6 +30,7 @@ class DevCluster(CommandLine):
         agent_count: int = 2,
         settings: Optional[dict[str, str]] = None,
         parent_directory: Optional[str] = None,
+        injects_faults: bool = True,
     ):
         # Not under pytest's tmp_path, which is too long for the paths of Unix sockets.
         self.directory = Path(tempfile.mkdtemp(prefix="firn-", dir=parent_directory))
@@ -44,6 +45,7 @@ class DevCluster(CommandLine):
         self._options = [
             "--servers", server_count, "--disks-per-server", disks_per_server,
             "--disk-size", disk_size, "--agents", agent_count,
+            *([] if injects_faults else ["--no-faults"]),
         ]
         self.settings = dict(settings or {})  # A process applies a change when it next starts.
 

@@ -16,6 +16,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "runtime/uring/file_status.h"
 #include "runtime/uring/posix.h"
 
 namespace firn {
@@ -68,12 +69,12 @@ class DirectDisk final : public DiskFile {
         size_(size) {}
 
   uint64_t get_size() const override {
-    struct stat file{};
-    if (::fstat(file_->get(), &file) != 0) {
+    const auto& file = status_reader_.read_status().file;
+    if (!file) {
       return 0;
     }
-    uint64_t size = file.st_nlink == 0 ? 0 : file.st_size;
-    if (S_ISBLK(file.st_mode) && ::ioctl(file_->get(), BLKGETSIZE64, &size) != 0) {
+    uint64_t size = file->st_nlink == 0 ? 0 : file->st_size;
+    if (S_ISBLK(file->st_mode) && ::ioctl(file_->get(), BLKGETSIZE64, &size) != 0) {
       return 0;
     }
     return std::min(size, size_);
@@ -105,7 +106,7 @@ class DirectDisk final : public DiskFile {
   }
 
   Task<Result<void>> discard(uint64_t offset, uint64_t size) override {
-    if (struct stat file{}; ::fstat(file_->get(), &file) == 0 && S_ISBLK(file.st_mode)) {
+    if (const auto& file = status_reader_.read_status().file; file && S_ISBLK(file->st_mode)) {
       const int error_number = co_await discard_device_range(ring_, file_, offset, size);
       if (error_number != 0) {
         co_return make_system_error(error_number, "discard a range of", path_);
@@ -125,15 +126,13 @@ class DirectDisk final : public DiskFile {
   }
 
   std::optional<BackingSpace> get_backing_space() const override {
-    struct stat file{};
-    struct statvfs file_system{};
-    if (::fstat(file_->get(), &file) != 0 || !S_ISREG(file.st_mode) ||
-        ::fstatvfs(file_->get(), &file_system) != 0 || file_system.f_blocks == 0) {
+    const auto& [file, file_system] = status_reader_.read_status();
+    if (!file || !file_system || file_system->f_blocks == 0) {
       return std::nullopt;
     }
-    return BackingSpace{.capacity_bytes = file_system.f_blocks * file_system.f_frsize,
-                        .free_bytes = file_system.f_bavail * file_system.f_frsize,
-                        .allocated_bytes = static_cast<uint64_t>(file.st_blocks) * S_BLKSIZE};
+    return BackingSpace{.capacity_bytes = file_system->f_blocks * file_system->f_frsize,
+                        .free_bytes = file_system->f_bavail * file_system->f_frsize,
+                        .allocated_bytes = static_cast<uint64_t>(file->st_blocks) * S_BLKSIZE};
   }
 
  private:
@@ -160,6 +159,8 @@ class DirectDisk final : public DiskFile {
       io_uring_prep_rw(opcode, operation.get_entry(), file_->get(), bytes.data(),
                        std::min(bytes.size(), kTransferBytesMax), offset);
       operation.get_entry()->rw_flags = flags;
+      // Otherwise the kernel starts the transfer on this thread.
+      operation.get_entry()->flags |= status_reader_.may_block() ? IOSQE_ASYNC : 0;
       const int result = co_await operation;
       if (result > 0) {
         offset += result;
@@ -179,6 +180,7 @@ class DirectDisk final : public DiskFile {
   Ring& ring_;
   std::string path_;
   std::shared_ptr<LockedFile> file_;
+  mutable FileStatusReader status_reader_{file_};
   uint64_t size_;
   DiskPollPolicy::History read_history_;
   DiskPollPolicy::History write_history_;
