@@ -132,7 +132,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N44: `import -` ignored the position of a redirected file](bug-N44-stdin-position.md)
 - [N45: Salvage ignored a last copy that had restarted or was absent](bug-N45-salvage-ignores-last-member.md)
 - [N46: `ok-to-stop` approved a stop that halted a volume](bug-N46-unsafe-stop-approved.md)
-- [N47: The reports of damage were wrong (partly fixed)](bug-N47-damage-reports.md)
+- [N47: The reports of damage were wrong](bug-N47-damage-reports.md)
 - [N48: The API answers 404 for a volume that exists](bug-N48-api-denies-existing-volume.md)
 - [N49: with one etcd member off, a second agent took a running one's name, and a clean stop left volumes `lost`](bug-N49-dead-etcd-member.md)
 - [N50: a renamed agent answered for its old name](bug-N50-renamed-agent.md)
@@ -242,6 +242,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K33: writes stopped after a server died on a well-filled cluster](bug-K33-stall-after-a-server-died.md)
 - [K34: the first burst was not paced (partly fixed)](bug-K34-unpaced-burst.md)
 - [K35: Stalled clients delay a neighbour's large write (open)](bug-K35-stalled-clients.md)
+- [K38: A hung file system blocked its server thread (partly fixed)](bug-K38-hung-file-system.md)
+- [K52: Slow disks left writes unsaved for over 2 s (partly fixed)](bug-K52-lag-on-slow-disks.md)
 - [K39: an empty etcd disconnected a guest](bug-K39-empty-etcd-fences-writer.md)
 - [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)
 - [K45: A client could not reconnect while its old writes waited](bug-K45-reconnection-refused.md)

@@ -1,0 +1,21 @@
+# K38: A hung file system blocked its server thread (partly fixed)
+
+**Found by:** Already recorded by the developers (models).
+
+**Symptom:** With the FUSE daemon under one disk file stopped, all disks of that server thread became `missing`.
+
+**Cause:** The event loop called `fstat` and `fstatvfs`, and io_uring starts a transfer on the submitting thread. Each can wait for the daemon.
+
+**Fix:** Except on ext4, XFS, Btrfs, tmpfs and overlayfs, a helper thread reads the status, and kernel workers start the transfers.
+The loop waits 20 ms for a status, and then uses the previous one. Moving only the status calls was not enough.
+
+The earlier test froze ext4 under a server with fault injection, which maps an undo log from the same file system. Without fault injection
+that test passes before this fix too, on Linux 7.3.
+
+**Open:** `Runtime::open_disk` is synchronous, so opening a file on a hung file system still blocks the thread. A hung device under a local
+file system is not tested.
+
+**Cost:** On the other file systems, a thread per status call and a handover per transfer. Not measured.
+
+**Test:** `test_hung_fuse_file_system_stops_only_its_own_disk`, and the expected failure
+`test_adding_a_disk_on_a_frozen_file_system_stops_no_other`, in `tests/regression/test_host_faults.py`.
