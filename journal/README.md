@@ -243,7 +243,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K34: the first burst was not paced (partly fixed)](bug-K34-unpaced-burst.md)
 - [K35: Stalled clients delay a neighbour's large write (open)](bug-K35-stalled-clients.md)
 - [K38: A hung file system blocked its server thread (partly fixed)](bug-K38-hung-file-system.md)
-- [K52: Slow disks left writes unsaved for over 2 s (partly fixed)](bug-K52-lag-on-slow-disks.md)
+- [K52: Slow disks left writes unsaved for over 2 s (open)](bug-K52-lag-on-slow-disks.md)
 - [K39: an empty etcd disconnected a guest](bug-K39-empty-etcd-fences-writer.md)
 - [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)
 - [K45: A client could not reconnect while its old writes waited](bug-K45-reconnection-refused.md)

@@ -17,10 +17,6 @@ constexpr Duration kPacedEntryDelayMax = 20ms;
 // entry delays, and so share sends and wake-ups (journal/work-scheduler.md).
 constexpr double kLightWriteRateMax = 4e6;
 constexpr int kLightEntryPeriodFactor = 4;
-// After a lag of this fraction of `undurable_age_max`, the undurable limit may fall to this
-// fraction of `initial_undurable_bytes_max`, which keeps disks with a high latency pipelined.
-constexpr int kSlowLagDivisor = 2;
-constexpr uint64_t kSlowLimitDivisor = 4;
 
 // Replay costs time per piece as well as per byte.
 uint64_t get_replay_cost(const OperationPiece& piece) {
@@ -125,13 +121,8 @@ uint64_t LogWriter::get_undurable_bytes_max(TimePoint now) const {
   const VolumeOptions& options = store_.environment.options;
   const uint64_t storable_bytes = drain_meter_.estimate_storable_bytes(
       options.undurable_age_max / 2, now, located_entry_count_ < entries_.size());
-  const uint64_t initial_bytes = options.initial_undurable_bytes_max;
-  // An append can wait for a disk's queue twice: for its blocks, and then for its journal batch.
-  const bool is_slow = storable_bytes < initial_bytes && !pieces_.empty() &&
-                       last_durability_lag_ >= options.undurable_age_max / kSlowLagDivisor;
   return std::min(options.undurable_bytes_max,
-                  is_slow ? std::max(initial_bytes / kSlowLimitDivisor, storable_bytes / 2)
-                          : std::max(initial_bytes, storable_bytes));
+                  std::max(options.initial_undurable_bytes_max, storable_bytes));
 }
 
 // Indexing on demand costs a workload without reads nothing.
@@ -222,8 +213,7 @@ void LogWriter::advance_watermark() {
       pending.location = location;
       location.offset += pending.buffered.payload.size();
       if (pending.buffered.piece.ends_operation) {
-        last_durability_lag_ = now - pending.acknowledgement_time;
-        lag_histogram_.record_lag(last_durability_lag_);
+        lag_histogram_.record_lag(now - pending.acknowledgement_time);
         apply_first_operation();
       }
     }

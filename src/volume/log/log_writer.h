@@ -111,7 +111,6 @@ class LogWriter {
   TimePoint creation_time_ = last_append_time_;
   TimePoint last_write_time_ = TimePoint::min();
   LagHistogram lag_histogram_;
-  Duration last_durability_lag_{};  // Of the last operation that became durable.
   DecayingRate mean_write_rate_{60s};
   DecayingRate current_write_rate_{250ms};
   DrainMeter drain_meter_;
