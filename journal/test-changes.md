@@ -322,3 +322,15 @@ It ran the originals of the first four rows against the changed program. The oth
 | `test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart` | A guest verifies data through two restarts | N130 | Stricter for the reconnection. It no longer checks the connection after a save and a restore |
 | `draw_options` | Default extents from seed 10^12 | New coverage | Accepted. Lower seeds have the same draws and disk sizes |
 | `space_policy_test.cc`, `vhost_user_session_fuzzer`, `tests/support` | A moved function and new parameters | New tests | No check changed |
+
+### The setup of `test_log_of_all_generations_replaces_a_lost_directory`
+
+The reviewer wrote this change, so the table does not cover it. The test failed once with further missing ranges. It requires that
+nothing is cleaned, but each log entry of a 1 MiB write takes 33 of an extent's 64 blocks, so the garbage equals the live bytes.
+Until its first write, an attachment allows only the free fraction of the disks' file system as garbage per live byte. The second
+attach therefore always cleaned, and the test passed only if the second generation overwrote what was lost. With a delay of 1 s
+before the writes, the original fails on a file system that is 24% free.
+
+The first generation now fills its extents with flushed writes of 32 KiB, the disks are in `/dev/shm`, and the volume does not
+become idle. The test also requires `cleaned_bytes == 0`, and its other assertions are unchanged. It passes with delays of 1 and 6 s.
+The writes of the second generation still span extents, and the next test keeps the original workload.

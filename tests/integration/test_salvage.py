@@ -13,13 +13,13 @@ BLOCK_BYTES = 4 * KIB
 PAGE_BYTES = 16 * MIB
 # Cleaning would move data out of the log.
 NO_CLEANING = {"agent.idle_space_ratio": "100", "agent.busy_space_ratio": "100"}
+SETTINGS = NO_CLEANING | {"server.extent_blocks": "64"}
+CLUSTER_OPTIONS = {"server_count": 3, "disks_per_server": 1, "disk_size": "512M", "agent_count": 1}
 
 
 @pytest.fixture
-def cluster(start_cluster, request):
-    extent_blocks = getattr(request, "param", 64)
-    return start_cluster(server_count=3, disks_per_server=1, disk_size="512M", agent_count=1,
-                         settings=NO_CLEANING | {"server.extent_blocks": str(extent_blocks)})
+def cluster(start_cluster):
+    return start_cluster(**CLUSTER_OPTIONS, settings=SETTINGS)
 
 
 def damage_directory(cluster, block_indexes):
@@ -80,8 +80,27 @@ def test_damaged_rows_cost_only_their_pages_and_extents(cluster):
             verify_intact_or_missing(handle, report, offset, make_pattern(1, offset, 64 * KIB))
 
 
-def test_log_of_all_generations_replaces_a_lost_directory(cluster):
-    report = salvage_two_generations_without_directory(cluster)
+def test_log_of_all_generations_replaces_a_lost_directory(start_cluster):
+    # Without recent writes, the cleaner limits garbage per live byte to the free fraction of the
+    # disks' file system, despite NO_CLEANING. The unused blocks of closed extents are garbage.
+    cluster = start_cluster(**CLUSTER_OPTIONS, settings=SETTINGS | {"agent.idle_delay": "600s"},
+                            parent_directory="/dev/shm")
+    uri = cluster.attach_new_volume(
+        "volume", "64M", "--iops-limit", 5000, "--flush-mode", "durable")["uri"]
+    content = b"".join(make_pattern(1, offset) for offset in range(0, 8 * MIB, MIB))
+    entry_bytes = 32 * KIB  # Seven log entries fill 63 of the 64 blocks of an extent.
+    with open_export(uri) as handle:
+        for offset in range(0, len(content), entry_bytes):
+            handle.pwrite(content[offset:offset + entry_bytes], offset)
+            handle.flush()
+    cluster.detach_volume("volume")
+    with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
+        write_pattern(handle, 2, 2 * MIB)
+    assert cluster.get_volume_status("volume")["cleaned_bytes"] == 0
+    cluster.detach_volume("volume")
+    damage_directory(cluster, [0])
+
+    report = salvage_without_directory(cluster)
     assert report["missing_ranges"] == [{"offset": 8 * MIB, "size": 56 * MIB}]
     assert cluster.get_volume_status("copy")["iops_limit"] == 5000
     with open_export(cluster.run_command("volume", "attach", "copy")["uri"]) as handle:
