@@ -307,7 +307,7 @@ Only `check_promise` satisfies an expected failure, so a failure in its setup fa
 
 ## Changes after ae0ce1c
 
-A model that wrote none of these changes read the differences of `tests/` and `.ci/` from ae0ce1c to 640cdb7, so the verdicts are model-labelled.
+A model that wrote none of these changes read the differences of `tests/` and `.ci/` from ae0ce1c to 7e166f4, so the verdicts are model-labelled.
 It ran the originals of the first four rows against the changed program. The other verdicts come from reading.
 
 | Test | What changed | Why | Verdict |
@@ -322,6 +322,8 @@ It ran the originals of the first four rows against the changed program. The oth
 | `test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart` | A guest verifies data through two restarts | N130 | Stricter for the reconnection. It no longer checks the connection after a save and a restore |
 | `draw_options` | Default extents from seed 10^12 | New coverage | Accepted. Lower seeds have the same draws and disk sizes |
 | `space_policy_test.cc`, `vhost_user_session_fuzzer`, `tests/support` | A moved function and new parameters | New tests | No check changed |
+| `test_frozen_file_system_stops_only_its_own_disk` | It must pass, on a cluster with `--no-faults` | K38: fault injection maps an undo log from the frozen file system | Accepted. The check is unchanged, and it no longer covers a development cluster with fault injection |
+| `test_damage_is_still_reported_after_a_restart` | It must pass | N47 | Stricter |
 
 ### The setup of `test_log_of_all_generations_replaces_a_lost_directory`
 
