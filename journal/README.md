@@ -211,6 +211,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N129: A clone skipped the quota beside a deletion (partly fixed)](bug-N129-clone-skips-quota.md)
 - [N140: a repeated clone failed after a rename of its source](bug-N140-repeated-clone-after-rename.md)
 - [N130: A hot-plugged vhost-user-blk disk did not reconnect](bug-N130-hot-plugged-reconnection.md)
+- [N141: A rebuild restored defaults that had been reset](bug-N141-reset-defaults-return.md)
+- [N142: A second rebuild took an obsolete quota](bug-N142-obsolete-quota-wins.md)
 - [N180: A detach succeeded although its attachment had lost writes](bug-N180-detach-reports-lost-writes-as-saved.md)
 - [N181: A disconnection by the agent released a write that depended on a lost flush](bug-N181-agent-disconnection-releases-write.md)
 - [N182: On the destination of a migration, a read returned a later write](bug-N182-write-passes-forwarded-read.md)

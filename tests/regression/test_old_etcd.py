@@ -740,3 +740,32 @@ def test_backup_is_not_replaced_before_it_is_restored(cluster, tmp_path):
     assert "lost its content" in cluster.run_refused_command(*backup)
     cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
     cluster.run_command(*backup)
+
+
+def test_rebuild_keeps_defaults_that_were_reset_without_a_server(cluster):
+    create_volume(cluster, "data")
+    cluster.run_command("cluster", "defaults", "--flush-mode", "durable")
+    time.sleep(1)
+    cluster.inject_fault("kill", "server0")
+    cluster.run_command("cluster", "defaults", "--flush-mode", "fast")
+    cluster.inject_fault("restart", "server0")
+    time.sleep(2)
+    assert run_rebuild(cluster) == 0
+    assert cluster.run_command("cluster", "defaults")["flush_mode"] == "fast"
+
+
+def test_second_rebuild_takes_the_latest_quota(cluster):
+    for size_mib in range(1, 101):  # Raises the revision above those of the second etcd.
+        cluster.run_command("project", "set" if size_mib > 1 else "create", "tenant",
+                            "--quota", size_mib * MIB)
+    create_volume(cluster, "data", "--project", "tenant")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    finish_recovery(cluster)
+    cluster.inject_faults("restart", cluster.server_names)
+    cluster.inject_fault("kill", "server0")
+    cluster.run_command("project", "set", "tenant", "--quota", "500M")
+    cluster.inject_fault("restart", "server1")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert [row["quota_bytes"] for row in cluster.run_command("project", "list")] == [500 * MIB]

@@ -66,7 +66,8 @@ CommandTask run_defaults(ClusterClient& client, const SettingOptions& options) {
     FIRN_RETURN_IF_ERROR(rate_limits);
     defaults.rate_limits = *rate_limits;
     defaults.flush_mode = change->flush_mode.value_or(defaults.flush_mode);
-    record = defaults == DefaultsRecord() ? std::nullopt : std::optional(defaults);
+    // A server that misses a deletion would report the record as lost.
+    record = !record && defaults == DefaultsRecord() ? std::nullopt : std::optional(defaults);
     return {};
   };
   const std::string name = DefaultsRecord::kVolumeName;

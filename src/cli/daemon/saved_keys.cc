@@ -46,7 +46,8 @@ void SavedKeys::save_changes(const KeyValueList& changes) {
   revision_ = changes.revision;
   bool has_changed = false;
   for (const KeyValue& entry : changes.entries) {
-    has_changed |= std::exchange(entries_[entry.key], entry).value != entry.value;
+    const KeyValue previous = std::exchange(entries_[entry.key], entry);
+    has_changed |= previous.value != entry.value || previous.revision > entry.revision;
     if (!entry.value) {
       entries_.erase(entry.key);
     }
