@@ -7,6 +7,7 @@
 #include "cli/operations/attachment.h"
 #include "cli/operations/snapshots.h"
 #include "cli/support/guest_config.h"
+#include "client/record_confirmation.h"
 #include "metadata/outdated_record.h"
 #include "rpc/migration_messages.h"
 
@@ -53,6 +54,9 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
   // an attachment that began after this command.
   if (!is_snapshot_name(arguments.name)) {
     if (arguments.force) {
+      // Marks the record as outdated if it lacks the attachment that the command must replace.
+      co_await get_confirmed_volume(*client.runtime, *client.metadata, *client.rpc, arguments.name,
+                                    SilentDiskPolicy::Ignore);
       co_await wait_for_restoration(*client.runtime, *client.metadata, arguments.name);
     }
     const auto record = co_await get_volume(*client.metadata, arguments.name);
