@@ -220,6 +220,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N184: Writes waited indefinitely for a flush that was saved](bug-N184-saved-flush-counts-as-lost.md)
 - [N185: NBD replies were truncated 5 s after DISC](bug-N185-replies-truncated-after-disconnect.md)
 - [N186: A forced attach on an old etcd was refused with the advice to force it](bug-N186-forced-attach-on-old-etcd.md)
+- [N187: A read returned the overlapping write that was sent after it](bug-N187-read-returns-later-write.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

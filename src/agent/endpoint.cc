@@ -105,11 +105,6 @@ uint64_t Endpoint::get_size() const {
   return device_ != nullptr ? device_->get_size() : size_bytes_;
 }
 
-Task<Result<Buffer>> Endpoint::read(uint64_t offset, uint64_t size) {
-  return device_ != nullptr && !is_blocked() && try_admit(size) ? device_->read(offset, size)
-                                                                : read_in_turn(offset, size);
-}
-
 Task<Result<void>> Endpoint::write(uint64_t offset, WritePayload payload, bool flush,
                                    ConnectionId connection_id) {
   const uint64_t size = payload.size();
@@ -199,16 +194,19 @@ std::unexpected<Error> Endpoint::refuse_request() {
                     options_.export_name);
 }
 
-Task<Result<Buffer>> Endpoint::read_in_turn(uint64_t offset, uint64_t size) {
+Task<Result<Buffer>> Endpoint::read(uint64_t offset, uint64_t size) {
   PendingRead pending;
   pending.range = {offset, size};
   pending.arrival_number = next_arrival_number_++;
   pending_reads_.push_back(pending);
-  absl::Cleanup remove_pending_read = [this, &pending] {
+  const auto remove_pending_read = [this, &pending] {
     pending.unlink();
     pending_read_removed_.notify_all();
   };
-  co_await wait_for_query_admission(size);
+  const absl::Cleanup remove_on_exit = remove_pending_read;
+  if (device_ == nullptr || is_blocked() || !try_admit(size)) {
+    co_await wait_for_query_admission(size);
+  }
   while (const std::shared_ptr<OwnerClient> source = source_) {
     Result<Buffer> content = co_await source->read(offset, size);
     if (content || (source_ && content.error().code == ErrorCode::DataLoss)) {
@@ -224,17 +222,17 @@ Task<Result<Buffer>> Endpoint::read_in_turn(uint64_t offset, uint64_t size) {
   if (device_ == nullptr) {
     co_return refuse_request();
   }
-  std::move(remove_pending_read).Invoke();
-  co_return co_await device_->read(offset, size);
+  co_return co_await device_->read(offset, size, remove_pending_read);
 }
 
 Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   const bool is_flush = operation.kind == OperationKind::Flush;
   const RequestGate::Cost cost =
       is_flush ? std::nullopt : RequestGate::Cost(operation.payload.size());
+  const ByteRange range{operation.offset, operation.size};
   if (device_ == nullptr || is_blocked() || !is_idle(operation_queue_) ||
-      (!is_flush && (!order_.may_write() || !pending_reads_.empty())) || !try_admit(cost)) {
-    const ByteRange range{operation.offset, operation.size};
+      (!is_flush && (!order_.may_write() || overlaps_earlier_read(range, next_arrival_number_))) ||
+      !try_admit(cost)) {
     co_await wait_for_admission(cost, range);
   }
   if (is_flush && source_) {

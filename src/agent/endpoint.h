@@ -71,7 +71,7 @@ class Endpoint final : public BlockDevice {
   struct StartedOperation : ListHook {
     bool is_interrupted = false;
   };
-  // A read that has not started on the device: it waits, or is forwarded and may be repeated.
+  // A read whose content is not determined yet: it waits, or is forwarded and may be repeated.
   struct PendingRead : ListHook {
     ByteRange range;
     uint64_t arrival_number = 0;
@@ -92,7 +92,6 @@ class Endpoint final : public BlockDevice {
   // Whether a pending read with a lower arrival number overlaps `range`.
   bool overlaps_earlier_read(ByteRange range, uint64_t arrival_number);
   std::unexpected<Error> refuse_request();
-  Task<Result<Buffer>> read_in_turn(uint64_t offset, uint64_t size);
   Task<Result<void>> submit(Volume::Operation operation);
   Task<Result<void>> flush_source();
 

@@ -157,10 +157,10 @@ Task<> Volume::forward_notifications(Condition& source) {
   }
 }
 
-Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size) {
+Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size, std::function<void()> on_lookup) {
   ActiveRequest request(*this);
   const RequestTimer timer(runtime_, reads_, size);
-  Result<Buffer> content = co_await reader_.read(offset, size);
+  Result<Buffer> content = co_await reader_.read(offset, size, std::move(on_lookup));
   const Result<void> lease = co_await wait_for_lease();
   FIRN_CO_RETURN_IF_ERROR(lease);
   if (!content) {

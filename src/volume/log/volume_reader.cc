@@ -106,7 +106,8 @@ const PendingIndex& VolumeReader::get_pending_index() {
   return log_ != nullptr ? log_->get_pending_index() : empty_index_;
 }
 
-Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size) {
+Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size,
+                                        std::function<void()> on_lookup) {
   MemoryPool::Reservation memory = co_await memory_.reserve(size + (size / kPartListDivisor));
   if (work_.must_wait()) {
     co_await work_.wait_for_slice();
@@ -139,6 +140,9 @@ Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size) {
       [&](uint64_t part_size) {
         holes.emplace_back(std::exchange(output, output + part_size), part_size);
       });
+  if (on_lookup) {
+    on_lookup();
+  }
   work_.add_cost((kPartLookupCost * std::ssize(parts)) +
                  Duration(buffered_bytes / kBytesPerNanosecond));
 

@@ -19,7 +19,8 @@ class VolumeReader {
   void set_log(LogWriter& log) { log_ = &log; }
   // Returns the content of the range at one instant during the call. The result holds memory for
   // which other reads may wait, so the caller must not keep it while it awaits another read.
-  Task<Result<Buffer>> read(uint64_t offset, uint64_t size);
+  // `on_lookup` is called at that instant, unless it is empty.
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t size, std::function<void()> on_lookup = {});
   // See get_allocation_runs().
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t size,
                                                           size_t run_count_max);
