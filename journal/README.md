@@ -221,6 +221,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N185: NBD replies were truncated 5 s after DISC](bug-N185-replies-truncated-after-disconnect.md)
 - [N186: A forced attach on an old etcd was refused with the advice to force it](bug-N186-forced-attach-on-old-etcd.md)
 - [N187: A read returned the overlapping write that was sent after it](bug-N187-read-returns-later-write.md)
+- [N188: Health stayed `error` after an unreadable range was overwritten](bug-N188-stale-unreadable-range.md)
+- [N189: `disk drain` reported a disk of an unrecorded volume as drained](bug-N189-drained-disk-with-unrecorded-volume.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

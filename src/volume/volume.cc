@@ -10,25 +10,33 @@
 namespace firn {
 namespace {
 
-constexpr size_t kUnreadableRangeCountMax = 64;
+constexpr size_t kUnreadableRangeCountMax = 1024;
 constexpr size_t kRecentSyncCountMax = 1024;
 // Longer than the interval at which the destination of a migration asks for the root.
 constexpr Duration kHandoverExpectationDuration = 10s;
 
-// A remainder on both sides keeps the whole range, so that the list does not grow.
-std::vector<ByteRange> subtract_range(const std::vector<ByteRange>& ranges, ByteRange removed) {
+// Keeps a range whole if its split would exceed kUnreadableRangeCountMax.
+void subtract_range(std::vector<ByteRange>& ranges, ByteRange removed) {
   const uint64_t removed_end = removed.offset + removed.size;
   std::vector<ByteRange> remainders;
+  size_t range_count = ranges.size();
   for (const ByteRange& range : ranges) {
     const uint64_t end = range.offset + range.size;
-    const uint64_t new_offset =
-        removed.offset <= range.offset ? std::max(range.offset, removed_end) : range.offset;
-    const uint64_t new_end = removed_end >= end ? std::min(end, removed.offset) : end;
-    if (new_offset < new_end) {
-      remainders.push_back({new_offset, new_end - new_offset});
+    const bool has_head = range.offset < removed.offset;
+    const bool has_tail = removed_end < end;
+    if (std::max(range.offset, removed.offset) >= std::min(end, removed_end) ||
+        (has_head && has_tail && ++range_count > kUnreadableRangeCountMax)) {
+      remainders.push_back(range);
+      continue;
+    }
+    if (has_head) {
+      remainders.push_back({range.offset, removed.offset - range.offset});
+    }
+    if (has_tail) {
+      remainders.push_back({removed_end, end - removed_end});
     }
   }
-  return remainders;
+  ranges = std::move(remainders);
 }
 
 }  // namespace
@@ -167,6 +175,8 @@ Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size, std::function<
     spdlog::error("volume {}: cannot read offset={} size={}: {}", store_.name, offset, size,
                   content.error().message);
     record_unreadable_range({offset, size});
+  } else if (!unreadable_ranges_.empty()) {
+    subtract_range(unreadable_ranges_, {offset, size});
   }
   co_return content;
 }
@@ -275,9 +285,8 @@ bool Volume::append_operation(OperationPiece operation, WritePayload payload, Ti
     last_write_time_ = now;
   }
   if (!unreadable_ranges_.empty()) {
-    unreadable_ranges_ =
-        subtract_range(unreadable_ranges_,
-                       {operation.sector * kSectorBytes, operation.sector_count * kSectorBytes});
+    subtract_range(unreadable_ranges_,
+                   {operation.sector * kSectorBytes, operation.sector_count * kSectorBytes});
   }
   written_bytes_ += operation.get_payload_bytes();
   zeroed_bytes_ += operation.sector_count * kSectorBytes - operation.get_payload_bytes();

@@ -178,6 +178,18 @@ def test_overwrite_ends_the_report_of_an_unreadable_range(cluster):
         assert "unreadable_range" not in list_problem_codes(cluster)
 
 
+def test_overwrites_in_any_order_end_the_report_of_an_unreadable_range(cluster):
+    create_volume(cluster, 4 * MIB)
+    damage_all_copies(cluster, get_marker(1, MIB))
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        with pytest.raises(nbd.Error):
+            handle.pread(64 * KIB, MIB)
+        for index in (1, 2, 3, 0):
+            assert "unreadable_range" in list_problem_codes(cluster)
+            handle.pwrite(bytes(16 * KIB), MIB + index * 16 * KIB)
+        assert "unreadable_range" not in list_problem_codes(cluster)
+
+
 def test_damage_is_still_reported_after_a_restart(cluster):
     create_volume(cluster, 4 * MIB)
     damage_all_copies(cluster, get_marker(1, MIB))

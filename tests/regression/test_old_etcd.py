@@ -241,6 +241,12 @@ def test_disks_of_an_unrecorded_volume_are_not_given_up(wide_cluster):
     assert "no working copy" in message
 
 
+def test_disk_of_an_unrecorded_volume_is_not_reported_as_drained(wide_cluster):
+    replace_etcd(wide_cluster, create_unrecorded_volume(wide_cluster, save_undetectable_etcd_copy))
+    message = wide_cluster.run_refused_command("disk", "drain", f"{FIRST_SERVERS[0]}/disk0")
+    assert "firn metadata rebuild" in message
+
+
 def create_namesake(cluster, save_etcd):
     """Returns the exit status of a creation of `db` while only silent disks know that volume."""
     begin_recovery(cluster, create_unrecorded_volume(cluster, save_etcd), FIRST_SERVERS)

@@ -150,6 +150,9 @@ CommandTask run_drain(ClusterClient& client, const DiskArguments& arguments) {
   if (arguments.wait) {
     FIRN_CO_RETURN_IF_ERROR(co_await wait_until_unused(client, disk_ids, column_ids));
     column_ids.clear();
+  } else if (!arguments.cancel && column_ids.empty() && cluster->unreadable_volumes.empty()) {
+    const DiskLossEnvironment environment = get_loss_environment(client);
+    FIRN_CO_RETURN_IF_ERROR(co_await check_columns_recorded(environment, disk_ids));
   }
   const std::string name_list = format_name_list(names, kListedNameCountMax);
   CommandOutput output{
