@@ -151,6 +151,44 @@ def test_guest_continues_after_a_restart_during_its_pause_and_a_later_one(cluste
     check_promise(cluster.get_volume_status("volume")["written_bytes"], "the guest's disk hangs")
 
 
+def reconnect_only_the_socket(cluster, guest):
+    """Leaves a running guest whose QEMU takes its device as started, without telling the agent."""
+    marker_path = Path(f"{guest.attachment['socket_path']}.silent")
+    guest.run_command("stop")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(marker_path.exists, "the connection is marked as silent")
+    guest.run_command("cont")
+    wait_for_lines(guest.console_path, "VERIFIED", 3)
+    wait_until(lambda: not marker_path.exists(), "the marker is removed")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(marker_path.exists, "the next connection is marked as silent")
+    return marker_path
+
+
+def test_guest_that_is_saved_with_a_silent_device_is_restored(stack, cluster, boot_files, guest):
+    reconnect_only_the_socket(cluster, guest)
+    guest.run_command("stop")
+    state = guest.save_state(lambda: None)
+    restored = PausableQemu(stack, cluster, boot_files, guest.attachment, is_incoming=True)
+    assert restored.load_state(state)
+    wait_for_lines(restored.console_path, "VERIFIED", 3)
+
+
+def test_device_stays_marked_as_silent_through_a_cancelled_migration(cluster, guest):
+    marker_path = reconnect_only_the_socket(cluster, guest)
+    path = f"{guest.console_path}.state"
+    with socket.create_server(path, family=socket.AF_UNIX) as listener:
+        guest.run_command("migrate", uri=f"unix:{path}")
+        with listener.accept()[0] as connection, connection.makefile("rb") as stream:
+            connection.settimeout(TIMEOUT_SECONDS)
+            stream.read(MIB)
+            guest.run_command("migrate_cancel")
+    wait_until(lambda: guest.run_command("query-migrate")["status"] in ("cancelled", "failed"),
+               "the migration has ended")
+    with pytest.raises(TimeoutError):
+        wait_until(lambda: not marker_path.exists(), "the marker is removed", 1)
+
+
 @pytest.mark.root
 def test_service_starts_the_device_of_a_libvirt_guest_again(cluster):
     socket_path = cluster.attach_new_volume("probe", "1M")["socket_path"]

@@ -117,7 +117,7 @@ class VhostUserServer final : public FrontendServer {
   // starts the device when it next resumes the guest.
   Task<> mark_while_silent(const vhost_user::Session& session) {
     co_await runtime_.sleep_for(kFirstMessageTimeout);
-    if (session.has_received_message()) {
+    if (!session.is_silent()) {
       co_return;
     }
     spdlog::warn(
@@ -125,7 +125,7 @@ class VhostUserServer final : public FrontendServer {
         "resume it: socket={}",
         options_.socket_path);
     const MarkerFile marker(options_.socket_path + kSilentMarkerSuffix);
-    while (!session.has_received_message()) {
+    while (session.is_silent()) {
       co_await runtime_.sleep_for(kAcceptRetryDelay);
     }
   }

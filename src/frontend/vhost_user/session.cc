@@ -150,6 +150,8 @@ Result<Session::Reply> Session::handle_message(Message& message) {
       return Reply();
     }
     case RequestType::SetOwner:
+      has_owner_ = true;
+      return Reply();
     case RequestType::SetProtocolFeatures:
     case RequestType::SetQueueError:
     case RequestType::SetQueueBase:  // The rings have the position.
@@ -212,6 +214,11 @@ Result<Session::Reply> Session::change_queue(Message& message) {
       // The used index, which QEMU also assumes when a back end dies.
       const std::span<uint8_t> bytes =
           memory_.find_frontend_range(queue.addresses.used_ring + 2, sizeof(uint16_t));
+      // QEMU 7.2 also stops queues that it has started only on an earlier connection. It takes an
+      // empty reply as a failure, keeps the connection, and reads the used index itself.
+      if (bytes.empty()) {
+        return Buffer();
+      }
       QueueValue base{queue_index};
       std::ranges::copy(bytes, reinterpret_cast<uint8_t*>(&base.value));
       return make_reply(base);

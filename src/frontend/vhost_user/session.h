@@ -25,6 +25,8 @@ class Session : public ListHook {
   // Tells the front end if the device's size differs from the one that it knows.
   void announce_size();
   bool has_received_message() const { return has_received_message_; }
+  // The front end has neither initialized this connection nor started a queue on it.
+  bool is_silent() const { return !has_owner_ && !has_started_; }
 
  private:
   using Reply = std::optional<Buffer>;
@@ -56,6 +58,7 @@ class Session : public ListHook {
   GuestMemory memory_;
   std::map<uint32_t, QueueSettings> queues_;
   bool has_received_message_ = false;
+  bool has_owner_ = false;
   bool has_stopped_queue_ = false;
   bool has_started_ = false;
   bool has_outdated_memory_ = false;

@@ -77,7 +77,8 @@ bool has_peer_process_ended(const std::string& process_id) {
       return false;
     }
   }
-  return !error;
+  // With `hidepid`, /proc lacks the processes of other users.
+  return !error && std::filesystem::exists("/proc/1", error);
 }
 
 }  // namespace firn

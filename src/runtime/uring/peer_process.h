@@ -9,7 +9,7 @@ namespace firn {
 // restarts, across all PID namespaces. On older kernels it is the PID in the caller's namespace, so
 // a reused PID has the same result, and so do all processes outside of that namespace.
 std::string identify_peer_process(int socket);
-// Implements Runtime::has_process_ended(). A process that /proc does not show counts as ended.
+// Implements Runtime::has_process_ended(). False if /proc hides the processes of other users.
 bool has_peer_process_ended(const std::string& process_id);
 
 }  // namespace firn
