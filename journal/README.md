@@ -225,6 +225,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N189: `disk drain` reported a disk of an unrecorded volume as drained](bug-N189-drained-disk-with-unrecorded-volume.md)
 - [N190: The packaged agent took every guest for an ended process](bug-N190-packaged-agent-sees-no-client.md)
 - [N191: A guest that was saved or migrated with a silent device lost its disk](bug-N191-queue-base-of-unknown-queue.md)
+- [N192: `disk replace` on a server in maintenance never returned](bug-N192-replacement-in-maintenance.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

@@ -162,10 +162,13 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
   uint64_t available_bytes = 0;
   std::set<DiskId> leaving_ids;
   std::vector<DrainTarget> targets;
+  std::string_view remedy = "add a disk first, with `firn disk add`";
   for (const DiskReport& disk : cluster.disks) {
     if (disk.record.draining || disk_ids.contains(disk.record.id)) {
       leaving_ids.insert(disk.record.id);
       required_bytes += disk.status ? disk.space.live_bytes : 0;
+    } else if (disk.record.in_maintenance) {
+      remedy = "disks in maintenance take no columns: run `firn server maintenance exit` first";
     } else if (disk.status && disk.status->failure.empty()) {
       domains.insert(topology.describe_disk(disk.record).domain);
       const uint64_t bytes_max = disk.space.get_live_bytes_max();
@@ -179,16 +182,13 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
   if (has_columns && domains.size() < kReplicaCount) {
     return make_error(
         ErrorCode::Conflict,
-        "the remaining working disks are in {} failure domains, but a column needs {}; "
-        "add a disk first, with `firn disk add`",
-        domains.size(), kReplicaCount);
+        "the remaining working disks are in {} failure domains, but a column needs {}; {}",
+        domains.size(), kReplicaCount, remedy);
   }
   if (has_columns && required_bytes > available_bytes) {
-    return make_error(
-        ErrorCode::NoSpace,
-        "{} must move, but the remaining disks can take only {}; add a disk first, with "
-        "`firn disk add`",
-        format_size(required_bytes), format_size(available_bytes));
+    return make_error(ErrorCode::NoSpace,
+                      "{} must move, but the remaining disks can take only {}; {}",
+                      format_size(required_bytes), format_size(available_bytes), remedy);
   }
   return has_columns ? check_replicas_fit(cluster, topology, leaving_ids, std::move(targets))
                      : Result<void>();

@@ -119,3 +119,18 @@ def test_scrub_covers_only_the_volumes_of_its_start(small_cluster, etcd_gate):
         small_cluster.run_command("volume", "create", "new", "--size", MIB)
         small_cluster.run_command("volume", "delete", "old", "--yes")
     assert scrub.wait_for_result()["replica_count"] == 0
+
+
+def test_replacement_that_needs_a_disk_in_maintenance_is_refused(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    cluster.run_command("volume", "create", "volume", "--size", "4M")
+    cluster.run_command("server", "maintenance", "enter", "server0")
+    replacement = ("disk", "replace", "server0/disk0", "--yes")
+    new_disk = ("--with", cluster.directory / "new.img", "--size", "1G")
+    assert "maintenance exit server0" in cluster.run_refused_command(*replacement, *new_disk)
+    assert len(cluster.list_disks()) == 3
+
+    cluster.run_command("disk", "add", "server0", *new_disk[1:])
+    assert "maintenance exit" in cluster.run_refused_command(*replacement)
+    cluster.run_command("server", "maintenance", "exit", "server0")
+    cluster.run_command(*replacement)

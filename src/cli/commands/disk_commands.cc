@@ -218,8 +218,14 @@ CommandTask run_replace(ClusterClient& client, const DiskArguments& arguments) {
   }
   FIRN_CO_RETURN_IF_ERROR(
       co_await check_disk_loss(get_loss_environment(client), list_unusable_ids(disks)));
-  FIRN_CO_RETURN_IF_ERROR(confirm_action(describe_retirement(disks), arguments.assume_yes));
   const DiskRecord& first = disks.front().record;
+  if (!arguments.path.empty() && first.in_maintenance && !check_drain(*cluster, {first.id})) {
+    co_return make_error(ErrorCode::Conflict,
+                         "the new disk would join the maintenance of {0}, and take no columns; run "
+                         "`firn server maintenance exit {0}` first",
+                         first.server_name);
+  }
+  FIRN_CO_RETURN_IF_ERROR(confirm_action(describe_retirement(disks), arguments.assume_yes));
   if (!arguments.path.empty()) {
     const auto added = co_await add_requested_disk(client, first.server_name, arguments);
     FIRN_CO_RETURN_IF_ERROR(added);
