@@ -22,7 +22,10 @@ CopySpace::CopySpace(const ClusterContext& context, const DiskMonitor& monitor,
       const ColumnId column_id{volume.id, index};
       const uint64_t column_bytes = garbage_.get_column_live_bytes(column_id);
       for (const ColumnMember& member : volume.columns[index].members) {
-        live_bytes_[member.disk_id] += member.state == MemberState::Active ? column_bytes : 0;
+        if (member.state == MemberState::Active) {
+          live_bytes_[member.disk_id] += column_bytes;
+          active_bytes_[member.disk_id] += column_bytes;
+        }
       }
       add_joining_members(column_id, volume.columns[index]);
     }
@@ -47,9 +50,10 @@ double CopySpace::get_active_fill_max(const ColumnMembership& membership) const 
   double fill_max = 0;
   for (const ColumnMember& member : membership.members) {
     const uint64_t usable_bytes = monitor_.get_space(member.disk_id).usable_bytes;
-    if (member.state == MemberState::Active && usable_bytes > 0) {
-      fill_max = std::max(fill_max, static_cast<double>(get_live_bytes(member.disk_id)) /
-                                        static_cast<double>(usable_bytes));
+    const auto entry = active_bytes_.find(member.disk_id);
+    if (member.state == MemberState::Active && usable_bytes > 0 && entry != active_bytes_.end()) {
+      fill_max = std::max(fill_max,
+                          static_cast<double>(entry->second) / static_cast<double>(usable_bytes));
     }
   }
   return std::min(fill_max, kActiveFillMax);
@@ -61,7 +65,7 @@ bool CopySpace::needs_reserve(const ColumnMembership& membership, DiskId disk_id
 }
 
 bool CopySpace::can_hold_column(ColumnId column_id, const ColumnMembership& membership,
-                                DiskId disk_id) const {
+                                DiskId disk_id, bool is_replacement) const {
   const DiskStatus* status = monitor_.find_status(disk_id);
   if (status == nullptr) {
     return true;
@@ -79,9 +83,10 @@ bool CopySpace::can_hold_column(ColumnId column_id, const ColumnMembership& memb
     return static_cast<double>(std::max(live_bytes, space.live_bytes + column_bytes)) <=
            fill_max * usable_bytes;
   }
-  // One that returns may also become as full as it was.
-  const double bytes_max =
-      std::max(fill_max * usable_bytes, static_cast<double>(status->used_bytes));
+  // One that returns may also become as full as it was. The used bytes of a replacement grow with
+  // its copy, so they are no limit.
+  const double bytes_max = std::max(fill_max * usable_bytes,
+                                    is_replacement ? 0 : static_cast<double>(status->used_bytes));
   return static_cast<double>(live_bytes) <= bytes_max + (kMemberFillTolerance * usable_bytes);
 }
 

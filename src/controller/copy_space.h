@@ -17,9 +17,9 @@ class CopySpace {
             const GarbageMonitor& garbage);
 
   // `disk_id` is a joining or absent member of `membership`, or no member. True for a disk without
-  // a status.
-  bool can_hold_column(ColumnId column_id, const ColumnMembership& membership,
-                       DiskId disk_id) const;
+  // a status. `is_replacement` means that the member has never been active.
+  bool can_hold_column(ColumnId column_id, const ColumnMembership& membership, DiskId disk_id,
+                       bool is_replacement) const;
   // Whether the joining member `disk_id` and an active one both exceed kLiveFillMax.
   bool needs_reserve(const ColumnMembership& membership, DiskId disk_id) const;
   // Counts the column on those joining members of `membership` that do not have it yet.
@@ -27,11 +27,13 @@ class CopySpace {
 
  private:
   uint64_t get_live_bytes(DiskId disk_id) const;
+  // Omits the copies that the active members receive, or each copy would justify the others.
   double get_active_fill_max(const ColumnMembership& membership) const;
 
   const DiskMonitor& monitor_;
   const GarbageMonitor& garbage_;
-  std::unordered_map<DiskId, uint64_t> live_bytes_;  // Never iterated.
+  std::unordered_map<DiskId, uint64_t> live_bytes_;    // Never iterated.
+  std::unordered_map<DiskId, uint64_t> active_bytes_;  // Without the joining members.
   std::set<std::pair<ColumnId, DiskId>> joining_members_;
 };
 

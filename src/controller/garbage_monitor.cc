@@ -44,11 +44,19 @@ uint64_t GarbageMonitor::get_column_live_bytes(ColumnId column_id) const {
              : column->second;
 }
 
+void GarbageMonitor::request_column_sizes() {
+  are_column_sizes_requested_ = true;
+  column_sizes_requested_.notify_all();
+}
+
 // Follows a sample, because the garbage and the used bytes change together.
 Task<> GarbageMonitor::refresh_column_sizes() {
   std::vector<DiskId> disk_ids;
-  if (std::ranges::any_of(context_.volumes.get_records(),
-                          [](const auto& entry) { return has_incomplete_column(entry.second); })) {
+  const bool needs_sizes =
+      are_column_sizes_requested_ ||
+      std::ranges::any_of(context_.volumes.get_records(),
+                          [](const auto& entry) { return has_incomplete_column(entry.second); });
+  if (needs_sizes) {
     for (const auto& [key, disk] : context_.disks.get_records()) {
       if (disk.state == DiskState::Up) {
         disk_ids.push_back(disk.id);
@@ -76,22 +84,42 @@ Task<> GarbageMonitor::refresh_column_sizes() {
     co_return Result<void>();
   };
   co_await run_in_parallel(disk_ids.size(), kDiskConcurrency, list);
+  // An earlier sample may count garbage that has been freed since.
+  for (auto& [column_id, size] : sizes) {
+    if (unanswered_ids_.contains(column_id.volume_id)) {
+      size = std::max(size, get_column_live_bytes(column_id));
+    }
+  }
   column_live_bytes_ = std::move(sizes);
+  are_column_sizes_requested_ &= !needs_sizes;
+  if (!std::exchange(has_column_sizes_, needs_sizes) && needs_sizes) {
+    column_sizes_listed_.notify_all();
+  }
 }
 
 Task<> GarbageMonitor::run_samples() {
   while (true) {
     co_await refresh_samples();
     co_await refresh_column_sizes();
-    co_await context_.runtime.sleep_for(kProbesPerSample * context_.options.probe_interval);
+    const TimePoint end_time = context_.runtime.get_time();
+    const Duration probe_interval = context_.options.probe_interval;
+    if (has_column_sizes_) {
+      co_await context_.runtime.sleep_for(probe_interval);
+    }
+    if (!are_column_sizes_requested_) {
+      co_await context_.runtime.wait_until(column_sizes_requested_,
+                                           end_time + (kProbesPerSample * probe_interval));
+    }
   }
 }
 
 Task<> GarbageMonitor::refresh_samples() {
   std::map<std::string, std::vector<std::pair<std::string, VolumeId>>> attachments;  // By agent.
+  std::set<VolumeId> unanswered_ids;
   for (const auto& [name, record] : context_.volumes.get_records()) {
     if (record.is_attached()) {
       attachments[record.attachment->agent_name].emplace_back(name, record.id);
+      unanswered_ids.insert(record.id);
     }
   }
   std::set<std::string> silent_agents;
@@ -116,12 +144,14 @@ Task<> GarbageMonitor::refresh_samples() {
       if (const VolumeRecord* record = context_.find_volume(volume.first, volume.second);
           status && record != nullptr) {
         volumes_[record->id] = compute_volume_space(*record, &*status);
+        unanswered_ids.erase(record->id);
       }
     }
     co_return Result<void>();
   };
   co_await run_in_parallel(attachments.size(), kAgentConcurrency, query_agent);
   silent_agents_ = std::move(silent_agents);
+  unanswered_ids_ = std::move(unanswered_ids);
 
   std::unordered_map<VolumeId, VolumeSpace> previous = std::exchange(volumes_, {});
   disks_.clear();

@@ -17,6 +17,12 @@ class GarbageMonitor {
 
   // Takes a sample now. A volume whose agent does not answer keeps its previous one.
   Task<> refresh_samples();
+  // Starts the next periodic sample early, and includes the column sizes in it.
+  void request_column_sizes();
+  // Whether the latest periodic sample has asked the disks for the column sizes.
+  bool has_column_sizes() const { return has_column_sizes_; }
+  // Notified when has_column_sizes() becomes true.
+  Condition& get_column_sizes_condition() { return column_sizes_listed_; }
   // These return zeros before the first sample. The reference is invalid after a suspension.
   const VolumeSpace& get_volume_space(VolumeId volume_id) const;
   uint64_t get_garbage_bytes(DiskId disk_id) const;
@@ -33,6 +39,11 @@ class GarbageMonitor {
   std::unordered_map<VolumeId, VolumeSpace> volumes_;
   DiskGarbage disks_;
   std::map<ColumnId, uint64_t> column_live_bytes_;
+  std::set<VolumeId> unanswered_ids_;  // Attached volumes that the latest sample lacks.
+  bool has_column_sizes_ = false;
+  bool are_column_sizes_requested_ = false;
+  Condition column_sizes_requested_;
+  Condition column_sizes_listed_;
   std::set<std::string> silent_agents_;
   TaskScope tasks_;
 };

@@ -99,12 +99,13 @@ Task<> watch_replacement(ClusterContext& context, std::string name, ColumnId col
 }  // namespace
 
 RepairScheduler::RepairScheduler(ClusterContext& context, const DiskMonitor& monitor,
-                                 const GarbageMonitor& garbage)
+                                 GarbageMonitor& garbage)
     : context_(context),
       monitor_(monitor),
       garbage_(garbage),
       update_permits_(context.options.metadata_concurrency) {
   tasks_.spawn(run_scans());
+  tasks_.spawn(forward_column_sizes());
 }
 
 void RepairScheduler::verify_replica(ColumnId column_id, DiskId disk_id) {
@@ -169,6 +170,14 @@ Task<> RepairScheduler::run_scans() {
     if (!scan_requested_) {
       co_await context_.runtime.wait_until(scan_condition_, topology_expiry_time_);
     }
+  }
+}
+
+Task<> RepairScheduler::forward_column_sizes() {
+  while (true) {
+    co_await garbage_.get_column_sizes_condition().wait();
+    copy_space_.reset();
+    request_scan();
   }
 }
 
@@ -249,6 +258,7 @@ void RepairScheduler::track_members(const ColumnMembership& membership, Column& 
       replica.rejoin_delay = context_.options.increase_retry_delay(replica.rejoin_delay);
     }
     replica.state = member.state;
+    replica.is_replacement &= member.state != MemberState::Active;
     const DiskStatus* status = monitor_.find_status(member.disk_id);
     const bool has_restarted =
         status != nullptr &&
@@ -370,9 +380,26 @@ CopySpace& RepairScheduler::get_copy_space() const {
 bool RepairScheduler::has_space_for_copy(ColumnId column_id, const ColumnMembership& membership,
                                          DiskId disk_id) const {
   const ColumnMember* member = membership.find_member(disk_id);
-  return (member != nullptr && member->state == MemberState::Active) ||
-         membership.count_members(MemberState::Active) < 2 ||
-         get_copy_space().can_hold_column(column_id, membership, disk_id);
+  if ((member != nullptr && member->state == MemberState::Active) ||
+      membership.count_members(MemberState::Active) < 2) {
+    return true;
+  }
+  // The mean of an earlier sample may be far below the size of this column.
+  if (member == nullptr && !garbage_.has_column_sizes()) {
+    garbage_.request_column_sizes();
+    return false;
+  }
+  // Writes may be waiting for the end of a copy that has outgrown its disk.
+  if (const DiskStatus* status = monitor_.find_status(disk_id);
+      member != nullptr && member->state == MemberState::Joining && status != nullptr &&
+      status->space_state == SpaceState::Full) {
+    garbage_.request_column_sizes();
+  }
+  const auto column = columns_.find(column_id);
+  const bool is_replacement = column != columns_.end() &&
+                              column->second.replicas.contains(disk_id) &&
+                              column->second.replicas.at(disk_id).is_replacement;
+  return get_copy_space().can_hold_column(column_id, membership, disk_id, is_replacement);
 }
 
 MemberObservation RepairScheduler::observe_member(ColumnId column_id,
@@ -512,6 +539,7 @@ void RepairScheduler::handle_committed_update(const VolumeRecord& previous,
       if (previous.columns[index].find_member(member.disk_id) != nullptr) {
         continue;
       }
+      columns_[column_id].replicas[member.disk_id].is_replacement = true;
       const auto is_abandoned = [this, column_id,
                                  disk_id = member.disk_id](const ColumnMembership& current) {
         const auto is_complete_source = [&](const ColumnMember& other) {

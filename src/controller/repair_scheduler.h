@@ -14,8 +14,7 @@ namespace firn {
 
 class RepairScheduler {
  public:
-  RepairScheduler(ClusterContext& context, const DiskMonitor& monitor,
-                  const GarbageMonitor& garbage);
+  RepairScheduler(ClusterContext& context, const DiskMonitor& monitor, GarbageMonitor& garbage);
 
   // Sends the column's state to `disk_id` again, and so learns whether it has the column.
   void verify_replica(ColumnId column_id, DiskId disk_id);
@@ -44,7 +43,8 @@ class RepairScheduler {
     uint32_t copied_version = 0;
     bool lacks_column = false;
     bool is_copying = false;
-    TimePoint no_space_time;  // Until then the member is replaced instead of retried.
+    bool is_replacement = false;  // This leader has added it, and it has not been active.
+    TimePoint no_space_time;      // Until then the member is replaced instead of retried.
     TimePoint retry_time;
     Duration retry_delay{};
     // A member that writers keep marking absent, although it answers probes, waits ever longer.
@@ -85,6 +85,7 @@ class RepairScheduler {
   };
 
   Task<> run_scans();
+  Task<> forward_column_sizes();
   std::vector<const VolumeRecord*> select_volumes(bool is_full);
   void scan_volume(const VolumeRecord& volume, Scan& scan);
   void track_members(const ColumnMembership& membership, Column& column);
@@ -110,7 +111,7 @@ class RepairScheduler {
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;
-  const GarbageMonitor& garbage_;
+  GarbageMonitor& garbage_;
   bool scan_requested_ = false;
   Condition scan_condition_;
   uint64_t scan_number_ = 0;

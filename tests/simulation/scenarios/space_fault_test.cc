@@ -1,6 +1,5 @@
 // Random faults that stay in place on a well-filled cluster.
 #include "simulation/scenarios/full_cluster.h"
-#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
@@ -57,13 +56,9 @@ TEST_P(PersistentFaultSpaceTest, CleaningRecoveryAndCopiesFinish) {
 INSTANTIATE_TEST_SUITE_P(Seeds, PersistentFaultSpaceTest,
                          testing::Range(0, get_space_seed_count()));
 
-TEST(PersistentFaultStallTest, OverwritesContinueDuringARepair) {
-  const auto run_seeds = [] {
-    run_fault_scenario(68);
-    run_fault_scenario(72);
-  };
-  expect_known_bug("N161", run_seeds, /*is_strict=*/false);
-}
+// With these seeds, an underestimated column size starts a copy that does not fit.
+INSTANTIATE_TEST_SUITE_P(OversizedCopies, PersistentFaultSpaceTest,
+                         testing::Values(33, 68, 72, 124, 179, 259));
 
 }  // namespace
 }  // namespace firn::sim
