@@ -197,6 +197,9 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N115: With many snapshots, a deletion freed nothing (partly fixed)](bug-N115-sweep-never-fits.md)
 - [N160: Without a controller, each agent restart granted the quota again (partly fixed)](bug-N160-quota-after-agent-restarts.md)
 - [N161: A repair that did not fit stopped overwrites](bug-N161-stall-beside-a-failed-disk.md)
+- [N200: A snapshot was refused although space had been freed](bug-N200-snapshot-refused-for-space.md)
+- [N201: The retries of a failing sweep fenced a salvage](bug-N201-sweep-fences-salvage.md)
+- [K54: A detached volume kept its garbage after a rename (partly fixed)](bug-K54-garbage-after-rename.md)
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
 - [N119: a restore after a rebuild declared disks lost that were in use](bug-N119-restore-loses-used-disk.md)
 - [N120: a backup could not replace the file from which etcd was restored](bug-N120-backup-refused-after-restore.md)

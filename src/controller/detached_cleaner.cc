@@ -56,6 +56,10 @@ double estimate_due_fill(const VolumeRecord& record, const VolumeOptions& option
 
 }  // namespace
 
+bool has_recorded_garbage(const VolumeRecord& record) {
+  return record.garbage_bytes >= get_freed_bytes_min(record);
+}
+
 DetachedCleaner::DetachedCleaner(ClusterContext& context, const DiskMonitor& monitor,
                                  SnapshotDispatcher& dispatcher)
     : context_(context),

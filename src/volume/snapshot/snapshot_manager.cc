@@ -4,6 +4,7 @@
 
 #include "volume/checkpoint/checkpoint_loader.h"
 #include "volume/checkpoint/checkpoint_writer.h"
+#include "volume/columns/space_requester.h"
 
 namespace firn {
 namespace {
@@ -14,6 +15,19 @@ constexpr Duration kReadTimeout = 5s;
 constexpr Duration kHeartbeatInterval = 20ms;
 // Leaves the volume room to overwrite and clean its data.
 constexpr uint64_t kRetainableExtentCountMax = kExtentCountMax / 2;
+// Other volumes free their garbage within this time.
+constexpr Duration kSpaceTimeout = 2s;
+
+// The grants may be out of date, and garbage may fill the disks until a writer asks for space.
+Task<> wait_for_space(VolumeStore& store) {
+  Runtime& runtime = store.environment.runtime;
+  const TimePoint deadline = runtime.get_time() + kSpaceTimeout;
+  SpaceRequester requester(store.columns);
+  while (store.columns.is_full() && runtime.get_time() < deadline) {
+    requester.request_space(store.extents.get_slot_bytes(), runtime.get_time());
+    co_await runtime.sleep_for(kHeartbeatInterval);
+  }
+}
 
 // Returns the index at which the ancestors' columns start in the directory of `base`. The volume
 // may have gained columns since, which moves every inherited extent by the same amount.
@@ -97,6 +111,9 @@ Task<Result<void>> SnapshotManager::confirm_generation(TimePoint start_time) {
 
 Task<> SnapshotManager::run_call(std::shared_ptr<Call> call) {
   ++call_count_;
+  if (call->change.action == SnapshotAction::Create && store_.columns.is_full()) {
+    co_await wait_for_space(store_);
+  }
   const Semaphore::Permit permit = co_await catalog_mutex_.acquire();
   SnapshotState state;
   Result<void> result = make_error(ErrorCode::Closed, "the caller has left");

@@ -240,7 +240,18 @@ TEST_F(DetachedGarbageTest, IsCleanedAfterARename) {
   MetadataStore& metadata = cluster_.get_client().get_metadata_store();
   ASSERT_TRUE(is_success(world_.run(rename_volume(metadata, detach_volume(), "renamed"))));
   world_.run_for(2min);
-  expect_known_bug("K54", [&] { EXPECT_TRUE(is_space_freed()); });
+  EXPECT_TRUE(is_space_freed());
+}
+
+TEST_F(DetachedGarbageTest, IsCleanedAfterASalvage) {
+  const CreateVolumeRequest copy{.name = "copy", .size_bytes = kVolumeBytes};
+  ASSERT_TRUE(is_success(world_.run(cluster_.call_controller(copy))));
+  const VolumeRecord detached = detach_volume();
+  const SalvageVolumeRequest salvage{"volume", "copy"};
+  ASSERT_TRUE(is_success(world_.run(cluster_.call(scenario_.get_agent(1), salvage))));
+  world_.run_for(2min);
+  expect_known_bug("K54",
+                   [&] { EXPECT_LT(volume_.read_record().stored_bytes, 2 * detached.live_bytes); });
 }
 
 TEST_F(DetachedGarbageTest, IsCleanedAfterItsAttachmentWasLost) {

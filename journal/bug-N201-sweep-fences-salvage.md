@@ -1,0 +1,15 @@
+# N201: The retries of a failing sweep fenced a salvage
+
+**Found by:** A developer (a model), by reading `space_reclaimer.cc`. Reproduced in the simulator.
+
+**Symptom:** With two disks of a detached volume down and a snapshot deletion pending, the controller claimed four generations in the three minutes
+after the claim of a salvage. Each of them fences the salvage.
+
+**Cause:** Only `DataLoss` from the recovery ended the retries. Unavailable disks and errors of the sweep itself did not.
+
+**Fix:** After a failed attempt, the controller compares the record with its own latest claim. A later generation that no attachment, rename or rebuild
+explains suspends the retries for `transfer_timeout`, which is an hour. An attach or a snapshot command ends the suspension.
+
+**Cost:** That space is freed up to an hour later. A longer salvage, or one during a change of the leading controller, can still be fenced, and must be repeated.
+
+**Test:** `FailingReclaimTest.PausesAfterTheClaimOfASalvage`.
