@@ -37,12 +37,13 @@ void record_saved_state(VolumeRecord& record, const VolumeStatus& status) {
 
 void record_attachment_end(VolumeRecord& record, bool is_abandoned = false) {
   const AttachmentRecord& attachment = *record.attachment;
-  record.add_ended_attachment(attachment.id, attachment.stopped_epoch.value_or(0));
+  EndedAttachment& ended =
+      record.add_ended_attachment(attachment.id, attachment.stopped_epoch.value_or(0));
+  ended.has_saved_writes = is_abandoned || attachment.stopped_epoch.has_value();
   // An attachment serves only after its lease wait.
   if (is_abandoned || attachment.transfer_id != 0 ||
       (record.lease_wait_pending && !attachment.lost)) {
-    std::ranges::find(record.ended_attachments, attachment.id, &EndedAttachment::id)
-        ->had_no_client = true;
+    ended.had_no_client = true;
   }
   // Its guest remembers every write that the ending attachment acknowledged.
   record.incoming.reset();

@@ -191,7 +191,7 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
     }
     ++current.generation;
     if (change.action == SnapshotAction::Rollback) {
-      current.add_ended_attachment(get_rollback_id(change), 0);
+      current.add_ended_attachment(get_rollback_id(change), 0).has_saved_writes = true;
       current.record_content_change();
     }
     // From here on the content may be that of no import, and none may continue on it.

@@ -89,6 +89,7 @@ void visit_fields(T& record, Visitor visit) {
     visit("has_current_content", Added{record.has_current_content});
     visit("last_write_unix_us", Added{record.last_write_unix_us});
     visit("had_no_client", Added{record.had_no_client});
+    visit("has_saved_writes", Added{record.has_saved_writes});
   } else if constexpr (std::is_same_v<Record, CloneOrigin>) {
     visit("volume_id", Hexadecimal{record.volume_id});
     visit("volume_name", record.volume_name);
@@ -356,16 +357,22 @@ std::optional<uint64_t> VolumeRecord::find_saved_epoch(AttachmentId attachment_i
   return ended == ended_attachments.end() ? std::nullopt : std::optional(ended->saved_epoch);
 }
 
-void VolumeRecord::add_ended_attachment(AttachmentId attachment_id, uint64_t saved_epoch) {
+bool VolumeRecord::has_ended_uncleanly(AttachmentId attachment_id) const {
+  const auto ended = std::ranges::find(ended_attachments, attachment_id, &EndedAttachment::id);
+  return ended != ended_attachments.end() && !ended->has_ended_cleanly();
+}
+
+EndedAttachment& VolumeRecord::add_ended_attachment(AttachmentId attachment_id,
+                                                    uint64_t saved_epoch) {
   const auto ended = std::ranges::find(ended_attachments, attachment_id, &EndedAttachment::id);
   if (ended != ended_attachments.end()) {
     ended->saved_epoch = std::max(ended->saved_epoch, saved_epoch);
-    return;
+    return *ended;
   }
   if (ended_attachments.size() >= kEndedAttachmentCountMax) {
     ended_attachments.erase(ended_attachments.begin());
   }
-  ended_attachments.push_back({attachment_id, saved_epoch});
+  return ended_attachments.emplace_back(EndedAttachment{attachment_id, saved_epoch});
 }
 
 void VolumeRecord::copy_settings(const VolumeRecord& source) {

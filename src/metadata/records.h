@@ -52,6 +52,12 @@ struct EndedAttachment {
   uint64_t last_write_unix_us = 0;  // 0 if unknown.
   // Its attach did not complete, or it belonged to a transfer.
   bool had_no_client = false;
+  // It saved every write that it acknowledged. Releases that do not maintain this field drop it.
+  bool has_saved_writes = false;
+  // The other two fields are the only evidence in a record of an earlier release.
+  bool has_ended_cleanly() const {
+    return has_saved_writes || has_current_content || last_write_unix_us != 0;
+  }
   bool operator==(const EndedAttachment&) const = default;
 };
 
@@ -171,8 +177,10 @@ struct VolumeRecord {
   }
   // Returns no value unless `attachment_id` is in `ended_attachments`.
   std::optional<uint64_t> find_saved_epoch(AttachmentId attachment_id) const;
+  // Whether `attachment_id` is in `ended_attachments` without evidence of a clean end.
+  bool has_ended_uncleanly(AttachmentId attachment_id) const;
   // Adds `attachment_id` to `ended_attachments`, or raises its saved epoch.
-  void add_ended_attachment(AttachmentId attachment_id, uint64_t saved_epoch);
+  EndedAttachment& add_ended_attachment(AttachmentId attachment_id, uint64_t saved_epoch);
   // Copies what `firn volume set` and `resize` change, `has_had_clones` and `settings_version`.
   void copy_settings(const VolumeRecord& source);
   // Like copy_settings(), for each setting of which `source` has a later version.

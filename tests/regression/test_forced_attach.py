@@ -136,3 +136,37 @@ def test_detach_of_an_attachment_that_ends_meanwhile(small_cluster, is_saved, na
             cluster.detach_volume("data")
     exit_status, _, stderr = detach.wait_for_output()
     assert (exit_status, "may be lost" in stderr) == ((0, False) if is_saved else (1, True))
+
+
+@pytest.mark.parametrize("owner_state", ["running", "stopped", "lost"])
+def test_detach_reports_how_an_earlier_attachment_has_ended(small_cluster, api, owner_state):
+    cluster = small_cluster
+    token = api.create_tenant("tenant")
+    path = api.create_volume(token, "data") + "/attachments"
+    attachment_id = api.call_operation(token, "POST", path, {"agent": "agent0"})["attachment_id"]
+    if owner_state == "stopped":
+        cluster.terminate_process("agent0")
+    elif owner_state == "lost":
+        cluster.inject_fault("power-loss", "agent0")
+    uri = cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")["uri"]
+    with open_export(uri) as handle:
+        handle.pwrite(make_block("successor"), 0)
+    for _ in range(2):  # With and without a current attachment.
+        reports = [
+            cluster.run_command("volume", "detach", "data", "--attachment", attachment_id),
+            api.call_operation(token, "DELETE", f"{path}/{attachment_id}"),
+        ]
+        assert [report["was_lost"] for report in reports] == [owner_state == "lost"] * 2
+        cluster.run_command("volume", "detach", "data", "--force")
+
+
+def test_unanswered_detach_of_an_attachment_without_writes_succeeds(small_cluster):
+    cluster = small_cluster
+    attachment_id = cluster.attach_new_volume("data", "1M")["attachment_id"]
+    cluster.inject_fault("kill", "controller0")  # It connects to agents too.
+    with pause_unanswered_detach(cluster, "--attachment", attachment_id) as detach:
+        cluster.inject_fault("restart", "agent0")
+        cluster.run_command("volume", "sync", "data")
+        cluster.terminate_process("agent0")
+        cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")
+    assert detach.wait_for_result()["was_lost"] is False

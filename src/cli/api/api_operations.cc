@@ -295,13 +295,15 @@ ApiTask serve_detach_volume(ApiCall& call) {
   const auto has_id = [&](const std::optional<AttachmentRecord>& attachment) {
     return attachment && attachment->id == call.attachment_id;
   };
-  Result<std::optional<AttachmentRecord>> ended;
+  bool was_lost = call.volume.has_ended_uncleanly(call.attachment_id);
   if (has_id(call.volume.attachment) || has_id(call.volume.incoming)) {
     const bool force = call.get_parameter("force") == "true";
-    ended = co_await detach_volume(call.client, call.volume.name, force, call.attachment_id);
+    const auto ended =
+        co_await detach_volume(call.client, call.volume.name, force, call.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(ended);
+    was_lost = *ended && (*ended)->lost;
   }
-  const Json document = {{"detached", true}, {"was_lost", *ended && (*ended)->lost}};
+  const Json document = {{"detached", true}, {"was_lost", was_lost}};
   co_return document;
 }
 

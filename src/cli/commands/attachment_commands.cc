@@ -173,10 +173,11 @@ CommandTask run_detach(ClusterClient& client, const AttachmentArguments& argumen
     FIRN_CO_RETURN_IF_ERROR(record);
     if (record->attachment) {
       output.json["state"] = record->is_attached() ? "attached" : "lost";
-      output.text =
-          fmt::format("Attachment {} has ended. Volume '{}' has attachment {} on agent '{}'.\n",
-                      format_id(**attachment_id), arguments.name, format_id(record->attachment->id),
-                      record->attachment->agent_name);
+      output.text = fmt::format(
+          "Attachment {} {}. Volume '{}' has attachment {} on agent '{}'.\n",
+          format_id(**attachment_id),
+          *attachment && (*attachment)->lost ? "was lost, with any undurable writes" : "has ended",
+          arguments.name, format_id(record->attachment->id), record->attachment->agent_name);
     }
   }
   co_return output;

@@ -120,12 +120,7 @@ bool has_attachment_ended(const Error& error) {
 
 // For an attachment that has ended although its agent did not confirm the detach.
 Result<void> check_clean_end(const VolumeRecord& record, const AttachmentRecord& attachment) {
-  // Only the end of an attachment that has saved everything sets either field.
-  const auto proves_clean_end = [&](const EndedAttachment& ended) {
-    return ended.id == attachment.id &&
-           (ended.has_current_content || ended.last_write_unix_us != 0);
-  };
-  if (std::ranges::none_of(record.ended_attachments, proves_clean_end)) {
+  if (!record.find_saved_epoch(attachment.id) || record.has_ended_uncleanly(attachment.id)) {
     return make_error(ErrorCode::Conflict,
                       "agent '{}' did not confirm the detach, and attachment {} of volume '{}' has "
                       "ended meanwhile; its undurable writes may be lost: see recovered_epoch of "
@@ -303,8 +298,10 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
       co_return incoming;
     }
   }
-  if (attachment && attachment->id != attachment_id.value_or(attachment->id)) {
-    co_return std::nullopt;
+  if (attachment_id && (!attachment || attachment->id != *attachment_id)) {
+    co_return location->record->has_ended_uncleanly(*attachment_id)
+        ? std::optional(AttachmentRecord{.id = *attachment_id, .lost = true})
+        : std::nullopt;
   }
   if (attachment && !attachment->lost) {
     const DetachVolumeRequest request{name, force, attachment->id};

@@ -46,7 +46,8 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
                                                    std::optional<uint64_t> epoch);
 
 // Ends a live attachment after saving its writes, or clears a lost one. Returns the attachment that
-// the volume had, if any. With `attachment_id`, ends only that one, which may be incoming.
+// the volume had, if any. With `attachment_id`, ends only that one, which may be incoming; if
+// it has already ended uncleanly, the result has only its id and `lost`.
 Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     ClusterClient& client, std::string name, bool force,
     std::optional<AttachmentId> attachment_id = {});
