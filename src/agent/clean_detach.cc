@@ -9,14 +9,17 @@ namespace firn {
 namespace {
 
 constexpr Duration kAnswerTimeout = 1s;
+// For an owner whose connection fails. systemd restarts a crashed agent after 1 s.
+constexpr Duration kRestartTimeout = 2s;
 // For an owner that has answered, and saves nothing.
 constexpr Duration kProgressTimeout = 10s;
 constexpr Duration kPollInterval = 10ms;
 
 // Returns the time that the owner is given for its detach.
-Task<Duration> wait_until_saved(Clock& clock, OwnerClient& owner, PauseVolumeRequest request) {
+Task<Duration> wait_until_saved(Clock& clock, OwnerClient& owner, PauseVolumeRequest request,
+                                Duration restart_timeout) {
   std::optional<uint64_t> durable_sequence;
-  for (TimePoint deadline = clock.get_time();;) {
+  for (TimePoint deadline = clock.get_time() + restart_timeout;;) {
     const auto reply = co_await run_with_timeout(clock, kAnswerTimeout, owner.call(request));
     if (has_error_code(reply, ErrorCode::UnsupportedVersion)) {
       // An agent of an earlier release saves its writes only in the detach.
@@ -29,7 +32,8 @@ Task<Duration> wait_until_saved(Clock& clock, OwnerClient& owner, PauseVolumeReq
       durable_sequence = reply->fields.durable_sequence;
       deadline = clock.get_time() + kProgressTimeout;
     }
-    if (clock.get_time() >= deadline || (!reply && !is_transient(reply.error()))) {
+    const bool is_silent = !durable_sequence && has_error_code(reply, ErrorCode::Timeout);
+    if (clock.get_time() >= deadline || is_silent || (!reply && !is_transient(reply.error()))) {
       co_return reply ? kAnswerTimeout : 0s;
     }
     co_await clock.sleep_for(kPollInterval);
@@ -53,7 +57,9 @@ Task<Result<void>> request_clean_detach(Clock& clock, MetadataStore& metadata, R
     co_return found.error().code == ErrorCode::NotFound ? Result<void>() : found;
   }
   const PauseVolumeRequest pause_request{record.name, record.attachment->id};
-  const Duration timeout = co_await wait_until_saved(clock, owner, pause_request);
+  // An owner that has stopped has saved everything.
+  const Duration restart_timeout = record.attachment->stopped_epoch ? 0s : kRestartTimeout;
+  const Duration timeout = co_await wait_until_saved(clock, owner, pause_request, restart_timeout);
   if (timeout > 0s) {
     const DetachVolumeRequest request{record.name, true, record.attachment->id};
     co_await run_with_timeout(clock, timeout, owner.call(request));

@@ -280,6 +280,15 @@ TEST_F(AgentTest, ForcedAttachWaitsForAnOwnerThatKeepsSaving) {
   EXPECT_EQ((*successor)->get_history().get_base_image(), guest.get_history().get_applied_image());
 }
 
+TEST_F(AgentTest, ForcedAttachWaitsForAnOwnerThatRestarts) {
+  kill_owner_with_undurable_writes();
+  world.schedule(1300ms, [this] { cluster.start_node(owner); });
+  const Result<Guest*> successor = world.run(volume.attach_volume(get_agent(1), true));
+  ASSERT_TRUE(is_success(successor));
+  ASSERT_TRUE(verify_and_sync(**successor));
+  EXPECT_EQ((*successor)->get_history().get_base_image(), guest.get_history().get_applied_image());
+}
+
 TEST_F(AgentTest, OwnerServesAgainAfterAnAbandonedForcedAttach) {
   for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
     world.get_network().block_link(owner.get_host(), get_server(index).get_host());
