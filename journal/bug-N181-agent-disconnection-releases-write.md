@@ -8,6 +8,6 @@
 
 **Fix.** Whenever a vhost-user session that has received a message ends while the peer's socket is open, the client's markers stay, as after a restart.
 
-**Cost.** Such a client keeps its connection slot until it reconnects or exits. An NBD client that violates the framing still counts as having closed.
+**Cost.** Such a client keeps its connection slot until it reconnects or exits. [N212](bug-N212-framing-violation-releases-write.md) does the same for NBD.
 
 **Test.** `tests/regression/test_lost_flush_order.py::test_write_waits_after_the_agent_has_disconnected_a_paused_guest`.

@@ -10,7 +10,7 @@ only a write that was already waiting was held back, and an agent restart releas
 
 **Fix.** Each connection has a `Connection` marker, which outlasts the agent. The evidence is deleted only when the process itself opens or
 closes a connection. Before that, each of its connections to other volumes gets a `Blocked` marker, which only its disconnection
-removes. A new connection gets one too, unless the process had closed the lost volume and has no blocked connection. Earlier releases ignore both kinds.
+removes. A new connection gets one too, since [N219](bug-N219-lost-flush-of-closed-volume.md) also if the process had closed the lost volume. Earlier releases ignore both kinds.
 
 **Cost.** One more empty file per connected client. A process that serves several guests cannot write to a volume that it opens after
 such a loss until it has disconnected once. Before Linux 6.9 the same can happen to a process that gets the PID of the one that had the loss.

@@ -104,6 +104,17 @@ Task<> Attachment::wait_for_migration_end() {
   volume_.set_destination_waits(false);
 }
 
+Result<void> Attachment::check_handover_order() const {
+  if (endpoint_ && !endpoint_->get_order().may_hand_over()) {
+    return make_error(
+        ErrorCode::Busy,
+        "volume {} cannot migrate yet: its client has flushed another volume, now closed or lost, "
+        "whose writes are not known to be saved",
+        claimed_record_.name);
+  }
+  return {};
+}
+
 VolumeStatus Attachment::get_status() const {
   VolumeStatus status = volume_.get_status();
   status.flush_mode = flush_mode_;

@@ -60,6 +60,8 @@ class Attachment {
   }
   bool is_serving() const { return endpoint_ != nullptr; }
   VolumeStatus get_status() const;
+  // Fails unless CrossVolumeOrder::may_hand_over() is true.
+  Result<void> check_handover_order() const;
   // See Endpoint::count_clients().
   uint32_t count_clients() const { return endpoint_ ? endpoint_->count_clients() : 0; }
 

@@ -154,6 +154,14 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   Attachment& attachment = **found;
   const Result<void> disconnected = co_await wait_for_clients(*slot, request);
   FIRN_CO_RETURN_IF_ERROR(disconnected);
+  if (const Result<void> ordered = attachment.check_handover_order(); !ordered && !request.force) {
+    // The detach would pass the volume to an incoming attachment.
+    const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, request.name);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    if (record->incoming) {
+      co_return ordered;
+    }
+  }
 
   attachment.stop_serving();
   Volume& volume = attachment.get_volume();

@@ -258,6 +258,7 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
     co_return make_error(ErrorCode::Conflict, "volume {} has no incoming attachment {}",
                          request.name, format_id(request.incoming_id));
   }
+  FIRN_CO_RETURN_IF_ERROR((*found)->check_handover_order());
 
   const TimePoint start_time = runtime.get_time();
   Volume& volume = (*found)->get_volume();

@@ -130,6 +130,7 @@ Result<void> CrossVolumeOrder::add_connection_markers(const std::string& client_
 void CrossVolumeOrder::remove_connection(const std::string& client_id) {
   Client& client = clients_.at(client_id);
   if (--client.connection_count == 0) {
+    last_client_id_ = client_id;
     // The EarlyFlush marker alone protects what the client has flushed here.
     directory_.remove_marker(client_id, make_marker(MarkerKind::Writer));
     client.has_writer_marker = false;
@@ -142,12 +143,6 @@ void CrossVolumeOrder::remove_connection(const std::string& client_id) {
     }
   }
   update_clients();
-}
-
-void CrossVolumeOrder::expect_reconnections() {
-  for (auto& [client_id, client] : clients_) {
-    client.may_reconnect |= client.connection_count > 0;
-  }
 }
 
 uint32_t CrossVolumeOrder::count_absent_clients(const std::string& client_id) {
@@ -190,6 +185,24 @@ bool CrossVolumeOrder::has_foreign_marker(const std::string& client_id, MarkerKi
 bool CrossVolumeOrder::has_multi_volume_client() const {
   return std::ranges::any_of(clients_, [this](const auto& entry) {
     return entry.second.connection_count > 0 && has_foreign_marker(entry.first, MarkerKind::Writer);
+  });
+}
+
+bool CrossVolumeOrder::may_hand_over() const {
+  return (last_client_id_.empty() || !depends_on_closed_volume(last_client_id_)) &&
+         std::ranges::none_of(
+             clients_, [this](const auto& entry) { return depends_on_closed_volume(entry.first); });
+}
+
+bool CrossVolumeOrder::depends_on_closed_volume(const std::string& client_id) const {
+  const auto markers = directory_.list_markers(client_id);
+  return !markers || std::ranges::any_of(*markers, [&](const ClientMarker& marker) {
+    if (marker.kind != MarkerKind::EarlyFlush || marker.volume_id == volume_id_) {
+      return marker == make_marker(MarkerKind::Blocked);
+    }
+    const ClientMarker connection{marker.volume_id, marker.attachment_id, MarkerKind::Connection};
+    return std::ranges::count(*markers, connection) == 0 ||
+           directory_.has_attachment_ended(marker.attachment_id).value_or(true);
   });
 }
 
@@ -262,9 +275,7 @@ Result<void> CrossVolumeOrder::remove_ended_markers(const std::string& client_id
     if (lost.kind != MarkerKind::EarlyFlush) {
       continue;
     }
-    const ClientMarker lost_connection{lost.volume_id, lost.attachment_id, MarkerKind::Connection};
-    is_blocked |=
-        lost.volume_id != volume_id_ && std::ranges::count(ended_markers, lost_connection) != 0;
+    is_blocked |= lost.volume_id != volume_id_;
     for (ClientMarker connection : connections) {
       connection.kind = MarkerKind::Blocked;
       if (connection.volume_id != lost.volume_id) {

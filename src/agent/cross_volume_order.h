@@ -40,8 +40,7 @@ class CrossVolumeOrder {
 
   Result<void> add_connection(const std::string& client_id);
   void remove_connection(const std::string& client_id);
-  // Call it before the agent ends the connections.
-  void expect_reconnections();
+  // Call it before the agent ends a connection of that client.
   void expect_reconnection(const std::string& client_id) {
     clients_.at(client_id).may_reconnect = true;
   }
@@ -49,6 +48,8 @@ class CrossVolumeOrder {
   // that have not reconnected.
   uint32_t count_absent_clients(const std::string& client_id = {});
 
+  // The destination of a migration learns only of the early flushes of volumes that it opens.
+  bool may_hand_over() const;
   bool may_write() const { return may_write_; }
   // Returns when may_write() is true, or there is no volume. One call at a time.
   Task<> wait_until_writable();
@@ -75,6 +76,8 @@ class CrossVolumeOrder {
   ClientMarker make_marker(MarkerKind kind) const { return {volume_id_, attachment_id_, kind}; }
   // Also true if the markers cannot be listed.
   bool has_foreign_marker(const std::string& client_id, MarkerKind kind) const;
+  // Whether a volume that the client has closed or lost may lack its flushes.
+  bool depends_on_closed_volume(const std::string& client_id) const;
   Result<void> add_connection_markers(const std::string& client_id, Client& client);
   // For a connection that the client itself opens or closes.
   Result<void> remove_ended_markers(const std::string& client_id, bool is_connecting);
@@ -98,6 +101,7 @@ class CrossVolumeOrder {
   std::shared_ptr<OwnerClient> source_;
   Volume* volume_ = nullptr;
   std::map<std::string, Client> clients_;
+  std::string last_client_id_;  // Of the latest client that has closed its connections.
   bool may_write_ = true;
   bool is_write_waiting_ = false;
   bool is_releasing_ = false;  // No marker is added or used until the current ones are removed.

@@ -25,7 +25,6 @@ Endpoint::Endpoint(Runtime& runtime, const VolumeRecord& volume, const Attachmen
                .export_alias = attachment.export_alias,
                .memory_budget = agent.volume.memory_budget},
       is_transfer_(attachment.transfer_id != 0),
-      protocol_(attachment.protocol),
       gate_(runtime),
       order_(runtime, ClientDirectory(runtime, agent.client_directory), volume, attachment.id),
       server_(create_frontend_server(runtime, *this, attachment.protocol, volume.id, options_)) {}
@@ -39,9 +38,6 @@ Result<void> Endpoint::listen() {
 }
 
 void Endpoint::announce_size(bool may_disconnect) {
-  if (may_disconnect && protocol_ == FrontendProtocol::Nbd) {
-    order_.expect_reconnections();
-  }
   server_->announce_size(may_disconnect);
 }
 

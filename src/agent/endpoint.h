@@ -98,7 +98,6 @@ class Endpoint final : public BlockDevice {
   Runtime& runtime_;
   NbdExportOptions options_;
   bool is_transfer_;
-  FrontendProtocol protocol_;
   RequestGate gate_;
   CrossVolumeOrder order_;
   Semaphore gate_queue_{1};

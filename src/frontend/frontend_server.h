@@ -13,7 +13,7 @@ class FrontendServer {
   virtual ~FrontendServer() = default;
   virtual Result<void> listen() = 0;
   // Tells the clients the device's current size. If the protocol states it only in the handshake,
-  // `may_disconnect` closes their connections and cancels their requests.
+  // `may_disconnect` ends their connections, with the effect of a close by each client.
   virtual void announce_size(bool may_disconnect) = 0;
   // Counts the connections that may send requests.
   virtual uint32_t get_connection_count() const = 0;

@@ -24,19 +24,26 @@ constexpr Duration kAdmissionInterval = 50ms;
 constexpr uint32_t kAdmissionIntervalCount = 20;
 // Applies while a connection finishes its requests after NBD_CMD_DISC.
 constexpr uint32_t kAdmissionIntervalCountWhileClosing = 160;
+// A client that has received no reply for this long counts as reading none.
+constexpr Duration kReplyStallTimeout = 5s;
 
 struct Connection : ListHook {
   static constexpr uint64_t kOpen = UINT64_MAX;
 
   Connection(Runtime& runtime, std::unique_ptr<Stream> base)
       : socket(dynamic_cast<const CloseDetector&>(*base)),
+        client_id(base->get_peer_process_id()),
         stream(runtime.enable_offload(std::move(base))) {}
 
   const CloseDetector& socket;  // `stream` owns it, and may use it on another thread.
+  std::string client_id;
   std::unique_ptr<Stream> stream;
   uint64_t close_number = kOpen;
   bool is_closing = false;             // See PeerMonitor::record_disconnect.
   bool has_finished_requests = false;  // Only replies remain to be sent.
+  // Sampled while another client waits for a slot.
+  size_t queued_bytes = 0;
+  TimePoint queue_change_time = TimePoint::min();
   Condition ended;
 };
 
@@ -113,8 +120,8 @@ struct NbdServer::State : ConnectionList {
   }
 
   Task<> serve_connection(std::unique_ptr<Stream> stream, Semaphore::Permit handshake_permit) {
-    const std::string client_id = stream->get_peer_process_id();
     Connection connection(runtime, std::move(stream));
+    const std::string& client_id = connection.client_id;
     StreamReader reader(*connection.stream, nbd::kReceiveBufferBytes);
     const nbd::HandshakeOptions handshake_options = make_handshake_options(client_id);
     Task<Result<nbd::Session>> handshake =
@@ -156,6 +163,9 @@ struct NbdServer::State : ConnectionList {
       co_await connection.stream->wait_until_sent(0);
     } else {
       log_failure("connection", received.error());
+      if (!connection.socket.has_peer_closed()) {
+        device.expect_reconnection(connection.client_id);
+      }
     }
     connection.ended.notify_all();
   }
@@ -172,6 +182,7 @@ struct NbdServer::State : ConnectionList {
 
   Task<Result<void>> admit_connection(std::string client_id) {
     for (uint32_t index = 0; connection_count >= options.max_connections; ++index) {
+      sample_reply_queues();
       const bool has_closing_connection =
           std::ranges::any_of(connections, [](const Connection& other) {
             return other.is_closing || other.socket.has_peer_closed();
@@ -193,11 +204,21 @@ struct NbdServer::State : ConnectionList {
     co_return Result<void>();
   }
 
-  // Ends one connection whose client has closed its socket, or reads no reply after NBD_CMD_DISC.
-  // None of its waiting requests was acknowledged.
+  void sample_reply_queues() {
+    for (Connection& connection : connections) {
+      const size_t queued_bytes = connection.stream->get_queued_bytes();
+      if (std::exchange(connection.queued_bytes, queued_bytes) != queued_bytes) {
+        connection.queue_change_time = runtime.get_time();
+      }
+    }
+  }
+
+  // Ends one connection whose client reads no reply, and has closed its socket or sent
+  // NBD_CMD_DISC. None of its waiting requests was acknowledged.
   bool end_closed_connection() {
     for (Connection& connection : connections) {
-      if (connection.has_finished_requests || connection.socket.has_peer_closed()) {
+      if ((connection.has_finished_requests || connection.socket.has_peer_closed()) &&
+          connection.queue_change_time <= runtime.get_time() - kReplyStallTimeout) {
         connection.ended.notify_all();
         return true;
       }
@@ -248,7 +269,11 @@ void NbdServer::announce_size(bool may_disconnect) {
     return;
   }
   for (Connection& connection : state_->connections) {
-    connection.ended.notify_all();
+    if (!connection.is_closing && !connection.socket.has_peer_closed()) {
+      state_->device.expect_reconnection(connection.client_id);
+      // The bytes that are still to be received may include NBD_CMD_DISC.
+      connection.socket.stop_receiving();
+    }
   }
 }
 

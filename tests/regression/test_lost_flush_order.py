@@ -2,18 +2,19 @@
 
 import contextlib
 import resource
+import subprocess
 import time
 from pathlib import Path
 
 import nbd
 import pytest
 
-from support.block_io import open_export, run_tool
+from support.block_io import duplicate_socket, open_export, run_tool, shut_down_socket
 from support.known_bugs import check_promise, mark_known_bug
 from support.nbd_requests import (
     BLOCK_BYTES, flush_into_partition, make_block, read_block, wait_for_reply,
 )
-from support.polling import wait_until
+from support.polling import TIMEOUT_SECONDS, wait_until
 from support.vhost_user import BlockRequest, open_device
 
 WAIT_SECONDS = 1.5
@@ -99,11 +100,40 @@ def test_write_waits_after_the_agent_has_disconnected_a_paused_guest(volumes):
         assert (status["written_bytes"], status["backpressure_reason"]) == (0, "other_volume")
 
 
+def test_write_waits_after_the_agent_has_closed_for_a_framing_violation(volumes):
+    volumes.lose_log()
+    with duplicate_socket(volumes.data) as connection:
+        connection.settimeout(TIMEOUT_SECONDS)
+        connection.sendall(bytes(28))  # A request header without the magic number.
+        assert connection.recv(1) == b""
+    assert not is_write_admitted(volumes.connect(volumes.data_uri))
+
+
 def test_volumes_that_are_opened_after_the_loss_wait_too(volumes):
     volumes.lose_log()
     for name in ("third", "fourth"):
         assert not is_write_admitted(volumes.connect(volumes.attach_volume(name)))
     assert not is_write_admitted(volumes.data)
+
+
+def test_write_waits_for_a_lost_flush_of_a_volume_that_the_process_has_closed(volumes):
+    for handle in (volumes.data, volumes.log):
+        shut_down_socket(handle)
+    clients = Path(volumes.log_attachment["socket_path"]).parents[1] / "clients"
+    wait_until(lambda: not list(clients.glob("*/*.connection")), "the connections have ended")
+    volumes.lose_log()
+    assert not is_write_admitted(volumes.connect(volumes.data_uri))
+
+
+def test_migration_does_not_release_a_write_that_follows_a_lost_flush(volumes):
+    cluster = volumes.cluster
+    volumes.lose_log()
+    source_id = cluster.get_volume_status("data")["attachment_id"]
+    incoming = cluster.run_command("volume", "attach", "data", "--migrate-from", source_id)
+    command = ["qemu-io", "-f", "raw", "-c", "write 0 4k", incoming["uri"]]
+    with pytest.raises(subprocess.TimeoutExpired):
+        subprocess.run(command, timeout=4)
+    assert cluster.get_volume_status("data")["attachment_id"] == source_id
 
 
 def test_disconnection_ends_the_wait(volumes):

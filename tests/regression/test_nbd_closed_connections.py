@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import struct
+import time
 
 import nbd
 import pytest
@@ -98,6 +99,39 @@ def test_replies_after_disconnect_wait_until_another_client_needs_the_slot(clust
         with open_export(uri), connection.makefile("rb") as replies:  # The handshake takes 8 s.
             received_bytes = len(replies.read())
     assert received_bytes > 32 * MIB
+
+
+@pytest.mark.parametrize("is_half_closed", [False, True])
+def test_client_that_reads_slowly_after_disconnect_gets_its_replies(
+    cluster, thread_pool, is_half_closed
+):
+    uri = attach_volume(cluster, 1)
+    with connect_socket(uri) as connection, connection.makefile("rb") as replies:
+        connection.sendall(encode_request(READ, 0, 32 * MIB) * 2 + encode_request(DISCONNECT))
+        if is_half_closed:
+            connection.shutdown(socket.SHUT_WR)
+        successor = thread_pool.submit(lambda: connect_socket(uri).close())
+        received_bytes = 0
+        while part := replies.read(MIB):
+            received_bytes += len(part)
+            time.sleep(0 if successor.done() else 0.2)
+    assert received_bytes > 64 * MIB
+
+
+@pytest.mark.parametrize("trim_count", [100, REQUEST_COUNT_MAX + 100])
+def test_requests_before_disconnect_finish_after_a_resize_with_reconnect(cluster, trim_count):
+    """Above REQUEST_COUNT_MAX, the agent has not received DISCONNECT at the resize."""
+    uri = attach_volume(cluster, 1, "--iops-limit", 1)
+    with connect_socket(uri) as connection, connection.makefile("rb") as replies:
+        connection.sendall(
+            encode_request(TRIM, 0, 512) * trim_count
+            + encode_request(WRITE, MIB, payload=b"W" * 512) + encode_request(DISCONNECT)
+        )
+        cluster.run_command("volume", "resize", "volume", "--size", "512M", "--reconnect")
+        cluster.run_command("volume", "set", "volume", "--iops-limit", 0)
+        assert len(replies.read()) == 16 * (trim_count + 1)
+    with open_export(uri) as handle:
+        assert handle.pread(512, MIB) == b"W" * 512
 
 
 def test_waiting_writes_end_with_a_connection_that_is_at_its_limit(cluster):

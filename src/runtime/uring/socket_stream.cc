@@ -46,6 +46,7 @@ class SocketStream final : public Stream, public CloseDetector {
     pollfd entry{.fd = get_socket(), .events = POLLRDHUP, .revents = 0};
     return ::poll(&entry, 1, 0) > 0;
   }
+  void stop_receiving() const override { ::shutdown(get_socket(), SHUT_RD); }
 
   Task<Result<size_t>> receive(Buffer destination) override {
     FIRN_CHECK(!destination.empty());

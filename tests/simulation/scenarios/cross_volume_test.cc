@@ -243,6 +243,28 @@ TEST_F(CrossVolumeTest, MigratedClientWaitsForEarlyFlushesOfTheSource) {
   expect_data_write_waits_for_log(destination_client);
 }
 
+TEST_F(CrossVolumeTest, MigratedClientWaitsForEarlyFlushesOfAVolumeThatItHasClosed) {
+  connect(data_volume, client);
+  flush_log_early();
+  log_volume.connection.reset();
+  const auto source_connection = std::move(data_volume.connection);
+  const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
+  data_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  expect_data_write_waits_for_log(destination_client);
+}
+
+TEST_F(CrossVolumeTest, DetachOfTheSourceWaitsForEarlyFlushesOfItsLastClient) {
+  connect(data_volume, client);
+  flush_log_early();
+  log_volume.connection.reset();
+  data_volume.connection.reset();
+  const DetachVolumeRequest detach{data_volume.name, false, data_volume.attachment.attachment_id};
+  const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
+  data_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  EXPECT_TRUE(has_error_code(world.run(cluster.call(get_agent(0), detach)), ErrorCode::Busy));
+  expect_data_write_waits_for_log(destination_client);
+}
+
 TEST_F(CrossVolumeTest, MigratedClientWaitsForWritesThatItFlushedOnTheDestination) {
   connect(log_volume, client);
   block_log_disks();

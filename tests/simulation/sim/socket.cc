@@ -29,6 +29,9 @@ class Socket::SocketStream : public Stream, public CloseDetector {
     FIRN_CHECK(!destination.empty());
     Socket& socket = *socket_;
     while (socket.arrived_count_ == 0 && socket.peer_) {
+      if (socket.has_stopped_receiving_) {
+        co_return make_error(ErrorCode::Closed, "receiving has stopped");
+      }
       co_await socket.condition.wait();
     }
     if (socket.arrived_count_ == 0) {
@@ -50,7 +53,12 @@ class Socket::SocketStream : public Stream, public CloseDetector {
 
   std::string get_peer_process_id() const override { return peer_process_id_; }
   bool has_peer_closed() const override {
-    return !socket_->peer_ || (!socket_->segments_.empty() && socket_->segments_.back().empty());
+    return !socket_->peer_ || socket_->has_stopped_receiving_ ||
+           (!socket_->segments_.empty() && socket_->segments_.back().empty());
+  }
+  void stop_receiving() const override {
+    socket_->has_stopped_receiving_ = true;
+    socket_->process_.notify(socket_);
   }
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
   bool try_detach() override { return socket_->queued_bytes_ == 0; }

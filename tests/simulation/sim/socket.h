@@ -47,6 +47,7 @@ class Socket : public Signal, public std::enable_shared_from_this<Socket> {
   std::deque<Buffer> segments_;
   size_t arrived_count_ = 0;
   size_t unconsumed_bytes_ = 0;
+  bool has_stopped_receiving_ = false;
   bool has_peer_lost_power_ = false;  // Segments that had not arrived are never retransmitted.
   std::weak_ptr<Socket> sender_;      // The peer, for resets after close().
 };

@@ -1,0 +1,15 @@
+# N220: A migration released a write that depended on the flush of a closed volume
+
+**Found by** an independent tester (a model), clients part.
+
+**How it showed.** A guest flushed `log` while its disks stalled, unplugged it, migrated, and wrote to `data`. After a failure of the source's host, only that write was left.
+
+**Cause.** The destination learns of early flushes only through the volumes that it opens.
+
+**Fix.** The source refuses the handover, and a detach that would pass the volume on, while one of its clients or the last that has left has early flushes of a closed or lost volume.
+
+**Cost.** The destination's writes wait meanwhile. If the flushes are lost, they wait until the source's process closes the volume, which counts as the client's disconnection.
+If that process closed it before the loss, they wait until `volume detach --force` of the source. A restart of the source's agent forgets a client that has left.
+
+**Test.** `CrossVolumeTest.MigratedClientWaitsForEarlyFlushesOfAVolumeThatItHasClosed`, `CrossVolumeTest.DetachOfTheSourceWaitsForEarlyFlushesOfItsLastClient`, and
+`tests/regression/test_lost_flush_order.py::test_migration_does_not_release_a_write_that_follows_a_lost_flush`.
