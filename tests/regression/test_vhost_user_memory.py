@@ -2,10 +2,13 @@
 
 import contextlib
 import os
+import socket
+import time
 
 import pytest
 
 from support.block_io import open_export
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import KIB, MIB
 from support.vhost_user import LOG_BYTES, BlockRequest, VhostUserDriver, open_device
@@ -97,6 +100,46 @@ def test_idle_second_device_is_not_served_after_a_restore_into_the_same_file(
         wait_for_refusal(cluster)
 
 
+def test_migrated_guest_writes_to_no_device_if_a_later_one_has_outdated_pages(
+    cluster, socket_path, log_file
+):
+    cluster.run_command("volume", "create", "second", "--size", "1M")
+    attachment = cluster.run_command("volume", "attach", "second", "--protocol", "vhost-user-blk")
+    with contextlib.ExitStack() as stack:
+        first, second = (
+            stack.enter_context(contextlib.closing(VhostUserDriver())) for _ in range(2)
+        )
+        second.connect_device(attachment["socket_path"], log_file)
+        assert second.run_request("read", 0, bytearray(BLOCK_BYTES)) == 0
+        second = stack.enter_context(contextlib.closing(second.migrate_rings()))
+        wait_until(lambda: cluster.get_volume_status("second")["connection_count"] == 0, "it ends")
+        # QEMU connects all devices, and then starts one after the other.
+        connection = socket.socket(socket.AF_UNIX)
+        connection.connect(attachment["socket_path"])
+        wait_until(lambda: cluster.get_volume_status("second")["connection_count"], "it connects")
+        results = []
+        first.submit_request(BlockRequest("write", 0, 512, bytearray(512), results.append))
+        first.connect_device(socket_path)
+        second.start_device(connection)
+        wait_for_refusal(cluster)
+        time.sleep(2.5)  # Beyond the wait for devices without a driver.
+        assert cluster.get_volume_status("volume")["written_bytes"] == 0
+
+
+@mark_known_bug("N3", is_deterministic=True)
+def test_restored_guest_is_not_served_if_its_log_tag_collides(socket_path, log_file):
+    with contextlib.closing(VhostUserDriver()) as driver:
+        driver.connect_device(socket_path, log_file)
+        assert driver.run_request("read", 0, bytearray(BLOCK_BYTES)) == 0
+        driver.frontend_address = LOG_TAG_MASK // 2 * 2 * MIB  # A multiple of the number of tags.
+        driver.connect_device(socket_path)
+        results = []
+        driver.submit_request(BlockRequest("write", 0, 512, bytearray(512), results.append))
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: results or driver.poll_queue(1), "the write completes", 30)
+        check_promise(not results, "a guest with outdated pages has written")
+
+
 @pytest.mark.parametrize("remaining_bytes", [0, BLOCK_BYTES - 512])
 def test_write_from_shrunk_memory_and_later_requests_have_no_effect(
     cluster, socket_path, remaining_bytes
@@ -136,6 +179,29 @@ def test_request_above_the_advertised_size_succeeds(socket_path):
         assert is_equal
         assert driver.run_request("read", len(data), last_sector := bytearray(512)) == 0
         assert last_sector == data[-512:]
+
+
+def test_chain_with_as_many_buffers_as_the_queue_has_entries_succeeds(socket_path):
+    data = bytearray(os.urandom(4 * MIB))
+    actual_data = bytearray(len(data))
+    results = []
+    with open_device(socket_path) as driver:
+        driver.segment_count_max = 1022
+        for kind, buffer in (("write", data), ("read", actual_data)):
+            driver.submit_request(BlockRequest(kind, 0, len(data), buffer, results.append))
+            wait_until(lambda: driver.poll_queue(1) or not driver.list_open_requests(),
+                       f"the {kind} completes", 30)
+    is_equal = actual_data == data
+    assert results == [0, 0] and is_equal
+
+
+def test_disabled_queue_does_not_stop_the_enabled_one(socket_path):
+    results = []
+    with open_device(socket_path) as driver:
+        driver.add_disabled_queue()
+        driver.submit_request(BlockRequest("flush", 0, 0, None, results.append))
+        wait_until(lambda: results or driver.poll_queue(1), "the flush completes", 30)
+    assert results == [0]
 
 
 def test_blocking_events_do_not_stop_the_agent(cluster, socket_path):

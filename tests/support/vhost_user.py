@@ -20,8 +20,8 @@ URI_SCHEME = "vhost-user-blk"
 
 _GET_FEATURES, _SET_FEATURES, _SET_MEMORY_TABLE = 1, 2, 5
 _SET_QUEUE_SIZE, _SET_QUEUE_ADDRESSES, _SET_QUEUE_KICK, _SET_QUEUE_CALL = 8, 9, 12, 13
-_SET_LOG_BASE, _GET_QUEUE_BASE, _GET_CONFIG = 6, 11, 24
-_LOG_ALL = 1 << 26
+_SET_LOG_BASE, _GET_QUEUE_BASE, _SET_QUEUE_ENABLED, _GET_CONFIG = 6, 11, 18, 24
+_LOG_ALL, _PROTOCOL_FEATURES = 1 << 26, 1 << 30
 # VIRTIO_BLK_F_FLUSH, DISCARD, WRITE_ZEROES, indirect descriptors and VIRTIO_F_VERSION_1.
 _FEATURES = sum(1 << bit_index for bit_index in (9, 13, 14, 28, 32))
 _REQUEST_TYPES = {"read": 0, "write": 1, "flush": 4, "trim": 11, "zero": 13}
@@ -29,10 +29,9 @@ _NEXT, _WRITE, _INDIRECT = 1, 2, 4
 _NO_NOTIFY = 1
 
 _QUEUE_SIZE = 1024
-_SEGMENT_COUNT_MAX = 126
 _AVAILABLE_OFFSET, _USED_OFFSET, _SLOTS_OFFSET = 16 * KIB, 32 * KIB, 64 * KIB
 # Within the slot of a request, which starts with its header.
-_RANGE_OFFSET, _STATUS_OFFSET, _TABLE_OFFSET, _DATA_OFFSET = 16, 32, 64, 4 * KIB
+_RANGE_OFFSET, _STATUS_OFFSET, _TABLE_OFFSET, _DATA_OFFSET = 16, 32, 64, 20 * KIB
 _SLOT_BYTES = _DATA_OFFSET + 32 * MIB
 # The last slot, which a lone request gets, holds 96 MiB.
 _MEMORY_BYTES = _SLOTS_OFFSET + _QUEUE_SIZE * _SLOT_BYTES + 64 * MIB
@@ -59,6 +58,7 @@ class VhostUserDriver:
     def __init__(self, first_device: Optional["VhostUserDriver"] = None) -> None:
         """With `first_device`, it is the second device of that guest."""
         self.size = 0
+        self.segment_count_max = 126
         self.reads_config = True  # QEMU does not when it reconnects.
         self.frontend_address = 0  # Of the memory, as the back end learns it.
         self._file_offset = _MEMORY_BYTES if first_device else 0
@@ -113,6 +113,19 @@ class VhostUserDriver:
         connection = socket.socket(socket.AF_UNIX)
         connection.connect(socket_path)
         self.start_device(connection, log_file)
+
+    def add_disabled_queue(self) -> None:
+        """Starts a second, empty queue, and enables only the first."""
+        self._send_message(_SET_FEATURES, struct.pack("<Q", _FEATURES | _PROTOCOL_FEATURES))
+        self._send_message(_SET_QUEUE_SIZE, struct.pack("<II", 1, 8))
+        base = self.frontend_address + _SLOTS_OFFSET - 4 * KIB
+        addresses = struct.pack("<I4xQQQ8x", 1, base, base + KIB, base + 2 * KIB)
+        self._send_message(_SET_QUEUE_ADDRESSES, addresses)
+        kick_event = _create_event()
+        self._send_message(_SET_QUEUE_KICK, struct.pack("<Q", 1), [kick_event])
+        os.close(kick_event)
+        self._send_message(_SET_QUEUE_ENABLED, struct.pack("<II", 0, 1))
+        self._call_backend(_GET_FEATURES, b"")
 
     def stop_device(self) -> None:
         self._call_backend(_GET_QUEUE_BASE, bytes(8))
@@ -225,7 +238,7 @@ class VhostUserDriver:
             if request.kind == "write":
                 self._memory[start:start + request.size] = request.data
             # Segments need not end at a sector.
-            step = max(4000, -(-request.size // _SEGMENT_COUNT_MAX))
+            step = max(4000, -(-request.size // self.segment_count_max))
             flags = _NEXT | (_WRITE if request.kind == "read" else 0)
             buffers += [
                 (start + offset, min(step, request.size - offset), flags)

@@ -193,7 +193,8 @@ bool QueueProcessor::has_startable_request() {
   }
   for (size_t count = 0; count < queues_.size(); ++count) {
     next_queue_index_ = next_queue_index_ < queues_.size() ? next_queue_index_ : 0;
-    if (queues_[next_queue_index_].ring.has_available_request()) {
+    Queue& queue = queues_[next_queue_index_];
+    if (queue.settings->admits_requests(options_.features) && queue.ring.has_available_request()) {
       return true;
     }
     ++next_queue_index_;

@@ -16,6 +16,10 @@ namespace firn::vhost_user {
 // What the front end has said about one queue.
 struct QueueSettings {
   void send_interrupt() const;
+  // Otherwise only the requests that are already pending complete.
+  bool admits_requests(uint64_t features) const {
+    return is_enabled || (features & kFeatureProtocolFeatures) == 0;
+  }
 
   uint32_t size = 0;
   QueueAddresses addresses;

@@ -92,13 +92,15 @@ class VhostUserServer final : public FrontendServer {
     }
     {
       std::optional<MarkerFile> outdated_marker;
-      vhost_user::Session session(runtime_, device_, std::move(socket), options_.serial, [&] {
+      const auto handle_outdated_memory = [&] {
         spdlog::error(
             "vhost-user front end is blocked, because its guest must not run with outdated pages; "
             "kill that process, and resume the migration's source or boot the guest: socket={}",
             options_.socket_path);
         outdated_marker.emplace(options_.socket_path + kOutdatedMarkerSuffix);
-      });
+      };
+      vhost_user::Session session(runtime_, device_, std::move(socket), options_.serial,
+                                  handle_outdated_memory, client_id);
       sessions_.push_back(session);
       TaskScope marking;
       marking.spawn(mark_while_silent(session));

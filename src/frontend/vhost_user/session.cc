@@ -3,6 +3,9 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <mutex>
+
 namespace firn::vhost_user {
 namespace {
 
@@ -11,6 +14,11 @@ constexpr uint64_t kProtocolFeatures = kProtocolMultipleQueues | kProtocolShared
                                        kProtocolConfig | kProtocolStatus;
 // A running guest answers an interrupt within this time.
 constexpr Duration kGuestReactionTimeout = 500ms;
+// QEMU enables or disables all of its queues within this time.
+constexpr Duration kQueueEnablingTimeout = 500ms;
+// After a migration or restore, QEMU starts all devices that have a driver within this time.
+constexpr Duration kDeviceStartTimeout = 2s;
+constexpr Duration kDeviceStartPollInterval = 1ms;
 
 template <typename T>
 Buffer make_reply(const T& value) {
@@ -61,14 +69,40 @@ FileDescriptor take_descriptor(Message& message) {
 
 }  // namespace
 
+struct Session::FrontendState {
+  static std::shared_ptr<FrontendState> find_or_create(const std::string& client_id) {
+    static std::mutex mutex;
+    static std::map<std::string, std::weak_ptr<FrontendState>> states;
+    const std::scoped_lock lock(mutex);
+    std::erase_if(states, [](const auto& entry) { return entry.second.expired(); });
+    std::shared_ptr<FrontendState> state = states[client_id].lock();
+    if (!state) {
+      states[client_id] = state = std::make_shared<FrontendState>();
+    }
+    return state;
+  }
+
+  std::atomic<size_t> unstarted_count = 0;
+  std::atomic<bool> has_outdated_memory = false;
+};
+
 Session::Session(Runtime& runtime, BlockDevice& device, FileDescriptor socket, std::string serial,
-                 std::function<void()> handle_outdated_memory)
+                 std::function<void()> handle_outdated_memory, const std::string& client_id)
     : runtime_(runtime),
       device_(device),
       socket_(std::make_shared<FileDescriptor>(std::move(socket))),
       serial_(std::move(serial)),
       handle_outdated_memory_(std::move(handle_outdated_memory)),
-      memory_(runtime.get_boot_id()) {}
+      frontend_(FrontendState::find_or_create(client_id)),
+      memory_(runtime.get_boot_id()) {
+  ++frontend_->unstarted_count;
+}
+
+Session::~Session() {
+  if (!has_started_) {
+    --frontend_->unstarted_count;
+  }
+}
 
 Task<Error> Session::serve_connection() {
   tasks_.spawn(receive_messages());
@@ -116,8 +150,9 @@ Result<void> Session::answer_message(Message message) {
     FIRN_RETURN_IF_ERROR(
         send_message(socket_->get(), header.type, kFlagReply, (*reply)->get_span()));
   }
+  delayed_start_.cancel();
   if (!processor_) {
-    start_processor();
+    start_processor(/*accepts_disabled_queues=*/false);
   }
   return {};
 }
@@ -254,19 +289,23 @@ uint64_t Session::get_offered_features() const {
   return get_block_features(device_) | kFeatureProtocolFeatures | kFeatureLogAll;
 }
 
-// QEMU starts all queues and then enables them. Waiting for the last one keeps the order of the
-// requests that were pending in different queues.
-void Session::start_processor() {
+// QEMU starts all queues and then enables them. Waiting for the last one avoids repeating the
+// pending requests after each message.
+void Session::start_processor(bool accepts_disabled_queues) {
   std::vector<const QueueSettings*> started_queues;
+  size_t enabled_count = 0;
   for (const auto& [queue_index, queue] : queues_) {
     if (queue.kick_event) {
-      if (!queue.is_enabled && (features_ & kFeatureProtocolFeatures) != 0) {
-        return;
-      }
       started_queues.push_back(&queue);
+      enabled_count += queue.admits_requests(features_) ? 1 : 0;
     }
   }
-  if (!started_queues.empty() && memory_.is_ready()) {
+  if (enabled_count == 0 || !memory_.is_ready()) {
+    return;
+  }
+  if (enabled_count < started_queues.size() && !accepts_disabled_queues) {
+    delayed_start_.spawn(start_after_delay(kQueueEnablingTimeout));
+  } else {
     // A previous connection may have logged pages, and QEMU discards its log without reading it.
     if (!std::exchange(has_started_, true)) {
       memory_.mark_all_dirty();
@@ -276,12 +315,39 @@ void Session::start_processor() {
       if (!frontend_size_) {
         tasks_.spawn(watch_for_paused_guest());
       }
+      if (has_outdated_memory_) {
+        frontend_->has_outdated_memory = true;
+      } else if (frontend_size_ && std::ranges::any_of(list_ring_progress(), [](RingProgress ring) {
+                   return ring.driver_fields[0] != 0;
+                 })) {
+        // A new front end continues rings that are in use.
+        other_devices_deadline_ = runtime_.get_time() + kDeviceStartTimeout;
+      }
+      --frontend_->unstarted_count;
     }
+    if (must_wait_for_other_devices()) {
+      delayed_start_.spawn(start_after_delay(kDeviceStartPollInterval));
+      return;
+    }
+    other_devices_deadline_.reset();
     processor_.emplace(runtime_, device_, memory_, started_queues,
                        QueueProcessor::Options{features_, serial_,
                                                std::bind_front(&Session::handle_failure, this)});
     announce_size();
   }
+}
+
+// A write would take the volume from the source of a migration that another device is about to
+// fail.
+bool Session::must_wait_for_other_devices() const {
+  return other_devices_deadline_ &&
+         ((frontend_->unstarted_count != 0 && runtime_.get_time() < *other_devices_deadline_) ||
+          frontend_->has_outdated_memory);
+}
+
+Task<> Session::start_after_delay(Duration delay) {
+  co_await runtime_.sleep_for(delay);
+  start_processor(/*accepts_disabled_queues=*/true);
 }
 
 std::vector<RingProgress> Session::list_ring_progress() const {

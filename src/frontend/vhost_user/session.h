@@ -16,9 +16,12 @@ class Session : public ListHook {
  public:
   // `serial` is the disk's serial number, and identifies the session in the log.
   // `handle_outdated_memory` is called when the session blocks a front end whose guest must not
-  // run.
+  // run. `client_id` identifies the front end's process.
   Session(Runtime& runtime, BlockDevice& device, FileDescriptor socket, std::string serial,
-          std::function<void()> handle_outdated_memory);
+          std::function<void()> handle_outdated_memory, const std::string& client_id = {});
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
 
   // Returns the reason why the connection must be closed.
   Task<Error> serve_connection();
@@ -30,6 +33,8 @@ class Session : public ListHook {
 
  private:
   using Reply = std::optional<Buffer>;
+  // Shared by the sessions of one front end process, on all threads.
+  struct FrontendState;
 
   Task<> receive_messages();
   Result<void> answer_message(Message message);
@@ -40,7 +45,9 @@ class Session : public ListHook {
   Result<Reply> read_config(const Message& message);
   Result<Reply> set_memory_table(const Message& message);
   uint64_t get_offered_features() const;
-  void start_processor();
+  void start_processor(bool accepts_disabled_queues);
+  bool must_wait_for_other_devices() const;
+  Task<> start_after_delay(Duration delay);
   std::vector<RingProgress> list_ring_progress() const;
   Task<> watch_for_paused_guest();
   void handle_failure(const Error& error);
@@ -51,6 +58,8 @@ class Session : public ListHook {
   std::shared_ptr<FileDescriptor> socket_;
   std::string serial_;
   std::function<void()> handle_outdated_memory_;
+  std::shared_ptr<FrontendState> frontend_;
+  std::optional<TimePoint> other_devices_deadline_;
   uint64_t features_ = 0;
   uint64_t device_status_ = 0;
   FileDescriptor backend_channel_;
@@ -66,6 +75,7 @@ class Session : public ListHook {
   std::optional<Error> end_reason_;
   Condition ended_;
   std::optional<QueueProcessor> processor_;
+  TaskScope delayed_start_;
   TaskScope tasks_;
 };
 

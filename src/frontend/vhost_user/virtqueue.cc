@@ -23,8 +23,9 @@ constexpr uint16_t kKicksDisabledOffset = 0x8000;
 constexpr uint16_t kSequentialFlag = 0x8000;
 constexpr uint16_t kLogTagMask = 0x7ffe;
 
-// Bounds the work and memory of one request. It is twice the advertised number of segments.
-constexpr size_t kChainLengthMax = 256;
+// A driver that has not negotiated a segment limit may use as many buffers as its queue has
+// entries. One further descriptor refers to the indirect table.
+constexpr size_t kChainLengthMax = kQueueSizeMax + 1;
 
 // One instruction accesses it, so SIGKILL cannot tear a store.
 struct [[gnu::packed, gnu::may_alias]] UnalignedWord {

@@ -125,6 +125,18 @@ TEST_F(QueueProcessorTest, StopsAtAnInvalidChainUntilTheGuestResetsIt) {
   EXPECT_EQ(run_request(VIRTIO_BLK_T_FLUSH), VIRTIO_BLK_S_OK);
 }
 
+TEST_F(QueueProcessorTest, CompletesOnlyThePendingRequestsOfADisabledQueue) {
+  device.holds_writes = true;
+  add_write(1, 0, 0, 1);
+  processor.reset();
+  device.holds_writes = false;
+  guest.add_request(1, 1, VIRTIO_BLK_T_FLUSH);
+  guest.settings[0].is_enabled = true;
+  restart_processor(VirtioGuest::kFeatures | kFeatureProtocolFeatures);
+  add_write(0, 0, 2, 2);
+  EXPECT_THAT(device.admitted_operations, ElementsAre("write 0+1024", "write 1024+1024"));
+}
+
 TEST_F(QueueProcessorTest, RepeatsPendingRequestsInTheirOrderAcrossQueues) {
   device.holds_writes = true;
   add_write(1, 3, 0, 1);
