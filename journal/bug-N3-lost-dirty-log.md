@@ -21,6 +21,10 @@ offers the protocol's device status, for which QEMU waits after it has started t
 the agent withholds that reply, and creates a file beside the socket. `firn-libvirt-resume` destroys that domain, so the migration fails and
 libvirt resumes the source, whose memory is whole.
 
+A destination that stays paused, as with `virsh migrate --suspend`, starts no device. That migration succeeded and ended its source, and
+the guest was destroyed at its first resume. The source's service now aborts such a migration while a vhost-user-blk disk is disconnected.
+libvirt calls no hook between the copy and the end of the source, so it polls. Refusing the flag would also refuse every paused guest.
+
 Holding each completion until QEMU has read its log entries would stall reads for a whole pass over the memory. Keeping the connection open
 across a restart needs a second daemon that speaks the protocol.
 
@@ -28,6 +32,8 @@ across a restart needs a second daemon that speaks the protocol.
 repeated, and such a save cannot be restored: its pages are not in the image. Each start of a device takes a few more round trips.
 
 **Still open:** The tag has 14 bits, all that the used ring has free, so one such case in 16,383 goes undetected. If the destination's agent
-also ends while it blocks QEMU, the guest runs until QEMU reconnects.
+also ends while it blocks QEMU, the guest runs until QEMU reconnects. The service finds a migration that ends paused within 1 s, and a
+disconnection within 50 ms and one `virsh` call. A guest whose migration completes sooner is still lost.
 
 **Test:** `test_vhost_user_live_save.py`, and the first three tests of `tests/regression/test_vhost_user_memory.py`.
+`test_restored_guest_has_the_data_of_a_read_during_its_save[kill-True]` and `test_restored_guest_is_not_served_if_its_log_tag_collides` are expected to fail.

@@ -32,6 +32,7 @@ import subprocess
 import sys
 import threading
 import time
+import traceback
 from pathlib import Path
 from typing import Any, BinaryIO, Callable, Iterator, Optional, Sequence
 from xml.dom import minidom
@@ -42,6 +43,9 @@ LINK_DIRECTORY = Path("/run/firn-libvirt")
 IMAGE_MAGIC = b"LibvirtQemudSave"
 IMAGE_HEADER_BYTES = 65536  # Covers the start of the domain XML.
 IMAGE_DEVICE_STATE_BYTES = 16 << 20  # Covers the state of the devices, which ends an image.
+# The magic, the version, the size of the XML that follows, the run state and the format.
+IMAGE_HEADER_FORMAT = struct.Struct("=20xI4xI60x")
+DECOMPRESSION_PROGRAMS = {1: "gzip", 2: "bzip2", 3: "xz", 4: "lzop", 5: "zstd"}  # By format.
 # The header of instance 0, version 3 of the x86 real-time clock in QEMU's migration stream.
 RTC_SECTION_HEADER = b"\x0bmc146818rtc" + struct.pack(">II", 0, 3)
 RTC_SECTION_FORMAT = struct.Struct(">128s77xQQq")
@@ -50,6 +54,7 @@ COMMAND_TIMEOUT_SECONDS = 120
 RECONNECT_DELAY_SECONDS = 2  # Exceeds the interval of QEMU's own reconnection.
 RESUME_INTERVAL_SECONDS = 1
 DETACH_RETRY_INTERVAL_SECONDS = 5
+MIGRATION_POLL_INTERVAL_SECONDS = 0.05
 STATUS_TIMEOUT_SECONDS = 30
 PIDFD_GETFD_SYSCALL_NUMBER = 438
 TEMPORARY_CHARDEV_NAME = "firn-reconnect"
@@ -69,6 +74,7 @@ INCOMING_MIGRATION_JOB = "migration in"
 OUTGOING_MIGRATION_JOB = "migration out"
 SAVE_JOBS = ("save", "snapshot")  # A snapshot stops the domain with --halt.
 COPY_STORAGE_FLAGS = 0x40 | 0x80  # VIR_MIGRATE_NON_SHARED_DISK and VIR_MIGRATE_NON_SHARED_INC.
+PAUSED_MIGRATION_FLAG = 0x20  # VIR_MIGRATE_PAUSED.
 VIRSH_COMMAND = ("env", "LC_ALL=C", "virsh", "--connect", "qemu:///system")
 
 
@@ -437,6 +443,23 @@ def decode_rtc_time(registers: bytes) -> float:
     ).timestamp()
 
 
+def read_device_state(file: BinaryIO) -> bytes:
+    """Returns the end of the image's migration stream, decompressed."""
+    descriptor = file.fileno()
+    xml_bytes, image_format = IMAGE_HEADER_FORMAT.unpack(
+        os.pread(descriptor, IMAGE_HEADER_FORMAT.size, 0)
+    )
+    if image_format not in DECOMPRESSION_PROGRAMS:
+        file.seek(max(0, os.fstat(descriptor).st_size - IMAGE_DEVICE_STATE_BYTES))
+        return file.read()
+    os.lseek(descriptor, IMAGE_HEADER_FORMAT.size + xml_bytes, os.SEEK_SET)
+    command = [DECOMPRESSION_PROGRAMS[image_format], "-dc"]
+    with subprocess.Popen(command, stdin=descriptor, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        read_part = functools.partial(process.stdout.read, IMAGE_DEVICE_STATE_BYTES)
+        return b"".join(collections.deque(iter(read_part, b""), maxlen=2))
+
+
 def read_image_time(file: BinaryIO) -> float:
     """Returns an upper bound for the time at which QEMU wrote the image.
 
@@ -444,8 +467,7 @@ def read_image_time(file: BinaryIO) -> float:
     in whole seconds, and its distance from the host's clock.
     """
     status = os.fstat(file.fileno())
-    file.seek(max(0, status.st_size - IMAGE_DEVICE_STATE_BYTES))
-    _, header, section = file.read().rpartition(RTC_SECTION_HEADER)
+    _, header, section = read_device_state(file).rpartition(RTC_SECTION_HEADER)
     with contextlib.suppress(ValueError, struct.error):
         registers, guest_seconds, host_ns, offset_ns = RTC_SECTION_FORMAT.unpack_from(section)
         if header and host_ns >= HOST_CLOCK_NANOSECONDS_MIN:
@@ -454,7 +476,8 @@ def read_image_time(file: BinaryIO) -> float:
     return status.st_mtime
 
 
-def find_image_time(domain: Domain) -> Optional[float]:
+@functools.cache
+def find_image_time(uuid: str) -> Optional[float]:
     """Returns when the image that libvirt is restoring was written.
 
     A hook gets no path, but libvirtd has the image open, or its child with --bypass-cache.
@@ -472,14 +495,14 @@ def find_image_time(domain: Domain) -> Optional[float]:
                 if path.is_file() and path.stat().st_size > IMAGE_HEADER_BYTES:
                     with path.open("rb") as file:
                         header = file.read(IMAGE_HEADER_BYTES)
-                        if header.startswith(IMAGE_MAGIC) and domain.uuid.encode() in header:
+                        if header.startswith(IMAGE_MAGIC) and uuid.encode() in header:
                             return read_image_time(file)
     return None
 
 
 def check_image_follows_writes(domain: Domain, disk: Disk, write_time: Optional[float]) -> None:
     """The memory file of a snapshot has the XML of a save, but its guest continued to run."""
-    image_time = find_image_time(domain)
+    image_time = find_image_time(domain.uuid) if write_time else None
     if write_time and not image_time:
         raise HookError(
             f"cannot compare the time of this image of domain {domain.name} with the last write to "
@@ -725,14 +748,42 @@ def destroy_outdated_guests() -> None:
             run_virsh("destroy", domain.uuid)
 
 
-def list_unconnected_sockets() -> set[Path]:
+def count_socket_entries() -> dict[Path, int]:
     """The kernel lists a path once for its listener, and once for each connection."""
     lines = Path("/proc/net/unix").read_text(errors="replace").splitlines()
     counts = collections.Counter(path for line in lines for path in line.split(maxsplit=7)[7:])
     return {
-        Path(path).resolve() for path, count in counts.items()
-        if count == 1 and re.fullmatch(f"/.*/{ATTACHMENT_SOCKET_PATTERN}", path)
+        Path(path).resolve(): count for path, count in counts.items()
+        if re.fullmatch(f"/.*/{ATTACHMENT_SOCKET_PATTERN}", path)
     }
+
+
+def list_unconnected_sockets() -> set[Path]:
+    return {path for path, count in count_socket_entries().items() if count == 1}
+
+
+def is_migrating_paused(domain: Domain) -> bool:
+    with contextlib.suppress(HookError):  # The domain has stopped.
+        _, job = read_status(domain)
+        flags = int(job.get("flags", "0"), 16)
+        return job.get("async") == OUTGOING_MIGRATION_JOB and bool(flags & PAUSED_MIGRATION_FLAG)
+    return False
+
+
+def abort_disconnected_migrations() -> None:
+    """A destination that stays paused starts no device, so its agent cannot fail the migration."""
+    while domains := [
+        domain for domain in list_active_domains()
+        if domain.vhost_user_paths and is_migrating_paused(domain)
+    ]:
+        counts = count_socket_entries()
+        for domain in domains:
+            if any(counts.get(path.resolve(), 0) < 2 for path in domain.vhost_user_paths.values()):
+                with contextlib.suppress(HookError):  # The job has ended, or cannot be aborted yet.
+                    run_virsh("domjobabort", domain.uuid)
+                    print(f"aborted the migration of domain {domain.uuid}, which has a "
+                          "disconnected disk", file=sys.stderr)
+        time.sleep(MIGRATION_POLL_INTERVAL_SECONDS)
 
 
 def run_monitor_command(domain: Domain, name: str, *descriptors: int, **arguments: Any) -> None:
@@ -849,6 +900,8 @@ def repeat_step(step: Callable[[], None], interval_seconds: float) -> None:
             step()
         except HookError as error:
             print(error, file=sys.stderr)
+        except Exception:  # Nothing would restart this thread.
+            traceback.print_exc()
 
 
 def main(arguments: list[str]) -> int:
@@ -857,6 +910,7 @@ def main(arguments: list[str]) -> int:
         for step_and_interval in (
             (repeat_failed_detaches, DETACH_RETRY_INTERVAL_SECONDS),
             (destroy_outdated_guests, RESUME_INTERVAL_SECONDS),
+            (abort_disconnected_migrations, RESUME_INTERVAL_SECONDS),
             (reconnect_devices, 0),
         ):
             threading.Thread(target=repeat_step, args=step_and_interval, daemon=True).start()

@@ -1,7 +1,9 @@
 """The libvirt hook with hot-plugged disks, concurrent commands and slow programs."""
 
+import gzip
 import os
 import shutil
+import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -64,6 +66,17 @@ def save_memory_and_write(host):
     return memory_path
 
 
+def copy_image(source_path, destination_path, is_compressed):
+    """Compresses as libvirt does with the image format gzip."""
+    image = bytearray(source_path.read_bytes())
+    if is_compressed:
+        stream_offset = 92 + struct.unpack_from("I", image, 20)[0]
+        struct.pack_into("I", image, 28, 1)
+        image[stream_offset:] = gzip.compress(image[stream_offset:])
+    destination_path.write_bytes(image)
+    return destination_path
+
+
 def test_start_refuses_a_volume_that_another_domain_has_hot_plugged(cluster, host):
     host.run_virsh("start", "guest")
     attachment = plug_new_volume(cluster, host, "plugged", *VHOST_USER)
@@ -123,14 +136,15 @@ def test_copied_memory_file_is_refused_unless_its_guest_ended_with_a_save(host):
     assert REFUSED_RESTORE in host.try_virsh("restore", copy_path).stderr
 
 
-def test_copied_memory_file_is_refused_after_a_write_in_a_later_second(host):
+@pytest.mark.parametrize("is_compressed", [False, True])
+def test_copied_memory_file_is_refused_after_a_write_in_a_later_second(host, is_compressed):
     memory_path = save_memory_and_write(host)
     time.sleep(1.1)  # The real-time clock in the image counts whole seconds.
     host.run_disk_command("guest", 0, "write -P 2 0 512")
     host.run_virsh("save", "guest", save_path := host.directory / "guest.save")
-    copy_path = shutil.copyfile(memory_path, host.directory / "guest.copy")
+    copy_path = copy_image(memory_path, host.directory / "guest.copy", is_compressed)
     assert "after this image" in host.try_virsh("restore", copy_path).stderr
-    host.run_virsh("restore", shutil.copyfile(save_path, copy_path))
+    host.run_virsh("restore", copy_image(save_path, copy_path, is_compressed))
 
 
 @mark_known_bug("K6", is_deterministic=False)
@@ -222,6 +236,19 @@ def test_detach_is_repeated_when_the_agent_returns(cluster, host):
     wait_until(lambda: cluster.get_volume_status("volume")["state"] == "detached", "it detaches")
 
 
+def test_service_repeats_a_detach_after_an_unexpected_exception(cluster, host):
+    host.run_virsh("start", "guest")
+    cluster.inject_fault("kill", "agent0")
+    host.run_virsh("destroy", "guest")
+    marker_path = host.directory / "called"
+    host.wrap_program("firn", f"mkdir {marker_path} 2> /dev/null && exit")  # It prints no JSON.
+    wait_until(marker_path.exists, "the service runs the command")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(
+        lambda: cluster.get_volume_status("volume")["state"] == "detached", "it detaches", 60
+    )
+
+
 def test_save_after_a_failed_migration_detaches_the_volume(cluster, host):
     host.run_virsh("start", "guest")
     source_id = cluster.get_volume_status("volume")["attachment_id"]
@@ -268,6 +295,10 @@ def test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart(cluster, 
         cluster.inject_fault("restart", "agent0")
         wait_for_lines(console_path, "VERIFIED", 3)
         assert cluster.get_volume_status(volume_name)["connection_count"] == 1
+    host.run_virsh("managedsave", "guest")
+    host.run_virsh("start", "guest")
+    assert cluster.get_volume_status(volume_name)["connection_count"] == 1
+    wait_for_lines(console_path, "VERIFIED", 3)
     assert "MISMATCH" not in console_path.read_text()
 
 

@@ -5,7 +5,7 @@ import json
 import os
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -13,7 +13,7 @@ import pytest
 from integration.guest import SHARED_MEMORY_ARGUMENTS, build_boot_files
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import Qemu, configure_second_host, wait_for_lines
-from support.known_bugs import check_promise
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import MIB
 
@@ -52,9 +52,12 @@ class SteppedQemu(Qemu):
                    "the migration has completed")
 
 
-@pytest.mark.parametrize("agent_fault", [None, "restart", "kill"])
+@pytest.mark.parametrize("agent_fault,must_run", [
+    (None, True), ("restart", True), ("kill", False),
+    pytest.param("kill", True, marks=mark_known_bug("N3", is_deterministic=True)),
+])
 def test_restored_guest_has_the_data_of_a_read_during_its_save(
-    start_cluster, tmp_path, agent_fault
+    start_cluster, tmp_path, agent_fault, must_run
 ):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
     boot_files = build_boot_files(tmp_path, "guest_buffer.sh")
@@ -101,13 +104,19 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
             connection.connect(restored.incoming_address.removeprefix("unix:"))
             connection.sendall(state)
             restored.wait_for_migration()
-        if agent_fault == "kill":
+        marker_path = Path(f"{attachment['socket_path']}.outdated")
+        if not must_run:
             # The image lacks pages, so the guest must not run.
             restored.send_command("cont")
-            wait_until(Path(f"{attachment['socket_path']}.outdated").exists, "QEMU is blocked", 60)
+            wait_until(marker_path.exists, "QEMU is blocked", 60)
             assert not restored.has_reply(timeout_seconds=2)
             return
-        restored.run_command("cont")
+        if agent_fault == "kill":
+            restored.send_command("cont")
+            wait_until(lambda: marker_path.exists() or restored.has_reply(0.1), "the device starts")
+            check_promise(not marker_path.exists(), "the saved guest cannot run")
+        else:
+            restored.run_command("cont")
         restored.run_step("CHECKED")
         check_promise("wrong_byte_count=0 " in restored.console_path.read_text(),
                       "the guest has outdated pages")
@@ -140,3 +149,34 @@ def test_libvirt_guest_stays_on_its_source_if_the_migration_lost_pages(start_clu
         result = host.try_migration("guest", second, "--bandwidth", 1000)
         assert result.returncode == 0, result.stderr
         wait_for_lines(console_path, "VERIFIED", 3)
+
+
+@pytest.mark.root
+def test_libvirt_guest_stays_on_its_source_if_a_migration_with_suspend_lost_pages(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1)
+    second_command_line = configure_second_host(cluster)
+    cluster.run_command("volume", "create", "volume", "--size", "64M")
+    disk = cluster.run_command("volume", "libvirt-xml", "volume", "--protocol", "vhost-user-blk")
+    with (
+        ThreadPoolExecutor() as executor,
+        run_libvirt(cluster) as host, run_libvirt(second_command_line) as second,
+    ):
+        boot_files = build_boot_files(host.directory, "guest_blocks.sh")
+        console_path = host.define_domain("guest", boot_files, disk["libvirt_xml"], True)
+        host.run_virsh("start", "guest")
+        wait_for_lines(console_path, "VERIFIED", 1)
+        host.run_virsh("migrate-setspeed", "guest", 1)
+        migration = executor.submit(host.try_migration, "guest", second, "--suspend")
+        wait_until(lambda: "Memory processed" in host.run_virsh("domjobinfo", "guest"), "it copies")
+        wait_for_lines(console_path, "VERIFIED", 2)
+        cluster.inject_fault("kill", "agent0")
+        wait([migration], timeout=20)  # The service aborts it. Otherwise it completes now.
+        host.run_virsh("migrate-setspeed", "guest", 1000)
+        assert migration.result().returncode != 0
+        cluster.inject_fault("restart", "agent0")
+        wait_for_lines(console_path, "VERIFIED", 3)
+        result = host.try_migration("guest", second, "--suspend", "--bandwidth", 1000)
+        assert result.returncode == 0, result.stderr
+        second.run_virsh("resume", "guest")
+        wait_for_lines(console_path, "VERIFIED", 3)
+        assert "MISMATCH" not in console_path.read_text()
