@@ -312,14 +312,14 @@ It ran the originals of the first four rows against the changed program. The oth
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `test_old_backup_revives_no_stale_writer_or_member` | The second attachment must resume instead of being lost | K9: an attach stores its label, and the original fails | Accepted. The fencing, the old URI, the member and the data are still checked. But no process test now expects an entry in `lost_attachments` |
+| `test_old_backup_revives_no_stale_writer_or_member` | The second attachment must resume instead of being lost | K9: an attach stores its label, and the original fails | Accepted. The fencing, the old URI, the member and the data are still checked. `test_restore_reports_a_lost_attachment` has since restored the check of an entry in `lost_attachments` |
 | `test_provisioned_settings_and_names_survive_the_loss_of_etcd` | A rebuild must keep the quota | K9: it required the bug | Stricter |
 | `test_write_from_shrunk_memory_and_later_requests_have_no_effect` | `volume detach --force` | N181: a disconnected process that still runs counts as a client, and the original fails | Accepted as a cost of the fix. A forced detach saves the same writes |
 | `test_old_etcd.py`, the cases with a copy of etcd | The servers cannot save etcd's revision | K1: they would detect the copy before the guards under test apply | Accepted. No assertion changed. 15 of the 16 originals that were run still pass. `test_disks_of_an_unrecorded_volume_are_not_given_up` does not: its drain finishes with no column left instead of being refused |
 | The expected failures of K1, K9, K15 and N18 | They must pass. The remainders of the first three have new ones | Fixes | Stricter |
 | `test_restored_guest_has_the_data_of_a_read_during_its_save[kill]` | The restored guest must not run | N3: the image lacks pages | Accepted. It was an expected failure |
 | `test_copied_memory_file_is_refused_after_a_later_save` | Its expected failure is not strict | K6: the result depends on the second of the write | Accepted. A new case requires the refusal in a later second |
-| `test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart` | A guest verifies data through two restarts | N130 | Stricter for the reconnection. It no longer checks the connection after a save and a restore |
+| `test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart` | A guest verifies data through two restarts | N130 | Stricter for the reconnection. Its check of the connection after a save and a restore has since been restored |
 | `draw_options` | Default extents from seed 10^12 | New coverage | Accepted. Lower seeds have the same draws and disk sizes |
 | `space_policy_test.cc`, `vhost_user_session_fuzzer`, `tests/support` | A moved function and new parameters | New tests | No check changed |
 | `test_frozen_file_system_stops_only_its_own_disk` | It must pass, on a cluster with `--no-faults` | K38: fault injection maps an undo log from the frozen file system | Accepted. The check is unchanged, and it no longer covers a development cluster with fault injection |

@@ -100,6 +100,27 @@ def test_old_backup_revives_no_stale_writer_or_member(start_cluster, tmp_path):
     cluster.wait_for_redundancy()
 
 
+def test_restore_reports_a_lost_attachment(start_cluster, tmp_path):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    attachment = cluster.attach_new_volume("volume", "8M")
+    with open_export(attachment["uri"]) as handle:
+        write_pattern(handle, 1, MIB)
+    cluster.run_command("volume", "sync", "volume")
+    cluster.inject_fault("power-loss", "agent0")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(lambda: cluster.get_volume_status("volume")["state"] == "lost", "it is lost")
+    cluster.run_command("metadata", "backup", tmp_path / "backup")
+    cluster.inject_fault("kill", "agent0")
+    replace_etcd(cluster, cluster.server_names)
+    report = cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
+    assert report["lost_attachments"] == ["volume"]
+    cluster.start()
+    successor = cluster.run_command("volume", "attach", "volume")
+    assert successor["recovered_attachment_id"] == attachment["attachment_id"]
+    with open_export(successor["uri"]) as handle:
+        verify_pattern(handle, 1, MIB)
+
+
 def test_resize_that_no_label_has_is_restored(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
     cluster.run_command("volume", "create", "volume", "--size", "8M")
