@@ -229,6 +229,18 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N190: The packaged agent took every guest for an ended process](bug-N190-packaged-agent-sees-no-client.md)
 - [N191: A guest that was saved or migrated with a silent device lost its disk](bug-N191-queue-base-of-unknown-queue.md)
 - [N192: `disk replace` on a server in maintenance never returned](bug-N192-replacement-in-maintenance.md)
+- [N210: A detach reported `was_lost=false` for an attachment that a forced attach had fenced](bug-N210-detach-denies-earlier-loss.md)
+- [N211: A detach reported a possible loss after a clean end](bug-N211-clean-end-reported-as-lost.md)
+- [N212: A framing violation released a write that depended on a lost flush](bug-N212-framing-violation-releases-write.md)
+- [N213: `resize --reconnect` dropped the writes before DISC](bug-N213-resize-cancels-requests-before-disconnect.md)
+- [N214: A client that was still reading its replies after DISC was disconnected](bug-N214-slow-reader-replaced.md)
+- [N215: A forced attach fenced an owner that was restarting](bug-N215-forced-attach-fences-restarting-owner.md)
+- [N216: An unexpected exception ended a thread of `firn-libvirt-resume`](bug-N216-service-thread-ends.md)
+- [N217: A chain of more than 256 descriptors stopped a vhost-user-blk device](bug-N217-long-descriptor-chain.md)
+- [N218: One disabled vhost-user queue stopped all others](bug-N218-disabled-queue.md)
+- [N219: A write survived without the lost flush of a volume that its process had closed](bug-N219-lost-flush-of-closed-volume.md)
+- [N220: A migration released a write that depended on the flush of a closed volume](bug-N220-migration-ignores-closed-volume.md)
+- [N221: A migration failed for outdated pages after another disk had moved](bug-N221-outdated-block-after-handover.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

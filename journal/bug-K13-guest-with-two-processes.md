@@ -8,7 +8,7 @@
 
 **Why it is not fixed.** The dependency passes between the processes where no agent sees it: through the kernel, a pipe or another host.
 Two independent tenants can send exactly the same requests at the same times, so an agent must treat both cases alike. These designs were
-considered, and none was built:
+considered:
 
 | Design | Why not |
 |---|---|
@@ -18,6 +18,18 @@ considered, and none was built:
 | Let the operator name a group of volumes | An option that must be set is no fix, and `--flush-mode durable` already is one |
 
 None of them covers two hosts.
+
+**The attempt.** A prototype identified a client by its session, and another by its cgroup, with the markers unchanged. Each case ran once on real processes.
+
+| Case | By session | By cgroup |
+|---|---|---|
+| One process has lost a flush, and a second that it has started writes to another volume | The write waits | The write waits |
+| The same, if the second has its own session, as a daemon does | The write is acknowledged: the bug remains | The write waits |
+| Two processes write to one volume each | `multi_volume_client`: flushes wait | The same |
+
+The agent cannot tell these processes from two guests that one shell, unit or container has started. Such guests would lose `fast` mode, which the
+brief requires, and the lost flush of one would stop the writes of the others. With their identity they would also share one reserved connection slot, so a
+second guest could take the volume of the first after an agent restart. Two units with one `nbd-client` each would still not be related. The prototype was discarded.
 
 **Test.** `tests/regression/test_lost_flush_order.py::test_guest_that_reaches_its_volumes_through_two_processes`, an expected failure.
 

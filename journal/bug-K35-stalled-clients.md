@@ -9,7 +9,7 @@ for 29 s.
 
 **Fix:** None. A stalled request really holds its memory, so passing it sooner exceeds the limit sooner. A shorter expiry for incomplete
 payloads would leave unread replies and rate-limited writes, which hold a claim in the same way. A fix needs requests that are received and
-answered in parts.
+answered in parts. Letting a claim pass stalled ones of twice its size, instead of more than four times, would satisfy the test, but not a request of their size.
 
 **Cost:** None.
 
