@@ -241,6 +241,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N219: A write survived without the lost flush of a volume that its process had closed](bug-N219-lost-flush-of-closed-volume.md)
 - [N220: A migration released a write that depended on the flush of a closed volume](bug-N220-migration-ignores-closed-volume.md)
 - [N221: A migration failed for outdated pages after another disk had moved](bug-N221-outdated-block-after-handover.md)
+- [N193: With TLS, injected jitter limited each connection to 10 MB/s](bug-N193-jitter-fault-limits-tls.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

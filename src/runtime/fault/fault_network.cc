@@ -3,8 +3,13 @@
 #include <deque>
 #include <functional>
 
+#include "base/units.h"
+
 namespace firn {
 namespace {
+
+// The default maximum of net.ipv4.tcp_wmem. On a real link, delayed bytes are in that buffer.
+constexpr size_t kSendBufferBytes = 4 * kMiB;
 
 bool is_unix_address(const std::string& address) {
   return address.starts_with('/');
@@ -60,14 +65,18 @@ class FaultNetwork::FaultStream final : public Stream {
   void send(Buffer bytes) override { send_or_hold(std::move(bytes)); }
 
   std::string get_peer_process_id() const override { return base_->get_peer_process_id(); }
-  size_t get_queued_bytes() const override { return held_bytes_ + base_->get_queued_bytes(); }
+  size_t get_queued_bytes() const override {
+    return get_unbuffered_bytes() + base_->get_queued_bytes();
+  }
 
   Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {
     while (true) {
-      while (held_bytes_ > queued_bytes_max) {
+      // The caller may close the stream after a wait for 0 bytes, which would drop the held ones.
+      while ((queued_bytes_max == 0 ? held_bytes_ : get_unbuffered_bytes()) > queued_bytes_max) {
         co_await send_released_.wait();
       }
-      Result<void> result = co_await base_->wait_until_sent(queued_bytes_max - held_bytes_);
+      Result<void> result =
+          co_await base_->wait_until_sent(queued_bytes_max - get_unbuffered_bytes());
       if (!result || get_queued_bytes() <= queued_bytes_max) {
         co_return result;
       }
@@ -95,6 +104,11 @@ class FaultNetwork::FaultStream final : public Stream {
     if (tasks_.empty()) {
       tasks_.spawn(release_held_sends());
     }
+  }
+
+  size_t get_unbuffered_bytes() const {
+    const bool has_jitter = control_.get_jitter_max() > 0ns;
+    return held_bytes_ - std::min(held_bytes_, has_jitter ? kSendBufferBytes : 0);
   }
 
   bool is_unimpaired() const {

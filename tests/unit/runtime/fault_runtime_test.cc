@@ -89,6 +89,13 @@ TEST_F(FaultRuntimeTest, JitterDelaysBytesAndKeepsOrder) {
   EXPECT_GE(runtime->get_time() - start_time, 20ms);
 }
 
+TEST_F(FaultRuntimeTest, JitterDoesNotCountASendBufferOfBytesAsQueued) {
+  const StreamPair pair = connect_pair(faulty, *runtime, "127.0.0.1:0");
+  control.set_jitter(40ms);
+  pair.client->send(make_text_buffer(std::string(5 * kMiB, 'a')));
+  EXPECT_EQ(pair.client->get_queued_bytes(), kMiB);
+}
+
 TEST_F(FaultRuntimeTest, PartitionHoldsTcpTrafficUntilHealed) {
   const StreamPair pair = connect_pair(*runtime, faulty, "127.0.0.1:0");
   StreamPair closing_pair = connect_pair(faulty, *runtime, "127.0.0.1:0");
