@@ -242,6 +242,9 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N220: A migration released a write that depended on the flush of a closed volume](bug-N220-migration-ignores-closed-volume.md)
 - [N221: A migration failed for outdated pages after another disk had moved](bug-N221-outdated-block-after-handover.md)
 - [N193: With TLS, injected jitter limited each connection to 10 MB/s](bug-N193-jitter-fault-limits-tls.md)
+- [N194: A disk file in /var/tmp vanished when its server stopped](bug-N194-disk-in-private-tmp.md)
+- [N195: AppArmor denied the libvirt hook, so no domain started](bug-N195-apparmor-denies-hook.md)
+- [N196: With a restrictive umask, root wrote files that the daemons could not read](bug-N196-umask-of-root.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

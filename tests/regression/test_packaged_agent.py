@@ -1,6 +1,8 @@
-"""An agent that runs as its own user, as in the package."""
+"""The units and users of the package."""
 
 import ctypes
+import os
+import re
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -60,3 +62,29 @@ def test_hidden_client_keeps_its_connection_through_a_restart(host):
         assert host.run_command("volume", "attach", "volume")["uri"] == uri
         detach = host.run_process("firn", "volume", "detach", "volume")
         assert detach.returncode == 1 and "--force" in detach.stderr, detach
+
+
+def test_server_cannot_create_a_disk_in_a_private_temporary_directory(host):
+    unit_path = host.prefix / "lib/systemd/system/firn-server.service"
+    assert "InaccessiblePaths=/tmp /var/tmp" in unit_path.read_text().splitlines()
+
+
+def test_hook_is_linked_to_a_path_that_apparmor_lets_libvirt_execute(host):
+    script = (Path(__file__).parents[2] / "packaging/debian/postinst").read_text()
+    [target] = re.findall(r"ln -sf (\S+) /etc/libvirt/hooks/qemu.d/firn", script)
+    assert Path(target).parent == Path("/usr/bin")
+    installed_path = host.prefix / "bin" / Path(target).name
+    assert installed_path.is_file() and not installed_path.is_symlink()
+
+
+@pytest.mark.root
+def test_daemon_user_can_read_what_root_writes_with_a_restrictive_umask(host):
+    host.config_path.parent.mkdir()
+    os.chown(host.config_path.parent, host.directory.stat().st_uid, -1)
+    run_tool(
+        "sh", "-c", 'umask 077; exec "$@"', "sh", host.prefix / "bin/firn", "--config",
+        host.config_path, "cluster", "init", "--etcd", "127.0.0.1", "--etcd-directory",
+        host.directory / "etcd",
+    )
+    result = host.run_process("cat", *host.config_path.parent.iterdir())
+    assert result.returncode == 0, result.stderr

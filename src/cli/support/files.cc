@@ -26,6 +26,10 @@ Result<FileDescriptor> write_temporary_file(const Path& path, std::string_view c
   FIRN_RETURN_IF_ERROR(remove_path(get_temporary_path(path)));
   auto file = open_file(get_temporary_path(path), O_WRONLY | O_CREAT | O_EXCL, mode);
   FIRN_RETURN_IF_ERROR(file);
+  // The daemons must be able to read what root writes with a restrictive umask.
+  if (::fchmod(file->get(), mode) != 0) {
+    return make_file_error("write", path, errno);
+  }
   while (!content.empty()) {
     const ssize_t size = ::write(file->get(), content.data(), content.size());
     if (size < 0) {
