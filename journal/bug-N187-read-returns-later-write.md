@@ -6,7 +6,9 @@
 
 **Cause.** A read counted as ordered once it had started on the volume. It can still wait there for memory, a time slice or a map page.
 
-**Fix.** The endpoint holds overlapping writes back until the read has looked up the map.
+**Fix.** The endpoint holds overlapping writes of that connection back until the read has looked up the map, or a block status query has completed.
+A second tester (a model) broke the first version, in which the reads of a client that took no replies held back the writes of other connections, and found the sibling in block status.
+After a client has closed its side, its remaining writes still start before its remaining reads, so that they never wait for unread replies.
 
 **Cost.** Such a write, and the writes behind it, wait for that lookup, but not for the read's data.
 

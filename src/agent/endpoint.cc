@@ -118,6 +118,7 @@ Task<Result<void>> Endpoint::flush(ConnectionId connection_id) {
 
 Task<Result<std::vector<AllocationRun>>> Endpoint::get_allocation(uint64_t offset, uint64_t size,
                                                                   size_t run_count_max) {
+  PendingRead pending(*this, {offset, size}, std::nullopt);
   co_await wait_for_query_admission(0);
   if (source_) {
     // Any range may be reported as data.
@@ -144,15 +145,30 @@ Task<> Endpoint::wait_for_query_admission(uint64_t size) {
   }
 }
 
-bool Endpoint::overlaps_earlier_read(ByteRange range, uint64_t arrival_number) {
+Endpoint::PendingRead::PendingRead(Endpoint& owner, ByteRange read_range,
+                                   std::optional<ConnectionId> origin)
+    : endpoint(owner),
+      range(read_range),
+      connection_id(origin),
+      arrival_number(owner.next_arrival_number_++) {
+  endpoint.pending_reads_.push_back(*this);
+}
+
+void Endpoint::PendingRead::remove() {
+  unlink();
+  endpoint.pending_read_removed_.notify_all();
+}
+
+bool Endpoint::overlaps_earlier_read(const Volume::Operation& operation, uint64_t arrival_number) {
   return std::ranges::any_of(pending_reads_, [&](const PendingRead& pending) {
     return pending.arrival_number < arrival_number &&
-           pending.range.offset < range.offset + range.size &&
-           range.offset < pending.range.offset + pending.range.size;
+           pending.connection_id.value_or(operation.connection_id) == operation.connection_id &&
+           pending.range.offset < operation.offset + operation.size &&
+           operation.offset < pending.range.offset + pending.range.size;
   });
 }
 
-Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, ByteRange range) {
+Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation) {
   const uint64_t arrival_number = next_arrival_number_;
   const bool modifies_data = cost.has_value();
   // The operation enters both queues on arrival.
@@ -171,7 +187,7 @@ Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, ByteRange range) {
     }
   }
   co_await gate_task.join();
-  while (overlaps_earlier_read(range, arrival_number)) {
+  while (overlaps_earlier_read(operation, arrival_number)) {
     co_await pending_read_removed_.wait();
   }
   do {
@@ -190,16 +206,9 @@ std::unexpected<Error> Endpoint::refuse_request() {
                     options_.export_name);
 }
 
-Task<Result<Buffer>> Endpoint::read(uint64_t offset, uint64_t size) {
-  PendingRead pending;
-  pending.range = {offset, size};
-  pending.arrival_number = next_arrival_number_++;
-  pending_reads_.push_back(pending);
-  const auto remove_pending_read = [this, &pending] {
-    pending.unlink();
-    pending_read_removed_.notify_all();
-  };
-  const absl::Cleanup remove_on_exit = remove_pending_read;
+Task<Result<Buffer>> Endpoint::read_in_order(uint64_t offset, uint64_t size,
+                                             ConnectionId connection_id) {
+  PendingRead pending(*this, {offset, size}, connection_id);
   if (device_ == nullptr || is_blocked() || !try_admit(size)) {
     co_await wait_for_query_admission(size);
   }
@@ -218,18 +227,18 @@ Task<Result<Buffer>> Endpoint::read(uint64_t offset, uint64_t size) {
   if (device_ == nullptr) {
     co_return refuse_request();
   }
-  co_return co_await device_->read(offset, size, remove_pending_read);
+  co_return co_await device_->read(offset, size, [&pending] { pending.remove(); });
 }
 
 Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   const bool is_flush = operation.kind == OperationKind::Flush;
   const RequestGate::Cost cost =
       is_flush ? std::nullopt : RequestGate::Cost(operation.payload.size());
-  const ByteRange range{operation.offset, operation.size};
   if (device_ == nullptr || is_blocked() || !is_idle(operation_queue_) ||
-      (!is_flush && (!order_.may_write() || overlaps_earlier_read(range, next_arrival_number_))) ||
+      (!is_flush &&
+       (!order_.may_write() || overlaps_earlier_read(operation, next_arrival_number_))) ||
       !try_admit(cost)) {
-    co_await wait_for_admission(cost, range);
+    co_await wait_for_admission(cost, operation);
   }
   if (is_flush && source_) {
     co_return co_await flush_source();

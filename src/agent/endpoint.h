@@ -57,7 +57,11 @@ class Endpoint final : public BlockDevice {
   void expect_reconnection(const std::string& client_id) override {
     order_.expect_reconnection(client_id);
   }
-  Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override;
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
+    return read_in_order(offset, size, kSoleConnectionId);
+  }
+  Task<Result<Buffer>> read_in_order(uint64_t offset, uint64_t size,
+                                     ConnectionId connection_id) override;
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId connection_id) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush,
@@ -73,8 +77,15 @@ class Endpoint final : public BlockDevice {
   };
   // A read whose content is not determined yet: it waits, or is forwarded and may be repeated.
   struct PendingRead : ListHook {
+    PendingRead(Endpoint& owner, ByteRange read_range, std::optional<ConnectionId> origin);
+    ~PendingRead() { remove(); }
+    void remove();
+
+    Endpoint& endpoint;
     ByteRange range;
-    uint64_t arrival_number = 0;
+    // A read can wait for the memory of unread replies, so it holds back only its own connection.
+    std::optional<ConnectionId> connection_id;  // Empty for all.
+    uint64_t arrival_number;
   };
 
   // The operations that a renewal has interrupted start again before all other requests.
@@ -88,9 +99,9 @@ class Endpoint final : public BlockDevice {
   // After these two, the caller must start the request without suspending. Operations start in
   // arrival order, and queries pass them.
   Task<> wait_for_query_admission(uint64_t size);
-  Task<> wait_for_admission(RequestGate::Cost cost, ByteRange range);
-  // Whether a pending read with a lower arrival number overlaps `range`.
-  bool overlaps_earlier_read(ByteRange range, uint64_t arrival_number);
+  Task<> wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation);
+  // Whether a pending read with a lower arrival number overlaps `operation`.
+  bool overlaps_earlier_read(const Volume::Operation& operation, uint64_t arrival_number);
   std::unexpected<Error> refuse_request();
   Task<Result<void>> submit(Volume::Operation operation);
   Task<Result<void>> flush_source();

@@ -155,7 +155,8 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
   return check;
 }
 
-Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& disk_ids) {
+Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& disk_ids,
+                         bool awaits_repairs) {
   const Topology topology(list_disk_records(cluster));
   std::set<uint32_t> domains;
   uint64_t required_bytes = 0;
@@ -167,7 +168,7 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
     if (disk.record.draining || disk_ids.contains(disk.record.id)) {
       leaving_ids.insert(disk.record.id);
       required_bytes += disk.status ? disk.space.live_bytes : 0;
-    } else if (disk.record.in_maintenance) {
+    } else if (disk.record.in_maintenance && disk.record.state != DiskState::Lost) {
       remedy = "disks in maintenance take no columns: run `firn server maintenance exit` first";
     } else if (disk.status && disk.status->failure.empty()) {
       domains.insert(topology.describe_disk(disk.record).domain);
@@ -179,7 +180,7 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
   const bool has_columns = std::ranges::any_of(cluster.volumes, [&](const VolumeReport& volume) {
     return !list_member_columns(volume.record, disk_ids).empty();
   });
-  if (has_columns && domains.size() < kReplicaCount) {
+  if ((has_columns || awaits_repairs) && domains.size() < kReplicaCount) {
     return make_error(
         ErrorCode::Conflict,
         "the remaining working disks are in {} failure domains, but a column needs {}; {}",

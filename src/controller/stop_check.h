@@ -21,6 +21,8 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
                             const std::set<std::string>& server_names);
 
 // Fails unless the other disks have the failure domains and the space for the data of `disk_ids`.
-Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& disk_ids);
+// With `awaits_repairs` it needs the failure domains even if those disks are members of no column.
+Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& disk_ids,
+                         bool awaits_repairs = false);
 
 }  // namespace firn

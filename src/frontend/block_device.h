@@ -63,6 +63,12 @@ class BlockDevice {
   virtual void expect_reconnection(const std::string& /*client_id*/) {}
   // `size` is at most kRequestBytesMax.
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t size) = 0;
+  // Like read(). A device that serves guests lets no later write of that connection change the
+  // result.
+  virtual Task<Result<Buffer>> read_in_order(uint64_t offset, uint64_t size,
+                                             ConnectionId /*connection_id*/) {
+    return read(offset, size);
+  }
   // `payload` has at most kRequestBytesMax bytes. `flush` also closes the epoch (FUA).
   virtual Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                                    ConnectionId connection_id) = 0;

@@ -134,3 +134,20 @@ def test_replacement_that_needs_a_disk_in_maintenance_is_refused(start_cluster):
     assert "maintenance exit" in cluster.run_refused_command(*replacement)
     cluster.run_command("server", "maintenance", "exit", "server0")
     cluster.run_command(*replacement)
+
+
+def test_replacement_of_a_lost_disk_in_maintenance_is_refused(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    cluster.run_command("volume", "create", "volume", "--size", "4M")
+    cluster.run_command("server", "maintenance", "enter", "server0")
+    disk_id = cluster.wait_for_disk("server0/disk0", "up")["id"]
+    cluster.run_command("disk", "declare-lost", disk_id, "--yes")
+    wait_until(
+        lambda: all(len(column["disks"]) == 2
+                    for column in cluster.get_volume_status("volume")["columns"]),
+        "the disk has left its columns",
+    )
+    assert "maintenance exit server0" in cluster.run_refused_command(
+        "disk", "replace", disk_id, "--yes", "--with", cluster.directory / "new.img", "--size", "1G"
+    )
+    assert "add a disk first" in cluster.run_refused_command("disk", "drain", "server1/disk0")

@@ -6,10 +6,12 @@ import struct
 
 import nbd
 
-from support.block_io import write_pattern
+from support.block_io import open_export, write_pattern
+from support.polling import wait_until
 from support.units import KIB, MIB
 
-READ_COMMAND, WRITE_COMMAND = 0, 1
+READ_COMMAND, WRITE_COMMAND, TRIM_COMMAND, BLOCK_STATUS_COMMAND = 0, 1, 4, 7
+SIMPLE_REPLY_MAGIC = struct.pack(">I", 0x67446698)
 BLOCK_BYTES = 4096
 
 
@@ -42,3 +44,53 @@ def test_read_does_not_return_the_write_after_it(start_cluster):
                 assert error == 0
                 contents[cookie] = replies.read(reads[cookie][1] if cookie < len(reads) else 0)
             assert contents[len(reads) - 1].count(0) == BLOCK_BYTES, f"offset={offset}"
+
+
+def receive_reply(replies):
+    """Returns the cookie and the payload of a reply that is simple or has one chunk."""
+    if replies.read(4) == SIMPLE_REPLY_MAGIC:
+        return struct.unpack(">IQ", replies.read(12))[1], b""
+    _, _, cookie, size = struct.unpack(">HHQI", replies.read(16))
+    return cookie, replies.read(size)
+
+
+def test_block_status_does_not_show_the_trim_after_it(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    handle = nbd.NBD()
+    handle.add_meta_context("base:allocation")
+    handle.connect_uri(cluster.attach_new_volume("volume", "8M")["uri"])
+    write_pattern(handle, 1, 8 * MIB)
+    cluster.run_command("volume", "sync", "volume")
+    with socket.socket(fileno=os.dup(handle.aio_get_fd())) as connection:
+        connection.settimeout(60)
+        replies = connection.makefile("rb")
+        for offset in range(0, 2 * MIB, 64 * KIB):
+            requests = [(READ_COMMAND, 4 * MIB + index * 64 * KIB) for index in range(32)]
+            requests += [(BLOCK_STATUS_COMMAND, offset), (TRIM_COMMAND, offset)]
+            connection.sendall(b"".join(
+                encode_request(command, cookie, start, 64 * KIB)
+                for cookie, (command, start) in enumerate(requests)
+            ))
+            payloads = dict(receive_reply(replies) for _ in requests)
+            _, _, flags = struct.unpack(">III", payloads[32][:12])
+            assert flags & nbd.STATE_HOLE == 0, f"offset={offset}"
+
+
+def test_unread_replies_do_not_hold_back_the_write_of_another_connection(start_cluster):
+    cluster = start_cluster(
+        server_count=3, disks_per_server=1, agent_count=1, settings={"agent.memory_limit": "8M"}
+    )
+    cluster.run_command("volume", "create", "volume", "--size", "64M")
+    uri = cluster.run_command("volume", "attach", "volume", "--max-connections", 2)["uri"]
+    reader = nbd.NBD()
+    reader.connect_uri(uri)
+    with socket.socket(fileno=os.dup(reader.aio_get_fd())) as connection:
+        connection.settimeout(60)
+        connection.sendall(b"".join(
+            encode_request(READ_COMMAND, index, index * MIB, MIB) for index in range(32)
+        ))
+        connection.recv(1, socket.MSG_PEEK)
+        with open_export(uri) as writer:
+            cookie = writer.aio_pwrite(bytes(BLOCK_BYTES), 31 * MIB)
+            wait_until(lambda: writer.poll(100) and writer.aio_command_completed(cookie),
+                       "the write completes", 20)

@@ -219,7 +219,8 @@ CommandTask run_replace(ClusterClient& client, const DiskArguments& arguments) {
   FIRN_CO_RETURN_IF_ERROR(
       co_await check_disk_loss(get_loss_environment(client), list_unusable_ids(disks)));
   const DiskRecord& first = disks.front().record;
-  if (!arguments.path.empty() && first.in_maintenance && !check_drain(*cluster, {first.id})) {
+  if (!arguments.path.empty() && first.in_maintenance &&
+      !check_drain(*cluster, {first.id}, !list_cluster_columns(*cluster, {first.id}).empty())) {
     co_return make_error(ErrorCode::Conflict,
                          "the new disk would join the maintenance of {0}, and take no columns; run "
                          "`firn server maintenance exit {0}` first",

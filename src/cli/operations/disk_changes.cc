@@ -132,11 +132,18 @@ Task<Result<void>> wait_until_unused(ClusterClient& client, std::set<DiskId> dis
                              disk->second.name);
       }
       if (progress && std::ranges::count(progress->blocked_disk_ids, disk_id) != 0) {
+        const bool has_maintenance =
+            std::ranges::any_of(disks.get_records(), [](const auto& entry) {
+              return entry.second.in_maintenance && !entry.second.draining &&
+                     entry.second.state != DiskState::Lost;
+            });
         co_return make_error(
             ErrorCode::NoSpace,
-            "no disk in a suitable failure domain has room for a column of disk {}; "
-            "the drain continues when you add one",
-            format_id(disk_id));
+            "no disk in a suitable failure domain has room for a column of disk {}{}; "
+            "the drain continues when you add one{}",
+            format_id(disk_id),
+            has_maintenance ? ", or a member of that column is in maintenance" : "",
+            has_maintenance ? ", or after `firn server maintenance exit`" : "");
       }
     }
     printer.print_line(fmt::format("{} of {} columns left{}", remaining_count, column_ids.size(),
@@ -171,7 +178,8 @@ Task<Result<size_t>> retire_disks(ClusterClient& client, const ClusterHealth& cl
     disk_ids.insert(disk.record.id);
     disk.works |= is_disk_working(cluster, disk.record.id);
   }
-  FIRN_CO_RETURN_IF_ERROR(check_drain(cluster, disk_ids));
+  const std::set<ColumnId> column_ids = list_cluster_columns(cluster, disk_ids);
+  FIRN_CO_RETURN_IF_ERROR(check_drain(cluster, disk_ids, !column_ids.empty()));
   const DiskLossEnvironment environment = get_loss_environment(client);
   FIRN_CO_RETURN_IF_ERROR(co_await check_columns_recorded(environment, disk_ids));
   FIRN_CO_RETURN_IF_ERROR(co_await declare_disks_lost(environment, list_unusable_ids(disks)));
@@ -180,7 +188,6 @@ Task<Result<size_t>> retire_disks(ClusterClient& client, const ClusterHealth& cl
       FIRN_CO_RETURN_IF_ERROR(co_await set_disk_draining(*client.metadata, disk.record.id, true));
     }
   }
-  const std::set<ColumnId> column_ids = list_cluster_columns(cluster, disk_ids);
   FIRN_CO_RETURN_IF_ERROR(co_await wait_until_unused(client, disk_ids, column_ids));
   FIRN_CO_RETURN_IF_ERROR(co_await declare_disks_lost(environment, disk_ids));
   co_return column_ids.size();

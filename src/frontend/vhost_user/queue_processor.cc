@@ -234,7 +234,8 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
         split_segments(chain.writable, part_bytes_max);
       }
       const uint64_t size = std::min(request->size - data_bytes, part_bytes_max);
-      const Result<Buffer> data = co_await device_.read(request->offset + data_bytes, size);
+      const Result<Buffer> data =
+          co_await device_.read_in_order(request->offset + data_bytes, size, this);
       if (data && data->size() >= kJobBytesMin) {
         Task<> copying = copy_in_job(*data, chain);
         co_await copying;
