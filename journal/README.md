@@ -245,6 +245,12 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N194: A disk file in /var/tmp vanished when its server stopped](bug-N194-disk-in-private-tmp.md)
 - [N195: AppArmor denied the libvirt hook, so no domain started](bug-N195-apparmor-denies-hook.md)
 - [N196: With a restrictive umask, root wrote files that the daemons could not read](bug-N196-umask-of-root.md)
+- [N250: A paused guest was lost in a migration with outdated pages](bug-N250-paused-guest-lost-in-migration.md)
+- [N251: A hot-plugged volume stayed on the source of a migration](bug-N251-hot-plugged-volume-stays-on-source.md)
+- [N252: A guest that an I/O error had paused stayed paused after a migration](bug-N252-io-error-pause-after-migration.md)
+- [N253: The first migration of an idle NBD guest failed after an agent restart](bug-N253-idle-nbd-guest-cannot-migrate.md)
+- [N254: A guest whose only disk is an NBD snapshot was never resumed](bug-N254-snapshot-guest-not-resumed.md)
+- [N255: The service tried to reconnect the disks of a starting domain](bug-N255-reconnection-of-starting-domain.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

@@ -336,3 +336,10 @@ before the writes, the original fails on a file system that is 24% free.
 The first generation now fills its extents with flushed writes of 32 KiB, the disks are in `/dev/shm`, and the volume does not
 become idle. The test also requires `cleaned_bytes == 0`, and its other assertions are unchanged. It passes with delays of 1 and 6 s.
 The writes of the second generation still span extents, and the next test keeps the original workload.
+
+## The libvirt service (unreviewed)
+
+`test_service_resumes_a_guest_whose_disks_have_changed_since_its_start` took a higher read count for a resumed guest. The service now
+reads itself ([N253](bug-N253-idle-nbd-guest-cannot-migrate.md)), so the test also waits until the domain runs.
+
+`LibvirtHost.try_virsh` ignores SIGPIPE, which once ended `virsh migrate` after the migration had completed. Every other failure still gives an exit status.

@@ -52,6 +52,7 @@ RTC_SECTION_FORMAT = struct.Struct(">128s77xQQq")
 HOST_CLOCK_NANOSECONDS_MIN = 10**18  # QEMU's other clocks count from a boot.
 COMMAND_TIMEOUT_SECONDS = 120
 RECONNECT_DELAY_SECONDS = 2  # Exceeds the interval of QEMU's own reconnection.
+RECONNECT_REQUEST_COUNT = 2  # QEMU's NBD client notices the disconnection, and then connects.
 RESUME_INTERVAL_SECONDS = 1
 DETACH_RETRY_INTERVAL_SECONDS = 5
 MIGRATION_POLL_INTERVAL_SECONDS = 0.05
@@ -72,6 +73,7 @@ PREPARE_TIMEOUT_SECONDS = 60
 STATUS_DIRECTORY = Path("/run/libvirt/qemu")
 INCOMING_MIGRATION_JOB = "migration in"
 OUTGOING_MIGRATION_JOB = "migration out"
+START_JOBS = ("start", INCOMING_MIGRATION_JOB)  # Monitor commands wait until these end.
 SAVE_JOBS = ("save", "snapshot")  # A snapshot stops the domain with --halt.
 COPY_STORAGE_FLAGS = 0x40 | 0x80  # VIR_MIGRATE_NON_SHARED_DISK and VIR_MIGRATE_NON_SHARED_INC.
 PAUSED_MIGRATION_FLAG = 0x20  # VIR_MIGRATE_PAUSED.
@@ -94,12 +96,16 @@ class Disk:
 
 @dataclasses.dataclass
 class Domain:
-    name: str
-    uuid: str
-    disks: list[Disk]
+    name: str = ""
+    uuid: str = ""
+    disks: list[Disk] = dataclasses.field(default_factory=list)
     # Of vhost-user-blk disks without an alias, which libvirt drops if the volume's name has a dot.
-    unnamed_socket_paths: list[str]
-    vhost_user_paths: dict[str, Path]  # By the alias of the disk.
+    unnamed_socket_paths: list[str] = dataclasses.field(default_factory=list)
+    vhost_user_paths: dict[str, Path] = dataclasses.field(default_factory=dict)  # By disk alias.
+    nbd_paths: list[Path] = dataclasses.field(default_factory=list)  # Includes snapshots.
+    # Of NBD disks without an overlay, by QEMU's name of the device. Only the status file has that.
+    nbd_device_paths: dict[str, Path] = dataclasses.field(default_factory=dict)
+    runtime_id: str = ""  # Changes with each start.
 
 
 @dataclasses.dataclass
@@ -166,6 +172,8 @@ def parse_domain(xml: bytes) -> Domain:
     disks = {}
     unnamed_socket_paths = []
     vhost_user_paths = {}
+    nbd_paths = []
+    nbd_device_paths = {}
     for element in root.iterfind("devices/disk"):
         is_writable = element.find("readonly") is None  # A snapshot's export is not.
         # After an external snapshot, the volume is the <backingStore> of its disk.
@@ -175,8 +183,13 @@ def parse_domain(xml: bytes) -> Domain:
             export = re.fullmatch(r"([\w.-]+)-([0-9a-f]{16})", source.get("name", ""))
             if path == get_link_path(path.stem):
                 disks[path.stem] = make_linked_disk(path.stem, False)
-            elif is_writable and export and path.name == f"{export[2]}.sock":
+            elif not export or path.name != f"{export[2]}.sock":
+                continue
+            elif is_writable:
                 disks[export[1]] = Disk(export[1], export[2], socket_path)
+            nbd_paths.append(path)
+            if source in element and (device := element.find("privateData/qom")) is not None:
+                nbd_device_paths[device.get("name", "")] = path
         for source in element.iterfind(".[@type='vhostuser']/source[@path]"):
             path = Path(source.get("path", ""))
             alias = element.find("alias")
@@ -193,7 +206,7 @@ def parse_domain(xml: bytes) -> Domain:
             vhost_user_paths[alias_name] = path
     return Domain(
         root.findtext("name", ""), root.findtext("uuid", ""), list(disks.values()),
-        unnamed_socket_paths, vhost_user_paths,
+        unnamed_socket_paths, vhost_user_paths, nbd_paths, nbd_device_paths, root.get("id", ""),
     )
 
 
@@ -230,11 +243,15 @@ def list_socket_paths(domain: Domain) -> list[Path]:
     return [Path(path) for path in (*paths, *domain.unnamed_socket_paths)]
 
 
+def create_link_directory() -> None:
+    LINK_DIRECTORY.mkdir(exist_ok=True)
+    LINK_DIRECTORY.chmod(0o711)
+
+
 @contextlib.contextmanager
 def lock_volume(volume_name: str) -> Iterator[None]:
     """libvirt runs the hooks of different domains concurrently."""
-    LINK_DIRECTORY.mkdir(exist_ok=True)
-    LINK_DIRECTORY.chmod(0o711)
+    create_link_directory()
     path = LINK_DIRECTORY / f"{volume_name}.lock"
     path.touch(0o600)
     with path.open() as file:
@@ -267,14 +284,20 @@ def make_in_use_error(volume_name: str, owner: Owner) -> HookError:
     )
 
 
-def check_socket_unused(domain: Domain, volume_name: str, socket_path: str) -> None:
+def find_other_user(domain: Domain, socket_path: str) -> Optional[Domain]:
     for other in list_active_domains():
         paths = [path.resolve() for path in list_socket_paths(other)]
         if other.uuid != domain.uuid and Path(socket_path).resolve() in paths:
-            raise HookError(
-                f"volume {volume_name} is in use by domain {other.name}; unplug it there, or stop "
-                "that domain"
-            )
+            return other
+    return None
+
+
+def check_socket_unused(domain: Domain, volume_name: str, socket_path: str) -> None:
+    if other := find_other_user(domain, socket_path):
+        raise HookError(
+            f"volume {volume_name} is in use by domain {other.name}; unplug it there, or stop "
+            "that domain"
+        )
 
 
 def attach_volume(domain: Domain, disk: Disk, source_id: Optional[str]) -> dict[str, Any]:
@@ -335,13 +358,27 @@ def list_domain_owners(uuid: str) -> dict[str, Owner]:
     return {name: owner for name, owner in list_owners().items() if owner.domain_uuid == uuid}
 
 
-def complete_migration(domain: Domain, disk: Disk) -> None:
-    """Passes a volume that the operator has attached on to the destination of a migration."""
-    # The start may have been refused because another domain has the volume.
-    check_socket_unused(domain, disk.volume_name, disk.socket_path or "")
-    status = get_volume_status(disk.volume_name)
-    if status["attachment_id"] == disk.attachment_id and status["incoming_attachment_id"]:
-        run_volume_command("detach", disk.volume_name, "--attachment", status["attachment_id"])
+def complete_migration(domain: Domain) -> None:
+    """Passes the volumes that the operator has attached on to the destination of a migration."""
+    resolve_unnamed_disks(domain)
+    for disk in domain.disks:
+        # The start may have been refused because another domain has the volume.
+        if disk.socket_path and not find_other_user(domain, disk.socket_path):
+            status = get_volume_status(disk.volume_name)
+            source_id = status["attachment_id"]
+            if source_id == disk.attachment_id and status["incoming_attachment_id"]:
+                run_volume_command("detach", disk.volume_name, "--attachment", source_id)
+
+
+def repeat_failed_handovers() -> None:
+    """Each ATTACHMENT_ID.released links to a socket for which complete_migration() has failed."""
+    for path in LINK_DIRECTORY.glob("*.released"):
+        try:
+            with contextlib.suppress(FileNotFoundError):  # The hook and the service both repeat it.
+                complete_migration(Domain(unnamed_socket_paths=[os.readlink(path)]))
+                path.unlink()
+        except HookError as error:
+            print(f"attachment {path.stem} may still own its volume: {error}", file=sys.stderr)
 
 
 def cancel_migration(volume_name: str, source_id: Optional[str]) -> None:
@@ -376,22 +413,20 @@ def detach_volumes(domain: Domain) -> None:
         for volume_name, owner in list_domain_owners(domain.uuid).items()
     }
     errors = []
-    try:
-        resolve_unnamed_disks(domain)
-    except HookError as error:
-        errors.append(f"a hot-plugged volume may still be attached: {error}")
-    steps = [
-        (volume_name, functools.partial(detach_volume, volume_name, owner))
-        for volume_name, owner in owners.items()
-    ] + [
-        (disk.volume_name, functools.partial(complete_migration, domain, disk))
-        for disk in domain.disks if disk.socket_path
-    ]
-    for volume_name, step in steps:
+    for volume_name, owner in owners.items():
         try:
-            step()
+            detach_volume(volume_name, owner)
         except HookError as error:
             errors.append(f"volume {volume_name} may still be attached: {error}")
+    try:
+        complete_migration(domain)
+    except HookError as error:
+        errors.append(f"a hot-plugged volume may still be attached: {error}")
+        create_link_directory()
+        for path in list_socket_paths(domain):
+            if path.parent != LINK_DIRECTORY:
+                with contextlib.suppress(FileExistsError):
+                    (LINK_DIRECTORY / f"{path.stem}.released").symlink_to(path)
     if errors:
         raise HookError("; ".join(errors))
 
@@ -593,12 +628,16 @@ def get_status_path(domain: Domain) -> Path:
     return STATUS_DIRECTORY / f"{domain.name}.xml"
 
 
-def read_status(domain: Domain) -> tuple[str, dict[str, str]]:
-    """Returns the state of the domain and the attributes of its job."""
+def parse_status(domain: Domain) -> ElementTree.Element:
     try:
-        root = ElementTree.parse(get_status_path(domain)).getroot()
+        return ElementTree.parse(get_status_path(domain)).getroot()
     except (OSError, ElementTree.ParseError) as error:
         raise HookError(f"cannot read the status of domain {domain.name}: {error}") from error
+
+
+def read_status(domain: Domain) -> tuple[str, dict[str, str]]:
+    """Returns the state of the domain and the attributes of its job."""
+    root = parse_status(domain)
     job = root.find("job")
     return root.get("state", ""), {} if job is None else job.attrib
 
@@ -634,6 +673,8 @@ def needs_incoming_attachment(disk: Disk) -> bool:
 def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
     """Returns `xml` with the new attachments."""
     resolve_unnamed_disks(domain)
+    if any(disk.socket_path for disk in domain.disks):
+        repeat_failed_handovers()
     for disk in domain.disks:
         repeat_failed_detach(disk.volume_name)
     disks = list(filter(needs_incoming_attachment, domain.disks))
@@ -764,9 +805,12 @@ def list_unconnected_sockets() -> set[Path]:
 
 def is_migrating_paused(domain: Domain) -> bool:
     with contextlib.suppress(HookError):  # The domain has stopped.
-        _, job = read_status(domain)
-        flags = int(job.get("flags", "0"), 16)
-        return job.get("async") == OUTGOING_MIGRATION_JOB and bool(flags & PAUSED_MIGRATION_FLAG)
+        root = parse_status(domain)
+        if (job := root.find(f"job[@async='{OUTGOING_MIGRATION_JOB}']")) is not None:
+            # For a guest that is already paused, libvirt passes the flag only to the destination.
+            return bool(int(job.get("flags", "0"), 16) & PAUSED_MIGRATION_FLAG) or (
+                root.get("state") == "paused" and root.get("reason") != "migration"
+            )
     return False
 
 
@@ -786,8 +830,8 @@ def abort_disconnected_migrations() -> None:
         time.sleep(MIGRATION_POLL_INTERVAL_SECONDS)
 
 
-def run_monitor_command(domain: Domain, name: str, *descriptors: int, **arguments: Any) -> None:
-    run_program(
+def run_monitor_command(domain: Domain, name: str, *descriptors: int, **arguments: Any) -> str:
+    return run_program(
         *VIRSH_COMMAND, "qemu-monitor-command", domain.uuid, "--return-value",
         *(f"--pass-fds={descriptor}" for descriptor in descriptors),
         json.dumps({"execute": name, "arguments": arguments}), descriptors=descriptors,
@@ -836,12 +880,36 @@ def reconnect_device(domain: Domain, alias_name: str, socket_path: Path) -> None
         run_monitor_command(domain, "chardev-remove", id=name)
 
 
+def list_started_domains() -> list[Domain]:
+    domains = []
+    for domain in list_active_domains():
+        with contextlib.suppress(HookError):  # The domain has stopped.
+            if read_status(domain)[1].get("async") not in START_JOBS:
+                domains.append(domain)
+    return domains
+
+
+def reconnect_nbd_disks() -> None:
+    """QEMU reconnects only for a request, and a migration fails if that is its final flush."""
+    domains = list_started_domains()
+    unconnected_paths = list_unconnected_sockets()
+    for domain in domains:
+        for device_name, path in domain.nbd_device_paths.items():
+            if path.resolve() in unconnected_paths:
+                # This read does not block QEMU, and its failure does not pause the guest.
+                arguments = {"command-line": f'qemu-io -d {device_name} "aio_read -q 0 512"'}
+                with contextlib.suppress(HookError):  # The domain has stopped, or is busy.
+                    for _ in range(RECONNECT_REQUEST_COUNT):
+                        run_monitor_command(domain, "human-monitor-command", **arguments)
+
+
 def reconnect_devices() -> None:
     """libvirt 9.0 drops <reconnect> when it hot-plugs a vhost-user-blk disk."""
     unconnected_paths = list_unconnected_sockets()
     time.sleep(RECONNECT_DELAY_SECONDS)
+    domains = list_started_domains()
     unconnected_paths &= list_unconnected_sockets()
-    for domain in list_active_domains():
+    for domain in domains:
         for alias_name, path in domain.vhost_user_paths.items():
             if path.resolve() in unconnected_paths:
                 reconnect_device(domain, alias_name, path.resolve())
@@ -860,29 +928,49 @@ def restart_silent_devices(domain: Domain) -> None:
             print(f"restarted the disks of domain {domain.uuid}", file=sys.stderr)
 
 
-def resume_guests() -> None:
-    """Resumes each domain that an I/O error paused, if all of its attachments serve again."""
-    domains = list_active_domains()
+def has_io_error(domain: Domain, checked_ids: set[tuple[str, str]]) -> bool:
+    """After a migration or a restore, only QEMU still knows why the guest was paused.
+
+    libvirt marks a domain as tainted at its first monitor command, so this skips `checked_ids`.
+    """
+    if "I/O error" in run_virsh("domstate", "--reason", domain.uuid):
+        return True
+    if not domain.nbd_paths or (domain.uuid, domain.runtime_id) in checked_ids:
+        return False
+    if json.loads(run_monitor_command(domain, "query-status"))["status"] == "io-error":
+        return True
+    checked_ids.add((domain.uuid, domain.runtime_id))
+    return False
+
+
+def resume_guests(checked_ids: set[tuple[str, str]]) -> None:
+    """Resumes each domain that an I/O error paused, if all of its attachments serve again.
+
+    `checked_ids` has the domains that are known to have no I/O error from an earlier QEMU process.
+    """
+    domains = list_started_domains()
+    checked_ids &= {(domain.uuid, domain.runtime_id) for domain in domains}
     for domain in domains:
         try:
             restart_silent_devices(domain)
         except HookError as error:
             print(error, file=sys.stderr)
     # The source of a migration must stay paused until libvirt has decided where the guest runs.
-    socket_paths = {
-        domain.uuid: list_socket_paths(domain)
-        for domain in domains if read_status(domain)[1].get("async") != OUTGOING_MIGRATION_JOB
-    }
-    if not any(socket_paths.values()):
+    candidates = [
+        domain for domain in domains
+        if (list_socket_paths(domain) or domain.nbd_paths)
+        and read_status(domain)[1].get("async") != OUTGOING_MIGRATION_JOB
+    ]
+    if not candidates:
         return
-    for uuid in run_virsh("list", "--state-paused", "--uuid").split():
-        paths = socket_paths.get(uuid)
-        if (
-            paths and all(is_listening(path) for path in paths)
-            and "I/O error" in run_virsh("domstate", "--reason", uuid)
-        ):
-            run_virsh("resume", uuid)
-            print(f"resumed domain {uuid}", file=sys.stderr)
+    paused_uuids = run_virsh("list", "--state-paused", "--uuid").split()
+    for domain in candidates:
+        paths = {*list_socket_paths(domain), *domain.nbd_paths}
+        if domain.uuid not in paused_uuids:
+            checked_ids.add((domain.uuid, domain.runtime_id))
+        elif all(map(is_listening, paths)) and has_io_error(domain, checked_ids):
+            run_virsh("resume", domain.uuid)
+            print(f"resumed domain {domain.uuid}", file=sys.stderr)
 
 
 def repeat_failed_detaches() -> None:
@@ -909,12 +997,14 @@ def main(arguments: list[str]) -> int:
         # A step can wait for an agent or for a blocked QEMU, which must not delay the others.
         for step_and_interval in (
             (repeat_failed_detaches, DETACH_RETRY_INTERVAL_SECONDS),
+            (repeat_failed_handovers, DETACH_RETRY_INTERVAL_SECONDS),
             (destroy_outdated_guests, RESUME_INTERVAL_SECONDS),
             (abort_disconnected_migrations, RESUME_INTERVAL_SECONDS),
             (reconnect_devices, 0),
+            (reconnect_nbd_disks, RESUME_INTERVAL_SECONDS),
         ):
             threading.Thread(target=repeat_step, args=step_and_interval, daemon=True).start()
-        repeat_step(resume_guests, RESUME_INTERVAL_SECONDS)
+        repeat_step(functools.partial(resume_guests, set()), RESUME_INTERVAL_SECONDS)
     try:
         if len(arguments) == 2 and arguments[0] == "record-attachments":
             run_virsh(*make_record_arguments(arguments[1]))

@@ -72,6 +72,7 @@ class LibvirtHost:
         return subprocess.run(
             [*self._command, *map(str, arguments)], capture_output=True, text=True,
             timeout=TIMEOUT_SECONDS, env={**os.environ, "LC_ALL": "C"},
+            restore_signals=False,  # SIGPIPE can end virsh after a successful migration.
         )
 
     def run_virsh(self, *arguments: object) -> str:

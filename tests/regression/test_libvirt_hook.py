@@ -201,6 +201,7 @@ def test_service_resumes_a_guest_whose_disks_have_changed_since_its_start(cluste
     wait_until(lambda: "I/O error" in host.run_virsh("domstate", "--reason", "guest"), "it pauses")
     cluster.inject_fault("restart", "agent0")
     wait_until(lambda: get_read_count() > read_count, "the guest continues", 60)
+    wait_until(lambda: host.run_virsh("domstate", "guest") == "running", "it resumes", 60)
 
 
 @pytest.mark.parametrize("is_first_request_refused", [False, True])
