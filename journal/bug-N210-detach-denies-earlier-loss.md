@@ -3,7 +3,6 @@
 **Found by** a developer (a model), from a lead that came from reading the code.
 
 **How it showed.** A host failed and another agent took the volume. `volume detach --attachment` and the API's `DELETE` of the old attachment then reported `was_lost=false`.
-An independent tester (a model) got the same answer from a `DELETE` that the API had repeated after a change of settings.
 
 **Cause.** The field only told whether that request had cleared a `lost` attachment.
 

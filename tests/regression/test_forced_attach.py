@@ -98,16 +98,22 @@ def test_evacuation_refuses_an_agent_that_returns_during_the_probes(start_cluste
 
 
 @contextlib.contextmanager
-def pause_unanswered_detach(cluster, *options):
-    """Kills agent0, and yields a `volume detach data` that is paused in its request to it."""
+def listen_in_place_of_agent(cluster):
+    """Kills agent0, and yields listeners on its addresses."""
     [path] = Path(cluster.read_config()["agent"]["socket_directory"]).glob("agent-*.json")
     addresses = json.loads(path.read_text())["shard_addresses"]
     cluster.inject_fault("kill", "agent0")
     with contextlib.ExitStack() as stack:
-        listeners = [
+        yield [
             stack.enter_context(socket.create_server((host, int(port))))
             for host, port in (address.split(":") for address in addresses)
         ]
+
+
+@contextlib.contextmanager
+def pause_unanswered_detach(cluster, *options):
+    """Kills agent0, and yields a `volume detach data` that is paused in its request to it."""
+    with listen_in_place_of_agent(cluster) as listeners:
         detach = cluster.start_command("volume", "detach", "data", *options)
         assert select.select(listeners, [], [], TIMEOUT_SECONDS)[0]
         detach.send_signal(signal.SIGSTOP)
@@ -170,3 +176,22 @@ def test_unanswered_detach_of_an_attachment_without_writes_succeeds(small_cluste
         cluster.terminate_process("agent0")
         cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")
     assert detach.wait_for_result()["was_lost"] is False
+
+
+def test_api_detach_fails_if_its_attachment_is_fenced_and_a_setting_changes(
+    small_cluster, api, thread_pool
+):
+    cluster = small_cluster
+    token = api.create_tenant("tenant")
+    path = api.create_volume(token, "data") + "/attachments"
+    attachment_id = api.call_operation(token, "POST", path, {"agent": "agent0"})["attachment_id"]
+    cluster.inject_fault("kill", "controller0")  # It connects to agents too.
+    with listen_in_place_of_agent(cluster) as listeners:
+        detach = thread_pool.submit(api.send_request, token, "DELETE", f"{path}/{attachment_id}")
+        assert select.select(listeners, [], [], TIMEOUT_SECONDS)[0]
+        api.send_signal(signal.SIGSTOP)
+    cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")
+    cluster.run_command("volume", "set", "data", "--iops-limit", 1000)
+    api.send_signal(signal.SIGCONT)
+    status, document = detach.result()
+    assert (status, "may be lost" in str(document)) == (409, True)

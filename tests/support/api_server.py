@@ -63,6 +63,10 @@ class ApiServer:
             process.wait()
             assert exit_status is None, f"the API ended with exit status {exit_status}"
 
+    def send_signal(self, signal_number: int) -> None:
+        assert self._process
+        self._process.send_signal(signal_number)
+
     def create_token(self, name: str, *options: str) -> str:
         return str(self.cluster.run_command("token", "create", name, *options)["token"])
 

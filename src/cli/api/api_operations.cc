@@ -31,6 +31,7 @@ struct ApiCall {
   VolumeRecord volume{};
   SnapshotInfo snapshot{};
   AttachmentId attachment_id = 0;
+  bool is_error_final = false;  // No rename can have caused it.
 
   std::string get_parameter(const char* name) const {
     return parameters.contains(name) ? parameters.at(name) : "";
@@ -300,6 +301,7 @@ ApiTask serve_detach_volume(ApiCall& call) {
     const bool force = call.get_parameter("force") == "true";
     const auto ended =
         co_await detach_volume(call.client, call.volume.name, force, call.attachment_id);
+    call.is_error_final = call.volume.is_attached() && has_error_code(ended, ErrorCode::Conflict);
     FIRN_CO_RETURN_IF_ERROR(ended);
     was_lost = *ended && (*ended)->lost;
   }
@@ -443,8 +445,9 @@ Task<Result<Json>> run_api_operation(ClusterClient& client, VolumeIndex& index, 
   for (int attempt_index = 0; attempt_index < kAttemptCountMax; ++attempt_index) {
     ApiCall call{client, index, token, request.parameters, request.body};
     const Result<Json> document = co_await resolve_and_serve(call, request);
-    if (call.volume.id == 0 || !(has_error_code(document, ErrorCode::NotFound) ||
-                                 has_error_code(document, ErrorCode::Conflict))) {
+    if (call.volume.id == 0 || call.is_error_final ||
+        !(has_error_code(document, ErrorCode::NotFound) ||
+          has_error_code(document, ErrorCode::Conflict))) {
       co_return document;
     }
     const auto current = co_await index.find_volume(*client.metadata, call.volume.id);
