@@ -251,6 +251,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N253: The first migration of an idle NBD guest failed after an agent restart](bug-N253-idle-nbd-guest-cannot-migrate.md)
 - [N254: A guest whose only disk is an NBD snapshot was never resumed](bug-N254-snapshot-guest-not-resumed.md)
 - [N255: The service tried to reconnect the disks of a starting domain](bug-N255-reconnection-of-starting-domain.md)
+- [N222: A write waited for a saved flush of a lost attachment (partly fixed)](bug-N222-saved-flush-of-lost-attachment.md)
+- [N223: The API turned a failed detach into a success](bug-N223-api-repeats-failed-detach.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

@@ -123,6 +123,7 @@ struct Agent::State {
     FIRN_CO_RETURN_IF_ERROR(attachment);
     const Result<void> result = co_await (*attachment)->get_volume().sync(request.sync_id);
     FIRN_CO_RETURN_IF_ERROR(result);
+    (*attachment)->remove_markers_of_saved_flushes();
     co_return get_durable_epoch(**attachment);
   }
 
@@ -131,6 +132,7 @@ struct Agent::State {
     FIRN_CO_RETURN_IF_ERROR(attachment);
     const Result<void> result = co_await (*attachment)->get_volume().wait_for_epoch(request.epoch);
     FIRN_CO_RETURN_IF_ERROR(result);
+    (*attachment)->remove_markers_of_saved_flushes();
     co_return get_durable_epoch(**attachment);
   }
 

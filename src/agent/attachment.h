@@ -60,6 +60,12 @@ class Attachment {
   }
   bool is_serving() const { return endpoint_ != nullptr; }
   VolumeStatus get_status() const;
+  // See CrossVolumeOrder::remove_markers_of_saved_flushes().
+  void remove_markers_of_saved_flushes() {
+    if (endpoint_) {
+      endpoint_->get_order().remove_markers_of_saved_flushes();
+    }
+  }
   // Fails unless CrossVolumeOrder::may_hand_over() is true.
   Result<void> check_handover_order() const;
   // See Endpoint::count_clients().

@@ -368,8 +368,19 @@ Task<> CrossVolumeOrder::release_early_flush_markers() {
 bool CrossVolumeOrder::is_idle() const {
   const bool has_connection = std::ranges::any_of(
       clients_, [](const auto& entry) { return entry.second.connection_count > 0; });
-  if (volume_ == nullptr || volume_->has_requests() ||
-      (has_connection && runtime_.get_time() < last_flush_time_ + kIdleDuration)) {
+  return (!has_connection || runtime_.get_time() >= last_flush_time_ + kIdleDuration) &&
+         has_saved_all_flushes();
+}
+
+void CrossVolumeOrder::remove_markers_of_saved_flushes() {
+  if (!release_task_.empty() && !is_releasing_ && has_saved_all_flushes()) {
+    release_task_.cancel();
+    remove_early_flush_markers();
+  }
+}
+
+bool CrossVolumeOrder::has_saved_all_flushes() const {
+  if (volume_ == nullptr || volume_->has_requests()) {
     return false;
   }
   const VolumeStatus status = volume_->get_status();

@@ -56,6 +56,8 @@ class CrossVolumeOrder {
   // Call it just before a flush or a FUA write starts on the volume or the source. Returns
   // whether it may be acknowledged before it is durable.
   bool prepare_flush();
+  // Removes the EarlyFlush markers now if every acknowledged flush is durable.
+  void remove_markers_of_saved_flushes();
 
   // Whether wait_until_writable() is in progress.
   bool is_write_waiting() const { return is_write_waiting_; }
@@ -90,6 +92,7 @@ class CrossVolumeOrder {
   Task<> release_early_flush_markers();
   Task<> expire_writer_markers();
   bool is_idle() const;
+  bool has_saved_all_flushes() const;
   Task<Result<void>> wait_for_acknowledged_flushes();
 
   Runtime& runtime_;

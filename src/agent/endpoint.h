@@ -45,7 +45,7 @@ class Endpoint final : public BlockDevice {
   // Includes the running clients that have not reconnected since the agent ended their connections.
   uint32_t count_clients() { return get_connection_count() + order_.count_absent_clients(); }
   Duration get_throttled_time() const { return gate_.get_throttled_time(); }
-  const CrossVolumeOrder& get_order() const { return order_; }
+  CrossVolumeOrder& get_order() { return order_; }
   // Whether a write waits for serve_device().
   bool needs_ownership() const { return needs_ownership_; }
 

@@ -184,6 +184,29 @@ def test_saved_flushes_of_other_agent_threads_block_no_write(start_cluster, thre
         assert wait_for_reply(handle, handle.aio_pwrite(make_block("page"), 0), 30)
 
 
+@pytest.mark.parametrize("is_synced", [
+    True, pytest.param(False, marks=mark_known_bug("N222", is_deterministic=False)),
+])
+def test_saved_flush_of_a_lost_attachment_blocks_no_write(small_cluster, is_synced):
+    cluster = small_cluster
+    attachment = cluster.attach_new_volume("log", "1M")
+    cluster.run_command("volume", "create", "data", "--size", "1M")
+    data_uri = cluster.run_command("volume", "attach", "data", "--agent", "agent1")["uri"]
+    with open_export(attachment["uri"]) as log:
+        log.pwrite(make_block("record"), 0, nbd.CMD_FLAG_FUA)
+        if is_synced:
+            cluster.run_command("volume", "sync", "log")
+        wait_until(lambda: cluster.get_volume_status("log")["undurable_bytes"] == 0, "it is saved")
+        cluster.inject_fault("power-loss", "agent0")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(lambda: cluster.get_volume_status("log")["state"] == "lost", "it is lost")
+    with open_export(data_uri) as data:
+        cookie = data.aio_pwrite(make_block("page"), 0)
+        is_admitted = wait_for_reply(data, cookie, 30 if is_synced else 5)
+        shut_down_socket(data)
+    check_promise(is_admitted, "a write waits for a flush that was saved")
+
+
 def test_destination_refuses_a_client_that_it_cannot_record(small_cluster):
     source = small_cluster.attach_new_volume("log", "1M")
     incoming = small_cluster.run_command(
