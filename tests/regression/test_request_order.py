@@ -5,9 +5,10 @@ import socket
 import struct
 
 import nbd
+import pytest
 
 from support.block_io import open_export, write_pattern
-from support.polling import wait_until
+from support.known_bugs import check_promise, mark_known_bug
 from support.units import KIB, MIB
 
 READ_COMMAND, WRITE_COMMAND, TRIM_COMMAND, BLOCK_STATUS_COMMAND = 0, 1, 4, 7
@@ -76,7 +77,12 @@ def test_block_status_does_not_show_the_trim_after_it(start_cluster):
             assert flags & nbd.STATE_HOLE == 0, f"offset={offset}"
 
 
-def test_unread_replies_do_not_hold_back_the_write_of_another_connection(start_cluster):
+@pytest.mark.parametrize("has_own_write", [
+    False, pytest.param(True, marks=mark_known_bug("N197", is_deterministic=False)),
+])
+def test_unread_replies_do_not_hold_back_the_write_of_another_connection(
+    start_cluster, has_own_write
+):
     cluster = start_cluster(
         server_count=3, disks_per_server=1, agent_count=1, settings={"agent.memory_limit": "8M"}
     )
@@ -89,8 +95,12 @@ def test_unread_replies_do_not_hold_back_the_write_of_another_connection(start_c
         connection.sendall(b"".join(
             encode_request(READ_COMMAND, index, index * MIB, MIB) for index in range(32)
         ))
+        if has_own_write:
+            request = encode_request(WRITE_COMMAND, 32, 31 * MIB, BLOCK_BYTES)
+            connection.sendall(request + bytes(BLOCK_BYTES))
         connection.recv(1, socket.MSG_PEEK)
         with open_export(uri) as writer:
             cookie = writer.aio_pwrite(bytes(BLOCK_BYTES), 31 * MIB)
-            wait_until(lambda: writer.poll(100) and writer.aio_command_completed(cookie),
-                       "the write completes", 20)
+            is_complete = writer.poll(20_000) and writer.aio_command_completed(cookie)
+            connection.shutdown(socket.SHUT_RDWR)
+            check_promise(is_complete, "the write waits for the other connection")
