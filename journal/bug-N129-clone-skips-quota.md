@@ -1,4 +1,4 @@
-# N129: A clone skipped the quota beside a deletion (partly fixed)
+# N129: A clone skipped the quota beside a deletion
 
 **Found by.** An independent tester (a model), clients part.
 
@@ -8,11 +8,11 @@ MiB under a quota of 40 MiB.
 **Cause.** Any existing record of the name made the request a repetition, which needs no room. The controller then found
 no record, and created the clone.
 
-**Fix.** Only a request with the parameters of the existing volume is a repetition. Still open: such a request creates
-an equal clone if the original is deleted meanwhile, and by reading a snapshot likewise. A request field that forbids
-the controller to create would close that; it was not tried.
+**Fix.** Only a request with the parameters of the existing volume is a repetition. A repetition of a volume or snapshot carries
+`must_exist`, and fails with `conflict` if the original has gone. That also ends the unbounded variant with a rename instead of a deletion,
+which another independent tester (a model) found in a review.
 
-**Cost.** None.
+**Cost.** One added field in two requests. An earlier controller or agent ignores it.
 
-**Test.** `tests/regression/test_tenant_limits.py::test_clone_that_races_with_a_deletion_keeps_the_quota`, whose second
-case is expected to fail.
+**Test.** `tests/regression/test_tenant_limits.py::test_clone_that_races_with_a_deletion_keeps_the_quota` and
+`test_snapshot_that_races_with_a_deletion_keeps_the_quota`.

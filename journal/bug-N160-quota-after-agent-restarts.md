@@ -8,11 +8,14 @@
 clean detach, so all that attached volumes had written counted as free.
 
 **Fix:** The agent asks the agents of the other attached volumes for their charges, with the request that the controller uses.
+It then lowers their limits to equal shares of what is left. The request names the limit that it replaces, so it overrides no later one.
 
-**Still open:** Only a controller lowers limits, so the new share adds to the unused shares of the other volumes. A volume whose agent
-does not answer, or is still recovering it, counts as at its last detach. Waiting instead would make a guest below its quota depend on
-the controller or on another host. Neither case has a test.
+**Still open:** A volume whose agent does not answer, or is still recovering it, counts as at its last detach. Only that agent and a
+controller know more. Waiting instead would make a guest below its quota depend on the controller or on another host.
 
-**Cost:** Without a controller, one request per pair of attached volumes of a project. A silent agent delays growth by 1 s more.
+**Cost:** Without a controller, up to two requests per pair of attached volumes of a project. A silent agent delays growth by 1 s more.
+A volume does not get its share back until a controller runs.
 
-**Test:** `test_agent_restart_without_a_controller_keeps_the_quota` in `tests/regression/test_tenant_limits.py`.
+**Test:** In `tests/regression/test_tenant_limits.py`, `test_agent_restart_without_a_controller_keeps_the_quota` and
+`test_attach_without_a_controller_lowers_the_shares_of_other_volumes`.
+`test_attach_without_a_controller_counts_the_volume_of_a_silent_agent` is expected to fail.

@@ -149,7 +149,10 @@ struct Agent::State {
   Task<Result<LimitChargeRequest::Reply>> handle_request(LimitChargeRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    co_return (*attachment)->get_volume().limit_charge(request.charged_bytes_max);
+    Volume& volume = (*attachment)->get_volume();
+    const uint64_t bytes_max = volume.limit_charge(std::nullopt).charged_bytes_max;
+    const bool is_replaced = request.replaced_bytes_max.value_or(bytes_max) == bytes_max;
+    co_return volume.limit_charge(is_replaced ? request.charged_bytes_max : std::nullopt);
   }
 
   Task<Result<SalvageVolumeRequest::Reply>> handle_request(SalvageVolumeRequest request) {

@@ -12,48 +12,74 @@ namespace {
 constexpr Duration kControllerTimeout = 3s;
 constexpr Duration kAgentTimeout = 1s;
 
-// The record has the charge at the last clean detach, so the agent's answer takes precedence.
-Task<uint64_t> query_charged_bytes(VolumeEnvironment environment, RpcClient& rpc,
-                                   VolumeRecord record) {
-  if (record.is_attached()) {
-    OwnerClient owner(environment.metadata, rpc, record);
-    const LimitChargeRequest request{record.name, record.attachment->id};
-    const auto reply =
-        co_await run_with_timeout(environment.runtime, kAgentTimeout, owner.call(request));
-    if (reply) {
-      co_return reply->fields.charged_bytes;
-    }
+struct ProjectVolume {
+  const VolumeRecord* record = nullptr;
+  std::optional<LimitChargeRequest::Reply> reply;  // Set if its agent has answered.
+
+  // The record has the charge at the last clean detach, so the agent's answer takes precedence.
+  uint64_t get_charged_bytes() const {
+    return reply ? reply->charged_bytes
+                 : compute_charged_bytes(record->live_bytes, record->snapshot_bytes);
   }
-  co_return compute_charged_bytes(record.live_bytes, record.snapshot_bytes);
+};
+
+// Without `share_bytes`, only asks for the charge. With it, lowers the limit to that much growth.
+Task<Result<void>> send_limit_request(VolumeEnvironment environment, RpcClient& rpc,
+                                      ProjectVolume& volume, std::optional<uint64_t> share_bytes) {
+  if (!volume.record->is_attached()) {
+    co_return Result<void>();
+  }
+  LimitChargeRequest request{volume.record->name, volume.record->attachment->id};
+  if (share_bytes) {
+    request.charged_bytes_max = volume.get_charged_bytes() + *share_bytes;
+    // A volume without a limit may have left the project, and no controller would lift one.
+    if (!volume.reply || volume.reply->charged_bytes_max == kUnlimitedCharge ||
+        volume.reply->charged_bytes_max <= request.charged_bytes_max) {
+      co_return Result<void>();
+    }
+    request.replaced_bytes_max = volume.reply->charged_bytes_max;
+  }
+  OwnerClient owner(environment.metadata, rpc, *volume.record);
+  const auto reply =
+      co_await run_with_timeout(environment.runtime, kAgentTimeout, owner.call(request));
+  if (reply) {
+    volume.reply = reply->fields;
+  }
+  co_return Result<void>();
 }
 
-// Divides what is left of the quota equally among the attached volumes.
+// Divides what is left of the quota equally among the attached volumes, lowers the limits of the
+// others accordingly, and returns the limit of `volume`.
 Task<uint64_t> estimate_charge_limit(VolumeEnvironment environment, RpcClient& rpc,
                                      ProjectRecord project, Volume& volume) {
   const auto listing = co_await list_readable_records<VolumeRecord>(environment.metadata);
   if (!listing) {
     co_return project.quota_bytes;
   }
-  const uint64_t own_bytes = volume.limit_charge(std::nullopt).charged_bytes;
-  uint64_t charged_bytes = own_bytes;
   uint64_t attached_count = 1;
-  std::vector<const VolumeRecord*> other_records;
+  std::vector<ProjectVolume> others;
   for (const VolumeRecord& record : listing->records) {
     if (record.project == project.name && record.id != volume.get_id()) {
-      other_records.push_back(&record);
+      others.push_back({&record});
       attached_count += record.is_attached() ? 1 : 0;
     }
   }
-  const std::function<Task<Result<void>>(size_t)> add_charge =
-      [&](size_t index) -> Task<Result<void>> {
-    const uint64_t other_bytes =
-        co_await query_charged_bytes(environment, rpc, *other_records[index]);
-    charged_bytes += other_bytes;
-    co_return Result<void>();
+  std::optional<uint64_t> share_bytes;
+  const std::function<Task<Result<void>>(size_t)> send = [&](size_t index) {
+    return send_limit_request(environment, rpc, others[index], share_bytes);
   };
-  co_await run_in_parallel(other_records.size(), other_records.size(), add_charge);
-  co_return own_bytes +
-      ((project.quota_bytes - std::min(project.quota_bytes, charged_bytes)) / attached_count);
+  const uint64_t own_bytes = volume.limit_charge(std::nullopt).charged_bytes;
+  const auto compute_share_bytes = [&] {
+    uint64_t charged_bytes = own_bytes;
+    for (const ProjectVolume& other : others) {
+      charged_bytes += other.get_charged_bytes();
+    }
+    return (project.quota_bytes - std::min(project.quota_bytes, charged_bytes)) / attached_count;
+  };
+  co_await run_in_parallel(others.size(), others.size(), send);
+  share_bytes = compute_share_bytes();
+  co_await run_in_parallel(others.size(), others.size(), send);
+  co_return own_bytes + compute_share_bytes();
 }
 
 }  // namespace

@@ -194,6 +194,11 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
   if (*existing) {
     co_return std::move(**existing);
   }
+  if (request.must_exist) {
+    co_return make_error(ErrorCode::Conflict,
+                         "volume '{}' was deleted or renamed during the request; repeat it",
+                         request.name);
+  }
   if (request.origin) {
     const VolumeRecord parent{.name = request.origin->volume_name, .id = request.origin->volume_id};
     FIRN_CO_RETURN_IF_ERROR(co_await check_volume_exists(context_.metadata, parent));

@@ -33,7 +33,10 @@ struct LimitChargeRequest {
   std::string name;
   AttachmentId attachment_id = 0;
   std::optional<uint64_t> charged_bytes_max;  // Without a value, the limit remains.
+  // If set, any other limit remains too.
+  std::optional<uint64_t> replaced_bytes_max;
   FIRN_FIELDS(name, attachment_id, charged_bytes_max)
+  FIRN_ADDED_FIELDS(replaced_bytes_max)
 };
 
 }  // namespace firn

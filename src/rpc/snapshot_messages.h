@@ -54,6 +54,8 @@ struct SnapshotChange {
   AttachmentId last_attachment_id = 0;
   // See check_volume_project(). Encoded by the request, because this struct cannot gain fields.
   std::optional<ProjectIdentity> required_project;
+  // Create is a repetition without room in the quota, and creates nothing. Encoded likewise.
+  bool must_exist = false;
   FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids,
               last_attachment_id)
 };
@@ -84,7 +86,7 @@ struct ChangeSnapshotsRequest {
   SnapshotChange change;
   Generation generation_min = 0;  // An agent with an older writer refuses the request.
   FIRN_FIELDS(volume_name, volume_id, change, generation_min)
-  FIRN_ADDED_FIELDS(change.required_project)
+  FIRN_ADDED_FIELDS(change.required_project, change.must_exist)
 };
 
 struct SnapshotUsage {

@@ -76,6 +76,39 @@ def test_agent_restart_without_a_controller_keeps_the_quota(api):
         assert write_until_waiting(cluster, "empty", handle, 0, 2 * MIB) == 0
 
 
+def test_attach_without_a_controller_lowers_the_shares_of_other_volumes(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 17 * MIB)
+    for name in ("first", "second"):
+        cluster.run_command("volume", "create", name, "--size", "1G", "--project", "acme")
+    with open_export(cluster.run_command("volume", "attach", "first")["uri"]) as first:
+        write_pattern(first, 1, MIB)
+        cluster.inject_fault("kill", "controller0")
+        with open_export(cluster.run_command("volume", "attach", "second")["uri"]) as second:
+            write_pattern(second, 2, 7 * MIB)
+            assert 7 * MIB <= write_until_waiting(cluster, "first", first, MIB, 16 * MIB) <= 9 * MIB
+
+
+@mark_known_bug("N160", is_deterministic=False)
+def test_attach_without_a_controller_counts_the_volume_of_a_silent_agent(api):
+    cluster = api.cluster
+    api.create_tenant("acme", 8 * MIB)
+    for name in ("full", "empty"):
+        cluster.run_command("volume", "create", name, "--size", "1G", "--project", "acme")
+    uri = cluster.run_command("volume", "attach", "full", "--agent", "agent1")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 8 * MIB)
+    cluster.run_command("volume", "sync", "full")
+    cluster.inject_faults("kill", ["controller0", "agent1"])
+    uri = cluster.run_command("volume", "attach", "empty", "--agent", "agent0")["uri"]
+    with open_export(uri) as handle:
+        cookie = handle.aio_pwrite(b"x" * 2 * MIB, 0)
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            handle.poll(100)
+            check_promise(not handle.aio_command_completed(cookie), "the project exceeds its quota")
+
+
 def test_volumes_share_what_is_left_of_the_quota(api):
     cluster = api.cluster
     api.create_tenant("acme", 12 * MIB)
@@ -137,8 +170,7 @@ def test_concurrent_clones_do_not_exceed_the_quota(api):
     assert get_charged_bytes(cluster) <= 2 * IMAGE_BYTES
 
 
-@pytest.mark.parametrize("is_equal_clone", [
-    False, pytest.param(True, marks=mark_known_bug("N129", is_deterministic=True))])
+@pytest.mark.parametrize("is_equal_clone", [False, True])
 def test_clone_that_races_with_a_deletion_keeps_the_quota(small_cluster, etcd_gate, is_equal_clone):
     cluster = small_cluster
     create_image(cluster)
@@ -155,6 +187,23 @@ def test_clone_that_races_with_a_deletion_keeps_the_quota(small_cluster, etcd_ga
         cluster.run_command("volume", "delete", "copy", "--yes")
     check_promise(clone.wait_for_output()[0] == 1, "the clone was created beyond the quota")
     assert get_charged_bytes(cluster) == 0
+
+
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_snapshot_that_races_with_a_deletion_keeps_the_quota(small_cluster, etcd_gate, is_attached):
+    cluster = small_cluster
+    create_image(cluster)
+    create_project(cluster, "acme", IMAGE_BYTES)
+    cluster.run_command("volume", "set", "image", "--project", "acme")
+    if is_attached:
+        cluster.run_command("volume", "attach", "image")
+    with etcd_gate.hold_next(READ_PATH, holds_response=True, key="controller/leader") as hold:
+        creation = CommandLine(etcd_gate.config_path).start_command(
+            "snapshot", "create", "image@base")
+        hold.wait_until_reached()
+        cluster.run_command("snapshot", "delete", "image@base", "--yes")
+    assert creation.wait_for_output()[0] == 1
+    assert cluster.run_command("snapshot", "list", "image") == []
 
 
 def test_rollback_and_flatten_need_room_in_the_quota(api):

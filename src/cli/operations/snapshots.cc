@@ -129,6 +129,7 @@ Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord
     if (!is_repeated) {
       co_return forward_error(reservation);
     }
+    change.must_exist = true;
   }
   const ChangeSnapshotsRequest request{volume.name, volume.id, change};
   Result<SnapshotState> state = co_await call_controller(client, request);

@@ -69,8 +69,9 @@ Task<Result<QuotaReservation>> reserve_creation_quota(ClusterClient& client, Pro
     co_return QuotaReservation();
   }
   if (*existing) {
-    // The volume may be deleted before the controller compares them, which would then create one.
+    // An earlier controller ignores `must_exist`, and the volume may be deleted meanwhile.
     FIRN_CO_RETURN_IF_ERROR(check_same_parameters(**existing, request));
+    request.must_exist = true;
     co_return QuotaReservation();
   }
   const VolumeRecord record{.name = request.name, .labels = request.labels};

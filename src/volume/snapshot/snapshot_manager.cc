@@ -175,6 +175,11 @@ Task<Result<void>> SnapshotManager::create_snapshot(const SnapshotChange& change
     state.snapshot = describe_snapshot(catalog_, *existing);
     co_return Result<void>{};
   }
+  if (change.must_exist) {
+    co_return make_error(ErrorCode::Conflict,
+                         "snapshot '{}@{}' was deleted during the request; repeat it", store_.name,
+                         change.snapshot_name);
+  }
   if (catalog_.snapshots.size() >= kSnapshotCountMax ||
       store_.extents.get_extent_count() >= kRetainableExtentCountMax) {
     co_return make_error(ErrorCode::Conflict,
