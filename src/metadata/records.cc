@@ -77,6 +77,7 @@ void visit_fields(T& record, Visitor visit) {
     visit("snapshot_id", Hexadecimal{record.snapshot_id});
     visit("complete", record.complete);
     visit("writer_generation", record.writer_generation);
+    visit("image_checksum", Added{record.image_checksum});
   } else if constexpr (std::is_same_v<Record, RateLimits>) {
     visit("iops", record.requests.sustained_rate);
     visit("iops_burst", record.requests.burst_rate);

@@ -87,6 +87,7 @@ struct ImportRecord {
   bool complete = false;  // All of its data is saved.
   // Of the first attachment that may have changed the content since then.
   std::optional<Generation> writer_generation;
+  std::optional<uint32_t> image_checksum;  // See extend_image_checksum(). Set with `complete`.
   bool operator==(const ImportRecord&) const = default;
 };
 

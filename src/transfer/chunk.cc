@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/checksum.h"
+
 namespace firn {
 
 void remove_zero_blocks(Chunk& chunk, uint64_t offset) {
@@ -41,6 +43,12 @@ std::vector<ChangedRange> fill_gaps(const Chunk& chunk) {
     ranges.push_back({offset, chunk.end_offset - offset, false});
   }
   return ranges;
+}
+
+uint32_t extend_image_checksum(uint32_t checksum, const Chunk& chunk) {
+  checksum = extend_checksum(checksum, encode_value(chunk.end_offset).get_span());
+  checksum = extend_checksum(checksum, encode_value(chunk.ranges).get_span());
+  return combine_checksums(checksum, chunk.data_checksum, chunk.data.size());
 }
 
 }  // namespace firn

@@ -40,6 +40,9 @@ void remove_zero_blocks(Chunk& chunk, uint64_t offset);
 // Returns the ranges of `chunk` together with zeroed ranges for what they leave out.
 std::vector<ChangedRange> fill_gaps(const Chunk& chunk);
 
+// Returns the checksum of the ranges and data of an image's chunks, up to `chunk`. Start with 0.
+uint32_t extend_image_checksum(uint32_t checksum, const Chunk& chunk);
+
 // Fills its argument and returns the size filled, which is smaller only at the end of the input.
 using ReadFunction = std::function<Result<size_t>(std::span<uint8_t>)>;
 // Returns the next chunk. Not called again after an error or after the end of the image.

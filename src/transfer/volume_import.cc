@@ -187,6 +187,7 @@ class Import {
       has_source_failed_ = !chunk;
       FIRN_CO_RETURN_IF_ERROR(chunk);
       transfer_.add_progress(*chunk);
+      image_checksum_ = extend_image_checksum(image_checksum_, *chunk);
       const WriteVolumeChunkRequest request{options_.volume_name, attachment_id,
                                             zero_gaps ? fill_gaps(*chunk) : chunk->ranges,
                                             chunk->data_checksum};
@@ -204,6 +205,7 @@ class Import {
     const auto complete = [this](VolumeRecord& volume) -> Result<void> {
       FIRN_RETURN_IF_ERROR(check_own_import(volume));
       volume.import->complete = true;
+      volume.import->image_checksum = image_checksum_;
       return {};
     };
     const auto attempt = [&] { return update_volume(metadata_, options_.volume_name, complete); };
@@ -216,6 +218,7 @@ class Import {
   MetadataStore& metadata_;
   ImportOptions options_;
   ChunkSource source_;
+  uint32_t image_checksum_ = 0;
   bool has_source_failed_ = false;
 };
 

@@ -60,6 +60,19 @@ def test_chain_of_rbd_diffs_reproduces_each_state_of_the_image(cluster, rbd_file
     apply_diff("striped-changed", "striped", "--assume-base", "--yes")
 
 
+def test_completed_round_can_be_repeated_only_with_the_same_content(cluster, rbd_files):
+    for name in ("full", "grown"):
+        content = bytearray((rbd_files / f"{name}.diff").read_bytes())
+        for _ in range(2):
+            status, message = import_from_pipe(cluster, content, "plain", "--apply")
+            assert status == 0, message
+        assert "already holds" in message
+        content[content.rindex(max(set(content) - {0}, key=content.count))] ^= 1
+        status, message = import_from_pipe(cluster, content, "plain", "--apply")
+        assert status == 1 and ("already exists" in message or "was last restored to" in message)
+        export_and_compare(cluster, "plain", (rbd_files / f"{name}.raw").read_bytes())
+
+
 def test_replace_keeps_a_way_back_to_the_previous_content(cluster, tmp_path):
     with open_export(cluster.attach_new_volume("volume", "4M")["uri"]) as handle:
         write_pattern(handle, 1, MIB, start=MIB)

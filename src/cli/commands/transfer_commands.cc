@@ -195,6 +195,33 @@ Task<Result<std::optional<VolumeRecord>>> find_confirmed_volume(ClusterClient& c
   co_return std::optional(*confirmed);
 }
 
+// Whether an earlier import has given `volume` the content of `source`. Does not consume `source`
+// unless it returns true, or check_importable() refuses the import.
+Result<bool> holds_source(const VolumeRecord& volume, const ImageSource& source,
+                          const TransferArguments& arguments) {
+  const ImageDescription& image = source.image;
+  if (!holds_snapshot(volume, image.snapshot_id) ||
+      (arguments.replace && image.base_snapshot_id == 0)) {
+    return false;
+  }
+  if (source.format == SourceFormat::Backup) {
+    return true;
+  }
+  // Equal names of rbd snapshots do not prove equal content.
+  if (arguments.assume_base || image.base_snapshot_id == image.snapshot_id ||
+      image.base_snapshot_id != volume.import->base_snapshot_id) {
+    return false;
+  }
+  uint32_t checksum = 0;
+  for (uint64_t offset = 0; offset < image.size_bytes;) {
+    const Result<Chunk> chunk = source.read_chunk();
+    FIRN_RETURN_IF_ERROR(chunk);
+    checksum = extend_image_checksum(checksum, *chunk);
+    offset = chunk->end_offset;
+  }
+  return volume.import->image_checksum == checksum;
+}
+
 CommandTask import_image(ClusterClient& client, const TransferArguments& arguments,
                          ImageInput& input, const ImageSource& source) {
   const ImageDescription& image = source.image;
@@ -220,16 +247,18 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   // A volume that takes the name later is neither confirmed nor saved in a snapshot.
   options.replaces_content = arguments.replace && *existing;
   options.confirmed_volume = *existing;
-  // Equal names of rbd snapshots do not prove equal content.
-  if (*existing && source.format == SourceFormat::Backup &&
-      holds_snapshot(**existing, image.snapshot_id) &&
-      !(arguments.replace && image.base_snapshot_id == 0)) {
+  const Result<bool> is_repetition =
+      *existing ? holds_source(**existing, source, arguments) : false;
+  FIRN_CO_RETURN_IF_ERROR(is_repetition);
+  if (*is_repetition) {
     if (arguments.flush_mode && (*existing)->flush_mode != settings.flush_mode) {
       co_return make_error(ErrorCode::Conflict,
                            "volume '{0}' already holds this backup, with another flush mode; run "
                            "`firn volume set {0} --flush-mode {1}`",
                            arguments.name, *arguments.flush_mode);
     }
+    // The command that imported it may have ended before this step.
+    FIRN_CO_RETURN_IF_ERROR(co_await store_volume_label(client, **existing));
     fmt::print(stderr, "Volume '{}' already holds snapshot '{}@{}'.\n", arguments.name,
                image.volume_name, image.snapshot_name);
     co_return describe_transfer(arguments, image, {}, 0);
@@ -278,7 +307,10 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   ProgressBar progress_bar("import", image.size_bytes);
   const TransferEnvironment environment = make_environment(client, *agent_name, progress_bar);
   const auto progress = co_await import_volume(environment, options, source.read_chunk);
-  FIRN_CO_RETURN_IF_ERROR(progress);
+  if (!progress) {
+    co_await publish_volume_label(client, arguments.name);
+    co_return forward_error(progress);
+  }
   progress_bar.update(progress->offset, progress->data_bytes);
   // Otherwise a rebuild of the metadata could find the import incomplete.
   if (const auto imported = co_await get_volume(*client.metadata, arguments.name)) {
@@ -402,6 +434,9 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
   ProgressBar progress_bar("export", image->size_bytes);
   const TransferEnvironment environment = make_environment(client, *agent_name, progress_bar);
   const auto progress = co_await export_volume(environment, *image, sink, volume->id);
+  if (image->snapshot_id == 0) {
+    co_await publish_volume_label(client, volume->name);
+  }
   FIRN_CO_RETURN_IF_ERROR(progress);
   FIRN_CO_RETURN_IF_ERROR(output.commit());
   progress_bar.update(progress->offset, progress->data_bytes);
