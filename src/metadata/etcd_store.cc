@@ -359,11 +359,22 @@ Task<Result<KeyValue>> EtcdStore::get(std::string key) {
 
 // A proxy may not forward this request, so its failure does not abandon the endpoint.
 Task<Result<RaftPosition>> EtcdStore::get_raft_position() {
-  const Result<EtcdResponse> response =
-      co_await state_->call_endpoint(state_->endpoint_index, kEtcdStatusPath, "{}",
-                                     state_->clock.get_time() + state_->options.request_timeout);
-  if (!response && is_transient(response.error())) {
-    co_return state_->make_unavailable_error(state_->endpoint_index, response.error());
+  const EtcdOptions& options = state_->options;
+  co_await state_->resolve_endpoints();
+  const TimePoint deadline = state_->clock.get_time() + options.operation_timeout;
+  const size_t first_index = state_->endpoint_index;
+  Result<EtcdResponse> response;
+  for (size_t index = first_index;;) {
+    response = co_await state_->call_endpoint(
+        index, kEtcdStatusPath, "{}",
+        std::min(deadline, state_->clock.get_time() + options.request_timeout));
+    if (response || !is_transient(response.error())) {
+      break;
+    }
+    const size_t failed_index = std::exchange(index, (index + 1) % options.endpoints.size());
+    if (index == first_index || state_->clock.get_time() >= deadline) {
+      co_return state_->make_unavailable_error(failed_index, response.error());
+    }
   }
   if (!response || response->raft_index <= 0) {
     co_return make_error(ErrorCode::UnsupportedVersion, "etcd does not report its raft index: {}",

@@ -75,6 +75,12 @@ class EtcdStoreTest : public testing::Test {
   std::unique_ptr<EtcdStore> store_;
 };
 
+TEST_F(EtcdStoreTest, GetsTheRaftPositionFromAnotherMember) {
+  start_cluster(3);
+  cluster_->kill_member(0);
+  EXPECT_TRUE(wait_until([&] { return runtime_->run(store_->get_raft_position()).has_value(); }));
+}
+
 TEST_F(EtcdStoreTest, ComparesAndSwapsArbitraryBytes) {
   start_cluster(1);
   const std::string key{'k', '"', '\xff'};
