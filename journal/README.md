@@ -103,7 +103,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N15: A repeated rollback undoes a later one](bug-N15-repeated-rollback.md)
 - [N16: `declare-lost` trusted a copy that was never compared](bug-N16-declare-lost-trusts-old-image.md)
 - [N17: A token reaches a volume that has moved to another project](bug-N17-token-reaches-moved-volume.md)
-- [N18: A restored backup gives a later project's volumes to an ended token](bug-N18-restore-revives-token.md)
+- [N18: A restored backup gives a later project's volumes to an ended token (partly fixed)](bug-N18-restore-revives-token.md)
 - [N19: A project is deleted while a volume joins it](bug-N19-project-deleted-with-volume.md)
 - [N20: An escaped NUL truncates the path of a request](bug-N20-nul-in-path.md)
 - [N21: One project exhausts etcd, extent slots or label space](bug-N21-uncharged-consumption.md)
@@ -160,7 +160,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N72: attaches took the reserve, and a server never rejoined a full cluster](bug-N72-attach-and-rejoin-when-full.md)
 - [N73: a large write starved beside a busy neighbour](bug-N73-large-write-starves.md)
 - [N74: A project waits below its quota after a host failure](bug-N74-stale-charge-after-host-failure.md)
-- [N75: agents of 0.1.0 were locked out during an upgrade (mostly fixed)](bug-N75-lockout-of-0.1.0.md)
+- [N75: agents of 0.1.0 were locked out during an upgrade](bug-N75-lockout-of-0.1.0.md)
 - [N76: an agent on an old or empty etcd gave up its attachments](bug-N76-agent-on-old-etcd.md)
 - [N77: a disk that was newer than etcd blocked the restoration](bug-N77-added-disk-stays-unregistered.md)
 - [N78: Waiting requests or idle connections shut out other API clients](bug-N78-api-connections-exhausted.md)
@@ -211,11 +211,16 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N126: SIGHUP ended a daemon for good](bug-N126-sighup-ends-daemons.md)
 - [N127: `firn status` reported an error while a volume was deleted](bug-N127-status-during-deletion.md)
 - [N128: `firn scrub` failed while volumes came and went](bug-N128-scrub-during-deletions.md)
-- [N129: A clone skipped the quota beside a deletion (partly fixed)](bug-N129-clone-skips-quota.md)
+- [N129: A clone skipped the quota beside a deletion](bug-N129-clone-skips-quota.md)
 - [N140: a repeated clone failed after a rename of its source](bug-N140-repeated-clone-after-rename.md)
 - [N130: A hot-plugged vhost-user-blk disk did not reconnect](bug-N130-hot-plugged-reconnection.md)
 - [N141: A rebuild restored defaults that had been reset](bug-N141-reset-defaults-return.md)
 - [N142: A second rebuild took an obsolete quota](bug-N142-obsolete-quota-wins.md)
+- [N225: A loss of etcd revived ended maintenance and drains](bug-N225-ended-marks-return.md)
+- [N226: A repeated rbd diff was refused](bug-N226-repeated-rbd-diff.md)
+- [N227: A maintenance could not end beside an unrecorded volume](bug-N227-maintenance-exit-refused.md)
+- [N228: The check for a restored etcd asked only one member](bug-N228-raft-position-failover.md)
+- [N229: A rebuild failed beside another one](bug-N229-rebuild-write-conflict.md)
 - [N180: A detach succeeded although its attachment had lost writes](bug-N180-detach-reports-lost-writes-as-saved.md)
 - [N181: A disconnection by the agent released a write that depended on a lost flush](bug-N181-agent-disconnection-releases-write.md)
 - [N182: On the destination of a migration, a read returned a later write](bug-N182-write-passes-forwarded-read.md)

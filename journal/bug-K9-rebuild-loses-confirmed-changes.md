@@ -13,14 +13,22 @@ effect, and a volume whose disks are gone must remain detachable.
 Storage servers save the projects and the defaults in their state directories, and offer them to an etcd that lacks them.
 A complete rebuild takes the copy with the highest revision, but a project only if a volume has its id.
 
-**Not fixed.** A rebuild without a backup forgets the marks of disks. Adding them to those copies was not tried:
-an outdated `lost` is final and destroys data. A rebuild cannot find a volume on servers that
-nothing names.
 
-**Cost.** A resize fails unless two of the up to six disks with the label respond. Two watches and files per server. An
+Servers also save all disk records, and report them to an etcd that awaits its rebuild. The latest copy registers the disks of servers that
+are down, so the rebuild waits for them. Its marks are added at the completion. A lost disk that a column names is only drained, because an
+outdated `lost` would destroy data. Exports and failed imports store the label like a detach. A cancelled migration need not, because
+a rebuild ends every migration.
+
+**Not fixed.** An attach, detach or deletion succeeds although fewer than two disks have stored its label, and a rebuild can then miss it.
+Failing instead would not undo the change, and would leave a volume without disks attached for ever.
+
+**Cost.** A resize fails unless two of the up to six disks with the label respond. Five watches and files per server. The copy of the disk records is one key, which etcd's request limit of 1.5 MiB restricts to
+some 6,000 disks (an estimate). An
 attach or detach adds three reads of etcd and one synced write on the disks.
 
 **Test.** In `tests/regression/test_old_etcd.py`: `test_resize_without_a_controller_survives_the_loss_of_etcd`,
 `test_rebuild_keeps_attach_detach_and_deletion_of_the_last_second`,
 `test_rebuild_without_a_backup_keeps_a_quota` and `test_rebuild_takes_the_latest_quota_and_defaults_of_any_server`.
-`test_rebuild_without_a_backup_keeps_a_maintenance_mark` is expected to fail.
+Also the three other tests `test_rebuild_without_a_backup_*`, `test_rebuild_drains_a_lost_disk_that_a_column_names`,
+`test_server_that_missed_the_end_of_a_mark_does_not_restore_it` and `test_rebuild_keeps_the_end_of_a_transfer`.
+`test_rebuild_keeps_a_detach_that_no_label_has` is expected to fail.

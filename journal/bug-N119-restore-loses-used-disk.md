@@ -10,8 +10,13 @@ maintenance and drain marks.
 
 **Fix.** If etcd already has volume records, a registered disk that the backup calls lost is only drained. On an empty
 etcd the same holds if the disk reports a volume or a column version that is later than the backup. That covers a second
-loss of etcd with the same old backup, unless the disk is silent during that restore. A restore never clears a mark.
+loss of etcd with the same old backup, if the disk responds. A restore never clears a mark.
+
+An independent tester (a model) showed in a review that a silent disk, or an etcd snapshot instead of the backup, still lost the volume.
+A rebuild now keeps lost marks ([K9](bug-K9-rebuild-loses-confirmed-changes.md)), so such disks are not used again. If an earlier release
+has reused them, the servers' copy of the disk records shows that, and they are drained instead, whichever source calls them lost.
 
 **Cost.** Such a disk must be declared lost again after its drain.
 
-**Test.** `test_restore_keeps_a_lost_disk_that_is_in_use_again` in `tests/regression/test_old_etcd.py`.
+**Test.** `test_restore_keeps_a_lost_disk_that_is_in_use_again`, `test_older_etcd_keeps_a_lost_disk_that_is_in_use_again` and
+`test_restore_waits_for_a_silent_lost_disk_that_is_in_use_again` in `tests/regression/test_old_etcd.py`.

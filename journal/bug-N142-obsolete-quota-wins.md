@@ -6,9 +6,10 @@
 
 **Cause.** Its file kept the higher revision of the first etcd, because the value had not changed.
 
-**Fix.** The file is also written when a revision decreases. A server that is down for the whole life of the second etcd
-can still win.
+**Fix.** The file is also written when a listing shows another revision. Each copy names the id of its etcd, which starts with the
+time of its creation, so a server that was down for the whole life of the second etcd loses too. The copy of a deleted project is dropped.
 
-**Cost.** None.
+**Cost.** One read of etcd per server and change. The order of two etcds depends on the clocks of the servers that first reached them.
 
-**Test.** `test_second_rebuild_takes_the_latest_quota` in `tests/regression/test_old_etcd.py`.
+**Test.** `test_second_rebuild_takes_the_latest_quota`, `test_server_that_missed_a_whole_etcd_restores_no_quota` and
+`test_server_that_missed_a_deletion_leaves_no_copy_of_the_project` in `tests/regression/test_old_etcd.py`.

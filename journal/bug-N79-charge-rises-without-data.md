@@ -13,7 +13,8 @@ The same steps now give 32 to 48 MiB, and 48 to 49 MiB.
 **Still open.** An extent's one stored number, `retained_bytes`, includes more than snapshots hold: the live data that
 was appended after a snapshot to an extent that was then open, and the garbage in the extents of a clone's base. Both
 are charged. A second number in memory would only postpone the rise to the next attach, so the fix needs a new version
-of the directory.
+of the directory. Two ways around that were considered, and not implemented. The stored number has no spare range, because a default
+extent's slot equals its maximum. Storing only the referenced bytes of a clone's base would report garbage as free that nothing can free.
 
 **Cost.** None.
 

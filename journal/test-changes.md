@@ -325,6 +325,12 @@ It ran the originals of the first four rows against the changed program. The oth
 | `test_frozen_file_system_stops_only_its_own_disk` | It must pass, on a cluster with `--no-faults` | K38: fault injection maps an undo log from the frozen file system | Accepted. The check is unchanged, and it no longer covers a development cluster with fault injection |
 | `test_damage_is_still_reported_after_a_restart` | It must pass | N47 | Stricter |
 
+### The setup of `test_restore_keeps_a_lost_disk_that_is_in_use_again` (unreviewed)
+
+Its setup relied on K9, a rebuild that forgets lost marks. It now removes the servers' copies of the disk records before each loss of etcd,
+which gives the state under an earlier release. Its assertions are unchanged. `Archive.install()` removes those copies too, because they name
+the disks that it overwrites with the fixture's, and a rebuild would wait for those.
+
 ### The setup of `test_log_of_all_generations_replaces_a_lost_directory`
 
 The reviewer wrote this change, so the table does not cover it. The test failed once with further missing ranges. It requires that

@@ -9,6 +9,7 @@
 #include "controller/tombstone_archive.h"
 #include "controller/unrecorded_clones.h"
 #include "controller/volume_evidence.h"
+#include "metadata/disk_inventory.h"
 #include "metadata/key_creation.h"
 #include "metadata/lost_keys.h"
 #include "metadata/outdated_record.h"
@@ -103,6 +104,7 @@ class MetadataRebuilder {
       : runtime_(runtime), metadata_(metadata), rpc_(rpc), options_(std::move(options)) {}
 
   Task<Result<RebuildReport>> rebuild() {
+    FIRN_CO_RETURN_IF_ERROR(co_await load_disk_inventory());
     FIRN_CO_RETURN_IF_ERROR(co_await restore_backup_keys());
     const Result<bool> is_restored = co_await is_store_restored(metadata_);
     FIRN_CO_RETURN_IF_ERROR(is_restored);
@@ -149,6 +151,7 @@ class MetadataRebuilder {
     report_.is_complete = report_.deferred_volumes.empty() && !awaits_disks;
     if (report_.is_complete) {
       FIRN_CO_RETURN_IF_ERROR(co_await remove_deleted_projects(metadata_));
+      FIRN_CO_RETURN_IF_ERROR(co_await restore_disk_marks(metadata_, inventory_));
       FIRN_CO_RETURN_IF_ERROR(co_await restore_lost_keys(metadata_));
       if (options_.backup) {
         FIRN_CO_RETURN_IF_ERROR(co_await renew_unproven_projects(
@@ -181,6 +184,13 @@ class MetadataRebuilder {
   Task<Result<typename Request::Reply>> call_disk(DiskId disk_id, Request request) {
     return run_with_timeout(runtime_, options_.request_timeout,
                             rpc_.call(disks_.at(disk_id).address, std::move(request)));
+  }
+
+  Task<Result<void>> load_disk_inventory() {
+    Result<DiskInventory> inventory = co_await get_disk_inventory(metadata_);
+    FIRN_CO_RETURN_IF_ERROR(inventory);
+    inventory_ = std::move(*inventory);
+    co_return co_await register_inventory_disks(metadata_, inventory_);
   }
 
   // Volume records are written last, so a store with one has had its other keys restored, or was
@@ -228,7 +238,9 @@ class MetadataRebuilder {
     }
     const Result<DiskRecord> saved = decode_record<DiskRecord>(*entry.value);
     FIRN_CO_RETURN_IF_ERROR(saved);
-    bool may_be_in_use = has_volume_records_;
+    const auto latest = inventory_.disks.find(saved->id);
+    bool may_be_in_use = has_volume_records_ || (latest != inventory_.disks.end() &&
+                                                 latest->second.state != DiskState::Lost);
     if (saved->state == DiskState::Lost && !may_be_in_use) {
       const Result<bool> has_joined = co_await has_joined_since_backup(saved->id);
       FIRN_CO_RETURN_IF_ERROR(has_joined);
@@ -598,7 +610,8 @@ class MetadataRebuilder {
     const auto records = co_await list_records<DiskRecord>(metadata_);
     FIRN_CO_RETURN_IF_ERROR(records);
     has_unsurveyed_disks_ = std::ranges::any_of(*records, [this](const DiskRecord& record) {
-      return !disks_.contains(record.id) && record.server_name != kPlaceholderServerName;
+      return !disks_.contains(record.id) && record.server_name != kPlaceholderServerName &&
+             record.state != DiskState::Lost;
     });
     if (has_unsurveyed_disks_) {
       co_return {};
@@ -721,6 +734,7 @@ class MetadataRebuilder {
   MetadataStore& metadata_;
   RpcClient& rpc_;
   const RebuildOptions options_;
+  DiskInventory inventory_;
   std::map<DiskId, DiskRecord> disks_;
   DiskAvailability availability_;
   std::map<VolumeId, VolumeEvidence> volumes_;

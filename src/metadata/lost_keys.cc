@@ -8,16 +8,67 @@
 namespace firn {
 namespace {
 
-std::string get_copy_prefix(Revision revision) {
-  return std::string(kLostKeyPrefix) + format_id(revision) + "/";
+constexpr size_t kIdLength = 16;
+constexpr size_t kVersionLength = 2 * (kIdLength + 1);
+
+// An agent registers again when it starts. Its record matters before that only because the agent
+// may run RPC protocol version 1.
+Task<Result<bool>> is_obsolete(MetadataStore& store, KeyCopy copy) {
+  if (copy.key.starts_with(AgentRecord::kPrefix)) {
+    const Result<KeyValue> version_min = co_await store.get(kRpcVersionMinKey);
+    FIRN_CO_RETURN_IF_ERROR(version_min);
+    co_return version_min->value.has_value();
+  }
+  const Result<ProjectRecord> project = decode_record<ProjectRecord>(copy.value);
+  if (copy.key.starts_with(ProjectRecord::kPrefix) && project) {
+    co_return co_await is_project_deleted(store, project->id);
+  }
+  co_return false;
 }
 
 }  // namespace
 
-Task<Result<void>> report_lost_key(MetadataStore& store, KeyValue saved) {
-  const std::string prefix =
-      saved.key.starts_with(kProjectTombstonePrefix) ? "" : get_copy_prefix(saved.revision);
-  return create_key(store, prefix + saved.key, saved.value.value_or(""));
+std::string format_store_version(StoreVersion version) {
+  return fmt::format("{}/{}/", format_id(version.store_id), format_id(version.revision));
+}
+
+std::optional<StoreVersion> parse_store_version(std::string_view text) {
+  if (text.size() < kVersionLength) {
+    return std::nullopt;
+  }
+  const Result<uint64_t> store_id = parse_id(text.substr(0, kIdLength));
+  const Result<uint64_t> revision = parse_id(text.substr(kIdLength + 1, kIdLength));
+  if (!store_id || !revision) {
+    return std::nullopt;
+  }
+  return StoreVersion{*store_id, static_cast<Revision>(*revision)};
+}
+
+KeyValue encode_key_copy(const KeyCopy& copy) {
+  return {std::string(kLostKeyPrefix) + format_store_version(copy.version) + copy.key, copy.value};
+}
+
+std::optional<KeyCopy> decode_key_copy(const KeyValue& entry) {
+  if (!entry.key.starts_with(kLostKeyPrefix)) {
+    return std::nullopt;
+  }
+  const std::string name = entry.key.substr(kLostKeyPrefix.size());
+  const std::optional<StoreVersion> version = parse_store_version(name);
+  if (!version) {
+    return std::nullopt;
+  }
+  return KeyCopy{*version, name.substr(kVersionLength), entry.value.value_or("")};
+}
+
+Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy) {
+  const Result<bool> obsolete = co_await is_obsolete(store, copy);
+  FIRN_CO_RETURN_IF_ERROR(obsolete);
+  if (!*obsolete) {
+    const std::string key =
+        copy.key.starts_with(kProjectTombstonePrefix) ? copy.key : encode_key_copy(copy).key;
+    FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, key, copy.value));
+  }
+  co_return !*obsolete;
 }
 
 Task<Result<void>> restore_lost_keys(MetadataStore& store) {
@@ -36,14 +87,18 @@ Task<Result<void>> restore_lost_keys(MetadataStore& store) {
   };
   const std::optional<std::string> no_value;
   std::ranges::reverse(copies->entries);
-  for (const KeyValue& copy : copies->entries) {
-    const std::string key = copy.key.substr(std::min(copy.key.size(), get_copy_prefix(0).size()));
-    if (key.starts_with(DefaultsRecord::kPrefix) ||
-        (key.starts_with(ProjectRecord::kPrefix) && is_assigned_project(*copy.value))) {
-      FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, key, *copy.value));
+  for (const KeyValue& entry : copies->entries) {
+    const KeyCopy copy = decode_key_copy(entry).value_or(KeyCopy());
+    const Result<bool> obsolete = co_await is_obsolete(store, copy);
+    FIRN_CO_RETURN_IF_ERROR(obsolete);
+    if (!*obsolete &&
+        (copy.key.starts_with(DefaultsRecord::kPrefix) ||
+         copy.key.starts_with(AgentRecord::kPrefix) ||
+         (copy.key.starts_with(ProjectRecord::kPrefix) && is_assigned_project(copy.value)))) {
+      FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, copy.key, copy.value));
     }
     const Result<Revision> deleted =
-        co_await store.compare_and_swap(copy.key, copy.revision, no_value);
+        co_await store.compare_and_swap(entry.key, entry.revision, no_value);
     if (!has_error_code(deleted, ErrorCode::Conflict)) {
       FIRN_CO_RETURN_IF_ERROR(deleted);
     }

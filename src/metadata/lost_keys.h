@@ -2,19 +2,38 @@
 // rollback. The servers store their copies under another prefix, and a rebuild selects among them.
 #pragma once
 
-#include "metadata/metadata_store.h"
+#include "metadata/restore_detection.h"
 
 namespace firn {
 
-// Followed by format_id() of the revision of the copy, and by its original key.
 inline constexpr std::string_view kLostKeyPrefix = "rebuild/lost/";
+// Exists once the cluster refuses RPC protocol version 1.
+inline constexpr const char* kRpcVersionMinKey = "rpc/version_min";
 
-// `saved` is a project, the tombstone of one, or the volume defaults. A tombstone is valid for
-// ever, so it returns to its own key at once.
-Task<Result<void>> report_lost_key(MetadataStore& store, KeyValue saved);
+// Returns "STORE_ID/REVISION/", which sorts like `version`.
+std::string format_store_version(StoreVersion version);
+// Ignores the rest of `text`.
+std::optional<StoreVersion> parse_store_version(std::string_view text);
 
-// Creates the missing defaults, and each missing project to which a volume is assigned, from the
-// copy with the highest revision. Deletes all copies. Requires the records of all volumes.
+// A project, the tombstone of one, the volume defaults, or an agent.
+struct KeyCopy {
+  StoreVersion version;
+  std::string key;
+  std::string value;
+  bool operator==(const KeyCopy&) const = default;
+};
+
+// The entry's key is kLostKeyPrefix, the version and the original key.
+KeyValue encode_key_copy(const KeyCopy& copy);
+std::optional<KeyCopy> decode_key_copy(const KeyValue& entry);
+
+// Returns false, and stores nothing, if no rebuild can need `copy`. A tombstone is valid for ever,
+// so it returns to its own key at once.
+Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy);
+
+// Creates from their latest copies the missing defaults, each missing project to which a volume is
+// assigned, and during the upgrade from RPC protocol version 1 the missing agents. Deletes all keys
+// under kLostKeyPrefix. Requires the records of all volumes.
 Task<Result<void>> restore_lost_keys(MetadataStore& store);
 
 }  // namespace firn

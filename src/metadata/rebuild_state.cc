@@ -7,15 +7,28 @@ namespace {
 constexpr const char* kRebuildComplete = "complete";
 constexpr int kMarkAttemptCount = 3;
 
-}  // namespace
-
-Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata) {
+// Returns an empty string for a store without the key.
+Task<Result<std::string>> get_rebuild_state(MetadataStore& metadata) {
   // Read first, because a rebuild sets the state before it ends this condition.
   const Result<bool> is_restored = co_await is_store_restored(metadata);
   FIRN_CO_RETURN_IF_ERROR(is_restored);
   const Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);
   FIRN_CO_RETURN_IF_ERROR(state);
-  co_return *is_restored || state->value == kRebuildIncomplete;
+  co_return *is_restored ? std::string(kRebuildIncomplete) : state->value.value_or("");
+}
+
+}  // namespace
+
+Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata) {
+  const Result<std::string> state = co_await get_rebuild_state(metadata);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return *state == kRebuildIncomplete;
+}
+
+Task<Result<bool>> is_store_complete(MetadataStore& metadata) {
+  const Result<std::string> state = co_await get_rebuild_state(metadata);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return *state == kRebuildComplete;
 }
 
 // The key is never deleted, because a creation with an unknown outcome could follow that.

@@ -14,6 +14,8 @@ inline constexpr const char* kRebuildIncomplete = "incomplete";
 // left no volume on the disks without a record. A missing record or tombstone proves nothing
 // meanwhile.
 Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata);
+// Unlike !is_rebuild_incomplete(), false for an empty store.
+Task<Result<bool>> is_store_complete(MetadataStore& metadata);
 Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incomplete);
 // Fails with ErrorCode::Unavailable if a name without a record may belong to a volume on the disks.
 // The first success marks the store as complete, and `have_columns` asks the disks only until then.

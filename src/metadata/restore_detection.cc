@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/ids.h"
+
 namespace firn {
 namespace {
 
@@ -26,6 +28,17 @@ Task<Result<void>> write_log_offset(MetadataStore& metadata, bool replaces_value
 }
 
 }  // namespace
+
+Task<Result<StoreVersion>> get_store_version(MetadataStore& metadata) {
+  const Result<KeyValueList> listing = co_await metadata.list(kStoreIdKey);
+  FIRN_CO_RETURN_IF_ERROR(listing);
+  const Result<uint64_t> store_id =
+      parse_id(listing->entries.empty() ? "" : listing->entries.front().value.value_or(""));
+  if (!store_id) {
+    co_return make_error(ErrorCode::Unavailable, "etcd has no valid key {}", kStoreIdKey);
+  }
+  co_return StoreVersion{*store_id, listing->revision};
+}
 
 Task<Result<bool>> is_store_restored(MetadataStore& metadata) {
   const Result<KeyValue> entry = co_await metadata.get(kLogOffsetKey);

@@ -11,8 +11,19 @@
 namespace firn {
 
 inline constexpr const char* kLogOffsetKey = "rebuild/log_offset";
-// A random id, which the storage servers write. They compare only revisions under the same id.
+// An id that starts with the time at which a storage server wrote it. The servers compare only
+// revisions under the same id.
 inline constexpr const char* kStoreIdKey = "rebuild/store_id";
+
+// Orders states, also those of different stores: a later store has a higher id.
+struct StoreVersion {
+  uint64_t store_id = 0;
+  Revision revision = 0;
+  auto operator<=>(const StoreVersion&) const = default;
+};
+
+// Fails with ErrorCode::Unavailable until a server has written kStoreIdKey.
+Task<Result<StoreVersion>> get_store_version(MetadataStore& metadata);
 
 // True from a restoration until record_log_offset(). False for a store without the key.
 Task<Result<bool>> is_store_restored(MetadataStore& metadata);

@@ -126,18 +126,21 @@ Task<Result<void>> DiskRegistration::store_record(std::string vacant_address) {
       return make_error(ErrorCode::Unavailable, "it has just been registered at {}",
                         stored->address);
     }
+    DiskRecord record = record_;
     if (stored) {
-      record_.draining = stored->draining;
-      record_.in_maintenance = stored->in_maintenance;
-      record_.unknown_fields = stored->unknown_fields;
+      record.draining = stored->draining;
+      record.in_maintenance = stored->in_maintenance;
+      record.unknown_fields = stored->unknown_fields;
     }
     if (!stored || stored->state != DiskState::Lost) {
-      stored = record_;
+      stored = record;
     }
     return {};
   };
   const auto stored = co_await update_record(metadata_, format_id(record_.id), mutate);
   FIRN_CO_RETURN_IF_ERROR(stored);
+  // The maintenance may have ended by the time of the next registration.
+  record_.in_maintenance = false;
   if ((*stored)->state == DiskState::Lost) {
     spdlog::error(
         "disk {} ({}) was declared lost; to reuse it, write zeros to its first and last MiB and "

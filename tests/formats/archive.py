@@ -65,6 +65,9 @@ class Archive:
         kill_daemons(cluster)
         for name in cluster.disk_names:
             write_sparse_file(cluster.get_disk_path(name), self.files[f"disks/{name}"])
+        # These name the disks that the fixture has replaced.
+        for path in cluster.directory.glob("server*/etcd-*@disks"):
+            path.unlink()
 
         # The agent's new record has the boot id of this host.
         agent_records = {

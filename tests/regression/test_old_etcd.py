@@ -10,11 +10,13 @@ import nbd
 import pytest
 
 from support.block_io import open_export, run_tool, verify_pattern, write_pattern
-from support.command_line import CommandError
+from support.command_line import CommandError, CommandLine
+from support.etcd_gate import WRITE_PATH
 from support.etcd_recovery import (
     begin_recovery, finish_recovery, list_problem_codes, replace_etcd,
     run_etcdctl, save_etcd_copy, save_etcd_snapshot, save_undetectable_etcd_copy, wait_for_labels,
 )
+from support.images import start_piped_command
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import MIB
@@ -239,6 +241,8 @@ def test_disks_of_an_unrecorded_volume_are_not_given_up(wide_cluster):
         cluster.run_command("disk", "declare-lost", disk_id, "--yes")
     message = cluster.run_refused_command("disk", "declare-lost", disk_ids[2], "--yes")
     assert "no working copy" in message
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "db", 1)
 
 
 def test_disk_of_an_unrecorded_volume_is_not_reported_as_drained(wide_cluster):
@@ -470,23 +474,68 @@ def test_restore_after_a_rebuild_adds_the_keys_of_the_backup(cluster, tmp_path):
     assert create_volume(cluster, "new")["flush_mode"] == "durable"
 
 
-@pytest.mark.parametrize("is_etcd_lost_again", [False, True])
-def test_restore_keeps_a_lost_disk_that_is_in_use_again(wide_cluster, tmp_path, is_etcd_lost_again):
-    cluster = wide_cluster
-    for name in FIRST_SERVERS:
+def declare_servers_lost(cluster, server_names):
+    for name in server_names:
         disk_id = cluster.wait_for_disk(f"{name}/disk0", "up")["id"]
         cluster.run_command("disk", "declare-lost", disk_id, "--yes")
-    create_volume(cluster, "old")
-    cluster.run_command("metadata", "backup", tmp_path / "backup")
+
+
+def begin_recovery_without_saved_disks(cluster):
+    """As under an earlier release, the servers report no disk records to the new etcd."""
+    cluster.inject_faults("kill", cluster.server_names)
+    for path in cluster.directory.glob("server*/etcd-*@disks"):
+        path.unlink()
     begin_recovery(cluster)
+
+
+def create_volume_on_lost_disks(cluster, backup_path):
+    """The volume `new` is on FIRST_SERVERS, whose disks the backup calls lost.
+
+    Returns a snapshot of etcd that is as old as the backup.
+    """
+    declare_servers_lost(cluster, FIRST_SERVERS)
+    create_volume(cluster, "old")
+    cluster.run_command("metadata", "backup", backup_path)
+    snapshot_directory = save_etcd_snapshot(cluster)
+    begin_recovery_without_saved_disks(cluster)
     assert run_rebuild(cluster) == 0
     finish_recovery(cluster)
     run_without_servers(
         cluster, LAST_SERVERS, lambda: create_volume(cluster, "new", "--stripe-width", 3))
     fill_volume(cluster, "new", 1)
+    return snapshot_directory
+
+
+def test_older_etcd_keeps_a_lost_disk_that_is_in_use_again(wide_cluster, tmp_path):
+    cluster = wide_cluster
+    snapshot_directory = create_volume_on_lost_disks(cluster, tmp_path / "backup")
+    begin_recovery(cluster, snapshot_directory, FIRST_SERVERS)
+    cluster.inject_faults("restart", FIRST_SERVERS)
+    assert run_rebuild(cluster) == 0
+    assert list_disk_marks(cluster) == dict.fromkeys(FIRST_SERVERS, "draining")
+    finish_recovery(cluster)
+    verify_volume(cluster, "new", 1)
+
+
+def test_restore_waits_for_a_silent_lost_disk_that_is_in_use_again(wide_cluster, tmp_path):
+    cluster = wide_cluster
+    create_volume_on_lost_disks(cluster, tmp_path / "backup")
+    begin_recovery(cluster, None, FIRST_SERVERS)
+    restore = ["metadata", "restore", tmp_path / "backup", "--yes"]
+    assert cluster.start_command(*restore).wait_for_output()[0] == 1
+    cluster.inject_faults("restart", FIRST_SERVERS)
+    cluster.run_command(*restore)
+    finish_recovery(cluster)
+    verify_volume(cluster, "new", 1)
+
+
+@pytest.mark.parametrize("is_etcd_lost_again", [False, True])
+def test_restore_keeps_a_lost_disk_that_is_in_use_again(wide_cluster, tmp_path, is_etcd_lost_again):
+    cluster = wide_cluster
+    create_volume_on_lost_disks(cluster, tmp_path / "backup")
     if is_etcd_lost_again:
         wait_for_labels(cluster)
-        begin_recovery(cluster)
+        begin_recovery_without_saved_disks(cluster)
     set_maintenance(cluster, ["server5"], True)
     cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
     modes = {disk["server"]: disk["mode"] for disk in cluster.list_disks() if disk["mode"]}
@@ -524,6 +573,21 @@ def test_rebuild_keeps_attach_detach_and_deletion_of_the_last_second(cluster):
     assert is_attached == {"attached": True, "detached": False, "child": False}
     finish_recovery(cluster)
     verify_after_resume(uri, 1)
+
+
+@mark_known_bug("K9", is_deterministic=False)
+def test_rebuild_keeps_a_detach_that_no_label_has(cluster):
+    agent_name = cluster.attach_new_volume("data", "4M")["agent"]
+    cluster.inject_fault("power-loss", agent_name)
+    cluster.inject_fault("restart", agent_name)
+    wait_until(lambda: cluster.get_volume_status("data")["state"] == "lost", "it is lost")
+    wait_for_labels(cluster)
+    cluster.inject_faults("kill", ["controller0", *cluster.server_names])
+    cluster.run_command("volume", "detach", "data")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    state = cluster.get_volume_status("data")["state"]
+    check_promise(state == "detached", f"the volume is {state}")
 
 
 def get_version_key(cluster):
@@ -652,7 +716,6 @@ def test_retired_host_does_not_keep_rpc_version_1_enabled(cluster):
     check_promise(run_etcdctl(cluster, "get", key), "the stopped agent1 keeps version 1 enabled")
 
 
-@mark_known_bug("N75", is_deterministic=False)
 def test_loss_of_etcd_does_not_lock_out_an_idle_agent_of_the_previous_release(cluster):
     create_volume(cluster, "data")
     key = begin_upgrade(cluster)
@@ -661,6 +724,8 @@ def test_loss_of_etcd_does_not_lock_out_an_idle_agent_of_the_previous_release(cl
     cluster.inject_faults("restart", ["controller0", "agent0"])
     time.sleep(2)  # agent0 checks the other daemons.
     check_promise(not run_etcdctl(cluster, "get", key), "version 1 is refused before agent1 starts")
+    cluster.inject_fault("restart", "agent1")
+    wait_until(lambda: run_etcdctl(cluster, "get", key), "the upgrade is complete")
 
 
 def test_volumes_widen_only_after_the_upgrade(cluster):
@@ -712,7 +777,6 @@ def test_rebuild_takes_the_latest_quota_and_defaults_of_any_server(cluster):
     assert cluster.run_command("cluster", "defaults")["flush_mode"] == "durable"
 
 
-@mark_known_bug("K9", is_deterministic=True)
 def test_rebuild_without_a_backup_keeps_a_maintenance_mark(cluster):
     create_volume(cluster, "data")
     set_maintenance(cluster, ["server0"], True)
@@ -720,6 +784,144 @@ def test_rebuild_without_a_backup_keeps_a_maintenance_mark(cluster):
     assert run_rebuild(cluster) == 0
     is_marked = any("maintenance" in disk.values() for disk in cluster.list_disks())
     check_promise(is_marked, "no disk is in maintenance")
+
+
+def list_disk_marks(cluster):
+    marks = {disk["server"]: "lost" if disk["state"] == "lost" else disk["mode"]
+             for disk in cluster.list_disks()}
+    return {server_name: mark for server_name, mark in marks.items() if mark}
+
+
+def test_rebuild_without_a_backup_keeps_lost_and_draining_marks(wide_cluster):
+    cluster = wide_cluster
+    cluster.run_command("disk", "drain", "server3/disk0")
+    declare_servers_lost(cluster, ["server4", "server5"])
+    create_volume(cluster, "data")
+    begin_recovery(cluster, None, ["server5"])
+    assert run_rebuild(cluster) == 0
+    cluster.inject_fault("restart", "server5")
+    assert list_disk_marks(cluster) == {"server3": "draining", "server4": "lost", "server5": "lost"}
+
+
+def test_running_server_does_not_register_marks_that_have_ended(cluster):
+    create_volume(cluster, "data")
+    set_maintenance(cluster, ["server0"], True)
+    cluster.inject_fault("restart", "server0")
+    set_maintenance(cluster, ["server0"], False)
+    roll_back_without_controller(cluster, None)
+    wait_until(lambda: len(cluster.list_disks()) == 3, "the disks are registered again")
+    assert list_disk_marks(cluster) == {}
+
+
+def test_rebuild_drains_a_lost_disk_that_a_column_names(cluster):
+    create_volume(cluster, "data")
+    fill_volume(cluster, "data", 1)
+    cluster.terminate_process("controller0")
+    declare_servers_lost(cluster, ["server0"])
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert list_disk_marks(cluster) == {"server0": "draining"}
+    finish_recovery(cluster)
+    verify_volume(cluster, "data", 1)
+
+
+@pytest.fixture
+def spare_server_cluster(start_cluster):
+    """The volume `data` has no column on server3, which is in maintenance."""
+    cluster = start_cluster(server_count=4, disks_per_server=1, agent_count=1)
+    set_maintenance(cluster, ["server3"], True)
+    create_volume(cluster, "data", "--stripe-width", 3)
+    return cluster
+
+
+@pytest.mark.parametrize("stopped_server_names", [[], ["server3"]], ids=["early", "late"])
+def test_server_that_missed_the_end_of_a_mark_does_not_restore_it(
+    spare_server_cluster, stopped_server_names
+):
+    cluster = spare_server_cluster
+    cluster.inject_fault("kill", "server3")
+    set_maintenance(cluster, ["server3"], False)
+    cluster.inject_fault("restart", "server0")
+    begin_recovery(cluster, None, stopped_server_names)
+    assert run_rebuild(cluster) == 0
+    cluster.inject_fault("restart", "server3")
+    assert run_rebuild(cluster) == 0
+    assert list_disk_marks(cluster) == {}
+
+
+def test_rebuild_without_a_backup_waits_for_servers_that_no_column_names(wide_cluster):
+    cluster = wide_cluster
+    create_unrecorded_volume(cluster, lambda cluster: None)
+    begin_recovery(cluster, None, FIRST_SERVERS)
+    assert run_rebuild(cluster) == 1
+    cluster.start()
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "db", 1)
+
+
+def test_server_that_missed_a_whole_etcd_restores_no_quota(spare_server_cluster):
+    cluster = spare_server_cluster
+    advance_revision(cluster, 150)
+    cluster.run_command("project", "create", "tenant", "--quota", "100M")
+    cluster.run_command("volume", "set", "data", "--project", "tenant")
+    cluster.inject_fault("restart", "server3")
+    begin_recovery(cluster, None, ["server3"])
+    assert run_rebuild(cluster) == 0
+    cluster.run_command("project", "set", "tenant", "--quota", "500M")
+    cluster.inject_fault("restart", "server1")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert [row["quota_bytes"] for row in cluster.run_command("project", "list")] == [500 * MIB]
+
+
+def test_server_that_missed_a_deletion_leaves_no_copy_of_the_project(cluster):
+    cluster.run_command("project", "create", "tenant")
+    cluster.inject_fault("restart", "server0")
+    cluster.inject_fault("kill", "server0")
+    cluster.run_command("project", "delete", "tenant")
+    cluster.inject_fault("restart", "server0")
+    assert "rebuild/lost" not in run_etcdctl(cluster, "get", "--prefix", "--keys-only", "/firn")
+
+
+def test_rebuild_repeats_itself_after_a_conflicting_write(small_cluster, etcd_gate):
+    create_volume(small_cluster, "data")
+    with etcd_gate.hold_next(WRITE_PATH, key="rebuild/state") as hold:
+        rebuild = CommandLine(etcd_gate.config_path).start_command("metadata", "rebuild", "--yes")
+        hold.wait_until_reached()
+        etcd_gate.put_value("rebuild/state", "incomplete")
+    rebuild.wait_for_result()
+    assert get_key_value(small_cluster, "rebuild/state").strip() == "complete"
+
+
+def test_maintenance_ends_despite_an_unrecorded_volume(cluster):
+    set_maintenance(cluster, ["server0"], True)
+    copy_directory = save_undetectable_etcd_copy(cluster)
+    set_maintenance(cluster, ["server0"], False)
+    create_volume(cluster, "data")
+    roll_back_without_controller(cluster, copy_directory)
+    set_maintenance(cluster, ["server0"], False)
+    assert list_disk_marks(cluster) == {}
+
+
+@pytest.mark.parametrize("arguments, exit_status", [
+    pytest.param(["export", "data", "-"], 0, id="export"),
+    pytest.param(["import", "-", "data", "--size", "4M", "--replace", "--yes"], 1, id="import"),
+])
+def test_rebuild_keeps_the_end_of_a_transfer(cluster, arguments, exit_status):
+    create_volume(cluster, "data")
+    with start_piped_command(cluster, "volume", *arguments) as process:
+        if exit_status != 0:
+            process.stdin.write(b"x" * MIB)  # The input ends too early.
+            process.stdin.flush()
+        wait_until(lambda: list_volumes(cluster)["data"]["agent"], "the transfer has attached")
+        wait_for_labels(cluster)
+        cluster.inject_fault("kill", "controller0")
+        message = process.communicate()[1]
+    assert process.returncode == exit_status, message
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert not list_volumes(cluster)["data"]["agent"]
+    assert cluster.get_volume_status("data")["state"] != "lost"
 
 
 def test_deleted_parent_of_a_clone_is_not_discarded(cluster):

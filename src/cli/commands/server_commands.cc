@@ -140,7 +140,9 @@ CommandTask run_maintenance_enter(ClusterClient& client, const ServerArguments& 
 }
 
 CommandTask run_maintenance_exit(ClusterClient& client, const ServerArguments& arguments) {
-  const auto servers = co_await check_servers(client, arguments);
+  ServerArguments forced = arguments;
+  forced.force = true;  // No server stops, so an unrecorded volume is no obstacle.
+  const auto servers = co_await check_servers(client, forced);
   FIRN_CO_RETURN_IF_ERROR(servers);
   FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, false));
   co_return CommandOutput{

@@ -1,5 +1,6 @@
 #include "cli/daemon/rollback_monitor.h"
 
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/daemon/saved_revision.h"
@@ -16,14 +17,19 @@ constexpr Duration kIdleCheckInterval = 5s;
 // Limit the requested checks, because every attach in the cluster may request one.
 constexpr Duration kMeanCheckIntervalMin = 1s;
 constexpr int kCheckBurstCount = 32;
+constexpr int kStoreIdRandomBitCount = 20;
 
 }  // namespace
 
 RollbackMonitor::RollbackMonitor(Runtime& runtime, MetadataStore& metadata, std::string path_prefix)
-    : runtime_(runtime), metadata_(metadata), path_prefix_(std::move(path_prefix)) {
+    : runtime_(runtime),
+      metadata_(metadata),
+      path_prefix_(std::move(path_prefix)),
+      saved_disks_(runtime, metadata, path_prefix_ + "disks") {
   saved_keys_.emplace_back(metadata, kProjectTombstonePrefix, path_prefix_ + "deleted-projects");
   saved_keys_.emplace_back(metadata, ProjectRecord::kPrefix, path_prefix_ + "projects");
   saved_keys_.emplace_back(metadata, DefaultsRecord::kPrefix, path_prefix_ + "defaults");
+  saved_keys_.emplace_back(metadata, AgentRecord::kPrefix, path_prefix_ + "agents");
 }
 
 Task<> RollbackMonitor::start_monitoring() {
@@ -39,6 +45,10 @@ Task<> RollbackMonitor::start_monitoring() {
     }
     tasks_.spawn(follow_keys(keys));
   }
+  if (probed) {
+    co_await saved_disks_.compare_with_store();
+  }
+  tasks_.spawn(follow_keys(saved_disks_));
 }
 
 void RollbackMonitor::request_revision_check() {
@@ -47,7 +57,10 @@ void RollbackMonitor::request_revision_check() {
 }
 
 Task<Result<void>> RollbackMonitor::check_revision() {
-  return check_and_save_revision(metadata_, path_prefix_ + "revision-", runtime_.generate_random());
+  const auto unix_ms = static_cast<uint64_t>(absl::ToUnixMillis(absl::Now()));
+  const uint64_t unused_store_id = (unix_ms << kStoreIdRandomBitCount) |
+                                   (runtime_.generate_random() >> (64 - kStoreIdRandomBitCount));
+  return check_and_save_revision(metadata_, path_prefix_ + "revision-", unused_store_id);
 }
 
 Task<> RollbackMonitor::run_revision_checks() {
@@ -69,7 +82,8 @@ Task<> RollbackMonitor::run_revision_checks() {
   }
 }
 
-Task<> RollbackMonitor::follow_keys(SavedKeys& keys) {
+template <typename Saved>
+Task<> RollbackMonitor::follow_keys(Saved& keys) {
   while (true) {
     const Result<void> followed = co_await keys.follow_changes();
     if (!followed) {

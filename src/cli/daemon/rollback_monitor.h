@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "cli/daemon/saved_disk_inventory.h"
 #include "cli/daemon/saved_keys.h"
 #include "runtime/runtime.h"
 
@@ -23,12 +24,14 @@ class RollbackMonitor {
  private:
   Task<Result<void>> check_revision();
   Task<> run_revision_checks();
-  Task<> follow_keys(SavedKeys& keys);
+  template <typename Saved>
+  Task<> follow_keys(Saved& keys);
 
   Runtime& runtime_;
   MetadataStore& metadata_;
   std::string path_prefix_;
   std::vector<SavedKeys> saved_keys_;
+  SavedDiskInventory saved_disks_;
   bool is_check_requested_ = true;
   Condition check_requested_;
   TaskScope tasks_;

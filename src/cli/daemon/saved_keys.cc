@@ -6,7 +6,6 @@
 
 #include "base/units.h"
 #include "controller/metadata_backup.h"
-#include "metadata/lost_keys.h"
 
 namespace firn {
 
@@ -14,7 +13,9 @@ SavedKeys::SavedKeys(MetadataStore& metadata, std::string_view prefix, Path path
     : metadata_(metadata), prefix_(prefix), path_(std::move(path)) {
   if (const auto saved = decode_metadata_backup(read_file(path_, kGiB).value_or(""))) {
     for (const KeyValue& entry : saved->content.entries) {
-      entries_[entry.key] = entry;
+      if (const std::optional<KeyCopy> copy = decode_key_copy(entry)) {
+        entries_[copy->key] = *copy;
+      }
     }
   }
 }
@@ -22,12 +23,23 @@ SavedKeys::SavedKeys(MetadataStore& metadata, std::string_view prefix, Path path
 Task<Result<void>> SavedKeys::compare_with_store() {
   const Result<KeyValueList> listing = co_await metadata_.list(prefix_);
   FIRN_CO_RETURN_IF_ERROR(listing);
-  for (const auto& [key, entry] : entries_) {
+  const std::map<std::string, KeyCopy> previous_entries = entries_;
+  for (const auto& [key, copy] : previous_entries) {
     if (!std::ranges::binary_search(listing->entries, key, {}, &KeyValue::key)) {
-      FIRN_CO_RETURN_IF_ERROR(co_await report_lost_key(metadata_, entry));
+      const Result<bool> is_needed = co_await report_lost_key(metadata_, copy);
+      FIRN_CO_RETURN_IF_ERROR(is_needed);
+      if (!*is_needed) {
+        entries_.erase(key);
+      }
     }
   }
-  save_changes(*listing);
+  const Result<StoreVersion> version = co_await get_store_version(metadata_);
+  FIRN_CO_RETURN_IF_ERROR(version);
+  store_id_ = version->store_id;
+  apply_changes(*listing);
+  if (entries_ != previous_entries) {
+    save_copies();
+  }
   co_return {};
 }
 
@@ -38,26 +50,36 @@ Task<Result<void>> SavedKeys::follow_changes() {
   }
   const Result<KeyValueList> changes = co_await metadata_.wait_for_changes(prefix_, *revision);
   FIRN_CO_RETURN_IF_ERROR(changes);
-  save_changes(*changes);
+  const bool has_new_value = std::ranges::any_of(changes->entries, [this](const KeyValue& entry) {
+    return !entries_.contains(entry.key) || entries_.at(entry.key).value != entry.value;
+  });
+  if (has_new_value) {
+    // A server that detects a rollback replaces the id without ending the watch.
+    const Result<StoreVersion> version = co_await get_store_version(metadata_);
+    store_id_ = version ? version->store_id : store_id_;
+  }
+  apply_changes(*changes);
+  if (has_new_value) {
+    save_copies();
+  }
   co_return {};
 }
 
-void SavedKeys::save_changes(const KeyValueList& changes) {
+void SavedKeys::apply_changes(const KeyValueList& changes) {
   revision_ = changes.revision;
-  bool has_changed = false;
   for (const KeyValue& entry : changes.entries) {
-    const KeyValue previous = std::exchange(entries_[entry.key], entry);
-    has_changed |= previous.value != entry.value || previous.revision > entry.revision;
-    if (!entry.value) {
+    if (entry.value) {
+      entries_[entry.key] = {{store_id_, entry.revision}, entry.key, *entry.value};
+    } else {
       entries_.erase(entry.key);
     }
   }
-  if (!has_changed) {
-    return;
-  }
+}
+
+void SavedKeys::save_copies() const {
   MetadataBackup saved;
-  for (const auto& [key, entry] : entries_) {
-    saved.content.entries.push_back(entry);
+  for (const auto& [key, copy] : entries_) {
+    saved.content.entries.push_back(encode_key_copy(copy));
   }
   if (const auto written = write_file(path_, encode_metadata_backup(saved), 0600); !written) {
     spdlog::warn("cannot save the keys under {}: {}", prefix_, written.error().message);

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "cli/support/files.h"
-#include "metadata/metadata_store.h"
+#include "metadata/lost_keys.h"
 
 namespace firn {
 
@@ -19,13 +19,15 @@ class SavedKeys {
   Task<Result<void>> follow_changes();
 
  private:
-  void save_changes(const KeyValueList& changes);
+  void apply_changes(const KeyValueList& changes);
+  void save_copies() const;
 
   MetadataStore& metadata_;
   std::string prefix_;
   Path path_;
-  std::map<std::string, KeyValue> entries_;  // Only an observed deletion removes one.
-  std::optional<Revision> revision_;         // Of `entries_`; empty after a failure.
+  std::map<std::string, KeyCopy> entries_;  // Kept if the store lacks one without a deletion.
+  uint64_t store_id_ = 0;
+  std::optional<Revision> revision_;  // Of `entries_`; empty after a failure.
 };
 
 }  // namespace firn

@@ -4,14 +4,11 @@
 #include <string>
 #include <vector>
 
-#include "metadata/metadata_store.h"
+#include "metadata/lost_keys.h"
 
 namespace firn {
 
-// Exists once the cluster refuses version 1.
-inline constexpr const char* kRpcVersionMinKey = "rpc/version_min";
-
-// Until then, this key exists while the daemon runs with version 2.
+// Until kRpcVersionMinKey is written, this key exists while the daemon runs with version 2.
 std::string get_upgraded_daemon_key(std::string_view role, std::string_view name);
 
 Task<Result<uint16_t>> get_rpc_version_min(MetadataStore& metadata);
