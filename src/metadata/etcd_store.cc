@@ -339,8 +339,9 @@ Result<std::unique_ptr<EtcdStore>> EtcdStore::create(UringRuntime& runtime, Etcd
   for (std::string& endpoint : options.endpoints) {
     endpoint.erase(endpoint.find_last_not_of('/') + 1);
   }
-  return std::unique_ptr<EtcdStore>(
-      new EtcdStore(std::make_unique<State>(runtime, std::move(options), std::move(*password))));
+  auto state = std::make_unique<State>(runtime, std::move(options), std::move(*password));
+  FIRN_RETURN_IF_ERROR(state->http.start_thread());
+  return std::unique_ptr<EtcdStore>(new EtcdStore(std::move(state)));
 }
 
 EtcdStore::EtcdStore(std::unique_ptr<State> state) : state_(std::move(state)) {}

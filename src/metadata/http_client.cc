@@ -80,21 +80,32 @@ class HttpClient::Worker {
     FIRN_CHECK(multi_ != nullptr);
     curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kKeptConnectionCountMax);
     curl_multi_setopt(multi_, CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
+  }
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+
+  Result<void> start_thread() {
     // The thread inherits a full signal mask, so that it never receives the process's signals.
     sigset_t all_signals;
     sigset_t previous_signals;
     sigfillset(&all_signals);
     pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-    thread_ = std::jthread([this](const std::stop_token& stop) { run_loop(stop); });
+    Result<void> result;
+    try {
+      thread_ = std::jthread([this](const std::stop_token& stop) { run_loop(stop); });
+    } catch (const std::system_error& error) {
+      result =
+          make_error(ErrorCode::Io, "cannot start the thread of an HTTP client: {}", error.what());
+    }
     pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+    return result;
   }
-  Worker(const Worker&) = delete;
-  Worker& operator=(const Worker&) = delete;
 
   ~Worker() {
-    thread_.request_stop();
-    curl_multi_wakeup(multi_);
-    thread_.join();
+    if (thread_.request_stop()) {
+      curl_multi_wakeup(multi_);
+      thread_.join();
+    }
     curl_multi_cleanup(multi_);
   }
 
@@ -256,6 +267,10 @@ HttpClient::HttpClient(UringRuntime& runtime, HttpOptions options)
       worker_(std::make_unique<Worker>(runtime, std::move(options), transfers_)) {}
 
 HttpClient::~HttpClient() = default;
+
+Result<void> HttpClient::start_thread() {
+  return worker_->start_thread();
+}
 
 HttpTransfer::HttpTransfer(HttpClient& client, HttpClientRequest request)
     : client_(client), id_(client.next_transfer_id_++) {

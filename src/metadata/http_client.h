@@ -53,6 +53,9 @@ class HttpClient {
   HttpClient(UringRuntime& runtime, HttpOptions options);
   ~HttpClient();
 
+  // Must succeed before the first transfer.
+  Result<void> start_thread();
+
  private:
   friend class HttpTransfer;
   class Worker;

@@ -1,6 +1,8 @@
 #include "metadata/etcd_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <gmock/gmock.h>
+#include <pthread.h>
 
 #include <csignal>
 #include <cstdlib>
@@ -283,6 +285,21 @@ TEST_F(EtcdStoreTest, RejectsInvalidOptions) {
   for (const EtcdOptions& options : cases) {
     EXPECT_TRUE(has_error_code(EtcdStore::create(*runtime_, options), ErrorCode::InvalidArgument));
   }
+}
+
+TEST_F(EtcdStoreTest, ReportsAFailedThreadCreation) {
+  pthread_attr_t original_attributes;
+  pthread_attr_t attributes;
+  ASSERT_EQ(::pthread_getattr_default_np(&original_attributes), 0);
+  const absl::Cleanup restore_attributes = [&] {
+    ::pthread_setattr_default_np(&original_attributes);
+    ::pthread_attr_destroy(&original_attributes);
+  };
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setstacksize(&attributes, size_t{1} << 60);  // Exceeds the address space.
+  ASSERT_EQ(::pthread_setattr_default_np(&attributes), 0);
+  EXPECT_TRUE(has_error_code(EtcdStore::create(*runtime_, {.endpoints = {"http://127.0.0.1:1"}}),
+                             ErrorCode::Io));
 }
 
 TEST(EtcdMessagesTest, DecodesErrorsOfBothGatewayVersions) {
