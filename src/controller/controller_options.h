@@ -34,7 +34,8 @@ struct ControllerOptions {
   Duration reconcile_interval = 500ms;
   // Limits a request that transfers no extents.
   Duration request_timeout = 10s;
-  // Limits one CopyColumn or ScrubColumn request. A repeated copy resumes.
+  // Limits one CopyColumn request, which resumes if repeated, and the wait for the scrub of a disk
+  // that has stopped responding.
   Duration transfer_timeout = 1h;
   // A failed repair is retried after a delay that doubles from the first to the second value.
   Duration retry_delay_min = 500ms;

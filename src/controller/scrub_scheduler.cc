@@ -9,6 +9,9 @@ namespace {
 
 constexpr uint32_t kSlotCount = 1024;
 constexpr Threshold kConcurrentColumnCountMax(64);
+constexpr size_t kDisksPerRunningColumn = 4;
+// A disk continues a scrub after a timeout, so a repeated request would scrub the replica twice.
+constexpr Duration kScrubTimeout = 365 * 24h;
 constexpr int kAttemptCountMax = 3;
 constexpr Duration kDeferredScrubInterval = 5s;
 constexpr const char* kCursorKey = "scrub/next_slot";
@@ -45,15 +48,22 @@ Task<> ScrubScheduler::run_slots() {
     slot_index = 0;
   }
   TimePoint save_time = runtime.get_time();
-  while (true) {
-    const TimePoint start_time = runtime.get_time();
-    const size_t column_count = co_await scrub_slot(slot_index);
-    slot_index = (slot_index + 1) % kSlotCount;
-    if (column_count > 0 || start_time - save_time >= options.retry_delay_max) {
-      const Result<void> saved = co_await save_cursor(slot_index);
-      save_time = saved ? start_time : save_time;
+  TimePoint due_time = save_time;
+  // A slot starts on time although earlier ones still run, and late ones catch up.
+  for (uint64_t slot_number = slot_index;; ++slot_number) {
+    co_await start_slot(slot_number);
+    const TimePoint now = runtime.get_time();
+    if (std::exchange(is_cursor_due_, false) || now - save_time >= options.retry_delay_max) {
+      uint64_t unfinished_number = slot_number + 1;
+      for (const auto& [column_id, number] : running_columns_) {
+        unfinished_number = std::min(unfinished_number, number);
+      }
+      const Result<void> saved = co_await save_cursor(unfinished_number % kSlotCount);
+      save_time = saved ? now : save_time;
     }
-    co_await runtime.sleep_until(start_time + options.scrub_interval / kSlotCount);
+    due_time =
+        std::max(due_time, now - options.scrub_interval) + (options.scrub_interval / kSlotCount);
+    co_await runtime.sleep_until(due_time);
   }
 }
 
@@ -67,34 +77,41 @@ Task<Result<void>> ScrubScheduler::save_cursor(uint32_t slot_index) {
   co_return {};
 }
 
-Task<size_t> ScrubScheduler::scrub_slot(uint32_t slot_index) {
+Task<> ScrubScheduler::start_slot(uint64_t slot_number) {
   std::vector<std::pair<std::string, ColumnId>> columns;
   for (const auto& [name, volume] : context_.volumes.get_records()) {
     for (uint32_t index = 0; index < volume.columns.size(); ++index) {
       if (volume.lifecycle == VolumeLifecycle::Ready &&
-          hash_pair(volume.id, index) % kSlotCount == slot_index) {
+          hash_pair(volume.id, index) % kSlotCount == slot_number % kSlotCount) {
         columns.emplace_back(name, ColumnId{volume.id, index});
       }
     }
   }
-  const std::function<Task<Result<void>>(size_t)> scrub = [&](size_t index) {
-    return scrub_column(columns[index].first, columns[index].second);
-  };
-  co_await run_in_parallel(columns.size(), kConcurrentColumnCountMax.get(), scrub);
-  co_return columns.size();
+  // Each disk limits its own rate, so a large cluster needs more columns at a time.
+  const size_t running_count_max =
+      std::max<size_t>(kConcurrentColumnCountMax.get(),
+                       context_.disks.get_records().size() / kDisksPerRunningColumn);
+  for (const auto& [name, column_id] : columns) {
+    while (running_columns_.size() >= running_count_max) {
+      co_await column_finished_.wait();
+    }
+    if (running_columns_.emplace(column_id, slot_number).second) {
+      tasks_.spawn(scrub_column(name, column_id));
+    }
+  }
 }
 
 // Scrubs one member at a time, so that reads always have two undisturbed replicas.
-Task<Result<void>> ScrubScheduler::scrub_column(std::string volume_name, ColumnId column_id) {
-  const VolumeRecord* volume = context_.find_column_volume(volume_name, column_id);
-  if (volume == nullptr) {
-    co_return {};
+Task<> ScrubScheduler::scrub_column(std::string volume_name, ColumnId column_id) {
+  if (const VolumeRecord* volume = context_.find_column_volume(volume_name, column_id)) {
+    const ColumnMembership membership = volume->columns[column_id.index];
+    for (const ColumnMember& member : membership.members) {
+      co_await scrub_member(volume_name, column_id, member.disk_id);
+    }
   }
-  const ColumnMembership membership = volume->columns[column_id.index];
-  for (const ColumnMember& member : membership.members) {
-    co_await scrub_member(volume_name, column_id, member.disk_id);
-  }
-  co_return {};
+  running_columns_.erase(column_id);
+  is_cursor_due_ = true;
+  column_finished_.notify_all();
 }
 
 Task<> ScrubScheduler::scrub_member(std::string volume_name, ColumnId column_id, DiskId disk_id) {
@@ -126,7 +143,17 @@ Task<Result<void>> ScrubScheduler::scrub_replica(std::string volume_name, Column
     co_return {};
   }
   const ScrubColumnRequest request{make_replica_target(*volume, column_id.index, disk_id)};
-  co_return co_await context_.call_replica(request, context_.options.transfer_timeout);
+  std::optional<Result<void>> result;
+  Condition finished;
+  TaskScope call;
+  call.spawn(store_result(context_.call_replica(request, kScrubTimeout), result, finished));
+  while (!result) {
+    co_await context_.runtime.wait_for(finished, context_.options.transfer_timeout);
+    if (!result && monitor_.get_condition(disk_id) != DiskCondition::Healthy) {
+      co_return make_error(ErrorCode::Unavailable, "the disk has stopped responding");
+    }
+  }
+  co_return *result;
 }
 
 }  // namespace firn

@@ -1,7 +1,9 @@
 // Scrubs every column once per scrub interval. The interval is divided into slots, a hash assigns
-// each column to one, and the metadata store holds the next slot, so a new leader continues there.
+// each column to one, and the metadata store holds the first unfinished slot, so a new leader
+// continues there.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <tuple>
@@ -18,8 +20,8 @@ class ScrubScheduler {
  private:
   Task<> run_slots();
   Task<> run_deferred_scrubs();
-  Task<size_t> scrub_slot(uint32_t slot_index);
-  Task<Result<void>> scrub_column(std::string volume_name, ColumnId column_id);
+  Task<> start_slot(uint64_t slot_number);
+  Task<> scrub_column(std::string volume_name, ColumnId column_id);
   Task<> scrub_member(std::string volume_name, ColumnId column_id, DiskId disk_id);
   Task<Result<void>> scrub_replica(std::string volume_name, ColumnId column_id, DiskId disk_id);
   Task<Result<void>> save_cursor(uint32_t slot_index);
@@ -28,6 +30,9 @@ class ScrubScheduler {
   const DiskMonitor& monitor_;
   // Replicas whose disk did not respond at their time, with the name of their volume.
   std::set<std::tuple<std::string, ColumnId, DiskId>> deferred_replicas_;
+  std::map<ColumnId, uint64_t> running_columns_;  // With the number of the slot that started each.
+  Condition column_finished_;
+  bool is_cursor_due_ = false;  // A column has finished since the cursor was saved.
   TaskScope tasks_;
 };
 

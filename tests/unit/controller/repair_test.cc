@@ -310,6 +310,61 @@ TEST_F(RepairTest, ScrubsAReplicaWhoseDiskWasSilentAtItsTime) {
   EXPECT_TRUE(wait_until([&] { return get_read_count(0) > initial_counts[0]; }, 60s));
 }
 
+// A scrub of one replica reads kExtentCount blocks, and takes 60 s.
+class SlowScrubTest : public RepairTest {
+ protected:
+  static constexpr uint32_t kExtentCount = 3;
+
+  void start_with_slow_scrubs() {
+    start_with_volume(3, 1);
+    Manifest manifest{{1, 1}, {1, kExtentCount + 1}};
+    for (uint32_t counter = 1; counter <= kExtentCount; ++counter) {
+      manifest.extents.push_back({.extent_id = {1, counter}, .nonce = 77, .block_count = 1});
+    }
+    while (extent_count_ < kExtentCount) {
+      append_extents();
+    }
+    const VolumeRecord volume = read_volume();
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      const PutManifestRequest request{{get_disk_id(index), {volume.id, 0}, {1, volume.columns[0]}},
+                                       manifest};
+      ASSERT_TRUE(call_address(read_disk(get_disk_id(index)).address, request));
+    }
+    controller_process_.kill();
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      kill_server(index);
+      servers_[index].options.scrub_bytes_per_second = 4096 / 30;
+      start_server(index);
+    }
+    world_.run_for(5s);
+    initial_read_count_ = get_disk(2).get_counters().data_read_count;
+    start_controller(controller_process_);
+  }
+
+  uint64_t get_scrub_count() {
+    return (get_disk(2).get_counters().data_read_count - initial_read_count_) / kExtentCount;
+  }
+
+  uint64_t initial_read_count_ = 0;
+};
+
+TEST_F(SlowScrubTest, DoesNotRepeatAScrubThatExceedsTheTransferTimeout) {
+  options_.scrub_interval = 1000s;
+  options_.transfer_timeout = 20s;
+  start_with_slow_scrubs();
+  ASSERT_TRUE(wait_until([&] { return get_scrub_count() > 0; }, 1300s));
+  world_.run_for(400s);
+  EXPECT_EQ(get_scrub_count(), 1);
+}
+
+TEST_F(SlowScrubTest, LongScrubsDoNotExtendTheInterval) {
+  options_.scrub_interval = 300s;
+  start_with_slow_scrubs();
+  ASSERT_TRUE(wait_until([&] { return get_scrub_count() > 0; }, 600s));
+  world_.run_for((3 * 300s) + 10s);
+  EXPECT_EQ(get_scrub_count(), 4);
+}
+
 class RandomFaultTest : public RepairTest, public testing::WithParamInterface<uint64_t> {
  protected:
   RandomFaultTest() : RepairTest(GetParam()) {}
