@@ -164,7 +164,8 @@ Task<> Relocator::store_part(const Batch& batch, std::span<const size_t> readabl
   }
 }
 
-Task<Result<void>> relocate_fragments(CopyAccess store, RelocationOffsets offsets, PageSet pages) {
+Task<Result<void>> relocate_fragments(CopyAccess store, RelocationOffsets offsets, PageSet pages,
+                                      uint64_t& copied_bytes) {
   std::vector<SourceExtent> sources;
   for (uint32_t index = 0; index < offsets.size(); ++index) {
     if (offsets[index] != kRelocateNothing) {
@@ -175,7 +176,6 @@ Task<Result<void>> relocate_fragments(CopyAccess store, RelocationOffsets offset
   const Result<void> scanned = co_await find_live_ranges(store, std::move(pages), sources,
                                                          std::numeric_limits<size_t>::max(), work);
   FIRN_CO_RETURN_IF_ERROR(scanned);
-  uint64_t copied_bytes = 0;
   Relocator relocator(store, work, copied_bytes);
   for (const SourceExtent& source : sources) {
     co_await relocator.add_ranges(source.ranges, ColdTier::Young);

@@ -73,7 +73,9 @@ class Relocator {
 using RelocationOffsets = std::vector<uint32_t>;
 inline constexpr uint32_t kRelocateNothing = std::numeric_limits<uint32_t>::max();
 
-// Copies the selected fragments of closed extents in `pages` with a Relocator.
-Task<Result<void>> relocate_fragments(CopyAccess store, RelocationOffsets offsets, PageSet pages);
+// Copies the selected fragments of closed extents in `pages` with a Relocator, which adds to
+// `copied_bytes`.
+Task<Result<void>> relocate_fragments(CopyAccess store, RelocationOffsets offsets, PageSet pages,
+                                      uint64_t& copied_bytes);
 
 }  // namespace firn

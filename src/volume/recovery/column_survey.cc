@@ -4,6 +4,8 @@
 #include <map>
 #include <numeric>
 
+#include "volume/recovery/recovery_deadline.h"
+
 namespace firn {
 namespace {
 
@@ -93,8 +95,8 @@ Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index
     }
   }
   const TimePoint start_time = runtime.get_time();
-  TimePoint deadline =
-      mode == RecoveryMode::Salvage ? start_time + kSalvageTimeout : TimePoint::max();
+  RecoveryDeadline salvage_deadline(store, kSalvageTimeout);
+  TimePoint deadline = TimePoint::max();
   while (store.columns.get_membership(index).version == column.membership.version) {
     const TimePoint now = runtime.get_time();
     if (column.has_quorum()) {
@@ -103,8 +105,9 @@ Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index
                                              std::min<Duration>(now - start_time, kGracePeriodMax));
       deadline = std::min(deadline, now + grace_period);
     }
-    if (now >= deadline || ((column.get_silent_disks().empty() || mode == RecoveryMode::Follow) &&
-                            column.has_quorum())) {
+    if (now >= deadline || (mode == RecoveryMode::Salvage && salvage_deadline.has_expired()) ||
+        ((column.get_silent_disks().empty() || mode == RecoveryMode::Follow) &&
+         column.has_quorum())) {
       co_return true;
     }
     co_await runtime.wait_for(answered, kRetryInterval);
@@ -337,6 +340,7 @@ Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode) 
 
 Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMode mode,
                                                  const SurveyedRoot& root) {
+  std::map<std::pair<uint32_t, DiskId>, ExtentId> listed_end_ids;  // By column and member.
   const MemberQuery<Listing> list_tail = [&](uint32_t index,
                                              DiskId disk_id) -> Task<Result<Listing>> {
     const uint32_t counter =
@@ -353,6 +357,10 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
         co_return listing;
       }
       request.first_extent_id = *page->next_extent_id;
+      if (ExtentId& end_id = listed_end_ids[{index, disk_id}]; end_id < request.first_extent_id) {
+        end_id = request.first_extent_id;
+        ++store.recovery_progress;
+      }
     }
   };
   const AnswerFilter<Listing> filter_listings = [&](ColumnAnswers<Listing>& column) {

@@ -1,6 +1,7 @@
 #include "volume/recovery/recovery.h"
 
 #include "volume/checkpoint/checkpoint_loader.h"
+#include "volume/recovery/recovery_deadline.h"
 
 namespace firn {
 
@@ -40,8 +41,8 @@ Task<Result<void>> rewrite_unreplicated_tail(VolumeStore& store, const ReplayOut
   if (replay.unreplicated_offsets.empty()) {
     co_return Result<void>{};
   }
-  const Result<void> rewritten =
-      co_await relocate_fragments(store, replay.unreplicated_offsets, replay.unreplicated_pages);
+  const Result<void> rewritten = co_await relocate_fragments(
+      store, replay.unreplicated_offsets, replay.unreplicated_pages, store.recovery_progress);
   if (!rewritten) {
     // Such an entry was never durable, so the next attempt may cut before it.
     co_return make_error(ErrorCode::Unavailable, "cannot rewrite the log tail of volume {}: {}",
@@ -53,13 +54,13 @@ Task<Result<void>> rewrite_unreplicated_tail(VolumeStore& store, const ReplayOut
 Task<Result<void>> run_recovery_step(VolumeStore& store, Task<Result<void>> task) {
   Runtime& runtime = store.environment.runtime;
   const Duration timeout = store.environment.options.recovery_timeout;
-  const TimePoint deadline = runtime.get_time() + timeout;
+  RecoveryDeadline deadline(store, timeout);
   Condition& changed = store.columns.get_lease_condition();
   std::optional<Result<void>> result;
   TaskScope scope;
   scope.spawn(store_result(std::move(task), result, changed));
-  while (!result && store.columns.check_health() && runtime.get_time() < deadline) {
-    co_await runtime.wait_until(changed, deadline);
+  while (!result && store.columns.check_health() && !deadline.has_expired()) {
+    co_await runtime.wait_until(changed, deadline.get_time());
   }
   scope.cancel();
   if (!store.columns.check_health() && store.columns.needs_record_check()) {

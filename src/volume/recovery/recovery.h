@@ -19,7 +19,7 @@ Task<Result<RecoveredState>> recover_store(VolumeStore& store, RecoveryMode mode
 // Copies the recovered fragments that not every remaining member listed.
 Task<Result<void>> rewrite_unreplicated_tail(VolumeStore& store, const ReplayOutcome& replay);
 
-// Runs `task` until it ends, the writer is fenced, or the recovery timeout passes.
+// Runs `task` until it ends, the writer is fenced, or the recovery timeout passes without progress.
 Task<Result<void>> run_recovery_step(VolumeStore& store, Task<Result<void>> task);
 
 }  // namespace firn

@@ -5,6 +5,7 @@
 #include "volume/recovery/log_scan.h"
 #include "volume/recovery/partial_directory.h"
 #include "volume/recovery/recovery.h"
+#include "volume/recovery/recovery_deadline.h"
 
 namespace firn {
 namespace {
@@ -30,13 +31,30 @@ Task<Result<SalvagedMap>> replay_partial_checkpoint(VolumeStore& store, const Su
   co_return map;
 }
 
+template <typename T>
+Task<Result<T>> run_salvage_step(VolumeStore& store, Task<Result<T>> task) {
+  const Duration timeout = store.environment.options.recovery_timeout + 1min;
+  RecoveryDeadline deadline(store, timeout);
+  std::optional<Result<T>> result;
+  Condition finished;
+  TaskScope scope;
+  scope.spawn(store_result(std::move(task), result, finished));
+  while (!result) {
+    if (deadline.has_expired()) {
+      co_return make_error(ErrorCode::Timeout,
+                           "the salvage of volume {} made no progress for {:g} s", store.name,
+                           to_seconds(timeout));
+    }
+    co_await store.environment.runtime.wait_until(finished, deadline.get_time());
+  }
+  co_return std::move(*result);
+}
+
 // Uses the whole directory, or else its readable rows, or else the log alone.
 Task<Result<SalvagedMap>> load_map(VolumeStore& store) {
-  Runtime& runtime = store.environment.runtime;
-  const Duration timeout = store.environment.options.recovery_timeout + 1min;
   SalvagedMap map{PageSet(store.map.get_page_count())};
   const Result<RecoveredState> state =
-      co_await run_with_timeout(runtime, timeout, recover_store(store, RecoveryMode::Salvage));
+      co_await run_salvage_step(store, recover_store(store, RecoveryMode::Salvage));
   if (!has_error_code(state, ErrorCode::DataLoss)) {
     FIRN_CO_RETURN_IF_ERROR(state);
     map.log_truncated = !state->replay.completeness;
@@ -48,7 +66,7 @@ Task<Result<SalvagedMap>> load_map(VolumeStore& store) {
     co_return forward_error(state);
   }
   Result<SalvagedMap> partial_map =
-      co_await run_with_timeout(runtime, timeout, replay_partial_checkpoint(store, *root));
+      co_await run_salvage_step(store, replay_partial_checkpoint(store, *root));
   if (!has_error_code(partial_map, ErrorCode::DataLoss)) {
     co_return partial_map;
   }

@@ -55,6 +55,8 @@ struct VolumeStore {
   CloneAncestors ancestors;
   MapPager pager;
   SnapshotCatalog catalog;  // The next checkpoint stores it.
+  // Grows while recovery lists or rewrites a long log tail, but not for repeated requests.
+  uint64_t recovery_progress = 0;
 };
 
 }  // namespace firn
