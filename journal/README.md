@@ -259,6 +259,10 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N255: The service tried to reconnect the disks of a starting domain](bug-N255-reconnection-of-starting-domain.md)
 - [N222: A write waited for a saved flush of a lost attachment (partly fixed)](bug-N222-saved-flush-of-lost-attachment.md)
 - [N223: The API turned a failed detach into a success](bug-N223-api-repeats-failed-detach.md)
+- [N240: Long scrubs were repeated, and extended the scrub interval](bug-N240-long-scrubs.md)
+- [N241: A recovery that made progress timed out, and a slow salvage dropped the log tail](bug-N241-slow-recovery.md)
+- [N242: Requests to hung disks stopped the other disks of their connection](bug-N242-requests-to-hung-disks.md)
+- [N243: A failed thread creation threw from the etcd client](bug-N243-failed-thread-creation.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)
@@ -277,6 +281,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K16: Zeros from a shrunk memory file replaced saved data](bug-K16-shrunk-memory.md)
 - [K18: Salvage returned obsolete data with status 0](bug-K18-salvage-without-directory-status.md)
 - [K20: An idle device that failed writes counted as healthy for an hour](bug-K20-idle-device-fails-writes.md)
+- [K21: A file system counted once per sparse disk file](bug-K21-shared-file-system.md)
 - [K22: `recovered_write_time` was earlier than a write that survived](bug-K22-recovered-write-time.md)
 - [K25: Volume data crossed the network unprotected by default](bug-K25-tls-off-by-default.md)
 - [K27: a retired host keeps RPC version 1 enabled (open)](bug-K27-retired-host-keeps-rpc-version-1.md)
@@ -284,7 +289,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K33: writes stopped after a server died on a well-filled cluster](bug-K33-stall-after-a-server-died.md)
 - [K34: the first burst was not paced (partly fixed)](bug-K34-unpaced-burst.md)
 - [K35: Stalled clients delay a neighbour's large write (open)](bug-K35-stalled-clients.md)
-- [K38: A hung file system blocked its server thread (partly fixed)](bug-K38-hung-file-system.md)
+- [K38: A hung file system blocked its server thread](bug-K38-hung-file-system.md)
 - [K52: Slow disks left writes unsaved for over 2 s (open)](bug-K52-lag-on-slow-disks.md)
 - [K39: an empty etcd disconnected a guest](bug-K39-empty-etcd-fences-writer.md)
 - [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)

@@ -1,4 +1,4 @@
-# K38: A hung file system blocked its server thread (partly fixed)
+# K38: A hung file system blocked its server thread
 
 **Found by:** Already recorded by the developers (models).
 
@@ -12,10 +12,13 @@ The loop waits 20 ms for a status, and then uses the previous one. Moving only t
 The earlier test froze ext4 under a server with fault injection, which maps an undo log from the same file system. Without fault injection
 that test passes before this fix too, on Linux 7.3.
 
-**Open:** `Runtime::open_disk` is synchronous, so opening a file on a hung file system still blocks the thread. A hung device under a local
-file system is not tested.
+Opening a disk blocked the loop too, and now runs on a helper thread. At a server's start, a disk that does not open within 5 s counts as
+stalled, and is opened in the background.
+
+**Not covered:** A hung device under a local file system is not tested. A server resolves the paths of added disks at its start and when it
+records one, which blocks on a file system that hangs in path lookups. With fault injection, disks open on the loop.
 
 **Cost:** On the other file systems, a thread per status call and a handover per transfer. Not measured.
 
-**Test:** `test_hung_fuse_file_system_stops_only_its_own_disk`, and the expected failure
+**Test:** `test_hung_fuse_file_system_stops_only_its_own_disk` and
 `test_adding_a_disk_on_a_frozen_file_system_stops_no_other`, in `tests/regression/test_host_faults.py`.

@@ -371,12 +371,18 @@ class HealthEvaluator {
     for (const DamagedRange& range : disk.status->damaged_ranges) {
       if (const auto name = volume_names_.find(range.column_id.volume_id);
           name != volume_names_.end()) {
-        const std::string message = fmt::format(
-            "no member of column {} has a valid copy of {} blocks at block {} of extent {}.{}; "
-            "`firn volume salvage` of the volume, and of each of its clones, copies the rest and "
-            "lists the missing byte ranges",
-            range.column_id.index, range.block_count, range.first_block, range.extent_id.generation,
-            range.extent_id.counter);
+        const std::string message =
+            range.block_count == 0
+                ? "a disk had more damaged ranges than it keeps across a restart; `firn scrub` of "
+                  "the volume finds those that remain"
+                : fmt::format(
+                      "no member of column {} has a valid copy of {} blocks at block {} of extent "
+                      "{}.{}; "
+                      "`firn volume salvage` of the volume, and of each of its clones, copies the "
+                      "rest and "
+                      "lists the missing byte ranges",
+                      range.column_id.index, range.block_count, range.first_block,
+                      range.extent_id.generation, range.extent_id.counter);
         add_problem({Health::Error, "damaged_range", message}, disk_ids, {name->second});
       }
     }

@@ -233,6 +233,28 @@ DiskSpace compute_disk_space(const DiskStatus& status, uint64_t garbage_bytes) {
   return space;
 }
 
+std::vector<DiskSpace> divide_shared_space(const std::vector<const DiskReport*>& disks) {
+  std::map<uint64_t, uint64_t> claimed_bytes;  // By file system.
+  for (const DiskReport* disk : disks) {
+    if (const std::optional<SharedSpace>& shared = disk->status->shared_space) {
+      claimed_bytes[shared->file_system_id] += shared->claimed_bytes;
+    }
+  }
+  std::vector<DiskSpace> spaces;
+  for (const DiskReport* disk : disks) {
+    DiskSpace& space = spaces.emplace_back(disk->space);
+    const std::optional<SharedSpace>& shared = disk->status->shared_space;
+    if (shared && claimed_bytes[shared->file_system_id] > shared->free_bytes) {
+      const double available_fraction = static_cast<double>(shared->free_bytes) /
+                                        static_cast<double>(claimed_bytes[shared->file_system_id]);
+      space.usable_bytes = subtract_saturating(
+          space.usable_bytes, static_cast<uint64_t>(static_cast<double>(shared->claimed_bytes) *
+                                                    (1 - available_fraction)));
+    }
+  }
+  return spaces;
+}
+
 ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
   const Topology topology(list_disk_records(cluster));
   DomainBytes limits;
@@ -241,12 +263,17 @@ ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
   std::map<uint32_t, std::set<std::string>> domain_servers;
   std::map<std::string, std::set<DiskId>> lost_ids;
   RebuildModel model;
+  std::vector<const DiskReport*> disks;
   for (const DiskReport& disk : cluster.disks) {
-    if (!is_working(disk) || disk.record.draining) {
-      continue;
+    if (is_working(disk) && !disk.record.draining) {
+      disks.push_back(&disk);
     }
+  }
+  const std::vector<DiskSpace> spaces = divide_shared_space(disks);
+  for (size_t index = 0; index < disks.size(); ++index) {
+    const DiskReport& disk = *disks[index];
     const PlacementDisk location = topology.describe_disk(disk.record);
-    const uint64_t limit_bytes = disk.space.get_live_bytes_max();
+    const uint64_t limit_bytes = spaces[index].get_live_bytes_max();
     limits[location.domain] += limit_bytes;
     free_space[location.domain] += subtract_saturating(limit_bytes, disk.space.live_bytes);
     domain_servers[location.domain].insert(disk.record.server_name);
@@ -256,6 +283,7 @@ ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
       losses["rack " + disk.record.rack][location.domain] += limit_bytes;
       lost_ids["rack " + disk.record.rack].insert(disk.record.id);
     }
+    // A single column may take more than its disk's share of a file system.
     model.add_disk(disk.record.id, location.domain, disk.space);
   }
   for (const VolumeReport& volume : cluster.volumes) {

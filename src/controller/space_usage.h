@@ -15,6 +15,7 @@
 namespace firn {
 
 struct ClusterHealth;
+struct DiskReport;
 
 // Above this fraction of the usable bytes, cleaning costs too much to sustain overwrites.
 inline constexpr double kLiveFillMax = 0.9;
@@ -51,6 +52,10 @@ struct DiskSpace {
 };
 
 DiskSpace compute_disk_space(const DiskStatus& status, uint64_t garbage_bytes);
+
+// Returns the space of each of `disks` if all of them fill up: sparse files on one file system
+// divide its free space. Each has a status.
+std::vector<DiskSpace> divide_shared_space(const std::vector<const DiskReport*>& disks);
 
 // The loss of a server or rack after which the other disks can hold the least.
 struct WorstLoss {

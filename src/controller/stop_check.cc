@@ -164,6 +164,7 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
   std::set<DiskId> leaving_ids;
   std::vector<DrainTarget> targets;
   std::string_view remedy = "add a disk first, with `firn disk add`";
+  std::vector<const DiskReport*> target_disks;
   for (const DiskReport& disk : cluster.disks) {
     if (disk.record.draining || disk_ids.contains(disk.record.id)) {
       leaving_ids.insert(disk.record.id);
@@ -174,8 +175,11 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
       domains.insert(topology.describe_disk(disk.record).domain);
       const uint64_t bytes_max = disk.space.get_live_bytes_max();
       targets.push_back({&disk.record, bytes_max - std::min(bytes_max, disk.space.live_bytes)});
-      available_bytes += targets.back().available_bytes;
+      target_disks.push_back(&disk);
     }
+  }
+  for (const DiskSpace& space : divide_shared_space(target_disks)) {
+    available_bytes += std::max(space.get_live_bytes_max(), space.live_bytes) - space.live_bytes;
   }
   const bool has_columns = std::ranges::any_of(cluster.volumes, [&](const VolumeReport& volume) {
     return !list_member_columns(volume.record, disk_ids).empty();

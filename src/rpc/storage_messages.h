@@ -102,7 +102,8 @@ struct ReplicaReply {
   FIRN_FIELDS(status)
 };
 
-// Blocks that the manifest requires and of which no member has a valid copy.
+// Blocks that the manifest requires and of which no member has a valid copy. A `block_count` of 0
+// stands for ranges of the column that the disk may have forgotten at a restart.
 struct DamagedRange {
   ColumnId column_id;
   ExtentId extent_id;
@@ -114,6 +115,14 @@ struct DamagedRange {
 inline uint64_t hash_column_id(ColumnId column_id) {
   return SeededRandom(column_id.volume_id + column_id.index).generate();
 }
+
+// The free space that a sparse disk file shares with the others on its file system.
+struct SharedSpace {
+  uint64_t file_system_id = 0;  // Differs between hosts.
+  uint64_t free_bytes = 0;      // Outside the file system's reserve.
+  uint64_t claimed_bytes = 0;   // The part of `free_bytes` that DiskStatus::usable_bytes includes.
+  FIRN_FIELDS(file_system_id, free_bytes, claimed_bytes)
+};
 
 struct DiskStatus {
   uint64_t capacity_bytes = 0;
@@ -135,10 +144,12 @@ struct DiskStatus {
   std::optional<uint64_t> usable_bytes;
   bool is_file_system_full = false;       // The disk is a sparse file that cannot grow.
   std::optional<uint64_t> column_digest;  // The sum of hash_column_id() over its columns.
+  std::optional<SharedSpace> shared_space;
   FIRN_FIELDS(capacity_bytes, used_bytes, space_state, failure, incarnation, column_count,
               catching_up_column_count, appended_bytes, read_bytes, copied_bytes,
               repaired_block_count, damaged_ranges, reads, appends)
-  FIRN_ADDED_FIELDS(device_written_bytes, usable_bytes, is_file_system_full, column_digest)
+  FIRN_ADDED_FIELDS(device_written_bytes, usable_bytes, is_file_system_full, column_digest,
+                    shared_space)
 };
 
 // Performs no disk I/O. Any request for a disk that the server does not have fails with

@@ -61,6 +61,7 @@ struct BackingSpace {
   uint64_t capacity_bytes = 0;
   uint64_t free_bytes = 0;
   uint64_t allocated_bytes = 0;  // By this file.
+  uint64_t file_system_id = 0;   // Unique on its host. 0 if unknown.
 };
 
 // An exclusively opened file or block device. Offsets, sizes and memory addresses are multiples of
@@ -122,6 +123,12 @@ class Runtime : public Clock {
   // Returns ErrorCode::Conflict if the disk is in use.
   virtual Result<std::unique_ptr<DiskFile>> open_disk(const std::string& path,
                                                       uint64_t create_size) = 0;
+  // Like open_disk(), but a hung file system does not block the event loop. After a cancellation,
+  // the disk may still be created, and stays locked until the file system responds.
+  virtual Task<Result<std::unique_ptr<DiskFile>>> open_disk_async(std::string path,
+                                                                  uint64_t create_size) {
+    co_return open_disk(path, create_size);
+  }
 
   // Opens the existing file if `create_size` is 0 (ErrorCode::NotFound if it is missing); otherwise
   // creates a new one. Returns ErrorCode::Conflict if another process holds the lock.

@@ -125,6 +125,7 @@ struct Column {
   uint32_t listing_count = 0;                      // See ReplicaStatus.
   std::map<ExtentId, uint32_t> repairing_extents;  // The highest reported block count.
   std::map<ExtentId, BlockSet> damaged_blocks;
+  bool has_unlisted_damage = false;  // From the loading of a truncated DamageList until a scrub.
   Semaphore copy_lock{1};
   Semaphore scrub_lock{1};
 };

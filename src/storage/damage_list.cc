@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 
 #include "storage/block_io.h"
 
@@ -12,23 +13,27 @@ namespace {
 constexpr uint64_t kCopyBytes = 12 * kKiB;
 constexpr std::array<uint64_t, 2> kCopyOffsets{36 * kKiB, 48 * kKiB};
 constexpr size_t kRangeCountMax = 400;
+constexpr size_t kTruncatedVolumeCountMax = 100;
+constexpr VolumeId kAllVolumesId = 0;
 
-struct StoredDamageList {
+}  // namespace
+
+struct DamageList::StoredDamageList {
   static constexpr FormatType kFormat{"FDMG", 1, "damage list"};
 
   DiskId disk_id = 0;
   std::vector<DamagedRange> ranges;
+  std::vector<VolumeId> truncated_volume_ids;  // Those with ranges that `ranges` omits.
   FIRN_FIELDS(disk_id, ranges)
+  FIRN_ADDED_FIELDS(truncated_volume_ids)
 };
 
-}  // namespace
-
 Task<Result<void>> DamageList::load_ranges() {
+  StoredDamageList stored{superblock_.disk_id};
   if (columns_.empty()) {
-    stored_envelope_ = encode_ranges({});
+    stored_envelope_ = encode_envelope(stored);
     co_return Result<void>();
   }
-  std::vector<DamagedRange> ranges;
   const Buffer bytes = Buffer::allocate_aligned(kCopyBytes);
   for (const uint64_t offset : kCopyOffsets) {
     co_await read_available_blocks(file_, offset, bytes);
@@ -37,11 +42,11 @@ Task<Result<void>> DamageList::load_ranges() {
       co_return forward_error(list);
     }
     if (list && list->disk_id == superblock_.disk_id) {
-      ranges = std::move(list->ranges);
+      stored = std::move(*list);
       break;
     }
   }
-  for (const DamagedRange& range : ranges) {
+  for (const DamagedRange& range : stored.ranges) {
     const auto entry = columns_.find(range.column_id);
     if (entry != columns_.end() && !entry->second->is_extent_deleted(range.extent_id) &&
         uint64_t{range.first_block} + range.block_count <= superblock_.extent_blocks) {
@@ -49,13 +54,18 @@ Task<Result<void>> DamageList::load_ranges() {
           {range.first_block, range.first_block + range.block_count});
     }
   }
-  stored_envelope_ = encode_ranges(std::move(ranges));
+  for (const auto& [column_id, column] : columns_) {
+    column->has_unlisted_damage = std::ranges::any_of(
+        stored.truncated_volume_ids,
+        [&](VolumeId id) { return id == column->id.volume_id || id == kAllVolumesId; });
+  }
+  stored_envelope_ = encode_envelope(stored);
   co_return Result<void>();
 }
 
 Task<Result<void>> DamageList::store_ranges() {
   const Semaphore::Permit lock = co_await store_lock_.acquire();
-  const Buffer envelope = encode_ranges(select_ranges());
+  const Buffer envelope = encode_envelope(select_ranges());
   if (std::ranges::equal(envelope.get_span(), stored_envelope_.get_span())) {
     co_return Result<void>();
   }
@@ -71,27 +81,30 @@ Task<Result<void>> DamageList::store_ranges() {
 }
 
 // Selects round-robin by volume, so that a volume with many ranges displaces no other volume.
-std::vector<DamagedRange> DamageList::select_ranges() const {
+DamageList::StoredDamageList DamageList::select_ranges() const {
   std::map<VolumeId, size_t> range_counts;
   std::multimap<size_t, DamagedRange> ranges_by_round;
+  std::set<VolumeId> truncated_ids;
   for (const auto& [column_id, column] : columns_) {
-    for (const DamagedRange& range : column->list_damaged_ranges(kRangeCountMax)) {
+    if (column->has_unlisted_damage) {
+      truncated_ids.insert(column_id.volume_id);
+    }
+    for (const DamagedRange& range : column->list_damaged_ranges(kRangeCountMax + 1)) {
       ranges_by_round.emplace(range_counts[column_id.volume_id]++, range);
       if (ranges_by_round.size() > kRangeCountMax) {
-        ranges_by_round.erase(std::prev(ranges_by_round.end()));
+        const auto omitted = ranges_by_round.extract(std::prev(ranges_by_round.end()));
+        truncated_ids.insert(omitted.mapped().column_id.volume_id);
       }
     }
   }
-  std::vector<DamagedRange> ranges;
-  ranges.reserve(ranges_by_round.size());
-  for (const auto& [round, range] : ranges_by_round) {
-    ranges.push_back(range);
+  if (truncated_ids.size() > kTruncatedVolumeCountMax) {
+    truncated_ids = {kAllVolumesId};
   }
-  return ranges;
-}
-
-Buffer DamageList::encode_ranges(std::vector<DamagedRange> ranges) const {
-  return encode_envelope(StoredDamageList{superblock_.disk_id, std::move(ranges)});
+  StoredDamageList list{superblock_.disk_id, {}, {truncated_ids.begin(), truncated_ids.end()}};
+  for (const auto& [round, range] : ranges_by_round) {
+    list.ranges.push_back(range);
+  }
+  return list;
 }
 
 }  // namespace firn::storage

@@ -21,8 +21,9 @@ class DamageList {
   Task<Result<void>> store_ranges();
 
  private:
-  std::vector<DamagedRange> select_ranges() const;
-  Buffer encode_ranges(std::vector<DamagedRange> ranges) const;
+  struct StoredDamageList;
+
+  StoredDamageList select_ranges() const;
 
   DiskFile& file_;
   const Superblock& superblock_;

@@ -104,8 +104,12 @@ DiskStatus Disk::get_status() const {
         kDamagedRangeCountMax - std::min(status.damaged_ranges.size(), kDamagedRangeCountMax - 1);
     std::ranges::copy(column->list_damaged_ranges(range_count_max),
                       std::back_inserter(status.damaged_ranges));
+    if (column->has_unlisted_damage) {
+      status.damaged_ranges.push_back({column_id});
+    }
   }
   status.usable_bytes = get_usable_bytes();
+  status.shared_space = get_shared_space();
   status.is_file_system_full = backing_store_full_ || journal_.is_out_of_space() ||
                                backing_free_bytes_ <= backing_reserve_bytes_;
   return status;

@@ -90,6 +90,7 @@ class Disk {
   Task<Result<void>> wait_until_state_durable(const Column& column);
   // Makes Column::damaged_blocks durable. Every device check also calls it.
   Task<> store_damaged_ranges();
+  const MonitoredFile& get_file() const { return *file_; }
   // Covers completed writes and all earlier mutations.
   Task<Result<void>> sync() { return journal_.sync(); }
 
@@ -128,6 +129,7 @@ class Disk {
   uint64_t get_margin_bytes() const;
   void raise_demand(uint64_t demand_bytes);
   uint64_t get_usable_bytes() const;
+  std::optional<SharedSpace> get_shared_space() const;
   uint64_t get_granted_bytes(const Column& column) const;
   SpaceUse get_first_allowed_use() const;
   Result<SlotAllocator::Slot> allocate_slot(Column& column, SpaceUse use);
@@ -156,6 +158,7 @@ class Disk {
   uint64_t reserve_bytes_ = 0;
   uint64_t manifest_extent_count_ = 0;
   bool backing_store_full_ = false;  // From a refused write until a probe succeeds.
+  BackingSpace backing_space_;
   uint64_t backing_free_bytes_ = UINT64_MAX;
   uint64_t backing_capacity_bytes_ = 1;
   uint64_t backing_reserve_bytes_ = 0;

@@ -17,7 +17,7 @@ constexpr DiskId kFormatLockId = 0;
 struct Candidate {
   const StorageDiskOptions* options = nullptr;
   std::unique_ptr<MonitoredFile> file;
-  const MonitoredFile* monitored_file = nullptr;  // Valid while a step is suspended.
+  const MonitoredFile* monitored_file = nullptr;  // Null until the file is open.
   Superblock superblock;  // `format_complete` is false for a disk that is to be formatted.
   std::unique_ptr<Disk> disk;
   Result<void> status;
@@ -26,7 +26,14 @@ struct Candidate {
 
 Task<Result<void>> inspect_candidate(Runtime& runtime, const StorageServerOptions& options,
                                      Candidate& candidate) {
-  auto file = runtime.open_disk(candidate.options->path, candidate.options->create_size);
+  auto opening = runtime.open_disk_async(candidate.options->path, candidate.options->create_size);
+  if (!options.waits_for_file_system) {
+    opening = run_with_timeout(runtime, kStallTimeout, std::move(opening));
+  }
+  auto file = co_await opening;
+  if (has_error_code(file, ErrorCode::Timeout)) {
+    candidate.obstacle = OpenObstacle::Stalled;
+  }
   if (has_error_code(file, ErrorCode::Conflict)) {
     candidate.obstacle = OpenObstacle::InUse;
   }
@@ -123,7 +130,9 @@ Task<Result<void>> run_until_stalled(Clock& clock, Candidate& candidate, Task<Re
   TaskScope scope;
   scope.spawn(store_result(std::move(step), result, finished));
   while (!result) {
-    if (const Result<void> progress = candidate.monitored_file->check_progress(); !progress) {
+    const MonitoredFile* file = candidate.monitored_file;
+    if (const Result<void> progress = file != nullptr ? file->check_progress() : Result<void>();
+        !progress) {
       candidate.obstacle = OpenObstacle::Stalled;
       co_return progress;
     }

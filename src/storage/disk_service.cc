@@ -37,9 +37,11 @@ DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClien
       disk_(std::move(disk)),
       peers_(peers),
       append_queue_("append", options.queue_limits.append_count_max,
-                    options.queue_limits.append_bytes_max),
-      read_queue_("read", options.queue_limits.read_count_max, options.queue_limits.read_bytes_max),
-      control_queue_("control", options.queue_limits.control_request_count_max, 0),
+                    options.queue_limits.append_bytes_max, &disk_->get_file()),
+      read_queue_("read", options.queue_limits.read_count_max, options.queue_limits.read_bytes_max,
+                  &disk_->get_file()),
+      control_queue_("control", options.queue_limits.control_request_count_max, 0,
+                     &disk_->get_file()),
       listing_permits_(kListedExtentsInMemoryMax.get()),
       repairer_(runtime, *disk_, peers, options) {
   start_catch_up();
@@ -203,7 +205,8 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, ListTail
                                                   ListTailRequest::Reply& reply) {
   const bool is_incomplete = column->is_incomplete(disk_->get_id());
   co_await column->drain_appends();
-  reply = co_await list_tail_page(*disk_, *column, request.first_extent_id, listing_permits_);
+  reply =
+      co_await list_tail_page(clock_, *disk_, *column, request.first_extent_id, listing_permits_);
   reply.status.is_incomplete = is_incomplete;
   co_return co_await commit_column(*column);
 }

@@ -87,6 +87,19 @@ uint64_t Disk::get_usable_bytes() const {
                   subtract_saturating(backed_bytes, backing_reserve_bytes_));
 }
 
+std::optional<SharedSpace> Disk::get_shared_space() const {
+  if (backing_space_.file_system_id == 0) {
+    return std::nullopt;
+  }
+  const uint64_t free_bytes =
+      subtract_saturating(backing_space_.free_bytes, backing_reserve_bytes_);
+  const uint64_t used_bytes =
+      (superblock_.slot_count - slots_.get_free_count()) * superblock_.get_slot_bytes();
+  const uint64_t owned_bytes = used_bytes + (backing_free_bytes_ - backing_space_.free_bytes);
+  return SharedSpace{runtime_.get_boot_id() ^ backing_space_.file_system_id, free_bytes,
+                     subtract_saturating(get_usable_bytes(), owned_bytes)};
+}
+
 SpaceState Disk::get_space_state() const {
   const uint64_t reserve_count = get_reserve_slot_count();
   if (backing_store_full_ || journal_.is_out_of_space() ||
@@ -203,6 +216,7 @@ void Disk::refresh_backing_space() {
     return;
   }
   if (const std::optional<BackingSpace> space = file_->get_backing_space()) {
+    backing_space_ = *space;
     // Free slots that the file has allocated need no further space.
     const uint64_t used_bytes =
         superblock_.get_slot_offset(superblock_.slot_count - slots_.get_free_count());

@@ -6,6 +6,7 @@ namespace firn::storage {
 namespace {
 
 constexpr Threshold kBackgroundConcurrency(4);
+constexpr uint32_t kStalledRequestCountMax = 256;
 
 }  // namespace
 
@@ -21,7 +22,9 @@ RequestQueue::Reservation::~Reservation() {
 }
 
 Result<void> RequestQueue::check_capacity(uint64_t bytes) const {
-  if (count_ != 0 && (count_ >= count_max_ || bytes_ + bytes > bytes_max_)) {
+  const bool is_at_stall_limit =
+      count_ >= kStalledRequestCountMax && file_ != nullptr && !file_->check_progress();
+  if (count_ != 0 && (count_ >= count_max_ || bytes_ + bytes > bytes_max_ || is_at_stall_limit)) {
     return make_error(ErrorCode::Busy, "the disk's {} queue is full: request_count={} bytes={}",
                       name_, count_, bytes_);
   }

@@ -5,6 +5,7 @@
 
 #include "runtime/concurrency.h"
 #include "storage/disk_scheduler.h"
+#include "storage/monitored_file.h"
 
 namespace firn::storage {
 
@@ -23,8 +24,11 @@ class RequestQueue {
     uint64_t bytes_;
   };
 
-  RequestQueue(std::string_view name, uint32_t count_max, uint64_t bytes_max)
-      : name_(name), count_max_(count_max), bytes_max_(bytes_max) {}
+  // While `file` is stalled, the count limit is lower. Abandoned requests would otherwise use up
+  // the handlers of their connection, which also carries the requests for other disks.
+  RequestQueue(std::string_view name, uint32_t count_max, uint64_t bytes_max,
+               const MonitoredFile* file = nullptr)
+      : name_(name), count_max_(count_max), bytes_max_(bytes_max), file_(file) {}
 
   // Fails with ErrorCode::Busy if a request of `bytes` would exceed a limit of a nonempty queue.
   Result<void> check_capacity(uint64_t bytes) const;
@@ -33,6 +37,7 @@ class RequestQueue {
   std::string_view name_;
   uint32_t count_max_;
   uint64_t bytes_max_;
+  const MonitoredFile* file_;
   uint32_t count_ = 0;
   uint64_t bytes_ = 0;
 };

@@ -431,7 +431,11 @@ Task<Result<void>> Repairer::scrub_column(Column& column) {
   if (column.manifest) {
     extents = column.manifest->to_manifest().extents;
   }
-  co_return co_await repair_extents(column, std::move(extents), scrub_throttle_);
+  const Result<void> result = co_await repair_extents(column, std::move(extents), scrub_throttle_);
+  if (result && std::exchange(column.has_unlisted_damage, false)) {
+    co_await disk_.store_damaged_ranges();
+  }
+  co_return result;
 }
 
 Result<void> Repairer::start_extent_repair(const std::shared_ptr<Column>& column,

@@ -51,6 +51,8 @@ struct StorageServerOptions {
   };
   // Called for each request that follows the creation or the claim of a volume in etcd.
   std::function<void()> report_metadata_change = [] {};
+  // Whether open_disks() waits for a hung file system. Otherwise its disk counts as stalled.
+  bool waits_for_file_system = false;
   uint32_t extent_blocks = 2048;  // Applies when a disk is formatted.
   // Per disk. 0 means unlimited.
   uint64_t repair_bytes_per_second = 200 * kMiB;

@@ -285,6 +285,7 @@ struct StorageServer::State {
                                               storage::DiskIdCheck check_id) {
     StorageServerOptions disk_options = options;
     disk_options.disks.assign(1, disk);
+    disk_options.waits_for_file_system = true;
     disk_options.report_formatted_disk = [](bool) { return true; };
     auto disks = co_await storage::open_disks(runtime, disk_options, buffers, std::move(check_id));
     FIRN_CO_RETURN_IF_ERROR(disks);

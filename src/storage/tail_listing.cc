@@ -9,6 +9,8 @@ namespace {
 
 constexpr Threshold kReadConcurrency(8);
 constexpr Threshold kPageExtentCountMax(256);
+// A page starts no further reads after this time, so that its client sees progress on a slow disk.
+constexpr Duration kPageTimeMax = 2s;
 // The listing of one extent is smaller than the extent, so it always fits.
 constexpr size_t kPageBytesMax = kRpcBodyBytesMax - 64 * kKiB;
 
@@ -104,15 +106,17 @@ ListedExtent list_extent_records(ExtentId extent_id, uint64_t nonce, ByteSpan bl
   return listed;
 }
 
-Task<ListTailRequest::Reply> list_tail_page(Disk& disk, const Column& column,
+Task<ListTailRequest::Reply> list_tail_page(const Clock& clock, Disk& disk, const Column& column,
                                             ExtentId first_extent_id, Semaphore& read_permits) {
   const std::vector<ExtentIdentity> identities =
       select_log_extents(column, column.is_active_member(disk.get_id()), first_extent_id);
   // Indexes start in order, so the listed extents are a prefix of `identities`.
   std::vector<ListedExtent> listed;
   size_t listed_bytes = 0;
+  const TimePoint end_time = clock.get_time() + kPageTimeMax;
   const std::function<Task<Result<void>>(size_t)> list = [&](size_t index) -> Task<Result<void>> {
-    if (listed_bytes < kPageBytesMax) {
+    if (index == 0 ||
+        (index == listed.size() && listed_bytes < kPageBytesMax && clock.get_time() < end_time)) {
       listed.emplace_back();
       ListedExtent extent = co_await list_extent(disk, column, identities[index], read_permits);
       listed_bytes += get_encoded_size(extent);

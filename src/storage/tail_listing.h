@@ -12,7 +12,7 @@ ListedExtent list_extent_records(ExtentId extent_id, uint64_t nonce, ByteSpan bl
 
 // Returns one page of the listing that ListTailRequest describes, without a status. Holds one of
 // `read_permits` for each extent that it has in memory.
-Task<ListTailRequest::Reply> list_tail_page(Disk& disk, const Column& column,
+Task<ListTailRequest::Reply> list_tail_page(const Clock& clock, Disk& disk, const Column& column,
                                             ExtentId first_extent_id, Semaphore& read_permits);
 
 }  // namespace firn::storage

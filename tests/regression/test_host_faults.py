@@ -15,7 +15,7 @@ import pytest
 from support.api_server import ApiServer
 from support.block_io import open_export, run_tool, write_pattern
 from support.command_line import get_binary_path
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.polling import wait_until
 from support.units import MIB
 
@@ -166,7 +166,6 @@ def test_hung_fuse_file_system_stops_only_its_own_disk(stack, plain_cluster, tmp
 
 
 @pytest.mark.root
-@mark_known_bug("K38", is_deterministic=False)
 def test_adding_a_disk_on_a_frozen_file_system_stops_no_other(mount_path, plain_cluster):
     with freeze_file_system(mount_path):
         addition = plain_cluster.start_command(
@@ -177,7 +176,6 @@ def test_adding_a_disk_on_a_frozen_file_system_stops_no_other(mount_path, plain_
     check_promise(is_other_disk_up, "the other disk is missing")
 
 
-@mark_known_bug("K21", is_deterministic=True)
 def test_sparse_disk_files_share_the_space_of_their_file_system(start_cluster, tmp_path):
     capacity_bytes = shutil.disk_usage(tmp_path).total
     cluster = start_cluster(server_count=4, disks_per_server=2, agent_count=1,

@@ -160,10 +160,18 @@ struct SpaceUsage {
     capacity_bytes += disk.status->capacity_bytes;
     used_bytes += disk.status->used_bytes;
     live_bytes += disk.space.live_bytes;
-    usable_bytes += disk.space.usable_bytes;
+    disks.push_back(&disk);
+  }
+  uint64_t compute_usable_bytes() const {
+    uint64_t usable_bytes = 0;
+    for (const DiskSpace& space : divide_shared_space(disks)) {
+      usable_bytes += space.usable_bytes;
+    }
+    return usable_bytes;
   }
   double get_fill_percent() const { return compute_percent(used_bytes, capacity_bytes); }
   Json describe() const {
+    const uint64_t usable_bytes = compute_usable_bytes();
     return {{"disk_count", disk_count},
             {"capacity_bytes", capacity_bytes},
             {"used_bytes", used_bytes},
@@ -178,7 +186,7 @@ struct SpaceUsage {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t live_bytes = 0;
-  uint64_t usable_bytes = 0;
+  std::vector<const DiskReport*> disks;
 };
 
 }  // namespace
@@ -223,7 +231,7 @@ Json describe_headroom(const ClusterHealth& cluster) {
     }
   }
   const std::optional<WorstLoss>& loss = cluster.space.worst_loss;
-  return {{"live_percent", compute_percent(total.live_bytes, total.usable_bytes)},
+  return {{"live_percent", compute_percent(total.live_bytes, total.compute_usable_bytes())},
           {"writable_bytes", cluster.space.writable_bytes},
           {"rebuild_headroom_bytes",
            loss ? Json(static_cast<uint64_t>(std::max<int64_t>(loss->headroom_bytes, 0))) : Json()},

@@ -14,6 +14,7 @@
 #include <array>
 #include <chrono>
 #include <filesystem>
+#include <future>
 #include <thread>
 
 #include "runtime/uring/file_status.h"
@@ -34,30 +35,39 @@ struct LockedFile : FileDescriptor {
   ~LockedFile() { ::flock(get(), LOCK_UN); }
 };
 
-// Punching a hole in a block device sends write-zeroes, which SATA lacks. A discard needs a
-// blocking ioctl before Linux 6.12. Its thread keeps the device locked, so that no later user of
-// the range can overtake it. Returns 0 or an errno value.
-Task<int> discard_device_range(Ring& ring, std::shared_ptr<LockedFile> device, uint64_t offset,
-                               uint64_t size) {
+// Runs `function` on a new thread, which outlives a cancellation and destroys `function` before the
+// task ends. Returns the result, 0 or an errno value, or the errno value of a failed start.
+Task<int> run_on_thread(Ring& ring, std::move_only_function<int()> function) {
   const auto finished = std::make_shared<FileDescriptor>(::eventfd(0, EFD_CLOEXEC));
   if (!finished->is_open()) {
     co_return errno;
   }
   try {
-    std::thread([device = std::move(device), finished, range = std::array{offset, size}]() mutable {
-      const int error_number = ::ioctl(device->get(), BLKDISCARD, range.data()) == 0 ? 0 : errno;
-      device.reset();
+    std::thread([function = std::move(function), finished]() mutable {
+      const int error_number = function();
+      function = nullptr;
       ::eventfd_write(finished->get(), error_number + 1);
     }).detach();
   } catch (const std::system_error& error) {
     co_return error.code().value();
   }
-  // The wait also ends at an error, and the range must not be reused before the thread's event.
+  // The wait also ends at an error, and the task must not end before the thread's event.
   for (pollfd event{finished->get(), POLLIN, 0}; ::poll(&event, 1, 0) != 1;) {
     co_await ring.wait_for_poll_events(finished, finished->get(), POLLIN);
   }
   eventfd_t value = 0;
   co_return ::eventfd_read(finished->get(), &value) == 0 ? static_cast<int>(value - 1) : errno;
+}
+
+// Punching a hole in a block device sends write-zeroes, which SATA lacks. A discard needs a
+// blocking ioctl before Linux 6.12. Its thread keeps the device locked, so that no later user of
+// the range can overtake it. Returns 0 or an errno value.
+Task<int> discard_device_range(Ring& ring, std::shared_ptr<LockedFile> device, uint64_t offset,
+                               uint64_t size) {
+  return run_on_thread(ring,
+                       [device = std::move(device), range = std::array{offset, size}]() mutable {
+                         return ::ioctl(device->get(), BLKDISCARD, range.data()) == 0 ? 0 : errno;
+                       });
 }
 
 class DirectDisk final : public DiskFile {
@@ -132,7 +142,8 @@ class DirectDisk final : public DiskFile {
     }
     return BackingSpace{.capacity_bytes = file_system->f_blocks * file_system->f_frsize,
                         .free_bytes = file_system->f_bavail * file_system->f_frsize,
-                        .allocated_bytes = static_cast<uint64_t>(file->st_blocks) * S_BLKSIZE};
+                        .allocated_bytes = static_cast<uint64_t>(file->st_blocks) * S_BLKSIZE,
+                        .file_system_id = file->st_dev};
   }
 
  private:
@@ -186,8 +197,11 @@ class DirectDisk final : public DiskFile {
   DiskPollPolicy::History write_history_;
 };
 
-Result<FileDescriptor> open_exclusively(Ring& ring, const std::string& path, bool create,
-                                        bool waits_for_lock) {
+// Waits before the next attempt to lock a disk, or returns false if there is to be none.
+using LockWait = std::function<bool()>;
+
+Result<FileDescriptor> open_exclusively(const std::string& path, bool create,
+                                        const LockWait& wait_for_lock) {
   std::error_code ignored_error;
   int flags = O_RDWR | O_DIRECT | O_CLOEXEC;
   if (std::filesystem::is_block_file(path, ignored_error)) {
@@ -209,12 +223,9 @@ Result<FileDescriptor> open_exclusively(Ring& ring, const std::string& path, boo
     if (errno != EBUSY && errno != EWOULDBLOCK) {
       return make_system_error(errno, "open disk", path);
     }
-    if (!waits_for_lock) {
+    if (!wait_for_lock()) {
       break;
     }
-    std::this_thread::sleep_for(kLockRetryInterval);
-    // The holder may be a cancelled operation of this ring.
-    ring.submit_and_wait(0ns);
   }
   return make_error(ErrorCode::Conflict,
                     "disk {} is in use; stop the process that has it open, or unmount it", path);
@@ -232,11 +243,11 @@ Result<void> initialize_file(const FileDescriptor& file, const std::string& path
   return {};
 }
 
-}  // namespace
-
-Result<std::unique_ptr<DiskFile>> open_direct_disk(Ring& ring, const std::string& path,
-                                                   uint64_t create_size, bool waits_for_lock) {
-  Result<FileDescriptor> file = open_exclusively(ring, path, create_size != 0, waits_for_lock);
+// Does not access `ring`, so any thread may call it.
+Result<std::unique_ptr<DiskFile>> open_disk_blocking(Ring& ring, const std::string& path,
+                                                     uint64_t create_size,
+                                                     const LockWait& wait_for_lock) {
+  Result<FileDescriptor> file = open_exclusively(path, create_size != 0, wait_for_lock);
   FIRN_RETURN_IF_ERROR(file);
   const off_t end_offset = ::lseek(file->get(), 0, SEEK_END);
   if (end_offset < 0) {
@@ -249,6 +260,38 @@ Result<std::unique_ptr<DiskFile>> open_direct_disk(Ring& ring, const std::string
     size = create_size;
   }
   return std::make_unique<DirectDisk>(ring, path, std::move(*file), size - size % kAlignmentBytes);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DiskFile>> open_direct_disk(Ring& ring, const std::string& path,
+                                                   uint64_t create_size, bool waits_for_lock) {
+  return open_disk_blocking(ring, path, create_size, [&] {
+    if (waits_for_lock) {
+      std::this_thread::sleep_for(kLockRetryInterval);
+      // The holder may be a cancelled operation of this ring.
+      ring.submit_and_wait(0ns);
+    }
+    return waits_for_lock;
+  });
+}
+
+Task<Result<std::unique_ptr<DiskFile>>> open_direct_disk_async(Ring& ring, std::string path,
+                                                               uint64_t create_size) {
+  std::promise<Result<std::unique_ptr<DiskFile>>> promise;
+  std::future<Result<std::unique_ptr<DiskFile>>> disk = promise.get_future();
+  auto open_file = [&ring, path, create_size, promise = std::move(promise)]() mutable {
+    promise.set_value(open_disk_blocking(ring, path, create_size, [] {
+      std::this_thread::sleep_for(kLockRetryInterval);
+      return true;
+    }));
+    return 0;
+  };
+  const int error_number = co_await run_on_thread(ring, std::move(open_file));
+  if (error_number != 0) {
+    co_return make_system_error(error_number, "start a thread to open disk", path);
+  }
+  co_return disk.get();
 }
 
 }  // namespace firn

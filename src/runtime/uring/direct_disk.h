@@ -13,5 +13,8 @@ namespace firn {
 // The disk's get_size() follows a device or file that shrinks, and is 0 for a deleted file.
 Result<std::unique_ptr<DiskFile>> open_direct_disk(Ring& ring, const std::string& path,
                                                    uint64_t create_size, bool waits_for_lock);
+// Implements Runtime::open_disk_async with a thread, which always waits for the lock.
+Task<Result<std::unique_ptr<DiskFile>>> open_direct_disk_async(Ring& ring, std::string path,
+                                                               uint64_t create_size);
 
 }  // namespace firn

@@ -156,6 +156,11 @@ Result<std::unique_ptr<DiskFile>> UringRuntime::open_disk(const std::string& pat
   return disk;
 }
 
+Task<Result<std::unique_ptr<DiskFile>>> UringRuntime::open_disk_async(std::string path,
+                                                                      uint64_t create_size) {
+  return open_direct_disk_async(*state_->ring, std::move(path), create_size);
+}
+
 Result<std::unique_ptr<SharedMemory>> UringRuntime::open_shared_memory(const std::string& path,
                                                                        uint64_t create_size) {
   return open_mapped_file(*state_->ring, path, create_size);

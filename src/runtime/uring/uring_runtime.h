@@ -57,6 +57,8 @@ class UringRuntime : public Runtime {
   Task<> run_job(std::move_only_function<void()> job) override;
   Result<std::unique_ptr<DiskFile>> open_disk(const std::string& path,
                                               uint64_t create_size) override;
+  Task<Result<std::unique_ptr<DiskFile>>> open_disk_async(std::string path,
+                                                          uint64_t create_size) override;
   Result<std::unique_ptr<SharedMemory>> open_shared_memory(const std::string& path,
                                                            uint64_t create_size) override;
   void remove_shared_memory(const std::string& path) override;

@@ -55,6 +55,22 @@ TEST_F(SpaceUsageTest, GarbageIsWritableAndNoProblemEvenAtTheReserve) {
   EXPECT_TRUE(check_drain(cluster_, {1}));
 }
 
+TEST_F(SpaceUsageTest, CountsTheFreeSpaceOfAFileSystemOnce) {
+  build_cluster(6, 120);
+  for (size_t index = 0; index < cluster_.disks.size(); ++index) {
+    cluster_.disks[index].status->shared_space = {index + 1, 400, 400};
+  }
+  EXPECT_THAT(list_problem_codes(), IsEmpty());
+  EXPECT_EQ(cluster_.space.writable_bytes, 6 * (900 - 600) / 3);
+
+  for (size_t index = 0; index < cluster_.disks.size(); ++index) {
+    cluster_.disks[index].status->shared_space->file_system_id = 1 + (index / 2);
+  }
+  EXPECT_THAT(list_problem_codes(), ElementsAre("no_rebuild_space"));
+  EXPECT_EQ(cluster_.space.writable_bytes, 6 * (720 - 600) / 3);
+  EXPECT_TRUE(has_error_code(check_drain(cluster_, {1, 2}), ErrorCode::NoSpace));
+}
+
 TEST_F(SpaceUsageTest, NamesTheLargestServerThatCouldNotBeRebuilt) {
   build_cluster(6, 60);
   cluster_.disks[4].status->usable_bytes = 2000;

@@ -284,6 +284,39 @@ TEST_F(RepairTest, TheDamageListOmitsDeletedExtents) {
   EXPECT_EQ(probe_disk(0).damaged_ranges.size(), 2);
 }
 
+TEST_F(RepairTest, DamageThatTheListOmitsIsReportedUntilAScrub) {
+  constexpr uint32_t kListedExtentCount = 50;  // With 8 ranges each.
+  add_server(16 * kMiB);
+  add_server(16 * kMiB);
+  create_column(2);
+  std::vector<TestRecord> records;
+  for (uint32_t counter = 0; counter <= kListedExtentCount; ++counter) {
+    records.push_back({counter, 0, kTestExtentBlocks});
+    append_to_servers({0, 1}, records.back());
+    for (uint32_t block_index = 1; block_index < kTestExtentBlocks; block_index += 2) {
+      corrupt_block(0, counter, block_index);
+      corrupt_block(1, counter, block_index);
+    }
+  }
+  put_manifest({0, 1}, make_manifest(1, kListedExtentCount + 1, records));
+  world.run_for(1min);  // A restart verifies the extents of recent appends.
+  ASSERT_TRUE(is_success(call(0, ScrubColumnRequest{get_target(0)})));
+  restart_server(0);
+  ASSERT_TRUE(wait_until_caught_up(0));
+  put_manifest({0, 1}, make_manifest(2, kListedExtentCount + 1, {records.back()}));
+  world.run_for(10s);
+  EXPECT_FALSE(probe_disk(0).damaged_ranges.empty());
+  restart_server(0);
+  EXPECT_FALSE(probe_disk(0).damaged_ranges.empty());
+
+  ASSERT_TRUE(wait_until_caught_up(0));
+  ASSERT_TRUE(is_success(call(0, ScrubColumnRequest{get_target(0)})));
+  restart_server(0);
+  EXPECT_THAT(probe_disk(0).damaged_ranges,
+              testing::AllOf(testing::SizeIs(8),
+                             testing::Each(testing::Field(&DamagedRange::block_count, 1))));
+}
+
 TEST_F(RepairTest, AFullDamageListKeepsARangeOfEveryVolume) {
   const auto make_columns = [] {
     ColumnMap columns;

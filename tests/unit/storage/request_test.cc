@@ -1,4 +1,5 @@
 #include "rpc/read_batch_messages.h"
+#include "runtime/concurrency.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace firn::storage {
@@ -226,6 +227,32 @@ TEST_F(RequestTest, StalledDiskAnswersBusyAndDoesNotBlockOthers) {
   world.run_for(3s);
   EXPECT_TRUE(is_success(first->value()));
   EXPECT_TRUE(is_success(append(0, {1, 2})));
+}
+
+TEST_F(RequestTest, RequestsToHungDisksDoNotReachTheHandlerLimitOfTheConnection) {
+  TestServer& server = add_server();
+  const std::array hung_disks{&server.disk,
+                              &server.process.get_host().add_disk("/disk1", 4 * kMiB)};
+  server.process.get_host().add_disk("/disk2", 4 * kMiB);
+  server.options.disks.push_back({"disk1", "/disk1"});
+  server.options.disks.push_back({"disk2", "/disk2"});
+  create_column(1);
+  const auto send_creation = [&](size_t disk_index) {
+    const ReplicaTarget target{server.server->get_disk_ids()[disk_index], {78, 0}, state};
+    return send(0, CreateColumnRequest{target, 0, make_root(0)});
+  };
+  for (sim::Disk* disk : hung_disks) {
+    disk->stall(1h);
+  }
+  // 100 requests per second and disk, which their sender abandons.
+  for (size_t second = 0; second < 100; ++second) {
+    for (size_t index = 0; index < 200; ++index) {
+      start_request(send_creation(index % hung_disks.size()));
+    }
+    world.run_for(1s);
+    cancel_requests();
+  }
+  EXPECT_TRUE(is_success(world.run(run_with_timeout(client, 1s, send_creation(2)))));
 }
 
 TEST(FailureTest, FailedWriteOrSyncLeavesOnlyReads) {
