@@ -21,4 +21,4 @@ records one, which blocks on a file system that hangs in path lookups. With faul
 **Cost:** On the other file systems, a thread per status call and a handover per transfer. Not measured.
 
 **Test:** `test_hung_fuse_file_system_stops_only_its_own_disk` and
-`test_adding_a_disk_on_a_frozen_file_system_stops_no_other`, in `tests/regression/test_host_faults.py`.
+`test_adding_a_disk_on_a_frozen_file_system_stops_no_other` and the test after it, in `tests/regression/test_host_faults.py`.

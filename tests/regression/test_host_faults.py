@@ -176,6 +176,23 @@ def test_adding_a_disk_on_a_frozen_file_system_stops_no_other(mount_path, plain_
     check_promise(is_other_disk_up, "the other disk is missing")
 
 
+@pytest.mark.root
+def test_server_starts_beside_a_disk_on_a_frozen_file_system(mount_path, plain_cluster, stack):
+    address = plain_cluster.list_processes()["server0"]["address"]
+    plain_cluster.inject_fault("kill", "server0")
+    plain_cluster.wait_for_disk("server0/disk0", "missing")
+    with freeze_file_system(mount_path):
+        server = stack.enter_context(subprocess.Popen(
+            [get_binary_path(), "--config", plain_cluster.config_path, "server",
+             "--name", "server0", "--listen", address,
+             "--state-directory", plain_cluster.directory / "server0",
+             "--disk", plain_cluster.get_disk_path("server0/disk0"),
+             "--disk", mount_path / "frozen.img", "--disk-size", "256M"]))
+        stack.callback(server.kill)
+        plain_cluster.wait_for_disk("server0/disk0", "up")
+    plain_cluster.wait_for_disk("server0/frozen", "up")
+
+
 def test_sparse_disk_files_share_the_space_of_their_file_system(start_cluster, tmp_path):
     capacity_bytes = shutil.disk_usage(tmp_path).total
     cluster = start_cluster(server_count=4, disks_per_server=2, agent_count=1,
