@@ -8,6 +8,6 @@
 
 **Fix.** A connection is replaced only if its queue of replies has not changed for 5 s.
 
-**Cost.** The second client is refused while the first keeps reading. A reader that takes over 5 s for one socket buffer still counts as stalled.
+**Cost.** The second client is refused while the first keeps reading. A reader that takes over 5 s for one socket buffer still counts as stalled, and so does one whose small replies all fit into the socket.
 
 **Test.** `tests/regression/test_nbd_closed_connections.py::test_client_that_reads_slowly_after_disconnect_gets_its_replies`.

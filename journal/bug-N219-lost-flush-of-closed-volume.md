@@ -6,7 +6,8 @@
 
 **Cause.** A new connection was blocked only if the process still had the lost volume open.
 
-**Fix.** The lost flush alone blocks it.
+**Fix.** The lost flush alone blocks it. That at first also blocked a process that had only opened and closed an incoming attachment, if a forced attach cancelled that migration.
+The destination now removes such a marker, unless the process writes to another volume or the source is already known to have ended uncleanly.
 
 **Cost.** A long-running tool that has closed such a volume must also disconnect once from the next volume before it can write to that.
 

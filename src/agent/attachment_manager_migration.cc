@@ -94,6 +94,9 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
       !has_live_attachment(record, slot.incoming->record.id)) {
     spdlog::info("volume {}: incoming attachment {} has ended", record.name,
                  format_id(slot.incoming->record.id));
+    if (!record.has_ended_uncleanly(slot.incoming->source->get_attachment_id())) {
+      slot.incoming->endpoint->get_order().remove_markers_of_closed_clients();
+    }
     tasks_.spawn(buffers_.remove_file_if_ended({record.name, slot.incoming->record.id}));
     close_incoming(slot);
   }

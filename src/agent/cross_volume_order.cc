@@ -100,6 +100,7 @@ Result<void> CrossVolumeOrder::add_connection(const std::string& client_id) {
   const Result<void> added = add_connection_markers(client_id, client);
   if (added) {
     ++client.connection_count;
+    client.final_epoch.reset();
     client.may_reconnect = false;
     for (auto& [other_id, other] : clients_) {
       other.may_reconnect &= other.has_connection_marker;
@@ -340,6 +341,31 @@ void CrossVolumeOrder::remove_early_flush_markers() {
   update_clients();
 }
 
+void CrossVolumeOrder::remove_markers_of_saved_clients() {
+  for (auto& [client_id, client] : clients_) {
+    if (volume_ != nullptr && client.connection_count == 0 && client.has_early_flush_marker) {
+      const VolumeStatus status = volume_->get_status();
+      client.final_epoch = client.final_epoch.value_or(status.acknowledged_epoch);
+      if (status.durable_epoch >= *client.final_epoch) {
+        directory_.remove_marker(client_id, make_marker(MarkerKind::EarlyFlush));
+        client.has_early_flush_marker = false;
+      }
+    }
+  }
+  update_clients();
+}
+
+void CrossVolumeOrder::remove_markers_of_closed_clients() {
+  for (auto& [client_id, client] : clients_) {
+    if (client.connection_count == 0 && !client.may_reconnect &&
+        !has_foreign_marker(client_id, MarkerKind::Writer)) {
+      directory_.remove_marker(client_id, make_marker(MarkerKind::EarlyFlush));
+      client.has_early_flush_marker = false;
+    }
+  }
+  update_clients();
+}
+
 // Runs while there is an EarlyFlush marker.
 Task<> CrossVolumeOrder::release_early_flush_markers() {
   const auto has_conflict = [this](const auto& entry) {
@@ -360,6 +386,8 @@ Task<> CrossVolumeOrder::release_early_flush_markers() {
       }
     } else if (is_idle()) {
       break;
+    } else {
+      remove_markers_of_saved_clients();
     }
   }
   remove_early_flush_markers();

@@ -58,6 +58,8 @@ class CrossVolumeOrder {
   bool prepare_flush();
   // Removes the EarlyFlush markers now if every acknowledged flush is durable.
   void remove_markers_of_saved_flushes();
+  // For a cancelled incoming attachment. Keeps the markers of clients that write to other volumes.
+  void remove_markers_of_closed_clients();
 
   // Whether wait_until_writable() is in progress.
   bool is_write_waiting() const { return is_write_waiting_; }
@@ -73,6 +75,7 @@ class CrossVolumeOrder {
     bool has_early_flush_marker = false;
     bool has_writer_marker = false;
     bool may_write = false;
+    std::optional<uint64_t> final_epoch;  // Covers its flushes, while it has no connection.
   };
 
   ClientMarker make_marker(MarkerKind kind) const { return {volume_id_, attachment_id_, kind}; }
@@ -87,6 +90,8 @@ class CrossVolumeOrder {
   bool try_permit_early_flushes(const std::string& client_id, Client& client);
   Result<void> add_early_flush_marker(const std::string& client_id, Client& client);
   void remove_early_flush_markers();
+  // The flushes of other clients can keep the volume from becoming idle.
+  void remove_markers_of_saved_clients();
   // Removes the clients that have left, and recomputes `may_write_`.
   void update_clients();
   Task<> release_early_flush_markers();

@@ -136,6 +136,54 @@ def test_migration_does_not_release_a_write_that_follows_a_lost_flush(volumes):
     assert cluster.get_volume_status("data")["attachment_id"] == source_id
 
 
+@mark_known_bug("N220", is_deterministic=False)
+def test_exit_of_the_source_does_not_release_a_write_that_follows_a_lost_flush(volumes):
+    cluster = volumes.cluster
+    volumes.lose_log()
+    source_id = cluster.get_volume_status("data")["attachment_id"]
+    incoming = cluster.run_command("volume", "attach", "data", "--migrate-from", source_id)
+    volumes.data.shutdown()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        subprocess.run(["qemu-io", "-f", "raw", "-c", "write 0 4k", incoming["uri"]], timeout=10)
+    check_promise(cluster.get_volume_status("data")["written_bytes"] == 0, "the write is admitted")
+
+
+def test_detach_of_the_source_waits_until_the_other_volume_is_saved(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="8G", agent_count=3)
+    with contextlib.ExitStack() as stack:
+        volumes = LogAndData(cluster, stack)
+        source_id = cluster.get_volume_status("data")["attachment_id"]
+        cluster.run_command(
+            "volume", "attach", "data", "--agent", "agent2", "--migrate-from", source_id
+        )
+        for handle in (volumes.data, volumes.log):
+            shut_down_socket(handle)
+    wait_until(lambda: cluster.get_volume_status("data")["connection_count"] == 0, "it has closed")
+    detach = cluster.start_command("volume", "detach", "data", "--attachment", source_id)
+    time.sleep(4)
+    assert detach.is_running()
+    cluster.inject_fault("heal")
+    detach.wait_for_result()
+
+
+def test_cancelled_migration_blocks_no_write_of_a_client_that_has_closed_it(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="8G", agent_count=3)
+    source = cluster.attach_new_volume("log", "1M")
+    data_uri = cluster.attach_new_volume("data", "1M")["uri"]
+    incoming = cluster.run_command(
+        "volume", "attach", "log", "--agent", "agent1", "--migrate-from", source["attachment_id"]
+    )
+    read_block(incoming["uri"])
+    clients = Path(source["socket_path"]).parents[1] / "clients"
+    wait_until(lambda: not list(clients.glob("*/*.connection")), "the connection has ended")
+    cluster.run_command("volume", "attach", "log", "--agent", "agent2", "--force")
+    wait_until(lambda: not (clients / incoming["attachment_id"]).exists(), "it is cancelled")
+    with open_export(data_uri) as data:
+        is_admitted = wait_for_reply(data, data.aio_pwrite(make_block("page"), 0), 20)
+        shut_down_socket(data)
+    assert is_admitted
+
+
 def test_disconnection_ends_the_wait(volumes):
     volumes.lose_log()
     volumes.data.shutdown()

@@ -13,6 +13,8 @@ namespace {
 
 // How long a sync or wait is repeated after the first transient error of an outage.
 constexpr Duration kAgentRestartTimeout = 30s;
+// How long a detach is repeated while it waits for the flushes of another volume.
+constexpr Duration kBusyAgentTimeout = 30s;
 // How often a pending sync or wait checks that its attachment still exists.
 constexpr Duration kAttachmentCheckInterval = 1s;
 
@@ -306,7 +308,14 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
   if (attachment && !attachment->lost) {
     const DetachVolumeRequest request{name, force, attachment->id};
     const auto attempt = [&] { return client.rpc->call(location->address, request); };
-    const auto reply = co_await retry_for(*client.runtime, kProbeTimeout, attempt);
+    auto reply = co_await retry_for(*client.runtime, kProbeTimeout, attempt);
+    for (const TimePoint deadline = client.runtime->get_time() + kBusyAgentTimeout;
+         has_error_code(reply, ErrorCode::Busy);) {
+      if (client.runtime->get_time() >= deadline) {
+        co_return make_error(ErrorCode::Busy, "{}; repeat the command", reply.error().message);
+      }
+      reply = co_await retry_for(*client.runtime, kProbeTimeout, attempt);
+    }
     if (reply) {
       co_await publish_volume_label(client, name);
       co_return attachment;

@@ -253,6 +253,24 @@ TEST_F(CrossVolumeTest, MigratedClientWaitsForEarlyFlushesOfAVolumeThatItHasClos
   expect_data_write_waits_for_log(destination_client);
 }
 
+TEST_F(CrossVolumeTest, MigrationDoesNotWaitForTheNextClientOfAClosedVolume) {
+  connect(data_volume, client);
+  flush_log_early();
+  log_volume.connection.reset();
+  connect(log_volume, get_agent(0).get_host().add_process("other_client"));
+  const auto source_connection = std::move(data_volume.connection);
+  const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
+  data_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  connect(data_volume, destination_client);
+  const Outcome& written = start(write_counter(data_volume, 1));
+  EXPECT_FALSE(written);
+  world.get_network().heal_partitions();
+  for (int index = 0; index < 50; ++index) {
+    ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  }
+  EXPECT_TRUE(has_succeeded(written));
+}
+
 TEST_F(CrossVolumeTest, DetachOfTheSourceWaitsForEarlyFlushesOfItsLastClient) {
   connect(data_volume, client);
   flush_log_early();
