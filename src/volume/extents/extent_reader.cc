@@ -48,6 +48,15 @@ ExtentReader::Attempt* ExtentReader::Read::find_attempt(DiskId disk_id) {
   return attempt == attempts.end() ? nullptr : attempt;
 }
 
+bool ExtentReader::Read::may_combine_members() const {
+  const auto has_damaged_block = [](const Attempt& attempt) {
+    return attempt.state == AttemptState::NoValidCopy &&
+           (attempt.error_code == ErrorCode::Corrupt || attempt.error_code == ErrorCode::Io);
+  };
+  return get_end_block(range) - (range.offset / kBlockDataBytes) > 1 &&
+         std::ranges::count_if(attempts, has_damaged_block) > 1;
+}
+
 Task<Result<void>> ExtentReader::read(StoredRange range, std::span<uint8_t> output) {
   return is_inherited(range) ? inherited_read_({{range, output}})
                              : execute_read(range, output, std::nullopt);
@@ -186,6 +195,9 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
       if (read.find_attempt(*disk_id)->state != AttemptState::InFlight) {
         continue;
       }
+    } else if (read.may_combine_members()) {
+      FIRN_CO_RETURN_IF_ERROR(co_await read_halves(range, output));
+      read.succeeded = true;
     } else if (is_exhausted(read)) {
       // The column may have moved to disks that this writer does not know.
       const Result<void> refreshed = co_await refresh_memberships(started_refresh_count_);
@@ -212,6 +224,17 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
     }
   }
   co_return Result<void>{};
+}
+
+Task<Result<void>> ExtentReader::read_halves(StoredRange range, std::span<uint8_t> output) {
+  const uint32_t middle_block = ((range.offset / kBlockDataBytes) + get_end_block(range)) / 2;
+  StoredRange first_half = range;
+  first_half.size = (middle_block * kBlockDataBytes) - range.offset;
+  StoredRange second_half = range;
+  second_half.offset += first_half.size;
+  second_half.size -= first_half.size;
+  FIRN_CO_RETURN_IF_ERROR(co_await read(first_half, output.first(first_half.size)));
+  co_return co_await read(second_half, output.subspan(first_half.size));
 }
 
 std::optional<DiskId> ExtentReader::select_member(Read& read) {

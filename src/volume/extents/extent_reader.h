@@ -22,7 +22,7 @@ class ExtentReader {
   ExtentReader(VolumeEnvironment environment, ColumnSet& columns);
 
   // Fills `output`, which has `range.size` bytes. Waits while a member that may have the bytes is
-  // unreachable. Fails with ErrorCode::DataLoss if no member has a valid copy.
+  // unreachable. Fails with ErrorCode::DataLoss if no member has a valid copy of some block.
   Task<Result<void>> read(StoredRange range, std::span<uint8_t> output);
   // Like read() for each of at most kReadBatchCountMax parts. Parts that one disk can serve share
   // their first request; each is hedged and retried by itself. Another thread may write the outputs
@@ -72,6 +72,9 @@ class ExtentReader {
     Condition attempt_finished;
 
     Attempt* find_attempt(DiskId disk_id);
+    // True if `range` has several blocks and is damaged on several members, so that each block may
+    // still have a valid copy.
+    bool may_combine_members() const;
   };
 
   Task<Result<void>> read_own_parts(std::span<const ReadPart> parts);
@@ -83,6 +86,8 @@ class ExtentReader {
                                     Duration hedge_delay);
   Task<Result<void>> execute_read(StoredRange range, std::span<uint8_t> output,
                                   std::optional<FirstAttempt> first_attempt);
+  // Splits `range`, which covers at least two blocks, at a block boundary.
+  Task<Result<void>> read_halves(StoredRange range, std::span<uint8_t> output);
   bool is_inherited(const StoredRange& range) const {
     return range.column_index >= columns_.size();
   }
