@@ -33,6 +33,18 @@ def test_drain_reports_that_it_waits_for_maintenance_while_it_has_columns(cluste
     wait_until(lambda: "drain_blocked" not in list_problem_codes(cluster), "the disk is empty")
 
 
+def test_replace_names_the_missing_member_that_it_waits_for(cluster):
+    source_name, missing_name, _ = list_volume_servers(cluster, "data")
+    cluster.inject_fault("kill", missing_name)
+    cluster.wait_for_disk(f"{missing_name}/disk0", "missing")
+    replace = cluster.start_command("disk", "replace", f"{source_name}/disk0", "--yes")
+    wait_until(lambda: "draining" in str(cluster.list_disks()), "the drain starts")
+    time.sleep(5)  # Progress is printed every 2 s.
+    cluster.inject_fault("restart", missing_name)
+    exit_status, _, stderr = replace.wait_for_output()
+    assert exit_status == 0 and f"or be replaced: {missing_name}/disk0" in stderr, stderr
+
+
 def test_added_disk_joins_the_maintenance_of_its_server(cluster):
     cluster.run_command("server", "maintenance", "enter", "server0")
     cluster.run_command("disk", "add", "server0", cluster.get_disk_path("server0/new"),

@@ -61,6 +61,24 @@ Task<Result<DiskRecord>> find_registered_disk(ClusterClient& client, DiskId disk
   co_return **record;
 }
 
+std::set<std::string> list_missing_members(const ColumnMembership& column,
+                                           const RecordCache<DiskRecord>& disks) {
+  std::set<std::string> names;
+  for (const ColumnMember& member : column.members) {
+    const auto disk = disks.get_records().find(format_id(member.disk_id));
+    if (disk != disks.get_records().end() && disk->second.state == DiskState::Missing) {
+      names.insert(disk->second.name);
+    }
+  }
+  return names;
+}
+
+std::string describe_missing_members(const std::set<std::string>& names) {
+  return names.empty() ? ""
+                       : fmt::format("; waiting for missing members to return or be replaced: {}",
+                                     fmt::join(names, ", "));
+}
+
 }  // namespace
 
 Task<Result<DiskRecord>> add_disk(ClusterClient& client, std::string server_name,
@@ -112,13 +130,15 @@ Task<Result<void>> wait_until_unused(ClusterClient& client, std::set<DiskId> dis
       continue;
     }
     size_t remaining_count = 0;
+    std::set<std::string> missing_names;
     for (const auto& [name, volume] : volumes.get_records()) {
       column_ids.merge(list_member_columns(volume, disk_ids));
       for (uint32_t index = 0; index < volume.columns.size(); ++index) {
-        remaining_count += column_ids.contains({volume.id, index}) &&
-                                   !is_complete_without(volume.columns[index], disk_ids)
-                               ? 1
-                               : 0;
+        if (column_ids.contains({volume.id, index}) &&
+            !is_complete_without(volume.columns[index], disk_ids)) {
+          ++remaining_count;
+          missing_names.merge(list_missing_members(volume.columns[index], disks));
+        }
       }
     }
     if (remaining_count == 0) {
@@ -146,7 +166,8 @@ Task<Result<void>> wait_until_unused(ClusterClient& client, std::set<DiskId> dis
             has_maintenance ? ", or after `firn server maintenance exit`" : "");
       }
     }
-    printer.print_line(fmt::format("{} of {} columns left{}", remaining_count, column_ids.size(),
+    printer.print_line(fmt::format("{} of {} columns left{}{}", remaining_count, column_ids.size(),
+                                   describe_missing_members(missing_names),
                                    progress ? "" : "; no controller responds"));
   }
 }
