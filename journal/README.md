@@ -199,6 +199,9 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N161: A repair that did not fit stopped overwrites](bug-N161-stall-beside-a-failed-disk.md)
 - [N200: A snapshot was refused although space had been freed](bug-N200-snapshot-refused-for-space.md)
 - [N201: The retries of a failing sweep fenced a salvage](bug-N201-sweep-fences-salvage.md)
+- [N260: An interrupted salvage left an unmarked partial copy](bug-N260-unmarked-partial-salvage.md)
+- [N261: A read failed although each block had a valid copy](bug-N261-different-bad-blocks.md)
+- [N262: `disk replace` gave no reason for its wait](bug-N262-replace-waits-without-reason.md)
 - [K54: A detached volume kept its garbage after a rename (partly fixed)](bug-K54-garbage-after-rename.md)
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
 - [N119: a restore after a rebuild declared disks lost that were in use](bug-N119-restore-loses-used-disk.md)

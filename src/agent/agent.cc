@@ -5,6 +5,7 @@
 #include "agent/attachment_manager.h"
 #include "agent/ownership.h"
 #include "agent/registration.h"
+#include "agent/salvage_import.h"
 #include "agent/salvage_reports.h"
 #include "agent/snapshot_service.h"
 #include "agent/transfer_service.h"
@@ -160,17 +161,13 @@ struct Agent::State {
     const Result<VolumeRecord> source =
         co_await claim_generation(environment.metadata, request.name, request.volume_id);
     FIRN_CO_RETURN_IF_ERROR(source);
-    const Result<VolumeRecord> unused =
-        co_await get_volume(environment.metadata, request.destination_name);
+    const uint64_t transfer_id =
+        request.transfer_id.value_or(generate_transfer_id(environment.runtime));
+    const Result<VolumeRecord> unused = co_await begin_salvage_import(
+        environment.metadata, request, source->size_bytes, transfer_id);
     FIRN_CO_RETURN_IF_ERROR(unused);
-    FIRN_CO_RETURN_IF_ERROR(check_volume_id(*unused, request.destination_id.value_or(unused->id)));
-    if (unused->generation != 0 || unused->origin || unused->size_bytes < source->size_bytes) {
-      co_return make_error(ErrorCode::Conflict,
-                           "destination {} must be a new volume of at least {} bytes",
-                           request.destination_name, source->size_bytes);
-    }
-    const AttachVolumeRequest attach_request{.name = request.destination_name,
-                                             .volume_id = unused->id};
+    const AttachVolumeRequest attach_request{
+        .name = request.destination_name, .transfer_id = transfer_id, .volume_id = unused->id};
     const auto attached = co_await attachments.attach(attach_request);
     FIRN_CO_RETURN_IF_ERROR(attached);
     const auto destination =
@@ -178,11 +175,22 @@ struct Agent::State {
     FIRN_CO_RETURN_IF_ERROR(destination);
     (*destination)->stop_serving();
     auto reply = co_await salvage_volume(environment, *source, (*destination)->get_volume());
+    if (reply) {
+      // The detach also succeeds if another command has ended the attachment with unsaved writes.
+      const Result<void> saved = co_await (*destination)->get_volume().sync(std::nullopt);
+      if (!saved) {
+        reply = forward_error(saved);
+      }
+    }
     const DetachVolumeRequest detach_request{request.destination_name, true,
                                              attached->attachment_id};
     const Result<void> detached = co_await attachments.detach(detach_request);
     FIRN_CO_RETURN_IF_ERROR(detached);
     FIRN_CO_RETURN_IF_ERROR(reply);
+    if (!request.transfer_id) {
+      FIRN_CO_RETURN_IF_ERROR(
+          co_await complete_salvage_import(environment.metadata, *unused, transfer_id));
+    }
     salvage_reports.split_reply(request, *reply);
     co_return reply;
   }

@@ -90,8 +90,8 @@ Result<void> check_attachable(const VolumeRecord& record, bool force, uint64_t t
   }
   if (record.is_importing() && (transfer_id == 0 || transfer_id != record.import->transfer_id)) {
     return make_error(ErrorCode::Conflict,
-                      "volume {} has an incomplete import; wait for `firn volume import`, repeat "
-                      "it if it was interrupted, or delete the volume",
+                      "volume {} has an incomplete import or salvage; wait for that command, "
+                      "repeat `firn volume import` if it was interrupted, or delete the volume",
                       record.name);
   }
   if (record.is_attached() && !force) {

@@ -233,8 +233,10 @@ struct SalvageVolumeRequest {
   // If set, no other volume with the respective name is used.
   std::optional<VolumeId> volume_id;
   std::optional<VolumeId> destination_id;
+  // If set, the destination keeps an incomplete import with this id, which the sender completes.
+  std::optional<uint64_t> transfer_id;
   FIRN_FIELDS(name, destination_name)
-  FIRN_ADDED_FIELDS(range_count_max, volume_id, destination_id)
+  FIRN_ADDED_FIELDS(range_count_max, volume_id, destination_id, transfer_id)
 };
 
 // Continues the `missing_ranges` of the latest salvage to `destination_name`. Fails with

@@ -7,8 +7,10 @@ import time
 import nbd
 import pytest
 
-from support.block_io import open_export, run_tool, verify_pattern, write_pattern
+from support.block_io import make_pattern, open_export, run_tool, verify_pattern, write_pattern
+from support.command_line import CommandLine
 from support.disk_images import find_copies, flip_bit, get_marker
+from support.etcd_gate import READ_PATH
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import KIB, MIB
@@ -113,6 +115,88 @@ def test_salvage_waits_for_servers_that_restart(cluster):
     time.sleep(1)
     cluster.inject_faults("restart", cluster.server_names)
     assert salvage.wait_for_result()["missing_ranges"] == []
+
+
+def start_slow_salvage(cluster):
+    cluster.run_command("volume", "create", "data", "--size", 8 * MIB)
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        for offset in reversed(range(0, 8 * MIB, 4 * KIB)):
+            handle.pwrite(make_pattern(1, 0, 4 * KIB), offset)
+    cluster.detach_volume("data")
+    cluster.inject_faults("slow", cluster.disk_names, "--delay-ms", 200)
+    salvage = cluster.start_command("volume", "salvage", "data", "copy")
+    wait_until(lambda: "copy" in list_volume_names(cluster)
+               and cluster.get_volume_status("copy")["written_bytes"], "it has copied")
+    return salvage
+
+
+def list_volume_names(cluster):
+    return [volume["name"] for volume in cluster.run_command("volume", "list")]
+
+
+def test_interrupted_salvage_leaves_a_marked_destination(cluster):
+    salvage = start_slow_salvage(cluster)
+    cluster.inject_faults("pause", cluster.server_names)
+    salvage.kill()
+    assert salvage.wait_for_output()[0] != 0
+    cluster.inject_faults("resume", cluster.server_names)
+    cluster.inject_fault("heal")
+    assert cluster.get_volume_status("copy")["importing"]
+    wait_until(lambda: cluster.get_volume_status("copy")["state"] != "attached", "the agent ends")
+    assert "incomplete import or salvage" in cluster.run_refused_command("volume", "attach", "copy")
+    cluster.run_command("volume", "delete", "copy", "--yes")
+    cluster.run_command("volume", "salvage", "data", "copy")
+    assert not cluster.get_volume_status("copy")["importing"]
+
+
+def test_destination_is_marked_before_the_agent_starts_the_salvage(small_cluster, etcd_gate):
+    cluster = small_cluster
+    create_volume(cluster, 4 * MIB)
+    # The second read of the destination follows its creation.
+    with etcd_gate.hold_next(READ_PATH, key="volumes/copy", skip_count=1) as hold:
+        salvage = CommandLine(etcd_gate.config_path).start_command(
+            "volume", "salvage", "data", "copy")
+        hold.wait_until_reached()
+        salvage.kill()
+        salvage.wait_for_output()
+    assert cluster.get_volume_status("copy")["importing"]
+    cluster.run_command("volume", "salvage", "data", "copy")
+    verify_volume(cluster, "copy", 4 * MIB)
+
+
+def create_volume_with_damaged_blocks(cluster, block_indexes):
+    """Damages block `block_indexes[index]` of a 64 KiB write on disk `index`."""
+    cluster.run_command("volume", "create", "data", "--size", MIB)
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        handle.pwrite(make_pattern(1, 0, 64 * KIB), 0)
+    cluster.detach_volume("data")
+    copies = find_copies(cluster, get_marker(1, 0))
+    for disk_name, block_index in zip(cluster.disk_names, block_indexes):
+        for offset in copies[disk_name]:
+            flip_bit(cluster, disk_name, offset + block_index * 4 * KIB)
+
+
+def verify_damaged_write(uri):
+    with open_export(uri) as handle:
+        matches = handle.pread(64 * KIB, 0) == make_pattern(1, 0, 64 * KIB)
+        assert matches
+
+
+def test_read_combines_the_valid_blocks_of_damaged_replicas(cluster):
+    create_volume_with_damaged_blocks(cluster, [1, 2, 3])
+    verify_damaged_write(cluster.run_command("volume", "attach", "data")["uri"])
+
+
+def test_salvage_copies_a_sector_whose_two_blocks_are_valid_on_different_replicas(cluster):
+    create_volume_with_damaged_blocks(cluster, [1, 1, 2])
+    assert cluster.run_command("volume", "salvage", "data", "copy")["missing_ranges"] == []
+    verify_damaged_write(cluster.run_command("volume", "attach", "copy")["uri"])
+
+
+def test_scrub_combines_the_valid_blocks_of_damaged_replicas(cluster):
+    create_volume_with_damaged_blocks(cluster, [1, 2, 3])
+    assert cluster.run_command("scrub")["damaged_volumes"] == []
+    assert all(disk["repaired_block_count"] for disk in cluster.list_disks())
 
 
 def test_scrub_of_a_clone_covers_what_it_inherits(cluster):

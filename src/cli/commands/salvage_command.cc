@@ -1,18 +1,22 @@
 // `firn volume salvage`.
 #include <CLI/CLI.hpp>
 
+#include "agent/salvage_import.h"
 #include "base/quantities.h"
+#include "base/version.h"
 #include "cli/commands/cluster_action.h"
 #include "cli/commands/command_tree.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/reports.h"
+#include "cli/operations/volume_label.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
 
 constexpr uint32_t kPageRangeCount = 65536;
+constexpr Duration kCompletionTimeout = 30s;
 
 struct SalvageArguments {
   std::string name;
@@ -48,19 +52,27 @@ CommandOutput describe_salvage(const SalvageArguments& arguments,
   return output;
 }
 
+Task<bool> is_agent_of_same_build(ClusterClient& client, std::string agent_name) {
+  const auto agents = co_await query_daemons(client, "agent", agent_name);
+  co_return agents && !agents->empty() && agents->front().version == get_build_version();
+}
+
 // Creates the destination of a salvage. Accepts an existing one only if it was never attached.
 Task<Result<VolumeRecord>> create_destination(ClusterClient& client, VolumeRecord source,
-                                              std::string name) {
+                                              std::string name, std::string agent_name) {
   const auto existing = co_await find_record<VolumeRecord>(*client.metadata, name);
   FIRN_CO_RETURN_IF_ERROR(existing);
   if (*existing && ((*existing)->generation != 0 || name == source.name)) {
     co_return make_error(ErrorCode::AlreadyExists,
                          "volume '{}' exists and may hold data; salvage to an unused name", name);
   }
+  // The agent of an earlier release refuses a destination that is marked as importing.
+  const bool is_same_build = co_await is_agent_of_same_build(client, agent_name);
   const CreateVolumeRequest request{.name = name,
                                     .size_bytes = source.size_bytes,
                                     .flush_mode = source.flush_mode,
                                     .rate_limits = source.rate_limits,
+                                    .importing = is_same_build,
                                     .project = source.project,
                                     .labels = source.labels,
                                     .project_id = source.get_project().id};
@@ -123,16 +135,31 @@ CommandTask run_salvage(ClusterClient& client, const SalvageArguments& arguments
   FIRN_CO_RETURN_IF_ERROR(check_not_attached(*source));
   const auto agent_name = co_await select_agent(client, arguments.agent_name);
   FIRN_CO_RETURN_IF_ERROR(agent_name);
-  const auto created = co_await create_destination(client, *source, arguments.destination_name);
+  const auto created =
+      co_await create_destination(client, *source, arguments.destination_name, *agent_name);
   FIRN_CO_RETURN_IF_ERROR(created);
-  const SalvageVolumeRequest request{arguments.name, arguments.destination_name, kPageRangeCount,
-                                     source->id, created->id};
-  const auto reply = co_await request_salvage(client, *agent_name, request);
+  const uint64_t transfer_id = generate_transfer_id(*client.runtime);
+  const SalvageVolumeRequest request{arguments.name,  arguments.destination_name,
+                                     kPageRangeCount, source->id,
+                                     created->id,     transfer_id};
+  auto reply = co_await request_salvage(client, *agent_name, request);
+  // The agent continues after an interruption, but the copy is usable only with its missing ranges.
+  if (reply) {
+    const auto attempt = [&] {
+      return complete_salvage_import(*client.metadata, *created, transfer_id);
+    };
+    const auto completed = co_await retry_for(*client.runtime, kCompletionTimeout, attempt);
+    if (!completed) {
+      reply = forward_error(completed);
+    }
+  }
   if (!reply) {
     co_return make_error(reply.error().code,
                          "{}; volume '{}' is incomplete: delete it before repeating the command",
                          reply.error().message, arguments.destination_name);
   }
+  // Otherwise a rebuild of the metadata could find the copy incomplete.
+  co_await publish_volume_label(client, arguments.destination_name);
   co_return describe_salvage(arguments, *reply);
 }
 
