@@ -88,7 +88,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 
 - [N1: A clone of a running volume made that volume unreadable](bug-N1-retained-bytes.md)
 - [N2: a migration's destination confirmed a flush that saved nothing](bug-N2-flush-on-destination.md)
-- [N3: An agent restart during a migration left outdated pages in the guest](bug-N3-lost-dirty-log.md)
+- [N3: An agent restart during a migration left outdated pages in the guest (partly fixed)](bug-N3-lost-dirty-log.md)
 - [N4: A second path to a disk rolled its journal back](bug-N4-second-path-to-a-disk.md)
 - [N5: an import that a repetition had replaced overwrote later writes](bug-N5-superseded-import.md)
 - [N6: Settings applied out of order](bug-N6-settings-out-of-order.md)
@@ -164,7 +164,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N76: an agent on an old or empty etcd gave up its attachments](bug-N76-agent-on-old-etcd.md)
 - [N77: a disk that was newer than etcd blocked the restoration](bug-N77-added-disk-stays-unregistered.md)
 - [N78: Waiting requests or idle connections shut out other API clients](bug-N78-api-connections-exhausted.md)
-- [N79: Overwrites and the deletion of a snapshot raise the charge](bug-N79-charge-rises-without-data.md)
+- [N79: Overwrites and the deletion of a snapshot raise the charge (partly fixed)](bug-N79-charge-rises-without-data.md)
 - [N80: Three dead agents stop every snapshot command](bug-N80-dead-agents-stop-snapshot-commands.md)
 - [N81: A snapshot is both deleted and attached](bug-N81-attached-snapshot-deleted.md)
 - [N82: A save after an offline migration moved the volume](bug-N82-offline-migration.md)
@@ -247,7 +247,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N217: A chain of more than 256 descriptors stopped a vhost-user-blk device](bug-N217-long-descriptor-chain.md)
 - [N218: One disabled vhost-user queue stopped all others](bug-N218-disabled-queue.md)
 - [N219: A write survived without the lost flush of a volume that its process had closed](bug-N219-lost-flush-of-closed-volume.md)
-- [N220: A migration released a write that depended on the flush of a closed volume](bug-N220-migration-ignores-closed-volume.md)
+- [N220: A migration released a write that depended on the flush of a closed volume (partly fixed)](bug-N220-migration-ignores-closed-volume.md)
 - [N221: A migration failed for outdated pages after another disk had moved](bug-N221-outdated-block-after-handover.md)
 - [N193: With TLS, injected jitter limited each connection to 10 MB/s](bug-N193-jitter-fault-limits-tls.md)
 - [N194: A disk file in /var/tmp vanished when its server stopped](bug-N194-disk-in-private-tmp.md)
@@ -296,6 +296,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K52: Slow disks left writes unsaved for over 2 s (open)](bug-K52-lag-on-slow-disks.md)
 - [K39: an empty etcd disconnected a guest](bug-K39-empty-etcd-fences-writer.md)
 - [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)
+- [K44: An unreadable snapshot keeps the space of deleted ones (open)](bug-K44-unreadable-snapshot-keeps-space.md)
 - [K45: A client could not reconnect while its old writes waited](bug-K45-reconnection-refused.md)
 - [K49: Attaches, clones, rollbacks and flattens exceed a quota](bug-K49-quota-exceeded.md)
 - [K53: The manual contradicted itself in 19 places (partly fixed)](bug-K53-manual-contradictions.md)

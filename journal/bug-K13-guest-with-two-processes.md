@@ -36,4 +36,7 @@ second guest could take the volume of the first after an agent restart. Two unit
 **Review (model-labelled):** The argument holds across hosts: two unrelated clients send the same requests, so only
 flushes that wait for the disks can order them, and that is `durable` mode. On one host it shows a conflict, not an
 impossibility. The second design would keep the order there, at the cost of the isolation between volumes. Relating
-processes by cgroup or session would cover some guests. Neither was tried, so the bug stays open.
+processes by cgroup or session would cover some guests.
+
+An independent reviewer (a model) read the later attempt. Its results support discarding those two identities, but the prototype was not kept, so
+they were not repeated. The second design remains untried.

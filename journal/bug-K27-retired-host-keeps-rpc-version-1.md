@@ -15,9 +15,13 @@ second must be able to return, because a rolling upgrade may not cause errors in
 | Ignore a silent agent without attachments | Locks out an idle hypervisor that reboots, which is [N75](bug-N75-lockout-of-0.1.0.md) without a loss of etcd |
 | Ignore an agent after a long silence | The same lockout after a long repair, and version 1 stays enabled until then |
 
-**No rule exists.** The test below and `test_volumes_widen_only_after_the_upgrade` both call `begin_upgrade()`, which leaves the same records
+**No rule can end the upgrade.** The test below and `test_volumes_widen_only_after_the_upgrade` both call `begin_upgrade()`, which leaves the same records
 and the same silent agent. The first requires the upgrade to end within 2 s. The second requires it to last until that agent returns, 25 s
 later. A rule sees the same input in both until the agent returns, so it fails one of them, and any longer timeout fails a later return.
 Only the operator knows which applies. The promise of an upgrade without errors wins. N75 did not need such a rule, and is fixed.
 
 **Test.** `test_retired_host_does_not_keep_rpc_version_1_enabled` in `tests/regression/test_old_etcd.py` is expected to fail.
+
+**Review (model-labelled):** An independent reviewer (a model) found that the argument holds for the permanent end of the upgrade, which the test requires.
+It does not exclude refusing version 1 while every agent of 0.1.0 is silent, and accepting it again when one registers in etcd. That would shorten
+the exposure, and would lock out an agent that returns while etcd is down. It was not tried.

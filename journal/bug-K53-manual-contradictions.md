@@ -34,7 +34,7 @@ it returned with two. `docs/guarantees.md` did not say that its runs are of earl
 **Cost:** None. Only text changed.
 
 **Test:** None for the text. The decisions rest on reading the code and the named tests. The open rows have the expected failures
-`ScatteredOverwritesContinueOnAFullCluster` (K36) and, for another part of K9, `test_rebuild_without_a_backup_keeps_a_quota`.
+`ScatteredOverwritesContinueOnAFullCluster` (K36) and `test_rebuild_keeps_a_detach_that_no_label_has` (K9).
 
 **Review (model-labelled):** A developer who wrote none of these changes read the table and the changed text. Each weaker statement is forced by
 the brief, another promise or compatibility. The two open rows are in the README's known issues.

@@ -1,4 +1,4 @@
-# N220: A migration released a write that depended on the flush of a closed volume
+# N220: A migration released a write that depended on the flush of a closed volume (partly fixed)
 
 **Found by** an independent tester (a model), clients part.
 

@@ -1,4 +1,4 @@
-# N3: An agent restart during a migration left outdated pages in the guest
+# N3: An agent restart during a migration left outdated pages in the guest (partly fixed)
 
 **Found by:** An independent tester (a model), migration part.
 

@@ -1,4 +1,4 @@
-# N79: Overwrites and the deletion of a snapshot raise the charge
+# N79: Overwrites and the deletion of a snapshot raise the charge (partly fixed)
 
 **Found by.** An independent tester (a model), api part.
 

@@ -325,7 +325,7 @@ It ran the originals of the first four rows against the changed program. The oth
 | `test_frozen_file_system_stops_only_its_own_disk` | It must pass, on a cluster with `--no-faults` | K38: fault injection maps an undo log from the frozen file system | Accepted. The check is unchanged, and it no longer covers a development cluster with fault injection |
 | `test_damage_is_still_reported_after_a_restart` | It must pass | N47 | Stricter |
 
-### The setup of `test_restore_keeps_a_lost_disk_that_is_in_use_again` (unreviewed)
+### The setup of `test_restore_keeps_a_lost_disk_that_is_in_use_again`
 
 Its setup relied on K9, a rebuild that forgets lost marks. It now removes the servers' copies of the disk records before each loss of etcd,
 which gives the state under an earlier release. Its assertions are unchanged. `Archive.install()` removes those copies too, because they name
@@ -343,9 +343,37 @@ The first generation now fills its extents with flushed writes of 32 KiB, the di
 become idle. The test also requires `cleaned_bytes == 0`, and its other assertions are unchanged. It passes with delays of 1 and 6 s.
 The writes of the second generation still span extents, and the next test keeps the original workload.
 
-## The libvirt service (unreviewed)
+## The libvirt service
 
 `test_service_resumes_a_guest_whose_disks_have_changed_since_its_start` took a higher read count for a resumed guest. The service now
 reads itself ([N253](bug-N253-idle-nbd-guest-cannot-migrate.md)), so the test also waits until the domain runs.
 
 `LibvirtHost.try_virsh` ignores SIGPIPE, which once ended `virsh migrate` after the migration had completed. Every other failure still gives an exit status.
+
+## Changes after f6462ac
+
+An independent reviewer (a model) read the differences of `tests/`, `src/runtime/fault` and `.ci/` from f6462ac to 4cd552f, so the verdicts are
+model-labelled. It ran nothing. No limit, timeout, workload or seed of an existing test was relaxed, and `.ci/` is unchanged.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| The jitter fault | The first 4 MiB of delayed bytes do not count as queued | [N193](bug-N193-jitter-fault-limits-tls.md) | Accepted, with a reservation. Delays and order are unchanged, and a power loss can drop more bytes. But a sender under jitter meets backpressure later, and the 4 MiB are Linux's maximum, which a new connection does not have. No real link confirmed the model |
+| `OverwritesContinueDuringARepair`, now `OversizedCopies` | Its seeds 68 and 72 must pass, with four more | N161 | Stricter |
+| The expected failures of K21, K38, N75, N129, K9's maintenance mark and K54's rename | They must pass. K9 and K54 have new ones for their remainders | Fixes | Stricter |
+| `test_restore_keeps_a_lost_disk_that_is_in_use_again` | The servers' saved disk records are removed before each loss of etcd | K9: its setup needs a rebuild that forgets lost marks | Accepted. No assertion changed, and two new tests keep those records in the second loss |
+| `Archive.install()` | It removes the same records | They name disks that the fixture replaces | Accepted. No release stored them |
+| `LibvirtHost.try_virsh` | `virsh` ignores SIGPIPE | The signal ended it after a completed migration | Accepted. A failed command still has an exit status. The source of the signal is not recorded |
+| `test_service_resumes_a_guest_whose_disks_have_changed_since_its_start` | It also waits until the domain runs | N253: the service's own reads raise the read count | Accepted. It no longer shows that the guest itself reads again |
+| `test_restored_guest_has_the_data_of_a_read_during_its_save` | A fourth case, expected to fail | N3 | The three others are unchanged |
+| The tests of a copied memory file, a hot-plugged vhost-user-blk disk and an unrecorded volume's disks | More cases and assertions | Coverage | Stricter |
+| The simulator's sockets | `stop_receiving()` | N213 | No check changed. Unlike a Unix socket, it does not fail the peer's later sends |
+| `VhostUserDriver`, `ApiServer`, `pause_unanswered_detach` | A larger descriptor table, new methods and a split function | New tests | No check changed |
+
+Each new test has a check that can fail. These are weak:
+
+- `test_migration_does_not_release_a_write_that_follows_a_lost_flush`, `test_detach_of_the_source_waits_until_the_other_volume_is_saved` and
+  `test_suspended_guest_stays_paused_after_its_migration` require that nothing happens for 4 s, so a loaded host can pass them without their fixes.
+- `test_paused_guest_survives_a_migration_during_which_its_agent_returns_and_ends` reaches its case through fixed delays. It also restarts the agent of a
+  paused guest, at which QEMU 7.2 can abort (N62).
+- `test_migrated_guest_writes_to_no_device_if_a_later_one_has_outdated_pages` fails if the test itself takes over 2 s between the starts of its two devices.
+- Three tests in `test_packaged_agent.py` check only the packaged files. They do not run systemd or AppArmor.
