@@ -203,6 +203,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N261: A read failed although each block had a valid copy](bug-N261-different-bad-blocks.md)
 - [N262: `disk replace` gave no reason for its wait](bug-N262-replace-waits-without-reason.md)
 - [K54: A detached volume kept its garbage after a rename (partly fixed)](bug-K54-garbage-after-rename.md)
+- [K44: An unreadable snapshot kept the space of all others (partly fixed)](bug-K44-unreadable-snapshot-keeps-space.md)
+- [K36: Scattered overwrites wait on a full cluster (open)](bug-K36-scattered-overwrites-wait.md)
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)
 - [N119: a restore after a rebuild declared disks lost that were in use](bug-N119-restore-loses-used-disk.md)
 - [N120: a backup could not replace the file from which etcd was restored](bug-N120-backup-refused-after-restore.md)
@@ -296,7 +298,6 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K52: Slow disks left writes unsaved for over 2 s (open)](bug-K52-lag-on-slow-disks.md)
 - [K39: an empty etcd disconnected a guest](bug-K39-empty-etcd-fences-writer.md)
 - [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)
-- [K44: An unreadable snapshot keeps the space of deleted ones (open)](bug-K44-unreadable-snapshot-keeps-space.md)
 - [K45: A client could not reconnect while its old writes waited](bug-K45-reconnection-refused.md)
 - [K49: Attaches, clones, rollbacks and flattens exceed a quota](bug-K49-quota-exceeded.md)
 - [K53: The manual contradicted itself in 19 places (partly fixed)](bug-K53-manual-contradictions.md)

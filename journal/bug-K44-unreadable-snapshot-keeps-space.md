@@ -1,11 +1,15 @@
-# K44: An unreadable snapshot keeps the space of deleted ones (open)
+# K44: An unreadable snapshot kept the space of all others (partly fixed)
 
-Already recorded by the developers (models).
+**Found by:** The developers (models), who documented it as a limit.
 
-**How it shows.** Deleting a snapshot frees nothing while another snapshot of the volume has an unreadable map page.
+**Symptom:** While one snapshot had an unreadable map page, deleting other snapshots of its volume freed nothing.
 
-**Cause.** That page stops all sweeps of the volume, until its snapshot is deleted too.
+**Cause:** The reference scan failed at that page, and so released no extent.
 
-**What was tried.** No attempt is recorded.
+**Fix:** The scan skips the page, and releases the unreferenced extents that were created after it was written. Older ones must stay: nothing shows which
+of them the page refers to, and it can become readable again when a disk returns. No pass runs either, because a pass cannot translate the page.
 
-**Test.** `test_unreadable_snapshot_does_not_keep_the_space_of_another` in `tests/regression/test_damaged_volumes.py` is expected to fail.
+**Cost:** None.
+
+**Test:** `UnreadableSnapshotTest`, which also restores the page and reads the snapshot. `test_unreadable_snapshot_does_not_keep_the_space_of_another`
+is an expected failure for the rest.

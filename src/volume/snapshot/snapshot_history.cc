@@ -211,15 +211,13 @@ Task<Result<void>> MapHistory::scan_stored_pages(ScanOptions options, StoredPage
         }
       }
     }
-    const Result<void> result =
-        co_await scan_batch(std::move(batch), options.include_current_map, visit);
+    const Result<void> result = co_await scan_batch(std::move(batch), options, visit);
     FIRN_CO_RETURN_IF_ERROR(result);
   }
   co_return Result<void>{};
 }
 
-Task<Result<void>> MapHistory::scan_batch(std::vector<uint32_t> page_indexes,
-                                          bool include_current_map,
+Task<Result<void>> MapHistory::scan_batch(std::vector<uint32_t> page_indexes, ScanOptions options,
                                           const StoredPageVisitor& visit) {
   std::vector<uint32_t> current_indexes;
   std::vector<PageRead> reads;  // One per version.
@@ -230,7 +228,7 @@ Task<Result<void>> MapHistory::scan_batch(std::vector<uint32_t> page_indexes,
       reads.push_back({page_index, PageImage(chunks.begin(), chunks.end())});
       work_.add_cost(std::ssize(chunks) * kChunkCost);
     }
-    if (include_current_map && page_index < store_.map.get_page_count() &&
+    if (options.include_current_map && page_index < store_.map.get_page_count() &&
         store_.map.find_page(page_index) != nullptr) {
       current_indexes.push_back(page_index);
     }
@@ -246,6 +244,14 @@ Task<Result<void>> MapHistory::scan_batch(std::vector<uint32_t> page_indexes,
   for (const uint32_t page_index : page_indexes) {
     std::vector<StoredVersion> versions;
     for (const Version& version : get_versions(page_index)) {
+      if (UnreadablePages* unreadable = options.unreadable_pages;
+          unreadable != nullptr && has_error_code(read->changes, ErrorCode::DataLoss)) {
+        if (unreadable->first_error) {
+          unreadable->first_error = forward_error(read->changes);
+        }
+        std::ranges::copy(read->image, std::back_inserter(unreadable->chunks));
+        read->changes = std::vector<Fragment>();
+      }
       FIRN_CO_RETURN_IF_ERROR(read->changes);
       versions.push_back({std::move(*read->changes), read->image.size() < version.image.size()});
       ++read;

@@ -14,6 +14,12 @@ namespace firn {
 std::vector<Fragment> compare_fragments(std::span<const Fragment> before,
                                         std::span<const Fragment> after);
 
+// The page versions that a scan has skipped because of ErrorCode::DataLoss.
+struct UnreadablePages {
+  Result<void> first_error;
+  std::vector<ChunkLocation> chunks;
+};
+
 class MapHistory {
  public:
   // The image of a page in all maps from `first_map_index` up to the next version.
@@ -27,6 +33,8 @@ class MapHistory {
     bool skip_unchanged_pages = false;
     // Also visits the pages of the volume's current map, and keeps them resident for the visit.
     bool include_current_map = false;
+    // If set, an unreadable version is added to it and visited without changes.
+    UnreadablePages* unreadable_pages = nullptr;
   };
   // Receives the fragments of each version, and may modify them.
   using PageVisitor =
@@ -63,7 +71,7 @@ class MapHistory {
 
  private:
   Task<Result<void>> add_map(const Directory& directory);
-  Task<Result<void>> scan_batch(std::vector<uint32_t> page_indexes, bool include_current_map,
+  Task<Result<void>> scan_batch(std::vector<uint32_t> page_indexes, ScanOptions options,
                                 const StoredPageVisitor& visit);
 
   ReadAccess store_;

@@ -45,7 +45,8 @@ std::vector<Fragment> find_added_parts(std::span<const Fragment> before,
 
 class ReferenceCounter {
  public:
-  ReferenceCounter(ReadAccess store, WorkQueue& work) : store_(store), work_(work) {}
+  ReferenceCounter(ReadAccess store, WorkQueue& work, UnreadablePages* unreadable_pages)
+      : store_(store), work_(work), unreadable_pages_(unreadable_pages) {}
 
   Task<Result<void>> count_maps(std::vector<StoredBlob> directories, bool are_clone_bases) {
     are_clone_bases_ = are_clone_bases;
@@ -71,7 +72,8 @@ class ReferenceCounter {
       co_return;
     };
     last_page_index_.reset();
-    co_return co_await visit_references(store_, history, !are_clone_bases, work_, count_parts);
+    co_return co_await visit_references(store_, history, !are_clone_bases, work_, count_parts,
+                                        unreadable_pages_);
   }
 
   std::vector<ExtentReferences> take_references() { return std::move(references_); }
@@ -113,6 +115,7 @@ class ReferenceCounter {
 
   ReadAccess store_;
   WorkQueue& work_;
+  UnreadablePages* unreadable_pages_;
   bool are_clone_bases_ = false;
   std::optional<uint32_t> last_page_index_;
   std::vector<ExtentReferences> references_;
@@ -189,7 +192,8 @@ Task<Result<void>> load_snapshot_maps(MapHistory& history, std::vector<SnapshotE
 }
 
 Task<Result<void>> visit_references(ReadAccess store, MapHistory& history, bool include_current_map,
-                                    WorkQueue& work, ReferenceVisitor visit) {
+                                    WorkQueue& work, ReferenceVisitor visit,
+                                    UnreadablePages* unreadable_pages) {
   const MapHistory::StoredPageVisitor visit_page =
       [&](uint32_t page_index,
           std::span<MapHistory::StoredVersion> versions) -> Task<Result<void>> {
@@ -218,14 +222,16 @@ Task<Result<void>> visit_references(ReadAccess store, MapHistory& history, bool 
     }
     co_return Result<void>{};
   };
-  const MapHistory::ScanOptions options{.include_current_map = include_current_map};
+  const MapHistory::ScanOptions options{.include_current_map = include_current_map,
+                                        .unreadable_pages = unreadable_pages};
   co_return co_await history.scan_stored_pages(options, visit_page);
 }
 
 Task<Result<std::vector<ExtentReferences>>> count_references(ReadAccess store,
                                                              SnapshotCatalog catalog,
-                                                             WorkQueue& work) {
-  ReferenceCounter counter(store, work);
+                                                             WorkQueue& work,
+                                                             UnreadablePages* unreadable_pages) {
+  ReferenceCounter counter(store, work, unreadable_pages);
   std::vector<StoredBlob> directories;
   std::ranges::transform(catalog.clone_bases, std::back_inserter(directories),
                          &CloneBase::directory);
@@ -239,6 +245,30 @@ Task<Result<std::vector<ExtentReferences>>> count_references(ReadAccess store,
     FIRN_CO_RETURN_IF_ERROR(snapshots);
   }
   co_return counter.take_references();
+}
+
+// A chunk refers only to extents that existed when it was appended. That was before its column got
+// the next map extent, and before the next generation.
+ExtentId find_reference_horizon(const ExtentTable& extents, std::span<const ChunkLocation> chunks) {
+  std::map<uint32_t, ExtentId> latest_ids;  // By column.
+  for (const ChunkLocation& chunk : chunks) {
+    if (const Extent& extent = extents.get(chunk.location.extent_index);
+        !extents.is_inherited(extent)) {
+      latest_ids[extent.column_index] = std::max(latest_ids[extent.column_index], extent.id);
+    }
+  }
+  ExtentId horizon;
+  for (const auto& [column_index, latest_id] : latest_ids) {
+    ExtentId next_id{latest_id.generation + 1, 0};
+    for (const Extent& extent : extents.get_extents()) {
+      if (extent.exists && extent.kind == ExtentKind::Map && extent.column_index == column_index &&
+          extent.id > latest_id) {
+        next_id = std::min(next_id, extent.id);
+      }
+    }
+    horizon = std::max(horizon, next_id);
+  }
+  return horizon;
 }
 
 }  // namespace firn

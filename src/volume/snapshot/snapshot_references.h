@@ -52,12 +52,17 @@ Task<Result<void>> load_snapshot_maps(MapHistory& history, std::vector<SnapshotE
 using ReferenceVisitor =
     std::function<Task<>(uint32_t page_index, std::span<const Fragment> parts, bool is_current)>;
 Task<Result<void>> visit_references(ReadAccess store, MapHistory& history, bool include_current_map,
-                                    WorkQueue& work, ReferenceVisitor visit);
+                                    WorkQueue& work, ReferenceVisitor visit,
+                                    UnreadablePages* unreadable_pages = nullptr);
 
 // Returns, by extent index, what `catalog` and the current map refer to: data, pages and
-// directories. The caller keeps the extents of `catalog` from being deleted.
-Task<Result<std::vector<ExtentReferences>>> count_references(ReadAccess store,
-                                                             SnapshotCatalog catalog,
-                                                             WorkQueue& work);
+// directories. The caller keeps the extents of `catalog` from being deleted. Without
+// `unreadable_pages` such a page is an error. With it, the result omits what those pages refer to.
+Task<Result<std::vector<ExtentReferences>>> count_references(
+    ReadAccess store, SnapshotCatalog catalog, WorkQueue& work,
+    UnreadablePages* unreadable_pages = nullptr);
+
+// Returns an id above those of all own extents that the page `chunks` can refer to.
+ExtentId find_reference_horizon(const ExtentTable& extents, std::span<const ChunkLocation> chunks);
 
 }  // namespace firn

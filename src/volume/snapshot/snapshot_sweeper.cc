@@ -133,10 +133,11 @@ Task<Result<void>> SnapshotSweeper::sweep() {
     const uint64_t reference_scan_request_count = request_count_;
     const bool is_flattening = store_.catalog.flatten_requested;
     const auto references = co_await run_reference_scan();
-    FIRN_CO_RETURN_IF_ERROR(references);
-    if (extents.get_dead_bytes() > 0) {
+    if (extents.get_dead_bytes() > 0 &&
+        (references || references.error().code == ErrorCode::DataLoss)) {
       co_await checkpointer_.write_checkpoint();
     }
+    FIRN_CO_RETURN_IF_ERROR(references);
     // The failure of a pass ends the sweep only now, so that it frees what the pass did empty.
     FIRN_CO_RETURN_IF_ERROR(outcome);
     if (is_flattening && !has_inherited_references(extents, *references)) {
@@ -193,8 +194,11 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_reference_scan(
   const SnapshotCatalog catalog = co_await get_committed_catalog();
   // What is retained from here on belongs to a snapshot or clone base that `catalog` lacks.
   const uint32_t epoch = extents.advance_retention_epoch();
-  auto references = co_await count_references(store_, catalog, work_);
+  UnreadablePages unreadable;
+  auto references = co_await count_references(store_, catalog, work_, &unreadable);
   FIRN_CO_RETURN_IF_ERROR(references);
+  // Such a page may become readable again, for example when an absent disk returns.
+  const ExtentId horizon = find_reference_horizon(extents, unreadable.chunks);
   references->resize(extents.get_extents().size());
   for (uint32_t index = 0; index < references->size(); ++index) {
     const ExtentReferences& counted = (*references)[index];
@@ -206,6 +210,9 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_reference_scan(
     if (extent.retention_epoch == epoch) {
       size = std::max(size, extent.retained_bytes);
     }
+    if (!unreadable.first_error && (extent.id < horizon || extents.is_inherited(extent))) {
+      size = std::max(size, extent.retained_bytes);
+    }
     if (extent.retained_bytes > 0) {
       extents.set_retained_bytes(index, size);
     }
@@ -213,6 +220,7 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_reference_scan(
       co_await work_.wait_for_slice();
     }
   }
+  FIRN_CO_RETURN_IF_ERROR(unreadable.first_error);
   co_return references;
 }
 

@@ -32,7 +32,8 @@ class SnapshotSweeper {
   Task<> run_sweeps();
   Task<Result<void>> sweep();
   Task<SnapshotCatalog> get_committed_catalog();
-  // Releases the extents that no snapshot refers to, and returns the references.
+  // Releases the extents that no snapshot refers to, and returns the references. If a page is
+  // unreadable, releases only extents that are newer than it, and fails.
   Task<Result<std::vector<ExtentReferences>>> run_reference_scan();
   // Selects the victims whose moves fit the share of `account`, and charges those to it.
   Task<Result<SweepPass>> plan_pass(std::span<const ExtentReferences> references,

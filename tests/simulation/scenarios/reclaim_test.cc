@@ -33,6 +33,54 @@ TEST(FullClusterTrimTest, SnapshotOfAnotherVolumeSucceedsAtOnce) {
   EXPECT_TRUE(is_success(world.run(snapshot.create_snapshot())));
 }
 
+// Corrupts the first byte of each map chunk on all disks, and returns the blocks that it changed.
+std::vector<std::tuple<Disk*, uint64_t, Buffer>> corrupt_map_chunks(Scenario& scenario) {
+  std::vector<std::tuple<Disk*, uint64_t, Buffer>> original_blocks;
+  for (size_t index = 0; index < 3; ++index) {
+    Disk* disk = scenario.get_server(index).disks[0];
+    for (const uint64_t offset : disk->list_written_offsets()) {
+      const Buffer block = disk->read_bytes(offset, Disk::kBlockBytes);
+      if (as_string_view(block.get_span()).starts_with("FMAP")) {
+        disk->corrupt_byte(offset);
+        original_blocks.emplace_back(disk, offset, block);
+      }
+    }
+  }
+  return original_blocks;
+}
+
+TEST(UnreadableSnapshotTest, KeepsItsOwnDataButNotThatOfLaterSnapshots) {
+  constexpr uint64_t kVolumeBytes = 8 * kMiB;
+  Scenario scenario(Scenario::get_default_options(3), kVolumeBytes);
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  SnapshotClient damaged(scenario.cluster, scenario.volume, "damaged");
+  ASSERT_TRUE(is_success(world.run(damaged.create_snapshot())));
+  ASSERT_TRUE(is_success(world.run(damaged.verify_content(scenario.get_agent(1)))));
+  ASSERT_TRUE(is_success(world.run(scenario.volume.detach_volume())));
+  Guest& guest = *world.run(scenario.volume.attach_volume(scenario.get_agent(0), false)).value();
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(1s))));
+  const auto original_blocks = corrupt_map_chunks(scenario);
+  ASSERT_GE(original_blocks.size(), 3);
+
+  // The trim keeps later pages from being deltas on the corrupt ones.
+  const GuestRequest trim{nbd::Command::Trim, 0, guest.get_sector_count()};
+  guest.submit_request(trim);
+  ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+  SnapshotClient deleted(scenario.cluster, scenario.volume, "deleted");
+  ASSERT_TRUE(is_success(world.run(deleted.create_snapshot())));
+  guest.submit_request(trim);
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(1s))));
+  ASSERT_TRUE(is_success(world.run(deleted.delete_snapshot())));
+  world.run_for(30s);
+  EXPECT_LT(world.run(guest.get_status())->stored_bytes, kVolumeBytes * 3 / 2);
+
+  for (const auto& [disk, offset, block] : original_blocks) {
+    disk->write_bytes(offset, block.get_span());
+  }
+  EXPECT_TRUE(is_success(world.run(damaged.verify_content(scenario.get_agent(1)))));
+}
+
 TEST(FailingReclaimTest, PausesAfterTheClaimOfASalvage) {
   ClusterOptions options = Scenario::get_default_options(3);
   options.controller.transfer_timeout = 4min;

@@ -1,0 +1,13 @@
+# K36: Scattered overwrites wait on a full cluster (open)
+
+**Found by:** The developers (models).
+
+**Symptom:** After new data has filled the disks, overwrites of one sector in each extent use up the column's grant, and then wait with `cluster_full`.
+
+**Cause:** In the test, whose extents have 8 blocks, the stalled column had 769 slots of live data in 843 slots, and no extent was eligible for cleaning.
+The rest is headers and padding, of which a copy in the reserve adds as much as it frees. With default extents, padding and trailers are about 1.5%, and a victim needs 2.5%.
+
+**Fix:** None. A lower threshold was considered but not built: it does not help the test, and by calculation it copies 500 default extents to free one.
+A fix needs a reserve that grows with a column's size, which lowers the usable capacity.
+
+**Test:** `ScatteredOverwritesContinueOnAFullCluster`, an expected failure.
