@@ -203,6 +203,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N261: A read failed although each block had a valid copy](bug-N261-different-bad-blocks.md)
 - [N262: `disk replace` gave no reason for its wait](bug-N262-replace-waits-without-reason.md)
 - [K54: A detached volume kept its garbage after a rename (partly fixed)](bug-K54-garbage-after-rename.md)
+- [N202: Small detached volumes kept garbage that counted as free](bug-N202-small-detached-garbage.md)
+- [N203: A large overwrite waits on a full cluster (open)](bug-N203-large-overwrite-waits.md)
 - [K44: An unreadable snapshot kept the space of all others (partly fixed)](bug-K44-unreadable-snapshot-keeps-space.md)
 - [K36: Scattered overwrites wait on a full cluster (open)](bug-K36-scattered-overwrites-wait.md)
 - [N116: Small snapshots of a detached volume keep the disks full](bug-N116-small-snapshots-keep-disks-full.md)

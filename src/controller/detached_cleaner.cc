@@ -19,6 +19,8 @@ constexpr uint64_t kFreedExtentCountMin = 8;
 constexpr double kFillStep = 0.025;
 // Probes do not state the reserve of a disk, which is at most this fraction of it.
 constexpr double kReserveFractionMax = 0.25;
+// From this fill on, a disk may be full, so fewer than kFreedExtentCountMin extents are freed too.
+constexpr double kScarceFill = 1 - kReserveFractionMax;
 constexpr double kSnapshotDueFill = 0.5;
 constexpr double kUnreachableFill = std::numeric_limits<double>::infinity();
 constexpr Duration kRetryDelayMax = 10min;
@@ -47,7 +49,11 @@ double estimate_due_fill(const VolumeRecord& record, const VolumeOptions& option
   }
   if (record.stored_bytes < record.live_bytes + get_freed_bytes_min(record)) {
     // Snapshots can retain many nearly empty extents, whose slots `stored_bytes` does not show.
-    return record.snapshot_bytes != 0 ? kSnapshotDueFill : kUnreachableFill;
+    if (record.snapshot_bytes != 0) {
+      return kSnapshotDueFill;
+    }
+    return record.garbage_bytes >= get_detached_garbage_bytes_min(record) ? kScarceFill
+                                                                          : kUnreachableFill;
   }
   const double share =
       compute_garbage_share(record.stored_bytes - record.live_bytes, record.live_bytes);
@@ -153,7 +159,9 @@ Task<> DetachedCleaner::run_cleaning(VolumeRecord record, VolumeState& state) {
 }
 
 Task<Result<void>> DetachedCleaner::clean_volume(VolumeRecord record, VolumeState& state) {
-  const uint64_t freed_bytes_min = get_freed_bytes_min(record);
+  const uint64_t scarce_bytes_min = get_detached_garbage_bytes_min(record);
+  const uint64_t freed_bytes_min =
+      get_fill(record) >= kScarceFill ? scarce_bytes_min : get_freed_bytes_min(record);
   Result<GarbageReport> report = co_await measure_volume(record);
   FIRN_CO_RETURN_IF_ERROR(report);
   if (report->excess_bytes >= state.irreducible_excess_bytes + freed_bytes_min) {
@@ -170,9 +178,11 @@ Task<Result<void>> DetachedCleaner::clean_volume(VolumeRecord record, VolumeStat
   // The allowance falls below the garbage when the free fraction falls below its share.
   const double share = compute_garbage_share(report->garbage_bytes, report->live_bytes);
   const double fill = get_fill(record);
-  state.due_fill = report->garbage_bytes < freed_bytes_min || fill >= 1
-                       ? kUnreachableFill
-                       : std::min(fill + std::max(report->free_fraction - share, kFillStep), 1.0);
+  const double fill_min = report->garbage_bytes < get_freed_bytes_min(record) ? kScarceFill : 0;
+  state.due_fill =
+      report->garbage_bytes < scarce_bytes_min || fill >= 1
+          ? kUnreachableFill
+          : std::clamp(fill + std::max(report->free_fraction - share, kFillStep), fill_min, 1.0);
   co_return Result<void>();
 }
 

@@ -188,7 +188,9 @@ VolumeSpace compute_volume_space(const VolumeRecord& record, const VolumeStatus*
     space.column_garbage_bytes = status->column_garbage_bytes;
   } else if (!record.attachment && !record.lease_wait_pending) {
     // Only a clean detach leaves current figures in the record.
-    space.column_garbage_bytes.assign(column_count, record.garbage_bytes / column_count);
+    const bool is_freeable = record.garbage_bytes >= get_detached_garbage_bytes_min(record);
+    space.column_garbage_bytes.assign(column_count,
+                                      is_freeable ? record.garbage_bytes / column_count : 0);
   }
   const uint64_t garbage_bytes =
       std::reduce(space.column_garbage_bytes.begin(), space.column_garbage_bytes.end());

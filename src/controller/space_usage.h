@@ -8,6 +8,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "format/block.h"
 #include "metadata/records.h"
 #include "rpc/control_messages.h"
 #include "rpc/storage_messages.h"
@@ -19,6 +20,12 @@ struct DiskReport;
 
 // Above this fraction of the usable bytes, cleaning costs too much to sustain overwrites.
 inline constexpr double kLiveFillMax = 0.9;
+
+// Cleaning a detached volume leaves a map extent and a cold extent partly filled. So less garbage
+// than this is never freed, and counts as live data.
+inline uint64_t get_detached_garbage_bytes_min(const VolumeRecord& record) {
+  return uint64_t{3} * record.extent_blocks * kBlockBytes;
+}
 
 struct VolumeSpace {
   std::vector<uint64_t> column_garbage_bytes;  // On one member. Empty if unknown.

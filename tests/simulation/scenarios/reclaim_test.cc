@@ -1,7 +1,8 @@
-// Freeing space beside a snapshot or a salvage.
+// Freeing space on full clusters, and beside snapshots and salvages.
 #include "agent/ownership.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
+#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
@@ -31,6 +32,44 @@ TEST(FullClusterTrimTest, SnapshotOfAnotherVolumeSucceedsAtOnce) {
   ASSERT_TRUE(is_success(world.run(guest.sync_volume())));
   SnapshotClient snapshot(scenario.cluster, quiet, "snapshot");
   EXPECT_TRUE(is_success(world.run(snapshot.create_snapshot())));
+}
+
+// Each volume leaves a partly filled extent per column, but fewer than eight extents of garbage.
+TEST(SmallDetachedVolumesTest, WritesContinueWhileHealthShowsWritableBytes) {
+  constexpr uint64_t kVolumeBytes = 2 * kMiB;
+  ClusterOptions options = get_full_cluster_options(4);
+  options.disks_per_server = 2;
+  options.server.extent_blocks = 128;
+  Scenario scenario(options, 16 * kKiB);
+  World& world = scenario.world;
+  std::deque<VolumeClient> volumes;
+  while (get_health(scenario).space.writable_bytes > 3 * kVolumeBytes) {
+    VolumeClient& volume = volumes.emplace_back(
+        scenario.cluster, CreateVolumeRequest{.name = fmt::format("image{}", volumes.size()),
+                                              .size_bytes = kVolumeBytes});
+    SCOPED_TRACE(fmt::format("volume_count={} writable_bytes={}", volumes.size(),
+                             get_health(scenario).space.writable_bytes));
+    ASSERT_TRUE(is_success(world.run(volume.create_volume())));
+    Guest& guest = *world.run(volume.attach_volume(scenario.get_agent(0), false)).value();
+    ASSERT_TRUE(is_success(world.run(guest.write_sequentially(30s))));
+    ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+    world.run_for(6s);
+  }
+}
+
+TEST(LargeOverwriteTest, CompletesOnAFullCluster) {
+  Scenario scenario(get_full_cluster_options(3), kMiB);
+  World& world = scenario.world;
+  Guest& guest = scenario.guest;
+  ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+  VolumeClient filler(scenario.cluster, {.name = "filler", .size_bytes = kDiskBytes});
+  ASSERT_FALSE(world.run(scenario.attach_new_volume(filler).write_sequentially(20s)));
+  guest.submit_request({nbd::Command::Write, 0, kWriteSectors});
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(10s))));
+  guest.submit_request({nbd::Command::Write, 0, guest.get_sector_count()});
+  expect_known_bug(
+      "N203", [&] { EXPECT_TRUE(is_success(world.run(guest.wait_until_idle(30s)))); },
+      /*is_strict=*/false);
 }
 
 // Corrupts the first byte of each map chunk on all disks, and returns the blocks that it changed.
