@@ -352,7 +352,7 @@ reads itself ([N253](bug-N253-idle-nbd-guest-cannot-migrate.md)), so the test al
 
 ## Changes after f6462ac
 
-An independent reviewer (a model) read the differences of `tests/`, `src/runtime/fault` and `.ci/` from f6462ac to 4cd552f, so the verdicts are
+An independent reviewer (a model) read the differences of `tests/`, `src/runtime/fault` and `.ci/` from f6462ac to 1a1b821, so the verdicts are
 model-labelled. It ran nothing. No limit, timeout, workload or seed of an existing test was relaxed, and `.ci/` is unchanged.
 
 | Test | What changed | Why | Verdict |
@@ -377,3 +377,6 @@ Each new test has a check that can fail. These are weak:
   paused guest, at which QEMU 7.2 can abort (N62).
 - `test_migrated_guest_writes_to_no_device_if_a_later_one_has_outdated_pages` fails if the test itself takes over 2 s between the starts of its two devices.
 - Three tests in `test_packaged_agent.py` check only the packaged files. They do not run systemd or AppArmor.
+- `test_replace_names_the_missing_member_that_it_waits_for` allows 5 s for a message that is printed every 2 s, and
+  `test_interrupted_salvage_leaves_a_marked_destination` must pause the servers before a slowed salvage ends. A stalled host can fail either.
+- `SmallDetachedVolumesTest` does not require that its loop runs, so it passes if health reports no writable bytes.
