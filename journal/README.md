@@ -264,6 +264,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N253: The first migration of an idle NBD guest failed after an agent restart](bug-N253-idle-nbd-guest-cannot-migrate.md)
 - [N254: A guest whose only disk is an NBD snapshot was never resumed](bug-N254-snapshot-guest-not-resumed.md)
 - [N255: The service tried to reconnect the disks of a starting domain](bug-N255-reconnection-of-starting-domain.md)
+- [N256: QEMU crashed after a failed vhost-user handshake (partly fixed)](bug-N256-failed-handshake.md)
 - [N222: A write waited for a saved flush of a lost attachment (partly fixed)](bug-N222-saved-flush-of-lost-attachment.md)
 - [N223: The API turned a failed detach into a success](bug-N223-api-repeats-failed-detach.md)
 - [N240: Long scrubs were repeated, and extended the scrub interval](bug-N240-long-scrubs.md)

@@ -52,6 +52,7 @@ RTC_SECTION_FORMAT = struct.Struct(">128s77xQQq")
 HOST_CLOCK_NANOSECONDS_MIN = 10**18  # QEMU's other clocks count from a boot.
 COMMAND_TIMEOUT_SECONDS = 120
 RECONNECT_DELAY_SECONDS = 2  # Exceeds the interval of QEMU's own reconnection.
+RECONNECT_SAMPLE_COUNT = 40
 RECONNECT_REQUEST_COUNT = 2  # QEMU's NBD client notices the disconnection, and then connects.
 RESUME_INTERVAL_SECONDS = 1
 DETACH_RETRY_INTERVAL_SECONDS = 5
@@ -904,9 +905,16 @@ def reconnect_nbd_disks() -> None:
 
 
 def reconnect_devices() -> None:
-    """libvirt 9.0 drops <reconnect> when it hot-plugs a vhost-user-blk disk."""
+    """libvirt 9.0 drops <reconnect> when it hot-plugs a vhost-user-blk disk.
+
+    Only a socket that stays unconnected for the whole delay has such a disk. For any other, the
+    agent would refuse QEMU's own connection, after which QEMU 7.2 crashes at the device's start.
+    """
     unconnected_paths = list_unconnected_sockets()
-    time.sleep(RECONNECT_DELAY_SECONDS)
+    for _ in range(RECONNECT_SAMPLE_COUNT):
+        time.sleep(RECONNECT_DELAY_SECONDS / RECONNECT_SAMPLE_COUNT)
+        if unconnected_paths:
+            unconnected_paths &= list_unconnected_sockets()
     domains = list_started_domains()
     unconnected_paths &= list_unconnected_sockets()
     for domain in domains:

@@ -53,6 +53,17 @@ class PausableQemu(Qemu):
         self.run_command("cont")
         return True
 
+    def resume_guest(self):
+        """Returns False if QEMU exits instead."""
+        try:
+            self.run_command("cont")
+            self.run_command("query-status")
+        except (ConnectionError, ValueError):
+            with contextlib.suppress(ConnectionError):
+                self._monitor.close()
+            return False
+        return True
+
     def has_open_request(self, queue):
         commands = [f"xp /1hx {queue[ring] + 2}" for ring in ("vring-avail", "vring-used")]
         available_index, used_index = (
@@ -149,6 +160,21 @@ def test_guest_continues_after_a_restart_during_its_pause_and_a_later_one(cluste
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: cluster.get_volume_status("volume")["written_bytes"], "it writes", 5)
     check_promise(cluster.get_volume_status("volume")["written_bytes"], "the guest's disk hangs")
+
+
+@mark_known_bug("N256", is_deterministic=False)
+def test_guest_survives_a_disconnection_during_the_handshake(cluster, guest):
+    socket_path = guest.attachment["socket_path"]
+    cluster.inject_fault("kill", "agent0")
+    Path(socket_path).unlink()
+    with socket.create_server(socket_path, family=socket.AF_UNIX) as listener:
+        listener.settimeout(TIMEOUT_SECONDS)
+        with listener.accept()[0] as connection:  # Acts as an agent that ends before its reply.
+            assert connection.recv(1)
+    cluster.inject_fault("restart", "agent0")
+    guest.run_command("stop")
+    check_promise(guest.resume_guest(), "QEMU has crashed")
+    wait_for_lines(guest.console_path, "VERIFIED", 3)
 
 
 def reconnect_only_the_socket(cluster, guest):
