@@ -15,6 +15,8 @@ loss of etcd with the same old backup, if the disk responds. A restore never cle
 An independent tester (a model) showed in a review that a silent disk, or an etcd snapshot instead of the backup, still lost the volume.
 A rebuild now keeps lost marks ([K9](bug-K9-rebuild-loses-confirmed-changes.md)), so such disks are not used again. If an earlier release
 has reused them, the servers' copy of the disk records shows that, and they are drained instead, whichever source calls them lost.
+A third tester (a model) showed that a snapshot of 5078e2d, which has no store id, was not recognized as old, so the servers replaced their copies with it.
+A server that has seen an id now takes a complete store without one for a rollback.
 
 **Cost.** Such a disk must be declared lost again after its drain.
 

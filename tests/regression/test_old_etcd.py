@@ -488,7 +488,18 @@ def begin_recovery_without_saved_disks(cluster):
     begin_recovery(cluster)
 
 
-def create_volume_on_lost_disks(cluster, backup_path):
+def save_snapshot_of_earlier_release(cluster):
+    """Commit 5078e2d writes neither key. Stops the daemons that would write them again."""
+    cluster.inject_faults("kill", ["controller0", *cluster.server_names])
+    keys = run_etcdctl(cluster, "get", "--prefix", "/firn", "--keys-only").split()
+    new_keys = [key for key in keys if key.endswith(("rebuild/store_id", "rebuild/log_offset"))]
+    assert len(new_keys) == 2
+    for key in new_keys:
+        run_etcdctl(cluster, "del", key)
+    return save_etcd_snapshot(cluster)
+
+
+def create_volume_on_lost_disks(cluster, backup_path, save_etcd=save_etcd_snapshot):
     """The volume `new` is on FIRST_SERVERS, whose disks the backup calls lost.
 
     Returns a snapshot of etcd that is as old as the backup.
@@ -496,7 +507,7 @@ def create_volume_on_lost_disks(cluster, backup_path):
     declare_servers_lost(cluster, FIRST_SERVERS)
     create_volume(cluster, "old")
     cluster.run_command("metadata", "backup", backup_path)
-    snapshot_directory = save_etcd_snapshot(cluster)
+    snapshot_directory = save_etcd(cluster)
     begin_recovery_without_saved_disks(cluster)
     assert run_rebuild(cluster) == 0
     finish_recovery(cluster)
@@ -506,9 +517,10 @@ def create_volume_on_lost_disks(cluster, backup_path):
     return snapshot_directory
 
 
-def test_older_etcd_keeps_a_lost_disk_that_is_in_use_again(wide_cluster, tmp_path):
+@pytest.mark.parametrize("save_etcd", [save_etcd_snapshot, save_snapshot_of_earlier_release])
+def test_older_etcd_keeps_a_lost_disk_that_is_in_use_again(wide_cluster, tmp_path, save_etcd):
     cluster = wide_cluster
-    snapshot_directory = create_volume_on_lost_disks(cluster, tmp_path / "backup")
+    snapshot_directory = create_volume_on_lost_disks(cluster, tmp_path / "backup", save_etcd)
     begin_recovery(cluster, snapshot_directory, FIRST_SERVERS)
     cluster.inject_faults("restart", FIRST_SERVERS)
     assert run_rebuild(cluster) == 0

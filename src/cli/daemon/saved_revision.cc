@@ -4,9 +4,24 @@
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
+#include "metadata/rebuild_state.h"
 #include "metadata/restore_detection.h"
 
 namespace firn {
+namespace {
+
+bool has_saved_revision(const Path& path_prefix) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_prefix.parent_path(), error), end;
+       entry != end; entry.increment(error)) {
+    if (entry->path().native().starts_with(path_prefix.native())) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
 
 Task<Result<void>> check_and_save_revision(MetadataStore& metadata, Path path_prefix,
                                            uint64_t unused_store_id) {
@@ -29,6 +44,13 @@ Task<Result<void>> check_and_save_revision(MetadataStore& metadata, Path path_pr
       spdlog::warn("etcd was rolled back from revision {} to revision {}", saved_revision,
                    listing->revision);
       FIRN_CO_RETURN_IF_ERROR(co_await mark_store_restored(metadata));
+    } else if (has_saved_revision(path_prefix)) {
+      const Result<bool> is_complete = co_await is_store_complete(metadata);
+      FIRN_CO_RETURN_IF_ERROR(is_complete);
+      if (*is_complete) {
+        spdlog::warn("etcd was rolled back to a state of an earlier release");
+        FIRN_CO_RETURN_IF_ERROR(co_await mark_store_restored(metadata));
+      }
     }
     // Under a new id, a server that starts after the rebuild does not report the same rollback. The
     // file of the previous id remains, and exposes the next use of the same copy.
