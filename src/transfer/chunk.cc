@@ -1,8 +1,10 @@
 #include "transfer/chunk.h"
 
 #include <isa-l/mem_routines.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/checksum.h"
@@ -48,7 +50,10 @@ std::vector<ChangedRange> fill_gaps(const Chunk& chunk) {
 uint32_t extend_image_checksum(uint32_t checksum, const Chunk& chunk) {
   checksum = extend_checksum(checksum, encode_value(chunk.end_offset).get_span());
   checksum = extend_checksum(checksum, encode_value(chunk.ranges).get_span());
-  return combine_checksums(checksum, chunk.data_checksum, chunk.data.size());
+  // Blocks that end with their own CRC32C, like ext4's metadata, all have the same CRC32C.
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(chunk.data.data(), chunk.data.size(), digest.data());
+  return extend_checksum(checksum, digest);
 }
 
 }  // namespace firn
