@@ -19,3 +19,7 @@ If that process closed it before the loss, they wait until `volume detach --forc
 
 **Test.** `CrossVolumeTest.MigratedClientWaitsForEarlyFlushesOfAVolumeThatItHasClosed`, `CrossVolumeTest.DetachOfTheSourceWaitsForEarlyFlushesOfItsLastClient`, and
 `tests/regression/test_lost_flush_order.py::test_migration_does_not_release_a_write_that_follows_a_lost_flush`.
+
+A further tester (a model) showed that the release of closed clients at the end of a migration also dropped the marker of a client that had flushed: a forced attach
+cancels the migration before it ends the source. Such a client now keeps its marker. `detach --attachment` of the destination still drops it while the source is dead.
+`test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client` tests both, the second as an expected failure.

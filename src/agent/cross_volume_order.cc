@@ -119,6 +119,9 @@ Result<void> CrossVolumeOrder::add_connection_markers(const std::string& client_
     FIRN_RETURN_IF_ERROR(remove_ended_markers(client_id, /*is_connecting=*/true));
   }
   if (source_) {
+    if (!client.has_early_flush_marker && !client.has_connection_marker) {
+      client.may_have_flushed = false;
+    }
     FIRN_RETURN_IF_ERROR(add_early_flush_marker(client_id, client));
   }
   if (!client.has_connection_marker) {
@@ -300,6 +303,7 @@ bool CrossVolumeOrder::prepare_flush() {
   last_flush_time_ = runtime_.get_time();
   bool may_acknowledge_early = !is_releasing_;
   for (auto& [client_id, client] : clients_) {
+    client.may_have_flushed |= client.connection_count > 0;
     if (may_acknowledge_early && client.connection_count > 0 && !client.has_early_flush_marker) {
       may_acknowledge_early = try_permit_early_flushes(client_id, client);
     }
@@ -357,7 +361,7 @@ void CrossVolumeOrder::remove_markers_of_saved_clients() {
 
 void CrossVolumeOrder::remove_markers_of_closed_clients() {
   for (auto& [client_id, client] : clients_) {
-    if (client.connection_count == 0 && !client.may_reconnect &&
+    if (client.connection_count == 0 && !client.may_reconnect && !client.may_have_flushed &&
         !has_foreign_marker(client_id, MarkerKind::Writer)) {
       directory_.remove_marker(client_id, make_marker(MarkerKind::EarlyFlush));
       client.has_early_flush_marker = false;

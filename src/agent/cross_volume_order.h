@@ -58,7 +58,8 @@ class CrossVolumeOrder {
   bool prepare_flush();
   // Removes the EarlyFlush markers now if every acknowledged flush is durable.
   void remove_markers_of_saved_flushes();
-  // For a cancelled incoming attachment. Keeps the markers of clients that write to other volumes.
+  // For a cancelled incoming attachment. Keeps the markers of clients that have flushed, or write
+  // to other volumes.
   void remove_markers_of_closed_clients();
 
   // Whether wait_until_writable() is in progress.
@@ -75,6 +76,7 @@ class CrossVolumeOrder {
     bool has_early_flush_marker = false;
     bool has_writer_marker = false;
     bool may_write = false;
+    bool may_have_flushed = true;         // False from its first marker until a flush.
     std::optional<uint64_t> final_epoch;  // Covers its flushes, while it has no connection.
   };
 

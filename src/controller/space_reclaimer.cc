@@ -50,7 +50,6 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
   Semaphore::Permit permit;
   bool has_permit = false;
   uint64_t failed_request_count = 0;  // The reclaim request that found the volume damaged.
-  bool has_failed = false;            // The latest attempt.
   std::optional<TimePoint> salvage_end_time;
   while (true) {
     const auto record = co_await get_volume(context_.metadata, name);
@@ -69,8 +68,8 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
     // Each attempt on a damaged volume would fence its salvage.
     const bool is_damaged = record && record->reclaim_request_count == failed_request_count &&
                             failed_request_count != 0 && !record->is_retired();
-    // So would the retries on a volume whose disks are down or full. A salvage records no end.
-    if (!record || !has_failed || !dispatcher_.is_preempted_by_salvage(*record)) {
+    // So would any other attempt after the claim of a salvage, which records no end.
+    if (!record || !dispatcher_.is_preempted_by_salvage(*record)) {
       salvage_end_time.reset();
     } else if (!salvage_end_time) {
       salvage_end_time = context_.runtime.get_time() + options.transfer_timeout;
@@ -79,7 +78,6 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
         is_damaged || (salvage_end_time && context_.runtime.get_time() < *salvage_end_time);
     if (record && !is_paused) {
       finished = co_await advance_reclaim(*record);
-      has_failed = !finished;
     }
     if (finished && *finished) {
       co_return;

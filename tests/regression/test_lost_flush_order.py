@@ -184,6 +184,40 @@ def test_cancelled_migration_blocks_no_write_of_a_client_that_has_closed_it(star
     assert is_admitted
 
 
+@pytest.mark.parametrize("is_cancelled", [
+    False, pytest.param(True, marks=mark_known_bug("N220", is_deterministic=False)),
+])
+def test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client(start_cluster, is_cancelled):
+    cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="8G", agent_count=3)
+    source = cluster.attach_new_volume("log", "1M")
+    cluster.run_command("volume", "create", "data", "--size", "1M")
+    data_uri = cluster.run_command("volume", "attach", "data", "--agent", "agent1")["uri"]
+    incoming = cluster.run_command(
+        "volume", "attach", "log", "--agent", "agent1", "--migrate-from", source["attachment_id"]
+    )
+    write_command = ("qemu-io", "-f", "raw", "-c", "write 0 4k", source["uri"])
+    run_tool(*write_command)
+    cluster.run_command("volume", "sync", "log")
+    with open_export(incoming["uri"]) as log:
+        cluster.pause_processes(cluster.server_names)
+        subprocess.Popen(write_command).wait(TIMEOUT_SECONDS)
+        assert wait_for_reply(log, log.aio_flush(), 20)
+        shut_down_socket(log)
+    clients = Path(source["socket_path"]).parents[1] / "clients"
+    wait_until(lambda: not list(clients.glob("*/*.connection")), "the connection has ended")
+    cluster.inject_faults("power-loss", ["agent0", *cluster.server_names])
+    cluster.inject_faults("restart", cluster.server_names)
+    if is_cancelled:
+        cluster.run_command("volume", "detach", "log", "--attachment", incoming["attachment_id"])
+    else:
+        cluster.run_command("volume", "attach", "log", "--agent", "agent2", "--force")
+    wait_until(lambda: not Path(incoming["socket_path"]).exists(), "the migration has ended")
+    with open_export(data_uri) as data:
+        is_admitted = wait_for_reply(data, data.aio_pwrite(make_block("page"), 0), WAIT_SECONDS)
+        shut_down_socket(data)
+    check_promise(not is_admitted, "the write is admitted")
+
+
 def test_disconnection_ends_the_wait(volumes):
     volumes.lose_log()
     volumes.data.shutdown()

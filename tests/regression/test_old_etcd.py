@@ -529,6 +529,26 @@ def test_older_etcd_keeps_a_lost_disk_that_is_in_use_again(wide_cluster, tmp_pat
     verify_volume(cluster, "new", 1)
 
 
+@mark_known_bug("N230", is_deterministic=False)
+def test_late_server_does_not_undo_the_loss_of_a_disk(wide_cluster):
+    cluster = wide_cluster
+    run_without_servers(
+        cluster, LAST_SERVERS, lambda: create_volume(cluster, "data", "--stripe-width", 3))
+    disk_id = cluster.wait_for_disk("server4/disk0", "up")["id"]
+    advance_revision(cluster, 1)
+    cluster.inject_fault("restart", "server5")
+    time.sleep(2)  # It saves the disk records with a later revision.
+    begin_recovery(cluster, None, ["server4", "server5"])
+    run_rebuild(cluster)
+    wait_until(lambda: disk_id in [disk["id"] for disk in cluster.list_disks()], "it is restored")
+    cluster.run_command("disk", "declare-lost", disk_id, "--yes")
+    cluster.inject_fault("restart", "server5")
+    time.sleep(2)  # It reports them.
+    run_rebuild(cluster)
+    [state] = [disk["state"] for disk in cluster.list_disks() if disk["id"] == disk_id]
+    check_promise(state == "lost", f"the disk is {state}")
+
+
 def test_restore_waits_for_a_silent_lost_disk_that_is_in_use_again(wide_cluster, tmp_path):
     cluster = wide_cluster
     create_volume_on_lost_disks(cluster, tmp_path / "backup")

@@ -148,5 +148,23 @@ TEST(FailingReclaimTest, PausesAfterTheClaimOfASalvage) {
   EXPECT_EQ(scenario.volume.read_record().reclaim_request_count, 0);
 }
 
+TEST(RunningReclaimTest, PausesAfterTheClaimOfASalvage) {
+  Scenario scenario(Scenario::get_default_options(3));
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  SnapshotClient snapshot(scenario.cluster, scenario.volume, "snapshot");
+  ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
+  ASSERT_TRUE(is_success(world.run(scenario.volume.detach_volume())));
+  world.run_for(10s);
+  ASSERT_TRUE(is_success(world.run(snapshot.delete_snapshot())));
+
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  const Result<VolumeRecord> claimed = world.run(claim_generation(metadata, "volume", {}));
+  ASSERT_TRUE(is_success(claimed));
+  ASSERT_NE(claimed->reclaim_request_count, 0);
+  world.run_for(1min);
+  EXPECT_EQ(scenario.volume.read_record().generation, claimed->generation);
+}
+
 }  // namespace
 }  // namespace firn::sim
