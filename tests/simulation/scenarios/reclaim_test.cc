@@ -55,6 +55,7 @@ TEST(SmallDetachedVolumesTest, WritesContinueWhileHealthShowsWritableBytes) {
     ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
     world.run_for(6s);
   }
+  EXPECT_FALSE(volumes.empty());
 }
 
 TEST(LargeOverwriteTest, CompletesOnAFullCluster) {
