@@ -941,11 +941,15 @@ def has_io_error(domain: Domain, checked_ids: set[tuple[str, str]]) -> bool:
 
     libvirt marks a domain as tainted at its first monitor command, so this skips `checked_ids`.
     """
+    def get_run_state() -> str:
+        return str(json.loads(run_monitor_command(domain, "query-status"))["status"])
+
     if "I/O error" in run_virsh("domstate", "--reason", domain.uuid):
-        return True
+        # libvirt keeps this reason on the source of an unconfirmed migration.
+        return get_run_state() != "postmigrate"
     if not domain.nbd_paths or (domain.uuid, domain.runtime_id) in checked_ids:
         return False
-    if json.loads(run_monitor_command(domain, "query-status"))["status"] == "io-error":
+    if get_run_state() == "io-error":
         return True
     checked_ids.add((domain.uuid, domain.runtime_id))
     return False
