@@ -9,6 +9,10 @@ Repairs chose disks whose garbage was never freed, and overwrites waited for min
 
 **Fix:** From a fill of 75% on, the minimum is three extents, because a cleaning leaves two partly filled. Less garbage than that counts as live data.
 
+That broke `MemberThatCannotCatchUpIsReplaced`. A full old image raised the fill, the volume was cleaned, and the image stored the moved data in its
+reserve although it had no victim to release. So for a volume with little garbage, the fill omits members that catch up or join.
+Postponing every cleaning beside such a member was rejected: it can stay joining for lack of the space that the cleaning frees.
+
 **Cost:** More detached volumes are cleaned on well-filled clusters. `writable_bytes` is lower with many small volumes.
 
-**Test:** `SmallDetachedVolumesTest`.
+**Test:** `SmallDetachedVolumesTest`, and that unchanged scenario.

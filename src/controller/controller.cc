@@ -37,7 +37,7 @@ struct Leader {
         widener(context, monitor, auditor, labels),
         quotas(context),
         snapshots(context, monitor),
-        detached_cleaner(context, monitor, snapshots.get_dispatcher()),
+        detached_cleaner(context, monitor, repair, snapshots.get_dispatcher()),
         volumes(context, monitor, auditor, snapshots) {}
 
   GarbageMonitor garbage;

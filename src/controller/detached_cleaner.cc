@@ -36,6 +36,10 @@ uint64_t get_freed_bytes_min(const VolumeRecord& record) {
   return kFreedExtentCountMin * record.extent_blocks * kBlockBytes;
 }
 
+bool has_stored_garbage(const VolumeRecord& record) {
+  return record.stored_bytes >= record.live_bytes + get_freed_bytes_min(record);
+}
+
 double compute_garbage_share(uint64_t garbage_bytes, uint64_t live_bytes) {
   return static_cast<double>(garbage_bytes) /
          static_cast<double>(std::max<uint64_t>(live_bytes, 1));
@@ -47,7 +51,7 @@ double estimate_due_fill(const VolumeRecord& record, const VolumeOptions& option
   if (record.lease_wait_pending || record.origin) {
     return 0;
   }
-  if (record.stored_bytes < record.live_bytes + get_freed_bytes_min(record)) {
+  if (!has_stored_garbage(record)) {
     // Snapshots can retain many nearly empty extents, whose slots `stored_bytes` does not show.
     if (record.snapshot_bytes != 0) {
       return kSnapshotDueFill;
@@ -67,9 +71,10 @@ bool has_recorded_garbage(const VolumeRecord& record) {
 }
 
 DetachedCleaner::DetachedCleaner(ClusterContext& context, const DiskMonitor& monitor,
-                                 SnapshotDispatcher& dispatcher)
+                                 const RepairScheduler& repair, SnapshotDispatcher& dispatcher)
     : context_(context),
       monitor_(monitor),
+      repair_(repair),
       dispatcher_(dispatcher),
       permits_(kCleaningCountMax.get()) {
   tasks_.spawn(run_reconciliation());
@@ -124,9 +129,16 @@ void DetachedCleaner::reconcile_volume(const VolumeRecord& record) {
 
 double DetachedCleaner::get_fill(const VolumeRecord& record) const {
   double fill_sum = 0;
-  for (const ColumnMembership& column : record.columns) {
+  for (uint32_t index = 0; index < record.columns.size(); ++index) {
     double column_fill = 0;
-    for (const ColumnMember& member : column.members) {
+    for (const ColumnMember& member : record.columns[index].members) {
+      // A member that lacks the victims stores their live data in its reserve and frees nothing.
+      // It gains only if the cleaning makes its copy much smaller.
+      if (!has_stored_garbage(record) &&
+          (member.state == MemberState::Joining ||
+           repair_.is_catching_up({record.id, index}, member.disk_id))) {
+        continue;
+      }
       const DiskStatus* status = monitor_.find_status(member.disk_id);
       if (status != nullptr && status->space_state == SpaceState::Full) {
         column_fill = 1;

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "controller/disk_monitor.h"
+#include "controller/repair_scheduler.h"
 #include "controller/snapshot_dispatcher.h"
 
 namespace firn {
@@ -17,7 +18,7 @@ bool has_recorded_garbage(const VolumeRecord& record);
 class DetachedCleaner {
  public:
   DetachedCleaner(ClusterContext& context, const DiskMonitor& monitor,
-                  SnapshotDispatcher& dispatcher);
+                  const RepairScheduler& repair, SnapshotDispatcher& dispatcher);
 
  private:
   // What is known of a volume while it stays detached.
@@ -42,6 +43,7 @@ class DetachedCleaner {
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;
+  const RepairScheduler& repair_;
   SnapshotDispatcher& dispatcher_;
   Semaphore permits_;
   std::map<VolumeId, VolumeState> volumes_;

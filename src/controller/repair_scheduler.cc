@@ -134,6 +134,11 @@ void RepairScheduler::record_catch_ups(DiskId disk_id, const std::vector<ColumnS
   }
 }
 
+bool RepairScheduler::is_catching_up(ColumnId column_id, DiskId disk_id) const {
+  const auto listed = catch_ups_.find(disk_id);
+  return listed != catch_ups_.end() && listed->second.contains(column_id);
+}
+
 void RepairScheduler::request_scan() {
   scan_requested_ = true;
   scan_condition_.notify_all();
@@ -421,9 +426,8 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id,
         static_cast<double>(std::max<uint64_t>(status->capacity_bytes, 1));
   }
   observation.is_in_maintenance = disk != nullptr && disk->in_maintenance;
-  if (const auto listed = catch_ups_.find(disk_id);
-      listed != catch_ups_.end() && listed->second.contains(column_id)) {
-    const CatchUp& catch_up = listed->second.at(column_id);
+  if (is_catching_up(column_id, disk_id)) {
+    const CatchUp& catch_up = catch_ups_.at(disk_id).at(column_id);
     observation.is_catching_up = true;
     observation.is_stalled = catch_up.is_stalled && catch_up.version == version;
   }

@@ -22,6 +22,7 @@ class RepairScheduler {
   // `retry_delay_max` joins its column again, and is replaced if it has no space for the copy.
   void record_catch_ups(DiskId disk_id, const std::vector<ColumnSummary>& columns);
   bool has_catch_ups(DiskId disk_id) const { return catch_ups_.contains(disk_id); }
+  bool is_catching_up(ColumnId column_id, DiskId disk_id) const;
   // Returns the disks that have been removed from a column since the last call.
   std::vector<DiskId> take_removed_members() { return std::exchange(removed_members_, {}); }
   void request_scan();
