@@ -259,7 +259,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N196: With a restrictive umask, root wrote files that the daemons could not read](bug-N196-umask-of-root.md)
 - [N197: A write behind its own read holds back other connections (open)](bug-N197-write-behind-unread-replies.md)
 - [N257: The service ran one guest on both hosts](bug-N257-guest-runs-on-both-hosts.md)
-- [N230: A late server's copy of the disk records undoes later marks (open)](bug-N230-obsolete-disk-records.md)
+- [N230: A late server's copy of the disk records undoes later marks](bug-N230-obsolete-disk-records.md)
 - [N250: A paused guest was lost in a migration with outdated pages](bug-N250-paused-guest-lost-in-migration.md)
 - [N251: A hot-plugged volume stayed on the source of a migration](bug-N251-hot-plugged-volume-stays-on-source.md)
 - [N252: A guest that an I/O error had paused stayed paused after a migration](bug-N252-io-error-pause-after-migration.md)

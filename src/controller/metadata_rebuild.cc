@@ -187,6 +187,7 @@ class MetadataRebuilder {
   }
 
   Task<Result<void>> load_disk_inventory() {
+    FIRN_CO_RETURN_IF_ERROR(co_await supersede_obsolete_inventories(metadata_));
     Result<DiskInventory> inventory = co_await get_disk_inventory(metadata_);
     FIRN_CO_RETURN_IF_ERROR(inventory);
     inventory_ = std::move(*inventory);

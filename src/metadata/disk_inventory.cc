@@ -1,9 +1,11 @@
 #include "metadata/disk_inventory.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
 #include <set>
 
+#include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
 
 namespace firn {
@@ -44,7 +46,36 @@ Task<Result<void>> register_saved_disk(MetadataStore& store, DiskRecord saved,
   }
 }
 
+DiskInventory decode_report(const KeyValue& entry) {
+  DiskInventory inventory =
+      decode_disk_inventory(entry.value.value_or("")).value_or(DiskInventory());
+  inventory.report_revision = entry.revision;
+  return inventory;
+}
+
+// A rebuild restores no loss of a disk that `previous` does not call lost, so a loss since that
+// report is the operator's declaration. It is later than `inventory` only if that precedes
+// `store_origin` and `previous` follows it.
+void inherit_report_revisions(DiskInventory& inventory, const DiskInventory& previous,
+                              StoreVersion store_origin) {
+  inventory.first_report_revisions.clear();
+  if (inventory.version.store_id >= store_origin.store_id ||
+      previous.report_revision < store_origin.revision) {
+    return;
+  }
+  for (const auto& [disk_id, record] : previous.disks) {
+    if (record.state != DiskState::Lost) {
+      inventory.first_report_revisions[disk_id] = previous.get_first_report_revision(disk_id);
+    }
+  }
+}
+
 }  // namespace
+
+Revision DiskInventory::get_first_report_revision(DiskId disk_id) const {
+  const auto entry = first_report_revisions.find(disk_id);
+  return entry != first_report_revisions.end() ? entry->second : report_revision;
+}
 
 bool DiskInventory::add_record(std::string_view value) {
   Result<DiskRecord> record = decode_record<DiskRecord>(value);
@@ -56,11 +87,15 @@ bool DiskInventory::add_record(std::string_view value) {
 }
 
 std::string encode_disk_inventory(const DiskInventory& inventory) {
-  std::string text = format_store_version(inventory.version);
+  std::string header = format_store_version(inventory.version);
+  std::string records;
   for (const auto& [disk_id, record] : inventory.disks) {
-    text += "\n" + encode_record(record);
+    if (!inventory.first_report_revisions.empty()) {
+      header += fmt::format(" {}", inventory.get_first_report_revision(disk_id));
+    }
+    records += "\n" + encode_record(record);
   }
-  return text;
+  return header + records;
 }
 
 std::optional<DiskInventory> decode_disk_inventory(std::string_view text) {
@@ -73,17 +108,29 @@ std::optional<DiskInventory> decode_disk_inventory(std::string_view text) {
   for (size_t index = 1; index < lines.size(); ++index) {
     inventory.add_record(lines[index]);
   }
+  const std::vector<std::string> fields = absl::StrSplit(lines.front(), ' ');
+  if (fields.size() == inventory.disks.size() + 1) {
+    auto field = fields.begin();
+    for (const auto& [disk_id, record] : inventory.disks) {
+      if (Revision revision = 0; absl::SimpleAtoi(*++field, &revision) && revision > 0) {
+        inventory.first_report_revisions[disk_id] = revision;
+      }
+    }
+  }
   return inventory;
 }
 
 Task<Result<void>> report_disk_inventory(MetadataStore& store, DiskInventory inventory) {
-  const std::optional<std::string> value = encode_disk_inventory(inventory);
   while (true) {
     const Result<KeyValue> entry = co_await store.get(kDiskInventoryKey);
     FIRN_CO_RETURN_IF_ERROR(entry);
     if (parse_store_version(entry->value.value_or("")) >= inventory.version) {
       co_return {};
     }
+    const Result<StoreVersion> store_origin = co_await get_store_origin(store);
+    FIRN_CO_RETURN_IF_ERROR(store_origin);
+    inherit_report_revisions(inventory, decode_report(*entry), *store_origin);
+    const std::optional<std::string> value = encode_disk_inventory(inventory);
     const auto written = co_await store.compare_and_swap(entry->key, entry->revision, value);
     if (!has_error_code(written, ErrorCode::Conflict)) {
       co_return written ? Result<void>() : forward_error(written);
@@ -91,10 +138,25 @@ Task<Result<void>> report_disk_inventory(MetadataStore& store, DiskInventory inv
   }
 }
 
+Task<Result<void>> supersede_obsolete_inventories(MetadataStore& store) {
+  const Result<StoreVersion> store_origin = co_await get_store_origin(store);
+  FIRN_CO_RETURN_IF_ERROR(store_origin);
+  if (store_origin->store_id == 0) {
+    co_return {};
+  }
+  const Result<bool> was_completed = co_await was_completed_after(store, store_origin->revision);
+  FIRN_CO_RETURN_IF_ERROR(was_completed);
+  if (!*was_completed) {
+    co_return {};
+  }
+  const DiskInventory empty_inventory{{store_origin->store_id, 0}};
+  co_return co_await report_disk_inventory(store, empty_inventory);
+}
+
 Task<Result<void>> remove_disk_inventory(MetadataStore& store) {
   const Result<KeyValue> entry = co_await store.get(kDiskInventoryKey);
   FIRN_CO_RETURN_IF_ERROR(entry);
-  if (entry->value) {
+  if (!decode_report(*entry).disks.empty()) {
     const std::optional<std::string> no_value;
     FIRN_CO_RETURN_IF_ERROR(co_await store.compare_and_swap(entry->key, entry->revision, no_value));
   }
@@ -104,17 +166,14 @@ Task<Result<void>> remove_disk_inventory(MetadataStore& store) {
 Task<Result<DiskInventory>> get_disk_inventory(MetadataStore& store) {
   const Result<KeyValue> entry = co_await store.get(kDiskInventoryKey);
   FIRN_CO_RETURN_IF_ERROR(entry);
-  DiskInventory inventory =
-      decode_disk_inventory(entry->value.value_or("")).value_or(DiskInventory());
-  inventory.report_revision = entry->revision;
-  co_return inventory;
+  co_return decode_report(*entry);
 }
 
 Task<Result<void>> register_inventory_disks(MetadataStore& store, const DiskInventory& inventory) {
   for (const auto& [disk_id, saved] : inventory.disks) {
     if (saved.state != DiskState::Lost) {
       FIRN_CO_RETURN_IF_ERROR(
-          co_await register_saved_disk(store, saved, inventory.report_revision));
+          co_await register_saved_disk(store, saved, inventory.get_first_report_revision(disk_id)));
     }
   }
   co_return {};

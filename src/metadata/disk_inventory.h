@@ -16,7 +16,10 @@ struct DiskInventory {
   StoreVersion version;
   std::map<DiskId, DiskRecord> disks;  // The state of each is Missing or Lost.
   Revision report_revision = 0;        // Of kDiskInventoryKey, after get_disk_inventory().
+  // For the disks that the replaced reports did not call lost either, the revision of the first.
+  std::map<DiskId, Revision> first_report_revisions;
 
+  Revision get_first_report_revision(DiskId disk_id) const;
   // Returns whether `disks` has changed. Ignores a placeholder that is not lost, and a `value` that
   // cannot be decoded.
   bool add_record(std::string_view value);
@@ -28,6 +31,10 @@ std::optional<DiskInventory> decode_disk_inventory(std::string_view text);
 
 // Stores `inventory`, unless the store has one with a later version.
 Task<Result<void>> report_disk_inventory(MetadataStore& store, DiskInventory inventory);
+// If the store has been complete under its present id, reports an empty inventory. That supersedes
+// the copies of earlier stores, which a server has kept if it was down meanwhile.
+Task<Result<void>> supersede_obsolete_inventories(MetadataStore& store);
+// Keeps an empty inventory.
 Task<Result<void>> remove_disk_inventory(MetadataStore& store);
 // Returns an empty inventory if no server has reported one.
 Task<Result<DiskInventory>> get_disk_inventory(MetadataStore& store);

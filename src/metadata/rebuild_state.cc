@@ -31,6 +31,14 @@ Task<Result<bool>> is_store_complete(MetadataStore& metadata) {
   co_return *state == kRebuildComplete;
 }
 
+Task<Result<bool>> was_completed_after(MetadataStore& metadata, Revision revision) {
+  const Result<bool> is_marked = co_await is_store_marked_restored(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_marked);
+  const Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return state->value == kRebuildComplete && state->revision > revision && !*is_marked;
+}
+
 // The key is never deleted, because a creation with an unknown outcome could follow that.
 Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incomplete) {
   const Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);

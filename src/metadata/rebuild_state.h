@@ -16,6 +16,8 @@ inline constexpr const char* kRebuildIncomplete = "incomplete";
 Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata);
 // Unlike !is_rebuild_incomplete(), false for an empty store.
 Task<Result<bool>> is_store_complete(MetadataStore& metadata);
+// True if the store was marked as complete after `revision`, and no server has detected a rollback.
+Task<Result<bool>> was_completed_after(MetadataStore& metadata, Revision revision);
 Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incomplete);
 // Fails with ErrorCode::Unavailable if a name without a record may belong to a volume on the disks.
 // The first success marks the store as complete, and `have_columns` asks the disks only until then.

@@ -40,6 +40,18 @@ Task<Result<StoreVersion>> get_store_version(MetadataStore& metadata) {
   co_return StoreVersion{*store_id, listing->revision};
 }
 
+Task<Result<StoreVersion>> get_store_origin(MetadataStore& metadata) {
+  const Result<KeyValue> entry = co_await metadata.get(kStoreIdKey);
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  co_return StoreVersion{parse_id(entry->value.value_or("")).value_or(0), entry->revision};
+}
+
+Task<Result<bool>> is_store_marked_restored(MetadataStore& metadata) {
+  const Result<KeyValue> entry = co_await metadata.get(kLogOffsetKey);
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  co_return entry->value == std::to_string(kRestoredOffset);
+}
+
 Task<Result<bool>> is_store_restored(MetadataStore& metadata) {
   const Result<KeyValue> entry = co_await metadata.get(kLogOffsetKey);
   FIRN_CO_RETURN_IF_ERROR(entry);

@@ -24,6 +24,8 @@ struct StoreVersion {
 
 // Fails with ErrorCode::Unavailable until a server has written kStoreIdKey.
 Task<Result<StoreVersion>> get_store_version(MetadataStore& metadata);
+// Returns the version at which kStoreIdKey was written. Its store_id is 0 without a valid key.
+Task<Result<StoreVersion>> get_store_origin(MetadataStore& metadata);
 
 // True from a restoration until record_log_offset(). False for a store without the key.
 Task<Result<bool>> is_store_restored(MetadataStore& metadata);
@@ -33,5 +35,7 @@ Task<Result<void>> initialize_log_offset(MetadataStore& metadata);
 Task<Result<void>> record_log_offset(MetadataStore& metadata);
 // Makes is_store_restored() true, also for a store that does not report its log position.
 Task<Result<void>> mark_store_restored(MetadataStore& metadata);
+// True from mark_store_restored() until record_log_offset().
+Task<Result<bool>> is_store_marked_restored(MetadataStore& metadata);
 
 }  // namespace firn

@@ -529,7 +529,6 @@ def test_older_etcd_keeps_a_lost_disk_that_is_in_use_again(wide_cluster, tmp_pat
     verify_volume(cluster, "new", 1)
 
 
-@mark_known_bug("N230", is_deterministic=False)
 def test_late_server_does_not_undo_the_loss_of_a_disk(wide_cluster):
     cluster = wide_cluster
     run_without_servers(
@@ -547,6 +546,29 @@ def test_late_server_does_not_undo_the_loss_of_a_disk(wide_cluster):
     run_rebuild(cluster)
     [state] = [disk["state"] for disk in cluster.list_disks() if disk["id"] == disk_id]
     check_promise(state == "lost", f"the disk is {state}")
+
+
+def test_late_server_undoes_a_loss_that_an_obsolete_copy_confirmed(wide_cluster, tmp_path):
+    cluster = wide_cluster
+    declare_servers_lost(cluster, ["server0"])
+    create_volume(cluster, "data")
+    cluster.run_command("metadata", "backup", tmp_path / "backup")
+    cluster.inject_fault("restart", "server1")
+    [copy_path] = cluster.directory.glob("server1/etcd-*@disks")
+    wait_until(lambda: "lost" in copy_path.read_text(), "server1 has saved the loss")
+    obsolete_copy = copy_path.read_text()
+    begin_recovery_without_saved_disks(cluster)
+    assert run_rebuild(cluster) == 0
+    cluster.inject_fault("kill", "server1")
+    copy_path.write_text(obsolete_copy)
+    late_server_names = set(cluster.server_names) - {"server1"}
+    begin_recovery(cluster, None, late_server_names)
+    restore = cluster.start_command("metadata", "restore", tmp_path / "backup", "--yes")
+    assert restore.wait_for_output()[0] == 1
+    assert list_disk_marks(cluster) == {"server0": "lost"}
+    cluster.inject_faults("restart", late_server_names)
+    wait_for_rebuild(cluster)
+    assert list_disk_marks(cluster) == {"server0": "draining"}
 
 
 def test_restore_waits_for_a_silent_lost_disk_that_is_in_use_again(wide_cluster, tmp_path):
@@ -877,6 +899,20 @@ def test_server_that_missed_the_end_of_a_mark_does_not_restore_it(
     begin_recovery(cluster, None, stopped_server_names)
     assert run_rebuild(cluster) == 0
     cluster.inject_fault("restart", "server3")
+    assert run_rebuild(cluster) == 0
+    assert list_disk_marks(cluster) == {}
+
+
+def test_server_that_missed_a_whole_recovery_restores_no_mark(spare_server_cluster):
+    cluster = spare_server_cluster
+    cluster.inject_fault("restart", "server3")
+    begin_recovery(cluster, None, ["server3"])
+    assert run_rebuild(cluster) == 0
+    finish_recovery(cluster)
+    set_maintenance(cluster, ["server3"], False)
+    # No server has seen a later revision than that of the snapshot, so none reports its copy.
+    cluster.inject_faults("kill", cluster.server_names)
+    begin_recovery(cluster, save_etcd_snapshot(cluster))
     assert run_rebuild(cluster) == 0
     assert list_disk_marks(cluster) == {}
 
