@@ -150,7 +150,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N62: An agent restart while the device was stopped hung the disk (partly fixed)](bug-N62-stopped-device.md)
 - [N63: A vhost-user front end could stop its agent thread](bug-N63-blocked-thread.md)
 - [N64: A UEFI guest with a large boot image did not boot](bug-N64-large-request.md)
-- [N65: attached volumes, snapshots and clones waited for etcd (mostly fixed)](bug-N65-reads-wait-for-etcd.md)
+- [N65: attached volumes, snapshots and clones waited for etcd](bug-N65-reads-wait-for-etcd.md)
 - [N66: With the first name server down, etcd was unreachable](bug-N66-slow-name-lookup.md)
 - [N67: A stalled reader of the log stopped the volumes](bug-N67-blocked-log.md)
 - [N68: A server did not start, or ignored an added disk](bug-N68-server-start.md)

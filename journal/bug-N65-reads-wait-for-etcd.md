@@ -1,4 +1,4 @@
-# N65: attached volumes, snapshots and clones waited for etcd (mostly fixed)
+# N65: attached volumes, snapshots and clones waited for etcd
 
 Found by an independent tester (a model), volume, upgrade and reports part.
 
@@ -11,11 +11,11 @@ members only when it read.
 
 **Fix.** A server saves the disk records in its state directory, and uses them if etcd does not answer within a second.
 The reader continues with a newer root from the disks if that changes its view; only a failure still needs the record.
-It keeps the ancestors' members from its previous view. Clones and snapshots refresh their members every 30 s. Reads
-still wait if all members of a column were replaced in the 30 s before the outage.
+It keeps the ancestors' members from its previous view. Clones and snapshots refresh their members every 30 s.
+If a read of theirs finds no member and etcd does not answer, they list the columns of all registered disks, and adopt newer memberships.
+A watch of the record was rejected: it needs a connection per clone, and still misses the last change.
 
-**Cost.** One read of etcd every 30 s per attached snapshot and ancestor, also when idle. A server with one thread has a
-second one for its watch.
+**Cost.** One read of etcd every 30 s per attached snapshot and ancestor, also when idle. While such a read waits, a request to every disk every 30 s.
+A server with one thread has a second one for its watch.
 
-**Test.** `tests/regression/test_etcd_outage.py`, where `test_idle_clone_knows_a_move_just_before_the_outage` is
-expected to fail.
+**Test.** `tests/regression/test_etcd_outage.py`.

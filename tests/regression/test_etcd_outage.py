@@ -7,7 +7,7 @@ import pytest
 
 from support.block_io import make_pattern, open_export, verify_pattern, write_pattern
 from support.etcd_recovery import list_volume_servers
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import KIB, MIB
 from support.volume_content import fill_volume
@@ -27,6 +27,12 @@ def read_with_timeout(handle, size, offset, timeout_seconds=TIMEOUT_SECONDS):
     return buffer.to_bytearray()
 
 
+def drain_volume_servers(cluster, volume_name):
+    server_names = list_volume_servers(cluster, volume_name)
+    cluster.run_command("disk", "drain", *(f"{name}/disk0" for name in server_names), "--wait")
+    return server_names
+
+
 def test_server_restarts_without_etcd(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
     uri = cluster.attach_new_volume("data", "4M", "--flush-mode", "durable")["uri"]
@@ -42,12 +48,13 @@ def test_server_restarts_without_etcd(start_cluster):
     restart.wait_for_output()
 
 
-@pytest.mark.parametrize("is_clone", [False, True])
-def test_attached_snapshot_follows_a_sweep_without_etcd(start_cluster, is_clone):
-    cluster = start_cluster(
-        server_count=3, disks_per_server=1, settings={"server.extent_blocks": "256"})
+@pytest.mark.parametrize("is_clone, is_moved", [(False, False), (True, False), (False, True)])
+def test_attached_snapshot_follows_a_sweep_without_etcd(start_cluster, is_clone, is_moved):
+    cluster = start_cluster(server_count=6 if is_moved else 3, disks_per_server=1,
+                            settings={"server.extent_blocks": "256"})
     size = 32 * MIB
-    cluster.run_command("volume", "create", "parent" if is_clone else "data", "--size", size)
+    cluster.run_command("volume", "create", "parent" if is_clone else "data", "--size", size,
+                        *(["--stripe-width", 3] if is_moved else []))
     if is_clone:
         fill_volume(cluster, "parent", 1)
         cluster.run_command("snapshot", "create", "parent@base")
@@ -67,6 +74,8 @@ def test_attached_snapshot_follows_a_sweep_without_etcd(start_cluster, is_clone)
         cluster.run_command("snapshot", "delete", "data@monday", "--yes")
         wait_until(lambda: sum(disk["used_bytes"] for disk in cluster.list_disks())
                    < used_bytes - size, "the sweep has moved the data")
+        if is_moved:
+            cluster.inject_faults("kill", drain_volume_servers(cluster, "data"))
         cluster.inject_fault("kill", "etcd0")
         for offset in range(0, size, MIB):
             is_intact = read_with_timeout(reader, MIB, offset) == expected[offset:offset + MIB]
@@ -81,8 +90,7 @@ def read_clone_after_move(start_cluster, delay_seconds, timeout_seconds):
     cluster.run_command("snapshot", "create", "parent@base")
     cluster.run_command("volume", "clone", "parent@base", "child")
     with open_export(cluster.run_command("volume", "attach", "child")["uri"]) as handle:
-        server_names = list_volume_servers(cluster, "parent")
-        cluster.run_command("disk", "drain", *(f"{name}/disk0" for name in server_names), "--wait")
+        drain_volume_servers(cluster, "parent")
         time.sleep(delay_seconds)
         cluster.inject_fault("kill", "etcd0")
         try:
@@ -99,6 +107,5 @@ def test_idle_clone_knows_where_its_parent_has_moved(start_cluster):
     assert read_clone_after_move(start_cluster, 40, TIMEOUT_SECONDS)
 
 
-@mark_known_bug("N65", is_deterministic=False)
 def test_idle_clone_knows_a_move_just_before_the_outage(start_cluster):
     check_promise(read_clone_after_move(start_cluster, 3, 10), "the read waits for etcd")

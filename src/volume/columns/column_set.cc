@@ -7,6 +7,7 @@
 #include <set>
 
 #include "metadata/outdated_record.h"
+#include "runtime/concurrency.h"
 
 namespace firn {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kBlockedLogMargin = 50ms;
 // A heartbeat succeeds on a disk that receives corrupt appends, and each refused append costs the
 // other members an extent slot.
 constexpr Duration kRefusedAppendRetryInterval = 1s;
+constexpr Duration kSearchRequestTimeout = 2s;
+constexpr size_t kSearchConcurrency = 32;
 
 bool is_replica_full(const ColumnSet::Replica& replica) {
   return replica.health->space_state == SpaceState::Full || replica.space_grant.shared_bytes == 0;
@@ -393,6 +396,33 @@ Task<Result<void>> ColumnSet::refresh_memberships() {
     fail(Error{ErrorCode::Fenced, refreshed.error().message});
   }
   co_return refreshed;
+}
+
+Task<> ColumnSet::search_memberships() {
+  FIRN_CHECK(role_ == ColumnRole::Follower);
+  std::vector<DiskId> disk_ids;
+  for (const auto& [key, record] : environment_.disks.get_disk_records().get_records()) {
+    if (record.state != DiskState::Lost) {
+      disk_ids.push_back(record.id);
+    }
+  }
+  const auto query_disk = [&](size_t index) -> Task<Result<void>> {
+    const ListColumnsRequest request{disk_ids[index]};
+    const auto reply = co_await run_with_timeout(environment_.runtime, kSearchRequestTimeout,
+                                                 environment_.disks.call(request));
+    if (!reply) {
+      co_return Result<void>();
+    }
+    for (const ColumnSummary& column : reply->columns) {
+      // The version of an earlier generation may be one that a metadata rebuild has discarded.
+      if (column.column_id.volume_id == volume_id_ && column.column_id.index < size() &&
+          column.state.generation >= generation_) {
+        adopt_membership(column.column_id.index, column.state.membership);
+      }
+    }
+    co_return Result<void>();
+  };
+  co_await run_in_parallel(disk_ids.size(), kSearchConcurrency, query_disk);
 }
 
 void ColumnSet::set_membership(uint32_t index, const ColumnMembership& membership) {

@@ -235,6 +235,8 @@ class ColumnSet {
   Task<Result<std::vector<uint32_t>>> mark_absent(std::vector<SilentMembers> silent_members);
   // Adopts the memberships in the metadata store.
   Task<Result<void>> refresh_memberships();
+  // For a follower without a metadata store: adopts the newer memberships of all registered disks.
+  Task<> search_memberships();
   ColumnRole get_role() const { return role_; }
   // See FenceRequest::accepts_uncompared.
   void accept_uncompared_members() { accepts_uncompared_members_ = true; }

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kMembershipRefreshInterval = 2s;
 constexpr Duration kFollowerRefreshInterval = 30s;
+// A search sends a request to every disk of the cluster.
+constexpr Duration kMembershipSearchInterval = 30s;
 // Longer than the restart of a server.
 constexpr Duration kSkippedMemberTimeout = 30s;
 constexpr Duration kRepairRefreshInterval = 100ms;
@@ -200,7 +202,7 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
       read.succeeded = true;
     } else if (is_exhausted(read)) {
       // The column may have moved to disks that this writer does not know.
-      const Result<void> refreshed = co_await refresh_memberships(started_refresh_count_);
+      const Result<void> refreshed = co_await refresh_exhausted_members(read);
       if (refreshed && !read.succeeded && is_exhausted(read)) {
         co_return make_error(ErrorCode::DataLoss,
                              "no member has a valid copy: column={} extent={}.{} offset={} size={}",
@@ -363,7 +365,47 @@ Task<Result<void>> ExtentReader::refresh_memberships(uint64_t earlier_refresh_co
 }
 
 Task<> ExtentReader::refresh_in_background() {
-  co_await refresh_memberships(started_refresh_count_);
+  const Result<void> refreshed = co_await refresh_memberships(started_refresh_count_);
+  if (!refreshed) {
+    start_membership_search();
+  }
+}
+
+Task<Result<void>> ExtentReader::refresh_exhausted_members(Read& read) {
+  if (columns_.get_role() != ColumnRole::Follower) {
+    co_return co_await refresh_memberships(started_refresh_count_);
+  }
+  Runtime& runtime = environment_.runtime;
+  const TimePoint search_time = runtime.get_time() + kMembershipRefreshInterval;
+  std::optional<Result<void>> refreshed;
+  Condition finished;
+  TaskScope scope;
+  scope.spawn(store_result(refresh_memberships(started_refresh_count_), refreshed, finished));
+  while (!refreshed) {
+    if (!is_exhausted(read)) {
+      co_return make_error(ErrorCode::Conflict, "column {} has moved", read.range.column_index);
+    }
+    if (runtime.get_time() >= search_time) {
+      start_membership_search();
+    }
+    co_await runtime.wait_for(finished, kRetryInterval);
+  }
+  if (!*refreshed) {
+    start_membership_search();
+  }
+  co_return *refreshed;
+}
+
+void ExtentReader::start_membership_search() {
+  if (columns_.get_role() == ColumnRole::Follower && columns_.check_health() &&
+      search_task_.empty()) {
+    search_task_.spawn(run_membership_search());
+  }
+}
+
+Task<> ExtentReader::run_membership_search() {
+  co_await columns_.search_memberships();
+  co_await environment_.runtime.sleep_for(kMembershipSearchInterval);
 }
 
 // No disk tells an idle follower that a column has moved, and the metadata store may be down at its
@@ -371,7 +413,7 @@ Task<> ExtentReader::refresh_in_background() {
 Task<> ExtentReader::refresh_periodically() {
   while (columns_.check_health()) {
     co_await environment_.runtime.sleep_for(kFollowerRefreshInterval);
-    co_await refresh_in_background();
+    co_await refresh_memberships(started_refresh_count_);
   }
 }
 

@@ -38,6 +38,8 @@ class ExtentReader {
   // them is neither reported nor repaired.
   void allow_missing_copies(ExtentId extent_id, uint32_t offset);
   uint64_t get_hedged_read_count() const { return hedged_read_count_; }
+  // Refreshes the memberships. If that fails, a follower searches the disks for them.
+  Task<> refresh_in_background();
 
  private:
   using PartList = absl::InlinedVector<const ReadPart*, 4>;
@@ -101,8 +103,11 @@ class ExtentReader {
   // Returns the result of a refresh that started after the first `earlier_refresh_count` ones.
   // Concurrent callers share it.
   Task<Result<void>> refresh_memberships(uint64_t earlier_refresh_count);
-  Task<> refresh_in_background();
+  // A follower also fails once a search has found other members for `read`.
+  Task<Result<void>> refresh_exhausted_members(Read& read);
   Task<> refresh_periodically();
+  void start_membership_search();
+  Task<> run_membership_search();
   // `version` is that of the column's membership when the read began.
   Task<> request_repair(Attempt attempt, StoredRange range, uint32_t version);
 
@@ -123,6 +128,7 @@ class ExtentReader {
   TimePoint refresh_start_time_;
   Result<void> refresh_result_;
   TaskScope background_tasks_;
+  TaskScope search_task_;
 };
 
 }  // namespace firn

@@ -119,7 +119,11 @@ Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index
 Task<> refresh_memberships_periodically(VolumeStore& store) {
   while (true) {
     co_await store.environment.runtime.sleep_for(1s);
-    co_await store.columns.refresh_memberships();
+    if (store.columns.get_role() == ColumnRole::Follower) {
+      co_await store.reader.refresh_in_background();
+    } else {
+      co_await store.columns.refresh_memberships();
+    }
   }
 }
 
