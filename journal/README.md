@@ -303,6 +303,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K52: Slow disks left writes unsaved for over 2 s (open)](bug-K52-lag-on-slow-disks.md)
 - [K39: an empty etcd disconnected a guest](bug-K39-empty-etcd-fences-writer.md)
 - [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)
+- [N290: The page lists of a sweep exceed the memory limit (open)](bug-N290-sweep-page-lists.md)
 - [K45: A client could not reconnect while its old writes waited](bug-K45-reconnection-refused.md)
 - [K49: Attaches, clones, rollbacks and flattens exceed a quota](bug-K49-quota-exceeded.md)
 - [K53: The manual contradicted itself in 19 places (partly fixed)](bug-K53-manual-contradictions.md)

@@ -9,6 +9,9 @@
 **Fix:** A rename requests a reclaim if the record shows eight extents of garbage. Salvaged and rebuilt volumes stay as they are. The same request would work,
 but it starts a writer that deletes extents, on a volume for which the operator may still be restoring disks.
 
+Two narrower variants were examined and not built. After a salvage that found no damage, the request could fence the next salvage, and would help only volumes that needed none.
+After a complete rebuild, the writer could fence an attachment that no label recorded ([K9](bug-K9-rebuild-loses-confirmed-changes.md)), and discard its unsaved writes.
+
 **Cost:** Such a rename is followed by a recovery in the controller.
 
 **Test:** `DetachedGarbageTest.IsCleanedAfterARename`. `IsCleanedAfterASalvage` is an expected failure.

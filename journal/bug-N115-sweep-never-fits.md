@@ -10,6 +10,9 @@ number of pages from the live bytes.
 **Fix:** The estimate is corrected, which fixes the first case. The second is open: the directories must be replaced one snapshot at a time,
 with a checkpoint that frees the old one in between.
 
+That design was examined and not built. Only a reference scan frees an old directory, and in the middle of a pass it would also release the copies and pages
+that the remaining snapshots do not name yet. A mistake there loses snapshots. An old directory that shares its extents with pages would free nothing anyway.
+
 **Cost:** None.
 
 **Test:** `test_deletion_frees_space_beside_many_snapshots` in `tests/regression/test_many_snapshots.py`, whose case with small disks is an

@@ -20,14 +20,19 @@ def start_small_cluster(start_cluster, disk_size):
                                    "agent.space_slack_bytes": "4M"})
 
 
+def change_map_pages(handle, first_offset):
+    sector = nbd.Buffer.from_bytearray(bytearray(b"\1" * 512))
+    for offset in range(first_offset, VOLUME_BYTES, 16 * MIB):
+        handle.aio_pwrite(sector, offset, completion=lambda error: 1)
+        while handle.aio_in_flight() > (64 if offset < VOLUME_BYTES - 16 * MIB else 0):
+            handle.poll(-1)
+
+
 def create_snapshots(cluster, handle, name):
     """Their directories take tens of megabytes."""
-    sector = nbd.Buffer.from_bytearray(bytearray(b"\1" * 512))
     for index in range(100):
-        for offset in range(GIB + index * MIB, VOLUME_BYTES, 16 * MIB) if index < 3 else []:
-            handle.aio_pwrite(sector, offset, completion=lambda error: 1)
-            while handle.aio_in_flight() > (64 if offset < VOLUME_BYTES - 16 * MIB else 0):
-                handle.poll(-1)
+        if index < 3:
+            change_map_pages(handle, GIB + index * MIB)
         cluster.run_command("snapshot", "create", f"{name}@snapshot{index}")
 
 
@@ -79,3 +84,22 @@ def test_deletion_frees_space_beside_many_snapshots(start_cluster, is_full):
     with contextlib.suppress(TimeoutError):
         wait_until(is_freed, "the space is freed", 10 if is_full else 60, 0.5)
     check_promise(is_freed(), "the deletion has freed nothing")
+
+
+@mark_known_bug("N290", is_deterministic=False)
+def test_sweep_stays_within_the_memory_limit(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1,
+                            settings={"agent.memory_limit": "8M"})
+    with open_export(cluster.attach_new_volume("data", VOLUME_BYTES)["uri"]) as handle:
+        for index in range(48):
+            change_map_pages(handle, 0)
+            cluster.run_command("snapshot", "create", f"data@snapshot{index}")
+    initial_bytes = cluster.get_resident_bytes("agent0", "VmHWM")
+    cluster.run_command("snapshot", "delete", "data@snapshot0", "--yes")
+
+    def get_added_bytes():
+        return cluster.get_resident_bytes("agent0", "VmHWM") - initial_bytes
+
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: get_added_bytes() > 8 * MIB, "the sweep has loaded the directories", 5)
+    check_promise(get_added_bytes() <= 8 * MIB, f"the sweep has added {get_added_bytes()} bytes")
