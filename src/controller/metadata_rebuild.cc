@@ -97,6 +97,11 @@ bool has_later_column(const KeyValueList& backup, const std::vector<ColumnSummar
   });
 }
 
+StoreVersion get_backup_version(const KeyValueList& backup) {
+  const auto entry = std::ranges::find(backup.entries, kStoreIdKey, &KeyValue::key);
+  return {entry == backup.entries.end() ? 0 : parse_id(*entry->value).value_or(0), backup.revision};
+}
+
 class MetadataRebuilder {
  public:
   MetadataRebuilder(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
@@ -207,6 +212,7 @@ class MetadataRebuilder {
       co_return {};
     }
     has_volume_records_ = !volumes->entries.empty();
+    is_inventory_later_ = inventory_.version > get_backup_version(options_.backup->content);
     const std::vector<KeyValue>& entries = options_.backup->content.entries;
     const Step restore = [&](size_t index) { return restore_key(entries[index]); };
     FIRN_CO_RETURN_IF_ERROR(
@@ -237,9 +243,13 @@ class MetadataRebuilder {
     if (!entry.key.starts_with(DiskRecord::kPrefix)) {
       co_return co_await create_key(metadata_, entry.key, *entry.value);
     }
-    const Result<DiskRecord> saved = decode_record<DiskRecord>(*entry.value);
+    Result<DiskRecord> saved = decode_record<DiskRecord>(*entry.value);
     FIRN_CO_RETURN_IF_ERROR(saved);
     const auto latest = inventory_.disks.find(saved->id);
+    if (latest != inventory_.disks.end() && is_inventory_later_) {
+      saved->draining &= latest->second.draining;
+      saved->in_maintenance &= latest->second.in_maintenance;
+    }
     bool may_be_in_use = has_volume_records_ || (latest != inventory_.disks.end() &&
                                                  latest->second.state != DiskState::Lost);
     if (saved->state == DiskState::Lost && !may_be_in_use) {
@@ -630,6 +640,9 @@ class MetadataRebuilder {
     VolumeEvidence& evidence = volumes_.at(volume_id);
     const Result<VolumeRecord> record = co_await fence_volume(volume_id, evidence);
     if (record) {
+      if (get_labeled_record(evidence).incoming) {
+        report_.ended_migration_ids.insert(volume_id);
+      }
       co_return co_await write_record(*record);
     }
     report_.deferred_volumes.push_back(
@@ -637,8 +650,30 @@ class MetadataRebuilder {
     co_return {};
   }
 
+  // Disks that were lost together still agree on the membership of that time, and a member that has
+  // dropped its column cannot contradict them.
+  bool may_have_left_members(const VolumeEvidence& evidence) const {
+    return std::ranges::any_of(evidence.memberships, [&](const auto& column) {
+      const auto replicas = evidence.replicas.find(column.first);
+      return std::ranges::any_of(column.second.members, [&](const ColumnMember& member) {
+        const auto saved = inventory_.disks.find(member.disk_id);
+        const bool was_lost =
+            saved != inventory_.disks.end() && saved->second.state == DiskState::Lost;
+        const bool lacks_column =
+            replicas == evidence.replicas.end() || !replicas->second.contains(member.disk_id);
+        return member.state == MemberState::Active &&
+               availability_.responding_ids.contains(member.disk_id) && (was_lost || lacks_column);
+      });
+    });
+  }
+
   Task<Result<VolumeRecord>> fence_volume(VolumeId volume_id, VolumeEvidence& evidence) {
     FIRN_CO_RETURN_IF_ERROR(check_evidence(evidence, availability_, report_.required_disk_ids));
+    if (may_have_left_members(evidence) && require_silent_disks()) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "a member was declared lost or lacks its column, so the silent disks "
+                           "may have a later state");
+    }
     const Result<Generation> generation = skip_rebuild_margin(evidence.generation);
     FIRN_CO_RETURN_IF_ERROR(generation);
     std::vector<ReplicaTarget> targets;
@@ -745,6 +780,7 @@ class MetadataRebuilder {
   Revision survey_revision_ = 0;   // Of the store, before the survey.
   bool lacks_backup_ = false;
   bool has_volume_records_ = false;  // Before the keys of the backup were restored.
+  bool is_inventory_later_ = false;  // Than the backup.
   bool is_survey_conclusive_ = false;
   bool has_unsurveyed_disks_ = false;
   bool has_write_conflict_ = false;
@@ -760,6 +796,7 @@ std::string get_restored_backup_key(const MetadataBackup& backup) {
 Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
                                              RpcClient& rpc, RebuildOptions options) {
   std::vector<VolumeRecord> restored_volumes;
+  std::set<VolumeId> ended_migration_ids;
   for (int conflict_count = 0;;) {
     MetadataRebuilder rebuilder(runtime, metadata, rpc, options);
     Result<RebuildReport> report = co_await rebuilder.rebuild();
@@ -769,7 +806,9 @@ Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& me
     FIRN_CO_RETURN_IF_ERROR(report);
     report->current_volume_count -= std::min(report->current_volume_count, restored_volumes.size());
     std::ranges::move(report->restored_volumes, std::back_inserter(restored_volumes));
+    ended_migration_ids.merge(report->ended_migration_ids);
     if (!rebuilder.has_unsurveyed_disks()) {
+      report->ended_migration_ids = std::move(ended_migration_ids);
       report->restored_volumes = std::move(restored_volumes);
       co_return report;
     }

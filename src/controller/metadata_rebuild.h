@@ -34,6 +34,7 @@ struct DeferredVolume {
 
 struct RebuildReport {
   std::vector<VolumeRecord> restored_volumes;
+  std::set<VolumeId> ended_migration_ids;  // Restored without their incoming attachments.
   std::vector<DeferredVolume> deferred_volumes;
   std::vector<std::string> deleted_volume_names;  // Recorded, but on none of their disks.
   std::set<DiskId> required_disk_ids;             // The completion waits for these.

@@ -77,12 +77,15 @@ Task<Result<void>> restore_lost_keys(MetadataStore& store) {
   if (copies->entries.empty()) {
     co_return {};
   }
-  const auto assigned = co_await list_assigned_projects(store);
-  FIRN_CO_RETURN_IF_ERROR(assigned);
+  const auto volumes = co_await list_readable_records<VolumeRecord>(store);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
   const auto is_assigned_project = [&](const std::string& value) {
     const Result<ProjectRecord> project = decode_record<ProjectRecord>(value);
-    return project && std::ranges::any_of(*assigned, [&](const auto& entry) {
-             return entry.second == project->id;
+    return project && std::ranges::any_of(volumes->records, [&](const VolumeRecord& volume) {
+             // Commit 5078e2d recorded only the name.
+             const ProjectIdentity assigned = volume.get_project();
+             return !volume.is_retired() && (assigned.id == 0 ? assigned.name == project->name
+                                                              : assigned.id == project->id);
            });
   };
   const std::optional<std::string> no_value;

@@ -3,6 +3,7 @@
 Most tests use a copy of etcd's data directory that only the disks can expose.
 """
 
+import json
 import threading
 import time
 
@@ -1045,3 +1046,69 @@ def test_second_rebuild_takes_the_latest_quota(cluster):
     begin_recovery(cluster)
     assert run_rebuild(cluster) == 0
     assert [row["quota_bytes"] for row in cluster.run_command("project", "list")] == [500 * MIB]
+
+
+@pytest.mark.parametrize("has_saved_disks", [True, False])
+def test_rebuild_does_not_restore_a_volume_from_its_lost_disks(wide_cluster, has_saved_disks):
+    cluster = wide_cluster
+    run_without_servers(
+        cluster, LAST_SERVERS, lambda: create_volume(cluster, "data", "--stripe-width", 3))
+    fill_volume(cluster, "data", 1)
+    cluster.wait_for_redundancy()
+    wait_for_labels(cluster)
+    cluster.inject_faults("kill", ["server0", "server1"])
+    cluster.run_command("disk", "replace", "--server", "server0", "--server", "server1", "--yes")
+    cluster.run_command("disk", "drain", "--server", "server2", "--wait")
+    fill_volume(cluster, "data", 2)
+    wait_for_labels(cluster)
+    if has_saved_disks:
+        begin_recovery(cluster, None, LAST_SERVERS)
+    else:
+        wait_until(lambda: cluster.wait_for_disk("server2/disk0", "up")["used_bytes"] == 0,
+                   "server2 has dropped the column")
+        begin_recovery_without_saved_disks(cluster)
+        cluster.inject_faults("kill", LAST_SERVERS)
+    assert run_rebuild(cluster) == 1
+    assert not list_volumes(cluster)
+    cluster.inject_faults("restart", LAST_SERVERS)
+    assert run_rebuild(cluster) == 0
+    finish_recovery(cluster)
+    verify_volume(cluster, "data", 2)
+
+
+def test_restore_revives_no_mark_that_ended_after_the_backup(cluster, tmp_path):
+    create_volume(cluster, "data")
+    set_maintenance(cluster, ["server0", "server1"], True)
+    cluster.run_command("metadata", "backup", tmp_path / "backup")
+    set_maintenance(cluster, ["server0"], False)
+    wait_until(lambda: any(path.read_text().count('"in_maintenance":true') == 1
+                           for path in cluster.directory.glob("server2/etcd-*@disks")),
+               "server2 has saved the disk records")
+    begin_recovery(cluster)
+    cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
+    assert list_disk_marks(cluster) == {"server1": "maintenance"}
+
+
+def test_rebuild_reports_the_migration_that_it_ends(cluster):
+    create_volume(cluster, "other")
+    source = cluster.attach_new_volume("data", "4M")
+    cluster.run_command(
+        "volume", "attach", "data", "--agent", "agent1", "--migrate-from", source["attachment_id"])
+    wait_for_labels(cluster)
+    begin_recovery(cluster)
+    assert cluster.run_command("metadata", "rebuild", "--yes")["ended_migrations"] == ["data"]
+
+
+def test_rebuild_keeps_the_quota_of_a_volume_without_a_project_id(cluster):
+    cluster.run_command("project", "create", "acme", "--quota", 64 * MIB)
+    create_volume(cluster, "data", "--project", "acme")
+    wait_for_labels(cluster)
+    keys = run_etcdctl(cluster, "get", "--prefix", "/firn", "--keys-only").split()
+    [key] = [key for key in keys if key.endswith("volumes/data")]
+    record = json.loads(run_etcdctl(cluster, "get", key, "--print-value-only"))
+    del record["assigned_project"]  # Commit 5078e2d did not write it.
+    run_etcdctl(cluster, "put", key, json.dumps(record))
+    cluster.run_command("volume", "set", "data", "--iops-limit", 1000)  # It stores the label.
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert cluster.run_command("project", "status", "acme")["quota_bytes"] == 64 * MIB

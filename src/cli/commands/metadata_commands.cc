@@ -99,10 +99,13 @@ CommandTask run_backup(ClusterClient& client, const MetadataArguments& arguments
 CommandOutput describe_rebuild(const RebuildReport& report) {
   std::vector<std::string> restored_names;
   std::vector<std::string> lost_names;
+  std::vector<std::string> migration_names;
   for (const VolumeRecord& volume : report.restored_volumes) {
     restored_names.push_back(volume.name);
     if (volume.attachment && volume.attachment->lost) {
       lost_names.push_back(volume.name);
+    } else if (report.ended_migration_ids.contains(volume.id)) {
+      migration_names.push_back(volume.name);
     }
   }
   std::vector<std::string> silent_ids;
@@ -112,6 +115,7 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
   CommandOutput output{{{"restored_volumes", restored_names},
                         {"current_volume_count", report.current_volume_count},
                         {"lost_attachments", lost_names},
+                        {"ended_migrations", migration_names},
                         {"deleted_volumes", report.deleted_volume_names},
                         {"deferred_volumes", Json::array()},
                         {"required_disks", required_ids},
@@ -129,6 +133,8 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
   };
   add_list("Deleted since the backup or etcd snapshot", report.deleted_volume_names);
   add_list("Attach these again, because their attachments cannot resume", lost_names);
+  add_list("These stay on the sources of their migrations; restart a guest that had moved",
+           migration_names);
   for (size_t index = 0; const DeferredVolume& volume : report.deferred_volumes) {
     output.json["deferred_volumes"].push_back(
         {{"id", format_id(volume.id)}, {"name", volume.name}, {"reason", volume.reason}});
