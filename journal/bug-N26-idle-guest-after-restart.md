@@ -11,6 +11,6 @@ or exits. The agent finds that process among those in `/proc`, by the identity t
 
 **Cost.** A process that closed the volume while the agent was down, and keeps running, holds its slot: the agent cannot tell it from an
 idle QEMU. Other clients are refused, and a detach needs `--force`. A client that the agent's `/proc` does not show is not protected,
-nor is one that has not reconnected since an upgrade and had never written, or whose agent ran 0.1.0. Attached snapshots, which are read-only, still count only open sockets.
+nor is one that has not reconnected since an upgrade and had never written, or whose agent ran 0.1.0. [N317](bug-N317-idle-snapshot-client.md) extends this to snapshots.
 
 **Test.** `tests/regression/test_absent_client.py::test_idle_client_keeps_its_connection_slot`.

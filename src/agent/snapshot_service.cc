@@ -181,6 +181,15 @@ Task<Result<AttachVolumeRequest::Reply>> SnapshotService::handle_request(
   co_return reply;
 }
 
+Result<std::unique_ptr<CrossVolumeOrder>> SnapshotService::restore_clients(
+    const VolumeRecord& volume, AttachmentId attachment_id) const {
+  auto clients = std::make_unique<CrossVolumeOrder>(environment_.runtime, get_client_directory(),
+                                                    volume, attachment_id);
+  FIRN_RETURN_IF_ERROR(clients->restore_clients());
+  clients->stop();  // There are no flushes to poll for.
+  return clients;
+}
+
 // Keeps the existing export, if there is one.
 Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
     const VolumeRecord& volume, const SnapshotAttachmentRecord& attachment,
@@ -192,12 +201,19 @@ Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
       .attachment_id = attachment.id,
       .protocol = attachment.protocol};
   if (!exports_.contains(attachment.id)) {
+    auto clients = restore_clients(volume, attachment.id);
+    FIRN_RETURN_IF_ERROR(clients);
+    device->set_connection_observer(
+        {std::bind_front(&CrossVolumeOrder::add_connection, clients->get()),
+         std::bind_front(&CrossVolumeOrder::remove_connection, clients->get()),
+         std::bind_front(&CrossVolumeOrder::expect_reconnection, clients->get())});
     auto server = create_frontend_server(
         environment_.runtime, *device, attachment.protocol, volume.id,
         NbdExportOptions{reply.socket_path, reply.export_name, attachment.max_connections, "",
                          environment_.options.memory_budget});
     FIRN_RETURN_IF_ERROR(server->listen());
-    exports_.emplace(attachment.id, Export{std::move(device), std::move(server)});
+    exports_.emplace(attachment.id,
+                     Export{std::move(*clients), std::move(device), std::move(server)});
     spdlog::info("volume {}: serving snapshot {} as attachment {}", volume.name,
                  attachment.snapshot_name, id);
   }
@@ -210,17 +226,28 @@ Task<Result<EmptyReply>> SnapshotService::handle_request(DetachSnapshotRequest r
   const auto served = exports_.find(request.attachment_id);
   if (!request.force && served != exports_.end()) {
     const std::function<uint32_t()> count_connections = [&] {
-      return served->second.server->get_connection_count();
+      return served->second.server->get_connection_count() +
+             served->second.clients->count_absent_clients();
     };
     const std::string export_description = "the snapshot";
     const Result<void> disconnected =
         co_await wait_for_disconnect(environment_.runtime, export_description, count_connections);
     FIRN_CO_RETURN_IF_ERROR(disconnected);
+  } else if (!request.force) {
+    const auto client_ids = get_client_directory().list_clients(request.attachment_id);
+    FIRN_CO_RETURN_IF_ERROR(client_ids);
+    if (!std::ranges::all_of(*client_ids,
+                             std::bind_front(&Runtime::has_process_ended, &environment_.runtime))) {
+      co_return make_error(ErrorCode::Conflict,
+                           "the snapshot is not served again yet, but its client still runs; end "
+                           "that process, or use --force");
+    }
   }
   exports_.erase(request.attachment_id);
   const Result<void> removed = co_await remove_snapshot_attachment(
       environment_.metadata, request.volume_name, request.attachment_id);
   FIRN_CO_RETURN_IF_ERROR(removed);
+  get_client_directory().remove_attachment(request.attachment_id);
   co_return EmptyReply{};
 }
 

@@ -49,3 +49,25 @@ def test_flush_passes_throttled_reads(small_cluster):
             handle.aio_pread(nbd.Buffer(BLOCK_BYTES), 0)
         assert wait_for_reply(handle, handle.aio_flush())
         assert handle.aio_in_flight() > 0
+
+
+def test_idle_client_keeps_its_snapshot_attached(small_cluster):
+    cluster = small_cluster
+    cluster.run_command("volume", "create", "data", "--size", "1M")
+    cluster.run_command("snapshot", "create", "data@first")
+    uri = cluster.run_command("volume", "attach", "data@first")["uri"]
+    with subprocess.Popen(["qemu-io", "-r", "-f", "raw", uri], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True) as client:
+        try:
+            print("read 0 512", file=client.stdin, flush=True)
+            assert "read 512/512" in client.stdout.readline()
+            cluster.inject_fault("restart", "agent0")
+            assert "--force" in cluster.run_refused_command("volume", "detach", "data@first")
+            wait_until(
+                lambda: subprocess.run(["nbdinfo", uri], capture_output=True).returncode == 0,
+                "the snapshot is served",
+            )
+            assert "--force" in cluster.run_refused_command("volume", "detach", "data@first")
+        finally:
+            client.kill()
+    cluster.run_command("volume", "detach", "data@first")

@@ -1,6 +1,7 @@
 // A snapshot as a read-only block device.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "frontend/block_device.h"
@@ -11,6 +12,15 @@ namespace firn {
 // Reads wait while disks are unreachable, and fail once the snapshot's data has been deleted.
 class SnapshotDevice final : public BlockDevice, public DirtyBitmap {
  public:
+  // Receives the BlockDevice calls of the same names.
+  struct ConnectionObserver {
+    std::function<Result<void>(const std::string&)> add_connection = [](const std::string&) {
+      return Result<void>();
+    };
+    std::function<void(const std::string&)> remove_connection = [](const std::string&) {};
+    std::function<void(const std::string&)> expect_reconnection = [](const std::string&) {};
+  };
+
   // `reader` has selected `snapshot`.
   SnapshotDevice(VolumeEnvironment environment, std::unique_ptr<SnapshotReader> reader,
                  SnapshotInfo snapshot, std::optional<SnapshotInfo> base);
@@ -31,6 +41,17 @@ class SnapshotDevice final : public BlockDevice, public DirtyBitmap {
     return reader_->list_changed_ranges(offset, size);
   }
 
+  void set_connection_observer(ConnectionObserver observer) { observer_ = std::move(observer); }
+
+  Result<void> add_connection(const std::string& client_id) override {
+    return observer_.add_connection(client_id);
+  }
+  void remove_connection(const std::string& client_id) override {
+    observer_.remove_connection(client_id);
+  }
+  void expect_reconnection(const std::string& client_id) override {
+    observer_.expect_reconnection(client_id);
+  }
   uint64_t get_size() const override { return snapshot_.size_bytes; }
   bool is_read_only() const override { return true; }
   DirtyBitmap* get_dirty_bitmap() override { return base_ ? this : nullptr; }
@@ -53,6 +74,7 @@ class SnapshotDevice final : public BlockDevice, public DirtyBitmap {
   SnapshotInfo snapshot_;
   std::optional<SnapshotInfo> base_;
   MemoryBudget::Account map_account_;
+  ConnectionObserver observer_;
 };
 
 }  // namespace firn
