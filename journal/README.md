@@ -273,6 +273,14 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N241: A recovery that made progress timed out, and a slow salvage dropped the log tail](bug-N241-slow-recovery.md)
 - [N242: Requests to hung disks stopped the other disks of their connection](bug-N242-requests-to-hung-disks.md)
 - [N243: A failed thread creation threw from the etcd client](bug-N243-failed-thread-creation.md)
+- [N310: A rebuild restored a volume from disks that had been declared lost](bug-N310-rebuild-from-lost-disks.md)
+- [N311: A restore revived an ended maintenance or drain](bug-N311-restore-revives-marks.md)
+- [N312: A rebuild ended a migration without reporting it](bug-N312-rebuild-ends-migration.md)
+- [N313: A rebuild dropped the quota of a project from before the upgrade](bug-N313-rebuild-drops-old-project.md)
+- [N314: A flatten after a rollback passed the quota](bug-N314-flatten-after-rollback.md)
+- [N315: A volume kept a quota limit after it had left its project](bug-N315-limit-after-leaving-project.md)
+- [N316: A project's charge dropped while an agent was down](bug-N316-charge-of-silent-agent.md)
+- [N317: After an agent restart, a snapshot was detached from an idle client](bug-N317-idle-snapshot-client.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

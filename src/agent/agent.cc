@@ -151,6 +151,13 @@ struct Agent::State {
     const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
     Volume& volume = (*attachment)->get_volume();
+    // Either the settings or the request are outdated, and nothing would lift an outdated limit.
+    if (request.charged_bytes_max && !volume.has_project()) {
+      FIRN_CO_RETURN_IF_ERROR(co_await (*attachment)->reload_settings());
+      if (!volume.has_project()) {
+        request.charged_bytes_max.reset();
+      }
+    }
     const uint64_t bytes_max = volume.limit_charge(std::nullopt).charged_bytes_max;
     const bool is_replaced = request.replaced_bytes_max.value_or(bytes_max) == bytes_max;
     co_return volume.limit_charge(is_replaced ? request.charged_bytes_max : std::nullopt);

@@ -131,6 +131,9 @@ struct Controller::State {
     progress.silent_disk_ids = leader->monitor.list_silent_disks();
     std::ranges::copy(leader->garbage.get_silent_agents(),
                       std::back_inserter(progress.silent_agent_names));
+    for (const auto& [volume_id, charged_bytes] : leader->quotas.get_sampled_bytes()) {
+      progress.sampled_charges.push_back({volume_id, charged_bytes});
+    }
     co_return progress;
   }
 

@@ -17,6 +17,8 @@ class QuotaEnforcer {
  public:
   explicit QuotaEnforcer(ClusterContext& context);
 
+  const std::map<VolumeId, uint64_t>& get_sampled_bytes() const { return sampled_bytes_; }
+
  private:
   struct Attachment {
     std::string project;

@@ -52,6 +52,12 @@ struct AddDiskRequest {
 };
 
 struct ControllerProgress {
+  struct VolumeCharge {
+    VolumeId volume_id = 0;
+    uint64_t charged_bytes = 0;
+    FIRN_FIELDS(volume_id, charged_bytes)
+  };
+
   uint32_t queued_column_count = 0;  // Planned moves that have not started.
   uint64_t queued_bytes = 0;
   uint64_t copied_bytes_per_second = 0;  // By repairs and moves on all disks.
@@ -61,9 +67,10 @@ struct ControllerProgress {
   // They have left the controller's latest request unanswered.
   std::vector<DiskId> silent_disk_ids;
   std::vector<std::string> silent_agent_names;
+  std::vector<VolumeCharge> sampled_charges;  // The last answers of the writers in projects.
   FIRN_FIELDS(queued_column_count, queued_bytes, copied_bytes_per_second, blocked_disk_ids,
               outdated_label_count, unrecorded_volume_ids)
-  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names)
+  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_charges)
 };
 
 // Answered by the leading controller.

@@ -102,7 +102,10 @@ struct ListSnapshotsRequest {
   struct Reply {
     std::vector<SnapshotInfo> snapshots;  // Oldest first.
     std::vector<SnapshotUsage> usages;    // In the same order, if requested.
+    // What the snapshots together refer to in ancestors, if requested. Earlier releases omit it.
+    std::optional<uint64_t> inherited_bytes;
     FIRN_FIELDS(snapshots, usages)
+    FIRN_ADDED_FIELDS(inherited_bytes)
   };
   std::string volume_name;
   bool measure_usage = false;  // Reads the maps of all snapshots.

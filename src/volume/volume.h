@@ -115,6 +115,8 @@ class Volume final : public BlockDevice {
   LimitChargeRequest::Reply limit_charge(std::optional<uint64_t> charged_bytes_max) {
     return admission_->limit_charge(charged_bytes_max);
   }
+  // According to the latest settings that were applied.
+  bool has_project() const { return has_project_; }
   // Returns when get_size() is the adopted size.
   Task<Result<void>> wait_for_size();
   VolumeStatus get_status() const;
@@ -144,6 +146,7 @@ class Volume final : public BlockDevice {
   VolumeReader reader_{store_};
   std::unique_ptr<WriteBuffer> buffer_;
   FlushMode flush_mode_;
+  bool has_project_;
   bool flushes_wait_ = false;
   bool destination_waits_ = false;
   bool is_interrupted_ = false;

@@ -420,3 +420,41 @@ def test_label_has_no_c1_control_character(api):
     request = (api.administrator, "PATCH", api.create_volume(api.administrator, "data", 4 * KIB))
     assert api.send_request(*request, {"labels": {"note": "\x9b0m"}})[0] == 400
     api.call_operation(*request, {"labels": {"note": "\xa0\u20ac\u0100"}})
+
+
+def test_flatten_needs_room_for_what_a_later_snapshot_inherits(small_cluster):
+    cluster = small_cluster
+    create_image(cluster)
+    cluster.run_command("project", "create", "acme")
+    cluster.run_command("volume", "clone", "image@base", "copy", "--project", "acme")
+    cluster.run_command("snapshot", "create", "copy@oldest")
+    with open_export(cluster.run_command("volume", "attach", "copy")["uri"]) as handle:
+        handle.trim(IMAGE_BYTES, 0)
+    cluster.detach_volume("copy")
+    cluster.run_command("snapshot", "create", "copy@empty")
+    cluster.run_command("snapshot", "rollback", "copy@oldest", "--yes")
+    cluster.run_command("snapshot", "create", "copy@full")
+    cluster.run_command("snapshot", "delete", "copy@oldest", "--yes")
+    cluster.run_command("project", "set", "acme", "--quota", IMAGE_BYTES * 3 // 2)
+    assert "quota" in cluster.run_refused_command("volume", "flatten", "copy")
+    cluster.run_command("project", "set", "acme", "--quota", 2 * IMAGE_BYTES + MIB)
+    cluster.run_command("volume", "flatten", "copy")
+
+
+def test_volume_keeps_its_charge_while_its_agent_is_down(small_cluster):
+    cluster = small_cluster
+    create_image(cluster)
+    cluster.run_command("project", "create", "acme", "--quota", 2 * IMAGE_BYTES)
+    cluster.run_command("volume", "create", "data", "--size", "1G", "--project", "acme")
+    uri = cluster.run_command("volume", "attach", "data", "--agent", "agent1")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 2 * IMAGE_BYTES)
+        cluster.run_command("volume", "sync", "data")
+        # Each write needs a new limit, and the second follows a sample of the earlier writes.
+        for offset in (2 * IMAGE_BYTES, 2 * IMAGE_BYTES + MIB):
+            cluster.run_command("project", "set", "acme", "--quota", offset + MIB)
+            handle.pwrite(b"x" * MIB, offset)
+    cluster.inject_fault("kill", "agent1")
+    assert get_charged_bytes(cluster) >= 2 * IMAGE_BYTES
+    assert "quota" in cluster.run_refused_command(
+        "volume", "clone", "image@base", "copy", "--project", "acme")

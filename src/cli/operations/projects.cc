@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/quantities.h"
+#include "cli/operations/daemon_query.h"
 #include "cli/operations/rpc_upgrade.h"
 #include "controller/cluster_health.h"
 #include "controller/snapshot_metadata.h"
@@ -42,6 +43,25 @@ std::unexpected<Error> make_missing_project_error(const std::string& name) {
                     "project '{0}' does not exist; `firn project create {0}` creates it", name);
 }
 
+// The record then has only the charge at the last clean detach.
+bool lacks_current_charge(const VolumeReport& volume) {
+  return !volume.status && (volume.record.is_attached() || volume.record.lease_wait_pending);
+}
+
+// Returns no sample if the controller does not answer.
+Task<std::map<VolumeId, uint64_t>> get_sampled_charges(ClusterClient& client) {
+  const GetControllerProgressRequest request;
+  const auto progress =
+      co_await run_with_timeout(*client.runtime, kProbeTimeout, call_leader(client, request));
+  std::map<VolumeId, uint64_t> charges;
+  if (progress) {
+    for (const ControllerProgress::VolumeCharge& sample : progress->sampled_charges) {
+      charges[sample.volume_id] = sample.charged_bytes;
+    }
+  }
+  co_return charges;
+}
+
 // Measures the project `name`, or all if that is empty. A deleted volume counts while clones need
 // it.
 Task<Result<UsageByProject>> measure_projects(ClusterClient& client, std::string name) {
@@ -51,12 +71,22 @@ Task<Result<UsageByProject>> measure_projects(ClusterClient& client, std::string
   const auto cluster = co_await get_volume_reports(*client.runtime, *client.metadata, *client.rpc,
                                                    kProbeTimeout, is_selected);
   FIRN_CO_RETURN_IF_ERROR(cluster);
+  std::map<VolumeId, uint64_t> sampled_charges;
+  if (std::ranges::any_of(cluster->volumes, lacks_current_charge)) {
+    sampled_charges = co_await get_sampled_charges(client);
+  }
   UsageByProject usages;
   for (const VolumeReport& volume : cluster->volumes) {
     const VolumeRecord& record = volume.record;
     ProjectUsage& usage = usages[record.project];
     usage.volume_count += record.is_retired() ? 0 : 1;
     usage.size_bytes += record.is_retired() ? 0 : record.size_bytes;
+    if (lacks_current_charge(volume) && sampled_charges.contains(record.id)) {
+      const uint64_t snapshot_bytes = std::min(record.snapshot_bytes, sampled_charges[record.id]);
+      usage.live_bytes += sampled_charges[record.id] - snapshot_bytes;
+      usage.snapshot_bytes += snapshot_bytes;
+      continue;
+    }
     usage.live_bytes += volume.status ? volume.status->live_bytes : record.live_bytes;
     usage.snapshot_bytes += volume.status ? volume.status->snapshot_bytes : record.snapshot_bytes;
   }

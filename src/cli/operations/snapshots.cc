@@ -42,8 +42,10 @@ Task<Result<std::optional<uint64_t>>> estimate_growth(ClusterClient& client, Vol
   for (size_t index = 0; index < list->usages.size(); ++index) {
     const SnapshotUsage& usage = list->usages[index];
     if (change.action == SnapshotAction::Flatten && index == 0) {
-      // What snapshots inherit is charged once it is copied. The oldest one inherits most.
-      growth_bytes = usage.referenced_bytes - std::min(usage.referenced_bytes, usage.used_bytes);
+      // What snapshots inherit is charged once it is copied. Without a rollback, the oldest one
+      // inherits all of it.
+      growth_bytes = list->inherited_bytes.value_or(
+          usage.referenced_bytes - std::min(usage.referenced_bytes, usage.used_bytes));
     } else if (list->snapshots[index].id == change.snapshot_id) {
       growth_bytes = usage.referenced_bytes - std::min(usage.referenced_bytes, volume.live_bytes);
     }

@@ -39,11 +39,12 @@ uint64_t count_own_bytes(const VolumeStore& store, std::span<const Fragment> fra
   return sector_count * kSectorBytes;
 }
 
-Task<Result<std::vector<SnapshotUsage>>> measure_snapshots(SnapshotView& view) {
+Task<Result<ListSnapshotsRequest::Reply>> measure_snapshots(SnapshotView& view) {
   MapHistory history(view.store, view.work);
   const Result<void> loaded = co_await load_snapshot_maps(history, view.store.catalog.snapshots);
   FIRN_CO_RETURN_IF_ERROR(loaded);
   std::vector<SnapshotUsage> usages(view.store.catalog.snapshots.size());
+  uint64_t inherited_bytes = 0;
   // `referenced_bytes` first holds the difference from the previous snapshot, modulo 2^64.
   const MapHistory::StoredPageVisitor measure_page =
       [&](uint32_t page_index,
@@ -57,7 +58,12 @@ Task<Result<std::vector<SnapshotUsage>>> measure_snapshots(SnapshotView& view) {
       SnapshotUsage& usage = usages[history.get_versions(page_index)[index].first_map_index];
       const uint64_t size = uint64_t{references.get_mapped_sector_count()} * kSectorBytes;
       usage.referenced_bytes += size - std::exchange(previous_bytes, size);
-      usage.used_bytes += count_own_bytes(view.store, parts);
+      const uint64_t own_bytes = count_own_bytes(view.store, parts);
+      usage.used_bytes += own_bytes;
+      for (const Fragment part : parts) {
+        inherited_bytes += uint64_t{part.get_sector_count()} * kSectorBytes;
+      }
+      inherited_bytes -= own_bytes;
       if (view.work.add_cost(std::ssize(version.changes) * PageReferences::kFragmentCost)) {
         co_await view.work.wait_for_slice();
       }
@@ -70,7 +76,8 @@ Task<Result<std::vector<SnapshotUsage>>> measure_snapshots(SnapshotView& view) {
   for (size_t index = 1; index < usages.size(); ++index) {
     usages[index].referenced_bytes += usages[index - 1].referenced_bytes;
   }
-  co_return usages;
+  ListSnapshotsRequest::Reply reply{{}, std::move(usages), inherited_bytes};
+  co_return reply;
 }
 
 std::vector<SnapshotInfo> describe_snapshots(const SnapshotCatalog& catalog) {
@@ -305,9 +312,10 @@ Task<> SnapshotReader::refresh_view() {
 Task<Result<ListSnapshotsRequest::Reply>> SnapshotReader::measure_usage() {
   ListSnapshotsRequest::Reply reply;
   const Operation measure = [&](SnapshotView& view) -> Task<Result<void>> {
-    auto usages = co_await measure_snapshots(view);
-    FIRN_CO_RETURN_IF_ERROR(usages);
-    reply = {describe_snapshots(view.store.catalog), std::move(*usages)};
+    auto measurement = co_await measure_snapshots(view);
+    FIRN_CO_RETURN_IF_ERROR(measurement);
+    reply = std::move(*measurement);
+    reply.snapshots = describe_snapshots(view.store.catalog);
     co_return Result<void>{};
   };
   const Result<void> measured = co_await run_operation(measure);
