@@ -218,8 +218,9 @@ Task<Result<void>> AttachmentManager::resume(VolumeRecord record, Slot& slot) {
     FIRN_CO_RETURN_IF_ERROR(result);
   } else {
     FIRN_CO_RETURN_IF_ERROR(buffer);
-    Result<VolumeRecord> claimed = co_await reclaim_volume(environment_.metadata, record.name,
-                                                           attachment_id, buffers_.get_location());
+    Result<VolumeRecord> claimed =
+        co_await reclaim_volume(environment_.metadata, record.name, attachment_id,
+                                buffers_.get_location(), (*buffer)->may_have_written());
     if (claimed) {
       co_return co_await start_attachment(std::move(*claimed), std::move(*buffer), slot);
     }

@@ -149,7 +149,8 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
 }
 
 Task<Result<VolumeRecord>> reclaim_volume(MetadataStore& store, std::string name,
-                                          AttachmentId attachment_id, std::string buffer_location) {
+                                          AttachmentId attachment_id, std::string buffer_location,
+                                          bool may_have_written) {
   return update_volume(store, std::move(name), [=](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_record_current(record));
     if (!has_live_attachment(record, attachment_id)) {
@@ -160,7 +161,9 @@ Task<Result<VolumeRecord>> reclaim_volume(MetadataStore& store, std::string name
     if (!std::exchange(record.attachment->stopped_epoch, std::nullopt)) {
       record.attachment->last_write_unix_us = 0;
     }
-    record.record_content_change();  // The counters of written bytes restart.
+    if (may_have_written) {
+      record.record_content_change();  // The counters of written bytes restart.
+    }
     ++record.generation;
     return {};
   });

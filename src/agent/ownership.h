@@ -25,7 +25,8 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
 
 // Starts a new generation of an existing attachment. Fails with ErrorCode::Fenced if it has ended.
 Task<Result<VolumeRecord>> reclaim_volume(MetadataStore& store, std::string name,
-                                          AttachmentId attachment_id, std::string buffer_location);
+                                          AttachmentId attachment_id, std::string buffer_location,
+                                          bool may_have_written);
 
 // Starts a new generation without an owner, for a volume without a live attachment.
 Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string name,

@@ -20,6 +20,8 @@ struct BufferFileHeader {
   static constexpr size_t kDurableMarkOffset = 520;
   // An AttachmentId, also replaced by one atomic store. See WriteBuffer::get_content_origin().
   static constexpr size_t kContentOriginOffset = 528;
+  // A sequence number up to which every operation is a flush. Earlier releases leave it unchanged.
+  static constexpr size_t kFlushOnlySequenceOffset = 536;
   // One byte per segment: nonzero if the segment is backed by memory.
   static constexpr size_t kSegmentFlagsOffset = 1024;
 

@@ -146,8 +146,9 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
     }
   }
   if (initial_write_unix_us_ == 0) {
-    initial_write_unix_us_ =
-        logged_write_unix_us != 0 ? logged_write_unix_us : runtime_.get_unix_time() / 1us;
+    // A resume without an earlier write must not look like a write.
+    const bool is_known = logged_write_unix_us != 0 || (resumed && !buffer_->may_have_written());
+    initial_write_unix_us_ = is_known ? logged_write_unix_us : runtime_.get_unix_time() / 1us;
   }
   snapshots_.emplace(store_, LogView(*log_), *checkpointer_).get_sweeper().start();
   maintenance_.emplace(store_, store_.size_bytes, *log_, *checkpointer_);

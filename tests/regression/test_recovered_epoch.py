@@ -117,3 +117,24 @@ def test_last_write_time_outlasts_a_crash_of_the_agent(small_cluster):
     cluster.run_command("volume", "sync", "data")
     write_time = cluster.get_volume_status("data")["last_write_unix_seconds"]
     assert crash_time - 60 < write_time < crash_time
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_agent_restart_counts_as_a_content_change_only_after_a_write(small_cluster, has_written):
+    cluster = small_cluster
+    first = cluster.attach_new_volume("data", "1M")
+    write_block(first["uri"], "saved")
+    cluster.detach_volume("data")
+    second = cluster.run_command("volume", "attach", "data")
+    cluster.run_command("volume", "sync", "data")
+    if has_written:
+        write_block(second["uri"], "changed")
+    cluster.run_command("volume", "sync", "data")
+    cluster.inject_fault("restart", "agent0")
+    cluster.run_command("volume", "sync", "data")
+    cluster.run_command("volume", "detach", "data", "--force")
+    restorable = cluster.get_volume_status("data")["restorable_attachments"]
+    expected = [second] if has_written else [first, second]
+    assert [ended["attachment_id"] for ended in restorable] == [
+        attachment["attachment_id"] for attachment in expected
+    ]

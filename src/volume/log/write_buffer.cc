@@ -134,6 +134,7 @@ Result<std::unique_ptr<WriteBuffer>> WriteBuffer::open(Runtime& runtime, const s
   std::unique_ptr<WriteBuffer> buffer(new WriteBuffer(mapping, header));
   buffer->committed_sequence_ = content->committed_sequence;
   buffer->durable_sequence_ = content->durable_sequence;
+  buffer->flush_only_sequence_ = buffer->load_word(BufferFileHeader::kFlushOnlySequenceOffset);
   // Their sequence number will be assigned again. Erasing the last one first keeps the earlier ones
   // visible to the next process if this one dies here.
   for (const BufferRecord& record : content->uncommitted_records | std::views::reverse) {
@@ -225,8 +226,14 @@ BufferedPieces WriteBuffer::append(const OperationPiece& operation, WritePayload
     erase_uncommitted_pieces(pieces);
     return {};
   }
+  const bool has_only_flushed = operation.kind == OperationKind::Flush && !may_have_written();
   committed_sequence_ = operation.sequence;
   store_mark(BufferFileHeader::kCommittedMarkOffset, committed_sequence_);
+  // Follows the commit mark, because a write may reuse an uncommitted sequence number.
+  if (has_only_flushed) {
+    flush_only_sequence_ = committed_sequence_;
+    store_word(BufferFileHeader::kFlushOnlySequenceOffset, flush_only_sequence_);
+  }
   return pieces;
 }
 
@@ -249,7 +256,7 @@ void WriteBuffer::set_durable_sequence(uint64_t sequence) {
 }
 
 AttachmentId WriteBuffer::get_content_origin() const {
-  return *reinterpret_cast<const uint64_t*>(&file_[BufferFileHeader::kContentOriginOffset]);
+  return load_word(BufferFileHeader::kContentOriginOffset);
 }
 
 void WriteBuffer::set_content_origin(AttachmentId attachment_id) {
@@ -328,6 +335,10 @@ void WriteBuffer::open_next_segment() {
 
 void WriteBuffer::store_mark(size_t offset, uint64_t sequence) {
   store_word(offset, encode_sequence_mark(sequence));
+}
+
+uint64_t WriteBuffer::load_word(size_t offset) const {
+  return *reinterpret_cast<const uint64_t*>(&file_[offset]);
 }
 
 // The process can die between any two instructions, so no store may move across this one.

@@ -47,6 +47,8 @@ class WriteBuffer {
   AttachmentId get_attachment_id() const { return header_.attachment_id; }
   uint64_t get_committed_sequence() const { return committed_sequence_; }
   uint64_t get_durable_sequence() const { return durable_sequence_; }
+  // False only if the attachment has never written or zeroed, in any agent process.
+  bool may_have_written() const { return flush_only_sequence_ != committed_sequence_; }
   uint64_t get_allocated_bytes() const {
     return (header_.segment_count - unallocated_segments_.size()) * header_.segment_bytes;
   }
@@ -88,6 +90,7 @@ class WriteBuffer {
   void open_next_segment();
   void erase_uncommitted_pieces(const BufferedPieces& pieces);
   void store_mark(size_t offset, uint64_t sequence);
+  uint64_t load_word(size_t offset) const;
   void store_word(size_t offset, uint64_t value);
 
   BufferFileHeader header_;
@@ -99,6 +102,7 @@ class WriteBuffer {
   size_t segment_offset_ = 0;
   uint64_t committed_sequence_ = 0;
   uint64_t durable_sequence_ = 0;
+  uint64_t flush_only_sequence_ = 0;
   std::vector<BufferedPiece> recovered_pieces_;
 };
 
