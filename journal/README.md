@@ -267,6 +267,10 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N254: A guest whose only disk is an NBD snapshot was never resumed](bug-N254-snapshot-guest-not-resumed.md)
 - [N255: The service tried to reconnect the disks of a starting domain](bug-N255-reconnection-of-starting-domain.md)
 - [N256: QEMU crashed after a failed vhost-user handshake (partly fixed)](bug-N256-failed-handshake.md)
+- [N300: A save and restore broke the order of two volumes](bug-N300-restore-with-unsaved-writes.md)
+- [N301: One blocked QEMU stopped the resume service for every guest](bug-N301-blocked-monitor.md)
+- [N302: An agent restart counted as a write, and a saved guest was refused](bug-N302-restart-counted-as-write.md)
+- [N303: After a hot plug or unplug, a domain could not start with an unused volume](bug-N303-start-after-hot-plug.md)
 - [N222: A write waited for a saved flush of a lost attachment (partly fixed)](bug-N222-saved-flush-of-lost-attachment.md)
 - [N223: The API turned a failed detach into a success](bug-N223-api-repeats-failed-detach.md)
 - [N240: Long scrubs were repeated, and extended the scrub interval](bug-N240-long-scrubs.md)

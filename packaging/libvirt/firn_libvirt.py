@@ -15,6 +15,7 @@ the metadata of a running domain again. See docs/guests.md.
 """
 
 import collections
+import concurrent.futures
 import contextlib
 import ctypes
 import dataclasses
@@ -58,6 +59,9 @@ RESUME_INTERVAL_SECONDS = 1
 DETACH_RETRY_INTERVAL_SECONDS = 5
 MIGRATION_POLL_INTERVAL_SECONDS = 0.05
 STATUS_TIMEOUT_SECONDS = 30
+SYNC_TIMEOUT_SECONDS = 30
+DOMAIN_STEP_WAIT_SECONDS = 2
+DOMAIN_THREAD_COUNT_MAX = 1024
 PIDFD_GETFD_SYSCALL_NUMBER = 438
 TEMPORARY_CHARDEV_NAME = "firn-reconnect"
 VIRSH_START_TIMEOUT_SECONDS = 20
@@ -79,6 +83,9 @@ SAVE_JOBS = ("save", "snapshot")  # A snapshot stops the domain with --halt.
 COPY_STORAGE_FLAGS = 0x40 | 0x80  # VIR_MIGRATE_NON_SHARED_DISK and VIR_MIGRATE_NON_SHARED_INC.
 PAUSED_MIGRATION_FLAG = 0x20  # VIR_MIGRATE_PAUSED.
 VIRSH_COMMAND = ("env", "LC_ALL=C", "virsh", "--connect", "qemu:///system")
+
+domain_executor = concurrent.futures.ThreadPoolExecutor(DOMAIN_THREAD_COUNT_MAX)
+running_domain_steps: set[tuple[str, str]] = set()  # The function's name and the domain's UUID.
 
 
 class HookError(Exception):
@@ -156,6 +163,10 @@ def get_link_path(volume_name: str) -> Path:
 
 def get_owner_path(volume_name: str) -> Path:
     return LINK_DIRECTORY / f"{volume_name}.owner"
+
+
+def get_plugged_path(volume_name: str) -> Path:
+    return LINK_DIRECTORY / f"{volume_name}.plugged"
 
 
 def parse_domain(xml: bytes) -> Domain:
@@ -355,6 +366,61 @@ def repeat_failed_detach(volume_name: str) -> None:
         detach_volume(volume_name, owner)
 
 
+def release_unplugged_link(volume_name: str) -> None:
+    """Removes an owner whose domain no longer has the disk, and whose attachment has ended."""
+    owner = read_owner(volume_name)
+    if not owner or not owner.is_prepared:
+        return
+    domains = list_active_domains()
+    # A domain that is starting has no status file yet.
+    if all(domain.uuid != owner.domain_uuid for domain in domains):
+        return
+    if get_link_path(volume_name).resolve() in (
+        path.resolve() for domain in domains
+        for path in (*domain.nbd_paths, *domain.vhost_user_paths.values())
+    ):
+        return
+    status = get_volume_status(volume_name)
+    live_ids = (status["attachment_id"], status["incoming_attachment_id"])
+    if status["state"] != "attached" or owner.attachment_id not in live_ids:
+        detach_volume(volume_name, owner)
+
+
+def is_attachment_live(volume_name: str, attachment_id: Optional[str]) -> bool:
+    status = run_volume_command("status", volume_name)
+    return bool(status["state"] == "attached" and status["attachment_id"] == attachment_id)
+
+
+def sync_plugged_volume(disk: Disk) -> None:
+    """The agent orders the writes of a QEMU process only after that process's own flushes."""
+    if disk.attachment_id and is_attachment_live(disk.volume_name, disk.attachment_id):
+        options = ["--attachment", disk.attachment_id, "--timeout", f"{SYNC_TIMEOUT_SECONDS}s"]
+        try:
+            run_volume_command("sync", disk.volume_name, *options)
+        except HookError as error:
+            raise HookError(
+                f"volume {disk.volume_name} may have unsaved writes: {error}"
+            ) from error
+
+
+def release_plugged_volume(disk: Disk) -> None:
+    """The volume stays attached, because a saved image or a definition may name its socket."""
+    with lock_volume(disk.volume_name):
+        get_plugged_path(disk.volume_name).unlink(missing_ok=True)
+        get_plugged_path(disk.volume_name).symlink_to(str(disk.socket_path))
+
+
+def detach_plugged_volume(domain: Domain, volume_name: str) -> None:
+    """Ends the attachment that release_plugged_volume() has left, unless it has a client."""
+    with lock_volume(volume_name):
+        if (path := get_plugged_path(volume_name)).is_symlink():
+            socket_path = path.readlink()
+            if is_attachment_live(volume_name, socket_path.stem):
+                check_socket_unused(domain, volume_name, str(socket_path))
+                run_volume_command("detach", volume_name, "--attachment", socket_path.stem)
+            path.unlink()
+
+
 def list_domain_owners(uuid: str) -> dict[str, Owner]:
     return {name: owner for name, owner in list_owners().items() if owner.domain_uuid == uuid}
 
@@ -419,21 +485,32 @@ def detach_volumes(domain: Domain) -> None:
             detach_volume(volume_name, owner)
         except HookError as error:
             errors.append(f"volume {volume_name} may still be attached: {error}")
+    is_handover_complete = True
     try:
         complete_migration(domain)
     except HookError as error:
+        is_handover_complete = False
         errors.append(f"a hot-plugged volume may still be attached: {error}")
         create_link_directory()
         for path in list_socket_paths(domain):
             if path.parent != LINK_DIRECTORY:
                 with contextlib.suppress(FileExistsError):
                     (LINK_DIRECTORY / f"{path.stem}.released").symlink_to(path)
+    for disk in domain.disks:
+        if disk.socket_path and not find_other_user(domain, disk.socket_path):
+            release_plugged_volume(disk)
+            try:
+                if is_handover_complete:  # Otherwise etcd or the agent has just timed out.
+                    sync_plugged_volume(disk)
+            except HookError as error:
+                errors.append(str(error))
     if errors:
         raise HookError("; ".join(errors))
 
 
 def prepare_volume(domain: Domain, disk: Disk) -> None:
     repeat_failed_detach(disk.volume_name)
+    release_unplugged_link(disk.volume_name)
     with lock_volume(disk.volume_name):
         owner = read_owner(disk.volume_name)
         if owner and not owner.is_prepared and owner.attachment_id == disk.attachment_id:
@@ -441,7 +518,9 @@ def prepare_volume(domain: Domain, disk: Disk) -> None:
             return
     if disk.socket_path:
         check_socket_unused(domain, disk.volume_name, disk.socket_path)
+        sync_plugged_volume(disk)
         return
+    detach_plugged_volume(domain, disk.volume_name)
     # An attachment serves one QEMU process, so that its id stands for one state of the memory.
     if owner and owner.domain_uuid == domain.uuid:
         detach_volume(disk.volume_name, owner)
@@ -678,6 +757,7 @@ def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
         repeat_failed_handovers()
     for disk in domain.disks:
         repeat_failed_detach(disk.volume_name)
+        release_unplugged_link(disk.volume_name)
     disks = list(filter(needs_incoming_attachment, domain.disks))
     try:
         for disk in disks:
@@ -782,12 +862,47 @@ def list_marker_paths(domain: Domain, suffix: str) -> list[Path]:
     return [Path(f"{path.resolve()}.{suffix}") for path in list_socket_paths(domain)]
 
 
+@contextlib.contextmanager
+def log_exceptions() -> Iterator[None]:
+    try:
+        yield
+    except HookError as error:
+        print(error, file=sys.stderr)
+    except Exception:  # Nothing would restart this thread.
+        traceback.print_exc()
+
+
+def run_domain_steps(step: Callable[[Domain], None], domains: list[Domain]) -> None:
+    """Calls `step` concurrently, because the monitor of any QEMU can block without limit.
+
+    A call that exceeds DOMAIN_STEP_WAIT_SECONDS continues, and is not repeated until it returns.
+    """
+    def run_step(domain: Domain) -> None:
+        with log_exceptions():
+            step(domain)
+        running_domain_steps.remove((step.__name__, domain.uuid))
+
+    futures = []
+    for domain in domains:
+        if (step.__name__, domain.uuid) not in running_domain_steps:
+            running_domain_steps.add((step.__name__, domain.uuid))
+            futures.append(domain_executor.submit(run_step, domain))
+    concurrent.futures.wait(futures, DOMAIN_STEP_WAIT_SECONDS)
+
+
+def is_monitor_occupied(domain: Domain) -> bool:
+    """Each call that waits for a monitor holds one of libvirtd's 20 worker threads."""
+    return run_virsh("domcontrol", domain.uuid).startswith("occupied")
+
+
 def destroy_outdated_guests() -> None:
     """The agent blocks a QEMU whose memory lacks pages. Its end fails the migration or restore."""
-    for domain in list_active_domains():
+    def destroy_if_outdated(domain: Domain) -> None:
         if any(path.exists() for path in list_marker_paths(domain, "outdated")):
             print(f"destroying domain {domain.uuid}, which has outdated pages", file=sys.stderr)
             run_virsh("destroy", domain.uuid)
+
+    run_domain_steps(destroy_if_outdated, list_active_domains())
 
 
 def count_socket_entries() -> dict[Path, int]:
@@ -817,17 +932,21 @@ def is_migrating_paused(domain: Domain) -> bool:
 
 def abort_disconnected_migrations() -> None:
     """A destination that stays paused starts no device, so its agent cannot fail the migration."""
+    def abort_migration(domain: Domain) -> None:
+        with contextlib.suppress(HookError):  # The job has ended, or cannot be aborted yet.
+            run_virsh("domjobabort", domain.uuid)
+            print(f"aborted the migration of domain {domain.uuid}, which has a disconnected disk",
+                  file=sys.stderr)
+
     while domains := [
         domain for domain in list_active_domains()
         if domain.vhost_user_paths and is_migrating_paused(domain)
     ]:
         counts = count_socket_entries()
-        for domain in domains:
-            if any(counts.get(path.resolve(), 0) < 2 for path in domain.vhost_user_paths.values()):
-                with contextlib.suppress(HookError):  # The job has ended, or cannot be aborted yet.
-                    run_virsh("domjobabort", domain.uuid)
-                    print(f"aborted the migration of domain {domain.uuid}, which has a "
-                          "disconnected disk", file=sys.stderr)
+        run_domain_steps(abort_migration, [
+            domain for domain in domains
+            if any(counts.get(path.resolve(), 0) < 2 for path in domain.vhost_user_paths.values())
+        ])
         time.sleep(MIGRATION_POLL_INTERVAL_SECONDS)
 
 
@@ -892,16 +1011,18 @@ def list_started_domains() -> list[Domain]:
 
 def reconnect_nbd_disks() -> None:
     """QEMU reconnects only for a request, and a migration fails if that is its final flush."""
-    domains = list_started_domains()
-    unconnected_paths = list_unconnected_sockets()
-    for domain in domains:
+    def reconnect_domain_disks(domain: Domain) -> None:
         for device_name, path in domain.nbd_device_paths.items():
-            if path.resolve() in unconnected_paths:
+            if path.resolve() in unconnected_paths and not is_monitor_occupied(domain):
                 # This read does not block QEMU, and its failure does not pause the guest.
                 arguments = {"command-line": f'qemu-io -d {device_name} "aio_read -q 0 512"'}
                 with contextlib.suppress(HookError):  # The domain has stopped, or is busy.
                     for _ in range(RECONNECT_REQUEST_COUNT):
                         run_monitor_command(domain, "human-monitor-command", **arguments)
+
+    domains = list_started_domains()
+    unconnected_paths = list_unconnected_sockets()
+    run_domain_steps(reconnect_domain_disks, domains)
 
 
 def reconnect_devices() -> None:
@@ -910,6 +1031,11 @@ def reconnect_devices() -> None:
     Only a socket that stays unconnected for the whole delay has such a disk. For any other, the
     agent would refuse QEMU's own connection, after which QEMU 7.2 crashes at the device's start.
     """
+    def reconnect_domain_devices(domain: Domain) -> None:
+        for alias_name, path in domain.vhost_user_paths.items():
+            if path.resolve() in unconnected_paths:
+                reconnect_device(domain, alias_name, path.resolve())
+
     unconnected_paths = list_unconnected_sockets()
     for _ in range(RECONNECT_SAMPLE_COUNT):
         time.sleep(RECONNECT_DELAY_SECONDS / RECONNECT_SAMPLE_COUNT)
@@ -917,10 +1043,7 @@ def reconnect_devices() -> None:
             unconnected_paths &= list_unconnected_sockets()
     domains = list_started_domains()
     unconnected_paths &= list_unconnected_sockets()
-    for domain in domains:
-        for alias_name, path in domain.vhost_user_paths.items():
-            if path.resolve() in unconnected_paths:
-                reconnect_device(domain, alias_name, path.resolve())
+    run_domain_steps(reconnect_domain_devices, domains)
 
 
 def restart_silent_devices(domain: Domain) -> None:
@@ -928,7 +1051,7 @@ def restart_silent_devices(domain: Domain) -> None:
     marker_paths = list_marker_paths(domain, "silent")
     if any(path.exists() for path in marker_paths):
         state, job = read_status(domain)
-        if state == "running" and not job:
+        if state == "running" and not job and not is_monitor_occupied(domain):
             run_virsh(f"suspend {domain.uuid}; resume {domain.uuid}")
             # A device without a driver stays silent, and starts by itself when it gets one.
             for path in marker_paths:
@@ -960,13 +1083,20 @@ def resume_guests(checked_ids: set[tuple[str, str]]) -> None:
 
     `checked_ids` has the domains that are known to have no I/O error from an earlier QEMU process.
     """
+    def resume_guest(domain: Domain) -> None:
+        paths = {*list_socket_paths(domain), *domain.nbd_paths}
+        if domain.uuid not in paused_uuids:
+            checked_ids.add((domain.uuid, domain.runtime_id))
+        elif (
+            all(map(is_listening, paths)) and not is_monitor_occupied(domain)
+            and has_io_error(domain, checked_ids)
+        ):
+            run_virsh("resume", domain.uuid)
+            print(f"resumed domain {domain.uuid}", file=sys.stderr)
+
     domains = list_started_domains()
     checked_ids &= {(domain.uuid, domain.runtime_id) for domain in domains}
-    for domain in domains:
-        try:
-            restart_silent_devices(domain)
-        except HookError as error:
-            print(error, file=sys.stderr)
+    run_domain_steps(restart_silent_devices, domains)
     # The source of a migration must stay paused until libvirt has decided where the guest runs.
     candidates = [
         domain for domain in domains
@@ -976,13 +1106,7 @@ def resume_guests(checked_ids: set[tuple[str, str]]) -> None:
     if not candidates:
         return
     paused_uuids = run_virsh("list", "--state-paused", "--uuid").split()
-    for domain in candidates:
-        paths = {*list_socket_paths(domain), *domain.nbd_paths}
-        if domain.uuid not in paused_uuids:
-            checked_ids.add((domain.uuid, domain.runtime_id))
-        elif all(map(is_listening, paths)) and has_io_error(domain, checked_ids):
-            run_virsh("resume", domain.uuid)
-            print(f"resumed domain {domain.uuid}", file=sys.stderr)
+    run_domain_steps(resume_guest, candidates)
 
 
 def repeat_failed_detaches() -> None:
@@ -996,12 +1120,8 @@ def repeat_failed_detaches() -> None:
 def repeat_step(step: Callable[[], None], interval_seconds: float) -> None:
     while True:
         time.sleep(interval_seconds)
-        try:
+        with log_exceptions():
             step()
-        except HookError as error:
-            print(error, file=sys.stderr)
-        except Exception:  # Nothing would restart this thread.
-            traceback.print_exc()
 
 
 def main(arguments: list[str]) -> int:
