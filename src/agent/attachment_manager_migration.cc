@@ -4,6 +4,7 @@
 #include "agent/attachment_manager.h"
 #include "agent/client_connections.h"
 #include "agent/ownership.h"
+#include "client/record_confirmation.h"
 #include "metadata/volume_identity.h"
 #include "volume/recovery/map_preloader.h"
 
@@ -50,6 +51,10 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
   FIRN_CO_RETURN_IF_ERROR(record);
   FIRN_CO_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
   FIRN_CO_RETURN_IF_ERROR(check_migratable(*record, request.source_id, options_.name));
+  // After a rollback of the metadata store, only the disks know that the source has a successor.
+  const Result<VolumeRecord> confirmed = co_await get_confirmed_volume(
+      environment_.runtime, environment_.metadata, rpc_, request.name);
+  FIRN_CO_RETURN_IF_ERROR(confirmed);
   if (!record->incoming) {
     AttachmentRecord incoming = make_attachment_record(request.max_connections);
     const AttachmentRecord source = record->attachment.value_or(AttachmentRecord());

@@ -4,6 +4,7 @@
 #include "agent/ownership.h"
 #include "controller/metadata_rebuild.h"
 #include "metadata/rebuild_state.h"
+#include "simulation/cluster/migration.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/scenario.h"
 #include "volume/recovery/recovery.h"
@@ -40,6 +41,17 @@ class MetadataRollbackTest : public testing::Test, protected Scenario {
     ASSERT_FALSE(refused);
     EXPECT_THAT(refused.error().message, testing::HasSubstr("etcd was rolled back"));
     EXPECT_TRUE(volume.read_record().is_outdated);
+  }
+
+  // Returns the guest of an ended attachment that the rolled-back record names as the owner.
+  Guest& restore_ended_attachment() {
+    Guest& source = attach_and_write(get_agent(0));
+    snapshot = metadata.list_values("");
+    Cluster::kill_node(get_agent(0));
+    attach_and_write(get_agent(1));
+    EXPECT_TRUE(is_success(world.run(volume.detach_volume())));
+    roll_back_store();
+    return source;
   }
 
   void change_record(const std::function<void(VolumeRecord&)>& mutate) {
@@ -155,6 +167,26 @@ TEST_F(MetadataRollbackTest, ReplacedAttachmentThatOnlyReadDoesNotResume) {
   cluster.start_node(controller);
   attach_and_write(get_agent(1));
   EXPECT_FALSE(reader.is_ready());
+}
+
+TEST_F(MetadataRollbackTest, GuestOfAnEndedAttachmentCannotMigrate) {
+  Migration migration(cluster, volume, restore_ended_attachment(), get_agent(1));
+  EXPECT_TRUE(has_error_code(world.run(migration.open_destination()), ErrorCode::Unavailable));
+  EXPECT_FALSE(volume.read_record().incoming);
+  EXPECT_TRUE(volume.read_record().is_outdated);
+  cluster.start_node(controller);
+  world.run_for(20s);
+  EXPECT_TRUE(has_error_code(world.run(migration.open_destination()), ErrorCode::Conflict));
+}
+
+TEST_F(MetadataRollbackTest, MigrationIsRefusedWhileNoDiskConfirmsItsSource) {
+  Migration migration(cluster, volume, restore_ended_attachment(), get_agent(1));
+  for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
+    Cluster::kill_node(cluster.get_node(Role::Server, index));
+  }
+  EXPECT_FALSE(world.run(migration.open_destination()));
+  world.run_for(20s);
+  EXPECT_FALSE(volume.read_record().incoming);
 }
 
 // The controller keeps its writer of a detached volume for the next request.
