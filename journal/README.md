@@ -202,6 +202,9 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N260: An interrupted salvage left an unmarked partial copy](bug-N260-unmarked-partial-salvage.md)
 - [N261: A read failed although each block had a valid copy](bug-N261-different-bad-blocks.md)
 - [N262: `disk replace` gave no reason for its wait](bug-N262-replace-waits-without-reason.md)
+- [N270: On an old etcd, the guest of an ended attachment could begin a migration](bug-N270-ended-attachment-migrates-on-old-etcd.md)
+- [N271: The simulated operator left a server in maintenance](bug-N271-simulated-maintenance-never-ends.md)
+- [N272: A sweep outlasted every simulated generation (no product bug)](bug-N272-sweep-outlasts-simulated-generation.md)
 - [K54: A detached volume kept its garbage after a rename (partly fixed)](bug-K54-garbage-after-rename.md)
 - [N202: Small detached volumes kept garbage that counted as free](bug-N202-small-detached-garbage.md)
 - [N203: A large overwrite waits on a full cluster (open)](bug-N203-large-overwrite-waits.md)

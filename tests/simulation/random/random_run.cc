@@ -70,10 +70,13 @@ class RandomRun {
     }
     co_await cluster_.get_client().sleep_for(options_.fault_duration);
     faults_->stop();
+    TaskScope maintenance_task;
+    maintenance_task.spawn(end_maintenance_periodically());
     if (snapshots_) {
       co_await snapshots_->stop();
     }
     co_await faults_->wait_for_requests();
+    maintenance_task.cancel();
     co_await verify_healing();
     if (world_.draw_boolean(0.3)) {
       co_await verify_disk_outage();
@@ -248,7 +251,7 @@ class RandomRun {
   }
 
   // The fault marks one disk, but a new disk joins the maintenance of its server.
-  Task<Result<void>> end_maintenance_and_audit() {
+  Task<Result<void>> end_maintenance() {
     const std::vector<DiskRecord> disks = cluster_.list_records<DiskRecord>();
     for (const DiskRecord& disk : disks) {
       if (disk.in_maintenance && disk.state != DiskState::Lost) {
@@ -256,6 +259,19 @@ class RandomRun {
             cluster_.get_client().get_metadata_store(), disk.id, false));
       }
     }
+    co_return Result<void>();
+  }
+
+  // A pending request may need those disks. The interval exceeds the duration of a fault's mark.
+  Task<> end_maintenance_periodically() {
+    while (true) {
+      co_await cluster_.get_client().sleep_for(30s);
+      co_await end_maintenance();
+    }
+  }
+
+  Task<Result<void>> end_maintenance_and_audit() {
+    FIRN_CO_RETURN_IF_ERROR(co_await end_maintenance());
     co_return co_await audit_replicas(cluster_);
   }
 

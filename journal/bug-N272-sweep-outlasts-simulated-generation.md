@@ -1,0 +1,12 @@
+# N272: a sweep outlasted every simulated generation (no product bug)
+
+**Found by** a developer (a model), with simulator seed 2270004009 of 75d5f41.
+
+**Symptom.** `liveness: expected that all replicas are complete: column=0 changed`. An idle clone renewed its generation every 1.8 s.
+
+**Cause.** That seed gives a generation 380 extents of 32 KiB, and has records of 1 KiB, whose padding no sweep can free. A sweep ends after
+five fruitless passes in a row. Those used up the generation, and the next one counted from zero. In the product, a generation has 2^31 extents,
+and no setting changes that. With a longer generation 50, patched in for one run, the sweep ended after three passes and the seed passed.
+
+**Fix.** None, so such a seed still fails. Longer generations would give all other seeds with snapshots fewer renewals, and passing the count
+through a renewal would add code for a case that the product cannot reach.
