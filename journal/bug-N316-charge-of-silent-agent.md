@@ -7,6 +7,7 @@
 **Cause:** Commands fell back to the record, which has the charge at the last detach.
 
 **Fix:** They then ask the leading controller, which keeps the last answer of each writer.
+That answer is up to a second old, within the documented inexactness. The tester's script kills the agent directly after the writes, so it holds only with a pause before the kill.
 
 **Cost:** An added field in `GetControllerProgress`, of 16 bytes per attached volume in a project. Without a controller that has sampled the volume, [N160](bug-N160-quota-after-agent-restarts.md) remains.
 

@@ -116,6 +116,9 @@ class AttachmentManager {
   // In attachment_manager_migration.cc.
   // Opens, closes or cancels the incoming attachment, as `record` requires.
   Task<Result<void>> reconcile_incoming(VolumeRecord record, Slot& slot);
+  // Removes the markers of an ended incoming attachment once its source has saved every write.
+  Task<> release_saved_clients(std::shared_ptr<Incoming> incoming,
+                               std::vector<std::string> client_ids);
   static void close_incoming(Slot& slot);
   Task<> preload_periodically(Incoming& incoming);
   Task<> probe_periodically(Incoming& incoming);

@@ -22,6 +22,8 @@ constexpr Duration kCheckpointTimeout = 2s;
 constexpr Duration kRetiredPollInterval = 50ms;
 constexpr Duration kPreloadInterval = 2s;
 constexpr Duration kProbeInterval = 1s;
+constexpr Duration kSourceSaveTimeout = 1min;
+constexpr Duration kSourceSavePollInterval = 200ms;
 
 // Keeps `endpoint` open until its clients have disconnected.
 Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
@@ -102,6 +104,10 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
     if (!record.has_ended_uncleanly(slot.incoming->source->get_attachment_id())) {
       slot.incoming->endpoint->get_order().remove_markers_of_closed_clients();
     }
+    if (auto client_ids = clients_.list_clients(slot.incoming->record.id);
+        client_ids && !client_ids->empty()) {
+      tasks_.spawn(release_saved_clients(slot.incoming, std::move(*client_ids)));
+    }
     tasks_.spawn(buffers_.remove_file_if_ended({record.name, slot.incoming->record.id}));
     close_incoming(slot);
   }
@@ -133,6 +139,31 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
   incoming->preparation.spawn(probe_periodically(*incoming));
   tasks_.spawn(follow_source(record.name, incoming));
   co_return Result<void>{};
+}
+
+Task<> AttachmentManager::release_saved_clients(std::shared_ptr<Incoming> incoming,
+                                                std::vector<std::string> client_ids) {
+  Runtime& runtime = environment_.runtime;
+  const AttachmentId source_id = incoming->source->get_attachment_id();
+  const TimePoint deadline = runtime.get_time() + kSourceSaveTimeout;
+  for (bool is_saved = false; !is_saved;) {
+    // The first delay also lets the endpoint close, after which no client sees another flush.
+    co_await runtime.sleep_for(kSourceSavePollInterval);
+    if (runtime.get_time() >= deadline) {
+      co_return;
+    }
+    const Result<void> flushed =
+        co_await run_with_timeout(runtime, kProbeInterval, incoming->source->flush(true));
+    const Result<VolumeRecord> record =
+        co_await get_volume(environment_.metadata, incoming->volume.name);
+    is_saved = flushed || (record && record->find_saved_epoch(source_id) &&
+                           !record->has_ended_uncleanly(source_id));
+  }
+  for (const std::string& client_id : client_ids) {
+    for (const MarkerKind kind : {MarkerKind::EarlyFlush, MarkerKind::Connection}) {
+      clients_.remove_marker(client_id, {incoming->volume.id, incoming->record.id, kind});
+    }
+  }
 }
 
 void AttachmentManager::close_incoming(Slot& slot) {

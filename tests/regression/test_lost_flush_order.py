@@ -313,3 +313,32 @@ def test_guest_that_reaches_its_volumes_through_two_processes(volumes):
         recovered_epoch >= volumes.flush_count or read_block(volumes.data_uri) == "",
         "data has a write without the record that was flushed on log before it",
     )
+
+
+@pytest.mark.parametrize("ending", [
+    "forced_detach", "forced_attach",
+    pytest.param("return_to_source", marks=mark_known_bug("N318", is_deterministic=False)),
+])
+def test_end_of_a_migration_with_a_healthy_source_blocks_no_write(start_cluster, ending):
+    cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="8G", agent_count=3)
+    source = cluster.attach_new_volume("log", "1M")
+    data_uri = cluster.attach_new_volume("data", "1M")["uri"]
+    incoming = cluster.run_command(
+        "volume", "attach", "log", "--agent", "agent1", "--migrate-from", source["attachment_id"]
+    )
+    cancel = ("volume", "detach", "log", "--attachment", incoming["attachment_id"])
+    with contextlib.ExitStack() as stack:
+        data = stack.enter_context(open_export(data_uri))
+        with open_export(incoming["uri"]) as log:
+            log.flush()
+            if ending == "forced_detach":
+                cluster.run_command(*cancel, "--force")
+            shut_down_socket(log)
+        if ending == "forced_attach":
+            cluster.run_command("volume", "attach", "log", "--agent", "agent2", "--force")
+        elif ending == "return_to_source":
+            stack.enter_context(open_export(source["uri"]))
+            cluster.run_command(*cancel)
+        is_admitted = wait_for_reply(data, data.aio_pwrite(make_block("page"), 0), 20)
+        shut_down_socket(data)
+    check_promise(is_admitted, "the write waits")

@@ -1,0 +1,18 @@
+# N318: The end of a migration blocked writes to another volume (partly fixed)
+
+**Found by:** Two independent testers (models): of the clients part, and of the fix of N220.
+
+**Symptom:** A process had opened the destination of a migration, which a forced detach or a forced attach then ended. Its next write to another volume
+waited indefinitely, although the source had saved everything.
+
+**Cause:** A destination's client counts as having seen the source's flushes. The marker of that stayed as evidence of a loss.
+
+**Fix:** For a minute after the end, the destination asks the source to save its writes. It removes the markers once the source has done so, or has ended cleanly.
+
+**Cost:** Such a write waits for at least 200 ms.
+
+**Still open:** If both agents share a host, and the process connects to the source while the migration is pending, the source takes the
+destination for an earlier, lost attachment. Its other connections then wait until it closes them. Only etcd could tell the two apart, and accepting a connection
+must not need etcd. The markers also stay after a forced attach on the destination's own agent.
+
+**Test:** `test_end_of_a_migration_with_a_healthy_source_blocks_no_write`. Its case `return_to_source` is expected to fail.
