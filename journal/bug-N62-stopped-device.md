@@ -13,6 +13,8 @@ resumes a running guest that has such a file, which starts the device.
 
 **Still open:** QEMU without libvirt needs that by hand, and the missed resizes and the aborts remain. No option of the device or message of
 the protocol restores the handlers. Only a second daemon that keeps the connection open across restarts would avoid the disconnection.
+An independent tester (a model), clients part, found a sure trigger of the abort: QEMU no longer notices a disconnection, so a later migration that starts
+while the agent is down ends in `vhost_set_log_base failed`.
 
 The first version repeated that every second for a device without a driver, as an independent tester (a model) showed. The service now
 acts once per connection.
