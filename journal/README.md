@@ -274,6 +274,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N301: One blocked QEMU stopped the resume service for every guest](bug-N301-blocked-monitor.md)
 - [N302: An agent restart counted as a write, and a saved guest was refused](bug-N302-restart-counted-as-write.md)
 - [N303: After a hot plug or unplug, a domain could not start with an unused volume](bug-N303-start-after-hot-plug.md)
+- [N304: A guest stayed paused after a failed save](bug-N304-failed-save.md)
 - [N222: A write waited for a saved flush of a lost attachment (partly fixed)](bug-N222-saved-flush-of-lost-attachment.md)
 - [N223: The API turned a failed detach into a success](bug-N223-api-repeats-failed-detach.md)
 - [N240: Long scrubs were repeated, and extended the scrub interval](bug-N240-long-scrubs.md)

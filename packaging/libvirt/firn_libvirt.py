@@ -1064,15 +1064,18 @@ def has_io_error(domain: Domain, checked_ids: set[tuple[str, str]]) -> bool:
 
     libvirt marks a domain as tainted at its first monitor command, so this skips `checked_ids`.
     """
-    def get_run_state() -> str:
-        return str(json.loads(run_monitor_command(domain, "query-status"))["status"])
+    def query_status(command_name: str) -> str:
+        return str(json.loads(run_monitor_command(domain, command_name)).get("status"))
 
     if "I/O error" in run_virsh("domstate", "--reason", domain.uuid):
-        # libvirt keeps this reason on the source of an unconfirmed migration.
-        return get_run_state() != "postmigrate"
+        # libvirt keeps this reason on the source of an unconfirmed migration. It starts no
+        # destination unless QEMU reports completion, and QEMU refuses to migrate again after that.
+        return query_status("query-status") != "postmigrate" or (
+            query_status("query-migrate") in ("failed", "cancelled")
+        )
     if not domain.nbd_paths or (domain.uuid, domain.runtime_id) in checked_ids:
         return False
-    if get_run_state() == "io-error":
+    if query_status("query-status") == "io-error":
         return True
     checked_ids.add((domain.uuid, domain.runtime_id))
     return False

@@ -1,4 +1,4 @@
-"""Volumes that outlive a QEMU process or its disk, and a QEMU whose monitor blocks."""
+"""Volumes that outlive a QEMU process or its disk, a blocked monitor and a failed save."""
 
 import contextlib
 import os
@@ -10,6 +10,7 @@ import pytest
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import configure_second_host
 from regression.test_libvirt_hook import get_disk_xml, plug_new_volume
+from regression.test_libvirt_service import cause_io_error
 from support.block_io import open_export
 from support.polling import wait_until
 
@@ -116,3 +117,11 @@ def test_service_resumes_a_guest_while_the_monitor_of_another_blocks(cluster, ho
     os.kill(find_qemu_process_id(host.run_virsh("domuuid", blocked_name)), signal.SIGSTOP)
     cluster.inject_fault("restart", "agent0")
     wait_until(lambda: host.run_virsh("domstate", other_name) == "running", "it resumes", 60)
+
+
+def test_service_resumes_a_guest_whose_save_failed_while_its_agent_was_down(cluster, host):
+    start_with_own_volume(cluster, host, "guest")
+    cause_io_error(cluster, host)
+    assert host.try_virsh("managedsave", "guest").returncode != 0
+    cluster.inject_fault("restart", "agent0")
+    wait_until(lambda: host.run_virsh("domstate", "guest") == "running", "it resumes", 60)
