@@ -1,9 +1,11 @@
 // Volumes that gain columns when servers join.
+#include "controller/cluster_context.h"
 #include "controller/disk_administration.h"
 #include "controller/metadata_rebuild.h"
 #include "metadata/record_store.h"
 #include "rpc/peer_messages.h"
 #include "simulation/cluster/snapshot_client.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -205,6 +207,31 @@ TEST_F(WideningTest, RestoresARecordThatWasRolledBackAcrossTheWidening) {
   world.run_for(30s);
   EXPECT_EQ(volume.read_record().get_usable_column_count(), kServerCount);
   EXPECT_TRUE(verify_recovery());
+}
+
+TEST_F(WideningTest, IsRepeatedAfterARollbackThatPrecedesItsLabel) {
+  const KeyValueList snapshot = world.get_metadata_service().list_values("");
+  start_late_servers();
+  ASSERT_TRUE(world.run_until([&] { return volume.read_record().columns.size() > 1; }, 10s));
+  const VolumeRecord widened = volume.read_record();
+  Node& controller = cluster.get_node(Role::Controller, 0);
+  Cluster::kill_node(controller);
+  volume.allow_ends();
+  world.get_metadata_service().restore_values(snapshot);
+  ASSERT_EQ(run_rebuild().value().restored_volumes.at(0).columns.size(), 1);
+  // Delayed requests of the controller give the added replicas a generation.
+  for (const ReplicaTarget& target : list_replica_targets(widened, 1)) {
+    for (size_t index = 0; index < kServerCount; ++index) {
+      if (get_server(index).disk_ids[0] == target.disk_id) {
+        ASSERT_TRUE(
+            is_success(world.run(cluster.call(get_server(index), HeartbeatRequest{target}))));
+      }
+    }
+  }
+  cluster.start_node(controller);
+  world.run_for(30s);
+  EXPECT_TRUE(verify_recovery());
+  expect_known_bug("N273", [&] { EXPECT_TRUE(wait_until_widened(volume)); });
 }
 
 // A renewal, and so the use of added columns, waits until every column is whole.
