@@ -89,6 +89,30 @@ TEST_F(MoveTest, DrainSurvivesRestartsOfTheControllerAndTheServer) {
   expect_three_copies_since(revision);
 }
 
+TEST_F(MoveTest, SourceKeepsItsCopyUntilTwoMembersHaveTheNewVersion) {
+  start_cluster(4, 1);
+  ASSERT_TRUE(create_volume("volume", 3));
+  append_extents();
+  const DiskId source_id = read_volume().columns[0].members[0].disk_id;
+  set_draining(source_id);
+  ASSERT_TRUE(world_.run_until(
+      [&] { return read_volume().columns[0].find_member(source_id) == nullptr; }, 60s));
+  std::vector<size_t> stopped_indexes;
+  for (size_t index = 0; stopped_indexes.size() < 2; ++index) {
+    if (get_disk_id(index) != source_id) {
+      kill_server(index);
+      stopped_indexes.push_back(index);
+    }
+  }
+  world_.run_for(20s);
+  EXPECT_EQ(count_columns(source_id), 1);
+  for (const size_t index : stopped_indexes) {
+    start_server(index);
+  }
+  EXPECT_TRUE(
+      wait_until([&] { return count_columns(source_id) == 0; }, 2 * options_.audit_interval));
+}
+
 TEST_F(MoveTest, CancelledDrainStartsNoFurtherMove) {
   options_.copy_count_max = 1;
   start_with_volume(5, 1);

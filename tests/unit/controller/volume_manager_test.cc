@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/cluster_context.h"
+#include "controller/placeholder_disk.h"
 #include "controller/tombstone_archive.h"
 #include "format/root.h"
 #include "unit/controller/cluster_fixture.h"
@@ -118,6 +119,39 @@ TEST_F(VolumeManagerTest, ReplacesADiskThatDiesDuringCreation) {
   kill_server(0);
   world_.run_for(10s);
   expect_first_roots();
+}
+
+TEST_F(VolumeManagerTest, ReplacesAMemberWithoutADiskRecordDuringCreation) {
+  start_cluster(4, 2);
+  begin_creation();
+  controller_process_.kill();
+  kill_server(0);
+  sim::MetadataService& service = world_.get_metadata_service();
+  for (const DiskId disk_id : disk_ids_[0]) {
+    const std::string key = get_record_key<DiskRecord>(format_id(disk_id));
+    ASSERT_TRUE(service.compare_and_swap(key, service.get_value(key).revision, std::nullopt));
+  }
+  start_controller(controller_process_);
+  world_.run_for(30s);
+  expect_first_roots();
+}
+
+// The monitor has the status of a disk whose server registers after the creation's listing.
+TEST_F(VolumeManagerTest, PlacesNoVolumeOnAPlaceholderWhoseDiskResponds) {
+  start_cluster(4, 1);
+  world_.run_for(5s);
+  const DiskId disk_id = get_disk_id(0);
+  DiskRecord placeholder = read_disk(disk_id);
+  placeholder.server_name = kPlaceholderServerName;
+  placeholder.extent_blocks = 0;
+  sim::MetadataService& service = world_.get_metadata_service();
+  const std::string key = get_record_key<DiskRecord>(format_id(disk_id));
+  ASSERT_TRUE(
+      service.compare_and_swap(key, service.get_value(key).revision, encode_record(placeholder)));
+  ASSERT_TRUE(create_volume("volume"));
+  ASSERT_EQ(read_disk(disk_id).extent_blocks, 0);
+  EXPECT_EQ(read_volume().extent_blocks, 16);
+  EXPECT_EQ(count_columns(disk_id), 0);
 }
 
 TEST_F(VolumeManagerTest, DeletesAVolumeDuringItsCreation) {

@@ -127,6 +127,18 @@ TEST_P(WorkSchedulerTest, CancelledWaiterLeavesTheQueueUsable) {
   EXPECT_GT(queue.get_total_cost(), cost);
 }
 
+// Otherwise a simulation depends on the addresses that the allocator returns.
+TEST_P(WorkSchedulerTest, DestroyedQueueCausesNoContentionAtAnyAddress) {
+  WorkGroup& group = groups_.emplace_back(scheduler_);
+  std::array<std::optional<WorkQueue>, 2> slots;
+  for (const size_t index : {0, 0, 1}) {
+    WorkQueue& queue = slots.at(index).emplace(group, WorkClass::Write);
+    queue.add_cost(1us);
+    EXPECT_FALSE(queue.is_thread_contended()) << "index=" << index;
+    slots.at(index).reset();
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(RandomSettings, WorkSchedulerTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
