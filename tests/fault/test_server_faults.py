@@ -118,13 +118,22 @@ def test_catch_up_copies_only_what_was_missed(start_cluster):
         verify_pattern(handle, 2, 32 * MIB, start=256 * MIB)
 
 
-def wait_until_acknowledgements_stop(recorder):
+def wait_until_acknowledgements_stop(volume, recorder):
+    """Requires that no limit on space or memory stops them before the limits of P3 or the lease."""
+    reasons = [""]
+
     def has_stopped():
         write_count = recorder.connection.acknowledged_write_count
-        time.sleep(3)
+        end_time = time.monotonic() + 3
+        while time.monotonic() < end_time:
+            # An expired lease hides every other reason.
+            if (reason := volume.get_status()["backpressure_reason"]) != "lease_expired":
+                reasons.append(reason)
+            time.sleep(0.2)
         return recorder.connection.acknowledged_write_count == write_count
 
     wait_until(has_stopped, "acknowledgements stop")
+    assert reasons[-1] not in ("memory_limit", "reserve_limit", "cluster_full", "buffer_full")
 
 
 # With less, the disks' reserve or the volume's headroom stops writes below UNDURABLE_BYTES_MAX.
@@ -150,7 +159,7 @@ def test_acknowledgements_stop_at_limit_and_resume(
         cluster.inject_faults("stall", cluster.disk_names, "--seconds", 25)
     else:
         cluster.inject_faults("partition", cluster.server_names)
-    wait_until_acknowledgements_stop(recorder)
+    wait_until_acknowledgements_stop(volume, recorder)
     write_count = recorder.connection.acknowledged_write_count
     names = ["agent0", *cluster.server_names]
     resident_bytes = {name: cluster.get_resident_bytes(name) for name in names}
@@ -184,7 +193,7 @@ def test_power_loss_at_limit_loses_bounded_data(
             wait_until(lambda: recorder.connection.in_flight_count == 0, "no request is in flight")
             recorder.sync_volume()
             cluster.inject_faults("stall", cluster.disk_names, "--seconds", 300)
-    wait_until_acknowledgements_stop(recorder)
+    wait_until_acknowledgements_stop(volume, recorder)
     status = volume.get_status()
     cluster.cut_all_power()
     recorder.stop()

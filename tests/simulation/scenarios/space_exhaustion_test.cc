@@ -189,7 +189,8 @@ TEST(FullFileSystemTest, ContinuesOnTwoCopies) {
   EXPECT_TRUE(scenario.wait_until_repaired());
 }
 
-// Returns the undurable bytes at which writes wait while all disks stall.
+// Returns the undurable bytes at which writes wait while all disks stall. Then checks the recovery
+// from a power loss at that limit.
 uint64_t measure_undurable_limit(uint64_t disk_bytes, std::string_view expected_reason) {
   Scenario scenario({.server_count = 3, .disk_bytes = disk_bytes}, 32 * kMiB);
   // The disks must have shown that they save that much within the age limit.
@@ -209,6 +210,7 @@ uint64_t measure_undurable_limit(uint64_t disk_bytes, std::string_view expected_
   scenario.world.run_for(100ms);
   const VolumeStatus status = scenario.world.run(scenario.guest.get_status()).value();
   EXPECT_EQ(status.backpressure_reason, expected_reason);
+  EXPECT_TRUE(scenario.verify_recovery());
   return status.undurable_bytes;
 }
 
