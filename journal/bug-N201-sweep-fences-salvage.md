@@ -14,3 +14,6 @@ The first version compared only after a failure. An independent tester (a model)
 **Cost:** That space is freed up to an hour later. A longer salvage, or one during a change of the leading controller, can still be fenced, and must be repeated.
 
 **Test:** `PausesAfterTheClaimOfASalvage` of `FailingReclaimTest` and `RunningReclaimTest`.
+
+**Open:** `FailingReclaimTest.StaysPausedAfterAChangeOfTheLeader` is expected to fail. A new leader cannot tell a salvage's claim from that of its
+predecessor. That needs a field in the volume's record, which was not tried.

@@ -12,3 +12,6 @@
 about a second of the agent's return can still fail in the same way.
 
 **Test:** `test_idle_guest_migrates_after_an_agent_restart` in `tests/regression/test_libvirt_service.py`.
+
+**Open:** `test_idle_guest_migrates_before_the_service_has_reconnected_it` withholds the service's read, and is expected to fail.
+Faster polling would only shorten that interval, so no further fix was tried.

@@ -12,8 +12,9 @@ That also covers map pages, directories and cleaning, which copies through the r
 
 **Cost:** A read of a block without any valid copy takes up to three more requests per halving before it fails.
 
-**Not changed:** By reading, recovery lists a log entry after the last checkpoint only if one member has all of its blocks.
-With a damaged block in all three copies of such an entry, the attach fails and names the corrupt extent.
+**Open:** Recovery lists a log entry after the last checkpoint only if one member has all of its blocks.
+With a damaged block in all three copies of such an entry, the attach fails with `data_loss`, also after `firn scrub`.
+`test_recovery_combines_the_valid_blocks_of_damaged_replicas` is expected to fail. No fix was tried, for lack of time.
 
 **Tests:** `test_read_combines_the_valid_blocks_of_damaged_replicas` and `test_salvage_copies_a_sector_whose_two_blocks_are_valid_on_different_replicas`.
 `test_scrub_combines_the_valid_blocks_of_damaged_replicas` also passes without the fix.

@@ -165,11 +165,15 @@ def test_destination_is_marked_before_the_agent_starts_the_salvage(small_cluster
 
 
 def create_volume_with_damaged_blocks(cluster, block_indexes):
-    """Damages block `block_indexes[index]` of a 64 KiB write on disk `index`."""
     cluster.run_command("volume", "create", "data", "--size", MIB)
     with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
         handle.pwrite(make_pattern(1, 0, 64 * KIB), 0)
     cluster.detach_volume("data")
+    damage_blocks(cluster, block_indexes)
+
+
+def damage_blocks(cluster, block_indexes):
+    """Damages block `block_indexes[index]` of a 64 KiB write on disk `index`."""
     copies = find_copies(cluster, get_marker(1, 0))
     for disk_name, block_index in zip(cluster.disk_names, block_indexes):
         for offset in copies[disk_name]:
@@ -185,6 +189,22 @@ def verify_damaged_write(uri):
 def test_read_combines_the_valid_blocks_of_damaged_replicas(cluster):
     create_volume_with_damaged_blocks(cluster, [1, 2, 3])
     verify_damaged_write(cluster.run_command("volume", "attach", "data")["uri"])
+
+
+@mark_known_bug("N261", False)
+def test_recovery_combines_the_valid_blocks_of_damaged_replicas(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="512M", agent_count=1,
+                            settings={"agent.idle_delay": "1h"})
+    cluster.run_command("volume", "create", "data", "--size", MIB)
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        handle.pwrite(make_pattern(1, 0, 64 * KIB), 0)
+    cluster.run_command("volume", "sync", "data")
+    cluster.inject_fault("power-loss", "agent0")
+    damage_blocks(cluster, [1, 2, 3])
+    cluster.inject_fault("restart", "agent0")
+    exit_status, output, error = cluster.start_command("volume", "attach", "data").wait_for_output()
+    check_promise(exit_status == 0, f"the attach failed: {output} {error}")
+    verify_damaged_write(json.loads(output)["uri"])
 
 
 def test_salvage_copies_a_sector_whose_two_blocks_are_valid_on_different_replicas(cluster):

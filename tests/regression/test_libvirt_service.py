@@ -9,6 +9,7 @@ from integration.guest import build_boot_files
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import configure_second_host, wait_for_lines
 from regression.test_libvirt_hook import VHOST_USER, get_disk_xml, plug_new_volume
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 
 pytestmark = pytest.mark.root
@@ -124,6 +125,18 @@ def test_idle_guest_migrates_after_an_agent_restart(cluster, host, second_host, 
     result = host.try_migration("guest", second_host)
     assert result.returncode == 0, result.stderr
     assert second_host.run_virsh("domstate", "guest") == ("paused" if is_paused else "running")
+
+
+@mark_known_bug("N253", False)
+def test_idle_guest_migrates_before_the_service_has_reconnected_it(cluster, host, second_host):
+    start_empty_guest(host, get_disk_xml(cluster, "volume"))
+    # Extends the second until the service's next read over the whole migration.
+    host.wrap_program("virsh", 'case "$*" in *qemu-io*) exit 1;; esac')
+    cluster.inject_fault("restart", "agent0")
+    result = host.try_migration("guest", second_host)
+    running_host = host if result.returncode else second_host
+    wait_until(lambda: running_host.run_virsh("domstate", "guest") == "running", "it runs", 60)
+    check_promise(result.returncode == 0, result.stderr)
 
 
 def test_guest_whose_only_disk_is_a_snapshot_is_resumed(cluster, host):

@@ -121,10 +121,8 @@ TEST(UnreadableSnapshotTest, KeepsItsOwnDataButNotThatOfLaterSnapshots) {
   EXPECT_TRUE(is_success(world.run(damaged.verify_content(scenario.get_agent(1)))));
 }
 
-TEST(FailingReclaimTest, PausesAfterTheClaimOfASalvage) {
-  ClusterOptions options = Scenario::get_default_options(3);
-  options.controller.transfer_timeout = 4min;
-  Scenario scenario(options);
+// Leaves a sweep that fails for lack of disks, and then claims the volume as a salvage does.
+void claim_during_failing_reclaim(Scenario& scenario) {
   World& world = scenario.world;
   ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
   SnapshotClient snapshot(scenario.cluster, scenario.volume, "snapshot");
@@ -138,15 +136,35 @@ TEST(FailingReclaimTest, PausesAfterTheClaimOfASalvage) {
   ASSERT_NE(scenario.volume.read_record().reclaim_request_count, 0);
 
   MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
-  const Result<VolumeRecord> claimed = world.run(claim_generation(metadata, "volume", {}));
-  ASSERT_TRUE(is_success(claimed));
+  ASSERT_TRUE(is_success(world.run(claim_generation(metadata, "volume", {}))));
+}
+
+TEST(FailingReclaimTest, PausesAfterTheClaimOfASalvage) {
+  ClusterOptions options = Scenario::get_default_options(3);
+  options.controller.transfer_timeout = 4min;
+  Scenario scenario(options);
+  World& world = scenario.world;
+  ASSERT_NO_FATAL_FAILURE(claim_during_failing_reclaim(scenario));
+  const Generation claimed_generation = scenario.volume.read_record().generation;
   world.run_for(3min);
-  EXPECT_EQ(scenario.volume.read_record().generation, claimed->generation);
+  EXPECT_EQ(scenario.volume.read_record().generation, claimed_generation);
 
   scenario.cluster.start_node(scenario.get_server(0));
   scenario.cluster.start_node(scenario.get_server(1));
   world.run_for(3min);
   EXPECT_EQ(scenario.volume.read_record().reclaim_request_count, 0);
+}
+
+TEST(FailingReclaimTest, StaysPausedAfterAChangeOfTheLeader) {
+  Scenario scenario(Scenario::get_default_options(3));
+  ASSERT_NO_FATAL_FAILURE(claim_during_failing_reclaim(scenario));
+  const Generation claimed_generation = scenario.volume.read_record().generation;
+  Node& controller = scenario.cluster.get_node(Role::Controller, 0);
+  Cluster::kill_node(controller);
+  scenario.cluster.start_node(controller);
+  scenario.world.run_for(3min);
+  expect_known_bug(
+      "N201", [&] { EXPECT_EQ(scenario.volume.read_record().generation, claimed_generation); });
 }
 
 TEST(RunningReclaimTest, PausesAfterTheClaimOfASalvage) {
