@@ -327,4 +327,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K53: The manual contradicted itself in 19 places (partly fixed)](bug-K53-manual-contradictions.md)
 - [K58: A migration or save right after a start lacked the metadata](bug-K58-late-metadata.md)
 - [K65: a slow disk stays underused while the others fill (open)](bug-K65-slow-disk-underused.md)
+- [K17: A forward jump of the successor's clock shortened its lease wait](bug-K17-clock-jump.md)
+- [K73: The tests of the undurable limit did not assert that they reach it](bug-K73-limit-not-asserted.md)
+- [K77, K79: Six fixes had no test](bug-K77-K79-fixes-without-tests.md)
+- [K68, K81: Wide exemptions of the simulator and the soak test](bug-K68-K81-wide-exemptions.md)
 - [K69: The migration test passed without dirty logging](bug-K69-dirty-log-test.md)

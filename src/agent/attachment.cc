@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/initial_quota.h"
+#include "agent/lease_wait.h"
 #include "agent/ownership.h"
 
 namespace firn {
@@ -32,6 +33,7 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
   }
   Runtime& runtime = environment_.runtime;
   const TimePoint start_time = runtime.get_time();
+  LeaseWait lease_wait(runtime);
   const Result<Volume::Recovery> recovery =
       co_await volume_.recover(std::move(hints.preloaded_map));
   FIRN_CO_RETURN_IF_ERROR(recovery);
@@ -43,7 +45,7 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
     reply_.recovered_write_unix_us = volume_.get_committed_root().predecessor_write_unix_us;
   }
   if (recovery->is_lease_wait_pending) {
-    co_await runtime.sleep_until(recovery->fence_time + kLeaseDuration + kLeaseMargin);
+    co_await lease_wait.wait_until_expired(recovery->fence_time);
     const Result<void> cleared =
         co_await clear_lease_wait(environment_.metadata, claimed_record_, recovered);
     FIRN_CO_RETURN_IF_ERROR(cleared);

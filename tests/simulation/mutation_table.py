@@ -411,8 +411,7 @@ MUTATIONS = (
         (
             Substitution(
                 "src/agent/attachment.cc",
-                "co_await runtime.sleep_until("
-                "recovery->fence_time + kLeaseDuration + kLeaseMargin);",
+                "co_await lease_wait.wait_until_expired(recovery->fence_time);",
                 "",
             ),
         ),

@@ -13,6 +13,9 @@ size_t AttachmentHistory::record_request(const Operation& operation) {
 void AttachmentHistory::record_acknowledgement(size_t index) {
   Record& record = records_[index];
   record.acknowledged_time = report_.get_time();
+  if (record.sector_count != 0 && !first_write_time_) {
+    first_write_time_ = record.acknowledged_time;
+  }
 
   if (first_refused_index_ && index >= *first_refused_index_) {
     report_.add_violation("P5: attachment={:x} acknowledged operation={} after refusing {}", id_,
@@ -59,6 +62,8 @@ PendingRead AttachmentHistory::begin_read(uint32_t first_sector, uint32_t sector
 void AttachmentHistory::check_read(const PendingRead& read,
                                    const std::vector<std::optional<WriteTag>>& sectors) {
   check_answer_time(read.sent_time);
+  const bool may_precede_handover =
+      is_migration_destination_ && (!first_write_time_ || read.sent_time <= *first_write_time_);
   bool has_allocated_zeros = false;
   for (uint32_t index = 0; index < sectors.size(); ++index) {
     const auto is_match = [&](WriteTag tag) {
@@ -73,7 +78,7 @@ void AttachmentHistory::check_read(const PendingRead& read,
           return is_match(record.tag) && sector - record.first_sector < record.sector_count;
         });
     if (source == records_.end()) {
-      if (!sectors[index] && is_migration_destination_) {
+      if (!sectors[index] && may_precede_handover) {
         has_allocated_zeros = true;
         continue;
       }
@@ -82,18 +87,16 @@ void AttachmentHistory::check_read(const PendingRead& read,
                             read.applied_sectors[index]);
       return;
     }
-    if (sectors[index] || !is_migration_destination_) {
+    if (sectors[index] || !may_precede_handover) {
       advance_applied_count(source - records_.begin() + 1);
     }
   }
   report_.evaluate_check("P4_read", has_allocated_zeros,
-                         {{"migration_destination", is_migration_destination_}});
+                         {{"migration_destination", may_precede_handover}});
 }
 
 void AttachmentHistory::check_answer_time(Duration sent_time) {
-  if (report_.evaluate_check("P6_answer",
-                             successor_reply_time_ && sent_time >= *successor_reply_time_,
-                             {{"agent_clock_jump", !is_sent_after_successor(sent_time)}})) {
+  if (report_.evaluate_check("P6_answer", is_sent_after_successor(sent_time))) {
     report_.add_violation(
         "P6: attachment={:x} answered a request sent {:g} s after its successor started", id_,
         to_seconds(sent_time - *successor_start_time_));
@@ -137,14 +140,13 @@ void AttachmentHistory::record_durable_epoch(uint64_t epoch) {
   }
 }
 
-void AttachmentHistory::record_successor_start(Duration time) {
-  successor_start_time_ = std::min(time, successor_start_time_.value_or(time));
-  successor_reply_time_ = std::min(time, successor_reply_time_.value_or(report_.get_time()));
+void AttachmentHistory::record_successor_start() {
+  successor_start_time_ = successor_start_time_.value_or(report_.get_time());
 }
 
 void AttachmentHistory::record_revocation() {
   is_revoked_ = true;
-  record_successor_start(report_.get_time());
+  record_successor_start();
   for (const Record& record : records_) {
     check_revoked_operation(record);
   }
@@ -159,7 +161,6 @@ void AttachmentHistory::check_revoked_operation(const Record& record) {
 
 void AttachmentHistory::revert_end() {
   successor_start_time_.reset();
-  successor_reply_time_.reset();
   recovered_count_.reset();
   has_ended_cleanly_ = false;
 }

@@ -67,7 +67,7 @@ class AttachmentHistory {
   void record_acknowledged_epoch(size_t applied_count, uint64_t epoch);
   void record_durable_epoch(uint64_t epoch);
   uint64_t get_durable_epoch() const { return durable_epoch_; }
-  void record_successor_start(Duration time);
+  void record_successor_start();
   // For the destination and the source of a handover that was undone. What was saved stays saved.
   void record_revocation();
   void revert_end();
@@ -122,8 +122,7 @@ class AttachmentHistory {
   std::optional<size_t> first_refused_index_;
   std::optional<size_t> recovered_count_;
   std::optional<Duration> successor_start_time_;
-  // When the successor became known. Precedes its start time only after a clock jump.
-  std::optional<Duration> successor_reply_time_;
+  std::optional<Duration> first_write_time_;  // Of the acknowledgement, which follows a handover.
 };
 
 }  // namespace firn::sim

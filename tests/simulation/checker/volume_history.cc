@@ -13,8 +13,7 @@ AttachmentHistory* VolumeHistory::find_attachment(AttachmentId id) {
   return nullptr;
 }
 
-AttachmentHistory& VolumeHistory::add_attachment(AttachmentId id, Generation generation,
-                                                 Duration start_time) {
+AttachmentHistory& VolumeHistory::add_attachment(AttachmentId id, Generation generation) {
   const auto [added, is_new] = attachments_.try_emplace(generation, report_, limits_, id);
   if (!is_new) {
     report_.add_violation("P6: two attachments have generation={}", generation);
@@ -22,7 +21,7 @@ AttachmentHistory& VolumeHistory::add_attachment(AttachmentId id, Generation gen
   // Replies to concurrent attach requests may arrive in either order.
   for (auto& [other_generation, attachment] : attachments_) {
     if (other_generation != attachments_.rbegin()->first) {
-      attachment.record_successor_start(start_time);
+      attachment.record_successor_start();
     }
   }
   return added->second;
@@ -44,7 +43,7 @@ Generation VolumeHistory::record_handover(AttachmentHistory& source, AttachmentH
       incoming_attachments_, [&](const auto& other) { return &other.second == &incoming; });
   const auto added = attachments_.insert(incoming_attachments_.extract(entry));
   FIRN_CHECK(added.inserted);
-  source.record_successor_start(report_.get_time());
+  source.record_successor_start();
   source.record_clean_end();
   source.check_recovery(incoming.get_base_image());
   return added.position->first;

@@ -21,8 +21,8 @@ class VolumeHistory {
 
   // Returns null for an attachment that was never added.
   AttachmentHistory* find_attachment(AttachmentId id);
-  // From `start_time` on, attachments of lower generations must not answer.
-  AttachmentHistory& add_attachment(AttachmentId id, Generation generation, Duration start_time);
+  // From now on, attachments of lower generations must not answer.
+  AttachmentHistory& add_attachment(AttachmentId id, Generation generation);
   // Adds the destination of a migration, which must continue from everything that `source` applied.
   AttachmentHistory& add_incoming(AttachmentId id, const AttachmentHistory& source);
   // Makes `incoming` the successor of `source`, and returns a lower bound of its generation.

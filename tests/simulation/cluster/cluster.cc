@@ -128,13 +128,6 @@ void Cluster::exchange_disks(Node& first, size_t first_index, Node& second, size
 void Cluster::advance_clock(Node& node, Duration duration) {
   spdlog::info("advancing the clock of {} by {:g} s", node.get_name(), to_seconds(duration));
   node.get_host().advance_clock(duration);
-  if (node.role == Role::Agent) {
-    lease_expiry_time_ = world_.get_elapsed_time() + kLeaseDuration + kLeaseMargin;
-  }
-}
-
-Duration Cluster::get_lease_expiry_time() const {
-  return std::max(lease_expiry_time_, world_.get_elapsed_time());
 }
 
 Task<> Cluster::run_server(Node& node) {

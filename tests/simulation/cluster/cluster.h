@@ -87,11 +87,8 @@ class Cluster {
   // Both servers are stopped.
   void exchange_disks(Node& first, size_t first_index, Node& second, size_t second_index);
   bool was_moved(const Disk& disk) const { return moved_disks_.contains(&disk); }
-  // Models a suspended or faulty clock. A jump on an agent may shorten its lease wait.
-  void advance_clock(Node& node, Duration duration);
-  // Returns the earliest time from now on at which a lease wait that has ended is known to be
-  // valid.
-  Duration get_lease_expiry_time() const;
+  // Models a suspended or faulty clock.
+  static void advance_clock(Node& node, Duration duration);
 
   template <typename Request>
   Task<Result<typename Request::Reply>> call(const Node& node, Request request,
@@ -140,7 +137,6 @@ class Cluster {
   RpcClient rpc_;
   std::deque<Node> nodes_;
   std::set<const Disk*> moved_disks_;  // Never iterated.
-  Duration lease_expiry_time_{};
 };
 
 }  // namespace firn::sim

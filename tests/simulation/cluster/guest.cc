@@ -65,8 +65,7 @@ Task<> Guest::use_connection() {
   receiver.spawn(receive_replies());
   bool has_probed_stale_writer = false;
   while (!is_closing_ && !has_lost_buffer()) {
-    const std::optional<Duration> successor_time = history_.get_successor_start_time();
-    if (is_ready_ && successor_time && report_.get_time() >= *successor_time &&
+    if (is_ready_ && history_.get_successor_start_time() &&
         !std::exchange(has_probed_stale_writer, true)) {
       report_.increment_counter("guest.stale_writer_probed");
       submit_request({nbd::Command::Read, 0, 1});

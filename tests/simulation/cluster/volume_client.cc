@@ -147,8 +147,7 @@ Guest& VolumeClient::add_guest(Node& agent, const AttachVolumeRequest::Reply& re
                                         current_guest_->get_history().get_id());
   }
   check_recovered_epoch(reply);
-  AttachmentHistory& history = history_.add_attachment(reply.attachment_id, reply.generation,
-                                                       cluster_.get_lease_expiry_time());
+  AttachmentHistory& history = history_.add_attachment(reply.attachment_id, reply.generation);
   for (Guest& stale_guest : guests_) {
     stale_guest.get_change_condition().notify_all();
   }

@@ -326,7 +326,7 @@ Task<> FaultInjector::back_up_and_restore() {
 
 Task<> FaultInjector::advance_clock() {
   Node& node = world_.draw_boolean(0.5) ? draw_attached_agent() : draw_any_node();
-  cluster_.advance_clock(node, world_.draw_boolean(0.9) ? draw_duration() : Duration(5h));
+  Cluster::advance_clock(node, world_.draw_boolean(0.9) ? draw_duration() : Duration(5h));
   co_return;
 }
 

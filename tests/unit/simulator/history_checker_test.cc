@@ -27,7 +27,7 @@ class HistoryCheckerTest : public testing::Test {
     writer_.record_acknowledgement(writer_.record_request(operation));
   }
   void recover_image(const SectorImage& image, Generation generation = 2) {
-    volume_.check_image(volume_.add_attachment(generation, generation, report_.get_time()), image);
+    volume_.check_image(volume_.add_attachment(generation, generation), image);
   }
   void expect_violation(const std::string& promise) {
     EXPECT_THAT(report_.get_violations(), ElementsAre(StartsWith(promise)));
@@ -38,7 +38,7 @@ class HistoryCheckerTest : public testing::Test {
   Report report_{scheduler_};
   VolumeHistory volume_{report_,
                         {.undurable_bytes_max = 5 * kSectorBytes, .undurable_age_max = 2s}};
-  AttachmentHistory& writer_ = volume_.add_attachment(1, 1, 0s);
+  AttachmentHistory& writer_ = volume_.add_attachment(1, 1);
 };
 
 TEST_F(HistoryCheckerTest, AcceptsPrefix) {
@@ -46,12 +46,17 @@ TEST_F(HistoryCheckerTest, AcceptsPrefix) {
   EXPECT_THAT(report_.get_violations(), IsEmpty());
 }
 
-TEST_F(HistoryCheckerTest, CountsAnswersThatAClockJumpExempts) {
-  writer_.record_successor_start(report_.get_time() + 1s);
-  acknowledge_operation({0, 1, 4});
+TEST_F(HistoryCheckerTest, RejectsAllocatedZerosOfADestinationAfterItsFirstWrite) {
+  acknowledge_operation({0, 1, 0});
+  AttachmentHistory& destination = volume_.add_incoming(2, writer_);
+  destination.mark_migration_destination();
+  destination.check_read(destination.begin_read(0, 1), {std::nullopt});
+  volume_.record_handover(writer_, destination);
+  destination.record_acknowledgement(destination.record_request({1, 1, 4}));
   EXPECT_THAT(report_.get_violations(), IsEmpty());
-  EXPECT_EQ(report_.get_counters().at("check.P6_answer"), 5);
-  EXPECT_EQ(report_.get_counters().at("exemption.P6_answer/agent_clock_jump"), 1);
+  scheduler_.run_for(1ms);
+  destination.check_read(destination.begin_read(0, 1), {std::nullopt});
+  expect_violation("P4");
 }
 
 TEST_F(HistoryCheckerTest, CountsOnlyTheFirstExemptionOfAFailedCheck) {
