@@ -261,7 +261,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N194: A disk file in /var/tmp vanished when its server stopped](bug-N194-disk-in-private-tmp.md)
 - [N195: AppArmor denied the libvirt hook, so no domain started](bug-N195-apparmor-denies-hook.md)
 - [N196: With a restrictive umask, root wrote files that the daemons could not read](bug-N196-umask-of-root.md)
-- [N197: A write behind its own read holds back other connections (partly fixed)](bug-N197-write-behind-unread-replies.md)
+- [N197: A write behind its own read holds back other connections (open)](bug-N197-write-behind-unread-replies.md)
 - [N257: The service ran one guest on both hosts](bug-N257-guest-runs-on-both-hosts.md)
 - [N230: A late server's copy of the disk records undoes later marks](bug-N230-obsolete-disk-records.md)
 - [N250: A paused guest was lost in a migration with outdated pages](bug-N250-paused-guest-lost-in-migration.md)

@@ -168,13 +168,6 @@ bool Endpoint::overlaps_earlier_read(const Volume::Operation& operation, uint64_
   });
 }
 
-bool Endpoint::must_wait_for_replies(uint64_t offset, uint64_t size, ConnectionId connection_id) {
-  return options_.max_connections > 1 && device_ != nullptr &&
-         device_->has_reply_memory_waiters() &&
-         overlaps_earlier_read({OperationKind::Zero, offset, size, {}, false, connection_id},
-                               next_arrival_number_);
-}
-
 Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation) {
   const uint64_t arrival_number = next_arrival_number_;
   const bool modifies_data = cost.has_value();

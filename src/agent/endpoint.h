@@ -62,7 +62,6 @@ class Endpoint final : public BlockDevice {
   }
   Task<Result<Buffer>> read_in_order(uint64_t offset, uint64_t size,
                                      ConnectionId connection_id) override;
-  bool must_wait_for_replies(uint64_t offset, uint64_t size, ConnectionId connection_id) override;
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId connection_id) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush,

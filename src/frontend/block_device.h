@@ -69,12 +69,6 @@ class BlockDevice {
                                              ConnectionId /*connection_id*/) {
     return read(offset, size);
   }
-  // Whether a modification of the range would wait for a read of that connection, while reads wait
-  // for the memory of unsent replies, and would thereby hold back those of other connections.
-  virtual bool must_wait_for_replies(uint64_t /*offset*/, uint64_t /*size*/,
-                                     ConnectionId /*connection_id*/) {
-    return false;
-  }
   // `payload` has at most kRequestBytesMax bytes. `flush` also closes the epoch (FUA).
   virtual Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                                    ConnectionId connection_id) = 0;

@@ -10,7 +10,6 @@ namespace {
 constexpr uint64_t kBlockStatusReplyBytesMax = 2 * kBlockStatusRunCountMax * 2 * sizeof(uint32_t);
 constexpr size_t kReplyBatchBytes = 16 * kSimpleReplyBytes;
 constexpr Duration kClosePollInterval = 20ms;
-constexpr Duration kReplyMemoryPollInterval = 20ms;
 
 bool is_modification(const Request& request) {
   return request.command != Command::Read && request.command != Command::BlockStatus;
@@ -101,13 +100,8 @@ Task<Result<void>> Transmission::receive_remaining_requests(Request first_reques
   co_return Result<void>();
 }
 
-bool Transmission::must_wait_for_replies(const Request& request) {
-  return is_modification(request) &&
-         device_.must_wait_for_replies(request.offset, request.size, this);
-}
-
 bool Transmission::may_start(const Request& request) {
-  return has_reply_capacity() && has_capacity(request) && !must_wait_for_replies(request) &&
+  return has_reply_capacity() && has_capacity(request) &&
          !(is_modification(request) && monitor_.has_closed_predecessor());
 }
 
@@ -119,9 +113,6 @@ Task<MemoryPool::Reservation> Transmission::wait_for_turn(Request request, uint6
   }
   while (!has_capacity(request)) {
     co_await request_finished_.wait();
-  }
-  while (must_wait_for_replies(request)) {
-    co_await clock_.wait_for(request_finished_, kReplyMemoryPollInterval);
   }
   if (is_modification(request)) {
     co_await monitor_.wait_for_closed_predecessors();

@@ -64,7 +64,6 @@ class Transmission : private DeviceConnection {
   static Usage get_usage(const Request& request);
   bool has_capacity(const Request& request) const;
   bool has_reply_capacity();
-  bool must_wait_for_replies(const Request& request);
   bool may_start(const Request& request);
   Task<MemoryPool::Reservation> wait_for_turn(Request request, uint64_t memory_bytes);
   // Returns nothing if the peer closes first.

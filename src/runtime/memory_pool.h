@@ -46,8 +46,9 @@ class MemoryPool {
   // then for an overdraft.
   Task<Reservation> reserve(uint64_t bytes);
   // If it is false, reserve() does not suspend.
-  bool must_wait(uint64_t bytes) const { return !has_room(bytes) || has_waiters(); }
-  bool has_waiters() const { return waiting_order_.is_held() || waiting_order_.has_waiters(); }
+  bool must_wait(uint64_t bytes) const {
+    return !has_room(bytes) || waiting_order_.is_held() || waiting_order_.has_waiters();
+  }
 
  private:
   bool has_room(uint64_t bytes) const {

@@ -53,7 +53,6 @@ class Volume final : public BlockDevice {
   }
   // Calls `on_lookup` as soon as no later write can change the result.
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size, std::function<void()> on_lookup);
-  bool has_reply_memory_waiters() const { return reader_.has_memory_waiters(); }
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId connection_id) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush,

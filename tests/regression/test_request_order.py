@@ -77,17 +77,16 @@ def test_block_status_does_not_show_the_trim_after_it(start_cluster):
             assert flags & nbd.STATE_HOLE == 0, f"offset={offset}"
 
 
-@pytest.mark.parametrize("has_own_write, iops_limit", [
-    (False, 0), (True, 0),
-    pytest.param(True, 20, marks=mark_known_bug("N197", is_deterministic=False)),
+@pytest.mark.parametrize("has_own_write", [
+    False, pytest.param(True, marks=mark_known_bug("N197", is_deterministic=False)),
 ])
 def test_unread_replies_do_not_hold_back_the_write_of_another_connection(
-    start_cluster, has_own_write, iops_limit
+    start_cluster, has_own_write
 ):
     cluster = start_cluster(
         server_count=3, disks_per_server=1, agent_count=1, settings={"agent.memory_limit": "8M"}
     )
-    cluster.run_command("volume", "create", "volume", "--size", "64M", "--iops-limit", iops_limit)
+    cluster.run_command("volume", "create", "volume", "--size", "64M")
     uri = cluster.run_command("volume", "attach", "volume", "--max-connections", 2)["uri"]
     reader = nbd.NBD()
     reader.connect_uri(uri)

@@ -21,7 +21,6 @@ class VolumeReader {
   // which other reads may wait, so the caller must not keep it while it awaits another read.
   // `on_lookup` is called at that instant, unless it is empty.
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size, std::function<void()> on_lookup = {});
-  bool has_memory_waiters() const { return memory_.has_waiters(); }
   // See get_allocation_runs().
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t size,
                                                           size_t run_count_max);
