@@ -10,6 +10,7 @@ versions then hid the later state.
 
 **Fix:** While two servers are silent, a volume is deferred if an active member is lost in the servers' copy of the disk records, or lacks its column.
 With one silent server, a member of any later write set responds.
+The first version ignored a member that the operator declares lost during the recovery, as an independent tester (a model) showed. It counts too.
 
 **Cost:** Such a volume waits for a rebuild that is incomplete anyway. Servers that neither etcd, a backup nor a saved copy names cannot be waited for.
 

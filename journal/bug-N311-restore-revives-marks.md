@@ -7,6 +7,7 @@
 **Cause:** The backup's marks were added without a look at the servers' copy of the disk records.
 
 **Fix:** If that copy is later than the backup, only the marks that it still has are taken.
+An independent tester (a model) showed the same after a rebuild, which removes the copy. The rebuild now records the copy's version.
 
 **Cost:** None.
 

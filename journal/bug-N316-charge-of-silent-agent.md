@@ -9,6 +9,6 @@
 **Fix:** They then ask the leading controller, which keeps the last answer of each writer.
 That answer is up to a second old, within the documented inexactness. The tester's script kills the agent directly after the writes, so it holds only with a pause before the kill.
 
-**Cost:** An added field in `GetControllerProgress`, of 16 bytes per attached volume in a project. Without a controller that has sampled the volume, [N160](bug-N160-quota-after-agent-restarts.md) remains.
+**Cost:** Added fields in `LimitCharge`, and in `GetControllerProgress` of 24 bytes per attached volume in a project. Without a controller that has sampled the volume, [N160](bug-N160-quota-after-agent-restarts.md) remains.
 
 **Test:** `test_volume_keeps_its_charge_while_its_agent_is_down`.

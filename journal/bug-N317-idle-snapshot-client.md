@@ -7,6 +7,7 @@
 **Cause:** The fix of N26 omitted snapshots, whose detach counted only open sockets.
 
 **Fix:** Their connections get the same markers, in a subdirectory, so that they have no effect on the order of writes across volumes.
+Such a client also keeps its connection slot, which an independent tester (a model) found missing in the first version.
 
 **Cost:** As for N26, a process that closed the snapshot while the agent was down, and keeps running, makes the detach need `--force`.
 

@@ -165,6 +165,19 @@ uint32_t CrossVolumeOrder::count_absent_clients(const std::string& client_id) {
   return absent_count;
 }
 
+Result<void> CrossVolumeOrder::check_free_slot(const std::string& client_id,
+                                               uint32_t connection_count,
+                                               uint32_t max_connections) {
+  const uint32_t absent_count = count_absent_clients(client_id);
+  if (absent_count > 0 && connection_count + absent_count >= max_connections) {
+    return make_error(ErrorCode::Conflict,
+                      "the export is in use (max_connections={}) by a running process that has not "
+                      "reconnected yet; end that process, or detach the volume with --force",
+                      max_connections);
+  }
+  return {};
+}
+
 void CrossVolumeOrder::update_clients() {
   std::erase_if(clients_, [this](const auto& entry) {
     const auto& [client_id, client] = entry;

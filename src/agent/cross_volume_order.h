@@ -47,6 +47,9 @@ class CrossVolumeOrder {
   // Counts the running processes, except `client_id`, whose connections the agent has ended and
   // that have not reconnected.
   uint32_t count_absent_clients(const std::string& client_id = {});
+  // Fails if those processes leave no connection for `client_id`.
+  Result<void> check_free_slot(const std::string& client_id, uint32_t connection_count,
+                               uint32_t max_connections);
 
   // The destination of a migration learns only of the early flushes of volumes that it opens.
   bool may_hand_over() const;

@@ -42,13 +42,8 @@ void Endpoint::announce_size(bool may_disconnect) {
 }
 
 Result<void> Endpoint::add_connection(const std::string& client_id) {
-  const uint32_t absent_count = order_.count_absent_clients(client_id);
-  if (absent_count > 0 && get_connection_count() + absent_count >= options_.max_connections) {
-    return make_error(ErrorCode::Conflict,
-                      "the export is in use (max_connections={}) by a running process that has not "
-                      "reconnected yet; end that process, or detach the volume with --force",
-                      options_.max_connections);
-  }
+  FIRN_RETURN_IF_ERROR(
+      order_.check_free_slot(client_id, get_connection_count(), options_.max_connections));
   return order_.add_connection(client_id);
 }
 

@@ -203,9 +203,14 @@ Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
   if (!exports_.contains(attachment.id)) {
     auto clients = restore_clients(volume, attachment.id);
     FIRN_RETURN_IF_ERROR(clients);
+    const auto add_connection = [this, attachment](const std::string& client_id) -> Result<void> {
+      const Export& served = exports_.at(attachment.id);
+      FIRN_RETURN_IF_ERROR(served.clients->check_free_slot(
+          client_id, served.server->get_connection_count(), attachment.max_connections));
+      return served.clients->add_connection(client_id);
+    };
     device->set_connection_observer(
-        {std::bind_front(&CrossVolumeOrder::add_connection, clients->get()),
-         std::bind_front(&CrossVolumeOrder::remove_connection, clients->get()),
+        {add_connection, std::bind_front(&CrossVolumeOrder::remove_connection, clients->get()),
          std::bind_front(&CrossVolumeOrder::expect_reconnection, clients->get())});
     auto server = create_frontend_server(
         environment_.runtime, *device, attachment.protocol, volume.id,

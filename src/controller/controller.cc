@@ -131,8 +131,8 @@ struct Controller::State {
     progress.silent_disk_ids = leader->monitor.list_silent_disks();
     std::ranges::copy(leader->garbage.get_silent_agents(),
                       std::back_inserter(progress.silent_agent_names));
-    for (const auto& [volume_id, charged_bytes] : leader->quotas.get_sampled_bytes()) {
-      progress.sampled_charges.push_back({volume_id, charged_bytes});
+    for (const auto& [volume_id, charge] : leader->quotas.get_sampled_bytes()) {
+      progress.sampled_charges.push_back(charge);
     }
     co_return progress;
   }

@@ -126,7 +126,10 @@ class MetadataRebuilder {
     }
     if (!volumes_.empty()) {
       if (lacks_backup_) {
-        FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, kLacksBackupKey, "1"));
+        // A later restore compares its backup with the source of the disks' marks.
+        const std::string version =
+            format_store_version(inventory_.disks.empty() ? StoreVersion() : inventory_.version);
+        FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, kLacksBackupKey, version));
       }
       FIRN_CO_RETURN_IF_ERROR(co_await set_incomplete(true));
       FIRN_CO_RETURN_IF_ERROR(co_await register_unknown_members());
@@ -212,7 +215,9 @@ class MetadataRebuilder {
       co_return {};
     }
     has_volume_records_ = !volumes->entries.empty();
-    is_inventory_later_ = inventory_.version > get_backup_version(options_.backup->content);
+    const StoreVersion backup_version = get_backup_version(options_.backup->content);
+    is_inventory_later_ = (!inventory_.disks.empty() && inventory_.version > backup_version) ||
+                          parse_store_version(mark->value.value_or("")) > backup_version;
     const std::vector<KeyValue>& entries = options_.backup->content.entries;
     const Step restore = [&](size_t index) { return restore_key(entries[index]); };
     FIRN_CO_RETURN_IF_ERROR(
@@ -246,9 +251,9 @@ class MetadataRebuilder {
     Result<DiskRecord> saved = decode_record<DiskRecord>(*entry.value);
     FIRN_CO_RETURN_IF_ERROR(saved);
     const auto latest = inventory_.disks.find(saved->id);
-    if (latest != inventory_.disks.end() && is_inventory_later_) {
-      saved->draining &= latest->second.draining;
-      saved->in_maintenance &= latest->second.in_maintenance;
+    if (is_inventory_later_) {
+      saved->draining &= latest != inventory_.disks.end() && latest->second.draining;
+      saved->in_maintenance &= latest != inventory_.disks.end() && latest->second.in_maintenance;
     }
     bool may_be_in_use = has_volume_records_ || (latest != inventory_.disks.end() &&
                                                  latest->second.state != DiskState::Lost);
@@ -650,8 +655,9 @@ class MetadataRebuilder {
     co_return {};
   }
 
-  // Disks that were lost together still agree on the membership of that time, and a member that has
-  // dropped its column cannot contradict them.
+  // Disks that were lost together still agree on the membership of that time, and a member that is
+  // lost or has dropped its column cannot contradict them. Requires that no active member is
+  // silent.
   bool may_have_left_members(const VolumeEvidence& evidence) const {
     return std::ranges::any_of(evidence.memberships, [&](const auto& column) {
       const auto replicas = evidence.replicas.find(column.first);
@@ -661,8 +667,7 @@ class MetadataRebuilder {
             saved != inventory_.disks.end() && saved->second.state == DiskState::Lost;
         const bool lacks_column =
             replicas == evidence.replicas.end() || !replicas->second.contains(member.disk_id);
-        return member.state == MemberState::Active &&
-               availability_.responding_ids.contains(member.disk_id) && (was_lost || lacks_column);
+        return member.state == MemberState::Active && (was_lost || lacks_column);
       });
     });
   }

@@ -185,12 +185,13 @@ std::map<std::string, uint64_t> QuotaEnforcer::update_charges(
     std::vector<Attachment>& attachments) {
   for (Attachment& attachment : attachments) {
     const uint64_t charged_bytes = attachment.reply->charged_bytes;
-    uint64_t& sample =
-        sampled_bytes_.try_emplace(attachment.volume_id, charged_bytes).first->second;
-    attachment.demand = {std::exchange(sample, charged_bytes) < charged_bytes,
+    const ControllerProgress::VolumeCharge charge{attachment.volume_id, charged_bytes,
+                                                  attachment.reply->snapshot_bytes};
+    auto& sample = sampled_bytes_.try_emplace(attachment.volume_id, charge).first->second;
+    attachment.demand = {std::exchange(sample, charge).charged_bytes < charged_bytes,
                          attachment.reply->waiting_bytes.value_or(0)};
   }
-  const std::map<VolumeId, uint64_t> samples = std::exchange(sampled_bytes_, {});
+  const ChargeSamples samples = std::exchange(sampled_bytes_, {});
   std::map<std::string, uint64_t> charges;
   for (const auto& [name, record] : context_.volumes.get_records()) {
     const bool awaits_measurement =
@@ -199,7 +200,7 @@ std::map<std::string, uint64_t> QuotaEnforcer::update_charges(
     if (const auto sample = samples.find(record.id);
         sample != samples.end() && (record.is_attached() || awaits_measurement)) {
       sampled_bytes_.insert(*sample);
-      charges[record.project] += sample->second;
+      charges[record.project] += sample->second.charged_bytes;
     } else {
       charges[record.project] += compute_charged_bytes(record.live_bytes, record.snapshot_bytes);
     }

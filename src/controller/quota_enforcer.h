@@ -9,15 +9,18 @@
 #include "controller/cluster_context.h"
 #include "controller/quota_shares.h"
 #include "metadata/provisioning_records.h"
+#include "rpc/admin_messages.h"
 #include "rpc/quota_messages.h"
 
 namespace firn {
 
 class QuotaEnforcer {
  public:
+  using ChargeSamples = std::map<VolumeId, ControllerProgress::VolumeCharge>;
+
   explicit QuotaEnforcer(ClusterContext& context);
 
-  const std::map<VolumeId, uint64_t>& get_sampled_bytes() const { return sampled_bytes_; }
+  const ChargeSamples& get_sampled_bytes() const { return sampled_bytes_; }
 
  private:
   struct Attachment {
@@ -49,7 +52,7 @@ class QuotaEnforcer {
   std::optional<RecordCache<AgentRecord>> agents_;
   std::optional<RecordSelection<VolumeRecord>> attached_;
   // The latest answers. A record has the charge as of the last clean detach only.
-  std::map<VolumeId, uint64_t> sampled_bytes_;
+  ChargeSamples sampled_bytes_;
   // The last attachment, for each volume that this controller has requested to measure.
   std::map<VolumeId, AttachmentId> measured_attachment_ids_;
   struct Writer {

@@ -55,7 +55,8 @@ struct ControllerProgress {
   struct VolumeCharge {
     VolumeId volume_id = 0;
     uint64_t charged_bytes = 0;
-    FIRN_FIELDS(volume_id, charged_bytes)
+    uint64_t snapshot_bytes = 0;  // A part of `charged_bytes`.
+    FIRN_FIELDS(volume_id, charged_bytes, snapshot_bytes)
   };
 
   uint32_t queued_column_count = 0;  // Planned moves that have not started.

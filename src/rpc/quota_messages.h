@@ -27,8 +27,9 @@ struct LimitChargeRequest {
     uint64_t charged_bytes_max = 0;
     // The room that a write needs which waits for a higher limit, or 0. Earlier releases omit it.
     std::optional<uint64_t> waiting_bytes;
+    uint64_t snapshot_bytes = 0;  // A part of `charged_bytes`.
     FIRN_FIELDS(charged_bytes, charged_bytes_max)
-    FIRN_ADDED_FIELDS(waiting_bytes)
+    FIRN_ADDED_FIELDS(waiting_bytes, snapshot_bytes)
   };
   std::string name;
   AttachmentId attachment_id = 0;

@@ -160,7 +160,9 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
 
 LimitChargeRequest::Reply Admission::limit_charge(std::optional<uint64_t> charged_bytes_max) {
   charged_bytes_max_ = charged_bytes_max.value_or(charged_bytes_max_);
-  LimitChargeRequest::Reply reply{get_charged_bytes(), charged_bytes_max_, 0};
+  LimitChargeRequest::Reply reply{
+      get_charged_bytes(), charged_bytes_max_, 0,
+      static_cast<uint64_t>(store_.extents.get_retained_space().charged_bytes)};
   if (!waiters_.empty() && waiters_.front().reason == BackpressureReason::ProjectQuota) {
     reply.waiting_bytes =
         log_.get_undurable_bytes() + waiters_.front().operation.get_payload_bytes();

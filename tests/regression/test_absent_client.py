@@ -63,11 +63,13 @@ def test_idle_client_keeps_its_snapshot_attached(small_cluster):
             assert "read 512/512" in client.stdout.readline()
             cluster.inject_fault("restart", "agent0")
             assert "--force" in cluster.run_refused_command("volume", "detach", "data@first")
-            wait_until(
-                lambda: subprocess.run(["nbdinfo", uri], capture_output=True).returncode == 0,
-                "the snapshot is served",
-            )
+            log_path = cluster.directory / "logs/agent0.log"
+            wait_until(lambda: log_path.read_text().count("serving snapshot") == 2, "it is served")
+            with pytest.raises(nbd.Error):
+                read_block(uri)
             assert "--force" in cluster.run_refused_command("volume", "detach", "data@first")
         finally:
             client.kill()
+    with open_export(uri) as handle:
+        assert handle.pread(BLOCK_BYTES, 0) == bytes(BLOCK_BYTES)
     cluster.run_command("volume", "detach", "data@first")

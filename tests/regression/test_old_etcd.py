@@ -1070,13 +1070,18 @@ def test_rebuild_does_not_restore_a_volume_from_its_lost_disks(wide_cluster, has
         cluster.inject_faults("kill", LAST_SERVERS)
     assert run_rebuild(cluster) == 1
     assert not list_volumes(cluster)
+    cluster.inject_fault("kill", "server2")
+    cluster.run_command("disk", "declare-lost", "server2/disk0", "--yes")
+    assert run_rebuild(cluster) == 1
+    assert not list_volumes(cluster)
     cluster.inject_faults("restart", LAST_SERVERS)
     assert run_rebuild(cluster) == 0
     finish_recovery(cluster)
     verify_volume(cluster, "data", 2)
 
 
-def test_restore_revives_no_mark_that_ended_after_the_backup(cluster, tmp_path):
+@pytest.mark.parametrize("rebuilds_first", [False, True])
+def test_restore_revives_no_mark_that_ended_after_the_backup(cluster, tmp_path, rebuilds_first):
     create_volume(cluster, "data")
     set_maintenance(cluster, ["server0", "server1"], True)
     cluster.run_command("metadata", "backup", tmp_path / "backup")
@@ -1085,6 +1090,8 @@ def test_restore_revives_no_mark_that_ended_after_the_backup(cluster, tmp_path):
                            for path in cluster.directory.glob("server2/etcd-*@disks")),
                "server2 has saved the disk records")
     begin_recovery(cluster)
+    if rebuilds_first:
+        assert run_rebuild(cluster) == 0
     cluster.run_command("metadata", "restore", tmp_path / "backup", "--yes")
     assert list_disk_marks(cluster) == {"server1": "maintenance"}
 

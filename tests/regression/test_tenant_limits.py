@@ -458,3 +458,21 @@ def test_volume_keeps_its_charge_while_its_agent_is_down(small_cluster):
     assert get_charged_bytes(cluster) >= 2 * IMAGE_BYTES
     assert "quota" in cluster.run_refused_command(
         "volume", "clone", "image@base", "copy", "--project", "acme")
+
+
+def test_snapshot_bytes_are_not_reported_as_live_while_the_agent_is_down(small_cluster):
+    cluster = small_cluster
+    cluster.run_command("project", "create", "acme")
+    uri = cluster.attach_new_volume("data", "1G", "--project", "acme")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, IMAGE_BYTES)
+    cluster.run_command("snapshot", "create", "data@first")
+
+    def get_sampled_status():
+        time.sleep(1)
+        cluster.inject_fault("pause", "agent0")
+        status = cluster.run_command("project", "status", "acme")
+        cluster.inject_fault("resume", "agent0")
+        return status["charged_bytes"] >= 2 * IMAGE_BYTES and status
+
+    assert wait_until(get_sampled_status, "the snapshot is sampled")["live_bytes"] == IMAGE_BYTES

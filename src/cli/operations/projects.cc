@@ -49,14 +49,15 @@ bool lacks_current_charge(const VolumeReport& volume) {
 }
 
 // Returns no sample if the controller does not answer.
-Task<std::map<VolumeId, uint64_t>> get_sampled_charges(ClusterClient& client) {
+Task<std::map<VolumeId, ControllerProgress::VolumeCharge>> get_sampled_charges(
+    ClusterClient& client) {
   const GetControllerProgressRequest request;
   const auto progress =
       co_await run_with_timeout(*client.runtime, kProbeTimeout, call_leader(client, request));
-  std::map<VolumeId, uint64_t> charges;
+  std::map<VolumeId, ControllerProgress::VolumeCharge> charges;
   if (progress) {
     for (const ControllerProgress::VolumeCharge& sample : progress->sampled_charges) {
-      charges[sample.volume_id] = sample.charged_bytes;
+      charges[sample.volume_id] = sample;
     }
   }
   co_return charges;
@@ -71,7 +72,7 @@ Task<Result<UsageByProject>> measure_projects(ClusterClient& client, std::string
   const auto cluster = co_await get_volume_reports(*client.runtime, *client.metadata, *client.rpc,
                                                    kProbeTimeout, is_selected);
   FIRN_CO_RETURN_IF_ERROR(cluster);
-  std::map<VolumeId, uint64_t> sampled_charges;
+  std::map<VolumeId, ControllerProgress::VolumeCharge> sampled_charges;
   if (std::ranges::any_of(cluster->volumes, lacks_current_charge)) {
     sampled_charges = co_await get_sampled_charges(client);
   }
@@ -82,9 +83,9 @@ Task<Result<UsageByProject>> measure_projects(ClusterClient& client, std::string
     usage.volume_count += record.is_retired() ? 0 : 1;
     usage.size_bytes += record.is_retired() ? 0 : record.size_bytes;
     if (lacks_current_charge(volume) && sampled_charges.contains(record.id)) {
-      const uint64_t snapshot_bytes = std::min(record.snapshot_bytes, sampled_charges[record.id]);
-      usage.live_bytes += sampled_charges[record.id] - snapshot_bytes;
-      usage.snapshot_bytes += snapshot_bytes;
+      const ControllerProgress::VolumeCharge& sample = sampled_charges[record.id];
+      usage.live_bytes += sample.charged_bytes - sample.snapshot_bytes;
+      usage.snapshot_bytes += sample.snapshot_bytes;
       continue;
     }
     usage.live_bytes += volume.status ? volume.status->live_bytes : record.live_bytes;
