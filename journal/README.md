@@ -158,6 +158,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N70: A guest with changed disks stayed paused after an agent restart](bug-N70-paused-guest.md)
 - [N71: The hook crashed when etcd was slow](bug-N71-slow-etcd.md)
 - [N72: attaches took the reserve, and a server never rejoined a full cluster](bug-N72-attach-and-rejoin-when-full.md)
+- [N320: refused snapshots took every slot of a full cluster](bug-N320-refused-snapshots-take-slots.md)
+- [N321: flushes of idle volumes took the reserve of a full cluster](bug-N321-flushes-take-the-reserve.md)
 - [N73: a large write starved beside a busy neighbour](bug-N73-large-write-starves.md)
 - [N74: A project waits below its quota after a host failure](bug-N74-stale-charge-after-host-failure.md)
 - [N75: agents of 0.1.0 were locked out during an upgrade](bug-N75-lockout-of-0.1.0.md)

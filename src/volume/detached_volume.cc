@@ -79,7 +79,8 @@ Task<Result<void>> DetachedVolume::recover(SnapshotChange first_change) {
 
 Task<Result<void>> DetachedVolume::run_recovery(SnapshotChange first_change) {
   RecoveredState state;
-  if (store_.is_retired || first_change.action == SnapshotAction::Rollback) {
+  const bool replaces_map = store_.is_retired || first_change.action == SnapshotAction::Rollback;
+  if (replaces_map) {
     const std::optional snapshot = store_.is_retired ? std::nullopt : std::optional(first_change);
     const Result<void> replaced = co_await replace_map(snapshot);
     FIRN_CO_RETURN_IF_ERROR(replaced);
@@ -96,7 +97,12 @@ Task<Result<void>> DetachedVolume::run_recovery(SnapshotChange first_change) {
   log_.emplace(state.replay.cut, state.replay.write_unix_us);
   checkpointer_.emplace(store_, *log_, state.attachment_id, state.root.predecessor,
                         state.root.predecessor_write_unix_us);
-  co_await checkpointer_->write_checkpoint();
+  // On full disks, a directory per request would take the slots that freeing space needs.
+  if (store_.columns.is_full() && !replaces_map && state.is_map_unchanged()) {
+    co_await checkpointer_->commit_recovered_directory(state.root);
+  } else {
+    co_await checkpointer_->write_checkpoint();
+  }
   snapshots_.emplace(store_, *log_, *checkpointer_);
   co_return Result<void>{};
 }
@@ -169,7 +175,9 @@ Task<> DetachedVolume::free_space() {
       }
     } while (snapshots_->get_sweeper().has_work() || cleaner.is_running() ||
              (cleaner.has_victims() && cleaner.has_excess()));
-    co_await checkpointer_->write_checkpoint();
+    if (extents.get_occupied_bytes() > 0) {
+      co_await checkpointer_->write_checkpoint();
+    }
   }
   co_await checkpointer_->wait_for_manifests();
   is_space_freed_ = true;

@@ -28,7 +28,18 @@ Checkpointer::Checkpointer(VolumeStore& store, LogView log, AttachmentId attachm
       predecessor_(predecessor),
       predecessor_write_unix_us_(predecessor_write_unix_us),
       work_(*store.environment.work_group, [this] { return is_urgent(); }),
-      manifests_(store, work_) {}
+      manifests_(store, work_) {
+  if (LogWriter* writer = log_.get_writer()) {
+    writer->set_flush_entry_handler(
+        [this](const LogPosition& end) { return try_commit_flush_entry(end); });
+  }
+}
+
+Checkpointer::~Checkpointer() {
+  if (LogWriter* writer = log_.get_writer()) {
+    writer->set_flush_entry_handler(nullptr);
+  }
+}
 
 bool Checkpointer::is_urgent() const {
   const VolumeOptions& options = store_.environment.options;
@@ -129,19 +140,42 @@ Task<> Checkpointer::add_snapshot(SnapshotEntry snapshot, const Directory& map,
 
 Task<> Checkpointer::commit_recovered_directory(Root previous) {
   FIRN_CHECK(checkpoint_count_ == 0);
-  committed_position_ = log_.get_durable_position();
   Root root = std::move(previous);
-  root.stamp = allocate_stamp();
   ++checkpoint_count_;
   root.attachment_id = attachment_id_;
   root.predecessor = predecessor_;
   root.predecessor_write_unix_us = predecessor_write_unix_us_;
-  root.start = committed_position_.watermark;
-  root.end_sequence = root.start.sequence;
-  root.first_entry_index = committed_position_.entry_index;
   std::ranges::fill(root.tail_extent_counters, 0);
   root.settings = store_.get_root_settings();
+  co_await commit_unchanged_map(std::move(root), log_.get_durable_position());
+}
+
+bool Checkpointer::try_commit_flush_entry(const LogPosition& end) {
+  if (running_ ||
+      std::max(committed_position_.entry_index, flush_end_entry_index_) + 1 != end.entry_index ||
+      !store_.columns.is_full()) {
+    return false;
+  }
+  flush_end_entry_index_ = end.entry_index;
+  flush_commits_.spawn(commit_flush_entry(end));
+  return true;
+}
+
+// The log advances under the mutex, so that no later checkpoint starts before the entry.
+Task<> Checkpointer::commit_flush_entry(LogPosition end) {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  FIRN_CHECK(committed_position_.entry_index + 1 == end.entry_index);
+  co_await commit_unchanged_map(committed_root_, end);
+  log_.get_writer()->complete_flush_entry(end);
+}
+
+Task<> Checkpointer::commit_unchanged_map(Root root, LogPosition start) {
+  root.stamp = allocate_stamp();
+  root.start = start.watermark;
+  root.end_sequence = root.start.sequence;
+  root.first_entry_index = start.entry_index;
   co_await commit_root(root);
+  committed_position_ = start;
 }
 
 uint64_t Checkpointer::estimate_checkpoint_bytes() const {

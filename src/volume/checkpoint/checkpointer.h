@@ -24,6 +24,7 @@ class Checkpointer {
   Checkpointer(VolumeStore& store, LogView log, AttachmentId attachment_id,
                std::optional<RecoveredEpoch> predecessor = std::nullopt,
                uint64_t predecessor_write_unix_us = 0);
+  ~Checkpointer();
 
   // Returns when a checkpoint that started after the call is committed. Waits indefinitely while no
   // column is usable. After cancelling it, write no further checkpoint.
@@ -50,6 +51,10 @@ class Checkpointer {
  private:
   bool is_urgent() const;
   GenerationStamp allocate_stamp();
+  // On full disks, a root saves a log entry of flushes that directly follows the committed
+  // position, because the entry would open an extent. See LogWriter::FlushEntryHandler.
+  bool try_commit_flush_entry(const LogPosition& end);
+  Task<> commit_flush_entry(LogPosition end);
   // Fills the tail counters of `root`, and returns the extents that committing it will delete,
   // according to their state at the call.
   Task<std::vector<uint32_t>> classify_extents(Root& root);
@@ -57,6 +62,8 @@ class Checkpointer {
   Task<> add_snapshot(SnapshotEntry snapshot, const Directory& map, uint64_t release_count,
                       ExtentId horizon);
   uint32_t get_root_column_count(const Root& root) const;
+  // Commits the directory of `root` as the map at `start`.
+  Task<> commit_unchanged_map(Root root, LogPosition start);
   Task<> commit_root(const Root& root);
 
   VolumeStore& store_;
@@ -76,6 +83,8 @@ class Checkpointer {
   WorkQueue work_;
   DirectoryWriter directory_writer_{store_, work_};
   ManifestPublisher manifests_;
+  uint64_t flush_end_entry_index_ = 0;  // After the last entry that `flush_commits_` has taken.
+  TaskScope flush_commits_;
 };
 
 }  // namespace firn

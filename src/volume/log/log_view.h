@@ -24,6 +24,7 @@ class LogView {
   Duration get_durability_lag(TimePoint now) const {
     return log_ != nullptr ? log_->get_durability_lag(now) : 0ns;
   }
+  LogWriter* get_writer() const { return log_; }
   bool accepts_writes() const { return log_ != nullptr; }
   bool is_busy() const { return log_ != nullptr && log_->is_busy(); }
   bool is_idle() const { return log_ == nullptr || log_->is_idle(); }

@@ -186,6 +186,13 @@ void LogWriter::send_open_entry() {
   }
   entries_.push_back({static_cast<uint32_t>(std::exchange(open_piece_count_, 0)),
                       record.header_bytes, drain_meter_.get_reading(), header.write_unix_us});
+  const auto is_flush = [](const OperationPiece& piece) {
+    return piece.kind == OperationKind::Flush;
+  };
+  if (std::ranges::all_of(header.pieces, is_flush) && flush_entry_handler_ &&
+      flush_entry_handler_(appended_)) {
+    return;
+  }
   tasks_.spawn(store_entry(std::move(record)));
 }
 
@@ -193,6 +200,10 @@ Task<> LogWriter::store_entry(OutgoingRecord record) {
   const uint64_t entry_index = record.entry_index;
   const uint64_t payload_bytes = get_total_size(record.bytes) - record.header_bytes;
   StoredRecord stored = co_await store_.writer.write_record(std::move(record));
+  complete_entry(entry_index, payload_bytes, std::move(stored));
+}
+
+void LogWriter::complete_entry(uint64_t entry_index, uint64_t payload_bytes, StoredRecord stored) {
   drain_meter_.record_stored_entry(entries_[located_entry_count_].send_reading, payload_bytes,
                                    store_.environment.runtime.get_time());
   entries_[entry_index - durable_.entry_index].stored = std::move(stored);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "volume/common/decaying_rate.h"
@@ -49,6 +50,14 @@ class LogWriter {
   void append(BufferedPiece buffered, TimePoint acknowledgement_time);
   // Sends the open entry after the operations that are ready now have been added to it.
   void request_send();
+
+  // Receives the end of each entry that has only flushes. If it returns true, the entry is not
+  // written: the handler saves that position, and then calls complete_flush_entry().
+  using FlushEntryHandler = std::function<bool(const LogPosition& end)>;
+  void set_flush_entry_handler(FlushEntryHandler handler) {
+    flush_entry_handler_ = std::move(handler);
+  }
+  void complete_flush_entry(const LogPosition& end) { complete_entry(end.entry_index - 1, 0, {}); }
 
   const LogPosition& get_durable_position() const { return durable_; }
   // Like get_durable_position(), but covering every appended operation.
@@ -98,6 +107,7 @@ class LogWriter {
   Task<> run_entry_timer();
   void send_open_entry();
   Task<> store_entry(OutgoingRecord record);
+  void complete_entry(uint64_t entry_index, uint64_t payload_bytes, StoredRecord stored);
   void advance_watermark();
   void apply_first_operation();
 
@@ -129,6 +139,7 @@ class LogWriter {
   std::deque<SentEntry> entries_;
   size_t located_entry_count_ = 0;
 
+  FlushEntryHandler flush_entry_handler_;
   Condition open_entry_changed_;
   Condition durable_advanced_;
   TaskScope tasks_;

@@ -10,6 +10,11 @@ struct RecoveredState {
   TimePoint fence_time;            // No earlier writer can renew its lease after this.
   ReplayOutcome replay;
   Root root;  // From which the log was replayed.
+
+  // Whether the directory of `root` describes the recovered map.
+  bool is_map_unchanged() const {
+    return replay.cut.sequence == root.start.sequence && replay.unreplicated_offsets.empty();
+  }
 };
 
 // Fences earlier writers and fills the empty `store`. Writes nothing to it: the prefix is final

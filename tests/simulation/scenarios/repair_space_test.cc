@@ -231,26 +231,90 @@ TEST_F(LongTailTest, RecoversBesideAJoiningMember) {
   EXPECT_EQ(count_members(scenario_.volume.read_record(), MemberState::Active), 3);
 }
 
-TEST(FullClusterAttachTest, AttachingAndDetachingClonesTakesNoSpace) {
-  Scenario scenario(get_full_cluster_options(3), kMiB);
-  World& world = scenario.world;
-  Cluster& cluster = scenario.cluster;
-  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
-  SnapshotClient snapshot(cluster, scenario.volume, "base");
-  ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
-  ASSERT_TRUE(is_success(world.run(snapshot.verify_content(scenario.get_agent(0)))));
+// Clones without an extent of their own, and a volume that takes all free space.
+struct UnusedClones {
+  Scenario scenario{get_full_cluster_options(3), kMiB};
+  SnapshotClient snapshot{scenario.cluster, scenario.volume, "base"};
   std::deque<VolumeClient> clones;
-  for (int index = 0; index < 8; ++index) {
-    VolumeClient& clone =
-        clones.emplace_back(cluster, snapshot.describe_clone(fmt::format("clone{}", index)));
-    clone.get_history().add_replacement(0, snapshot.get_image()).is_confirmed = true;
-    ASSERT_TRUE(is_success(world.run(clone.create_volume())));
+  VolumeClient runaway{scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes}};
+
+  void fill_cluster() {
+    World& world = scenario.world;
+    ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+    ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
+    ASSERT_TRUE(is_success(world.run(snapshot.verify_content(scenario.get_agent(0)))));
+    for (int index = 0; index < 8; ++index) {
+      VolumeClient& clone = clones.emplace_back(
+          scenario.cluster, snapshot.describe_clone(fmt::format("clone{}", index)));
+      clone.get_history().add_replacement(0, snapshot.get_image()).is_confirmed = true;
+      ASSERT_TRUE(is_success(world.run(clone.create_volume())));
+    }
+    ASSERT_FALSE(world.run(scenario.attach_new_volume(runaway).write_sequentially(10s)));
   }
-  VolumeClient runaway(cluster, {.name = "runaway", .size_bytes = kDiskBytes});
-  ASSERT_FALSE(world.run(scenario.attach_new_volume(runaway).write_sequentially(10s)));
+};
+
+TEST(FullClusterAttachTest, RefusedSnapshotsOfDetachedClonesTakeNoSpace) {
+  UnusedClones fixture;
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_cluster());
+  Scenario& scenario = fixture.scenario;
+  World& world = scenario.world;
   const uint64_t used_bytes = get_health(scenario).disks[0].status->used_bytes;
 
-  for (VolumeClient& clone : clones) {
+  const SnapshotChange change{
+      .action = SnapshotAction::Create, .snapshot_name = "nightly", .request_id = 1};
+  for (VolumeClient& clone : fixture.clones) {
+    EXPECT_TRUE(
+        has_error_code(world.run(change_snapshots(scenario.cluster, clone.read_record(), change)),
+                       ErrorCode::NoSpace));
+  }
+  world.run_for(60s);
+  EXPECT_LE(get_health(scenario).disks[0].status->used_bytes, used_bytes);
+}
+
+TEST(FullClusterAttachTest, FlushesWithoutWritesTakeNoSpaceAndTheirEpochsAreRecovered) {
+  UnusedClones fixture;
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_cluster());
+  Scenario& scenario = fixture.scenario;
+  World& world = scenario.world;
+  const uint64_t used_bytes = get_health(scenario).disks[0].status->used_bytes;
+
+  for (VolumeClient& clone : fixture.clones) {
+    ASSERT_TRUE(is_success(world.run(clone.attach_volume(scenario.get_agent(1), false))));
+    Guest& guest = *clone.get_guest();
+    ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(5s))));
+    for (int index = 0; index < 20; ++index) {
+      guest.submit_request({nbd::Command::Flush});
+      world.run_for(index * 100us);
+    }
+    ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(5s))));
+    ASSERT_TRUE(is_success(world.run(guest.sync_volume())));
+    EXPECT_EQ(world.run(guest.get_status()).value().durable_epoch, 21);
+  }
+  world.run_for(10s);
+  EXPECT_LE(get_health(scenario).disks[0].status->used_bytes, used_bytes);
+
+  // Recovery must also find an entry that follows the flushes.
+  Guest& trimming_guest = *fixture.clones[0].get_guest();
+  trimming_guest.submit_request({nbd::Command::Flush});
+  world.run_for(100us);
+  trimming_guest.submit_request({nbd::Command::Trim, 0, 8, true});
+  ASSERT_TRUE(is_success(world.run(trimming_guest.wait_until_idle(5s))));
+  ASSERT_TRUE(is_success(world.run(trimming_guest.sync_volume())));
+  Cluster::cut_power(scenario.get_agent(1));
+  for (VolumeClient& clone : fixture.clones) {
+    ASSERT_TRUE(is_success(world.run(clone.attach_volume(scenario.get_agent(0), true))));
+    EXPECT_TRUE(scenario.verify_and_sync(*clone.get_guest()));
+  }
+}
+
+TEST(FullClusterAttachTest, AttachingAndDetachingClonesTakesNoSpace) {
+  UnusedClones fixture;
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_cluster());
+  Scenario& scenario = fixture.scenario;
+  World& world = scenario.world;
+  const uint64_t used_bytes = get_health(scenario).disks[0].status->used_bytes;
+
+  for (VolumeClient& clone : fixture.clones) {
     ASSERT_TRUE(is_success(world.run(clone.attach_volume(scenario.get_agent(1), false))));
     ASSERT_TRUE(is_success(world.run(clone.get_guest()->wait_until_idle(5s))));
     ASSERT_TRUE(is_success(world.run(clone.detach_volume())));
