@@ -160,6 +160,9 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N72: attaches took the reserve, and a server never rejoined a full cluster](bug-N72-attach-and-rejoin-when-full.md)
 - [N320: refused snapshots took every slot of a full cluster](bug-N320-refused-snapshots-take-slots.md)
 - [N321: flushes of idle volumes took the reserve of a full cluster](bug-N321-flushes-take-the-reserve.md)
+- [N322: a server that was cut off during a detach kept the freed extents](bug-N322-missed-manifest.md)
+- [N323: a drain or a replacement left one server in every column](bug-N323-server-in-every-column.md)
+- [K43: more volumes than reserve slots exhaust the reserve (open)](bug-K43-more-volumes-than-reserve-slots.md)
 - [N73: a large write starved beside a busy neighbour](bug-N73-large-write-starves.md)
 - [N74: A project waits below its quota after a host failure](bug-N74-stale-charge-after-host-failure.md)
 - [N75: agents of 0.1.0 were locked out during an upgrade](bug-N75-lockout-of-0.1.0.md)

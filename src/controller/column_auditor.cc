@@ -200,7 +200,7 @@ std::vector<ColumnAuditor::Listing> ColumnAuditor::select_due_disks() {
     AuditedDisk& disk = disks_[record.id];
     const DiskStatus* status = monitor_.find_status(record.id);
     if (is_rolled_back || status == nullptr || !status->failure.empty()) {
-      disk.due_time = {};
+      disk.due_time = disk.manifest_refresh_time = {};
       continue;
     }
     if (status->catching_up_column_count > 0 || repair_.has_catch_ups(record.id)) {
@@ -209,6 +209,7 @@ std::vector<ColumnAuditor::Listing> ColumnAuditor::select_due_disks() {
     }
     if (std::exchange(disk.incarnation, status->incarnation) != status->incarnation) {
       disk.due_time = {};
+      disk.manifest_refresh_time = now + context_.options.audit_interval;
     }
     if (disk.due_time <= now) {
       listings.push_back({record.id});
@@ -218,14 +219,19 @@ std::vector<ColumnAuditor::Listing> ColumnAuditor::select_due_disks() {
   std::ranges::stable_sort(
       listings, {}, [this](const Listing& listing) { return disks_[listing.disk_id].due_time; });
   listings.resize(std::min(listings.size(), kBatchDiskCountMax.get()));
-  for (const Listing& listing : listings) {
-    disks_[listing.disk_id].due_time = now + context_.options.audit_interval;
+  for (Listing& listing : listings) {
+    AuditedDisk& disk = disks_[listing.disk_id];
+    disk.due_time = now + context_.options.audit_interval;
+    if (disk.manifest_refresh_time <= now) {
+      disk.manifest_refresh_time = disk.due_time;
+      listing.refreshes_manifests = true;
+    }
   }
   return listings;
 }
 
 Task<Result<void>> ColumnAuditor::list_columns(Listing& listing) {
-  const ListColumnsRequest request{listing.disk_id};
+  const ListColumnsRequest request{listing.disk_id, listing.refreshes_manifests};
   auto reply =
       co_await context_.call_disk(listing.disk_id, request, context_.options.request_timeout);
   FIRN_CO_RETURN_IF_ERROR(reply);

@@ -34,6 +34,7 @@ class ColumnAuditor {
   struct AuditedDisk {
     uint64_t incarnation = 0;
     TimePoint due_time;
+    TimePoint manifest_refresh_time;      // See ListColumnsRequest::refreshes_manifests.
     std::optional<TimePoint> audit_time;  // When the latest complete audit started.
     std::set<VolumeId> unrecorded_ids;
   };
@@ -41,6 +42,7 @@ class ColumnAuditor {
     DiskId disk_id = 0;
     std::map<ColumnId, ColumnState> columns;
     std::set<VolumeId> unrecorded_ids;
+    bool refreshes_manifests = false;
   };
 
   Task<> run_audits();

@@ -29,6 +29,10 @@ DiskTriple sort_triple(DiskTriple triple) {
   return triple;
 }
 
+VolumeId get_volume_id(const MovableColumn& column) {
+  return column.id.volume_id;
+}
+
 class MovePlanner {
  public:
   explicit MovePlanner(const MovePlanInput& input) : input_(input), columns_(input.columns) {
@@ -69,6 +73,11 @@ class MovePlanner {
 
   MovePlan compute_plan() {
     separate_members();
+    for (const auto& [volume_id, servers] : input_.server_dependencies) {
+      for (const uint32_t server : servers) {
+        remove_server_dependency(volume_id, server);
+      }
+    }
     for (const DiskId disk_id : input_.draining_ids) {
       Disk& source = *disks_by_id_.at(disk_id);
       for (const auto& [triple, columns] : source.groups) {
@@ -135,8 +144,8 @@ class MovePlanner {
   // True if the failure of the target's server would leave the volume without a whole column.
   bool adds_server_dependency(const MovableColumn& column, const Disk& source,
                               const Disk& target) const {
-    const auto siblings = std::ranges::equal_range(
-        columns_, column.id.volume_id, {}, [](const auto& other) { return other.id.volume_id; });
+    const auto siblings =
+        std::ranges::equal_range(columns_, column.id.volume_id, {}, get_volume_id);
     const auto is_on_target_server = [&](DiskId disk_id) {
       const auto disk = disks_by_id_.find(disk_id);
       return disk != disks_by_id_.end() && disk->second->server == target.server;
@@ -168,7 +177,8 @@ class MovePlanner {
   }
 
   // Counts each column as one further extent, so that empty columns spread too.
-  Disk* find_target(const MovableColumn& column, const Disk& source) const {
+  Disk* find_target(const MovableColumn& column, const Disk& source,
+                    bool must_leave_server = false) const {
     Disk* best = nullptr;
     std::pair<bool, double> best_cost;
     for (Disk* target : targets_) {
@@ -176,7 +186,8 @@ class MovePlanner {
       const double fill =
           target->get_fill(column.used_bytes + (target->column_count * extent_bytes));
       if ((best != nullptr && std::pair(false, fill) >= best_cost) || !has_room(column, *target) ||
-          !fits_domains(column.disk_ids, source, *target)) {
+          !fits_domains(column.disk_ids, source, *target) ||
+          (must_leave_server && target->server == source.server)) {
         continue;
       }
       const std::pair cost(adds_server_dependency(column, source, *target), fill);
@@ -220,6 +231,23 @@ class MovePlanner {
       for (const auto& [triple, columns] : source->groups) {
         if (shares_domain(triple, *source, *source)) {
           move_columns(columns, *source, MoveReason::Separation);
+        }
+      }
+    }
+  }
+
+  // A move adds no other dependency, so repeated plans end.
+  void remove_server_dependency(VolumeId volume_id, uint32_t server) {
+    for (MovableColumn& column : std::ranges::equal_range(columns_, volume_id, {}, get_volume_id)) {
+      if (column.is_pinned || plan_.moves.size() >= kPlannedMoveCountMax) {
+        continue;
+      }
+      for (const DiskId disk_id : column.disk_ids) {
+        Disk& source = *disks_by_id_.at(disk_id);
+        Disk* target = source.server == server ? find_target(column, source, true) : nullptr;
+        if (target != nullptr && !adds_server_dependency(column, source, *target)) {
+          add_move(column, source, *target, MoveReason::Separation);
+          return;
         }
       }
     }

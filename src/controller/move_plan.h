@@ -44,6 +44,8 @@ struct MovePlanInput {
   std::set<std::pair<ColumnId, DiskId>> held_members;  // Rebalancing does not move these.
   // The most live bytes of a target, if its reserve or file system lowers kTargetFillMax.
   std::map<DiskId, uint64_t> live_bytes_limits;
+  // The servers that are in every column of a volume. One column leaves each of them.
+  std::map<VolumeId, std::set<uint32_t>> server_dependencies;
 };
 
 enum class MoveReason : uint8_t { Separation, Drain, Rebalancing };

@@ -12,6 +12,8 @@ constexpr size_t kDisksPerRebalancingMove = 8;
 constexpr int kFutilePlanDelayFactor = 10;
 constexpr int kProbesPerRateSample = 10;
 constexpr int kScansPerDomainCheck = 10;
+// Leaves time for a widening, which removes a dependency on a server without a copy.
+constexpr Duration kDependencyCheckInterval = 1min;
 
 }  // namespace
 
@@ -92,6 +94,8 @@ void MoveScheduler::observe_disks() {
     queued_moves_.clear();
     blocked_disk_ids_.clear();
     next_plan_time_ = {};
+    next_dependency_check_time_ = context_.runtime.get_time() + kDependencyCheckInterval;
+    dependent_volumes_.add_all_records();
     next_check_time_ = std::min(next_check_time_,
                                 context_.runtime.get_time() + context_.options.rebalance_interval);
   }
@@ -136,6 +140,10 @@ bool MoveScheduler::is_plan_due() {
     const bool is_imbalanced = needs_rebalancing(disks);
     is_rebalancing_ = std::exchange(was_imbalanced_, is_imbalanced) && is_imbalanced;
   }
+  if (now >= next_dependency_check_time_) {
+    next_dependency_check_time_ = now + kDependencyCheckInterval;
+    has_server_dependency_ = !find_server_dependencies().empty();
+  }
   const auto has_columns = [this](DiskId disk_id) {
     const DiskStatus* status = monitor_.find_status(disk_id);
     return status != nullptr && status->column_count != 0;
@@ -143,7 +151,31 @@ bool MoveScheduler::is_plan_due() {
   return now >= next_plan_time_ &&
          (std::ranges::any_of(draining_ids_, has_columns) ||
           (is_rebalancing_ && running_moves_.empty() && !has_running_repair()) ||
-          has_separable_column());
+          has_separable_column() || has_server_dependency_);
+}
+
+std::map<VolumeId, std::set<uint32_t>> MoveScheduler::find_server_dependencies() {
+  Topology topology(context_.list_disks());
+  for (const auto& [key, disk] : context_.disks.get_records()) {
+    if (target_ids_.contains(disk.id) && !monitor_.get_space(disk.id).is_full) {
+      topology.add_usable_disk(disk, 0);
+    }
+  }
+  std::map<VolumeId, std::set<uint32_t>> dependencies;
+  for (const VolumeRecord* volume : dependent_volumes_.take_records()) {
+    if (volume->lifecycle != VolumeLifecycle::Ready || volume->columns.size() == 1) {
+      continue;
+    }
+    const std::optional<std::set<uint32_t>> servers = topology.find_avoidable_servers(*volume);
+    if (servers && servers->empty()) {
+      continue;
+    }
+    dependent_volumes_.add_record(*volume);
+    if (servers) {
+      dependencies[volume->id] = *servers;
+    }
+  }
+  return dependencies;
 }
 
 // Members come to share a domain when a disk moves to another server, or rack labels change.
@@ -155,6 +187,7 @@ bool MoveScheduler::has_separable_column() {
   next_domain_check_time_ = now + kScansPerDomainCheck * context_.options.reconcile_interval;
   if (std::exchange(have_disks_changed_, false)) {
     unchecked_volumes_.add_all_records();
+    dependent_volumes_.add_all_records();
   }
   std::optional<Topology> topology;
   std::vector<DiskId> disk_ids;
@@ -212,6 +245,9 @@ Task<> MoveScheduler::compute_plan() {
 
   MovePlanInput input{.rebalances =
                           is_rebalancing_ && running_moves_.empty() && !has_running_repair()};
+  if (std::exchange(has_server_dependency_, false)) {
+    input.server_dependencies = find_server_dependencies();
+  }
   std::erase_if(hold_end_times_,
                 [this](const auto& entry) { return entry.second <= context_.runtime.get_time(); });
   for (const auto& [member, end_time] : hold_end_times_) {

@@ -35,6 +35,8 @@ class MoveScheduler {
   void remove_finished_moves();
   bool is_plan_due();
   bool has_separable_column();
+  // See MovePlanInput::server_dependencies.
+  std::map<VolumeId, std::set<uint32_t>> find_server_dependencies();
   bool has_running_repair() const;
   Task<Result<void>> list_column_sizes(DiskId disk_id, std::map<ColumnId, uint64_t>& sizes);
   Task<> compute_plan();
@@ -58,6 +60,10 @@ class MoveScheduler {
   TimePoint next_domain_check_time_;
   // The volumes whose columns may share a failure domain.
   ChangedRecords<VolumeRecord> unchecked_volumes_{context_.volumes};
+  TimePoint next_dependency_check_time_;
+  bool has_server_dependency_ = false;  // From a check until the next plan.
+  // The volumes that may have one server in every column.
+  ChangedRecords<VolumeRecord> dependent_volumes_{context_.volumes};
   bool have_disks_changed_ = false;
   RecordCache<DiskRecord>::Subscription disk_subscription_{
       context_.disks, [this](const DiskRecord*, const DiskRecord*) { have_disks_changed_ = true; }};

@@ -125,6 +125,29 @@ std::set<uint32_t> Topology::find_common_servers(const VolumeRecord& volume) con
   return common_servers;
 }
 
+std::optional<std::set<uint32_t>> Topology::find_avoidable_servers(
+    const VolumeRecord& volume) const {
+  for (const ColumnMembership& column : volume.columns) {
+    for (const ColumnMember& member : column.members) {
+      if (column.members.size() != kReplicaCount || member.state != MemberState::Active ||
+          !has_disk(member.disk_id) || !locations_.at(member.disk_id).usable_index) {
+        return std::nullopt;
+      }
+    }
+  }
+  std::set<uint32_t> servers = find_common_servers(volume);
+  std::erase_if(servers, [this](uint32_t server) {
+    std::set<uint32_t> domains;
+    for (const PlacementDisk& disk : usable_disks_) {
+      if (disk.server != server && domains.size() < kReplicaCount) {
+        domains.insert(disk.domain);
+      }
+    }
+    return domains.size() < kReplicaCount;
+  });
+  return servers;
+}
+
 std::optional<DiskId> Topology::assign_replacement(const VolumeRecord& volume,
                                                    const ColumnMembership& membership,
                                                    const std::vector<DiskId>& partner_ids,

@@ -49,6 +49,9 @@ class Topology {
   bool is_same_domain(DiskId first_id, DiskId second_id) const;
   // Counts the disks that share no failure domain with an earlier one of `disk_ids`.
   size_t count_domains(std::span<const DiskId> disk_ids) const;
+  // Returns the servers that are in every column of `volume`, although the other usable disks span
+  // enough failure domains for a column. Returns nothing unless all members are active and usable.
+  std::optional<std::set<uint32_t>> find_avoidable_servers(const VolumeRecord& volume) const;
 
   // Returns a usable disk that is not in `membership`, outside the failure domains of
   // `partner_ids` and accepted by `has_space`, and adds one column of `volume` to its load. Prefers

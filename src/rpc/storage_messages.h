@@ -374,7 +374,7 @@ struct ColumnSummary {
   FIRN_ADDED_FIELDS(lacks_blocks)
 };
 
-// Performs no disk I/O.
+// Waits for no disk I/O.
 struct ListColumnsRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ListColumns;
   struct Reply {
@@ -382,7 +382,10 @@ struct ListColumnsRequest {
     FIRN_FIELDS(columns)
   };
   DiskId disk_id = 0;
+  // In the background, each replica adopts a newer manifest of the other active members.
+  bool refreshes_manifests = false;
   FIRN_FIELDS(disk_id)
+  FIRN_ADDED_FIELDS(refreshes_manifests)
 };
 
 // Sent to a joining member. It installs the state on two active members (one if only one is

@@ -142,6 +142,9 @@ Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest /*request*
 }
 
 Task<Result<ListColumnsRequest::Reply>> DiskService::handle_request(ListColumnsRequest request) {
+  if (request.refreshes_manifests) {
+    repairer_.start_manifest_refresh();
+  }
   ListColumnsRequest::Reply reply;
   for (const auto& [column_id, column] : disk_->get_columns()) {
     reply.columns.push_back({column_id, column->state,

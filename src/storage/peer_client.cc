@@ -55,6 +55,7 @@ Task<> PeerClient::list_replica(const ListingQuery& query, DiskId disk_id, PeerL
                                 Condition& answered) {
   PeerListing listing{.disk_id = disk_id};
   ListReplicaRequest request{.target = {disk_id, query.column_id, query.state},
+                             .first_extent_id = query.first_extent_id,
                              .known_manifest_stamp = query.known_manifest_stamp,
                              .page_row_count = page_row_count_};
   Result<void> result;

@@ -43,6 +43,7 @@ struct ListingQuery {
   std::vector<DiskId> disk_ids;
   size_t required_count = 1;
   uint32_t extent_blocks = 0;
+  ExtentId first_extent_id;  // The listings omit the extents before it.
 };
 
 class PeerClient {

@@ -24,6 +24,10 @@ constexpr Duration kRecordedStateAgeMax = 2s;
 constexpr Duration kRecordedStateDelayPerColumn = 200ms;
 constexpr Duration kCatchUpWarningDelay = 30s;
 constexpr int kListingAttemptCountMax = 8;
+// After a partition, the controller may reach a disk before that reaches the other members.
+constexpr int kRefreshAttemptCountMax = 4;
+constexpr Duration kRefreshRetryInterval = 5s;
+constexpr ExtentId kExtentIdMax{std::numeric_limits<Generation>::max(), UINT32_MAX};
 constexpr Threshold kExtentRepairCountMax(256);
 constexpr Threshold kVerificationChunkBlocks(256);
 
@@ -114,14 +118,15 @@ void Repairer::install_state(Column& column, const ColumnState& state) {
 }
 
 Task<Result<PeerListings>> Repairer::list_members(Column& column, std::vector<DiskId> disk_ids,
-                                                  size_t required_count) {
+                                                  size_t required_count, ExtentId first_extent_id) {
   FIRN_CO_RETURN_IF_ERROR(disk_.check_writable(column));
   const ListingQuery query{.column_id = column.id,
                            .state = column.state,
                            .known_manifest_stamp = column.get_manifest_stamp(),
                            .disk_ids = disk_ids,
                            .required_count = required_count,
-                           .extent_blocks = disk_.get_superblock().extent_blocks};
+                           .extent_blocks = disk_.get_superblock().extent_blocks,
+                           .first_extent_id = first_extent_id};
   PeerListings answers = co_await peers_.list_replicas(query);
   if (answers.newer_state) {
     FIRN_CO_RETURN_IF_ERROR(validate_state(*answers.newer_state));
@@ -436,6 +441,34 @@ Task<Result<void>> Repairer::scrub_column(Column& column) {
     co_await disk_.store_damaged_ranges();
   }
   co_return result;
+}
+
+void Repairer::start_manifest_refresh() {
+  for (const auto& [column_id, column] : disk_.get_columns()) {
+    refresh_attempt_counts_[column_id] = kRefreshAttemptCountMax;
+  }
+  if (manifest_refresh_.empty()) {
+    manifest_refresh_.spawn(run_manifest_refresh());
+  }
+}
+
+Task<> Repairer::run_manifest_refresh() {
+  while (!refresh_attempt_counts_.empty()) {
+    const std::map<ColumnId, int> attempt_counts = std::exchange(refresh_attempt_counts_, {});
+    for (const auto& [column_id, attempt_count] : attempt_counts) {
+      const Result<std::shared_ptr<Column>> column = disk_.find_column(column_id);
+      // A catch-up or a copy obtains the manifest itself.
+      if (!column || !(*column)->compared || !(*column)->is_active_member(disk_.get_id())) {
+        continue;
+      }
+      const std::vector<DiskId> disk_ids = get_other_members(**column, true);
+      const auto answers = co_await list_members(**column, disk_ids, disk_ids.size(), kExtentIdMax);
+      if ((!answers || answers->listings.size() < disk_ids.size()) && attempt_count > 1) {
+        refresh_attempt_counts_.try_emplace(column_id, attempt_count - 1);
+      }
+    }
+    co_await runtime_.sleep_for(kRefreshRetryInterval);
+  }
 }
 
 Result<void> Repairer::start_extent_repair(const std::shared_ptr<Column>& column,

@@ -1,6 +1,7 @@
 // Completes and repairs the replicas of one disk from the other members of their columns.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "storage/block_fetcher.h"
@@ -29,8 +30,11 @@ class Repairer {
   Task<Result<void>> copy_column(Column& column, uint32_t version, bool may_use_reserve = false);
   // See ScrubColumnRequest.
   Task<Result<void>> scrub_column(Column& column);
+  // See ListColumnsRequest::refreshes_manifests. A writer repeats a manifest only until it ends.
+  void start_manifest_refresh();
 
  private:
+  Task<> run_manifest_refresh();
   Task<> run_catch_up(std::shared_ptr<Column> column, std::shared_ptr<CatchUp> catch_up);
   // Compares with those of `disk_ids` that answer, and records the progress in `catch_up`.
   Task<Result<void>> compare_with_members(Column& column, CatchUp& catch_up,
@@ -53,7 +57,7 @@ class Repairer {
   // `required_count` complete listings, but succeeds with any one. Fails with ErrorCode::Conflict
   // if the state changes, and with ErrorCode::NotFound if none of them has the column.
   Task<Result<PeerListings>> list_members(Column& column, std::vector<DiskId> disk_ids,
-                                          size_t required_count);
+                                          size_t required_count, ExtentId first_extent_id = {});
   // Lists the other active members under the newest state that any of them has, which it installs.
   // Requires `required_count` complete listings, or one from every such member.
   Task<Result<std::vector<PeerListing>>> list_active_members(Column& column, size_t required_count);
@@ -71,6 +75,8 @@ class Repairer {
   BackgroundThrottle scrub_throttle_;
   TimePoint open_time_;
   size_t extent_repair_count_ = 0;
+  std::map<ColumnId, int> refresh_attempt_counts_;  // The attempts that remain for each column.
+  TaskScope manifest_refresh_;
   TaskScope tasks_;
 };
 

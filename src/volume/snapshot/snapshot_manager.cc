@@ -29,6 +29,21 @@ Task<> wait_for_space(VolumeStore& store) {
   }
 }
 
+std::unexpected<Error> make_full_disks_error(const VolumeStore& store) {
+  return make_error(ErrorCode::NoSpace,
+                    "the disks of volume '{}' are full; free space or add disks first", store.name);
+}
+
+// Whether the first extent of the volume would take a slot that trims and recoveries need.
+bool lacks_first_slot(const VolumeStore& store) {
+  for (uint32_t index = 0; index < store.columns.size(); ++index) {
+    if (store.columns.can_open_extent(index, SpaceUse::Data)) {
+      return false;
+    }
+  }
+  return store.columns.is_full() && store.extents.get_occupied_bytes() == 0;
+}
+
 // Returns the index at which the ancestors' columns start in the directory of `base`. The volume
 // may have gained columns since, which moves every inherited extent by the same amount.
 Task<Result<uint32_t>> find_own_column_count(VolumeStore& store, CloneBase base) {
@@ -147,7 +162,11 @@ Task<Result<void>> SnapshotManager::run_action(const SnapshotChange& change, Sna
                    }) > 0;
       break;
     case SnapshotAction::Flatten:
-      is_changed = !catalog_.ancestors.empty() && !std::exchange(catalog_.flatten_requested, true);
+      is_changed = !catalog_.ancestors.empty() && !catalog_.flatten_requested;
+      if (is_changed && lacks_first_slot(store_)) {
+        co_return make_full_disks_error(store_);
+      }
+      catalog_.flatten_requested |= is_changed;
       break;
     case SnapshotAction::ReleaseClones:
       is_changed = release_clones(change.clone_ids);
@@ -189,9 +208,7 @@ Task<Result<void>> SnapshotManager::create_snapshot(const SnapshotChange& change
                          kSnapshotCountMax, kRetainableExtentCountMax);
   }
   if (store_.columns.is_full()) {
-    co_return make_error(ErrorCode::NoSpace,
-                         "the disks of volume '{}' are full; free space or add disks first",
-                         store_.name);
+    co_return make_full_disks_error(store_);
   }
   // The writer draws the id, because a repeated request may capture other content.
   const SnapshotEntry snapshot{

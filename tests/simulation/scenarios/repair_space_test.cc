@@ -4,6 +4,7 @@
 #include "controller/disk_administration.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
+#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
@@ -144,18 +145,18 @@ TEST(RepairSpaceTest, DrainSkipsADiskWhoseFileSystemLacksTheSpace) {
   EXPECT_EQ(scenario.volume.read_record().columns[0].find_member(drained_id), nullptr);
 }
 
-TEST(RepairPlacementTest, LeavesEveryVolumeAColumnWithoutEachServer) {
-  ClusterOptions options = Scenario::get_default_options(5);
-  options.controller.missing_timeout = options.controller.lost_grace_period = 1s;
-  Scenario scenario(options);
+std::deque<VolumeClient> create_small_volumes(Scenario& scenario) {
   std::deque<VolumeClient> volumes;
   for (int index = 0; index < 30; ++index) {
     volumes.emplace_back(scenario.cluster, CreateVolumeRequest{.name = fmt::format("v{}", index),
                                                                .size_bytes = kMiB});
-    ASSERT_TRUE(is_success(scenario.world.run(volumes.back().create_volume())));
+    EXPECT_TRUE(is_success(scenario.world.run(volumes.back().create_volume())));
   }
-  Cluster::cut_power(scenario.get_server(4));
-  scenario.world.run_for(20s);
+  return volumes;
+}
+
+// Checks the first four servers.
+void expect_no_server_dependency(Scenario& scenario) {
   for (const VolumeRecord& volume : scenario.cluster.list_records<VolumeRecord>()) {
     EXPECT_EQ(count_members(volume, MemberState::Active), 3 * volume.columns.size());
     for (size_t index = 0; index < 4; ++index) {
@@ -166,6 +167,59 @@ TEST(RepairPlacementTest, LeavesEveryVolumeAColumnWithoutEachServer) {
           << volume.name << " depends on server " << index;
     }
   }
+}
+
+TEST(RepairPlacementTest, LeavesEveryVolumeAColumnWithoutEachServer) {
+  ClusterOptions options = Scenario::get_default_options(5);
+  options.controller.missing_timeout = options.controller.lost_grace_period = 1s;
+  Scenario scenario(options);
+  const std::deque<VolumeClient> volumes = create_small_volumes(scenario);
+  Cluster::cut_power(scenario.get_server(4));
+  scenario.world.run_for(20s);
+  expect_no_server_dependency(scenario);
+}
+
+TEST(RepairPlacementTest, DrainLeavesEveryVolumeAColumnWithoutEachServer) {
+  Scenario scenario(Scenario::get_default_options(5));
+  const std::deque<VolumeClient> volumes = create_small_volumes(scenario);
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  const DiskId drained_id = scenario.get_server(4).disk_ids.front();
+  ASSERT_TRUE(is_success(scenario.world.run(set_disk_draining(metadata, drained_id, true))));
+  scenario.world.run_for(150s);
+  expect_no_server_dependency(scenario);
+}
+
+TEST(RepairPlacementTest, EmptiedFourthServerReceivesColumnsOfEveryVolume) {
+  Scenario scenario(get_options(4));
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  const DiskId drained_id = scenario.get_server(3).disk_ids.front();
+  for (const bool is_draining : {true, false}) {
+    ASSERT_TRUE(
+        is_success(scenario.world.run(set_disk_draining(metadata, drained_id, is_draining))));
+    scenario.world.run_for(90s);
+  }
+  expect_no_server_dependency(scenario);
+  const std::vector<ColumnMembership> columns = scenario.volume.read_record().columns;
+  scenario.world.run_for(3min);
+  EXPECT_EQ(scenario.volume.read_record().columns, columns);
+  EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+}
+
+TEST(MissedManifestTest, ServerThatWasCutOffDuringADetachFreesTheTrimmedExtents) {
+  Scenario scenario(Scenario::get_default_options(4), 16 * kMiB);
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  world.run_for(10s);
+  world.get_network().isolate_host(scenario.get_server(3).get_host());
+  world.run_for(30s);
+  scenario.guest.submit_request({nbd::Command::Trim, 0, scenario.guest.get_sector_count()});
+  ASSERT_TRUE(is_success(world.run(scenario.guest.wait_until_idle(5s))));
+  ASSERT_TRUE(is_success(world.run(scenario.volume.detach_volume())));
+  world.run_for(30s);
+  world.get_network().heal_partitions();
+  world.run_for(60s);
+  EXPECT_TRUE(is_success(world.run(audit_disk_space(scenario.cluster, 2 * kMiB))));
 }
 
 // The whole volume is in the log tail, and a second copy of it does not fit.
@@ -233,23 +287,41 @@ TEST_F(LongTailTest, RecoversBesideAJoiningMember) {
 
 // Clones without an extent of their own, and a volume that takes all free space.
 struct UnusedClones {
-  Scenario scenario{get_full_cluster_options(3), kMiB};
+  static ClusterOptions get_disk_options(uint64_t disk_bytes) {
+    ClusterOptions options = get_full_cluster_options(3);
+    options.disk_bytes = disk_bytes;
+    return options;
+  }
+  explicit UnusedClones(uint64_t disk_bytes = kDiskBytes)
+      : scenario(get_disk_options(disk_bytes), kMiB) {}
+
+  Scenario scenario;
   SnapshotClient snapshot{scenario.cluster, scenario.volume, "base"};
   std::deque<VolumeClient> clones;
   VolumeClient runaway{scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes}};
 
-  void fill_cluster() {
+  void fill_cluster(int clone_count = 8) {
     World& world = scenario.world;
     ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
     ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
     ASSERT_TRUE(is_success(world.run(snapshot.verify_content(scenario.get_agent(0)))));
-    for (int index = 0; index < 8; ++index) {
+    for (int index = 0; index < clone_count; ++index) {
       VolumeClient& clone = clones.emplace_back(
           scenario.cluster, snapshot.describe_clone(fmt::format("clone{}", index)));
       clone.get_history().add_replacement(0, snapshot.get_image()).is_confirmed = true;
       ASSERT_TRUE(is_success(world.run(clone.create_volume())));
     }
     ASSERT_FALSE(world.run(scenario.attach_new_volume(runaway).write_sequentially(10s)));
+  }
+
+  void request_flattens() {
+    const SnapshotChange change{SnapshotAction::Flatten};
+    for (VolumeClient& clone : clones) {
+      const Result<SnapshotState> state =
+          scenario.world.run(change_snapshots(scenario.cluster, clone.read_record(), change));
+      ASSERT_TRUE(state || (&clone != &clones.front() && has_error_code(state, ErrorCode::NoSpace)))
+          << state.error().message;
+    }
   }
 };
 
@@ -269,6 +341,33 @@ TEST(FullClusterAttachTest, RefusedSnapshotsOfDetachedClonesTakeNoSpace) {
   }
   world.run_for(60s);
   EXPECT_LE(get_health(scenario).disks[0].status->used_bytes, used_bytes);
+}
+
+// The clones outnumber the slots of the reserve.
+TEST(FullClusterAttachTest, FlattensOfUnusedClonesLeaveSlotsForTrimsAndRecoveries) {
+  UnusedClones fixture(12 * kMiB);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_cluster(42));
+  Scenario& scenario = fixture.scenario;
+  fixture.request_flattens();
+  scenario.guest.submit_request({nbd::Command::Trim, 0, 8, true});
+  ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(FullClusterAttachTest, MoreVolumesThanReserveSlotsCanSaveATrim) {
+  UnusedClones fixture(12 * kMiB);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_cluster(42));
+  World& world = fixture.scenario.world;
+  for (VolumeClient& clone : fixture.clones) {
+    ASSERT_TRUE(is_success(world.run(clone.attach_volume(fixture.scenario.get_agent(1), false))));
+    ASSERT_TRUE(is_success(world.run(clone.get_guest()->wait_until_idle(5s))));
+  }
+  expect_known_bug("K43", [&] {
+    for (VolumeClient& clone : fixture.clones) {
+      clone.get_guest()->submit_request({nbd::Command::Trim, 0, 8, true});
+      ASSERT_TRUE(is_success(world.run(clone.get_guest()->wait_until_idle(20s))));
+    }
+  });
 }
 
 TEST(FullClusterAttachTest, FlushesWithoutWritesTakeNoSpaceAndTheirEpochsAreRecovered) {
