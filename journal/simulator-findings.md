@@ -184,3 +184,17 @@ Three of the seeds 1 to 5,200 failed on ae2931e. All were product faults.
 | 450 | The scheduler compared the address of a work queue with that of a destroyed one, so a run depended on the allocator | A new request queue clears the recorded addresses |
 | 698 | A disk acknowledged an append, returned as an old image, and caught up before the delayed append reached the other two. The writer counted three copies | A replica repeats its catch-up when a manifest requires blocks that it lacks. Until that manifest, the record has two copies |
 | 2973 | After a rollback of etcd, a parent's record named three disks that had all dropped the column, and a read of its clone failed with `DataLoss` | A follower waits while the record is marked as outdated. Before the mark is set, such a read can still fail |
+
+## Mutations on `75d5f41`
+
+Seeds detected 41 of the 47 removals, all but one by seed 360. The search for the other six ended early, so a full run of
+`mutations.py` may report some of them. Named tests fail without each of those rules.
+
+| Mutation | Seeds without a failure | Test |
+|---|---|---|
+| `compare_under_current_membership` | 9 minutes on two cores | `CatchUpTest.ComparisonUnderAnObsoleteMembershipIsRepeated` |
+| `check_record_before_creation` | Not searched | `StaleCreationTest` |
+| `rewrite_partial_copies` | 500 | `IncompleteTailTest.CorruptEntriesAreReportedAndRewritten` |
+| `mark_silent_absent` | 600 | `WideIncompleteTailTest`, new |
+| `handover_pause_until_outcome` | 500 | `MigrationTest.SourceStaysPausedWhileTheOutcomeOfTheTransferIsUnknown`, new |
+| `compare_through_moves` | A few minutes on two cores | `SnapshotTest.ChangedRangesAreExactForASnapshotDuringASweepPass`, new |

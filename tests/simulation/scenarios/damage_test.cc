@@ -95,10 +95,10 @@ class IncompleteTailTest : public testing::Test, protected Scenario {
   static constexpr uint32_t kWriteCount = 24;
   static constexpr uint32_t kWriteSectors = 8;
 
-  IncompleteTailTest() : Scenario(get_tail_options()) {}
+  explicit IncompleteTailTest(size_t server_count = 3) : Scenario(get_tail_options(server_count)) {}
 
-  static ClusterOptions get_tail_options() {
-    ClusterOptions options = get_default_options(3);
+  static ClusterOptions get_tail_options(size_t server_count) {
+    ClusterOptions options = get_default_options(server_count);
     options.volume.replication = ReplicationMode::FanOut;
     options.volume.redirect_deadline_min = 1s;
     return options;
@@ -131,6 +131,25 @@ TEST_F(IncompleteTailTest, EntriesInFlightAreNotReportedAsDamage) {
   world.get_network().block_link(get_agent(0).get_host(), get_server(0).get_host());
   write_tail();
   EXPECT_THAT(recover_and_list_damage_warnings(), testing::IsEmpty());
+}
+
+// With a whole column beside the others, the writer itself has no reason to change a membership.
+struct WideIncompleteTailTest : IncompleteTailTest {
+  WideIncompleteTailTest() : IncompleteTailTest(6) {}
+};
+
+TEST_F(WideIncompleteTailTest, SilentMemberIsAbsentBeforeTheRecoveredVolumeServes) {
+  Cluster::kill_node(cluster.get_node(Role::Controller, 0));
+  world.get_network().block_link(get_agent(0).get_host(), get_server(0).get_host());
+  world.get_network().block_link(get_agent(1).get_host(), get_server(0).get_host());
+  write_tail();
+  ASSERT_EQ(volume.read_record().columns[0].count_members(MemberState::Active), 3);
+  Cluster::cut_power(get_agent(0));
+  ASSERT_TRUE(is_success(world.run(volume.attach_volume(get_agent(1), true))));
+  for (const ColumnMembership& column : volume.read_record().columns) {
+    const ColumnMember* member = column.find_member(get_server(0).disk_ids[0]);
+    EXPECT_TRUE(member == nullptr || member->state == MemberState::Absent);
+  }
 }
 
 TEST_F(IncompleteTailTest, CorruptEntriesAreReportedAndRewritten) {

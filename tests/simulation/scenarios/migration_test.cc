@@ -169,6 +169,17 @@ TEST_F(MigrationTest, DestinationNeverServesAfterSourceLostWrites) {
   EXPECT_TRUE(has_error_code(world.run(migration.open_destination()), ErrorCode::Conflict));
 }
 
+TEST_F(MigrationTest, SourceStaysPausedWhileTheOutcomeOfTheTransferIsUnknown) {
+  Cluster::kill_node(cluster.get_node(Role::Controller, 0));
+  for (int index = 0; index < 1000; ++index) {
+    world.get_metadata_service().inject_unknown_outcome(UnknownOutcome::NotApplied);
+  }
+  ASSERT_FALSE(world.run(migration.force_handover()));
+  ASSERT_TRUE(migration.is_pending());
+  guest.submit_request({nbd::Command::Write, 0, 8});
+  EXPECT_FALSE(world.run(guest.wait_until_idle(2s)));
+}
+
 TEST_F(MigrationTest, SourceThatCannotSaveKeepsOwnership) {
   block_servers(get_agent(0));
   guest.submit_request({nbd::Command::Write, 0, 64});

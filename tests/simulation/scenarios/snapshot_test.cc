@@ -236,6 +236,34 @@ TEST_F(SnapshotTest, SweepsSurviveRestartsAndKeepChangedRangesExact) {
   verify_snapshots();
 }
 
+// Such a snapshot refers to the copies, while the earlier ones still refer to the victims.
+TEST_F(SnapshotTest, ChangedRangesAreExactForASnapshotDuringASweepPass) {
+  fill_volume();
+  for (Duration delay = 0ms; delay < 600ms; delay += 50ms) {
+    SnapshotClient& deleted = take_snapshot(volume_);
+    for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+      if (world_.draw_boolean(0.7)) {
+        write_slot(scenario_.guest, slot);
+      }
+    }
+    SnapshotClient& base = take_snapshot(volume_);
+    world_.run_for(2s);
+    world_.get_network().set_extra_delay(scenario_.get_agent(0).get_host(), {20ms, 20ms});
+    ASSERT_TRUE(is_success(world_.run(deleted.delete_snapshot())));
+    world_.run_for(delay);
+    SnapshotClient latest(cluster_, volume_, "latest");
+    ASSERT_TRUE(is_success(world_.run(latest.create_snapshot())));
+    Cluster::kill_node(scenario_.get_agent(0));
+    ASSERT_TRUE(is_success(world_.run(latest.verify_content(scenario_.get_agent(1)))));
+    const auto verify_changes = [&] { return latest.verify_changes(base); };
+    EXPECT_TRUE(is_success(world_.run(retry_until_success(cluster_, 1min, verify_changes))));
+    world_.get_network().set_extra_delay(scenario_.get_agent(0).get_host(), {});
+    cluster_.start_node(scenario_.get_agent(0));
+    ASSERT_TRUE(is_success(world_.run(latest.delete_snapshot())));
+    ASSERT_TRUE(is_success(world_.run(base.delete_snapshot())));
+  }
+}
+
 TEST_F(SnapshotTest, ReaderFollowsMovedDataWhileAServerIsDown) {
   fill_volume();
   SnapshotClient& deleted = take_snapshot(volume_);
