@@ -7,13 +7,12 @@ after the claim of a salvage. Each of them fences the salvage.
 
 **Cause:** Only `DataLoss` from the recovery ended the retries. Unavailable disks and errors of the sweep itself did not.
 
-**Fix:** Before each attempt, the controller compares the record with its own latest claim. A later generation that no attachment, rename or rebuild
-explains suspends the retries for `transfer_timeout`, which is an hour. An attach or a snapshot command ends the suspension.
-The first version compared only after a failure. An independent tester (a model) showed that a healthy sweep, or the cleaning after a rename, fenced the salvage too.
+**Fix:** A salvage records its generation in the volume's record, a heartbeat every minute, and its end. Until then the controller makes no attempt,
+unless the heartbeat has stopped for `transfer_timeout`. An attach or a snapshot command ends the suspension.
 
-**Cost:** That space is freed up to an hour later. A longer salvage, or one during a change of the leading controller, can still be fenced, and must be repeated.
+Two earlier versions inferred a salvage from the controller's own latest claim. Independent testers (models) showed that a healthy sweep, the cleaning after a rename,
+and the deletion of a clone during the salvage still fenced it. So did a change of the leading controller, and a salvage of over an hour.
 
-**Test:** `PausesAfterTheClaimOfASalvage` of `FailingReclaimTest` and `RunningReclaimTest`.
+**Cost:** Two optional fields in the record. If the agent dies during a salvage, that space is freed up to an hour later. The salvage of an agent of an earlier release is not protected.
 
-**Open:** `FailingReclaimTest.StaysPausedAfterAChangeOfTheLeader` is expected to fail. A new leader cannot tell a salvage's claim from that of its
-predecessor. That needs a field in the volume's record, which was not tried.
+**Test:** `FailingReclaimTest`, `RunningReclaimTest` and `LateReclaimTest`.

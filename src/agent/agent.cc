@@ -168,10 +168,19 @@ struct Agent::State {
     const Result<VolumeRecord> source =
         co_await claim_generation(environment.metadata, request.name, request.volume_id);
     FIRN_CO_RETURN_IF_ERROR(source);
+    TaskScope heartbeat;
+    heartbeat.spawn(run_salvage_heartbeat(environment.runtime, environment.metadata, *source));
+    auto reply = co_await salvage_claimed_volume(request, *source);
+    co_await record_salvage_state(environment.metadata, *source, /*is_running=*/false);
+    co_return reply;
+  }
+
+  Task<Result<SalvageVolumeRequest::Reply>> salvage_claimed_volume(SalvageVolumeRequest request,
+                                                                   VolumeRecord source) {
     const uint64_t transfer_id =
         request.transfer_id.value_or(generate_transfer_id(environment.runtime));
     const Result<VolumeRecord> unused = co_await begin_salvage_import(
-        environment.metadata, request, source->size_bytes, transfer_id);
+        environment.metadata, request, source.size_bytes, transfer_id);
     FIRN_CO_RETURN_IF_ERROR(unused);
     const AttachVolumeRequest attach_request{
         .name = request.destination_name, .transfer_id = transfer_id, .volume_id = unused->id};
@@ -181,7 +190,7 @@ struct Agent::State {
         attachments.find_attachment(request.destination_name, attached->attachment_id);
     FIRN_CO_RETURN_IF_ERROR(destination);
     (*destination)->stop_serving();
-    auto reply = co_await salvage_volume(environment, *source, (*destination)->get_volume());
+    auto reply = co_await salvage_volume(environment, source, (*destination)->get_volume());
     if (reply) {
       // The detach also succeeds if another command has ended the attachment with unsaved writes.
       const Result<void> saved = co_await (*destination)->get_volume().sync(std::nullopt);

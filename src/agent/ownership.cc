@@ -174,9 +174,28 @@ Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string na
   return update_volume(store, std::move(name), [=](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume_id.value_or(record.id)));
     FIRN_RETURN_IF_ERROR(check_attachable(record, false));
-    ++record.generation;
+    record.salvage_generation = ++record.generation;
     return {};
   });
+}
+
+Task<> record_salvage_state(MetadataStore& store, VolumeRecord claimed, bool is_running) {
+  const auto record_state = [&](VolumeRecord& record) -> Result<void> {
+    if (record.id == claimed.id && record.salvage_generation == claimed.generation) {
+      record.salvage_generation = is_running ? claimed.generation : 0;
+      record.salvage_heartbeat_count = is_running ? record.salvage_heartbeat_count + 1 : 0;
+    }
+    return {};
+  };
+  co_await update_volume(store, claimed.name, record_state);
+}
+
+Task<> run_salvage_heartbeat(Clock& clock, MetadataStore& store, VolumeRecord claimed) {
+  constexpr Duration kHeartbeatInterval = 1min;
+  while (true) {
+    co_await clock.sleep_for(kHeartbeatInterval);
+    co_await record_salvage_state(store, claimed, /*is_running=*/true);
+  }
 }
 
 Task<Result<void>> clear_lease_wait(MetadataStore& store, VolumeRecord owned,

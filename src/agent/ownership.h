@@ -28,9 +28,13 @@ Task<Result<VolumeRecord>> reclaim_volume(MetadataStore& store, std::string name
                                           AttachmentId attachment_id, std::string buffer_location,
                                           bool may_have_written);
 
-// Starts a new generation without an owner, for a volume without a live attachment.
+// Starts a new generation without an owner, for the salvage of a volume without a live attachment.
 Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string name,
                                             std::optional<VolumeId> volume_id = {});
+// For the result of claim_generation(). After a failure, the controller's timeout applies.
+Task<> record_salvage_state(MetadataStore& store, VolumeRecord claimed, bool is_running);
+// Records that the salvage is running, periodically until it is cancelled.
+Task<> run_salvage_heartbeat(Clock& clock, MetadataStore& store, VolumeRecord claimed);
 
 // Records that all earlier writers have stopped, and what was `recovered` of an earlier attachment.
 // Fails with ErrorCode::Fenced if `owned` is outdated.

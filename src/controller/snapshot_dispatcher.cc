@@ -6,7 +6,6 @@
 
 #include "client/record_confirmation.h"
 #include "controller/snapshot_metadata.h"
-#include "controller/volume_evidence.h"
 
 namespace firn {
 namespace {
@@ -153,18 +152,6 @@ Task<Result<void>> SnapshotDispatcher::free_space(VolumeRecord record) {
   }
 }
 
-bool SnapshotDispatcher::is_preempted_by_salvage(const VolumeRecord& record) const {
-  const auto slot = slots_.find(record.id);
-  if (slot == slots_.end() || !slot->second.claimed_record || record.is_attached()) {
-    return false;
-  }
-  const VolumeRecord& claimed = *slot->second.claimed_record;
-  return record.generation > claimed.generation &&
-         record.generation - claimed.generation < kRebuildMargin && record.name == claimed.name &&
-         record.attachment == claimed.attachment &&
-         record.get_last_attachment_id() == claimed.get_last_attachment_id();
-}
-
 Task<VolumeEnvironment> SnapshotDispatcher::get_volume_environment() {
   if (!disks_) {
     disks_.emplace(context_.runtime, context_.metadata, data_rpc_);
@@ -200,7 +187,6 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
     } else if (change.action == SnapshotAction::Rollback) {
       current.import.reset();
     }
-    slot.claimed_record = current;
     return {};
   };
   Result<VolumeRecord> claimed = co_await get_volume_for_recovery(

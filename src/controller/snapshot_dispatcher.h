@@ -28,9 +28,6 @@ class SnapshotDispatcher {
   // Cleans the detached volume of `record` down to its allowance. Claims at most one generation,
   // and none if another was claimed after `record`, so it never fences a later writer or salvage.
   Task<Result<void>> free_space(VolumeRecord record);
-  // Whether the generation of `record` may be that of a salvage: it follows the latest claim of
-  // this dispatcher without an attachment, a rename or a metadata rebuild.
-  bool is_preempted_by_salvage(const VolumeRecord& record) const;
   // For reading and writing volumes in this process.
   Task<VolumeEnvironment> get_volume_environment();
   // Closing a writer also stops its sweep.
@@ -42,7 +39,6 @@ class SnapshotDispatcher {
   struct WriterSlot {
     Semaphore mutex{1};  // Held while the writer is replaced.
     std::shared_ptr<DetachedVolume> writer;
-    std::optional<VolumeRecord> claimed_record;  // Of the latest claim, which may have failed.
     TimePoint last_use_time;
     size_t user_count = 0;
   };

@@ -51,6 +51,7 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
   bool has_permit = false;
   uint64_t failed_request_count = 0;  // The reclaim request that found the volume damaged.
   std::optional<TimePoint> salvage_end_time;
+  std::pair<Generation, uint64_t> salvage_heartbeat;
   while (true) {
     const auto record = co_await get_volume(context_.metadata, name);
     if (has_error_code(record, ErrorCode::NotFound) ||
@@ -68,10 +69,13 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
     // Each attempt on a damaged volume would fence its salvage.
     const bool is_damaged = record && record->reclaim_request_count == failed_request_count &&
                             failed_request_count != 0 && !record->is_retired();
-    // So would any other attempt after the claim of a salvage, which records no end.
-    if (!record || !dispatcher_.is_preempted_by_salvage(*record)) {
+    // So would any other attempt after the claim of a salvage. Its agent may die before it records
+    // the end.
+    if (!record || record->salvage_generation == 0 ||
+        record->salvage_generation != record->generation) {
       salvage_end_time.reset();
-    } else if (!salvage_end_time) {
+    } else if (const std::pair heartbeat(record->generation, record->salvage_heartbeat_count);
+               std::exchange(salvage_heartbeat, heartbeat) != heartbeat || !salvage_end_time) {
       salvage_end_time = context_.runtime.get_time() + options.transfer_timeout;
     }
     const bool is_paused =

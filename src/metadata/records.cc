@@ -123,6 +123,11 @@ void visit_fields(T& record, Visitor visit) {
     visit("live_bytes", record.live_bytes);
     visit("stored_bytes", record.stored_bytes);
     visit("garbage_bytes", Added{record.garbage_bytes});
+    // The encoder omits these without a salvage, because a disk's space for labels is limited.
+    if (!std::is_const_v<T> || record.salvage_generation != 0) {
+      visit("salvage_generation", Added{record.salvage_generation});
+      visit("salvage_heartbeat_count", Added{record.salvage_heartbeat_count});
+    }
     visit("used_bytes", Added{record.used_bytes});
     visit("origin", record.origin);
     visit("has_had_clones", record.has_had_clones);

@@ -130,6 +130,8 @@ struct VolumeRecord {
   // Set with `Deleting` if too few disks responded to list the clones. The volume is then retired.
   bool may_have_unrecorded_clones = false;
   uint64_t garbage_bytes = 0;  // What cleaning can free in one replica, as of `stored_bytes`.
+  Generation salvage_generation = 0;  // Claimed by a salvage that has not recorded its end, or 0.
+  uint64_t salvage_heartbeat_count = 0;
   // The controller adds columns until `stripe_width` reaches this. Release 0.1.0 left it 0.
   uint32_t stripe_width_max = 0;
   // The last columns, which no writer may use until the disks have a label that counts them.

@@ -1,5 +1,6 @@
 // Freeing space on full clusters, and beside snapshots and salvages.
 #include "agent/ownership.h"
+#include "controller/snapshot_metadata.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
 #include "simulation/scenarios/known_bug.h"
@@ -163,8 +164,29 @@ TEST(FailingReclaimTest, StaysPausedAfterAChangeOfTheLeader) {
   Cluster::kill_node(controller);
   scenario.cluster.start_node(controller);
   scenario.world.run_for(3min);
-  expect_known_bug(
-      "N201", [&] { EXPECT_EQ(scenario.volume.read_record().generation, claimed_generation); });
+  EXPECT_EQ(scenario.volume.read_record().generation, claimed_generation);
+}
+
+TEST(LateReclaimTest, WaitsForTheEndOfALongSalvage) {
+  ClusterOptions options = Scenario::get_default_options(3);
+  options.controller.transfer_timeout = 2min;
+  Scenario scenario(options);
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.volume.detach_volume())));
+  Process& client = scenario.cluster.get_client();
+  MetadataStore& metadata = client.get_metadata_store();
+  const VolumeRecord claimed = world.run(claim_generation(metadata, "volume", {})).value();
+  ASSERT_TRUE(is_success(world.run(request_reclaim(metadata, claimed.name, claimed.id))));
+  const auto run_salvage = [&]() -> Task<> {
+    TaskScope heartbeat;
+    heartbeat.spawn(run_salvage_heartbeat(client, metadata, claimed));
+    co_await client.sleep_for(4min);
+  };
+  world.run(run_salvage());
+  EXPECT_EQ(scenario.volume.read_record().generation, claimed.generation);
+  world.run(record_salvage_state(metadata, claimed, /*is_running=*/false));
+  world.run_for(45s);
+  EXPECT_EQ(scenario.volume.read_record().reclaim_request_count, 0);
 }
 
 TEST(RunningReclaimTest, PausesAfterTheClaimOfASalvage) {
