@@ -136,6 +136,9 @@ TEST_F(FaultRuntimeTest, DetachedStreamOutlivesItsNetwork) {
   EXPECT_FALSE(received.is_finished());
   control.heal();
   EXPECT_TRUE(runtime->run(received.take_result()));
+  // On its home event loop, a stream must be destroyed before its network.
+  ASSERT_TRUE(runtime->run(pair.client->wait_until_sent(0)));
+  ASSERT_TRUE(pair.client->try_detach());
 }
 
 TEST_F(FaultRuntimeTest, PartitionExemptsUnixSockets) {
