@@ -120,8 +120,7 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   // A guest waits for a handover, and writing a directory is the longest step of its recovery.
   // On full disks, a directory per attach would take the slots that freeing space needs.
   const bool is_full = store_.columns.is_full();
-  if ((is_handover || is_full) && state->replay.cut.sequence == state->root.start.sequence &&
-      state->replay.unreplicated_offsets.empty()) {
+  if ((is_handover || is_full) && state->is_map_unchanged()) {
     co_await checkpointer_->commit_recovered_directory(state->root);
     if (!is_full) {
       tasks_.spawn(checkpointer_->write_checkpoint());
