@@ -217,6 +217,26 @@ TEST(UnpacedWriteTest, JitterDelaysOnlyTheStartOfABurst) {
   EXPECT_LT(to_seconds(measure_peak_latency(scenario, 0ms, 400ms, add_jitter)), 0.001);
 }
 
+uint64_t measure_written_bytes(size_t slow_disk_count) {
+  Scenario scenario(get_options(6), 32 * kMiB);
+  for (size_t index = 0; index < slow_disk_count; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency = {150ms, 150ms};
+  }
+  TaskScope writer;
+  writer.spawn(submit_writes(scenario.cluster, scenario.guest, {2e7, 32, 64}));
+  scenario.world.run_for(30s);
+  const uint64_t initial_bytes = get_status(scenario.world, scenario.guest).written_bytes;
+  scenario.world.run_for(5s);
+  return get_status(scenario.world, scenario.guest).written_bytes - initial_bytes;
+}
+
+TEST(MixedDiskLatencyTest, FastDisksDoNotLowerTheWriteRate) {
+  const uint64_t uniform_bytes = measure_written_bytes(6);
+  const uint64_t mixed_bytes = measure_written_bytes(4);
+  ASSERT_GT(mixed_bytes, 0);
+  expect_known_bug("N324", [&] { EXPECT_GE(mixed_bytes, uniform_bytes / 2); }, /*is_strict=*/false);
+}
+
 class SlowBurstTest : public testing::Test {
  protected:
   void SetUp() override {
