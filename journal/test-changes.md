@@ -380,3 +380,36 @@ Each new test has a check that can fail. These are weak:
 - `test_replace_names_the_missing_member_that_it_waits_for` allows 5 s for a message that is printed every 2 s, and
   `test_interrupted_salvage_leaves_a_marked_destination` must pause the servers before a slowed salvage ends. A stalled host can fail either.
 - `SmallDetachedVolumesTest` does not require that its loop runs, so it passes if health reports no writable bytes.
+
+## Changes after 1a1b821
+
+An independent reviewer (a model) read the differences of `tests/` from 1a1b821 to d0d683c, so the verdicts are model-labelled. It ran nothing.
+No limit, timeout, workload or seed of an existing test was relaxed, but the fixture `version-2` lost cases. `.ci/`, `spec/`, `src/runtime/fault`
+and `simulator-exemptions.md` are unchanged.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `test_stored_formats.py` | The file is unchanged, but `only_current_version` now selects `version-3` | [N302](bug-N302-restart-counted-as-write.md) added that fixture | **Weaker for `version-2`**, which has 4 cases instead of 13. Its content, write buffer and metadata recovery are still checked. The nine refusals of a newer version, with their `df`, `volume list` and `disk drain --cancel`, no longer use it. Selecting `FIXTURE_PATHS[1:]` would restore them. `version-1` keeps its 4 cases |
+| The simulated operator | After the faults have stopped, it ends every maintenance each 30 s while requests are pending | [N271](bug-N271-simulated-maintenance-never-ends.md) | Accepted. A fault holds its mark for at most 8 s, and no check or timeout changed. A request that wrongly waits for a joined maintenance now passes too |
+| `P6_answer`, `Guest` | The exemption `agent_clock_jump` and its unit test are removed | K17 | Stricter. Another unit test still checks the counters |
+| `P4_read` | `migration_destination` ends with the first acknowledged write | [K68, K81](bug-K68-K81-wide-exemptions.md) | Stricter |
+| `wait_until_acknowledgements_stop` | It polls the status during its 3 s, and rejects four reasons | [K73](bug-K73-limit-not-asserted.md) | Stricter. Each round can take 0.2 s and one status call longer, within an unchanged stall of 25 s. The new assertion also passes without a sample, and with a backlog as the reason |
+| `ReserveLimitTest`, `SmallDetachedVolumesTest` | A recovery is checked, and the loop must run | K73, and the previous review | Stricter |
+| `test_idle_clone_knows_a_move_just_before_the_outage` | It must pass | N65 | Stricter |
+| `test_attached_snapshot_follows_a_sweep_without_etcd`, `test_older_etcd_keeps_a_lost_disk_that_is_in_use_again` | One more case each | N65, N119 | The earlier cases are unchanged |
+| The mutation `lease_wait` | It removes the new call | K17 | Accepted. It still removes the whole wait |
+| `FailingReclaimTest`, `RepairPlacementTest`, `FullClusterAttachTest`, `IncompleteTailTest`, `create_snapshots`, `create_volume_with_damaged_blocks` | Their setup is shared | New tests | No check changed |
+
+Each new test has a check that can fail. A loaded host can fail these by chance:
+
+- `test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client` must start `qemu-io` and complete its write within the rest of a 2 s lease after
+  it pauses the servers. Otherwise either case fails with a timeout.
+- `test_volume_keeps_its_charge_while_its_agent_is_down` needs the controller's answer within 2 s, twice and without a retry.
+- `test_idle_clone_knows_a_move_just_before_the_outage` allows 10 s for a read that can first wait 2 s for etcd. A search allows each disk 2 s, and is repeated only after 30 s.
+- `test_guest_survives_a_disconnection_during_the_handshake` expects QEMU's crash only in `resume_guest`. A crash at another time, or a hang, fails it.
+
+These are weak:
+
+- `test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client` requires no reply for 1.5 s, and `test_late_server_does_not_undo_the_loss_of_a_disk`
+  reaches its case through two delays of 2 s. A loaded host can pass them without their fixes.
+- The expected failures of N220, N253, N256, N261, N290, N318 and N324 are not strict, so either result of their promise's check passes.
