@@ -11,3 +11,6 @@ Found by an independent tester (a model), core part.
 **Cost.** Such a flush writes a root to up to three columns. One that arrives during a checkpoint still uses the log.
 
 **Test.** `FullClusterAttachTest.FlushesWithoutWritesTakeNoSpaceAndTheirEpochsAreRecovered`.
+
+The first version committed one root per flush, serially. An independent tester (a model) showed that 200 flushes per second then kept a later write unsaved for up to 18 s.
+One root now saves all queued flushes. `FrequentFlushesWithoutWritesDoNotQueue` tests that.

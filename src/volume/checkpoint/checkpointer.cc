@@ -157,16 +157,22 @@ bool Checkpointer::try_commit_flush_entry(const LogPosition& end) {
     return false;
   }
   flush_end_entry_index_ = end.entry_index;
-  flush_commits_.spawn(commit_flush_entry(end));
+  queued_flush_ends_.push_back(end);
+  if (queued_flush_ends_.size() == 1) {
+    flush_commits_.spawn(commit_flush_entries());
+  }
   return true;
 }
 
-// The log advances under the mutex, so that no later checkpoint starts before the entry.
-Task<> Checkpointer::commit_flush_entry(LogPosition end) {
+// The log advances under the mutex, so that no later checkpoint starts before the entries.
+Task<> Checkpointer::commit_flush_entries() {
   const Semaphore::Permit permit = co_await mutex_.acquire();
-  FIRN_CHECK(committed_position_.entry_index + 1 == end.entry_index);
-  co_await commit_unchanged_map(committed_root_, end);
-  log_.get_writer()->complete_flush_entry(end);
+  const std::vector<LogPosition> ends = std::exchange(queued_flush_ends_, {});
+  FIRN_CHECK(committed_position_.entry_index + ends.size() == ends.back().entry_index);
+  co_await commit_unchanged_map(committed_root_, ends.back());
+  for (const LogPosition& end : ends) {
+    log_.get_writer()->complete_flush_entry(end);
+  }
 }
 
 Task<> Checkpointer::commit_unchanged_map(Root root, LogPosition start) {

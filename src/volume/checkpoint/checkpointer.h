@@ -54,7 +54,7 @@ class Checkpointer {
   // On full disks, a root saves a log entry of flushes that directly follows the committed
   // position, because the entry would open an extent. See LogWriter::FlushEntryHandler.
   bool try_commit_flush_entry(const LogPosition& end);
-  Task<> commit_flush_entry(LogPosition end);
+  Task<> commit_flush_entries();
   // Fills the tail counters of `root`, and returns the extents that committing it will delete,
   // according to their state at the call.
   Task<std::vector<uint32_t>> classify_extents(Root& root);
@@ -84,6 +84,7 @@ class Checkpointer {
   DirectoryWriter directory_writer_{store_, work_};
   ManifestPublisher manifests_;
   uint64_t flush_end_entry_index_ = 0;  // After the last entry that `flush_commits_` has taken.
+  std::vector<LogPosition> queued_flush_ends_;  // One root saves all of them.
   TaskScope flush_commits_;
 };
 
