@@ -9,6 +9,7 @@ after the claim of a salvage. Each of them fences the salvage.
 
 **Fix:** A salvage records its generation in the volume's record, a heartbeat every minute, and its end. Until then the controller makes no attempt,
 unless the heartbeat has stopped for `transfer_timeout`. An attach or a snapshot command ends the suspension.
+A rename keeps it, but for one `transfer_timeout` only, because the heartbeat uses the old name.
 
 Two earlier versions inferred a salvage from the controller's own latest claim. Independent testers (models) showed that a healthy sweep, the cleaning after a rename,
 and the deletion of a clone during the salvage still fenced it. So did a change of the leading controller, and a salvage of over an hour.

@@ -1,6 +1,7 @@
 // Freeing space on full clusters, and beside snapshots and salvages.
 #include "agent/ownership.h"
 #include "controller/snapshot_metadata.h"
+#include "controller/volume_rename.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
 #include "simulation/scenarios/known_bug.h"
@@ -165,6 +166,18 @@ TEST(FailingReclaimTest, StaysPausedAfterAChangeOfTheLeader) {
   scenario.cluster.start_node(controller);
   scenario.world.run_for(3min);
   EXPECT_EQ(scenario.volume.read_record().generation, claimed_generation);
+}
+
+TEST(LateReclaimTest, WaitsForTheSalvageOfARenamedVolume) {
+  Scenario scenario(Scenario::get_default_options(3));
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.volume.detach_volume())));
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  const VolumeRecord claimed = world.run(claim_generation(metadata, "volume", {})).value();
+  const VolumeRecord renamed = world.run(rename_volume(metadata, claimed, "renamed")).value();
+  ASSERT_TRUE(is_success(world.run(request_reclaim(metadata, renamed.name, renamed.id))));
+  world.run_for(30s);
+  EXPECT_EQ(world.run(get_volume(metadata, renamed.name)).value().generation, renamed.generation);
 }
 
 TEST(LateReclaimTest, WaitsForTheEndOfALongSalvage) {
