@@ -11,3 +11,7 @@ Found by an independent tester (a model), core part.
 **Cost.** One column is copied per dependency, also with rebalancing off. The dependency lasts until that copy ends, or while no disk has room. Two or three columns on four servers always have one.
 
 **Test.** `RepairPlacementTest.DrainLeavesEveryVolumeAColumnWithoutEachServer` and `EmptiedFourthServerReceivesColumnsOfEveryVolume`.
+
+The first version moved three of a volume's four columns to the single disk of a fourth server, which halved its capacity, as an independent tester (a model) showed.
+A target now gets no more columns of the volume than another disk has, so such a volume keeps a dependency, and the controller plans in vain once a minute.
+`SingleDiskOfAFourthServerReceivesNoMoreColumnsThanOtherDisks` tests that.

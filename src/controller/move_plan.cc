@@ -176,6 +176,19 @@ class MovePlanner {
     plan_.moves.push_back({column.id, source.id, target.id, column.used_bytes, reason});
   }
 
+  // Whether another column on `target` would make the volume fill a disk sooner.
+  bool has_largest_share(VolumeId volume_id, const Disk& target) const {
+    std::map<DiskId, size_t> column_counts;
+    size_t column_count_max = 0;
+    for (const MovableColumn& column :
+         std::ranges::equal_range(columns_, volume_id, {}, get_volume_id)) {
+      for (const DiskId disk_id : column.disk_ids) {
+        column_count_max = std::max(column_count_max, ++column_counts[disk_id]);
+      }
+    }
+    return column_counts[target.id] == column_count_max;
+  }
+
   // Counts each column as one further extent, so that empty columns spread too.
   Disk* find_target(const MovableColumn& column, const Disk& source,
                     bool must_leave_server = false) const {
@@ -187,7 +200,8 @@ class MovePlanner {
           target->get_fill(column.used_bytes + (target->column_count * extent_bytes));
       if ((best != nullptr && std::pair(false, fill) >= best_cost) || !has_room(column, *target) ||
           !fits_domains(column.disk_ids, source, *target) ||
-          (must_leave_server && target->server == source.server)) {
+          (must_leave_server &&
+           (target->server == source.server || has_largest_share(column.id.volume_id, *target)))) {
         continue;
       }
       const std::pair cost(adds_server_dependency(column, source, *target), fill);

@@ -206,6 +206,30 @@ TEST(RepairPlacementTest, EmptiedFourthServerReceivesColumnsOfEveryVolume) {
   EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
 }
 
+TEST(RepairPlacementTest, SingleDiskOfAFourthServerReceivesNoMoreColumnsThanOtherDisks) {
+  ClusterOptions options = Scenario::get_default_options(4);
+  options.disks_per_server = 9;
+  Scenario scenario(options);
+  World& world = scenario.world;
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  for (const DiskId disk_id : scenario.get_server(3).disk_ids) {
+    ASSERT_TRUE(is_success(world.run(set_disk_draining(metadata, disk_id, true))));
+  }
+  world.run_for(10s);
+  VolumeClient narrow(scenario.cluster, {.name = "narrow", .size_bytes = kMiB, .stripe_width = 12});
+  ASSERT_TRUE(is_success(world.run(narrow.create_volume())));
+  const auto count_columns = [&](DiskId disk_id) {
+    return std::ranges::count_if(narrow.read_record().columns, [&](const ColumnMembership& column) {
+      return column.find_member(disk_id) != nullptr;
+    });
+  };
+  const auto initial_count = count_columns(narrow.read_record().columns[0].members[0].disk_id);
+  const DiskId added_id = scenario.get_server(3).disk_ids.front();
+  ASSERT_TRUE(is_success(world.run(set_disk_draining(metadata, added_id, false))));
+  world.run_for(150s);
+  EXPECT_LE(count_columns(added_id), initial_count);
+}
+
 TEST(MissedManifestTest, ServerThatWasCutOffDuringADetachFreesTheTrimmedExtents) {
   Scenario scenario(Scenario::get_default_options(4), 16 * kMiB);
   World& world = scenario.world;
@@ -404,6 +428,25 @@ TEST(FullClusterAttachTest, FlushesWithoutWritesTakeNoSpaceAndTheirEpochsAreReco
     ASSERT_TRUE(is_success(world.run(clone.attach_volume(scenario.get_agent(0), true))));
     EXPECT_TRUE(scenario.verify_and_sync(*clone.get_guest()));
   }
+}
+
+TEST(FullClusterAttachTest, FrequentFlushesWithoutWritesDoNotQueue) {
+  UnusedClones fixture;
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_cluster(1));
+  Scenario& scenario = fixture.scenario;
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(fixture.clones[0].attach_volume(scenario.get_agent(1), false))));
+  Guest& guest = *fixture.clones[0].get_guest();
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(5s))));
+  for (size_t index = 0; index < 3; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency = {20ms, 20ms};
+  }
+  for (int index = 0; index < 300; ++index) {
+    guest.submit_request({nbd::Command::Flush});
+    world.run_for(5ms);
+  }
+  world.run_for(500ms);
+  EXPECT_EQ(world.run(guest.get_status()).value().durable_epoch, 300);
 }
 
 TEST(FullClusterAttachTest, AttachingAndDetachingClonesTakesNoSpace) {
