@@ -413,3 +413,5 @@ These are weak:
 - `test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client` requires no reply for 1.5 s, and `test_late_server_does_not_undo_the_loss_of_a_disk`
   reaches its case through two delays of 2 s. A loaded host can pass them without their fixes.
 - The expected failures of N220, N253, N256, N261, N290, N318 and N324 are not strict, so either result of their promise's check passes.
+
+As the reviewer proposed, `only_current_version` now selects `FIXTURE_PATHS[1:]`, so `version-2` has its 13 cases again.

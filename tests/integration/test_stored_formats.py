@@ -19,7 +19,7 @@ NEWER_VERSION = 1000  # Of every structure.
 REFUSAL = f"has format version {NEWER_VERSION}"
 
 only_current_version = pytest.mark.parametrize(
-    "archive", [FIXTURE_PATHS[-1]], ids=["current"], indirect=True
+    "archive", FIXTURE_PATHS[1:], ids=lambda path: path.name, indirect=True
 )
 
 
