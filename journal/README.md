@@ -267,7 +267,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N195: AppArmor denied the libvirt hook, so no domain started](bug-N195-apparmor-denies-hook.md)
 - [N196: With a restrictive umask, root wrote files that the daemons could not read](bug-N196-umask-of-root.md)
 - [N197: A write behind its own read holds back other connections (open)](bug-N197-write-behind-unread-replies.md)
-- [N257: The service ran one guest on both hosts](bug-N257-guest-runs-on-both-hosts.md)
+- [N257: The service ran one guest on both hosts (partly fixed)](bug-N257-guest-runs-on-both-hosts.md)
 - [N230: A late server's copy of the disk records undoes later marks](bug-N230-obsolete-disk-records.md)
 - [N250: A paused guest was lost in a migration with outdated pages](bug-N250-paused-guest-lost-in-migration.md)
 - [N251: A hot-plugged volume stayed on the source of a migration](bug-N251-hot-plugged-volume-stays-on-source.md)
@@ -276,7 +276,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N254: A guest whose only disk is an NBD snapshot was never resumed](bug-N254-snapshot-guest-not-resumed.md)
 - [N255: The service tried to reconnect the disks of a starting domain](bug-N255-reconnection-of-starting-domain.md)
 - [N256: QEMU crashed after a failed vhost-user handshake (partly fixed)](bug-N256-failed-handshake.md)
-- [N300: A save and restore broke the order of two volumes](bug-N300-restore-with-unsaved-writes.md)
+- [N300: A save and restore broke the order of two volumes (partly fixed)](bug-N300-restore-with-unsaved-writes.md)
 - [N301: One blocked QEMU stopped the resume service for every guest](bug-N301-blocked-monitor.md)
 - [N302: An agent restart counted as a write, and a saved guest was refused](bug-N302-restart-counted-as-write.md)
 - [N303: After a hot plug or unplug, a domain could not start with an unused volume](bug-N303-start-after-hot-plug.md)

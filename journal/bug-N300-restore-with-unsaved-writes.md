@@ -1,4 +1,4 @@
-# N300: A save and restore broke the order of two volumes
+# N300: A save and restore broke the order of two volumes (partly fixed)
 
 **Found by:** An independent tester (a model), clients part.
 
@@ -11,3 +11,7 @@
 **Cost:** With stalled disks or a stopped agent, a stop and a start each wait up to 30 s per hot-plugged volume. If the sync at a stop times out and the operator hot-plugs that attachment into another QEMU, no hook runs, and K13 applies.
 
 **Test:** `test_restore_is_refused_until_a_hot_plugged_volume_has_saved_its_writes` in `tests/regression/test_libvirt_hot_plug.py`.
+
+**Still open.** An independent tester (a model) showed the same effect if the flushed volume is unplugged, but not detached, before the save. The hook then does not know it.
+The agent does, and could refuse to record the other attachment as restorable. That was not tried for lack of time.
+`test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable` is expected to fail.

@@ -1093,6 +1093,8 @@ def resume_guests(checked_ids: set[tuple[str, str]]) -> None:
         elif (
             all(map(is_listening, paths)) and not is_monitor_occupied(domain)
             and has_io_error(domain, checked_ids)
+            # The resume would wait for the end of a migration that has begun meanwhile.
+            and read_status(domain)[1].get("async") != OUTGOING_MIGRATION_JOB
         ):
             run_virsh("resume", domain.uuid)
             print(f"resumed domain {domain.uuid}", file=sys.stderr)

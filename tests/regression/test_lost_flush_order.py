@@ -342,3 +342,13 @@ def test_end_of_a_migration_with_a_healthy_source_blocks_no_write(start_cluster,
         is_admitted = wait_for_reply(data, data.aio_pwrite(make_block("page"), 0), 20)
         shut_down_socket(data)
     check_promise(is_admitted, "the write waits")
+
+
+@mark_known_bug("N300", is_deterministic=False)
+def test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable(volumes):
+    cluster = volumes.cluster
+    shut_down_socket(volumes.log)
+    shut_down_socket(volumes.data)
+    cluster.start_command("volume", "detach", "data").wait_for_output()
+    restorable = cluster.get_volume_status("data")["restorable_attachments"]
+    check_promise(not restorable, "a saved guest could continue in a new process")
