@@ -105,6 +105,23 @@ def wait_for_log(cluster, text):
     wait_until(lambda: text in path.read_text(), f"the agent logs '{text}'", 30)
 
 
+def kill_agent_with_open_request(cluster, guest):
+    """Returns the status of the queue that has the request."""
+    for _ in range(5):
+        cluster.inject_fault("kill", "agent0")
+        wait_until(lambda: not guest.is_device_started(), "QEMU has noticed the disconnection")
+        # This command would stop the queue of a started device.
+        queue = guest.run_command("x-query-virtio-queue-status", path=DEVICE_PATH, queue=0)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: guest.has_open_request(queue), "the guest waits", 10)
+            return queue
+        # After a kill between a completion and its interrupt, the guest needs the next agent.
+        pass_count = guest.console_path.read_text().count("VERIFIED")
+        cluster.inject_fault("restart", "agent0")
+        wait_for_lines(guest.console_path, "VERIFIED", pass_count + 1)
+    raise AssertionError("no kill has left an open request")
+
+
 @pytest.mark.parametrize("restarts_during_save", [
     False, pytest.param(True, marks=mark_known_bug("N32", is_deterministic=True)),
 ])
@@ -116,11 +133,7 @@ def test_guest_that_is_saved_across_an_agent_restart_is_restored(
         wait_until(lambda: guest.is_device_started() and not guest.has_open_request(queue),
                    "the agent has completed the request")
 
-    cluster.inject_fault("kill", "agent0")
-    wait_until(lambda: not guest.is_device_started(), "QEMU has noticed the disconnection")
-    # This command would stop the queue of a started device.
-    queue = guest.run_command("x-query-virtio-queue-status", path=DEVICE_PATH, queue=0)
-    wait_until(lambda: guest.has_open_request(queue), "the guest waits")
+    queue = kill_agent_with_open_request(cluster, guest)
     guest.run_command("stop")
     if not restarts_during_save:
         restart_agent()
