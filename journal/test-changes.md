@@ -415,3 +415,23 @@ These are weak:
 - The expected failures of N220, N253, N256, N261, N290, N318 and N324 are not strict, so either result of their promise's check passes.
 
 As the reviewer proposed, `only_current_version` now selects `FIXTURE_PATHS[1:]`, so `version-2` has its 13 cases again.
+
+## Changes after d0d683c
+
+An independent reviewer (a model) read the differences of `tests/` and `.ci/` from d0d683c to 54ecf3e, so the verdicts are model-labelled. It ran nothing,
+and the CI failure and the probe below are as the change's author reported them. One timeout changed, in a setup. No workload or seed changed.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `test_guest_that_is_saved_across_an_agent_restart_is_restored` | `kill_agent_with_open_request` tries up to five kills and waits 10 s for an open request after each, instead of one kill and 120 s | The setup timed out once in CI. A probe found no open request after 1 of 1,162 kills, and the guest continued after the agent's restart | Accepted. The setup was wrong: after a kill between a completion and its interrupt, only the next agent can send that interrupt. An open request is still required, the guest must continue before each retry, and the later checks are unchanged. Five misses fail the case of N32 too. An interrupt that a live agent loses just before the kill looks the same, and is now retried as well |
+| `test_stored_formats.py` | `only_current_version` selects `FIXTURE_PATHS[1:]` | The previous review | Stricter. Its name no longer matches its selection |
+| `.ci/run` | `test_attachments_of_volumes_and_snapshots` also runs under the sanitizers | [K78](bug-K78-gaps-of-ci.md) | Stricter |
+
+The three new simulation tests and `test_service_queues_no_resume_behind_a_migration` each have a check that can fail. The expected failure of N257 is strict.
+
+These are weak:
+
+- The expected failure of N300, `test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable`, is not strict, so only its setup can fail.
+- `WaitsForTheSalvageOfARenamedVolume` also passes if no reclaim ever starts, and `SingleDiskOfAFourthServerReceivesNoMoreColumnsThanOtherDisks` if no column moves.
+
+`wait_for_lines` counts further lines, so a retry in `kill_agent_with_open_request` waits for `pass_count + 1` of them instead of one. That is stricter.
