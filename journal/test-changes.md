@@ -435,3 +435,5 @@ These are weak:
 - `WaitsForTheSalvageOfARenamedVolume` also passes if no reclaim ever starts, and `SingleDiskOfAFourthServerReceivesNoMoreColumnsThanOtherDisks` if no column moves.
 
 `wait_for_lines` counts further lines, so a retry in `kill_agent_with_open_request` waits for `pass_count + 1` of them instead of one. That is stricter.
+
+The retry now waits for one line, as the reviewer proposed.
