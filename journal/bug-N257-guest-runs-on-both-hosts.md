@@ -13,6 +13,25 @@ the destination read blocks that the source had written meanwhile.
 
 **Test.** `tests/regression/test_libvirt_resume_state.py`, with substitutes for libvirt and QEMU.
 
-**Still open.** An independent tester (a model) showed that `virsh resume` waits in libvirtd behind a migration that begins after the service's check. If that migration's client then
-disconnects before its confirmation, both copies run. The check now directly precedes the resume, which only narrows the window. A `cont` through the monitor would not wait for the job,
-and was not tried for lack of time. The last case of `test_service_queues_no_resume_behind_a_migration`, which replaces libvirt by a model, is expected to fail.
+## A resume that waits behind a migration
+
+**Found by.** A further independent tester (a model), review of that fix.
+
+**Cause.** libvirtd queues `virsh resume` behind a migration that begins after the service's check, and executes it when the migration's client disconnects.
+The `suspend; resume` that restarts a silent vhost-user-blk device had the same race.
+
+**Fix.** While either command runs, the service reads the domain's job every 50 ms, and aborts an outgoing migration. The queued resume then continues the only copy.
+
+**Cost.** A migration that begins during that one call of virsh fails, and must be repeated.
+
+**Test.** `test_migration_that_overtakes_a_resume_is_aborted`, on libvirt 9.0, for both commands. The tester's script, timed to the service's `resume`,
+ran both copies in 3 of 3 runs before the fix, and in 0 of 3 after it.
+
+**Still open.** The abort is not atomic with the check. Both copies still run if the service ends or stalls between its check and the abort until QEMU has completed the whole
+migration, and the client also disconnects. The last case of `test_service_queues_no_resume_behind_a_migration`, in whose model of libvirt no abort arrives, is expected to fail.
+
+| Alternative | Result |
+|---|---|
+| `cont` through the monitor | libvirt does not queue it. But QEMU refuses it only in `finish-migrate`, and QEMU 7.2 ran a guest in `postmigrate` when tried. A late `cont` would run the source even of a confirmed migration or of a save. |
+| A mark in the domain's metadata, for which the destination's hook refuses the migration | Not built. libvirt orders it with a migration, but `migrate --xml` and an earlier hook ignore it. |
+| A migration blocker in QEMU, such as an unused VMDK node | Not built. It would be atomic, but fail saves too, and a blocker that outlives the service would fail every later migration and save. |

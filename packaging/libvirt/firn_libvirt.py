@@ -930,20 +930,23 @@ def is_migrating_paused(domain: Domain) -> bool:
     return False
 
 
+def abort_migration(domain: Domain, reason: str) -> None:
+    with contextlib.suppress(HookError):  # The job has ended, or cannot be aborted yet.
+        run_virsh("domjobabort", domain.uuid)
+        print(f"aborted the migration of domain {domain.uuid}, {reason}", file=sys.stderr)
+
+
 def abort_disconnected_migrations() -> None:
     """A destination that stays paused starts no device, so its agent cannot fail the migration."""
-    def abort_migration(domain: Domain) -> None:
-        with contextlib.suppress(HookError):  # The job has ended, or cannot be aborted yet.
-            run_virsh("domjobabort", domain.uuid)
-            print(f"aborted the migration of domain {domain.uuid}, which has a disconnected disk",
-                  file=sys.stderr)
+    def abort_disconnected_migration(domain: Domain) -> None:
+        abort_migration(domain, "which has a disconnected disk")
 
     while domains := [
         domain for domain in list_active_domains()
         if domain.vhost_user_paths and is_migrating_paused(domain)
     ]:
         counts = count_socket_entries()
-        run_domain_steps(abort_migration, [
+        run_domain_steps(abort_disconnected_migration, [
             domain for domain in domains
             if any(counts.get(path.resolve(), 0) < 2 for path in domain.vhost_user_paths.values())
         ])
@@ -1046,13 +1049,26 @@ def reconnect_devices() -> None:
     run_domain_steps(reconnect_domain_devices, domains)
 
 
+def run_resume_command(domain: Domain, *arguments: str) -> None:
+    """Runs virsh with `arguments`, and aborts each migration of `domain` that begins meanwhile.
+
+    libvirt queues a resume behind a migration, and executes it even after an unconfirmed one. A
+    `cont` through the monitor is not queued, but QEMU accepts it after a migration or save too.
+    """
+    command = domain_executor.submit(run_virsh, *arguments)
+    while concurrent.futures.wait([command], MIGRATION_POLL_INTERVAL_SECONDS).not_done:
+        if read_status(domain)[1].get("async") == OUTGOING_MIGRATION_JOB:
+            abort_migration(domain, "which is being resumed; repeat the migration")
+    command.result()
+
+
 def restart_silent_devices(domain: Domain) -> None:
     """The agent marks a vhost-user-blk connection that QEMU has reopened without its device."""
     marker_paths = list_marker_paths(domain, "silent")
     if any(path.exists() for path in marker_paths):
         state, job = read_status(domain)
         if state == "running" and not job and not is_monitor_occupied(domain):
-            run_virsh(f"suspend {domain.uuid}; resume {domain.uuid}")
+            run_resume_command(domain, f"suspend {domain.uuid}; resume {domain.uuid}")
             # A device without a driver stays silent, and starts by itself when it gets one.
             for path in marker_paths:
                 path.unlink(missing_ok=True)
@@ -1096,7 +1112,7 @@ def resume_guests(checked_ids: set[tuple[str, str]]) -> None:
             # The resume would wait for the end of a migration that has begun meanwhile.
             and read_status(domain)[1].get("async") != OUTGOING_MIGRATION_JOB
         ):
-            run_virsh("resume", domain.uuid)
+            run_resume_command(domain, "resume", domain.uuid)
             print(f"resumed domain {domain.uuid}", file=sys.stderr)
 
     domains = list_started_domains()

@@ -107,6 +107,35 @@ def test_guest_with_an_io_error_is_resumed_after_its_migration(cluster, host, se
     wait_until(lambda: second_host.run_virsh("domstate", "guest") == "running", "it resumes", 60)
 
 
+@pytest.mark.parametrize("has_io_error", [True, False])
+def test_migration_that_overtakes_a_resume_is_aborted(cluster, host, second_host, has_io_error):
+    """libvirt would execute that resume after the migration, even if the destination runs."""
+    start_empty_guest(host, get_disk_xml(cluster, "volume"))
+    waiting_path, continue_path = block_hook(second_host)
+    resuming_path = host.directory / "resuming"
+    host.wrap_program("virsh", f"""
+        case "$*" in
+          *resume*) touch {resuming_path}; until [ -e {waiting_path} ]; do sleep 0.1; done;;
+          *domjobabort*) virsh "$@" && touch {continue_path}; exit;;
+        esac""")
+    if has_io_error:
+        cause_io_error(cluster, host)
+        cluster.inject_fault("restart", "agent0")
+    else:
+        socket_path = (host.directory / "run/firn-libvirt/volume.sock").readlink()
+        socket_path.with_suffix(".sock.silent").touch()
+    wait_until(resuming_path.exists, "the service has decided to resume the guest", 60)
+    with ThreadPoolExecutor() as executor:
+        migration = executor.submit(host.try_migration, "guest", second_host)
+        try:
+            wait_until(continue_path.exists, "the service aborts the migration", 60)
+        finally:
+            continue_path.touch()
+        assert "canceled by client" in migration.result().stderr
+    wait_until(lambda: host.run_virsh("domstate", "guest") == "running", "it resumes", 60)
+    assert second_host.run_virsh("list", "--name") == ""
+
+
 def test_suspended_guest_stays_paused_after_its_migration(cluster, host, second_host):
     start_empty_guest(host, get_disk_xml(cluster, "volume"))
     result = host.try_migration("guest", second_host, "--suspend")
