@@ -12,9 +12,12 @@ That also covers map pages, directories and cleaning, which copies through the r
 
 **Cost:** A read of a block without any valid copy takes up to three more requests per halving before it fails.
 
-**Open:** Recovery lists a log entry after the last checkpoint only if one member has all of its blocks.
-With a damaged block in all three copies of such an entry, the attach fails with `data_loss`, also after `firn scrub`.
-`test_recovery_combines_the_valid_blocks_of_damaged_replicas` is expected to fail. No fix was tried, for lack of time.
+**Second fix, for recovery:** A member lists a log entry after the last checkpoint only if it has all of its blocks. With a damaged block in every copy, the attach
+failed with `data_loss`, also after `firn scrub`. If every member that answers reports an extent as damaged, recovery now asks each to repair all blocks that it has stored,
+and lists again. Only the member knows their number, so the request has a new flag. Listing records in parts would have needed their headers from several members.
 
-**Tests:** `test_read_combines_the_valid_blocks_of_damaged_replicas` and `test_salvage_copies_a_sector_whose_two_blocks_are_valid_on_different_replicas`.
+**Cost of the second fix:** Such a recovery takes a second more, or four seconds and four listings if a block has no valid copy. If the repair is slower than that, the attach
+fails and a later one succeeds. A server of an earlier release ignores the flag.
+
+**Tests:** `test_read_combines_the_valid_blocks_of_damaged_replicas`, `test_recovery_combines_the_valid_blocks_of_damaged_replicas` and `test_salvage_copies_a_sector_whose_two_blocks_are_valid_on_different_replicas`.
 `test_scrub_combines_the_valid_blocks_of_damaged_replicas` also passes without the fix.

@@ -321,7 +321,10 @@ struct RepairExtentRequest {
   DiskId disk_id = 0;
   ColumnId column_id;
   ManifestExtent extent;
+  // Also covers the blocks that the disk has stored after `extent.block_count`, up to a gap.
+  bool covers_stored_blocks = false;
   FIRN_FIELDS(disk_id, column_id, extent)
+  FIRN_ADDED_FIELDS(covers_stored_blocks)
 };
 
 // A copy of a volume's metadata record, from which the metadata can be rebuilt.

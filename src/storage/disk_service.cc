@@ -172,6 +172,11 @@ Task<Result<EmptyReply>> DiskService::handle_request(RepairExtentRequest request
       validate_manifest_extent(request.extent, disk_->get_superblock().extent_blocks));
   const Result<ColumnPointer> column = disk_->find_column(request.column_id);
   FIRN_CO_RETURN_IF_ERROR(column);
+  if (const auto extent = (*column)->find_extent(request.extent.extent_id);
+      extent && request.covers_stored_blocks) {
+    request.extent.block_count =
+        std::max(request.extent.block_count, extent->stored_blocks.get_prefix_end());
+  }
   FIRN_CO_RETURN_IF_ERROR(repairer_.start_extent_repair(*column, request.extent));
   co_return EmptyReply();
 }

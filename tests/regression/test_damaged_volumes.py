@@ -191,7 +191,6 @@ def test_read_combines_the_valid_blocks_of_damaged_replicas(cluster):
     verify_damaged_write(cluster.run_command("volume", "attach", "data")["uri"])
 
 
-@mark_known_bug("N261", False)
 def test_recovery_combines_the_valid_blocks_of_damaged_replicas(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="512M", agent_count=1,
                             settings={"agent.idle_delay": "1h"})
@@ -203,7 +202,7 @@ def test_recovery_combines_the_valid_blocks_of_damaged_replicas(start_cluster):
     damage_blocks(cluster, [1, 2, 3])
     cluster.inject_fault("restart", "agent0")
     exit_status, output, error = cluster.start_command("volume", "attach", "data").wait_for_output()
-    check_promise(exit_status == 0, f"the attach failed: {output} {error}")
+    assert exit_status == 0, f"the attach failed: {output} {error}"
     verify_damaged_write(json.loads(output)["uri"])
 
 

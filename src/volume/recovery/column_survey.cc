@@ -14,6 +14,7 @@ constexpr Duration kIncompleteRetryInterval = 250ms;
 constexpr Duration kRepairInterval = 1s;
 // Repairs that make no progress for this fraction of `recovery_timeout` are given up.
 constexpr int kRepairTimeoutDivisor = 4;
+constexpr int kFailedMergeCountMax = 4;
 constexpr size_t kRepairConcurrency = 64;
 constexpr Duration kGracePeriodMax = 3s;
 constexpr Duration kSalvageTimeout = 10s;
@@ -267,6 +268,36 @@ std::vector<RepairExtentRequest> list_repairs(ColumnId column_id,
   return requests;
 }
 
+Task<> send_repair_requests(VolumeStore& store, std::span<const RepairExtentRequest> requests) {
+  const auto send_request = [&](size_t request_index) -> Task<Result<void>> {
+    auto call = store.environment.disks.call(requests[request_index]);
+    co_await run_with_timeout(store.environment.runtime, kRepairInterval, std::move(call));
+    co_return Result<void>();
+  };
+  co_await run_in_parallel(requests.size(), kRepairConcurrency, send_request);
+}
+
+// A record with a damaged block in every copy is in no listing, although each of its blocks may be
+// valid somewhere. Returns a request for each copy of the extents that have only damaged copies.
+std::vector<RepairExtentRequest> list_block_merges(
+    const VolumeStore& store, std::span<const ColumnAnswers<Listing>> columns) {
+  std::vector<RepairExtentRequest> requests;
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    std::map<ExtentId, std::vector<RepairExtentRequest>> extent_requests;
+    for (RepairExtentRequest& request :
+         list_repairs(store.columns.get_column_id(index), columns[index])) {
+      request.covers_stored_blocks = true;
+      extent_requests[request.extent.extent_id].push_back(request);
+    }
+    for (const auto& [extent_id, copies] : extent_requests) {
+      if (copies.size() >= 2 && copies.size() == columns[index].answers.size()) {
+        std::ranges::copy(copies, std::back_inserter(requests));
+      }
+    }
+  }
+  return requests;
+}
+
 // Where no member can leave the write set, the damaged ones fetch the records from each other,
 // which takes no space. Returns the bytes that recovery would rewrite in those columns.
 Task<uint64_t> request_repairs(VolumeStore& store,
@@ -280,12 +311,7 @@ Task<uint64_t> request_repairs(VolumeStore& store,
     const std::vector<RepairExtentRequest> requests =
         list_repairs(store.columns.get_column_id(index), columns[index]);
     total_bytes += requests.empty() ? 0 : size;
-    const auto send_request = [&](size_t request_index) -> Task<Result<void>> {
-      auto call = store.environment.disks.call(requests[request_index]);
-      co_await run_with_timeout(store.environment.runtime, kRepairInterval, std::move(call));
-      co_return Result<void>();
-    };
-    co_await run_in_parallel(requests.size(), kRepairConcurrency, send_request);
+    co_await send_repair_requests(store, requests);
   }
   co_return total_bytes;
 }
@@ -372,6 +398,18 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
   };
   auto columns = co_await survey_columns(store, mode, list_tail, filter_listings);
   Runtime& runtime = store.environment.runtime;
+  size_t least_merge_count = SIZE_MAX;
+  for (int failed_count = 0; columns && mode == RecoveryMode::Exact;) {
+    const std::vector<RepairExtentRequest> merges = list_block_merges(store, *columns);
+    failed_count = merges.size() < least_merge_count ? 0 : failed_count + 1;
+    least_merge_count = std::min(least_merge_count, merges.size());
+    if (merges.empty() || failed_count == kFailedMergeCountMax) {
+      break;
+    }
+    co_await send_repair_requests(store, merges);
+    co_await runtime.sleep_for(kRepairInterval);
+    columns = co_await survey_columns(store, mode, list_tail, filter_listings);
+  }
   TimePoint progress_deadline;
   for (uint64_t least_bytes = UINT64_MAX; columns && mode == RecoveryMode::Exact;) {
     const uint64_t damaged_bytes = co_await request_repairs(store, *columns);
