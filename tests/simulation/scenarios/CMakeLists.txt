@@ -1,1 +1,1 @@
-firn_add_test(scenario firn_simulated_cluster SHARDS 12)
+firn_add_test(scenario firn_simulated_cluster SHARDS 24)
