@@ -300,6 +300,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K78: No sanitizer ran vhost-user-blk (partly fixed)](bug-K78-gaps-of-ci.md)
 - [N330: On slow disks, a returning member is marked absent repeatedly (open)](bug-N330-slow-member-absent-repeatedly.md)
 - [N331: After a rename during a salvage, space is freed late (open)](bug-N331-renamed-salvage-has-no-end.md)
+- [N336: A write of a closed connection overwrote a later, confirmed one](bug-N336-order-of-closes.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

@@ -28,8 +28,6 @@ constexpr uint32_t kAdmissionIntervalCountWhileClosing = 160;
 constexpr Duration kReplyStallTimeout = 5s;
 
 struct Connection : ListHook {
-  static constexpr uint64_t kOpen = UINT64_MAX;
-
   Connection(Runtime& runtime, std::unique_ptr<Stream> base)
       : socket(dynamic_cast<const CloseDetector&>(*base)),
         client_id(base->get_peer_process_id()),
@@ -38,7 +36,6 @@ struct Connection : ListHook {
   const CloseDetector& socket;  // `stream` owns it, and may use it on another thread.
   std::string client_id;
   std::unique_ptr<Stream> stream;
-  uint64_t close_number = kOpen;
   bool is_closing = false;             // See PeerMonitor::record_disconnect.
   bool has_finished_requests = false;  // Only replies remain to be sent.
   // Sampled while another client waits for a slot.
@@ -49,17 +46,7 @@ struct Connection : ListHook {
 
 // The connections of one export that are in the transmission phase.
 struct ConnectionList {
-  // Numbers the connections whose peers have closed since the previous call.
-  void detect_closes() {
-    for (Connection& connection : connections) {
-      if (connection.close_number == Connection::kOpen && connection.socket.has_peer_closed()) {
-        connection.close_number = close_count++;
-      }
-    }
-  }
-
   IntrusiveList<Connection> connections;
-  uint64_t close_count = 0;
   Condition last_request_started;
 };
 
@@ -68,18 +55,20 @@ class ConnectionMonitor final : public nbd::PeerMonitor {
   ConnectionMonitor(ConnectionList& list, Connection& connection)
       : list_(list), connection_(connection) {}
 
-  bool has_peer_closed() override {
-    list_.detect_closes();
-    return connection_.close_number != Connection::kOpen;
-  }
+  bool has_peer_closed() override { return connection_.socket.has_peer_closed(); }
 
   bool has_closed_predecessor() override {
     if (&list_.connections.front() == &list_.connections.back()) {
       return false;
     }
-    list_.detect_closes();
     return std::ranges::any_of(list_.connections, [this](const Connection& other) {
-      return other.close_number < connection_.close_number && !other.is_closing;
+      if (&other == &connection_ || other.is_closing) {
+        return false;
+      }
+      // If this connection has closed before the other, it has its number once the other has one.
+      const uint64_t close_number = other.socket.get_close_number();
+      return close_number != CloseDetector::kOpen &&
+             close_number < connection_.socket.get_close_number();
     });
   }
 

@@ -58,6 +58,9 @@ class SocketListener final : public Listener {
       return make_system_error(errno, "create a socket for", address);
     }
     if (family_ == AF_UNIX) {
+      const Result<std::shared_ptr<CloseOrder>> close_order = CloseOrder::create();
+      FIRN_RETURN_IF_ERROR(close_order);
+      close_order_ = *close_order;
       FIRN_RETURN_IF_ERROR(create_parent_directories(address));
       remove_stale_socket_file(address, socket_address);
       // bind() gives the file the mode of the socket.
@@ -92,7 +95,10 @@ class SocketListener final : public Listener {
     while (true) {
       FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
       if (socket.is_open()) {
-        co_return create_socket_stream(ring_, std::move(socket), family_);
+        if (close_order_) {
+          FIRN_CO_RETURN_IF_ERROR(close_order_->add_socket(socket.get()));
+        }
+        co_return create_socket_stream(ring_, std::move(socket), family_, close_order_);
       }
       if (errno != EAGAIN && errno != EINTR && errno != ECONNABORTED) {
         co_return make_system_error(errno, "accept a connection on", address_);
@@ -109,6 +115,7 @@ class SocketListener final : public Listener {
   int family_ = AF_UNSPEC;
   FileDescriptor socket_;
   std::shared_ptr<FileDescriptor> epoll_ = std::make_shared<FileDescriptor>();
+  std::shared_ptr<CloseOrder> close_order_;  // Only of a Unix socket.
   std::string address_;
   std::optional<ino_t> socket_file_inode_;
 };

@@ -28,9 +28,11 @@ constexpr size_t kLargeSendBytesMin = 96 * kKiB;
 
 class SocketStream final : public Stream, public CloseDetector {
  public:
-  SocketStream(Ring& ring, FileDescriptor socket, bool is_local)
+  SocketStream(Ring& ring, FileDescriptor socket, bool is_local,
+               std::shared_ptr<CloseOrder> close_order)
       : ring_(&ring),
         is_local_(is_local),
+        close_order_(std::move(close_order)),
         socket_(std::make_shared<FileDescriptor>(std::move(socket))) {
     ::fcntl(get_socket(), F_SETFL, O_NONBLOCK);
     tasks_.spawn(send_queued_bytes());
@@ -45,6 +47,9 @@ class SocketStream final : public Stream, public CloseDetector {
   bool has_peer_closed() const override {
     pollfd entry{.fd = get_socket(), .events = POLLRDHUP, .revents = 0};
     return ::poll(&entry, 1, 0) > 0;
+  }
+  uint64_t get_close_number() const override {
+    return close_order_->get_close_number(get_socket());
   }
   void stop_receiving() const override { ::shutdown(get_socket(), SHUT_RD); }
 
@@ -170,6 +175,7 @@ class SocketStream final : public Stream, public CloseDetector {
 
   Ring* ring_;
   bool is_local_;
+  std::shared_ptr<CloseOrder> close_order_;
   std::shared_ptr<FileDescriptor> socket_;  // Operations in flight share it.
   std::deque<Buffer> send_queue_;
   size_t queued_bytes_ = 0;
@@ -199,13 +205,15 @@ void prepare_tcp_socket(const FileDescriptor& socket) {
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
-std::unique_ptr<Stream> create_socket_stream(Ring& ring, FileDescriptor socket, int family) {
+std::unique_ptr<Stream> create_socket_stream(Ring& ring, FileDescriptor socket, int family,
+                                             std::shared_ptr<CloseOrder> close_order) {
   if (family == AF_UNIX) {
     set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
   } else {
     set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   }
-  return std::make_unique<SocketStream>(ring, std::move(socket), family == AF_UNIX);
+  return std::make_unique<SocketStream>(ring, std::move(socket), family == AF_UNIX,
+                                        std::move(close_order));
 }
 
 Task<Result<std::unique_ptr<Stream>>> connect_socket(Ring& ring, std::string address) {

@@ -56,8 +56,10 @@ class Socket::SocketStream : public Stream, public CloseDetector {
     return !socket_->peer_ || socket_->has_stopped_receiving_ ||
            (!socket_->segments_.empty() && socket_->segments_.back().empty());
   }
+  uint64_t get_close_number() const override { return socket_->close_number_; }
   void stop_receiving() const override {
     socket_->has_stopped_receiving_ = true;
+    socket_->assign_close_number();
     socket_->process_.notify(socket_);
   }
   size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
@@ -124,8 +126,16 @@ void Socket::transmit_queued_bytes() {
 }
 
 // Each arrival makes the oldest segment readable, so jitter does not reorder bytes.
+void Socket::assign_close_number() {
+  static thread_local uint64_t close_count = 0;
+  close_number_ = std::min(close_number_, close_count++);
+}
+
 void Socket::transmit_segment(Buffer segment) {
   const size_t size = segment.size();
+  if (size == 0) {
+    peer_->assign_close_number();
+  }
   peer_->unconsumed_bytes_ += size;
   peer_->segments_.push_back(std::move(segment));
   world_.get_network().send_packet(
@@ -182,6 +192,7 @@ void Socket::send_reset() {
 }
 
 void Socket::handle_reset() {
+  assign_close_number();
   peer_.reset();
   send_queue_.clear();
   queued_bytes_ = 0;

@@ -33,6 +33,7 @@ class Socket : public Signal, public std::enable_shared_from_this<Socket> {
   size_t consume_segments(std::span<uint8_t> destination);
   void send_reset();
   void handle_reset();
+  void assign_close_number();
   void close();
 
   Process& process_;
@@ -48,8 +49,9 @@ class Socket : public Signal, public std::enable_shared_from_this<Socket> {
   size_t arrived_count_ = 0;
   size_t unconsumed_bytes_ = 0;
   bool has_stopped_receiving_ = false;
-  bool has_peer_lost_power_ = false;  // Segments that had not arrived are never retransmitted.
-  std::weak_ptr<Socket> sender_;      // The peer, for resets after close().
+  uint64_t close_number_ = UINT64_MAX;  // See CloseDetector.
+  bool has_peer_lost_power_ = false;    // Segments that had not arrived are never retransmitted.
+  std::weak_ptr<Socket> sender_;        // The peer, for resets after close().
 };
 
 }  // namespace firn::sim
