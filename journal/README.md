@@ -301,6 +301,11 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N330: On slow disks, a returning member is marked absent repeatedly (open)](bug-N330-slow-member-absent-repeatedly.md)
 - [N331: After a rename during a salvage, space is freed late (open)](bug-N331-renamed-salvage-has-no-end.md)
 - [N336: A write of a closed connection overwrote a later, confirmed one](bug-N336-order-of-closes.md)
+- [N331: After a rename during a salvage, space was freed late](bug-N331-renamed-salvage-has-no-end.md)
+- [N345: A reclaim fenced a salvage that had just begun](bug-N345-reclaim-claims-during-salvage.md)
+- [N346: A flatten failed on full disks instead of waiting](bug-N346-flatten-refused-when-full.md)
+- [N347: A large write waited beside the garbage of small detached volumes](bug-N347-large-write-beside-small-volumes.md)
+- [N348: A former member kept a column of a deleted volume](bug-N348-former-member-keeps-column.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

@@ -8,6 +8,6 @@ Found by an independent tester (a model), core part.
 
 **Fix.** On full disks it commits the previous directory if the recovery changed nothing. Freeing the space of a volume without extents stores nothing.
 
-**Cost.** A flatten must store its request. For a clone without extents it now fails with `no_space` once only the last quarter of the reserve is left.
+**Cost.** A flatten must store its request. For a clone without extents its writer refuses it once only the last quarter of the reserve is left, and the controller [defers it](bug-N346-flatten-refused-when-full.md).
 
 **Test.** `FullClusterAttachTest.RefusedSnapshotsOfDetachedClonesTakeNoSpace` and `FlattensOfUnusedClonesLeaveSlotsForTrimsAndRecoveries`.

@@ -1,13 +1,14 @@
-# N331: After a rename during a salvage, space is freed late (open)
+# N331: After a rename during a salvage, space was freed late
 
 **Found by:** An independent tester (a model), review of the fix of N201.
 
 **Symptom:** The salvage succeeded, but a pending deletion had freed nothing 70 s later.
 
-**Cause:** The salvage records its end under the old name and generation, so the controller waits for `transfer_timeout`.
+**Cause:** The salvage recorded its heartbeats and its end under the old name and generation, so the controller waited for `transfer_timeout`.
 
-**Fix:** None tried, for lack of time. Before the fix of N201, such a salvage failed.
+**Fix:** The salvage finds the record by id. `salvage_rename_count` counts the generations that renames have added, so a fenced salvage cannot end a later one.
+The field is omitted while it is 0, and in labels.
 
-**Cost:** None.
+**Cost:** After a rename, each heartbeat lists the volumes. A rename by an earlier release still leaves the wait.
 
-**Test:** None yet.
+**Test:** `LateReclaimTest.RunsAfterTheLatestSalvageOfARenamedVolume`.

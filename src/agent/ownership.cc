@@ -175,19 +175,32 @@ Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string na
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume_id.value_or(record.id)));
     FIRN_RETURN_IF_ERROR(check_attachable(record, false));
     record.salvage_generation = ++record.generation;
+    record.salvage_rename_count = 0;
     return {};
   });
 }
 
 Task<> record_salvage_state(MetadataStore& store, VolumeRecord claimed, bool is_running) {
   const auto record_state = [&](VolumeRecord& record) -> Result<void> {
-    if (record.id == claimed.id && record.salvage_generation == claimed.generation) {
-      record.salvage_generation = is_running ? claimed.generation : 0;
+    if (record.id == claimed.id &&
+        record.salvage_generation == claimed.generation + record.salvage_rename_count) {
+      record.salvage_generation = is_running ? record.salvage_generation : 0;
+      record.salvage_rename_count = is_running ? record.salvage_rename_count : 0;
       record.salvage_heartbeat_count = is_running ? record.salvage_heartbeat_count + 1 : 0;
     }
     return {};
   };
-  co_await update_volume(store, claimed.name, record_state);
+  // The volume may be renamed at any time.
+  for (std::string name = claimed.name;;) {
+    const Result<VolumeRecord> updated = co_await update_volume(store, name, record_state);
+    if (updated && updated->id == claimed.id) {
+      co_return;
+    }
+    const Result<VolumeRecord> current = co_await get_volume_by_id(store, name, claimed.id);
+    if (!current || std::exchange(name, current->name) == current->name) {
+      co_return;
+    }
+  }
 }
 
 Task<> run_salvage_heartbeat(Clock& clock, MetadataStore& store, VolumeRecord claimed) {

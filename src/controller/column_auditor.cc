@@ -436,8 +436,13 @@ Task<Result<void>> ColumnAuditor::drop_orphan_column(Listing& listing, ColumnId 
       co_return co_await drop_unused_column(*volume, listed);
     }
     const ColumnMembership& membership = volume->columns[column_id.index];
-    if (membership.find_member(disk_id) != nullptr ||
-        membership.count_members(MemberState::Active) < kReplicaCount) {
+    if (membership.find_member(disk_id) != nullptr) {
+      co_return {};
+    }
+    if (membership.count_members(MemberState::Active) < kReplicaCount) {
+      // Neither the repair nor a deletion of the volume requests an audit of this disk.
+      TimePoint& due_time = disks_[disk_id].due_time;
+      due_time = std::min(due_time, context_.runtime.get_time() + context_.options.retry_delay_max);
       co_return {};
     }
     const Result<void> installed = co_await install_membership(*volume, column_id.index);

@@ -140,7 +140,8 @@ double DetachedCleaner::get_fill(const VolumeRecord& record) const {
         continue;
       }
       const DiskStatus* status = monitor_.find_status(member.disk_id);
-      if (status != nullptr && status->space_state == SpaceState::Full) {
+      if (status != nullptr &&
+          (status->space_state == SpaceState::Full || status->has_unmet_demand)) {
         column_fill = 1;
       } else if (status != nullptr && status->capacity_bytes > 0) {
         column_fill = std::max(column_fill, static_cast<double>(status->used_bytes) /
@@ -191,8 +192,9 @@ Task<Result<void>> DetachedCleaner::clean_volume(VolumeRecord record, VolumeStat
   const double share = compute_garbage_share(report->garbage_bytes, report->live_bytes);
   const double fill = get_fill(record);
   const double fill_min = report->garbage_bytes < get_freed_bytes_min(record) ? kScarceFill : 0;
+  // The disks may have become full only after `freed_bytes_min` was chosen.
   state.due_fill =
-      report->garbage_bytes < scarce_bytes_min || fill >= 1
+      report->garbage_bytes < scarce_bytes_min || (fill >= 1 && freed_bytes_min == scarce_bytes_min)
           ? kUnreachableFill
           : std::clamp(fill + std::max(report->free_fraction - share, kFillStep), fill_min, 1.0);
   co_return Result<void>();

@@ -19,6 +19,9 @@ bool is_published(const VolumeRecord* record) {
 
 VolumeLabel make_volume_label(VolumeRecord volume, Revision revision) {
   const auto column_count = static_cast<uint32_t>(std::exchange(volume.columns, {}).size());
+  // A disk's space for labels is limited.
+  volume.salvage_rename_count = 0;
+  volume.has_deferred_flatten = false;
   return {volume.generation, revision, column_count, encode_record(volume)};
 }
 

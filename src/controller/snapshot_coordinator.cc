@@ -35,8 +35,23 @@ Task<Result<SnapshotState>> SnapshotCoordinator::change_snapshots(ChangeSnapshot
         co_await request_reclaim(context_.metadata, record->name, record->id);
     FIRN_CO_RETURN_IF_ERROR(requested);
   }
-  const Result<SnapshotState> state =
-      co_await dispatcher_.apply_change(record->name, record->id, change);
+  Result<SnapshotState> state = co_await dispatcher_.apply_change(record->name, record->id, change);
+  bool has_deferred_flatten = record->has_deferred_flatten;
+  if (change.action == SnapshotAction::Flatten && has_error_code(state, ErrorCode::NoSpace)) {
+    // The SpaceReclaimer repeats the request until the writer can store it.
+    FIRN_CO_RETURN_IF_ERROR(co_await set_deferred_flatten(context_.metadata, *record, true));
+    has_deferred_flatten = true;
+    const SnapshotChange query{SnapshotAction::GetState};
+    state = co_await dispatcher_.apply_change(record->name, record->id, query);
+  } else if (change.action == SnapshotAction::Flatten && state &&
+             std::exchange(has_deferred_flatten, false)) {
+    // After a failure the SpaceReclaimer clears the flag.
+    co_await set_deferred_flatten(context_.metadata, *record, false);
+  }
+  if (has_deferred_flatten && state && state->has_ancestors && !state->flattening) {
+    state->flattening = state->reclaiming = true;
+    state->sweep_error = fmt::format("the disks of volume {} are full", record->name);
+  }
   if (frees_space) {
     co_await request_reclaim(context_.metadata, record->name, record->id);
   }

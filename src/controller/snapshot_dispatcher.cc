@@ -18,7 +18,8 @@ constexpr ImportRecord kRollbackImport{.base_snapshot_id = std::numeric_limits<S
 }  // namespace
 
 Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, VolumeId volume_id,
-                                                             SnapshotChange change) {
+                                                             SnapshotChange change,
+                                                             Generation fenced_salvage_max) {
   const auto record = co_await get_volume_by_id(context_.metadata, name, volume_id);
   FIRN_CO_RETURN_IF_ERROR(record);
   FIRN_CO_RETURN_IF_ERROR(check_identity(*record, volume_id));
@@ -42,9 +43,9 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, V
     // The SpaceReclaimer now completes the deletion, whatever becomes of this request.
     change.required_project.reset();
   }
-  Task<Result<SnapshotState>> task = record->is_attached()
-                                         ? apply_on_agent(*record, change)
-                                         : apply_locally(*record, change, ClaimMode::Always);
+  const ClaimMode mode{.fenced_salvage_max = fenced_salvage_max};
+  Task<Result<SnapshotState>> task = record->is_attached() ? apply_on_agent(*record, change)
+                                                           : apply_locally(*record, change, mode);
   const Result<SnapshotState> state =
       co_await run_with_timeout(context_.runtime, context_.options.create_timeout, std::move(task));
   if (has_error_code(state, ErrorCode::Fenced) || has_error_code(state, ErrorCode::Closed)) {
@@ -139,8 +140,9 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_locally(VolumeRecord recor
 
 Task<Result<void>> SnapshotDispatcher::free_space(VolumeRecord record) {
   const SnapshotChange change{.action = SnapshotAction::GetState};
+  const ClaimMode mode{.requires_same_generation = true};
   while (true) {
-    const auto state = co_await apply_locally(record, change, ClaimMode::IfUnclaimed);
+    const auto state = co_await apply_locally(record, change, mode);
     FIRN_CO_RETURN_IF_ERROR(state);
     if (!state->sweep_error.empty()) {
       co_return make_error(ErrorCode::Unavailable, "{}", state->sweep_error);
@@ -172,9 +174,12 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
     if (current.is_attached()) {
       return make_error(ErrorCode::Unavailable, "volume '{}' was attached meanwhile", record.name);
     }
-    if (mode == ClaimMode::IfUnclaimed && current.generation != record.generation) {
+    if (mode.requires_same_generation && current.generation != record.generation) {
       return make_error(ErrorCode::Fenced, "volume '{}' has generation {} instead of {}",
                         record.name, current.generation, record.generation);
+    }
+    if (current.is_salvaging() && current.generation > mode.fenced_salvage_max) {
+      return make_error(ErrorCode::Unavailable, "a salvage of volume '{}' has begun", record.name);
     }
     ++current.generation;
     if (change.action == SnapshotAction::Rollback) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 
@@ -22,9 +23,10 @@ class SnapshotDispatcher {
       : context_(context), data_rpc_(context.runtime, context.options.credentials) {}
 
   // On success the change is saved. After ErrorCode::Unavailable or ErrorCode::Timeout its outcome
-  // is unknown.
+  // is unknown. Fences no salvage whose generation is above `fenced_salvage_max`.
   Task<Result<SnapshotState>> apply_change(std::string name, VolumeId volume_id,
-                                           SnapshotChange change);
+                                           SnapshotChange change,
+                                           Generation fenced_salvage_max = kAnyGeneration);
   // Cleans the detached volume of `record` down to its allowance. Claims at most one generation,
   // and none if another was claimed after `record`, so it never fences a later writer or salvage.
   Task<Result<void>> free_space(VolumeRecord record);
@@ -34,7 +36,12 @@ class SnapshotDispatcher {
   void close_idle_writers(const std::function<bool(VolumeId)>& is_retained);
 
  private:
-  enum class ClaimMode : uint8_t { Always, IfUnclaimed };
+  static constexpr Generation kAnyGeneration = std::numeric_limits<Generation>::max();
+
+  struct ClaimMode {
+    bool requires_same_generation = false;
+    Generation fenced_salvage_max = kAnyGeneration;
+  };
 
   struct WriterSlot {
     Semaphore mutex{1};  // Held while the writer is replaced.

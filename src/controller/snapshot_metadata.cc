@@ -92,6 +92,19 @@ Task<Result<void>> request_reclaim(MetadataStore& metadata, std::string name, Vo
   co_return Result<void>();
 }
 
+Task<Result<void>> set_deferred_flatten(MetadataStore& metadata, VolumeRecord volume,
+                                        bool is_deferred) {
+  const auto set_flag = [&](VolumeRecord& record) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_identity(record, volume.id));
+    record.has_deferred_flatten = is_deferred;
+    ++record.reclaim_request_count;
+    return {};
+  };
+  const auto updated = co_await update_volume(metadata, volume.name, set_flag);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return Result<void>();
+}
+
 Task<Result<void>> request_parent_reclaim(MetadataStore& metadata, VolumeRecord clone) {
   Result<void> result;
   if (clone.origin) {

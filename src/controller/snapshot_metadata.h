@@ -23,6 +23,9 @@ bool has_cached_clone(const ClusterContext& context, VolumeId parent_id);
 
 // Records that the SpaceReclaimer has work on the volume.
 Task<Result<void>> request_reclaim(MetadataStore& metadata, std::string name, VolumeId volume_id);
+// Sets `has_deferred_flatten`, and requests a reclaim.
+Task<Result<void>> set_deferred_flatten(MetadataStore& metadata, VolumeRecord volume,
+                                        bool is_deferred);
 // Has the parent of `clone`, if any, release the clones that no longer need it.
 Task<Result<void>> request_parent_reclaim(MetadataStore& metadata, VolumeRecord clone);
 

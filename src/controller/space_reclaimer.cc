@@ -27,14 +27,16 @@ SpaceReclaimer::SpaceReclaimer(ClusterContext& context, const DiskMonitor& monit
 Task<> SpaceReclaimer::run_reconciliation() {
   const RecordSelection<VolumeRecord> candidates(context_.volumes, [](const VolumeRecord& volume) {
     return volume.lifecycle == VolumeLifecycle::Ready &&
-           (volume.reclaim_request_count != 0 || volume.is_retired());
+           (volume.reclaim_request_count != 0 || volume.has_deferred_flatten ||
+            volume.is_retired());
   });
   while (true) {
     std::erase_if(reclaim_tasks_, [](const auto& entry) { return entry.second.empty(); });
     dispatcher_.close_idle_writers(
         [this](VolumeId volume_id) { return reclaim_tasks_.contains(volume_id); });
     for (const auto& [name, volume] : candidates.get_records()) {
-      if (volume->reclaim_request_count != 0 || !has_cached_clone(context_, volume->id)) {
+      if (volume->reclaim_request_count != 0 || !volume->is_retired() ||
+          !has_cached_clone(context_, volume->id)) {
         if (TaskScope& task = reclaim_tasks_[volume->id]; task.empty()) {
           task.spawn(run_reclaim(name, volume->id));
         }
@@ -71,8 +73,7 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
                             failed_request_count != 0 && !record->is_retired();
     // So would any other attempt after the claim of a salvage. Its agent may die before it records
     // the end.
-    if (!record || record->salvage_generation == 0 ||
-        record->salvage_generation != record->generation) {
+    if (!record || !record->is_salvaging()) {
       salvage_end_time.reset();
     } else if (const std::pair heartbeat(record->generation, record->salvage_heartbeat_count);
                std::exchange(salvage_heartbeat, heartbeat) != heartbeat || !salvage_end_time) {
@@ -106,6 +107,24 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
 }
 
 Task<Result<bool>> SpaceReclaimer::advance_reclaim(VolumeRecord record) {
+  // The caller has checked only `record` for a salvage.
+  const auto apply_change = [&](const SnapshotChange& change) {
+    return dispatcher_.apply_change(record.name, record.id, change, record.generation);
+  };
+  Result<SnapshotState> flatten_state;
+  if (record.has_deferred_flatten && !record.is_retired()) {
+    const SnapshotChange flatten{SnapshotAction::Flatten};
+    flatten_state = co_await apply_change(flatten);
+    if (flatten_state) {
+      const auto updated = co_await set_deferred_flatten(context_.metadata, record, false);
+      FIRN_CO_RETURN_IF_ERROR(updated);
+      co_return false;
+    }
+    // Without space, the other work precedes the next attempt.
+    if (!has_error_code(flatten_state, ErrorCode::NoSpace)) {
+      co_return forward_error(flatten_state);
+    }
+  }
   const bool is_unused = record.is_retired() && !has_cached_clone(context_, record.id);
   if (is_unused) {
     FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(context_.metadata));
@@ -118,11 +137,11 @@ Task<Result<bool>> SpaceReclaimer::advance_reclaim(VolumeRecord record) {
     }
   } else if (!record.deleting_snapshot_ids.empty()) {
     const SnapshotChange deletion{SnapshotAction::Delete, record.deleting_snapshot_ids.front()};
-    FIRN_CO_RETURN_IF_ERROR(co_await dispatcher_.apply_change(record.name, record.id, deletion));
+    FIRN_CO_RETURN_IF_ERROR(co_await apply_change(deletion));
     co_return false;
   } else if (record.reclaim_request_count != 0) {
     SnapshotChange change;
-    const auto state = co_await dispatcher_.apply_change(record.name, record.id, change);
+    const auto state = co_await apply_change(change);
     FIRN_CO_RETURN_IF_ERROR(state);
     if (!state->clone_ids.empty()) {
       // The cache must include the deletion or flatten that preceded the request in `record`.
@@ -142,7 +161,7 @@ Task<Result<bool>> SpaceReclaimer::advance_reclaim(VolumeRecord record) {
     }
     if (!change.clone_ids.empty()) {
       change.action = SnapshotAction::ReleaseClones;
-      const auto released = co_await dispatcher_.apply_change(record.name, record.id, change);
+      const auto released = co_await apply_change(change);
       FIRN_CO_RETURN_IF_ERROR(released);
       co_return false;
     }
@@ -153,6 +172,7 @@ Task<Result<bool>> SpaceReclaimer::advance_reclaim(VolumeRecord record) {
       co_return false;
     }
   }
+  FIRN_CO_RETURN_IF_ERROR(flatten_state);
   const auto finish = [&](VolumeRecord& current) -> Result<void> {
     if (current.id == record.id && is_unused) {
       FIRN_RETURN_IF_ERROR(check_record_current(current));

@@ -58,9 +58,10 @@ Task<Result<VolumeRecord>> rename_volume(MetadataStore& metadata, VolumeRecord v
     FIRN_CO_RETURN_IF_ERROR(check_volume_project(record, required_project));
     FIRN_CO_RETURN_IF_ERROR(check_renamable(record, volume.id));
     record.name = new_name;
-    if (record.salvage_generation != 0 && record.salvage_generation == record.generation) {
-      ++record.salvage_generation;  // The disks do not learn this generation, so the salvage
-                                    // continues.
+    if (record.is_salvaging()) {
+      // The disks do not learn this generation, so the salvage continues.
+      ++record.salvage_generation;
+      ++record.salvage_rename_count;
     }
     ++record.generation;        // Replaces a writer in the controller, which has the old name.
     ++record.settings_version;  // Lets the disks expose a store that is rolled back to that name.

@@ -128,6 +128,12 @@ void visit_fields(T& record, Visitor visit) {
       visit("salvage_generation", Added{record.salvage_generation});
       visit("salvage_heartbeat_count", Added{record.salvage_heartbeat_count});
     }
+    if (!std::is_const_v<T> || record.salvage_rename_count != 0) {
+      visit("salvage_rename_count", Added{record.salvage_rename_count});
+    }
+    if (!std::is_const_v<T> || record.has_deferred_flatten) {
+      visit("has_deferred_flatten", Added{record.has_deferred_flatten});
+    }
     visit("used_bytes", Added{record.used_bytes});
     visit("origin", record.origin);
     visit("has_had_clones", record.has_had_clones);

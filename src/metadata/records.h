@@ -132,6 +132,8 @@ struct VolumeRecord {
   uint64_t garbage_bytes = 0;  // What cleaning can free in one replica, as of `stored_bytes`.
   Generation salvage_generation = 0;  // Claimed by a salvage that has not recorded its end, or 0.
   uint64_t salvage_heartbeat_count = 0;
+  uint64_t salvage_rename_count =
+      0;  // Each rename since the claim has incremented the generations.
   // The controller adds columns until `stripe_width` reaches this. Release 0.1.0 left it 0.
   uint32_t stripe_width_max = 0;
   // The last columns, which no writer may use until the disks have a label that counts them.
@@ -149,6 +151,8 @@ struct VolumeRecord {
   ProjectIdentity assigned_project;
   // Their deletion has begun, so they cannot be attached.
   std::vector<SnapshotId> deleting_snapshot_ids;
+  // A flatten was accepted, but the disks had no slot for the checkpoint that stores its request.
+  bool has_deferred_flatten = false;
   bool operator==(const VolumeRecord&) const = default;
 
   // A generation uses as many columns as this returned when it was claimed.
@@ -170,6 +174,8 @@ struct VolumeRecord {
            (project_id == 0 || identity.id == 0 || project_id == identity.id);
   }
   bool is_retired() const { return name == get_retired_name(id); }
+  // Also true if the agent of that salvage has died.
+  bool is_salvaging() const { return salvage_generation != 0 && salvage_generation == generation; }
   // The content is then incomplete.
   bool is_importing() const { return import && !import->complete; }
   // A lost attachment does not count.

@@ -145,11 +145,13 @@ struct DiskStatus {
   bool is_file_system_full = false;       // The disk is a sparse file that cannot grow.
   std::optional<uint64_t> column_digest;  // The sum of hash_column_id() over its columns.
   std::optional<SharedSpace> shared_space;
+  // A write or a copy waits for all space outside the reserve, or more.
+  bool has_unmet_demand = false;
   FIRN_FIELDS(capacity_bytes, used_bytes, space_state, failure, incarnation, column_count,
               catching_up_column_count, appended_bytes, read_bytes, copied_bytes,
               repaired_block_count, damaged_ranges, reads, appends)
   FIRN_ADDED_FIELDS(device_written_bytes, usable_bytes, is_file_system_full, column_digest,
-                    shared_space)
+                    shared_space, has_unmet_demand)
 };
 
 // Performs no disk I/O. Any request for a disk that the server does not have fails with

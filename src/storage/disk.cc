@@ -110,6 +110,7 @@ DiskStatus Disk::get_status() const {
   }
   status.usable_bytes = get_usable_bytes();
   status.shared_space = get_shared_space();
+  status.has_unmet_demand = has_unmet_demand();
   status.is_file_system_full = backing_store_full_ || journal_.is_out_of_space() ||
                                backing_free_bytes_ <= backing_reserve_bytes_;
   return status;

@@ -130,6 +130,11 @@ class Disk {
   void raise_demand(uint64_t demand_bytes);
   uint64_t get_usable_bytes() const;
   std::optional<SharedSpace> get_shared_space() const;
+  // These two are free and outside the reserve.
+  uint64_t get_shared_slot_bytes() const;
+  uint64_t get_shared_backing_bytes() const;
+  uint64_t get_demand_bytes() const;
+  bool has_unmet_demand() const;
   uint64_t get_granted_bytes(const Column& column) const;
   SpaceUse get_first_allowed_use() const;
   Result<SlotAllocator::Slot> allocate_slot(Column& column, SpaceUse use);

@@ -76,6 +76,25 @@ void Disk::raise_demand(uint64_t demand_bytes) {
   }
 }
 
+uint64_t Disk::get_shared_slot_bytes() const {
+  return subtract_saturating(slots_.get_free_count(), get_reserve_slot_count()) *
+         superblock_.get_slot_bytes();
+}
+
+uint64_t Disk::get_shared_backing_bytes() const {
+  return subtract_saturating(backing_free_bytes_, backing_reserve_bytes_) / kReplicasPerFileSystem;
+}
+
+uint64_t Disk::get_demand_bytes() const {
+  return runtime_.get_time() < demand_end_time_ ? demand_bytes_ : 0;
+}
+
+bool Disk::has_unmet_demand() const {
+  const uint64_t demand_bytes = get_demand_bytes();
+  return demand_bytes > 0 &&
+         demand_bytes >= std::min(get_shared_slot_bytes(), get_shared_backing_bytes());
+}
+
 uint64_t Disk::get_usable_bytes() const {
   if (backing_store_full_ || journal_.is_out_of_space()) {
     return 0;
@@ -157,21 +176,18 @@ void Disk::describe_space(Column* column, ReplicaStatus& status) {
   if (column == nullptr || column->dropped) {
     return;
   }
-  const uint64_t shared_bytes =
-      subtract_saturating(slots_.get_free_count(), get_reserve_slot_count()) *
-      superblock_.get_slot_bytes();
+  const uint64_t shared_bytes = get_shared_slot_bytes();
   if (shared_bytes > 0) {
     column->used_reserve_slot_count = 0;
   }
-  const uint64_t backing_bytes =
-      subtract_saturating(backing_free_bytes_, backing_reserve_bytes_) / kReplicasPerFileSystem;
+  const uint64_t backing_bytes = get_shared_backing_bytes();
   status.space_grant = {
       .reserved_bytes = clamp_grant(backing_bytes > 0 ? get_granted_bytes(*column) : 0),
       .shared_bytes = clamp_grant(
           status.space_state == SpaceState::Full ? 0 : std::min(shared_bytes, backing_bytes)),
       .backing_bytes = clamp_grant(backing_bytes / (columns_.size() + kAssumedForeignVolumeCount)),
       .first_allowed_use = get_first_allowed_use()};
-  const uint64_t demand_bytes = runtime_.get_time() < demand_end_time_ ? demand_bytes_ : 0;
+  const uint64_t demand_bytes = get_demand_bytes();
   const double slot_fraction =
       static_cast<double>(subtract_saturating(shared_bytes, demand_bytes)) /
       static_cast<double>(superblock_.get_capacity_bytes());

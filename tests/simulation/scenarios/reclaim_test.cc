@@ -60,6 +60,28 @@ TEST(SmallDetachedVolumesTest, WritesContinueWhileHealthShowsWritableBytes) {
   EXPECT_FALSE(volumes.empty());
 }
 
+// Such a write waits before the disks have reached their reserve.
+TEST(SmallDetachedVolumesTest, AreCleanedForAWriteOfSeveralExtents) {
+  constexpr uint64_t kVolumeBytes = 512 * kKiB;
+  Scenario scenario(get_full_cluster_options(3), 16 * kKiB);
+  World& world = scenario.world;
+  std::deque<VolumeClient> volumes;
+  while (get_health(scenario).space.writable_bytes > 4 * kVolumeBytes) {
+    VolumeClient& volume = volumes.emplace_back(
+        scenario.cluster, CreateVolumeRequest{.name = fmt::format("image{}", volumes.size()),
+                                              .size_bytes = kVolumeBytes});
+    SCOPED_TRACE(fmt::format("volume_count={} writable_bytes={}", volumes.size(),
+                             get_health(scenario).space.writable_bytes));
+    Guest& guest = scenario.attach_new_volume(volume);
+    guest.submit_request({nbd::Command::Write, 0, guest.get_sector_count()});
+    ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(30s))));
+    ASSERT_TRUE(overwrite_randomly(world, guest, kVolumeBytes * 3 / 4, 30s));
+    ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+    world.run_for(6s);
+  }
+  EXPECT_FALSE(volumes.empty());
+}
+
 TEST(LargeOverwriteTest, CompletesOnAFullCluster) {
   Scenario scenario(get_full_cluster_options(3), kMiB);
   World& world = scenario.world;
@@ -178,6 +200,52 @@ TEST(LateReclaimTest, WaitsForTheSalvageOfARenamedVolume) {
   ASSERT_TRUE(is_success(world.run(request_reclaim(metadata, renamed.name, renamed.id))));
   world.run_for(30s);
   EXPECT_EQ(world.run(get_volume(metadata, renamed.name)).value().generation, renamed.generation);
+}
+
+TEST(LateReclaimTest, RunsAfterTheLatestSalvageOfARenamedVolume) {
+  Scenario scenario(Scenario::get_default_options(3));
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.volume.detach_volume())));
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  const VolumeRecord fenced = world.run(claim_generation(metadata, "volume", {})).value();
+  ASSERT_TRUE(is_success(world.run(rename_volume(metadata, fenced, "second"))));
+  const VolumeRecord claimed = world.run(claim_generation(metadata, "second", {})).value();
+  const VolumeRecord renamed = world.run(rename_volume(metadata, claimed, "third")).value();
+  VolumeClient successor(scenario.cluster, {.name = "second", .size_bytes = kMiB});
+  ASSERT_TRUE(is_success(world.run(successor.create_volume())));
+  ASSERT_TRUE(is_success(world.run(request_reclaim(metadata, renamed.name, renamed.id))));
+
+  world.run(record_salvage_state(metadata, fenced, /*is_running=*/false));
+  world.run(record_salvage_state(metadata, claimed, /*is_running=*/true));
+  world.run_for(45s);
+  const VolumeRecord paused = world.run(get_volume(metadata, renamed.name)).value();
+  EXPECT_EQ(paused.generation, renamed.generation);
+  EXPECT_EQ(paused.salvage_heartbeat_count, 1);
+
+  world.run(record_salvage_state(metadata, claimed, /*is_running=*/false));
+  world.run_for(45s);
+  EXPECT_EQ(world.run(get_volume(metadata, renamed.name)).value().reclaim_request_count, 0);
+}
+
+// The reclaimer reads the record several requests before it claims a generation.
+TEST(LateReclaimTest, FencesNoSalvageThatBeginsDuringItsFirstAttempt) {
+  ClusterOptions options = Scenario::get_default_options(3);
+  options.controller.reconcile_interval = 20ms;
+  Scenario scenario(options);
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.volume.detach_volume())));
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  const VolumeId volume_id = scenario.volume.read_record().id;
+  for (Duration delay = 0ms; delay < 30ms; delay += 500us) {
+    ASSERT_TRUE(is_success(world.run(request_reclaim(metadata, "volume", volume_id))));
+    world.run_for(delay);
+    const VolumeRecord claimed = world.run(claim_generation(metadata, "volume", {})).value();
+    world.run_for(200ms);
+    ASSERT_EQ(scenario.volume.read_record().generation, claimed.generation);
+    world.run(record_salvage_state(metadata, claimed, /*is_running=*/false));
+    world.run_for(2s);
+    ASSERT_EQ(scenario.volume.read_record().reclaim_request_count, 0);
+  }
 }
 
 TEST(LateReclaimTest, WaitsForTheEndOfALongSalvage) {

@@ -378,6 +378,44 @@ TEST(FullClusterAttachTest, FlattensOfUnusedClonesLeaveSlotsForTrimsAndRecoverie
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
+TEST(FullClusterAttachTest, FlattensOfUnusedClonesWaitForSpace) {
+  UnusedClones fixture(12 * kMiB);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_cluster(42));
+  Scenario& scenario = fixture.scenario;
+  World& world = scenario.world;
+  VolumeClient& detached = fixture.clones[40];
+  VolumeClient& attached = fixture.clones[41];
+  ASSERT_TRUE(is_success(world.run(attached.attach_volume(scenario.get_agent(1), false))));
+  const SnapshotChange change{SnapshotAction::Flatten};
+  for (VolumeClient& clone : fixture.clones) {
+    const Result<SnapshotState> state =
+        world.run(change_snapshots(scenario.cluster, clone.read_record(), change));
+    ASSERT_TRUE(is_success(state));
+    EXPECT_TRUE(state->flattening);
+  }
+  Node& controller = scenario.cluster.get_node(Role::Controller, 0);
+  Cluster::kill_node(controller);
+  scenario.cluster.start_node(controller);
+  world.run_for(1min);
+  EXPECT_TRUE(detached.read_record().origin);
+  scenario.guest.submit_request({nbd::Command::Trim, 0, 8, true});
+  ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+
+  const auto delete_volume = [&](VolumeClient& volume) {
+    return world.run(
+        scenario.cluster.call(controller, DeleteVolumeRequest{volume.get_volume().name}));
+  };
+  for (size_t index = 0; index < 40; ++index) {
+    ASSERT_TRUE(is_success(delete_volume(fixture.clones[index])));
+  }
+  ASSERT_TRUE(is_success(world.run(fixture.runaway.detach_volume())));
+  ASSERT_TRUE(is_success(delete_volume(fixture.runaway)));
+  world.run_for(1min);
+  EXPECT_FALSE(detached.read_record().origin);
+  EXPECT_FALSE(attached.read_record().origin);
+  EXPECT_TRUE(scenario.verify_and_sync(*attached.get_guest()));
+}
+
 TEST(FullClusterAttachTest, MoreVolumesThanReserveSlotsCanSaveATrim) {
   UnusedClones fixture(12 * kMiB);
   ASSERT_NO_FATAL_FAILURE(fixture.fill_cluster(42));

@@ -193,6 +193,33 @@ TEST_F(RepairTest, ReplacesAFailedDiskAtOnceAndDropsItsColumnsWhenItRecovers) {
   EXPECT_EQ(get_health().health, Health::Ok);
 }
 
+TEST_F(RepairTest, DropsACopyThatWasKeptForADegradedColumnAfterTheDeletion) {
+  options_.missing_timeout = 50s;  // Keeps the unreachable member from being replaced.
+  options_.audit_interval = 10min;
+  start_cluster(4, 1);
+  ASSERT_TRUE(create_volume("volume", 3));
+  append_extents();
+  size_t spare_index = 0;
+  while (count_columns(get_disk_id(spare_index)) != 0) {
+    ++spare_index;
+  }
+  const DiskId replaced_id = read_volume().columns[0].members[0].disk_id;
+  controller_process_.kill();
+  kill_server(spare_index);
+  change_volume([&](VolumeRecord& volume) {
+    volume.columns[0].members[0] = {get_disk_id(spare_index), MemberState::Joining};
+    ++volume.columns[0].version;
+  });
+  start_controller(controller_process_);
+  world_.run_for(20s);
+  ASSERT_EQ(count_columns(replaced_id), 1);
+  start_server(spare_index);
+  ASSERT_TRUE(wait_until_repaired(40s, {replaced_id}));
+  ASSERT_TRUE(delete_volume("volume"));
+  world_.run_for(45s);
+  EXPECT_EQ(count_columns(replaced_id), 0);
+}
+
 TEST_F(RepairTest, ReplacesAJoiningMemberThatDies) {
   start_cluster(5, 1);
   ASSERT_TRUE(create_volume("volume", 3));
