@@ -260,7 +260,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N217: A chain of more than 256 descriptors stopped a vhost-user-blk device](bug-N217-long-descriptor-chain.md)
 - [N218: One disabled vhost-user queue stopped all others](bug-N218-disabled-queue.md)
 - [N219: A write survived without the lost flush of a volume that its process had closed](bug-N219-lost-flush-of-closed-volume.md)
-- [N220: A migration released a write that depended on the flush of a closed volume (partly fixed)](bug-N220-migration-ignores-closed-volume.md)
+- [N220: A migration released a write that depended on the flush of a closed volume](bug-N220-migration-ignores-closed-volume.md)
 - [N221: A migration failed for outdated pages after another disk had moved](bug-N221-outdated-block-after-handover.md)
 - [N193: With TLS, injected jitter limited each connection to 10 MB/s](bug-N193-jitter-fault-limits-tls.md)
 - [N194: A disk file in /var/tmp vanished when its server stopped](bug-N194-disk-in-private-tmp.md)

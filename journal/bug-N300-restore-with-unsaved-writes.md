@@ -12,6 +12,23 @@
 
 **Test:** `test_restore_is_refused_until_a_hot_plugged_volume_has_saved_its_writes` in `tests/regression/test_libvirt_hot_plug.py`.
 
-**Still open.** An independent tester (a model) showed the same effect if the flushed volume is unplugged, but not detached, before the save. The hook then does not know it.
-The agent does, and could refuse to record the other attachment as restorable. That was not tried for lack of time.
-`test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable` is expected to fail.
+## A volume that was unplugged before the save
+
+**Found by:** An independent tester (a model), review of that fix.
+
+**Cause:** The hook knows only the disks in the XML, and the agent made the other attachment restorable whatever its client had flushed elsewhere.
+
+**Fix:** An attachment remembers its last client, also across an agent restart, and reports the state of its flushes as `closed_volume_flushes`. A detach waits 2 s for them, and
+records the attachment as restorable only if they are saved. So that a stall costs no saved guest, the hook does not detach after a save until then, and refuses the restore meanwhile.
+It checks a hot-plugged volume, which stays attached, at the restore. An agent that stops does not record an attachment with lost flushes as stopped, because a reboot would make it restorable.
+
+Refusing the detach itself was rejected: one stalled volume would keep every other volume of an ended client attached.
+
+**Cost:** During such a stall, a save takes 5 s longer, its volumes stay attached, and a detach takes 2 s longer. After a lost flush and a reboot, the client's other attachments
+appear as lost although they saved everything. A save runs one more `volume status` per volume.
+
+**Test:** `test_restore_is_refused_unless_the_flushes_of_closed_volumes_are_saved` (the hook, with a substituted status), `test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable`, and the `CrossVolumeTest` scenarios about restores.
+
+**Still open:** Found by the developer (a model). A volume that the guest unplugs while its agent is down keeps its `connection` marker, so neither a detach nor a handover takes it for closed.
+Counting every volume of an ended process as closed would hold healthy guests back where an agent cannot tell processes apart.
+`test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable` is expected to fail. Also, the detach forbids the restore in a second update of the record, which a crash can omit.

@@ -58,6 +58,8 @@ RECONNECT_REQUEST_COUNT = 2  # QEMU's NBD client notices the disconnection, and 
 RESUME_INTERVAL_SECONDS = 1
 DETACH_RETRY_INTERVAL_SECONDS = 5
 MIGRATION_POLL_INTERVAL_SECONDS = 0.05
+FLUSH_POLL_INTERVAL_SECONDS = 0.2
+FLUSH_TIMEOUT_SECONDS = 5
 STATUS_TIMEOUT_SECONDS = 30
 SYNC_TIMEOUT_SECONDS = 30
 DOMAIN_STEP_WAIT_SECONDS = 2
@@ -339,6 +341,35 @@ def attach_volume(domain: Domain, disk: Disk, source_id: Optional[str]) -> dict[
         return attachment
 
 
+def has_unsaved_flushes(status: dict[str, Any], attachment_id: Optional[str]) -> bool:
+    """Whether the guest of `attachment_id` has unsaved flushes of another, closed volume."""
+    return bool(
+        status["attachment_id"] == attachment_id
+        and status.get("closed_volume_flushes") == "unsaved"
+    )
+
+
+def check_flushes_saved(status: dict[str, Any], attachment_id: Optional[str]) -> None:
+    """A restored guest has a new process, whose writes would not wait for those flushes."""
+    if has_unsaved_flushes(status, attachment_id):
+        raise HookError(
+            f"the guest of volume {status['name']} has flushed another volume, which may have "
+            "unsaved writes; repeat the command when `firn volume sync` of that volume succeeds, "
+            f"or give up the saved memory with `firn volume detach {status['name']}`"
+        )
+
+
+def wait_for_saved_flushes(attachment_ids: dict[str, Optional[str]]) -> None:
+    """`attachment_ids` is indexed by volume name. Waits for FLUSH_TIMEOUT_SECONDS at most."""
+    deadline = time.monotonic() + FLUSH_TIMEOUT_SECONDS
+    with contextlib.suppress(HookError):  # The caller's next command reports it.
+        for volume_name, attachment_id in attachment_ids.items():
+            while time.monotonic() < deadline and has_unsaved_flushes(
+                run_volume_command("status", volume_name), attachment_id
+            ):
+                time.sleep(FLUSH_POLL_INTERVAL_SECONDS)
+
+
 def detach_volume(volume_name: str, owner: Owner) -> None:
     """Does nothing unless `owner` is current. After a failure it stays the owner."""
     with lock_volume(volume_name):
@@ -346,7 +377,9 @@ def detach_volume(volume_name: str, owner: Owner) -> None:
             return
         get_link_path(volume_name).unlink(missing_ok=True)
         # A lost attachment stays visible to the operator.
-        if run_volume_command("status", volume_name)["state"] == "attached":
+        if (status := run_volume_command("status", volume_name))["state"] == "attached":
+            if not owner.has_ended_unsaved:
+                check_flushes_saved(status, owner.attachment_id)
             options = ["--no-restore"] if owner.has_ended_unsaved else []
             run_volume_command("detach", volume_name, "--attachment", owner.attachment_id, *options)
         get_owner_path(volume_name).unlink()
@@ -479,6 +512,9 @@ def detach_volumes(domain: Domain) -> None:
         volume_name: update_owner(volume_name, owner, is_released=True)
         for volume_name, owner in list_domain_owners(domain.uuid).items()
     }
+    wait_for_saved_flushes({
+        name: owner.attachment_id for name, owner in owners.items() if not owner.has_ended_unsaved
+    })
     errors = []
     for volume_name, owner in owners.items():
         try:
@@ -671,6 +707,9 @@ def check_restorable(domain: Domain, xml: bytes) -> bytes:
                 f"the volume of {socket_path} may have lost writes or changed since domain "
                 f"{domain.name} was saved; boot it instead, with `virsh start --force-boot`"
             )
+    wait_for_saved_flushes(
+        {disk.volume_name: disk.attachment_id for disk in domain.disks if disk.socket_path}
+    )
     for disk in domain.disks:
         status = get_volume_status(disk.volume_name)
         if status["state"] == "attached" and status["attachment_id"] == disk.attachment_id:
@@ -679,6 +718,12 @@ def check_restorable(domain: Domain, xml: bytes) -> bytes:
                     raise HookError(
                         f"cannot tell whether volume {disk.volume_name} has changed since domain "
                         f"{domain.name} was saved: {status['status_error']}; repeat the restore"
+                    )
+                check_flushes_saved(status, disk.attachment_id)
+                if status.get("closed_volume_flushes") == "lost":
+                    raise HookError(
+                        f"domain {domain.name} may have lost writes to another volume than "
+                        f"{disk.volume_name}; boot it instead, with `virsh start --force-boot`"
                     )
                 check_image_follows_writes(domain, disk, status["last_write_unix_seconds"])
                 continue
@@ -1119,10 +1164,11 @@ def resume_guests(checked_ids: set[tuple[str, str]]) -> None:
     checked_ids &= {(domain.uuid, domain.runtime_id) for domain in domains}
     run_domain_steps(restart_silent_devices, domains)
     # The source of a migration must stay paused until libvirt has decided where the guest runs.
+    # After a save, the agent would take the connection of is_listening() for the next client.
     candidates = [
         domain for domain in domains
         if (list_socket_paths(domain) or domain.nbd_paths)
-        and read_status(domain)[1].get("async") != OUTGOING_MIGRATION_JOB
+        and read_status(domain)[1].get("async") not in (OUTGOING_MIGRATION_JOB, *SAVE_JOBS)
     ]
     if not candidates:
         return

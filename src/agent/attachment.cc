@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "agent/initial_quota.h"
 #include "agent/lease_wait.h"
 #include "agent/ownership.h"
@@ -11,6 +13,8 @@ namespace {
 
 constexpr Duration kShortGracePeriod = 30ms;
 constexpr Duration kMigrationPollInterval = 1s;
+// Indexed by ClosedVolumeFlushes.
+constexpr std::array<std::string_view, 3> kClosedVolumeFlushesNames{"saved", "unsaved", "lost"};
 
 }  // namespace
 
@@ -107,7 +111,7 @@ Task<> Attachment::wait_for_migration_end() {
 }
 
 Result<void> Attachment::check_handover_order() const {
-  if (endpoint_ && !endpoint_->get_order().may_hand_over()) {
+  if (get_closed_volume_flushes() != ClosedVolumeFlushes::Saved) {
     return make_error(
         ErrorCode::Busy,
         "volume {} cannot migrate yet: its client has flushed another volume, now closed or lost, "
@@ -120,6 +124,8 @@ Result<void> Attachment::check_handover_order() const {
 VolumeStatus Attachment::get_status() const {
   VolumeStatus status = volume_.get_status();
   status.flush_mode = flush_mode_;
+  status.closed_volume_flushes =
+      kClosedVolumeFlushesNames.at(std::to_underlying(get_closed_volume_flushes()));
   if (endpoint_) {
     status.connection_count = endpoint_->get_connection_count();
     status.throttled_seconds = to_seconds(endpoint_->get_throttled_time());

@@ -34,6 +34,7 @@ class Attachment {
   std::unique_ptr<Endpoint> take_endpoint() { return std::move(endpoint_); }
   // Disconnects all clients and closes the endpoint.
   void stop_serving() {
+    final_closed_volume_flushes_ = get_closed_volume_flushes();
     endpoint_.reset();
     volume_.stop_closing_epochs();
   }
@@ -66,7 +67,12 @@ class Attachment {
       endpoint_->get_order().remove_markers_of_saved_flushes();
     }
   }
-  // Fails unless CrossVolumeOrder::may_hand_over() is true.
+  // See CrossVolumeOrder::get_closed_volume_flushes(). Constant after stop_serving().
+  ClosedVolumeFlushes get_closed_volume_flushes() const {
+    return endpoint_ ? endpoint_->get_order().get_closed_volume_flushes()
+                     : final_closed_volume_flushes_;
+  }
+  // Fails unless those flushes are saved.
   Result<void> check_handover_order() const;
   // See Endpoint::count_clients().
   uint32_t count_clients() const { return endpoint_ ? endpoint_->count_clients() : 0; }
@@ -81,6 +87,7 @@ class Attachment {
   AttachVolumeRequest::Reply reply_;
   Volume volume_;
   std::unique_ptr<Endpoint> endpoint_;
+  ClosedVolumeFlushes final_closed_volume_flushes_ = ClosedVolumeFlushes::Saved;
   FlushMode flush_mode_ = claimed_record_.flush_mode;
   // The replies to concurrent reads of the record can arrive in any order.
   Semaphore reload_mutex_{1};

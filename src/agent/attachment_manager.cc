@@ -14,6 +14,17 @@ constexpr Duration kFinalCheckpointTimeout = 10s;
 // How long an attach waits for the agent to start. Covers the check of its name after a reboot.
 constexpr Duration kStartTimeout = 5s;
 constexpr Duration kStartPollInterval = 20ms;
+// How long a detach waits until other attachments have saved its clients' flushes.
+constexpr Duration kClosedVolumeTimeout = 2s;
+constexpr Duration kClosedVolumePollInterval = 20ms;
+
+// Returns when `is_pending` is false, or after kClosedVolumeTimeout.
+Task<> wait_for_saved_flushes(Clock& clock, const std::function<bool()>& is_pending) {
+  const TimePoint deadline = clock.get_time() + kClosedVolumeTimeout;
+  while (is_pending() && clock.get_time() < deadline) {
+    co_await clock.sleep_for(kClosedVolumePollInterval);
+  }
+}
 
 // A repeated attach must have the options of the first.
 Result<void> check_same_options(const AttachmentRecord& current,
@@ -133,7 +144,7 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
     if (slot->incoming && request.attachment_id == slot->incoming->record.id) {
       const Result<void> disconnected = co_await wait_for_clients(*slot, request);
       FIRN_CO_RETURN_IF_ERROR(disconnected);
-      const bool has_clients = slot->incoming && slot->incoming->endpoint->count_clients() > 0;
+      const std::shared_ptr<const Incoming> incoming = slot->incoming;
       const Result<void> cancelled =
           co_await cancel_incoming(environment_.metadata, request.name, *request.attachment_id);
       FIRN_CO_RETURN_IF_ERROR(cancelled);
@@ -141,10 +152,12 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
       record = co_await reconcile_slot(request.name, *slot);
       FIRN_CO_RETURN_IF_ERROR(record);
       if (!slot->attachment) {
-        // The guest stays on the source, so no client here depends on its flushes.
-        if (!has_clients) {
-          clients_.remove_early_flush_markers(*request.attachment_id);
-        }
+        permit = {};
+        // Until then, a client's next connection would take its markers for a loss.
+        const std::function<bool()> is_releasing = [&] {
+          return incoming && incoming->is_releasing_clients;
+        };
+        co_await wait_for_saved_flushes(runtime, is_releasing);
         co_return Result<void>{};
       }
     }
@@ -154,13 +167,9 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   Attachment& attachment = **found;
   const Result<void> disconnected = co_await wait_for_clients(*slot, request);
   FIRN_CO_RETURN_IF_ERROR(disconnected);
-  if (const Result<void> ordered = attachment.check_handover_order(); !ordered && !request.force) {
-    // The detach would pass the volume to an incoming attachment.
-    const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, request.name);
-    FIRN_CO_RETURN_IF_ERROR(record);
-    if (record->incoming) {
-      co_return ordered;
-    }
+  if (!request.force) {
+    const Result<void> ordered = co_await wait_for_closed_volumes(*slot, attachment, request);
+    FIRN_CO_RETURN_IF_ERROR(ordered);
   }
 
   attachment.stop_serving();
@@ -176,9 +185,13 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   }
   co_await volume.write_final_checkpoint(kFinalCheckpointTimeout);
   while (true) {
-    const Result<void> released =
+    Result<void> released =
         co_await release_volume(environment_.metadata, request.name, volume.get_status());
-    if (released) {
+    if (released && attachment.get_closed_volume_flushes() != ClosedVolumeFlushes::Saved) {
+      released =
+          co_await forbid_restore(environment_.metadata, request.name, attachment.get_record().id);
+    }
+    if (released || has_error_code(released, ErrorCode::NotFound)) {
       break;
     }
     spdlog::warn("volume {}: cannot record the detach: {}", request.name, released.error().message);
@@ -223,6 +236,36 @@ Task<Result<void>> AttachmentManager::wait_for_clients(const Slot& slot,
   const std::string export_description = "volume " + request.name;
   co_return co_await wait_for_disconnect(environment_.runtime, export_description,
                                          count_connections);
+}
+
+Task<Result<void>> AttachmentManager::wait_for_closed_volumes(const Slot& slot,
+                                                              const Attachment& attachment,
+                                                              DetachVolumeRequest request) const {
+  const Result<void> ordered = attachment.check_handover_order();
+  if (ordered) {
+    co_return ordered;
+  }
+  const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, request.name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (record->incoming && has_live_attachment(*record, attachment.get_record().id)) {
+    // The detach would pass the volume to that attachment, which would admit the guest's writes.
+    if (attachment.get_closed_volume_flushes() != ClosedVolumeFlushes::Lost) {
+      co_return ordered;
+    }
+    spdlog::error(
+        "volume {}: cancelling incoming attachment {}, because its guest has lost a flush of "
+        "another volume and must be restarted",
+        request.name, format_id(record->incoming->id));
+    const Result<void> cancelled =
+        co_await cancel_incoming(environment_.metadata, request.name, record->incoming->id);
+    FIRN_CO_RETURN_IF_ERROR(cancelled);
+  }
+  const std::function<bool()> is_unsaved = [&] {
+    return attachment.get_closed_volume_flushes() == ClosedVolumeFlushes::Unsaved;
+  };
+  co_await wait_for_saved_flushes(environment_.runtime, is_unsaved);
+  // A client may have connected meanwhile.
+  co_return co_await wait_for_clients(slot, request);
 }
 
 Result<std::shared_ptr<Attachment>> AttachmentManager::find_attachment(

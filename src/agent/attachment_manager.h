@@ -52,6 +52,7 @@ class AttachmentManager {
     std::shared_ptr<OwnerClient> source;
     Condition changed;  // A write waits, or the slot no longer has this attachment.
     std::unique_ptr<Endpoint> endpoint;  // Set while the slot has this attachment.
+    bool is_releasing_clients = false;   // release_saved_clients() is running.
     RecoveryHints hints;
     TaskScope preparation;  // Keeps `hints` current.
   };
@@ -86,6 +87,9 @@ class AttachmentManager {
   std::unique_ptr<Endpoint> make_endpoint(const VolumeRecord& record,
                                           const AttachmentRecord& attachment);
   Task<Result<void>> wait_for_clients(const Slot& slot, DetachVolumeRequest request) const;
+  // For a detach without `force`, after which the guest may continue in another process.
+  Task<Result<void>> wait_for_closed_volumes(const Slot& slot, const Attachment& attachment,
+                                             DetachVolumeRequest request) const;
   Task<Result<void>> start_attachment(VolumeRecord record, std::unique_ptr<WriteBuffer> buffer,
                                       Slot& slot);
   Task<Result<void>> claim_and_start(AttachVolumeRequest request, VolumeRecord record, Slot& slot);

@@ -1,4 +1,5 @@
 // The two sides of a live migration. docs/migration.md describes the protocol.
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "agent/attachment_manager.h"
@@ -106,6 +107,7 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
     }
     if (auto client_ids = clients_.list_clients(slot.incoming->record.id);
         client_ids && !client_ids->empty()) {
+      slot.incoming->is_releasing_clients = true;
       tasks_.spawn(release_saved_clients(slot.incoming, std::move(*client_ids)));
     }
     tasks_.spawn(buffers_.remove_file_if_ended({record.name, slot.incoming->record.id}));
@@ -144,6 +146,7 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
 Task<> AttachmentManager::release_saved_clients(std::shared_ptr<Incoming> incoming,
                                                 std::vector<std::string> client_ids) {
   Runtime& runtime = environment_.runtime;
+  const absl::Cleanup clear_flag = [&] { incoming->is_releasing_clients = false; };
   const AttachmentId source_id = incoming->source->get_attachment_id();
   const TimePoint deadline = runtime.get_time() + kSourceSaveTimeout;
   for (bool is_saved = false; !is_saved;) {

@@ -109,6 +109,10 @@ Task<Result<void>> AttachmentManager::mark_stopped_attachments() {
     const auto& [name, attachment] = attachments[index];
     const Result<void> drained = co_await attachment->get_volume().drain();
     FIRN_CO_RETURN_IF_ERROR(drained);
+    // After a reboot, a stopped attachment would become restorable or pass the volume on.
+    if (attachment->get_closed_volume_flushes() == ClosedVolumeFlushes::Lost) {
+      co_return Result<void>{};
+    }
     co_return co_await mark_attachment_stopped(environment_.metadata, name,
                                                attachment->get_volume().get_status());
   };

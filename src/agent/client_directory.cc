@@ -9,9 +9,9 @@ namespace {
 
 // The smallest size with which Runtime creates a file. No page of it is allocated.
 constexpr uint64_t kFileBytes = 1;
-// Indexed by MarkerKind. Earlier releases ignore the last two.
-constexpr std::array<std::string_view, 4> kSuffixes{"writer", "early_flush", "connection",
-                                                    "blocked"};
+// Indexed by MarkerKind. Earlier releases ignore the last three.
+constexpr std::array<std::string_view, 5> kSuffixes{"writer", "early_flush", "connection",
+                                                    "blocked", "lost_flush"};
 constexpr int kCreationAttemptCountMax = 8;
 // Earlier releases take it for a client without markers.
 constexpr const char* kActiveFileName = "active";
@@ -75,8 +75,8 @@ void ClientDirectory::remove_client(const std::string& client_id, AttachmentId a
   const bool has_lost_flushes =
       std::ranges::count(markers, MarkerKind::EarlyFlush, &ClientMarker::kind) != 0;
   for (const ClientMarker& marker : markers) {
-    if (!has_lost_flushes || marker.kind == MarkerKind::Writer ||
-        marker.kind == MarkerKind::Blocked) {
+    if (!has_lost_flushes ||
+        (marker.kind != MarkerKind::EarlyFlush && marker.kind != MarkerKind::Connection)) {
       remove_marker(client_id, marker);
     }
   }

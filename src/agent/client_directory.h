@@ -19,6 +19,7 @@ enum class MarkerKind : uint8_t {
   EarlyFlush,  // The client may have seen flushes of the volume complete that are not durable.
   Connection,  // The client is connected, or the agent has ended its connection.
   Blocked,     // Another volume has lost the client's flushes, so that connection admits no write.
+  LostFlush,   // The client was the last to leave, and another volume had lost its flushes.
 };
 
 struct ClientMarker {

@@ -53,6 +53,7 @@ Result<void> CrossVolumeOrder::restore_clients() {
           directory_.add_marker(client_id, make_marker(MarkerKind::Connection)).has_value();
     }
     clients_[client_id] = {.may_reconnect = true,
+                           .is_retained = has_marker(MarkerKind::LostFlush),
                            .has_connection_marker = is_connected,
                            .has_early_flush_marker = has_marker(MarkerKind::EarlyFlush)};
   }
@@ -102,9 +103,7 @@ Result<void> CrossVolumeOrder::add_connection(const std::string& client_id) {
     ++client.connection_count;
     client.final_epoch.reset();
     client.may_reconnect = false;
-    for (auto& [other_id, other] : clients_) {
-      other.may_reconnect &= other.has_connection_marker;
-    }
+    release_retained_clients();
   } else {
     spdlog::warn("volume {}: refusing a connection: {}", volume_name_, added.error().message);
   }
@@ -134,7 +133,9 @@ Result<void> CrossVolumeOrder::add_connection_markers(const std::string& client_
 void CrossVolumeOrder::remove_connection(const std::string& client_id) {
   Client& client = clients_.at(client_id);
   if (--client.connection_count == 0) {
-    last_client_id_ = client_id;
+    if (!client.may_reconnect) {
+      retain_client(client_id, client);
+    }
     // The EarlyFlush marker alone protects what the client has flushed here.
     directory_.remove_marker(client_id, make_marker(MarkerKind::Writer));
     client.has_writer_marker = false;
@@ -149,11 +150,37 @@ void CrossVolumeOrder::remove_connection(const std::string& client_id) {
   update_clients();
 }
 
+void CrossVolumeOrder::retain_client(const std::string& client_id, Client& client) {
+  release_retained_clients();
+  client.is_retained = has_foreign_marker(client_id, MarkerKind::EarlyFlush);
+  if (has_lost_flush(client_id, client)) {
+    client.is_retained = true;
+    if (const auto added = directory_.add_marker(client_id, make_marker(MarkerKind::LostFlush));
+        !added) {
+      spdlog::warn("volume {}: {}", volume_name_, added.error().message);
+    }
+  }
+}
+
+void CrossVolumeOrder::release_retained_clients() {
+  for (auto& [client_id, client] : clients_) {
+    if (std::exchange(client.is_retained, false)) {
+      directory_.remove_marker(client_id, make_marker(MarkerKind::LostFlush));
+    }
+    client.may_reconnect &= client.has_connection_marker;
+  }
+}
+
 uint32_t CrossVolumeOrder::count_absent_clients(const std::string& client_id) {
   uint32_t absent_count = 0;
   for (auto& [id, client] : clients_) {
     if (client.connection_count == 0 && client.has_connection_marker && id != client_id) {
       if (runtime_.has_process_ended(id)) {
+        retain_client(id, client);
+        for (const MarkerKind kind :
+             {MarkerKind::Writer, MarkerKind::Connection, MarkerKind::Blocked}) {
+          directory_.remove_marker(id, make_marker(kind));
+        }
         client.may_reconnect = false;
         client.has_connection_marker = false;
       } else {
@@ -181,7 +208,8 @@ Result<void> CrossVolumeOrder::check_free_slot(const std::string& client_id,
 void CrossVolumeOrder::update_clients() {
   std::erase_if(clients_, [this](const auto& entry) {
     const auto& [client_id, client] = entry;
-    if (client.connection_count > 0 || client.may_reconnect || client.has_early_flush_marker) {
+    if (client.connection_count > 0 || client.may_reconnect || client.is_retained ||
+        client.has_early_flush_marker) {
       return false;
     }
     directory_.remove_client(client_id, attachment_id_);
@@ -205,17 +233,45 @@ bool CrossVolumeOrder::has_multi_volume_client() const {
   });
 }
 
-bool CrossVolumeOrder::may_hand_over() const {
-  return (last_client_id_.empty() || !depends_on_closed_volume(last_client_id_)) &&
-         std::ranges::none_of(
-             clients_, [this](const auto& entry) { return depends_on_closed_volume(entry.first); });
+ClosedVolumeFlushes CrossVolumeOrder::get_closed_volume_flushes() const {
+  ClosedVolumeFlushes state = ClosedVolumeFlushes::Saved;
+  for (const auto& [client_id, client] : clients_) {
+    if ((client.connection_count > 0 || client.may_reconnect || client.is_retained) &&
+        depends_on_closed_volume(client_id)) {
+      state = std::max(state, has_lost_flush(client_id, client) ? ClosedVolumeFlushes::Lost
+                                                                : ClosedVolumeFlushes::Unsaved);
+    }
+  }
+  return state;
+}
+
+bool CrossVolumeOrder::has_lost_flush(const std::string& client_id, const Client& client) const {
+  if (client.may_write) {
+    return false;
+  }
+  const auto list_markers = [&] {
+    return directory_.list_markers(client_id).value_or(std::vector<ClientMarker>());
+  };
+  std::vector<ClientMarker> evidence{make_marker(MarkerKind::Blocked),
+                                     make_marker(MarkerKind::LostFlush)};
+  for (const ClientMarker& marker : list_markers()) {
+    if (marker.kind == MarkerKind::EarlyFlush && marker.volume_id != volume_id_ &&
+        directory_.has_attachment_ended(marker.attachment_id).value_or(false)) {
+      evidence.push_back(marker);
+    }
+  }
+  // An attachment that has ended cleanly since the first listing has removed its marker.
+  return std::ranges::any_of(list_markers(), [&](const ClientMarker& marker) {
+    return std::ranges::count(evidence, marker) != 0;
+  });
 }
 
 bool CrossVolumeOrder::depends_on_closed_volume(const std::string& client_id) const {
   const auto markers = directory_.list_markers(client_id);
   return !markers || std::ranges::any_of(*markers, [&](const ClientMarker& marker) {
     if (marker.kind != MarkerKind::EarlyFlush || marker.volume_id == volume_id_) {
-      return marker == make_marker(MarkerKind::Blocked);
+      return marker == make_marker(MarkerKind::Blocked) ||
+             marker == make_marker(MarkerKind::LostFlush);
     }
     const ClientMarker connection{marker.volume_id, marker.attachment_id, MarkerKind::Connection};
     return std::ranges::count(*markers, connection) == 0 ||

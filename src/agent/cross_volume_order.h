@@ -8,6 +8,9 @@
 //
 // The EarlyFlush marker of an attachment that has lost its flushes stays. It holds back the
 // client's writes to other volumes, on each connection until the client itself closes that.
+//
+// The guest of the last client to leave may continue in another process, after a migration or a
+// restore. So the attachment remembers such a client until the next one connects.
 #pragma once
 
 #include <map>
@@ -19,6 +22,9 @@
 #include "volume/volume.h"
 
 namespace firn {
+
+// The state of a client's flushes of the other volumes that it has closed or lost. Worst last.
+enum class ClosedVolumeFlushes : uint8_t { Saved, Unsaved, Lost };
 
 // One per attachment. A request counts as one of every connected client. Destroying the object
 // leaves the markers, for the next agent process.
@@ -51,8 +57,9 @@ class CrossVolumeOrder {
   Result<void> check_free_slot(const std::string& client_id, uint32_t connection_count,
                                uint32_t max_connections);
 
-  // The destination of a migration learns only of the early flushes of volumes that it opens.
-  bool may_hand_over() const;
+  // The worst state among the current clients and the last that has left. A process that continues
+  // their guest learns only of the early flushes of volumes that it opens.
+  ClosedVolumeFlushes get_closed_volume_flushes() const;
   bool may_write() const { return may_write_; }
   // Returns when may_write() is true, or there is no volume. One call at a time.
   Task<> wait_until_writable();
@@ -75,6 +82,7 @@ class CrossVolumeOrder {
     uint32_t connection_count = 0;
     // The agent has ended the connection. QEMU reconnects only at its next request.
     bool may_reconnect = false;
+    bool is_retained = false;  // It was the last to leave, with early flushes of another volume.
     bool has_connection_marker = false;
     bool has_early_flush_marker = false;
     bool has_writer_marker = false;
@@ -88,6 +96,11 @@ class CrossVolumeOrder {
   bool has_foreign_marker(const std::string& client_id, MarkerKind kind) const;
   // Whether a volume that the client has closed or lost may lack its flushes.
   bool depends_on_closed_volume(const std::string& client_id) const;
+  // Whether another volume has certainly ended without confirming the client's flushes.
+  bool has_lost_flush(const std::string& client_id, const Client& client) const;
+  // Precedes the removal of the Connection marker, by which other attachments report a loss.
+  void retain_client(const std::string& client_id, Client& client);
+  void release_retained_clients();
   Result<void> add_connection_markers(const std::string& client_id, Client& client);
   // For a connection that the client itself opens or closes.
   Result<void> remove_ended_markers(const std::string& client_id, bool is_connecting);
@@ -114,7 +127,6 @@ class CrossVolumeOrder {
   std::shared_ptr<OwnerClient> source_;
   Volume* volume_ = nullptr;
   std::map<std::string, Client> clients_;
-  std::string last_client_id_;  // Of the latest client that has closed its connections.
   bool may_write_ = true;
   bool is_write_waiting_ = false;
   bool is_releasing_ = false;  // No marker is added or used until the current ones are removed.

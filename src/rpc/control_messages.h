@@ -155,6 +155,9 @@ struct VolumeStatus {
   std::optional<uint64_t> used_bytes;
   uint64_t recovered_write_unix_us = 0;  // As in the reply to the attach.
   std::optional<FlushMode> flush_mode;   // The one in effect, which may lag behind the record.
+  // Whether the clients' flushes of other volumes, which they have closed or lost, are "saved",
+  // "unsaved" or "lost". Includes the last client that has left.
+  std::string closed_volume_flushes;
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
@@ -164,7 +167,7 @@ struct VolumeStatus {
               map_load_count, map_counting, reads, writes, flushes, throttled_seconds)
   FIRN_ADDED_FIELDS(multi_volume_client, last_write_unix_us, column_garbage_bytes,
                     backpressure_seconds, snapshot_bytes, slow_disk_ids, used_bytes,
-                    recovered_write_unix_us, flush_mode)
+                    recovered_write_unix_us, flush_mode, closed_volume_flushes)
 };
 
 // Like the following agent requests, fails with ErrorCode::NotFound if the agent does not have the

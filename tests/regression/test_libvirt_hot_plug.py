@@ -62,6 +62,29 @@ def test_restore_is_refused_until_a_hot_plugged_volume_has_saved_its_writes(clus
     assert cluster.get_volume_status("plugged")["undurable_bytes"] == 0
 
 
+@pytest.mark.parametrize("is_hot_plugged,state,message", [
+    (False, "unsaved", "has flushed another volume"),
+    (True, "unsaved", "has flushed another volume"),
+    (True, "lost", "may have lost writes"),
+])
+def test_restore_is_refused_unless_the_flushes_of_closed_volumes_are_saved(
+    cluster, host, is_hot_plugged, state, message
+):
+    """A wrapper reports `state`, because QEMU unplugs a disk only in the first 2 s of a stall."""
+    if is_hot_plugged:
+        start_with_plugged_volume(cluster, host)
+    else:
+        start_with_own_volume(cluster, host, "guest")
+    host.wrap_program(
+        "firn", f"""[ "$2" = status ] && {{ firn "$@" | sed 's/"saved"/"{state}"/'; exit; }}"""
+    )
+    host.run_virsh("managedsave", "guest")
+    assert message in host.try_virsh("start", "guest").stderr
+    (host.directory / "bin/firn").unlink()
+    host.run_virsh("start", "guest")
+    assert "restored" in host.run_virsh("domstate", "--reason", "guest")
+
+
 def test_guest_with_an_unwritten_hot_plugged_volume_is_restored_after_an_agent_crash(cluster, host):
     start_with_plugged_volume(cluster, host)
     host.run_virsh("managedsave", "guest")

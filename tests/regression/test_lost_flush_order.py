@@ -136,7 +136,6 @@ def test_migration_does_not_release_a_write_that_follows_a_lost_flush(volumes):
     assert cluster.get_volume_status("data")["attachment_id"] == source_id
 
 
-@mark_known_bug("N220", is_deterministic=False)
 def test_exit_of_the_source_does_not_release_a_write_that_follows_a_lost_flush(volumes):
     cluster = volumes.cluster
     volumes.lose_log()
@@ -184,9 +183,7 @@ def test_cancelled_migration_blocks_no_write_of_a_client_that_has_closed_it(star
     assert is_admitted
 
 
-@pytest.mark.parametrize("is_cancelled", [
-    False, pytest.param(True, marks=mark_known_bug("N220", is_deterministic=False)),
-])
+@pytest.mark.parametrize("is_cancelled", [False, True])
 def test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client(start_cluster, is_cancelled):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="8G", agent_count=3)
     source = cluster.attach_new_volume("log", "1M")
@@ -344,11 +341,23 @@ def test_end_of_a_migration_with_a_healthy_source_blocks_no_write(start_cluster,
     check_promise(is_admitted, "the write waits")
 
 
-@mark_known_bug("N300", is_deterministic=False)
-def test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable(volumes):
-    cluster = volumes.cluster
-    shut_down_socket(volumes.log)
-    shut_down_socket(volumes.data)
+def check_detach_forbids_restore(cluster):
     cluster.start_command("volume", "detach", "data").wait_for_output()
     restorable = cluster.get_volume_status("data")["restorable_attachments"]
     check_promise(not restorable, "a saved guest could continue in a new process")
+
+
+def test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable(volumes):
+    shut_down_socket(volumes.log)
+    shut_down_socket(volumes.data)
+    clients = Path(volumes.log_attachment["socket_path"]).parents[1] / "clients"
+    wait_until(lambda: not list(clients.glob("*/*.connection")), "the connections have ended")
+    check_detach_forbids_restore(volumes.cluster)
+
+
+@mark_known_bug("N300", is_deterministic=False)
+def test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable(volumes):
+    volumes.cluster.inject_fault("kill", "agent0")
+    shut_down_socket(volumes.log)
+    shut_down_socket(volumes.data)
+    check_detach_forbids_restore(volumes.cluster)

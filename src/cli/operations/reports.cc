@@ -70,6 +70,7 @@ Json describe_status(const VolumeStatus& status, uint64_t used_bytes) {
       {"throttled_seconds", status.throttled_seconds},
       {"connection_count", status.connection_count},
       {"multi_volume_client", status.multi_volume_client},
+      {"closed_volume_flushes", status.closed_volume_flushes},
       {"whole_column_count", status.whole_column_count},
       {"unreadable_ranges", describe_ranges(status.unreadable_ranges)},
       {"written_bytes", status.written_bytes},

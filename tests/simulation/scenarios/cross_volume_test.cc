@@ -118,6 +118,33 @@ class CrossVolumeTest : public testing::Test, protected Scenario {
     EXPECT_TRUE(has_succeeded(written));
   }
 
+  // The client then has no connection, and its flush of `log_volume` is unsaved or lost.
+  void close_volumes_after_early_flush(bool is_lost) {
+    connect(data_volume, client);
+    flush_log_early();
+    log_volume.connection.reset();
+    if (is_lost) {
+      attach(log_volume, 1);
+      world.get_network().heal_partitions();
+      world.run_for(10s);
+    }
+    data_volume.connection.reset();
+    world.run_for(100ms);
+    EXPECT_EQ(get_status(data_volume).closed_volume_flushes, is_lost ? "lost" : "unsaved");
+  }
+
+  VolumeRecord get_data_record() {
+    const auto records = cluster.list_records<VolumeRecord>();
+    return *std::ranges::find(records, data_volume.name, &VolumeRecord::name);
+  }
+
+  VolumeRecord detach_data() {
+    const DetachVolumeRequest request{data_volume.name, false,
+                                      data_volume.attachment.attachment_id};
+    EXPECT_TRUE(is_success(world.run(cluster.call(get_agent(0), request))));
+    return get_data_record();
+  }
+
   uint8_t recover_counter(CounterVolume& target) {
     attach(target, 1);
     connect(target, destination_client);
@@ -281,6 +308,63 @@ TEST_F(CrossVolumeTest, DetachOfTheSourceWaitsForEarlyFlushesOfItsLastClient) {
   data_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
   EXPECT_TRUE(has_error_code(world.run(cluster.call(get_agent(0), detach)), ErrorCode::Busy));
   expect_data_write_waits_for_log(destination_client);
+}
+
+TEST_F(CrossVolumeTest, LostFlushOfTheLastClientCancelsItsMigrationAfterAnAgentRestart) {
+  close_volumes_after_early_flush(/*is_lost=*/true);
+  const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), request))));
+  restart_agent();
+  const VolumeRecord record = detach_data();
+  EXPECT_FALSE(record.attachment);
+  EXPECT_TRUE(record.list_restorable_attachments().empty());
+}
+
+TEST_F(CrossVolumeTest, LostFlushOfTheLastClientPreventsARestoreAfterAReboot) {
+  close_volumes_after_early_flush(/*is_lost=*/true);
+  ASSERT_TRUE(is_success(world.run(get_agent(0).agent->stop(10s))));
+  Cluster::cut_power(get_agent(0));
+  cluster.start_node(get_agent(0));
+  world.run_for(30s);
+  EXPECT_FALSE(get_data_record().is_attached());
+  EXPECT_TRUE(get_data_record().list_restorable_attachments().empty());
+}
+
+TEST_F(CrossVolumeTest, UnsavedFlushOfTheLastClientPreventsARestoreAfterAnAgentRestart) {
+  close_volumes_after_early_flush(/*is_lost=*/false);
+  restart_agent();
+  EXPECT_TRUE(detach_data().list_restorable_attachments().empty());
+}
+
+TEST_F(CrossVolumeTest, LostFlushOfAnEarlierClientPreventsNoRestore) {
+  close_volumes_after_early_flush(/*is_lost=*/true);
+  restart_agent();
+  connect(data_volume, get_agent(0).get_host().add_process("other_client"));
+  EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
+  data_volume.connection.reset();
+  EXPECT_EQ(detach_data().list_restorable_attachments().size(), 1);
+}
+
+TEST_F(CrossVolumeTest, ClientThatExitsJustAfterAFlushIsRestorable) {
+  connect(data_volume, client);
+  connect(log_volume, client);
+  ASSERT_TRUE(is_success(world.run(write_counter(log_volume, 1, nbd::kFlagFua))));
+  log_volume.connection.reset();
+  data_volume.connection.reset();
+  EXPECT_EQ(detach_data().list_restorable_attachments().size(), 1);
+}
+
+TEST_F(CrossVolumeTest, ClientOfACancelledMigrationWritesAtOnceIfTheSourceIsHealthy) {
+  attach(data_volume, 1);
+  const OpenIncomingRequest request{log_volume.name, log_volume.attachment.attachment_id};
+  log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  connect(log_volume, destination_client);
+  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  log_volume.connection.reset();
+  const DetachVolumeRequest cancel{log_volume.name, false, log_volume.attachment.attachment_id};
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), cancel))));
+  connect(data_volume, destination_client);
+  EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
 }
 
 TEST_F(CrossVolumeTest, MigratedClientWaitsForWritesThatItFlushedOnTheDestination) {
