@@ -9,10 +9,56 @@ namespace {
 
 constexpr int kAttemptCountMax = 5;
 constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kProbeInterval = 2s;
+constexpr Duration kOutageTimeout = 20s;
 
 struct QueuedReplica {
   const VolumeRecord* volume = nullptr;
   uint32_t column_index = 0;
+};
+
+// Sends scrub requests to one disk. They have no timeout, so probes detect an outage: a server that
+// is unreachable, or a device that is stalled, for kOutageTimeout.
+class ScrubDiskClient {
+ public:
+  ScrubDiskClient(Clock& clock, RpcClient& rpc, const DiskReport& disk)
+      : clock_(clock), rpc_(rpc), disk_(disk.record), is_available_(disk.status.has_value()) {
+    if (is_available_) {
+      probes_.spawn(run_probes());
+    }
+  }
+
+  bool is_available() const { return is_available_; }
+
+  Task<Result<ReplicaReply>> send_request(ScrubColumnRequest request) {
+    std::optional<Result<ReplicaReply>> reply;
+    TaskScope call;
+    call.spawn(store_result(rpc_.call(disk_.address, request), reply, changed_));
+    while (!reply && is_available_) {
+      co_await changed_.wait();
+    }
+    co_return reply.value_or(make_error(ErrorCode::Unavailable, "the disk has stopped responding"));
+  }
+
+ private:
+  Task<> run_probes() {
+    const ProbeDiskRequest request{disk_.id};
+    TimePoint deadline = TimePoint::max();
+    while (true) {
+      co_await clock_.sleep_for(kProbeInterval);
+      const Result<DiskStatus> status = co_await rpc_.call(disk_.address, request);
+      deadline = status ? TimePoint::max() : std::min(deadline, clock_.get_time() + kOutageTimeout);
+      is_available_ = clock_.get_time() < deadline;
+      changed_.notify_all();
+    }
+  }
+
+  Clock& clock_;
+  RpcClient& rpc_;
+  const DiskRecord& disk_;
+  bool is_available_;
+  Condition changed_;
+  TaskScope probes_;
 };
 
 class Scrubber {
@@ -22,6 +68,7 @@ class Scrubber {
 
   Task<> scrub_disk(const DiskReport& disk, const std::vector<QueuedReplica>& replicas,
                     const ScrubOutcome& previous) {
+    ScrubDiskClient client(clock_, rpc_, disk);
     for (const QueuedReplica& replica : replicas) {
       const ScrubColumnRequest request{
           make_replica_target(*replica.volume, replica.column_index, disk.record.id)};
@@ -32,7 +79,7 @@ class Scrubber {
       if (previous.results.contains(key)) {
         result = previous.results.at(key);
       } else {
-        result = co_await scrub_replica(disk, request);
+        result = co_await scrub_replica(client, request);
       }
       if (result) {
         ++outcome.scrubbed_count;
@@ -49,17 +96,17 @@ class Scrubber {
 
  private:
   // A disk that is no longer a member needs no scrub.
-  Task<Result<void>> scrub_replica(const DiskReport& disk, ScrubColumnRequest request) {
+  Task<Result<void>> scrub_replica(ScrubDiskClient& client, ScrubColumnRequest request) {
     Result<void> result = make_error(ErrorCode::Unavailable, "the disk does not respond");
-    for (int attempt = 0; disk.status && attempt < kAttemptCountMax; ++attempt) {
-      const Result<ReplicaReply> reply = co_await rpc_.call(disk.record.address, request);
+    for (int attempt = 0; client.is_available() && attempt < kAttemptCountMax; ++attempt) {
+      const Result<ReplicaReply> reply = co_await client.send_request(request);
       if (!reply) {
         result = forward_error(reply);
         co_await clock_.sleep_for(kRetryInterval);
         continue;
       }
       const std::optional<ColumnState>& state = reply->status.newer_state;
-      if (!state || state->membership.find_member(disk.record.id) == nullptr) {
+      if (!state || state->membership.find_member(request.target.disk_id) == nullptr) {
         co_return {};
       }
       request.target.state = *state;

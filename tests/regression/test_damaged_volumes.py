@@ -11,8 +11,9 @@ from support.block_io import make_pattern, open_export, run_tool, verify_pattern
 from support.command_line import CommandLine
 from support.disk_images import find_copies, flip_bit, get_marker
 from support.etcd_gate import READ_PATH
+from support.images import start_piped_command
 from support.known_bugs import check_promise, mark_known_bug
-from support.polling import wait_until
+from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import KIB, MIB
 
 
@@ -248,6 +249,29 @@ def test_scrub_follows_a_replica_that_moves(start_cluster):
     time.sleep(1)
     cluster.run_command("disk", "drain", "server0/disk0", "--wait")
     assert scrub.wait_for_result()["failures"] == []
+
+
+def test_scrub_ends_when_disks_stop_responding(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1,
+                            settings={"server.scrub_bytes_per_second": "1M"})
+    volume_count = 10
+    for index in range(volume_count):
+        cluster.run_command("volume", "create", f"data{index}", "--size", MIB)
+        write_volume(cluster, MIB, name=f"data{index}")
+    with start_piped_command(cluster, "scrub", "--json") as scrub:
+        try:
+            assert b"scrubbed" in scrub.stderr.readline()
+            cluster.inject_fault("stall", "server1/disk0", "--seconds", 600)
+            cluster.inject_fault("pause", "server0")
+            output = scrub.communicate(timeout=TIMEOUT_SECONDS)[0]
+        finally:
+            scrub.kill()
+            cluster.inject_fault("heal")
+    assert scrub.returncode == 1
+    report = json.loads(output)
+    assert report["scrubbed_replica_count"] >= volume_count
+    disk_names = {failure.split(":")[0].split()[-1] for failure in report["failures"]}
+    assert disk_names == {"server0/disk0", "server1/disk0"}
 
 
 def test_status_finds_a_missing_replica_on_a_disk_with_as_many_others(cluster):
