@@ -307,6 +307,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N347: A large write waited beside the garbage of small detached volumes](bug-N347-large-write-beside-small-volumes.md)
 - [N348: A former member kept a column of a deleted volume](bug-N348-former-member-keeps-column.md)
 - [N360: `firn scrub` ran for minutes after a server lost power](bug-N360-scrub-waits-for-dead-server.md)
+- [N357: Detaches without writes used up the reserve (partly fixed)](bug-N357-detach-takes-reserve-slot.md)
+- [N358: Resizes used up the reserve](bug-N358-resize-takes-reserve-slot.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

@@ -357,7 +357,7 @@ Task<> Volume::write_final_checkpoint(Duration timeout) {
     co_return;
   }
   // A checkpoint must not be cancelled, so it runs on after the timeout.
-  tasks_.spawn(run_final_checkpoint());
+  tasks_.spawn(run_final_checkpoint(/*is_handover=*/false));
   co_await runtime_.wait_for(final_checkpoint_written_, timeout);
 }
 
@@ -365,7 +365,7 @@ Task<> Volume::write_handover_checkpoint(Duration timeout) {
   const TimePoint deadline = runtime_.get_time() + timeout;
   const GenerationStamp previous_stamp = get_committed_root().stamp;
   const uint64_t sequence = log_->get_durable_position().watermark.sequence;
-  tasks_.spawn(run_final_checkpoint());
+  tasks_.spawn(run_final_checkpoint(/*is_handover=*/true));
   while ((get_committed_root().stamp == previous_stamp ||
           get_committed_root().start.sequence < sequence) &&
          runtime_.get_time() < deadline) {
@@ -413,13 +413,18 @@ void Volume::set_flushes_wait(bool flushes_wait) {
   store_.writer.get_replicator().set_flush_mode(flushes_wait ? FlushMode::Durable : flush_mode_);
 }
 
-Task<> Volume::run_final_checkpoint() {
+Task<> Volume::run_final_checkpoint(bool is_handover) {
+  // On full disks, a map extent per detach would take the slots that freeing space needs.
+  const bool is_full = store_.columns.is_full();
   for (uint32_t index = 0; index < store_.extents.get_extents().size(); ++index) {
-    if (store_.extents.get(index).open) {
+    const Extent& extent = store_.extents.get(index);
+    if (extent.open && !(is_full && extent.kind == ExtentKind::Map)) {
       store_.extents.close(index);
     }
   }
-  co_await checkpointer_->write_checkpoint();
+  if (!is_full || is_handover || !checkpointer_->is_current()) {
+    co_await checkpointer_->write_checkpoint();
+  }
   co_await checkpointer_->wait_for_manifests();
   final_checkpoint_written_.notify_all();
 }
@@ -441,7 +446,7 @@ Result<void> Volume::apply_settings(const VolumeRecord& record) {
   if (record.size_bytes > store_.size_bytes) {
     store_.size_bytes = record.size_bytes;
     store_.map.grow(store_.size_bytes);
-    tasks_.spawn(checkpointer_->write_checkpoint({.is_urgent = true}));
+    tasks_.spawn(checkpointer_->commit_size());
   }
   return {};
 }

@@ -135,7 +135,7 @@ class Volume final : public BlockDevice {
                         ConnectionId connection_id = kSoleConnectionId);
   void apply_pause();
   Task<> run_temporary_pause();
-  Task<> run_final_checkpoint();
+  Task<> run_final_checkpoint(bool is_handover);
   Task<Result<void>> wait_for_lease();
   Task<> forward_notifications(Condition& source);
   void record_unreadable_range(ByteRange range);

@@ -150,6 +150,25 @@ Task<> Checkpointer::commit_recovered_directory(Root previous) {
   co_await commit_unchanged_map(std::move(root), log_.get_durable_position());
 }
 
+Task<> Checkpointer::commit_size() {
+  if (!store_.columns.is_full()) {
+    Options options{.is_urgent = true};
+    co_return co_await write_checkpoint(std::move(options));
+  }
+  ++urgent_count_;
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  Root root = committed_root_;
+  root.stamp = allocate_stamp();
+  root.settings.size_bytes = store_.size_bytes;
+  co_await commit_root(root);
+  --urgent_count_;
+}
+
+bool Checkpointer::is_current() const {
+  return !running_ && committed_position_.entry_index == log_.get_durable_position().entry_index &&
+         store_.map.get_dirty_bytes() == 0 && store_.extents.get_dead_bytes() == 0;
+}
+
 bool Checkpointer::try_commit_flush_entry(const LogPosition& end) {
   if (running_ ||
       std::max(committed_position_.entry_index, flush_end_entry_index_) + 1 != end.entry_index ||

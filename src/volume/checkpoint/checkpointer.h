@@ -33,6 +33,10 @@ class Checkpointer {
   // Commits the directory of the recovered root `previous` under this generation, as its first
   // root. Requires that the recovery changed nothing. Deletes no extent.
   Task<> commit_recovered_directory(Root previous);
+  // Returns when a root with the volume's present size is committed. Takes no slot of full disks.
+  Task<> commit_size();
+  // Whether a checkpoint would neither store a change nor delete an extent.
+  bool is_current() const;
   Condition& get_commit_condition() { return root_committed_; }
   Task<> wait_for_manifests() { return manifests_.wait_until_sent(); }
 
