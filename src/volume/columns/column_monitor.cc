@@ -25,6 +25,11 @@ constexpr Duration kWideCongestionTimeout = 30s;
 constexpr int kOutlierFactor = 3;
 // The controller reports a disk as missing after this silence.
 constexpr Duration kHangDuration = 4s;
+// The device operations for which an append can wait on a disk that also repairs: those of its own
+// pieces, of the repair, and of two rounds of the journal.
+constexpr int kBusyAppendOperationCount = 12;
+// After this wait for one member the others may be idle, so that get_longest_wait() is 0 for them.
+constexpr Duration kBacklogWaitMin = 1s;
 // Up to this many columns, they may overlap, and a few failed disks can leave none whole.
 constexpr size_t kNarrowColumnCountMax = 24;
 // A volume with fewer whole columns needs the others.
@@ -33,6 +38,26 @@ constexpr Duration kHeartbeatRetryIntervalMin = 50ms;
 constexpr Duration kHeartbeatRetryIntervalMax = 200ms;
 // Leaves time for many heartbeat attempts before the lease expires.
 constexpr Duration kLeaseRemainderMin = kLeaseDuration / 2;
+
+// The least `last_append_latency` of the disks that answer, or 0 if none has one. One operation on
+// the fastest device takes at most this long.
+Duration get_least_append_latency(const ColumnSet& columns, TimePoint now) {
+  std::optional<Duration> least_latency;
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    for (const Replica& replica : columns.get_write_set(index)) {
+      const Duration latency = replica.health->last_append_latency;
+      if (latency > 0ns && !columns.is_silent(replica, now)) {
+        least_latency = std::min(least_latency.value_or(latency), latency);
+      }
+    }
+  }
+  return least_latency.value_or(0ns);
+}
+
+bool may_have_backlog(const ColumnMembership& membership, const Replica& replica, TimePoint now) {
+  return membership.find_member(replica.disk_id)->state == MemberState::Joining ||
+         replica.health->get_longest_wait(now) >= kBacklogWaitMin;
+}
 
 }  // namespace
 
@@ -195,11 +220,14 @@ std::string ColumnMonitor::get_server_name(DiskId disk_id) const {
 
 // A stalled disk has failed if it has been silent for kOutlierFactor times as long as any request
 // to another server has recently waited. Otherwise its stall may be the onset of a general
-// overload. Two disks that hang do not excuse each other.
+// overload. Two disks that hang do not excuse each other. If all disks are slow, a silence
+// that a backlog explains is no failure.
 std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
   std::map<std::string, Duration> longest_waits;  // By server.
   std::map<std::string, Duration> longest_waits_without_hangs;
   std::map<DiskId, Duration> silence_durations;
+  const Duration busy_silence_max =
+      std::min(kBusyAppendOperationCount * get_least_append_latency(columns_, now), kHangDuration);
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     for (const Replica& replica : columns_.get_write_set(index)) {
       const DiskHealth& health = *replica.health;
@@ -215,7 +243,9 @@ std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
         Duration& longest_wait = longest_waits_without_hangs[server_name];
         longest_wait = std::max(longest_wait, health.get_longest_wait(now));
       }
-      if (columns_.is_stalled(health, now)) {
+      const bool may_be_busy = silence_duration < busy_silence_max &&
+                               may_have_backlog(columns_.get_membership(index), replica, now);
+      if (columns_.is_stalled(health, now) && !may_be_busy) {
         silence_durations[replica.disk_id] = silence_duration;
       }
     }

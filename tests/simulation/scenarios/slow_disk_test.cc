@@ -116,5 +116,57 @@ TEST(SlowDiskTest, WritesDoNotStopWhileItHasSpace) {
   }
 }
 
+// Three servers whose disks take 400 ms per operation after `onset_delay`.
+struct SlowClusterScenario : Scenario {
+  explicit SlowClusterScenario(Duration onset_delay) : Scenario({.server_count = 3}, 32 * kMiB) {
+    world.run_for(onset_delay);
+    for (size_t index = 0; index < 3; ++index) {
+      get_server(index).disks[0]->get_conditions().latency = {400ms, 440ms};
+    }
+  }
+
+  // Offers 10 MiB/s, and returns the membership of the column afterwards.
+  ColumnMembership write_for_duration(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      if (guest.get_pending_count() == 0) {
+        guest.submit_request(
+            {nbd::Command::Write, write_count++ % 32 * kSectorsPerMiB, kSectorsPerMiB});
+      }
+      world.run_for(100ms);
+    }
+    return volume.read_record().columns.front();
+  }
+
+  uint32_t write_count = 0;
+};
+
+// An append takes one to five operations, depending on the phase of its disk's journal.
+TEST(SlowClusterTest, UnequalAppendLatenciesDropNoCopy) {
+  for (Duration onset_delay{}; onset_delay < 1s; onset_delay += 100ms) {
+    SlowClusterScenario scenario(onset_delay);
+    EXPECT_EQ(scenario.write_for_duration(8s).version, 1) << to_seconds(onset_delay);
+  }
+}
+
+TEST(SlowClusterTest, AJoiningMemberIsNotDroppedForTheLoadOfItsCopy) {
+  for (Duration onset_delay{}; onset_delay < 1s; onset_delay += 250ms) {
+    SlowClusterScenario scenario(onset_delay);
+    scenario.get_server(1).process.pause();
+    ASSERT_EQ(scenario.write_for_duration(15s).count_members(MemberState::Absent), 1);
+    scenario.get_server(1).process.resume();
+    const ColumnMembership membership = scenario.write_for_duration(100s);
+    // The member is absent in version 2, joining in version 3 and active in version 4.
+    EXPECT_LE(membership.version, 4) << to_seconds(onset_delay);
+    EXPECT_EQ(membership.count_members(MemberState::Absent), 0) << to_seconds(onset_delay);
+  }
+}
+
+TEST(SlowClusterTest, AHungDiskIsDroppedAfterFourSeconds) {
+  SlowClusterScenario scenario(0ms);
+  ASSERT_EQ(scenario.write_for_duration(10s).version, 1);
+  scenario.get_server(1).disks[0]->stall(1h);
+  EXPECT_EQ(scenario.write_for_duration(4500ms).count_members(MemberState::Absent), 1);
+}
+
 }  // namespace
 }  // namespace firn::sim
