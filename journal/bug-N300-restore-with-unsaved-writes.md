@@ -31,4 +31,4 @@ appear as lost although they saved everything. A save runs one more `volume stat
 
 **Still open:** Found by the developer (a model). A volume that the guest unplugs while its agent is down keeps its `connection` marker, so neither a detach nor a handover takes it for closed.
 Counting every volume of an ended process as closed would hold healthy guests back where an agent cannot tell processes apart.
-`test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable` is expected to fail. Also, the detach forbids the restore in a second update of the record, which a crash can omit.
+`test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable` is expected to fail.

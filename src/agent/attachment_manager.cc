@@ -184,14 +184,11 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
     co_return Result<void>{};
   }
   co_await volume.write_final_checkpoint(kFinalCheckpointTimeout);
+  const bool is_restorable = attachment.get_closed_volume_flushes() == ClosedVolumeFlushes::Saved;
   while (true) {
-    Result<void> released =
-        co_await release_volume(environment_.metadata, request.name, volume.get_status());
-    if (released && attachment.get_closed_volume_flushes() != ClosedVolumeFlushes::Saved) {
-      released =
-          co_await forbid_restore(environment_.metadata, request.name, attachment.get_record().id);
-    }
-    if (released || has_error_code(released, ErrorCode::NotFound)) {
+    const Result<void> released = co_await release_volume(environment_.metadata, request.name,
+                                                          volume.get_status(), is_restorable);
+    if (released) {
       break;
     }
     spdlog::warn("volume {}: cannot record the detach: {}", request.name, released.error().message);

@@ -67,17 +67,4 @@ Task<Result<void>> request_clean_detach(Clock& clock, MetadataStore& metadata, R
   co_return Result<void>{};
 }
 
-Task<Result<void>> forbid_restore(MetadataStore& metadata, std::string name,
-                                  AttachmentId attachment_id) {
-  const auto forbid = [attachment_id](VolumeRecord& record) -> Result<void> {
-    for (EndedAttachment& ended : record.ended_attachments) {
-      ended.has_current_content &= ended.id != attachment_id;
-    }
-    return {};
-  };
-  const auto updated = co_await update_volume(metadata, name, forbid);
-  FIRN_CO_RETURN_IF_ERROR(updated);
-  co_return Result<void>();
-}
-
 }  // namespace firn

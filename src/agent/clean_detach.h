@@ -1,4 +1,4 @@
-// The detach that lets an owner save its writes before a forced attach, and what a detach permits.
+// Lets the owner of a volume save its writes before a forced attach fences it.
 #pragma once
 
 #include "metadata/record_store.h"
@@ -11,9 +11,5 @@ namespace firn {
 // again.
 Task<Result<void>> request_clean_detach(Clock& clock, MetadataStore& metadata, RpcClient& rpc,
                                         VolumeRecord record);
-
-// Removes an ended attachment from VolumeRecord::list_restorable_attachments().
-Task<Result<void>> forbid_restore(MetadataStore& metadata, std::string name,
-                                  AttachmentId attachment_id);
 
 }  // namespace firn

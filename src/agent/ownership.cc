@@ -266,15 +266,19 @@ Task<Result<void>> mark_attachment_stopped(MetadataStore& store, std::string nam
                             });
 }
 
-Task<Result<void>> release_volume(MetadataStore& store, std::string name, VolumeStatus status) {
+Task<Result<void>> release_volume(MetadataStore& store, std::string name, VolumeStatus status,
+                                  bool is_restorable) {
   return update_if_attached(
-      store, std::move(name), status.attachment_id, [status](VolumeRecord& record) {
+      store, std::move(name), status.attachment_id, [status, is_restorable](VolumeRecord& record) {
         record_saved_state(record, status);
         const bool has_written = status.written_bytes != 0 || status.zeroed_bytes != 0;
         if (!has_written && !record.incoming) {
           record_unchanged_generation(record, status.generation);
         }
         record_clean_end(record, has_written);
+        for (EndedAttachment& ended : record.ended_attachments) {
+          ended.has_current_content &= is_restorable || ended.id != status.attachment_id;
+        }
       });
 }
 

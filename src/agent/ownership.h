@@ -53,7 +53,8 @@ Task<Result<void>> mark_attachment_stopped(MetadataStore& store, std::string nam
                                            VolumeStatus status);
 // Ends an attachment that has stopped serving and has saved everything. The incoming attachment, if
 // any, becomes the owner.
-Task<Result<void>> release_volume(MetadataStore& store, std::string name, VolumeStatus status);
+Task<Result<void>> release_volume(MetadataStore& store, std::string name, VolumeStatus status,
+                                  bool is_restorable);
 
 // Like release_volume(), but only while `incoming_id` is the incoming attachment. Returns whether
 // the attachment of `status` has ended. If not, no earlier call can still take effect.

@@ -1,7 +1,6 @@
 // `firn volume attach`, `libvirt-xml`, `detach`, `sync` and `wait`.
 #include <CLI/CLI.hpp>
 
-#include "agent/clean_detach.h"
 #include "base/quantities.h"
 #include "cli/commands/cluster_action.h"
 #include "cli/commands/command_tree.h"
@@ -127,6 +126,19 @@ CommandOutput describe_snapshot_detach(const std::string& name, size_t detached_
                               : fmt::format("Detached snapshot '{}'.\n", name)};
 }
 
+Task<Result<void>> forbid_restore(ClusterClient& client, std::string name,
+                                  AttachmentId attachment_id) {
+  const auto forbid = [attachment_id](VolumeRecord& record) -> Result<void> {
+    for (EndedAttachment& ended : record.ended_attachments) {
+      ended.has_current_content &= ended.id != attachment_id;
+    }
+    return {};
+  };
+  const auto updated = co_await update_volume(*client.metadata, name, forbid);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return Result<void>();
+}
+
 CommandTask run_detach(ClusterClient& client, const AttachmentArguments& arguments) {
   const auto attachment_id = parse_optional_id(arguments.attachment_id);
   FIRN_CO_RETURN_IF_ERROR(attachment_id);
@@ -153,8 +165,7 @@ CommandTask run_detach(ClusterClient& client, const AttachmentArguments& argumen
                                         : "Every acknowledged write is saved.");
   }
   if (*attachment_id && arguments.forbids_restore) {
-    const Result<void> forbidden =
-        co_await forbid_restore(*client.metadata, arguments.name, **attachment_id);
+    const Result<void> forbidden = co_await forbid_restore(client, arguments.name, **attachment_id);
     FIRN_CO_RETURN_IF_ERROR(forbidden);
   }
   if (*attachment_id) {
