@@ -5,6 +5,7 @@
 #include "agent/owner_client.h"
 #include "metadata/provisioning_records.h"
 #include "metadata/record_store.h"
+#include "metadata/reservation_records.h"
 
 namespace firn {
 namespace {
@@ -52,13 +53,19 @@ Task<Result<void>> send_limit_request(VolumeEnvironment environment, RpcClient& 
 // others accordingly, and returns the limit of `volume`.
 Task<uint64_t> estimate_charge_limit(VolumeEnvironment environment, RpcClient& rpc,
                                      ProjectRecord project, Volume& volume) {
+  const std::string prefix = get_reservation_prefix(project.id);
+  const auto reservations = co_await list_reservations(environment.metadata, prefix);
   const auto listing = co_await list_readable_records<VolumeRecord>(environment.metadata);
   if (!listing) {
     co_return project.quota_bytes;
   }
   uint64_t attached_count = 1;
   std::vector<ProjectVolume> others;
+  std::map<VolumeId, uint64_t> snapshot_bytes;
   for (const VolumeRecord& record : listing->records) {
+    if (record.id == volume.get_id() && may_be_flattening(record)) {
+      snapshot_bytes[record.id] = volume.limit_charge(std::nullopt).snapshot_bytes;
+    }
     if (record.project == project.name && record.id != volume.get_id()) {
       others.push_back({&record});
       attached_count += record.is_attached() ? 1 : 0;
@@ -73,6 +80,14 @@ Task<uint64_t> estimate_charge_limit(VolumeEnvironment environment, RpcClient& r
     uint64_t charged_bytes = own_bytes;
     for (const ProjectVolume& other : others) {
       charged_bytes += other.get_charged_bytes();
+      if (may_be_flattening(*other.record)) {
+        snapshot_bytes[other.record->id] =
+            other.reply ? other.reply->snapshot_bytes : other.record->snapshot_bytes;
+      }
+    }
+    if (reservations) {
+      charged_bytes += sum_unused_reservations(*reservations, project.id, snapshot_bytes,
+                                               environment.runtime.get_unix_time());
     }
     return (project.quota_bytes - std::min(project.quota_bytes, charged_bytes)) / attached_count;
   };

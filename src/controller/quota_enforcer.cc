@@ -9,6 +9,7 @@ namespace {
 
 constexpr int kProbesPerRound = 2;
 constexpr int kPollsPerRound = 10;
+constexpr int64_t kRenewalIntervalSeconds = 10;
 
 bool is_attached_in_project(const VolumeRecord& record) {
   return record.is_attached() && !record.project.empty();
@@ -43,6 +44,8 @@ Task<> QuotaEnforcer::run_rounds() {
   }
   while (true) {
     const TimePoint start_time = context_.runtime.get_time();
+    // Read first: an operation that ends before the samples is then counted twice, not omitted.
+    co_await load_reservations();
     std::vector<Attachment> attachments = list_attachments();
     co_await send_requests(attachments);
     std::erase_if(attachments, [](const Attachment& attachment) { return !attachment.reply; });
@@ -59,6 +62,7 @@ Task<> QuotaEnforcer::run_rounds() {
     });
     co_await send_requests(attachments);
     co_await request_measurements();
+    co_await renew_reservations();
     co_await wait_for_next_round(start_time);
   }
 }
@@ -89,6 +93,42 @@ uint64_t QuotaEnforcer::get_quota_bytes(const std::string& project_name) const {
   return project == projects_->get_records().end() ? 0 : project->second.quota_bytes;
 }
 
+Task<> QuotaEnforcer::load_reservations() {
+  auto listing = list_reservations(context_.metadata, std::string(ReservationRecord::kPrefix));
+  auto reservations = co_await run_with_timeout(context_.runtime, context_.options.probe_interval,
+                                                std::move(listing));
+  if (reservations) {
+    reservations_ = std::move(*reservations);
+  }
+}
+
+Task<> QuotaEnforcer::renew_reservations() {
+  for (ReservationRecord reservation : reservations_) {
+    const Duration unix_time = context_.runtime.get_unix_time();
+    const auto snapshot_bytes = flatten_snapshot_bytes_.find(reservation.volume_id);
+    const auto is_running = [&](const auto& entry) {
+      return entry.second.id == reservation.volume_id && entry.second.reclaim_request_count != 0;
+    };
+    if (snapshot_bytes == flatten_snapshot_bytes_.end() || reservation.has_expired(unix_time) ||
+        unix_time / 1s < reservation.start_unix_seconds + kRenewalIntervalSeconds ||
+        reservation.size_bytes == 0 ||
+        std::ranges::none_of(context_.volumes.get_records(), is_running)) {
+      continue;
+    }
+    reservation.size_bytes = reservation.get_unused_bytes(snapshot_bytes->second);
+    reservation.initial_snapshot_bytes = snapshot_bytes->second;
+    reservation.start_unix_seconds = unix_time / 1s;
+    reservation.is_renewed = true;
+    auto renewal = context_.metadata.compare_and_swap(reservation.key, reservation.revision,
+                                                      encode_reservation(reservation));
+    const Result<Revision> renewed = co_await run_with_timeout(
+        context_.runtime, context_.options.probe_interval, std::move(renewal));
+    if (!renewed) {
+      break;
+    }
+  }
+}
+
 void QuotaEnforcer::assign_limits(std::vector<Attachment>& attachments) {
   std::map<std::string, uint64_t> charges = update_charges(attachments);
   std::map<std::string, std::vector<Attachment*>> attachments_by_project;
@@ -99,15 +139,22 @@ void QuotaEnforcer::assign_limits(std::vector<Attachment>& attachments) {
     const uint64_t quota_bytes = get_quota_bytes(project_name);
     const uint64_t used_bytes = std::min(quota_bytes, charges[project_name]);
     const uint64_t excess_bytes = charges[project_name] - used_bytes;
+    uint64_t free_bytes = quota_bytes - used_bytes;
+    if (quota_bytes != 0) {
+      free_bytes -= std::min(
+          free_bytes,
+          sum_unused_reservations(reservations_, projects_->get_records().at(project_name).id,
+                                  flatten_snapshot_bytes_, context_.runtime.get_unix_time()));
+    }
     std::vector<QuotaDemand> demands;
     std::ranges::transform(members, std::back_inserter(demands), &Attachment::demand);
-    const std::vector<uint64_t> shares = compute_quota_shares(quota_bytes - used_bytes, demands);
+    const std::vector<uint64_t> shares = compute_quota_shares(free_bytes, demands);
     for (size_t index = 0; index < members.size(); ++index) {
       // Above the quota, what a volume trims is not its own to allocate again.
       const uint64_t charged_bytes = members[index]->reply->charged_bytes;
       // An agent of an earlier release could not ask for more than its share.
       const uint64_t share_bytes =
-          members[index]->reply->waiting_bytes ? shares[index] : quota_bytes - used_bytes;
+          members[index]->reply->waiting_bytes ? shares[index] : free_bytes;
       members[index]->request.charged_bytes_max =
           quota_bytes == 0 ? kUnlimitedCharge
                            : charged_bytes - std::min(charged_bytes, excess_bytes) + share_bytes;
@@ -193,16 +240,22 @@ std::map<std::string, uint64_t> QuotaEnforcer::update_charges(
   }
   const ChargeSamples samples = std::exchange(sampled_bytes_, {});
   std::map<std::string, uint64_t> charges;
+  flatten_snapshot_bytes_.clear();
   for (const auto& [name, record] : context_.volumes.get_records()) {
     const bool awaits_measurement =
         has_unclean_end_in_project(record) &&
         (!is_measurement_requested(record) || record.reclaim_request_count != 0);
+    uint64_t snapshot_bytes = record.snapshot_bytes;
     if (const auto sample = samples.find(record.id);
         sample != samples.end() && (record.is_attached() || awaits_measurement)) {
       sampled_bytes_.insert(*sample);
+      snapshot_bytes = sample->second.snapshot_bytes;
       charges[record.project] += sample->second.charged_bytes;
     } else {
       charges[record.project] += compute_charged_bytes(record.live_bytes, record.snapshot_bytes);
+    }
+    if (may_be_flattening(record)) {
+      flatten_snapshot_bytes_[record.id] = snapshot_bytes;
     }
   }
   return charges;

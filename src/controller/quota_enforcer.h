@@ -9,6 +9,7 @@
 #include "controller/cluster_context.h"
 #include "controller/quota_shares.h"
 #include "metadata/provisioning_records.h"
+#include "metadata/reservation_records.h"
 #include "rpc/admin_messages.h"
 #include "rpc/quota_messages.h"
 
@@ -38,6 +39,10 @@ class QuotaEnforcer {
   Task<> wait_for_next_round(TimePoint start_time);
   std::vector<Attachment> list_attachments() const;
   uint64_t get_quota_bytes(const std::string& project_name) const;
+  // Keeps the previous `reservations_` if the metadata store does not answer.
+  Task<> load_reservations();
+  // Keeps the reservations of running flattens from expiring.
+  Task<> renew_reservations();
   void assign_limits(std::vector<Attachment>& attachments);
   // Has the controller's writer record the charge of volumes whose attachments ended uncleanly.
   Task<> request_measurements();
@@ -53,6 +58,9 @@ class QuotaEnforcer {
   std::optional<RecordSelection<VolumeRecord>> attached_;
   // The latest answers. A record has the charge as of the last clean detach only.
   ChargeSamples sampled_bytes_;
+  std::vector<ReservationRecord> reservations_;
+  // Of the volumes that may_be_flattening(), as of update_charges().
+  std::map<VolumeId, uint64_t> flatten_snapshot_bytes_;
   // The last attachment, for each volume that this controller has requested to measure.
   std::map<VolumeId, AttachmentId> measured_attachment_ids_;
   struct Writer {

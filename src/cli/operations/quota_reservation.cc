@@ -1,42 +1,28 @@
 #include "cli/operations/quota_reservation.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <absl/time/clock.h>
-
 #include "base/quantities.h"
 #include "cli/operations/projects.h"
+#include "metadata/reservation_records.h"
 
 namespace firn {
 namespace {
 
-constexpr int64_t kLifetimeSeconds = 120;
 constexpr Duration kWaitTimeout = 10s;
 constexpr Duration kPollInterval = 200ms;
-
-// A key under it has the value "BYTES UNIX_SECONDS".
-std::string get_reservation_prefix(const ProjectRecord& project) {
-  return fmt::format("quota_reservations/{}/", format_id(project.id));
-}
 
 // Adds up the reservations before `revision`, and removes those that have expired.
 Task<Result<uint64_t>> sum_earlier_reservations(ClusterClient& client, ProjectRecord project,
                                                 Revision revision) {
-  const Result<KeyValueList> list = co_await client.metadata->list(get_reservation_prefix(project));
-  FIRN_CO_RETURN_IF_ERROR(list);
+  const std::string prefix = get_reservation_prefix(project.id);
+  const auto reservations = co_await list_reservations(*client.metadata, prefix);
+  FIRN_CO_RETURN_IF_ERROR(reservations);
   uint64_t reserved_bytes = 0;
-  for (const KeyValue& entry : list->entries) {
-    const std::pair<std::string, std::string> fields =
-        absl::StrSplit(entry.value.value_or(""), ' ');
-    uint64_t size_bytes = 0;
-    int64_t start_seconds = 0;
-    if (!absl::SimpleAtoi(fields.first, &size_bytes) ||
-        !absl::SimpleAtoi(fields.second, &start_seconds) ||
-        std::abs(absl::ToUnixSeconds(absl::Now()) - start_seconds) > kLifetimeSeconds) {
-      const QuotaReservation expired{entry.key, entry.revision};
+  for (const ReservationRecord& reservation : *reservations) {
+    if (reservation.has_expired(client.runtime->get_unix_time())) {
+      const QuotaReservation expired{reservation.key, reservation.revision};
       co_await release_quota(client, expired);
-    } else if (entry.revision < revision) {
-      reserved_bytes += size_bytes;
+    } else if (reservation.revision < revision || reservation.is_renewed) {
+      reserved_bytes += reservation.size_bytes;
     }
   }
   co_return reserved_bytes;
@@ -62,15 +48,19 @@ Task<Result<void>> check_room(ClusterClient& client, ProjectRecord project, uint
 }  // namespace
 
 Task<Result<QuotaReservation>> reserve_quota(ClusterClient& client, ProjectRecord project,
-                                             uint64_t required_bytes) {
+                                             uint64_t required_bytes, VolumeId volume_id,
+                                             uint64_t initial_snapshot_bytes) {
   if (project.quota_bytes == 0 || required_bytes == 0) {
     FIRN_CO_RETURN_IF_ERROR(co_await check_quota(client, project, required_bytes));
     co_return QuotaReservation();
   }
   const std::string key =
-      get_reservation_prefix(project) + format_id(client.runtime->generate_random());
+      get_reservation_prefix(project.id) + format_id(client.runtime->generate_random());
   const std::optional<std::string> value =
-      fmt::format("{} {}", required_bytes, absl::ToUnixSeconds(absl::Now()));
+      encode_reservation({.size_bytes = required_bytes,
+                          .start_unix_seconds = client.runtime->get_unix_time() / 1s,
+                          .volume_id = volume_id,
+                          .initial_snapshot_bytes = initial_snapshot_bytes});
   const Result<Revision> revision = co_await client.metadata->compare_and_swap(key, 0, value);
   if (!revision) {
     co_return make_error(ErrorCode::Unavailable, "{}", revision.error().message);

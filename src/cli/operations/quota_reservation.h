@@ -15,9 +15,11 @@ struct QuotaReservation {
 };
 
 // Fails with ErrorCode::QuotaExceeded if the quota is used up or lacks `required_bytes`, and with
-// ErrorCode::Busy if earlier reservations hold that room for more than a few seconds.
+// ErrorCode::Busy if earlier reservations hold that room for more than a few seconds. The last two
+// parameters are for a flatten; see ReservationRecord.
 Task<Result<QuotaReservation>> reserve_quota(ClusterClient& client, ProjectRecord project,
-                                             uint64_t required_bytes);
+                                             uint64_t required_bytes, VolumeId volume_id = 0,
+                                             uint64_t initial_snapshot_bytes = 0);
 // A reservation that is not released expires after two minutes.
 Task<> release_quota(ClusterClient& client, QuotaReservation reservation);
 

@@ -15,13 +15,17 @@
 namespace firn {
 namespace {
 
-Task<uint64_t> measure_live_bytes(ClusterClient& client, VolumeRecord volume) {
+// Returns `volume` with the `live_bytes` and `snapshot_bytes` that its agent reports, if any.
+Task<VolumeRecord> measure_charge(ClusterClient& client, VolumeRecord volume) {
   if (const auto location = co_await locate_volume(client, volume.name);
       location && !location->address.empty()) {
     const auto status = co_await get_volume_status(client, location->address, volume.name);
-    co_return status ? status->live_bytes : volume.live_bytes;
+    if (status) {
+      volume.live_bytes = status->live_bytes;
+      volume.snapshot_bytes = status->snapshot_bytes;
+    }
   }
-  co_return volume.live_bytes;
+  co_return volume;
 }
 
 // Returns by how much `change` raises the volume's charge, or no value if it needs no room at all.
@@ -29,8 +33,8 @@ Task<Result<std::optional<uint64_t>>> estimate_growth(ClusterClient& client, Vol
                                                       SnapshotChange change) {
   // A snapshot adds the live data that no other snapshot holds, which is at most all of it.
   if (change.action == SnapshotAction::Create) {
-    const uint64_t live_bytes = co_await measure_live_bytes(client, volume);
-    co_return std::optional(live_bytes);
+    const VolumeRecord measured = co_await measure_charge(client, volume);
+    co_return std::optional(measured.live_bytes);
   }
   const auto list = co_await list_snapshots(client, volume.name, /*measure_usage=*/true);
   // A damaged snapshot must not prevent a rollback to another one.
@@ -69,6 +73,11 @@ Task<Result<QuotaReservation>> reserve_growth(ClusterClient& client, VolumeRecor
   FIRN_CO_RETURN_IF_ERROR(growth_bytes);
   if (!*growth_bytes) {
     co_return QuotaReservation();
+  }
+  if (change.action == SnapshotAction::Flatten) {
+    const VolumeRecord measured = co_await measure_charge(client, volume);
+    co_return co_await reserve_quota(client, **project, **growth_bytes, volume.id,
+                                     measured.snapshot_bytes);
   }
   co_return co_await reserve_quota(client, **project, **growth_bytes);
 }
