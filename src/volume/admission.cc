@@ -11,6 +11,8 @@ constexpr Duration kOverwriteLookupTimeout = 1s;
 constexpr Duration kMeasuredPageCost = 5us;
 // The excess over the limit up to which an overdraft may begin.
 constexpr uint64_t kExcessBytesMax = 4 * kMiB;
+// Bounds the excess that remains if the client cancels the trims that an overdraft relies on.
+constexpr uint64_t kOverdraftBytesMax = 64 * kMiB;
 
 // Of the thread's time, until the operation is in the map (journal/work-scheduler.md).
 Duration estimate_cost(const OperationPiece& operation) {
@@ -32,9 +34,11 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
   Waiter waiter;
   waiter.operation = operation;
   waiters_.push_back(waiter);
+  waiting_trim_count_ += waiter.is_trim() ? 1 : 0;
   const absl::Cleanup remove_waiter = [this, &waiter] {
     // A trim that is cancelled frees nothing, so the overdraft ends and the excess remains.
-    overdraft_bytes_ = waiter.freed_bytes ? 0 : overdraft_bytes_;
+    overdraft_bytes_ = waiter.is_trim() && waiter.mapped_bytes ? 0 : overdraft_bytes_;
+    waiting_trim_count_ -= waiter.is_trim() ? 1 : 0;
     waiter.unlink();
     if (!waiters_.empty()) {
       waiters_.front().became_first.notify_all();
@@ -42,7 +46,7 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
   };
   while (&waiters_.front() != &waiter) {
     if (is_measurement_due(waiter)) {
-      waiter.freed_bytes = co_await measure_freed_bytes(waiter);
+      waiter.mapped_bytes = co_await measure_mapped_bytes(waiter);
     } else {
       co_await waiter.became_first.wait();
     }
@@ -55,9 +59,9 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
     const TimePoint now = runtime.get_time();
     const std::optional<Obstacle> obstacle = find_obstacle(operation, now);
     if (!obstacle) {
-      overdraft_bytes_ += exceeds_quota(operation) ? operation.get_payload_bytes() : 0;
-      const uint64_t freed_bytes = std::exchange(waiter.freed_bytes, std::nullopt).value_or(0);
-      overdraft_bytes_ -= std::min(overdraft_bytes_, freed_bytes);
+      overdraft_bytes_ += exceeds_quota(operation) ? waiter.get_added_bytes() : 0;
+      overdraft_bytes_ -= std::min(overdraft_bytes_, waiter.get_freed_bytes());
+      waiter.mapped_bytes.reset();
       pacer_.add_write(operation.get_payload_bytes());
       work_.add_cost(estimate_cost(operation));
       co_return now;
@@ -79,6 +83,9 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
       log_.request_send();
     }
     co_await runtime.wait_for(log_.get_durable_condition(), obstacle->retry_delay);
+    if (is_measurement_due(waiter)) {
+      waiter.mapped_bytes = co_await measure_mapped_bytes(waiter);
+    }
     // Only a resident page shows that the write is an overwrite.
     if (operation.kind == OperationKind::Write &&
         (store_.columns.is_full() || waiter.reason == BackpressureReason::ProjectQuota) &&
@@ -197,37 +204,49 @@ uint64_t Admission::count_mapped_sectors(uint64_t sector, uint64_t sector_count)
 
 // The map must have every admitted operation, or it could show sectors that are freed already.
 bool Admission::is_measurement_due(const Waiter& waiter) {
-  return waiter.operation.kind == OperationKind::Zero && !waiter.freed_bytes &&
-         waiters_.front().reason == BackpressureReason::ProjectQuota &&
+  return waiting_trim_count_ != 0 &&
+         (waiter.is_trim() || waiter.operation.kind == OperationKind::Write) &&
+         !waiter.mapped_bytes && waiters_.front().reason == BackpressureReason::ProjectQuota &&
          !log_.get_oldest_undurable_time();
 }
 
-Task<uint64_t> Admission::measure_freed_bytes(const Waiter& trim) {
-  const uint64_t end_sector = trim.operation.sector + trim.operation.sector_count;
+Task<uint64_t> Admission::measure_mapped_bytes(const Waiter& waiter) {
+  const uint64_t end_sector = waiter.operation.sector + waiter.operation.sector_count;
+  // The first and end sectors of the earlier trims. The initial element ends the last gap.
+  std::vector<std::pair<uint64_t, uint64_t>> trims = {{end_sector, end_sector}};
   for (const Waiter& other : waiters_) {
-    if (&other == &trim) {
+    if (&other == &waiter) {
       break;
     }
-    if (other.operation.kind == OperationKind::Zero && other.operation.sector < end_sector &&
-        trim.operation.sector < other.operation.sector + other.operation.sector_count) {
-      co_return 0;
+    const uint64_t other_end_sector = other.operation.sector + other.operation.sector_count;
+    if (other.is_trim() && other.operation.sector < end_sector &&
+        waiter.operation.sector < other_end_sector) {
+      trims.emplace_back(other.operation.sector, other_end_sector);
     }
   }
-  uint64_t freed_bytes = 0;
-  for (uint64_t sector = trim.operation.sector; sector < end_sector; sector += kPageSectors) {
-    const uint64_t sector_count = std::min<uint64_t>(kPageSectors, end_sector - sector);
+  std::ranges::sort(trims);
+  uint64_t mapped_bytes = 0;
+  auto next_trim = trims.begin();
+  for (uint64_t sector = waiter.operation.sector; sector < end_sector;) {
+    if (next_trim->first <= sector) {
+      sector = std::max(sector, next_trim->second);
+      ++next_trim;
+      continue;
+    }
+    const uint64_t sector_count = std::min<uint64_t>(kPageSectors, next_trim->first - sector);
     const Result<MapPager::PagePins> pages =
         co_await run_with_timeout(store_.environment.runtime, kOverwriteLookupTimeout,
                                   store_.pager.load_range(sector, sector_count));
     if (!pages) {
       break;
     }
-    freed_bytes += count_mapped_sectors(sector, sector_count) * kSectorBytes;
+    mapped_bytes += count_mapped_sectors(sector, sector_count) * kSectorBytes;
+    sector += sector_count;
     if (work_.add_cost(kMeasuredPageCost)) {
       co_await work_.wait_for_slice();
     }
   }
-  co_return freed_bytes;
+  co_return mapped_bytes;
 }
 
 // The trims cannot pass the writes before them, so those writes may use what the trims will free.
@@ -240,8 +259,11 @@ bool Admission::is_covered_by_waiting_trims() {
   uint64_t added_bytes = overdraft_bytes_;
   uint64_t freed_bytes = 0;
   for (const Waiter& waiter : waiters_) {
-    added_bytes += waiter.operation.get_payload_bytes();
-    freed_bytes += waiter.freed_bytes.value_or(0);
+    added_bytes += waiter.get_added_bytes();
+    freed_bytes += waiter.get_freed_bytes();
+    if (added_bytes > freed_bytes + kOverdraftBytesMax) {
+      return false;
+    }
     if (freed_bytes >= added_bytes) {
       return true;
     }

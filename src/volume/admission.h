@@ -63,10 +63,18 @@ class Admission {
   struct Waiter : ListHook {
     OperationPiece operation;
     Condition became_first;  // Also notified when is_measurement_due().
-    // What a trim takes from the charge. Measured only while it waits behind a write at the quota.
-    std::optional<uint64_t> freed_bytes;
+    // See measure_mapped_bytes(). Measured only while a trim waits behind a write at the quota.
+    std::optional<uint64_t> mapped_bytes;
     std::optional<BackpressureReason> reason;  // As of its latest check.
     TimePoint wait_start_time = TimePoint::max();
+
+    bool is_trim() const { return operation.kind == OperationKind::Zero; }
+    // A lower bound of what the operation takes from the charge.
+    uint64_t get_freed_bytes() const { return is_trim() ? mapped_bytes.value_or(0) : 0; }
+    // An upper bound of what it adds to the charge.
+    uint64_t get_added_bytes() const {
+      return is_trim() ? 0 : operation.get_payload_bytes() - mapped_bytes.value_or(0);
+    }
   };
 
   // Reserves the operation's buffer space if there is no obstacle.
@@ -78,8 +86,8 @@ class Admission {
   // Returns 0 unless the pages of the range are resident.
   uint64_t count_mapped_sectors(uint64_t sector, uint64_t sector_count);
   bool is_measurement_due(const Waiter& waiter);
-  // Returns 0 if an earlier trim overlaps this one.
-  Task<uint64_t> measure_freed_bytes(const Waiter& trim);
+  // Returns the mapped bytes in the operation's range that no earlier waiting trim covers.
+  Task<uint64_t> measure_mapped_bytes(const Waiter& waiter);
   bool is_covered_by_waiting_trims();
   std::optional<Obstacle> check_pace(TimePoint now);
   // A limit on the undurable data is only a symptom while the log waits for space.
@@ -99,6 +107,7 @@ class Admission {
   SpaceRequester space_requester_{store_.columns};
   uint64_t charged_bytes_max_ = kUnlimitedCharge;
   uint64_t overdraft_bytes_ = 0;  // Written beyond the limit, and not yet made up for by trims.
+  size_t waiting_trim_count_ = 0;
   bool paused_ = false;
 };
 
