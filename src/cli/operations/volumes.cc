@@ -18,7 +18,8 @@
 namespace firn {
 namespace {
 
-Result<CreateVolumeRequest> make_request(const NewVolume& volume, const DefaultsRecord& defaults) {
+Result<CreateVolumeRequest> make_request(const NewVolume& volume, const DefaultsRecord& defaults,
+                                         const std::optional<VolumeRecord>& existing) {
   CreateVolumeRequest request{volume.name, volume.size_bytes.value_or(0),
                               volume.settings.stripe_width};
   VolumeRecord settings{
@@ -39,6 +40,14 @@ Result<CreateVolumeRequest> make_request(const NewVolume& volume, const Defaults
     }
     if (parent.rate_limits != RateLimits()) {
       settings.rate_limits = parent.rate_limits;
+    }
+  }
+  // The parent or the defaults may have changed since the request that this one repeats. A `fast`
+  // volume is never returned in place of a `durable` one.
+  if (existing) {
+    settings.rate_limits = existing->rate_limits;
+    if (existing->flush_mode == FlushMode::Durable) {
+      settings.flush_mode = FlushMode::Durable;
     }
   }
   FIRN_RETURN_IF_ERROR(apply_volume_change(volume.settings, settings));
@@ -62,15 +71,14 @@ Task<Result<ProjectRecord>> resolve_project(ClusterClient& client, std::string n
 // A clone is charged for the data that it inherits.
 Task<Result<QuotaReservation>> reserve_creation_quota(ClusterClient& client, ProjectRecord project,
                                                       NewVolume volume,
+                                                      std::optional<VolumeRecord> existing,
                                                       CreateVolumeRequest& request) {
-  const auto existing = co_await find_record<VolumeRecord>(*client.metadata, volume.name);
-  FIRN_CO_RETURN_IF_ERROR(existing);
   if (project.quota_bytes == 0) {
     co_return QuotaReservation();
   }
-  if (*existing) {
+  if (existing) {
     // An earlier controller ignores `must_exist`, and the volume may be deleted meanwhile.
-    FIRN_CO_RETURN_IF_ERROR(check_same_parameters(**existing, request));
+    FIRN_CO_RETURN_IF_ERROR(check_same_parameters(*existing, request));
     request.must_exist = true;
     co_return QuotaReservation();
   }
@@ -188,7 +196,13 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
   const Result<DefaultsRecord> defaults =
       co_await retry_for(*client.runtime, client.config.control.takeover_timeout, read_defaults);
   FIRN_CO_RETURN_IF_ERROR(defaults);
-  Result<CreateVolumeRequest> request = make_request(volume, *defaults);
+  const auto read_existing = [&] {
+    return find_record<VolumeRecord>(*client.metadata, volume.name);
+  };
+  const auto existing =
+      co_await retry_for(*client.runtime, client.config.control.takeover_timeout, read_existing);
+  FIRN_CO_RETURN_IF_ERROR(existing);
+  Result<CreateVolumeRequest> request = make_request(volume, *defaults, *existing);
   FIRN_CO_RETURN_IF_ERROR(request);
   if (!request->project.empty() || !request->labels.empty()) {
     // A controller of release 0.1.0 would ignore both.
@@ -201,7 +215,7 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
     const Result<ProjectRecord> project = co_await resolve_project(client, request->project);
     FIRN_CO_RETURN_IF_ERROR(project);
     request->project_id = project->id;
-    reservation = co_await reserve_creation_quota(client, *project, volume, *request);
+    reservation = co_await reserve_creation_quota(client, *project, volume, *existing, *request);
     FIRN_CO_RETURN_IF_ERROR(reservation);
   }
   const auto reply = co_await call_controller(client, *request);

@@ -28,7 +28,7 @@ Task<Result<DefaultsRecord>> get_volume_defaults(MetadataStore& metadata);
 
 // Succeeds if the volume exists with these settings. A clone has the project, the `durable` mode
 // and the rate limits of its parent, and otherwise the cluster's defaults, unless `settings` has
-// others.
+// others. The rate limits and the `durable` mode of an existing volume match omitted settings.
 Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume);
 
 // These return when the change is stored, and an attachment has adopted it.
