@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/agent_probe.h"
 #include "agent/attachment_manager.h"
 #include "agent/ownership.h"
 #include "agent/registration.h"
@@ -77,6 +78,11 @@ struct Agent::State {
   Task<Result<GetAgentNameRequest::Reply>> handle_request(GetAgentNameRequest /*request*/) const {
     const GetAgentNameRequest::Reply reply{options.name};
     co_return reply;
+  }
+
+  Task<Result<ProbePeerAgentRequest::Reply>> handle_request(ProbePeerAgentRequest request) {
+    FIRN_CO_RETURN_IF_ERROR(validate_name("agent", request.agent_name));
+    co_return co_await probe_agent_host(environment.metadata, rpc, std::move(request.agent_name));
   }
 
   Task<Result<OpenIncomingRequest::Reply>> handle_request(OpenIncomingRequest request) {
@@ -239,6 +245,7 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
   state_->add_handler<DetachVolumeRequest>();
   state_->add_handler<PauseVolumeRequest>();
   state_->add_handler<GetAgentNameRequest>();
+  state_->add_handler<ProbePeerAgentRequest>();
   state_->add_handler<OpenIncomingRequest>();
   state_->add_handler<GetCheckpointRootRequest>();
   state_->add_handler<HandOverRequest>();

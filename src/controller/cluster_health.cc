@@ -6,6 +6,7 @@
 
 #include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
+#include "rpc/reachability_messages.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
@@ -239,6 +240,29 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   FIRN_CO_RETURN_IF_ERROR(co_await remove_deleted_volumes(metadata, cluster));
   evaluate_health(cluster);
   co_return cluster;
+}
+
+Task<> query_pending_comparisons(Clock& clock, RpcClient& rpc, Duration probe_timeout,
+                                 std::vector<DiskReport>& disks) {
+  const std::function<Task<Result<void>>(size_t)> query_disk =
+      [&](size_t index) -> Task<Result<void>> {
+    DiskReport& disk = disks[index];
+    if (!disk.status) {
+      co_return {};
+    }
+    const ListPendingComparisonsRequest request{disk.record.id};
+    const auto reply =
+        co_await run_with_timeout(clock, probe_timeout, rpc.call(disk.record.address, request));
+    if (reply) {
+      for (const PendingComparison& comparison : reply->comparisons) {
+        disk.pending_comparisons[comparison.column_id].push_back(comparison.peer_id);
+      }
+    } else if (reply.error().code != ErrorCode::UnsupportedVersion) {
+      disk.status.reset();
+    }
+    co_return {};
+  };
+  co_await run_in_parallel(disks.size(), disks.size(), query_disk);
 }
 
 std::vector<DiskRecord> list_disk_records(const ClusterHealth& cluster) {

@@ -42,6 +42,8 @@ struct DiskReport {
   std::set<ColumnId> incomplete_columns;  // Those of them that are known to lack blocks.
   bool is_stalled = false;                // Its server responded that the device completes no I/O.
   DiskSpace space;                        // Derived by evaluate_health().
+  // The peers of each column. Only query_pending_comparisons() fills it.
+  std::map<ColumnId, std::vector<DiskId>> pending_comparisons{};
 
   bool has_working_replica(ColumnId column_id) const {
     return status && status->failure.empty() && !missing_columns.contains(column_id);
@@ -88,6 +90,10 @@ using VolumeFilter = std::function<bool(const VolumeRecord&)>;
 Task<Result<ClusterHealth>> get_volume_reports(Clock& clock, MetadataStore& metadata,
                                                RpcClient& rpc, Duration probe_timeout,
                                                VolumeFilter filter);
+
+// Fills DiskReport::pending_comparisons, and clears the `status` of a disk that does not answer.
+Task<> query_pending_comparisons(Clock& clock, RpcClient& rpc, Duration probe_timeout,
+                                 std::vector<DiskReport>& disks);
 
 std::vector<DiskRecord> list_disk_records(const ClusterHealth& cluster);
 

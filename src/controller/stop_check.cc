@@ -16,6 +16,24 @@ bool is_ready(const DiskReport& disk, ColumnId column_id) {
          disk.status->catching_up_column_count == 0;
 }
 
+// A comparison is void once a stopped member is marked absent. `disk` then rejects requests until
+// it has compared with a remaining member, which a partition may have prevented so far.
+std::set<std::string> describe_pending_comparisons(const DiskReport& disk, ColumnId column_id,
+                                                   const std::map<DiskId, const DiskReport*>& disks,
+                                                   const std::vector<DiskId>& remaining_ids) {
+  std::set<std::string> descriptions;
+  if (const auto peers = disk.pending_comparisons.find(column_id);
+      peers != disk.pending_comparisons.end()) {
+    for (const DiskId peer_id : peers->second) {
+      if (std::ranges::count(remaining_ids, peer_id) != 0) {
+        descriptions.insert(
+            fmt::format("{} with {}", disk.record.name, disks.at(peer_id)->record.name));
+      }
+    }
+  }
+  return descriptions;
+}
+
 struct DrainTarget {
   const DiskRecord* record = nullptr;
   uint64_t available_bytes = 0;
@@ -142,11 +160,24 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
           awaited_names.insert(disk != nullptr ? disk->record.name : format_id(member.disk_id));
         }
       }
+      std::set<std::string> comparisons;
+      const std::vector<DiskId> ready_ids = remaining_ids;
+      for (const DiskId disk_id : ready_ids) {
+        const DiskReport& disk = *disks[disk_id];
+        std::set<std::string> pending =
+            describe_pending_comparisons(disk, {record.id, index}, disks, ready_ids);
+        if (!pending.empty()) {
+          comparisons.merge(pending);
+          awaited_names.insert(disk.record.name);
+          std::erase(remaining_ids, disk_id);
+        }
+      }
       if (is_affected && count_remaining_domains(topology, record.columns[index], remaining_ids,
                                                  joining_ids) < kRemainingDomainCountMin) {
         ++check.unsafe_column_count;
         check.unsafe_volume_names.insert(record.name);
         check.awaited_disk_names.merge(awaited_names);
+        check.pending_comparisons.merge(comparisons);
       } else if (is_affected) {
         ++check.degraded_column_count;
       }

@@ -43,6 +43,7 @@ enum class RpcMethod : uint16_t {
   PutLabel,
   ListLabels,
   AddDisk,
+  ListPendingComparisons,
   // Storage server, for other storage servers.
   ListReplica = 48,
   ForwardPayload,
@@ -76,6 +77,7 @@ enum class RpcMethod : uint16_t {
   LimitCharge = 78,
   // Agent, for commands and other agents.
   GetAgentName,
+  ProbePeerAgent = 112,
   // Controller.
   CreateVolume = 96,
   DeleteVolume,

@@ -77,6 +77,19 @@ bool Column::is_catching_up(DiskId disk_id) const {
   return is_incomplete(disk_id) || (current != nullptr && !current->is_recorded);
 }
 
+std::vector<DiskId> Column::list_uncompared_members(DiskId disk_id) const {
+  std::vector<DiskId> peer_ids;
+  const CatchUp* current = find_catch_up();
+  for (const ColumnMember& member : state.membership.members) {
+    if (needs_comparison(disk_id) && member.state == MemberState::Active &&
+        member.disk_id != disk_id &&
+        (current == nullptr || std::ranges::count(current->compared_ids, member.disk_id) == 0)) {
+      peer_ids.push_back(member.disk_id);
+    }
+  }
+  return peer_ids;
+}
+
 Task<> Column::drain_appends() {
   const uint64_t last_number = admitted_append_count;
   while (!pending_appends.empty() && pending_appends.front().number <= last_number) {

@@ -93,6 +93,8 @@ struct Column {
   bool lacks_blocks() const;
   // Whether the replica must not be reported as a copy yet.
   bool is_catching_up(DiskId disk_id) const;
+  // Returns the other active members that the replica still has to be compared with.
+  std::vector<DiskId> list_uncompared_members(DiskId disk_id) const;
   // Returns when all appends that were admitted before the call have ended.
   Task<> drain_appends();
   void clear_damage(ExtentId extent_id, const BlockSet& valid_blocks);

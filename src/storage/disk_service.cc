@@ -154,6 +154,17 @@ Task<Result<ListColumnsRequest::Reply>> DiskService::handle_request(ListColumnsR
   co_return reply;
 }
 
+Task<Result<ListPendingComparisonsRequest::Reply>> DiskService::handle_request(
+    ListPendingComparisonsRequest request) {
+  ListPendingComparisonsRequest::Reply reply;
+  for (const auto& [column_id, column] : disk_->get_columns()) {
+    for (const DiskId peer_id : column->list_uncompared_members(request.disk_id)) {
+      reply.comparisons.push_back({column_id, peer_id});
+    }
+  }
+  co_return reply;
+}
+
 // A delayed request, or one from a controller with an outdated cache, must not recreate a replica
 // that was dropped, or that this disk has lost. A drop follows the change of the record that
 // justifies it, so either the read shows that change or the drop arrives after the read began.

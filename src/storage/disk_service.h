@@ -9,6 +9,7 @@
 
 #include "rpc/admin_messages.h"
 #include "rpc/compaction_messages.h"
+#include "rpc/reachability_messages.h"
 #include "rpc/read_batch_messages.h"
 #include "storage/repairer.h"
 
@@ -34,6 +35,8 @@ class DiskService {
   Task<Result<Message<EmptyReply>>> read_batch(ReadBatchRequest request);
   Task<Result<DiskStatus>> handle_request(ProbeDiskRequest request);
   Task<Result<ListColumnsRequest::Reply>> handle_request(ListColumnsRequest request);
+  Task<Result<ListPendingComparisonsRequest::Reply>> handle_request(
+      ListPendingComparisonsRequest request);
   Task<Result<ReplicaReply>> handle_request(CreateColumnRequest request);
   Task<Result<EmptyReply>> handle_request(RepairExtentRequest request);
   Task<Result<EmptyReply>> handle_request(PutLabelRequest request);

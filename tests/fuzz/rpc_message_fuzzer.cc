@@ -9,6 +9,7 @@
 #include "rpc/migration_messages.h"
 #include "rpc/peer_messages.h"
 #include "rpc/quota_messages.h"
+#include "rpc/reachability_messages.h"
 #include "rpc/read_batch_messages.h"
 #include "rpc/relay_messages.h"
 #include "rpc/snapshot_messages.h"
@@ -72,7 +73,7 @@ constexpr auto kMessageTypes = describe_methods<
     ReadVolumeChunkRequest, WriteVolumeChunkRequest, CreateVolumeRequest, DeleteVolumeRequest,
     ChangeSnapshotsRequest, ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest,
     DetachSnapshotRequest, ProbeControllerRequest, InjectFaultRequest, ListMissingRangesRequest,
-    LimitChargeRequest>();
+    LimitChargeRequest, ProbePeerAgentRequest, ListPendingComparisonsRequest>();
 
 }  // namespace
 

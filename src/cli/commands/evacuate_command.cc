@@ -18,6 +18,7 @@ namespace {
 
 // A recovery mostly waits for the lease, so many can overlap.
 constexpr size_t kRecoveriesPerAgentMax = 64;
+constexpr size_t kWitnessCountMax = 16;
 
 struct EvacuateArguments {
   std::string agent_name;
@@ -65,14 +66,36 @@ std::unexpected<Error> refuse_responding_agent(const std::string& agent_name) {
 }
 
 // Only a running host refuses a connection, so its agent can resume from the write buffers.
+// The agents in `witness_names` probe it too, because only this host's link to it may be down.
 Task<Result<void>> check_host_down(ClusterClient& client, AgentRecord agent,
-                                   const std::vector<VolumeRecord>& volumes) {
-  const Result<bool> probed = co_await probe_registered_agent(client, agent.name);
-  if (probed) {
+                                   const std::vector<VolumeRecord>& volumes,
+                                   std::vector<std::string> witness_names) {
+  witness_names.resize(std::min(witness_names.size(), kWitnessCountMax));
+  bool has_responded = false;
+  bool is_connection_refused = false;
+  const auto probe = [&](size_t index) -> Task<Result<void>> {
+    Result<ProbePeerAgentRequest::Reply> reply;
+    if (index == witness_names.size()) {
+      reply = co_await probe_agent_host(*client.metadata, *client.rpc, agent.name);
+      FIRN_CO_RETURN_IF_ERROR(reply);
+    } else {
+      // An agent of an earlier release fails this request.
+      const ProbePeerAgentRequest request{agent.name};
+      reply = co_await run_with_timeout(*client.runtime,
+                                        kProbeTimeout + ProbePeerAgentRequest::kTimeout,
+                                        call_agent(client, witness_names[index], "", request));
+    }
+    has_responded |= reply && reply->has_responded;
+    is_connection_refused |= reply && reply->is_connection_refused;
+    co_return Result<void>();
+  };
+  const size_t probe_count = witness_names.size() + 1;
+  const Result<void> probed = co_await run_in_parallel(probe_count, probe_count, probe);
+  FIRN_CO_RETURN_IF_ERROR(probed);
+  if (has_responded) {
     co_return refuse_responding_agent(agent.name);
   }
-  if (probed.error().message.contains(describe_errno(ECONNREFUSED)) &&
-      std::ranges::any_of(volumes, [&](const VolumeRecord& volume) {
+  if (is_connection_refused && std::ranges::any_of(volumes, [&](const VolumeRecord& volume) {
         return may_have_unsaved_writes(client, agent, volume);
       })) {
     co_return make_error(
@@ -240,7 +263,7 @@ CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& argumen
     FIRN_CO_RETURN_IF_ERROR(destinations);
   }
   if (!arguments.force) {
-    const Result<void> is_down = co_await check_host_down(client, **agent, *volumes);
+    const Result<void> is_down = co_await check_host_down(client, **agent, *volumes, *destinations);
     FIRN_CO_RETURN_IF_ERROR(is_down);
   }
 

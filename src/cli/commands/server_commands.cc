@@ -45,8 +45,9 @@ Task<Result<SelectedServers>> check_servers(ClusterClient& client,
   const TimePoint deadline = client.runtime->get_time() + *wait_duration;
   ProgressPrinter printer(*client.runtime);
   while (true) {
-    const auto cluster = co_await query_cluster(client);
+    auto cluster = co_await query_cluster(client);
     FIRN_CO_RETURN_IF_ERROR(cluster);
+    co_await query_pending_comparisons(*client.runtime, *client.rpc, kProbeTimeout, cluster->disks);
     const auto disks = select_server_disks(*cluster, arguments.server_names, arguments.rack);
     FIRN_CO_RETURN_IF_ERROR(disks);
     SelectedServers servers;
@@ -77,13 +78,18 @@ std::string explain_refusal(const SelectedServers& servers) {
   const StopCheck& check = servers.check;
   return fmt::format(
       "stopping {} would leave {} columns of {} with fewer than two copies in separate failure "
-      "domains; {}",
+      "domains; {}{}",
       format_names(servers.names), check.unsafe_column_count,
       format_names(check.unsafe_volume_names),
       check.awaited_disk_names.empty()
           ? "stop one failure domain at a time, after `firn status` reports ok"
           : "these disks are down, in maintenance or being repaired: " +
-                format_names(check.awaited_disk_names));
+                format_names(check.awaited_disk_names),
+      check.pending_comparisons.empty()
+          ? ""
+          : fmt::format("; a restart requires the comparison of {}, so check the link between them "
+                        "if this lasts",
+                        format_names(check.pending_comparisons)));
 }
 
 CommandTask run_ok_to_stop(ClusterClient& client, const ServerArguments& arguments) {
