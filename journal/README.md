@@ -355,3 +355,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [K77, K79: Six fixes had no test](bug-K77-K79-fixes-without-tests.md)
 - [K68, K81: Wide exemptions of the simulator and the soak test](bug-K68-K81-wide-exemptions.md)
 - [K69: The migration test passed without dirty logging](bug-K69-dirty-log-test.md)
+- [N332: An evacuation without `--force` took the volumes of a running agent](bug-N332-evacuation-of-running-agent.md)
+- [N333: `ok-to-stop` permitted a stop that halted a volume](bug-N333-stop-with-pending-comparison.md)
+- [N334: A repair never left a target that could not reach a source](bug-N334-repair-keeps-failing-target.md)
+- [N335: One server that could not reach etcd stopped creations, repairs and drains](bug-N335-server-without-etcd.md)

@@ -29,6 +29,14 @@ std::vector<DiskRecord> ClusterContext::list_disks() const {
   return records;
 }
 
+bool ClusterContext::shares_server(DiskId disk_id, const std::set<DiskId>& other_ids) const {
+  return std::ranges::any_of(other_ids, [&](DiskId other_id) {
+    const DiskRecord* disk = find_disk(disk_id);
+    const DiskRecord* other = find_disk(other_id);
+    return disk != nullptr && other != nullptr && disk->server_name == other->server_name;
+  });
+}
+
 std::string ClusterContext::describe_disk(DiskId disk_id) const {
   const DiskRecord* disk = find_disk(disk_id);
   return disk == nullptr ? format_id(disk_id)

@@ -1,6 +1,7 @@
 // What all parts of a controller share: the environment, record caches and requests to disks.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "controller/controller_options.h"
@@ -22,6 +23,8 @@ struct ClusterContext {
 
   // These return null for a missing record. The pointer is invalid after the next suspension.
   const DiskRecord* find_disk(DiskId disk_id) const;
+  // Whether `disk_id` is on the server of one of `other_ids`.
+  bool shares_server(DiskId disk_id, const std::set<DiskId>& other_ids) const;
   const VolumeRecord* find_volume(const std::string& name, VolumeId volume_id) const;
   // Likewise if the record lacks the column, because the store was rolled back.
   const VolumeRecord* find_column_volume(const std::string& name, ColumnId column_id) const;

@@ -42,7 +42,7 @@ constexpr ProblemType kColumnSingleCopy{
     "another failure domain"};
 constexpr ProblemType kColumnRepairing{
     Health::Degraded, "column_repairing",
-    "a disk is receiving a copy of a column; no action is needed while a controller runs"};
+    "a disk is receiving a copy of a column; if that makes no progress, see the controller's log"};
 constexpr ProblemType kColumnDegraded{
     Health::Degraded, "column_degraded",
     "a column has two working copies; the controller restores the third when the disk returns, or "

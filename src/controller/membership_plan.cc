@@ -26,6 +26,7 @@ class MembershipPlanner {
     if (has_enough_sources(source_count, next_.count_members(MemberState::Active))) {
       rejoin_absent_members();
       add_replacements();
+      replace_failing_member();
     }
     restore_write_set();
     remove_absent_members();
@@ -92,9 +93,8 @@ class MembershipPlanner {
     });
   }
 
-  // Makes room for `joining` among three active members. Fails if no other would work then.
-  bool remove_moved_member(const ColumnMember& joining) {
-    ColumnMember& moved = *std::ranges::max_element(next_.members, {}, [&](const auto& member) {
+  ColumnMember& select_moved_member(const ColumnMember& joining) {
+    return *std::ranges::max_element(next_.members, {}, [&](const auto& member) {
       const MemberObservation observation = environment_.observe_member(member.disk_id);
       const DiskCondition condition =
           observation.is_in_maintenance && observation.condition == DiskCondition::Missing
@@ -104,6 +104,11 @@ class MembershipPlanner {
                         condition, observation.lacks_column, has_domain_conflict(member),
                         observation.removal_priority);
     });
+  }
+
+  // Makes room for `joining` among three active members. Fails if no other would work then.
+  bool remove_moved_member(const ColumnMember& joining) {
+    ColumnMember& moved = select_moved_member(joining);
     moved.state = MemberState::Absent;
     if (count_members(MemberState::Active, &MembershipPlanner::is_source) == 0) {
       moved.state = MemberState::Active;
@@ -190,6 +195,30 @@ class MembershipPlanner {
         return;
       }
       partner_ids.push_back(*disk_id);
+      next_.members.push_back({*disk_id, MemberState::Joining});
+    }
+  }
+
+  // A target may answer the controller but not reach a source or the metadata store. It is retried
+  // if no other disk can take its place. kMemberCountMax bounds the attempts if a source is at
+  // fault.
+  void replace_failing_member() {
+    const auto joining =
+        std::ranges::find(next_.members, MemberState::Joining, &ColumnMember::state);
+    if (next_.members != current_.members || next_.count_members(MemberState::Joining) != 1 ||
+        next_.members.size() >= kMemberCountMax ||
+        !environment_.observe_member(joining->disk_id).is_failing ||
+        count_members(MemberState::Active, &MembershipPlanner::is_complete_source) <
+            kWriteSetSizeMin) {
+      return;
+    }
+    std::vector<DiskId> partner_ids = get_write_set();
+    std::erase(partner_ids, joining->disk_id);
+    if (partner_ids.size() >= kReplicaCount) {
+      std::erase(partner_ids, select_moved_member(*joining).disk_id);
+    }
+    if (const std::optional<DiskId> disk_id = environment_.choose_alternative(next_, partner_ids)) {
+      joining->state = MemberState::Absent;
       next_.members.push_back({*disk_id, MemberState::Joining});
     }
   }

@@ -39,6 +39,7 @@ struct MemberObservation {
   bool copied = false;          // CopyColumn succeeded at the current version.
   bool is_catching_up = false;  // It has not finished the comparison after a restart.
   bool is_stalled = false;      // That comparison has exceeded its time at the current version.
+  bool is_failing = false;      // It is joining and healthy, but its copy fails persistently.
   bool is_in_maintenance = false;
   double removal_priority = 0;  // Among working members, a move removes the one with the highest.
 
@@ -51,6 +52,9 @@ struct PlanEnvironment {
   // Returns a disk that is no member and shares no failure domain with the given partners.
   std::function<std::optional<DiskId>(const ColumnMembership&, const std::vector<DiskId>&)>
       choose_replacement;
+  // Likewise, and avoids the servers of the healthy members that are not active.
+  std::function<std::optional<DiskId>(const ColumnMembership&, const std::vector<DiskId>&)>
+      choose_alternative;
 };
 
 // A copy lists two active members, or the only one.

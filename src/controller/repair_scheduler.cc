@@ -15,6 +15,8 @@ constexpr double kDrainingPriority = 2;
 constexpr double kMoveSourcePriority = 3;
 // A joining member needs this many versions to become active and then joining or absent.
 constexpr uint32_t kPromotionCycleVersionCount = 2;
+// A target is replaced after this many failures, if they span `retry_delay_max`.
+constexpr uint32_t kTargetFailureCountMin = 3;
 
 std::string describe_membership(const ClusterContext& context, const ColumnMembership& membership) {
   std::string text;
@@ -262,7 +264,9 @@ void RepairScheduler::track_members(const ColumnMembership& membership, Column& 
       replica.rejoin_time = context_.runtime.get_time() + replica.rejoin_delay;
       replica.rejoin_delay = context_.options.increase_retry_delay(replica.rejoin_delay);
     }
-    replica.state = member.state;
+    if (std::exchange(replica.state, member.state) != member.state) {
+      replica.failures = {};
+    }
     replica.is_replacement &= member.state != MemberState::Active;
     const DiskStatus* status = monitor_.find_status(member.disk_id);
     const bool has_restarted =
@@ -274,6 +278,11 @@ void RepairScheduler::track_members(const ColumnMembership& membership, Column& 
       replica.rejoin_time = replica.retry_time = {};
       replica.rejoin_delay = replica.retry_delay = {};
       replica.installed_version = replica.copied_version = 0;
+      if (member.is_in_write_set()) {
+        for (auto& [disk_id, other] : column.replicas) {
+          other.failures = {};
+        }
+      }
       if (condition >= DiskCondition::Missing) {
         replica.request.cancel();
         replica.is_copying = false;
@@ -445,6 +454,13 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id,
   // Installing a version takes a disk sync, which a stalled disk does not complete.
   observation.may_rejoin = replica.installed_version == version && now >= replica.rejoin_time;
   observation.copied = replica.copied_version == version;
+  // A move keeps no record of its earlier targets, so it could discard partial copies without end.
+  const FailureSeries& failures = replica.failures;
+  observation.is_failing =
+      failures.count >= kTargetFailureCountMin &&
+      failures.last_time - failures.first_time >= context_.options.retry_delay_max &&
+      !replica.is_copying &&
+      (!replica.has_column || membership.count_members(MemberState::Active) < kReplicaCount);
   return observation;
 }
 
@@ -469,16 +485,31 @@ ColumnMembership RepairScheduler::plan_column(const VolumeRecord& volume, uint32
     }
     return *topology;
   };
+  const auto choose_disk = [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids,
+                               const std::set<DiskId>& failed_ids) {
+    const auto is_accepted = [&](DiskId disk_id) {
+      return !context_.shares_server(disk_id, failed_ids) &&
+             has_space_for_copy({volume.id, column_index}, next, disk_id);
+    };
+    return get_topology().assign_replacement(volume, next, partner_ids, is_accepted);
+  };
   const PlanEnvironment environment{
       [&](DiskId disk_id) {
         return observe_member({volume.id, column_index}, membership, disk_id);
       },
       [&](DiskId first_id, DiskId second_id) { return is_same_domain(first_id, second_id); },
       [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids) {
-        const auto has_space = [&](DiskId disk_id) {
-          return has_space_for_copy({volume.id, column_index}, next, disk_id);
-        };
-        return get_topology().assign_replacement(volume, next, partner_ids, has_space);
+        return choose_disk(next, partner_ids, {});
+      },
+      [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids) {
+        std::set<DiskId> failed_ids;
+        for (const ColumnMember& member : next.members) {
+          if (member.state != MemberState::Active &&
+              monitor_.get_condition(member.disk_id) == DiskCondition::Healthy) {
+            failed_ids.insert(member.disk_id);
+          }
+        }
+        return choose_disk(next, partner_ids, failed_ids);
       }};
   return plan_membership(membership, environment);
 }
@@ -570,7 +601,9 @@ Task<> RepairScheduler::send_state(Replica& replica, CreateColumnRequest creatio
   const Duration timeout = context_.options.request_timeout;
   Task<Result<void>> call = is_joining ? context_.call_replica(creation, timeout)
                                        : context_.call_replica(heartbeat, timeout);
+  const TimePoint request_time = context_.runtime.get_time();
   const Result<void> result = co_await call;
+  replica.has_column |= result.has_value();
   if (result || (!is_joining && result.error().code == ErrorCode::UnknownColumn)) {
     replica.installed_version = target.state.membership.version;
     replica.lacks_column = !result;
@@ -579,7 +612,7 @@ Task<> RepairScheduler::send_state(Replica& replica, CreateColumnRequest creatio
     }
     request_scan();
   } else {
-    handle_failure(replica, target, result.error());
+    handle_failure(replica, target, result.error(), request_time);
   }
 }
 
@@ -587,14 +620,16 @@ Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target) {
   const CopyColumnRequest request{
       target, get_copy_space().needs_reserve(target.state.membership, target.disk_id)};
   replica.is_copying = true;
+  const TimePoint request_time = context_.runtime.get_time();
   const Result<void> result =
       co_await context_.call_replica(request, context_.options.transfer_timeout);
   replica.is_copying = false;
   if (result) {
     replica.copied_version = target.state.membership.version;
+    replica.failures = {};
     replica.retry_delay = {};
   } else {
-    handle_failure(replica, target, result.error());
+    handle_failure(replica, target, result.error(), request_time);
     // The cause may be that this member, or a source, has lost the column.
     for (auto& [disk_id, member] : columns_[target.column_id].replicas) {
       member.installed_version = 0;
@@ -604,7 +639,7 @@ Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target) {
 }
 
 void RepairScheduler::handle_failure(Replica& replica, const ReplicaTarget& target,
-                                     const Error& error) {
+                                     const Error& error, TimePoint request_time) {
   const TimePoint now = context_.runtime.get_time();
   if (error.code == ErrorCode::Fenced) {  // The record has changed; the cache is about to follow.
     replica.retry_time = now + context_.options.retry_delay_min;
@@ -612,6 +647,17 @@ void RepairScheduler::handle_failure(Replica& replica, const ReplicaTarget& targ
   }
   if (error.code == ErrorCode::NoSpace && replica.state == MemberState::Joining) {
     replica.no_space_time = now + context_.options.retry_delay_max;
+  }
+  // A request that ran for long has probably copied blocks.
+  if (replica.state == MemberState::Joining &&
+      now - request_time < context_.options.retry_delay_max &&
+      (error.code == ErrorCode::Unavailable || error.code == ErrorCode::Timeout)) {
+    if (replica.failures.count++ == 0) {
+      replica.failures.first_time = now;
+    }
+    replica.failures.last_time = now;
+  } else {
+    replica.failures = {};
   }
   replica.retry_delay = context_.options.increase_retry_delay(replica.retry_delay);
   replica.retry_time = now + replica.retry_delay;

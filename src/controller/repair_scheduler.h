@@ -36,6 +36,13 @@ class RepairScheduler {
   bool is_same_domain(DiskId first_id, DiskId second_id) const;
 
  private:
+  // Consecutive requests to a joining member that have failed for lack of an answer.
+  struct FailureSeries {
+    uint32_t count = 0;
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
   // What this leader has learned about one member. Losing it only repeats requests.
   struct Replica {
     MemberState state = MemberState::Active;
@@ -46,6 +53,8 @@ class RepairScheduler {
     bool is_copying = false;
     bool is_replacement = false;  // This leader has added it, and it has not been active.
     TimePoint no_space_time;      // Until then the member is replaced instead of retried.
+    bool has_column = false;      // It has accepted a state, so it may hold a partial copy.
+    FailureSeries failures;
     TimePoint retry_time;
     Duration retry_delay{};
     // A member that writers keep marking absent, although it answers probes, waits ever longer.
@@ -108,7 +117,8 @@ class RepairScheduler {
   // Sends `creation` to a joining member, and only its target to any other.
   Task<> send_state(Replica& replica, CreateColumnRequest creation);
   Task<> send_copy(Replica& replica, ReplicaTarget target);
-  void handle_failure(Replica& replica, const ReplicaTarget& target, const Error& error);
+  void handle_failure(Replica& replica, const ReplicaTarget& target, const Error& error,
+                      TimePoint request_time);
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;

@@ -408,8 +408,14 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
       }
     }
   }
+  std::set<DiskId> failing_ids;
+  for (const auto& [disk_id, end_time] : transitions_[volume.id].exclusion_end_times) {
+    if (context_.runtime.get_time() < end_time) {
+      failing_ids.insert(disk_id);
+    }
+  }
   VolumeRecord next = volume;
-  replace_dead_members(next, unregistered_ids);
+  replace_dead_members(next, unregistered_ids, failing_ids);
   const bool keeps_members = next == volume;
   const Result<Buffer> root = co_await get_first_root(next);
   if (has_error_code(root, ErrorCode::NotFound) ||
@@ -459,8 +465,23 @@ Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, Rep
   if (target.column_id.index < kLabeledColumnCount) {
     request.label = make_volume_label(volume, 0);
   }
+  const TimePoint request_time = context_.runtime.get_time();
   const Result<void> result =
       co_await context_.call_replica(request, context_.options.request_timeout);
+  Transition& transition = transitions_[volume.id];
+  if (monitor_.get_condition(target.disk_id) == DiskCondition::Healthy &&
+      (has_error_code(result, ErrorCode::Unavailable) ||
+       has_error_code(result, ErrorCode::Timeout))) {
+    const TimePoint now = context_.runtime.get_time();
+    const TimePoint first_time =
+        transition.first_failure_times.try_emplace(target.disk_id, now).first->second;
+    if (request_time > first_time && now - first_time >= context_.options.missing_timeout) {
+      transition.exclusion_end_times[target.disk_id] = now + context_.options.create_timeout;
+    }
+  } else {
+    transition.first_failure_times.erase(target.disk_id);
+    transition.exclusion_end_times.erase(target.disk_id);
+  }
   if (!result) {
     co_return make_error(result.error().code, "disk {}: {}", context_.describe_disk(target.disk_id),
                          result.error().message);
@@ -470,12 +491,17 @@ Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, Rep
 
 // A volume that is being created has no data, so a replacement is active at once.
 void VolumeManager::replace_dead_members(VolumeRecord& volume,
-                                         const std::set<DiskId>& unregistered_ids) const {
+                                         const std::set<DiskId>& unregistered_ids,
+                                         const std::set<DiskId>& failing_ids) const {
+  // A server that answers probes may be unable to read the record, which each creation requires.
+  const auto is_accepted = [&](DiskId disk_id) {
+    return !context_.shares_server(disk_id, failing_ids);
+  };
   std::optional<Topology> topology;
   for (ColumnMembership& membership : volume.columns) {
     for (ColumnMember& member : membership.members) {
       if (monitor_.get_condition(member.disk_id) < DiskCondition::Missing &&
-          !unregistered_ids.contains(member.disk_id)) {
+          !unregistered_ids.contains(member.disk_id) && is_accepted(member.disk_id)) {
         continue;
       }
       std::vector<DiskId> partner_ids;
@@ -485,7 +511,8 @@ void VolumeManager::replace_dead_members(VolumeRecord& volume,
       if (!topology) {
         topology = monitor_.build_topology();
       }
-      if (const auto disk_id = topology->assign_replacement(volume, membership, partner_ids)) {
+      if (const auto disk_id =
+              topology->assign_replacement(volume, membership, partner_ids, is_accepted)) {
         member.disk_id = *disk_id;
         ++membership.version;
       }

@@ -34,6 +34,10 @@ class VolumeManager {
     // Why a creation can never succeed. Shared with the callers that wait for it.
     std::shared_ptr<std::string> refusal = std::make_shared<std::string>();
     std::optional<TimePoint> audit_request_time;
+    std::map<DiskId, TimePoint> first_failure_times;  // Of disks whose latest creation has failed.
+    // Healthy disks that have failed for `missing_timeout`. The volume avoids their servers until
+    // then.
+    std::map<DiskId, TimePoint> exclusion_end_times;
     TaskScope task;
   };
 
@@ -59,7 +63,8 @@ class VolumeManager {
   // Also registers the volume with its project and parent, and sets the `live_bytes` of a clone.
   Task<Result<Buffer>> get_first_root(VolumeRecord& volume);
   Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target, Buffer root);
-  void replace_dead_members(VolumeRecord& volume, const std::set<DiskId>& unregistered_ids) const;
+  void replace_dead_members(VolumeRecord& volume, const std::set<DiskId>& unregistered_ids,
+                            const std::set<DiskId>& failing_ids) const;
   Task<Result<void>> finish_deletion(VolumeRecord volume);
   Task<Result<void>> drop_replica(ReplicaTarget target);
 

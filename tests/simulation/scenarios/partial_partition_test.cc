@@ -1,0 +1,116 @@
+// One link is down, while the controller and the commands reach every daemon.
+#include "controller/stop_check.h"
+#include "metadata/record_store.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+ClusterOptions make_options(size_t server_count, size_t disks_per_server) {
+  ClusterOptions options = Scenario::get_default_options(server_count);
+  options.disks_per_server = disks_per_server;
+  options.controller.lost_grace_period = 10s;
+  options.controller.rebalance_interval = 0s;
+  return options;
+}
+
+struct PartitionScenario : Scenario {
+  PartitionScenario(size_t server_count, size_t disks_per_server)
+      : Scenario(make_options(server_count, disks_per_server)) {
+    FIRN_CHECK(world.run(guest.write_sequentially(200ms)));
+    FIRN_CHECK(verify_and_sync(guest));
+    world.run_for(1min);
+  }
+
+  void block_both_directions(const Host& first, const Host& second) {
+    world.get_network().block_link(first, second);
+    world.get_network().block_link(second, first);
+  }
+
+  void block_metadata_service(const Node& server) {
+    block_both_directions(server.get_host(), world.get_metadata_service().get_host());
+  }
+
+  bool is_ok_to_stop(const Node& server) {
+    ClusterHealth health = world.run(cluster.get_health()).value();
+    world.run(query_pending_comparisons(cluster.get_client(), cluster.get_rpc(), 1s, health.disks));
+    return check_server_stop(health, {server.get_name()}).unsafe_column_count == 0;
+  }
+
+  size_t count_replicas(const Node& server) {
+    size_t replica_count = 0;
+    const VolumeRecord record = volume.read_record();
+    for (const ColumnMembership& column : record.columns) {
+      for (const DiskId disk_id : server.disk_ids) {
+        replica_count += column.find_member(disk_id) != nullptr ? 1 : 0;
+      }
+    }
+    return replica_count;
+  }
+};
+
+TEST(PartialPartitionTest, StopIsRefusedIfTheRemainingMembersHaveNotCompared) {
+  PartitionScenario scenario(3, 1);
+  Node& restarted = scenario.get_server(0);
+  scenario.block_both_directions(restarted.get_host(), scenario.get_server(1).get_host());
+  Cluster::kill_node(restarted);
+  scenario.cluster.start_node(restarted);
+  scenario.world.run_for(10s);
+  ASSERT_EQ(scenario.world.run(scenario.cluster.get_health())->degraded_column_count, 0);
+  EXPECT_TRUE(scenario.is_ok_to_stop(restarted));
+  EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(1)));
+  EXPECT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2)));
+  scenario.world.get_network().heal_partitions();
+  scenario.world.run_for(10s);
+  EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2)));
+}
+
+TEST(PartialPartitionTest, RepairReplacesATargetThatCannotReachASource) {
+  PartitionScenario scenario(6, 2);
+  scenario.block_both_directions(scenario.get_server(0).get_host(),
+                                 scenario.get_server(1).get_host());
+  scenario.block_both_directions(scenario.get_server(3).get_host(),
+                                 scenario.get_server(4).get_host());
+  Cluster::cut_power(scenario.get_server(2));
+  scenario.world.run_for(4min);
+  EXPECT_EQ(scenario.count_replicas(scenario.get_server(2)), 0);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(PartialPartitionTest, RepairReplacesATargetThatCannotReachTheMetadataStore) {
+  PartitionScenario scenario(5, 2);
+  scenario.block_metadata_service(scenario.get_server(0));
+  Cluster::cut_power(scenario.get_server(2));
+  scenario.world.run_for(3min);
+  EXPECT_EQ(scenario.count_replicas(scenario.get_server(2)), 0);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(PartialPartitionTest, DrainReplacesATargetThatCannotReachTheMetadataStore) {
+  PartitionScenario scenario(5, 2);
+  scenario.block_metadata_service(scenario.get_server(0));
+  const RecordMutation<DiskRecord> start_drain = [](std::optional<DiskRecord>& disk) {
+    disk.value().draining = true;
+    return Result<void>();
+  };
+  for (const DiskId disk_id : scenario.get_server(2).disk_ids) {
+    ASSERT_TRUE(is_success(scenario.world.run(update_record(
+        scenario.cluster.get_client().get_metadata_store(), format_id(disk_id), start_drain))));
+  }
+  scenario.world.run_for(4min);
+  EXPECT_EQ(scenario.count_replicas(scenario.get_server(2)), 0);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(PartialPartitionTest, CreationAvoidsAServerThatCannotReachTheMetadataStore) {
+  PartitionScenario scenario(5, 2);
+  scenario.block_metadata_service(scenario.get_server(0));
+  const CreateVolumeRequest request{.name = "second", .size_bytes = 4 * kMiB};
+  EXPECT_TRUE(is_success(scenario.world.run(
+      scenario.cluster.call(scenario.cluster.get_node(Role::Controller, 0), request))));
+  scenario.world.get_network().heal_partitions();
+  EXPECT_TRUE(scenario.wait_until_repaired());
+}
+
+}  // namespace
+}  // namespace firn::sim
