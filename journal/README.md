@@ -311,6 +311,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N346: A flatten failed on full disks instead of waiting](bug-N346-flatten-refused-when-full.md)
 - [N347: A large write waited beside the garbage of small detached volumes](bug-N347-large-write-beside-small-volumes.md)
 - [N348: A former member kept a column of a deleted volume](bug-N348-former-member-keeps-column.md)
+- [N359: A rolled-back import was `importing` again after a rebuild](bug-N359-rollback-without-label.md)
 - [N360: `firn scrub` ran for minutes after a server lost power](bug-N360-scrub-waits-for-dead-server.md)
 - [N357: Detaches without writes used up the reserve (partly fixed)](bug-N357-detach-takes-reserve-slot.md)
 - [N358: Resizes used up the reserve](bug-N358-resize-takes-reserve-slot.md)

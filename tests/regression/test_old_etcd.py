@@ -993,6 +993,37 @@ def test_rebuild_keeps_the_end_of_a_transfer(cluster, arguments, exit_status):
     assert cluster.get_volume_status("data")["state"] != "lost"
 
 
+def test_rebuild_keeps_the_rollback_of_an_interrupted_import(cluster):
+    create_volume(cluster, "data")
+    fill_volume(cluster, "data", 1)
+    arguments = ["import", "-", "data", "--size", "4M", "--replace", "--yes"]
+    with start_piped_command(cluster, "volume", *arguments) as process:
+        process.communicate(b"x" * MIB)
+    assert list_volumes(cluster)["data"]["importing"]
+    [snapshot] = cluster.run_command("snapshot", "list", "data")
+    wait_for_labels(cluster)
+    cluster.run_command("snapshot", "rollback", f"data@{snapshot['name']}", "--yes")
+    cluster.inject_fault("kill", "controller0")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert not list_volumes(cluster)["data"]["importing"]
+    finish_recovery(cluster)
+    verify_volume(cluster, "data", 1)
+
+
+def test_rebuild_keeps_a_flatten_of_the_last_second(cluster):
+    create_volume(cluster, "parent")
+    fill_volume(cluster, "parent", 1)
+    cluster.run_command("snapshot", "create", "parent@base")
+    cluster.run_command("volume", "clone", "parent@base", "child")
+    wait_for_labels(cluster)
+    cluster.run_command("volume", "flatten", "child")
+    cluster.inject_fault("kill", "controller0")
+    begin_recovery(cluster)
+    assert run_rebuild(cluster) == 0
+    assert list_volumes(cluster)["child"]["parent"] is None
+
+
 def test_deleted_parent_of_a_clone_is_not_discarded(cluster):
     parent_id = create_volume(cluster, "parent")["id"]
     fill_volume(cluster, "parent", 1)

@@ -9,6 +9,7 @@
 #include "cli/operations/attachment.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/quota_reservation.h"
+#include "cli/operations/volume_label.h"
 #include "controller/snapshot_metadata.h"
 #include "metadata/volume_identity.h"
 
@@ -116,6 +117,22 @@ Task<Error> explain_failed_rollback(ClusterClient& client, VolumeRecord volume,
                               error.message)};
 }
 
+// Lets a rebuild of the metadata find what the saved `action` has changed in the record.
+Task<Result<void>> store_changed_label(ClusterClient& client, VolumeRecord volume,
+                                       SnapshotAction action, bool has_ancestors) {
+  if (action == SnapshotAction::Rollback) {
+    const Result<void> stored = co_await store_volume_label(client, volume);
+    if (!stored) {
+      co_return make_error(ErrorCode::Unavailable, "the rollback has replaced the content; {}",
+                           stored.error().message);
+    }
+  } else if (action == SnapshotAction::Delete || action == SnapshotAction::Flatten ||
+             (volume.origin && !has_ancestors)) {
+    co_await publish_volume_label(client, volume.name);
+  }
+  co_return Result<void>();
+}
+
 }  // namespace
 
 Result<SnapshotName> parse_snapshot_name(std::string_view text) {
@@ -151,6 +168,10 @@ Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord
   if (!state && change.action == SnapshotAction::Rollback) {
     state.error() = co_await explain_failed_rollback(client, volume, change, state.error());
   }
+  FIRN_CO_RETURN_IF_ERROR(state);
+  const Result<void> labeled =
+      co_await store_changed_label(client, volume, change.action, state->has_ancestors);
+  FIRN_CO_RETURN_IF_ERROR(labeled);
   co_return state;
 }
 
