@@ -315,6 +315,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N360: `firn scrub` ran for minutes after a server lost power](bug-N360-scrub-waits-for-dead-server.md)
 - [N357: Detaches without writes used up the reserve (partly fixed)](bug-N357-detach-takes-reserve-slot.md)
 - [N358: Resizes used up the reserve](bug-N358-resize-takes-reserve-slot.md)
+- [N337: A migration's source refused flushes](bug-N337-source-refuses-flushes.md)
+- [N356: A crash at one handover blocked the guest's other volume](bug-N356-crash-at-handover-keeps-marker.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

@@ -67,6 +67,12 @@ class Attachment {
       endpoint_->get_order().remove_markers_of_saved_flushes();
     }
   }
+  // See CrossVolumeOrder::remove_markers_after_drain().
+  void remove_markers_after_drain() {
+    if (endpoint_) {
+      endpoint_->get_order().remove_markers_after_drain();
+    }
+  }
   // See CrossVolumeOrder::get_closed_volume_flushes(). Constant after stop_serving().
   ClosedVolumeFlushes get_closed_volume_flushes() const {
     return endpoint_ ? endpoint_->get_order().get_closed_volume_flushes()

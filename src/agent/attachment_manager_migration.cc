@@ -31,8 +31,7 @@ Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
                        std::unique_ptr<Endpoint> owned_endpoint) {
   // A local variable is destroyed before the parameter whose volume its requests use.
   const std::unique_ptr<Endpoint> endpoint = std::move(owned_endpoint);
-  // The requests that have waited for the pause to end are about to fail.
-  endpoint->serve_flushes(attachment->get_volume().has_requests());
+  endpoint->serve_flushes();
   do {
     co_await clock.sleep_for(kRetiredPollInterval);
     if (attachment && !attachment->get_volume().has_requests()) {
@@ -311,6 +310,8 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
     co_return make_error(drained.error().code, "attachment {} cannot save its writes: {}",
                          format_id(request.source_id), drained.error().message);
   }
+  // If this process ends after the transfer, a remaining marker would count as a lost flush.
+  (*found)->remove_markers_after_drain();
   co_await volume.write_handover_checkpoint(kCheckpointTimeout);
   // After an unknown outcome the destination may already serve, so the volume stays paused.
   const auto transfer = [&] {

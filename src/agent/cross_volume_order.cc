@@ -480,6 +480,12 @@ void CrossVolumeOrder::remove_markers_of_saved_flushes() {
   }
 }
 
+void CrossVolumeOrder::remove_markers_after_drain() {
+  volume_->set_flushes_wait(true);
+  release_task_.cancel();
+  remove_early_flush_markers();
+}
+
 bool CrossVolumeOrder::has_saved_all_flushes() const {
   if (volume_ == nullptr || volume_->has_requests()) {
     return false;

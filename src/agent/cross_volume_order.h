@@ -68,6 +68,8 @@ class CrossVolumeOrder {
   bool prepare_flush();
   // Removes the EarlyFlush markers now if every acknowledged flush is durable.
   void remove_markers_of_saved_flushes();
+  // Removes them for a paused and drained volume, whose queued flushes then wait for durability.
+  void remove_markers_after_drain();
   // For a cancelled incoming attachment. Keeps the markers of clients that have flushed, or write
   // to other volumes.
   void remove_markers_of_closed_clients();

@@ -80,8 +80,9 @@ void Endpoint::release_device() {
   }
 }
 
-void Endpoint::serve_flushes(bool has_refused) {
-  has_refused_ = has_refused;
+void Endpoint::serve_flushes() {
+  // The requests that have waited for the pause to end are about to fail.
+  has_refused_ = !started_operations_.empty() || !started_queries_.empty();
   size_bytes_ = get_size();
   device_ = nullptr;
   order_.stop();
@@ -122,6 +123,8 @@ Task<Result<std::vector<AllocationRun>>> Endpoint::get_allocation(uint64_t offse
   if (device_ == nullptr) {
     co_return refuse_request();
   }
+  StartedQuery started;
+  started_queries_.push_back(started);
   co_return co_await device_->get_allocation(offset, size, run_count_max);
 }
 
@@ -222,6 +225,8 @@ Task<Result<Buffer>> Endpoint::read_in_order(uint64_t offset, uint64_t size,
   if (device_ == nullptr) {
     co_return refuse_request();
   }
+  StartedQuery started;
+  started_queries_.push_back(started);
   co_return co_await device_->read(offset, size, [&pending] { pending.remove(); });
 }
 

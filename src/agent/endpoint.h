@@ -25,9 +25,9 @@ class Endpoint final : public BlockDevice {
   // `device` must stay valid until serve_flushes(), and outlive the requests that have started.
   void serve_device(Volume& device);
   // For an attachment that has saved everything and ended. Refuses reads and writes. QEMU flushes
-  // when it exits, and would wait for a reconnection if the socket were closed. With `has_refused`,
-  // or after a refusal, it refuses flushes too.
-  void serve_flushes(bool has_refused);
+  // when it exits, and would wait for a reconnection if the socket were closed. After a refusal,
+  // also of a request that the device still has, it refuses flushes too.
+  void serve_flushes();
   // While it is suspended, requests that have not started on the device wait in arrival order.
   void set_suspended(bool is_suspended);
   // Requires a suspension, which serve_device() ends, and a device without queries. The caller
@@ -75,6 +75,7 @@ class Endpoint final : public BlockDevice {
   struct StartedOperation : ListHook {
     bool is_interrupted = false;
   };
+  struct StartedQuery : ListHook {};
   // A read whose content is not determined yet: it waits, or is forwarded and may be repeated.
   struct PendingRead : ListHook {
     PendingRead(Endpoint& owner, ByteRange read_range, std::optional<ConnectionId> origin);
@@ -116,6 +117,7 @@ class Endpoint final : public BlockDevice {
   // Both in arrival order.
   IntrusiveList<StartedOperation> started_operations_;
   IntrusiveList<StartedOperation> interrupted_operations_;
+  IntrusiveList<StartedQuery> started_queries_;
   IntrusiveList<PendingRead> pending_reads_;
   uint64_t next_arrival_number_ = 0;
   Condition pending_read_removed_;

@@ -101,3 +101,17 @@ def test_first_write_does_not_pass_a_forwarded_read(cluster):
         assert wait_for_reply(destination, read_cookie)
         assert wait_for_reply(destination, write_cookie)
         assert content.to_bytearray().count(0) == size
+
+
+def test_source_answers_flushes_after_a_handover_during_a_forwarded_read(cluster):
+    attachment = cluster.attach_new_volume("data", "64M")
+    incoming = open_destination(cluster, "data", attachment)
+    with open_export(attachment["uri"]) as source, open_export(incoming["uri"]) as destination:
+        size = source.get_size() // 2
+        source.pwrite(b"x" * size, 0)
+        cluster.run_command("volume", "sync", "data")
+        read_cookie = destination.aio_pread(nbd.Buffer(size), 0)
+        write_cookie = destination.aio_pwrite(make_block("later"), size)
+        assert wait_for_reply(destination, read_cookie)
+        assert wait_for_reply(destination, write_cookie)
+        source.flush()

@@ -280,6 +280,32 @@ TEST_F(CrossVolumeTest, MigratedClientWaitsForEarlyFlushesOfAVolumeThatItHasClos
   expect_data_write_waits_for_log(destination_client);
 }
 
+TEST_F(CrossVolumeTest, SecondVolumeMigratesAfterACrashAtTheHandoverOfTheFirst) {
+  connect(data_volume, client);
+  connect(log_volume, client);
+  ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
+  std::vector<std::unique_ptr<NbdConnection>> source_connections;
+  for (CounterVolume* target : {&data_volume, &log_volume}) {
+    source_connections.push_back(std::move(target->connection));
+    const OpenIncomingRequest request{target->name, target->attachment.attachment_id};
+    target->attachment = world.run(cluster.call(get_agent(1), request)).value();
+    connect(*target, destination_client);
+  }
+  Outcome& logged = outcomes.emplace_back();
+  tasks.spawn(store_result(write_counter(log_volume, 2), logged, finished));
+  const auto is_transferred = [&] {
+    const auto records = cluster.list_records<VolumeRecord>();
+    return !std::ranges::find(records, log_volume.name, &VolumeRecord::name)->incoming;
+  };
+  ASSERT_TRUE(world.run_until(is_transferred, 1s));
+  restart_agent();
+  world.run_for(5s);
+  ASSERT_TRUE(has_succeeded(logged));
+  const Outcome& written = start(write_counter(data_volume, 1));
+  world.run_for(5s);
+  EXPECT_TRUE(has_succeeded(written));
+}
+
 TEST_F(CrossVolumeTest, MigrationDoesNotWaitForTheNextClientOfAClosedVolume) {
   connect(data_volume, client);
   flush_log_early();
