@@ -295,7 +295,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N315: A volume kept a quota limit after it had left its project](bug-N315-limit-after-leaving-project.md)
 - [N316: A project's charge dropped while an agent was down](bug-N316-charge-of-silent-agent.md)
 - [N338: Writes used the room that a flatten had reserved](bug-N338-writes-use-reserved-room.md)
-- [N339: Writes before a cancelled discard nearly doubled a quota](bug-N339-cancelled-discard-overdraft.md)
+- [N339: Writes before a cancelled discard nearly doubled a quota (partly fixed)](bug-N339-cancelled-discard-overdraft.md)
 - [N353: At the quota, sufficient trims did not release the waiting writes (partly fixed)](bug-N353-trims-do-not-release-writes.md)
 - [N354: A repeated clone failed after its parent's settings had changed](bug-N354-repeated-creation-refused.md)
 - [N355: A repeated attach with `migrate_from` fails after the handover (open)](bug-N355-repeated-migration-attach.md)

@@ -1,4 +1,4 @@
-# N339: Writes before a cancelled discard nearly doubled a quota
+# N339: Writes before a cancelled discard nearly doubled a quota (partly fixed)
 
 **Found by.** An independent tester (a model), clients part.
 
@@ -13,4 +13,4 @@ Applying the discard without the cancelled writes before it would break the orde
 **Cost.** A guest that queues more growth before its trims waits until the quota is raised. A cancelled trim still leaves up to
 64 MiB, once. On disks that store less per second, that is more than the writes of a second.
 
-**Test.** `tests/regression/test_quota_room.py::test_trim_does_not_release_more_than_64_mib_of_writes`
+**Test.** `tests/regression/test_quota_room.py::test_trim_does_not_release_more_than_64_mib_of_writes`. `test_cancelled_discard_leaves_at_most_the_writes_of_a_second` is expected to fail.

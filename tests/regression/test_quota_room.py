@@ -111,3 +111,17 @@ def test_discard_releases_a_waiting_write_that_it_overlaps(small_cluster):
     attachment = attach_volume_at_quota(small_cluster, 4 * MIB, "vhost-user-blk")
     results = run_requests(attachment, [("write", 4 * MIB, 4 * KIB), ("trim", 0, 5 * MIB)], 4)
     check_promise(results == [0, 0], "the write and the discard wait")
+
+
+@mark_known_bug("N339", is_deterministic=False)
+def test_cancelled_discard_leaves_at_most_the_writes_of_a_second(small_cluster):
+    data_bytes = 60 * MIB
+    attachment = attach_volume_at_quota(small_cluster, data_bytes, "vhost-user-blk")
+    small_cluster.inject_faults("throttle", small_cluster.disk_names, "--megabytes-per-second", 3)
+    writes = [("write", data_bytes + offset, MIB) for offset in range(0, data_bytes, MIB)]
+    run_requests(attachment, [*writes, ("trim", 0, data_bytes)], 12)
+    wait_until(lambda: small_cluster.get_volume_status("data")["connection_count"] == 0,
+               "the client has left", 60)
+    # In a second, the agent accepts its initial allowance of 8 MB and what the disks store.
+    excess_bytes = get_charged_bytes(small_cluster) - data_bytes
+    check_promise(excess_bytes <= 14 * MIB, f"excess_bytes={excess_bytes}")
