@@ -304,7 +304,6 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N324: A few fast disks beside slow ones lower the write rate (open)](bug-N324-fast-disks-beside-slow-ones.md)
 - [K78: No sanitizer ran vhost-user-blk (partly fixed)](bug-K78-gaps-of-ci.md)
 - [N330: On slow disks, a healthy member was marked absent repeatedly](bug-N330-slow-member-absent-repeatedly.md)
-- [N331: After a rename during a salvage, space is freed late (open)](bug-N331-renamed-salvage-has-no-end.md)
 - [N336: A write of a closed connection overwrote a later, confirmed one](bug-N336-order-of-closes.md)
 - [N331: After a rename during a salvage, space was freed late](bug-N331-renamed-salvage-has-no-end.md)
 - [N345: A reclaim fenced a salvage that had just begun](bug-N345-reclaim-claims-during-salvage.md)
