@@ -2,6 +2,8 @@
 
 import pytest
 
+from support.command_line import CommandLine
+from support.etcd_gate import READ_PATH
 from support.known_bugs import check_promise, mark_known_bug
 from support.units import MIB
 
@@ -20,6 +22,21 @@ def test_creation_is_repeatable_after_its_inherited_settings_change(api, is_clon
     assert api.call_operation(token, "POST", "/volumes", body) == first
     for setting in ({"iops_limit": 2000}, {"flush_mode": "fast"}):
         assert api.send_request(token, "POST", "/volumes", body | setting)[0] == 409
+
+
+@pytest.mark.parametrize("size", ["1M", "2M"])
+def test_new_volume_does_not_get_the_settings_of_a_deleted_one(small_cluster, etcd_gate, size):
+    cluster = small_cluster
+    creation = ["volume", "create", "data", "--size"]
+    cluster.run_command(*creation, "1M", "--flush-mode", "durable", "--iops-limit", 100)
+    with etcd_gate.hold_next(READ_PATH, holds_response=True, key="volumes/data") as hold:
+        command = CommandLine(etcd_gate.config_path).start_command(*creation, size)
+        hold.wait_until_reached()
+        cluster.run_command("volume", "delete", "data", "--yes")
+    if command.wait_for_output()[0] != 0:
+        cluster.run_command(*creation, size)
+    status = cluster.get_volume_status("data")
+    assert (status["flush_mode"], status["iops_limit"]) == ("fast", 0)
 
 
 @mark_known_bug("N355", is_deterministic=True)

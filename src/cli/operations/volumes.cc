@@ -44,6 +44,7 @@ Result<CreateVolumeRequest> make_request(const NewVolume& volume, const Defaults
   }
   // The parent or the defaults may have changed since the request that this one repeats. A `fast`
   // volume is never returned in place of a `durable` one.
+  VolumeRecord new_settings = settings;
   if (existing) {
     settings.rate_limits = existing->rate_limits;
     if (existing->flush_mode == FlushMode::Durable) {
@@ -51,6 +52,9 @@ Result<CreateVolumeRequest> make_request(const NewVolume& volume, const Defaults
     }
   }
   FIRN_RETURN_IF_ERROR(apply_volume_change(volume.settings, settings));
+  FIRN_RETURN_IF_ERROR(apply_volume_change(volume.settings, new_settings));
+  // `existing` may be deleted meanwhile, and a new volume must not get its settings.
+  request.must_exist = settings != new_settings;
   request.flush_mode = settings.flush_mode;
   request.rate_limits = settings.rate_limits;
   request.project = settings.project;
@@ -77,8 +81,6 @@ Task<Result<QuotaReservation>> reserve_creation_quota(ClusterClient& client, Pro
     co_return QuotaReservation();
   }
   if (existing) {
-    // An earlier controller ignores `must_exist`, and the volume may be deleted meanwhile.
-    FIRN_CO_RETURN_IF_ERROR(check_same_parameters(*existing, request));
     request.must_exist = true;
     co_return QuotaReservation();
   }
@@ -217,6 +219,10 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
     request->project_id = project->id;
     reservation = co_await reserve_creation_quota(client, *project, volume, *existing, *request);
     FIRN_CO_RETURN_IF_ERROR(reservation);
+  }
+  if (*existing && request->must_exist) {
+    // An earlier controller ignores `must_exist`, and the volume may be deleted meanwhile.
+    FIRN_CO_RETURN_IF_ERROR(check_same_parameters(**existing, *request));
   }
   const auto reply = co_await call_controller(client, *request);
   co_await release_quota(client, *reservation);
