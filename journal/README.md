@@ -363,3 +363,4 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N334: A repair never left a target that could not reach a source](bug-N334-repair-keeps-failing-target.md)
 - [N335: One server that could not reach etcd stopped creations, repairs and drains](bug-N335-server-without-etcd.md)
 - [N370: A new volume got the settings of a deleted one](bug-N370-settings-of-deleted-volume.md)
+- [N371: A reservation that was never admitted stopped a project's growth](bug-N371-unadmitted-reservation.md)

@@ -8,6 +8,8 @@ from integration.test_projects import create_project
 from regression.test_tenant_limits import IMAGE_BYTES, create_image, get_charged_bytes
 from support.api_server import write_volume
 from support.block_io import open_export
+from support.command_line import CommandLine
+from support.etcd_gate import WRITE_PATH
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import KIB, MIB
@@ -64,6 +66,16 @@ def test_write_does_not_use_the_room_of_a_running_flatten(api, is_attached):
         # What the flatten has copied is no longer reserved.
         cluster.run_command("project", "set", "acme", "--quota", 2 * IMAGE_BYTES + 6 * MIB)
         wait_for_completions(handle)
+
+
+def test_clone_that_exceeds_the_quota_stores_no_reservation(small_cluster, etcd_gate):
+    create_image(small_cluster)
+    create_project(small_cluster, "acme", IMAGE_BYTES // 2)
+    with etcd_gate.hold_next(WRITE_PATH, key="quota_reservations/") as hold:
+        hold.release()
+        assert "this requires" in CommandLine(etcd_gate.config_path).run_refused_command(
+            "volume", "clone", "image@base", "copy", "--project", "acme")
+        assert not hold.reached.is_set()
 
 
 def test_trim_does_not_release_more_than_64_mib_of_writes(small_cluster):

@@ -50,8 +50,9 @@ Task<Result<void>> check_room(ClusterClient& client, ProjectRecord project, uint
 Task<Result<QuotaReservation>> reserve_quota(ClusterClient& client, ProjectRecord project,
                                              uint64_t required_bytes, VolumeId volume_id,
                                              uint64_t initial_snapshot_bytes) {
+  // A stored reservation limits the project's writes, so one that cannot fit is refused first.
+  FIRN_CO_RETURN_IF_ERROR(co_await check_quota(client, project, required_bytes));
   if (project.quota_bytes == 0 || required_bytes == 0) {
-    FIRN_CO_RETURN_IF_ERROR(co_await check_quota(client, project, required_bytes));
     co_return QuotaReservation();
   }
   const std::string key =
