@@ -364,3 +364,4 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N335: One server that could not reach etcd stopped creations, repairs and drains](bug-N335-server-without-etcd.md)
 - [N370: A new volume got the settings of a deleted one](bug-N370-settings-of-deleted-volume.md)
 - [N371: A reservation that was never admitted stopped a project's growth](bug-N371-unadmitted-reservation.md)
+- [N372: `agent evacuate --to` took the volumes of a running agent](bug-N372-evacuation-witnesses.md)

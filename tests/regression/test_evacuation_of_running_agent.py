@@ -8,6 +8,8 @@ import socketserver
 import threading
 from pathlib import Path
 
+import pytest
+
 from support.agent_process import read_command_line, run_agent
 from support.polling import wait_until
 
@@ -78,8 +80,12 @@ def run_selective_proxy(port, process_id):
             server.shutdown()
 
 
-def test_evacuation_refuses_an_agent_that_only_another_agent_reaches(start_cluster):
-    cluster = start_cluster(server_count=3, disks_per_server=1, settings={"agent.threads": "1"})
+@pytest.mark.parametrize("agent_count, options", [(2, []), (3, ["--to", "agent2"])])
+def test_evacuation_refuses_an_agent_that_only_another_agent_reaches(
+    start_cluster, agent_count, options
+):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=agent_count,
+                            settings={"agent.threads": "1"})
     cluster.attach_new_volume("data", "1M")
     processes = cluster.list_processes()
     port = int(processes["agent0"]["address"].split(":")[1])
@@ -89,4 +95,5 @@ def test_evacuation_refuses_an_agent_that_only_another_agent_reaches(start_clust
           run_agent(cluster, [*command, "--advertise-host", "127.0.0.2"])):
         wait_until(lambda: "127.0.0.2" in get_agent_row(cluster, "agent0")["address"],
                    "agent0 registers")
-        assert "responds" in cluster.run_refused_command("agent", "evacuate", "agent0", "--yes")
+        assert "responds, so its guests" in cluster.run_refused_command(
+            "agent", "evacuate", "agent0", "--yes", *options)

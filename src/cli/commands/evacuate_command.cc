@@ -163,6 +163,27 @@ Task<Result<std::vector<std::string>>> select_destinations(ClusterClient& client
   co_return responding;
 }
 
+// Returns `destination_names`, followed by the responding agents that `--to` omits.
+Task<Result<std::vector<std::string>>> select_witnesses(
+    ClusterClient& client, const EvacuateArguments& arguments,
+    std::vector<std::string> destination_names) {
+  if (arguments.destination_names.empty()) {
+    co_return destination_names;
+  }
+  const auto agents = co_await list_records<AgentRecord>(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(agents);
+  std::vector<std::string> other_names;
+  for (const AgentRecord& agent : *agents) {
+    if (agent.name != arguments.agent_name &&
+        std::ranges::count(destination_names, agent.name) == 0) {
+      other_names.push_back(agent.name);
+    }
+  }
+  std::vector<std::string> names = co_await find_responding_agents(client, other_names);
+  names.insert(names.begin(), destination_names.begin(), destination_names.end());
+  co_return names;
+}
+
 // Ends the agent's read-only attachments and a migration to it, none of which holds writes. Returns
 // the current record, in which that migration may have completed instead.
 Task<Result<VolumeRecord>> end_other_attachments(MetadataStore& metadata, VolumeRecord volume,
@@ -263,7 +284,9 @@ CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& argumen
     FIRN_CO_RETURN_IF_ERROR(destinations);
   }
   if (!arguments.force) {
-    const Result<void> is_down = co_await check_host_down(client, **agent, *volumes, *destinations);
+    const auto witnesses = co_await select_witnesses(client, arguments, *destinations);
+    FIRN_CO_RETURN_IF_ERROR(witnesses);
+    const Result<void> is_down = co_await check_host_down(client, **agent, *volumes, *witnesses);
     FIRN_CO_RETURN_IF_ERROR(is_down);
   }
 
