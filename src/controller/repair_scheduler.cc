@@ -256,6 +256,16 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
 }
 
 void RepairScheduler::track_members(const ColumnMembership& membership, Column& column) {
+  for (const auto& [disk_id, replica] : column.replicas) {
+    const ColumnMember* member = membership.find_member(disk_id);
+    if (replica.state == MemberState::Joining &&
+        (member == nullptr || !member->is_in_write_set())) {
+      column.abandoned_target_ids.insert(disk_id);
+    }
+  }
+  if (membership.count_members(MemberState::Joining) == 0) {
+    column.abandoned_target_ids.clear();
+  }
   std::erase_if(column.replicas,
                 [&](const auto& entry) { return membership.find_member(entry.first) == nullptr; });
   for (const ColumnMember& member : membership.members) {
@@ -507,6 +517,15 @@ ColumnMembership RepairScheduler::plan_column(const VolumeRecord& volume, uint32
           if (member.state != MemberState::Active &&
               monitor_.get_condition(member.disk_id) == DiskCondition::Healthy) {
             failed_ids.insert(member.disk_id);
+          }
+        }
+        // A move removes its earlier targets from the membership. They are retried last.
+        if (const auto column = columns_.find({volume.id, column_index});
+            column != columns_.end() && !column->second.abandoned_target_ids.empty()) {
+          std::set<DiskId> avoided_ids = column->second.abandoned_target_ids;
+          avoided_ids.insert(failed_ids.begin(), failed_ids.end());
+          if (const std::optional<DiskId> disk_id = choose_disk(next, partner_ids, avoided_ids)) {
+            return disk_id;
           }
         }
         return choose_disk(next, partner_ids, failed_ids);

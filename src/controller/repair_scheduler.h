@@ -65,6 +65,8 @@ class RepairScheduler {
 
   struct Column {
     std::map<DiskId, Replica> replicas;
+    // Disks that have left the write set while joining. Cleared when no member is joining.
+    std::set<DiskId> abandoned_target_ids;
     TimePoint expiry_time;  // Extended while work remains.
     uint64_t scan_number = 0;
   };

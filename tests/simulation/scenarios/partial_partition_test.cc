@@ -37,6 +37,17 @@ struct PartitionScenario : Scenario {
     return check_server_stop(health, {server.get_name()}).unsafe_column_count == 0;
   }
 
+  void set_draining(const Node& server, bool is_draining) {
+    const RecordMutation<DiskRecord> set_flag = [&](std::optional<DiskRecord>& disk) {
+      disk.value().draining = is_draining;
+      return Result<void>();
+    };
+    for (const DiskId disk_id : server.disk_ids) {
+      ASSERT_TRUE(is_success(world.run(
+          update_record(cluster.get_client().get_metadata_store(), format_id(disk_id), set_flag))));
+    }
+  }
+
   size_t count_replicas(const Node& server) {
     size_t replica_count = 0;
     const VolumeRecord record = volume.read_record();
@@ -89,15 +100,25 @@ TEST(PartialPartitionTest, RepairReplacesATargetThatCannotReachTheMetadataStore)
 TEST(PartialPartitionTest, DrainReplacesATargetThatCannotReachTheMetadataStore) {
   PartitionScenario scenario(5, 2);
   scenario.block_metadata_service(scenario.get_server(0));
-  const RecordMutation<DiskRecord> start_drain = [](std::optional<DiskRecord>& disk) {
-    disk.value().draining = true;
-    return Result<void>();
-  };
-  for (const DiskId disk_id : scenario.get_server(2).disk_ids) {
-    ASSERT_TRUE(is_success(scenario.world.run(update_record(
-        scenario.cluster.get_client().get_metadata_store(), format_id(disk_id), start_drain))));
-  }
+  scenario.set_draining(scenario.get_server(2), true);
   scenario.world.run_for(4min);
+  EXPECT_EQ(scenario.count_replicas(scenario.get_server(2)), 0);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(PartialPartitionTest, DrainLeavesTwoEmptyTargetsThatCannotReachTheMetadataStore) {
+  PartitionScenario scenario(6, 1);
+  for (const size_t index : {0, 1}) {
+    scenario.set_draining(scenario.get_server(index), true);
+  }
+  scenario.world.run_for(1min);
+  for (const size_t index : {0, 1}) {
+    ASSERT_EQ(scenario.count_replicas(scenario.get_server(index)), 0);
+    scenario.set_draining(scenario.get_server(index), false);
+    scenario.block_metadata_service(scenario.get_server(index));
+  }
+  scenario.set_draining(scenario.get_server(2), true);
+  scenario.world.run_for(10min);
   EXPECT_EQ(scenario.count_replicas(scenario.get_server(2)), 0);
   EXPECT_TRUE(scenario.verify_recovery());
 }
