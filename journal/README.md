@@ -317,6 +317,9 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N358: Resizes used up the reserve](bug-N358-resize-takes-reserve-slot.md)
 - [N337: A migration's source refused flushes](bug-N337-source-refuses-flushes.md)
 - [N356: A crash at one handover blocked the guest's other volume](bug-N356-crash-at-handover-keeps-marker.md)
+- [N374: A sweep kept an empty slot in every column](bug-N374-sweep-keeps-empty-extents.md)
+- [N375: Ending the receiving direction counts as an early close (open)](bug-N375-receive-shutdown-counts-as-close.md)
+- [N376: After a stall of all disks, a hung one delayed a write for 4 s](bug-N376-hung-disk-after-general-stall.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

@@ -14,7 +14,7 @@ That also covers map pages, directories and cleaning, which copies through the r
 
 **Second fix, for recovery:** A member lists a log entry after the last checkpoint only if it has all of its blocks. With a damaged block in every copy, the attach
 failed with `data_loss`, also after `firn scrub`. If every member that answers reports an extent as damaged, recovery now asks each to repair all blocks that it has stored,
-and lists again. Only the member knows their number, so the request has a new flag. Listing records in parts would have needed their headers from several members.
+and lists again. A salvage lacked this at first, as an independent tester (a model) showed. Only the member knows their number, so the request has a new flag. Listing records in parts would have needed their headers from several members.
 
 **Cost of the second fix:** Such a recovery takes a second more, or four seconds and four listings if a block has no valid copy. If the repair is slower than that, the attach
 fails and a later one succeeds. A server of an earlier release ignores the flag.

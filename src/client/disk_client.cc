@@ -254,7 +254,8 @@ struct DiskClient::State {
           disk.health.get_persistent_latency(request.lane, now) > lane.get_slow_latency(), now);
     }
     if (is_append && outcome == Outcome::Completed) {
-      disk.health.last_append_latency = now - request.disk_entry.send_time;
+      disk.health.previous_append_latency =
+          std::exchange(disk.health.last_append_latency, now - request.disk_entry.send_time);
       record.record_synced_append(request.disk_entry, lane.get_target_latency(), now);
       request.server_record->record_synced_append(request.server_entry, lane.get_target_latency(),
                                                   now);

@@ -26,6 +26,7 @@ struct DiskHealth {
   TimePoint newest_request_time = TimePoint::min();  // Answered or not.
   uint64_t outstanding_bytes = 0;                    // Appended records plus requested blocks.
   Duration last_append_latency{};                    // 0 until an append has been synced.
+  Duration previous_append_latency{};                // Of the append before that one.
   // From the latest reply. A background probe refreshes it while it is Full.
   SpaceState space_state = SpaceState::Normal;
   // Of the appends, reads and heartbeats. A cancelled request counts until its reply arrives.

@@ -192,7 +192,8 @@ def test_read_combines_the_valid_blocks_of_damaged_replicas(cluster):
     verify_damaged_write(cluster.run_command("volume", "attach", "data")["uri"])
 
 
-def test_recovery_combines_the_valid_blocks_of_damaged_replicas(start_cluster):
+@pytest.mark.parametrize("name", ["data", "copy"])
+def test_recovery_combines_the_valid_blocks_of_damaged_replicas(start_cluster, name):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="512M", agent_count=1,
                             settings={"agent.idle_delay": "1h"})
     cluster.run_command("volume", "create", "data", "--size", MIB)
@@ -202,7 +203,9 @@ def test_recovery_combines_the_valid_blocks_of_damaged_replicas(start_cluster):
     cluster.inject_fault("power-loss", "agent0")
     damage_blocks(cluster, [1, 2, 3])
     cluster.inject_fault("restart", "agent0")
-    exit_status, output, error = cluster.start_command("volume", "attach", "data").wait_for_output()
+    if name == "copy":
+        assert not cluster.run_command("volume", "salvage", "data", name)["log_truncated"]
+    exit_status, output, error = cluster.start_command("volume", "attach", name).wait_for_output()
     assert exit_status == 0, f"the attach failed: {output} {error}"
     verify_damaged_write(json.loads(output)["uri"])
 

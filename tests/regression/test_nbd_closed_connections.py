@@ -65,21 +65,25 @@ def test_write_of_a_closed_connection_never_follows_a_newer_one(
         assert handle.pread(512, MIB) == b"N" * 512
 
 
-@pytest.mark.parametrize("first_index", [0, 1])
-def test_closes_keep_their_order_while_the_agent_is_paused(cluster, first_index):
+@pytest.mark.parametrize("first_index, stops_receiving", [
+    (0, False), (1, False), pytest.param(0, True, marks=mark_known_bug("N375", False)),
+])
+def test_closes_keep_their_order_while_the_agent_is_paused(cluster, first_index, stops_receiving):
     uri = attach_volume(cluster, 2)
     with connect_socket(uri) as older, connect_socket(uri) as newer:
         first, second = (newer, older) if first_index else (older, newer)
         cluster.pause_processes(["agent0"])
+        if stops_receiving:
+            second.shutdown(socket.SHUT_RD)
         for connection, content in ((first, b"O"), (second, b"N")):
             connection.sendall(
                 encode_request(WRITE, 0, payload=content * 512) + encode_request(DISCONNECT))
             connection.shutdown(socket.SHUT_RDWR if connection is first else socket.SHUT_WR)
         cluster.inject_fault("resume", "agent0")
-        assert second.recv(1)
+        assert stops_receiving or second.recv(1)
     wait_for_connection_count(cluster, 0)
     with open_export(uri) as handle:
-        assert handle.pread(512, 0) == b"N" * 512
+        check_promise(handle.pread(512, 0) == b"N" * 512, "the earlier write took effect last")
 
 
 def test_half_closed_client_that_reads_no_replies_does_not_block_other_writes(cluster):

@@ -39,13 +39,17 @@ constexpr Duration kHeartbeatRetryIntervalMax = 200ms;
 // Leaves time for many heartbeat attempts before the lease expires.
 constexpr Duration kLeaseRemainderMin = kLeaseDuration / 2;
 
-// The least `last_append_latency` of the disks that answer, or 0 if none has one. One operation on
+// The lowest recent append latency of the disks that answer, or 0 if none has one. One operation on
 // the fastest device takes at most this long.
 Duration get_least_append_latency(const ColumnSet& columns, TimePoint now) {
   std::optional<Duration> least_latency;
   for (uint32_t index = 0; index < columns.size(); ++index) {
     for (const Replica& replica : columns.get_write_set(index)) {
-      const Duration latency = replica.health->last_append_latency;
+      Duration latency = replica.health->last_append_latency;
+      // One slow append may only have met a stall.
+      if (replica.health->previous_append_latency > 0ns) {
+        latency = std::min(latency, replica.health->previous_append_latency);
+      }
       if (latency > 0ns && !columns.is_silent(replica, now)) {
         least_latency = std::min(least_latency.value_or(latency), latency);
       }

@@ -139,6 +139,10 @@ void ExtentTable::retain_live_bytes(uint32_t index) {
 }
 
 void ExtentTable::set_retained_bytes(uint32_t index, uint32_t size) {
+  // Only a sweep may append to it, so it could otherwise keep its slot until the detach.
+  if (size == 0 && get(index).kind == ExtentKind::Cold && get(index).live_bytes == 0) {
+    close(index);
+  }
   released_bytes_ += size == 0 && !is_inherited(get(index)) ? get_occupied_bytes(get(index)) : 0;
   modify(index, [size](Extent& extent) {
     extent.cleanable |= size < extent.retained_bytes;

@@ -399,7 +399,7 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
   auto columns = co_await survey_columns(store, mode, list_tail, filter_listings);
   Runtime& runtime = store.environment.runtime;
   size_t least_merge_count = SIZE_MAX;
-  for (int failed_count = 0; columns && mode == RecoveryMode::Exact;) {
+  for (int failed_count = 0; columns && mode != RecoveryMode::Follow;) {
     const std::vector<RepairExtentRequest> merges = list_block_merges(store, *columns);
     failed_count = merges.size() < least_merge_count ? 0 : failed_count + 1;
     least_merge_count = std::min(least_merge_count, merges.size());

@@ -161,6 +161,18 @@ TEST(SlowClusterTest, AJoiningMemberIsNotDroppedForTheLoadOfItsCopy) {
   }
 }
 
+TEST(SlowDiskTest, AHungDiskIsDroppedWithinTheAgeLimitAfterAShortStallOfAllDisks) {
+  Scenario scenario({.server_count = 3}, 4 * kMiB);
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  scenario.world.run_for(100ms);
+  for (size_t index = 0; index < 3; ++index) {
+    scenario.get_server(index).disks[0]->stall(index == 0 ? Duration(1h) : 400ms);
+  }
+  scenario.guest.submit_request({nbd::Command::Write, 0, 32, true});
+  scenario.world.run_for(2s);
+  EXPECT_EQ(scenario.world.run(scenario.guest.get_status()).value().undurable_bytes, 0);
+}
+
 TEST(SlowClusterTest, AHungDiskIsDroppedAfterFourSeconds) {
   SlowClusterScenario scenario(0ms);
   ASSERT_EQ(scenario.write_for_duration(10s).version, 1);

@@ -17,5 +17,15 @@ TEST(ExtentTableTest, ClampsRetainedBytes) {
   EXPECT_EQ(extents.get(index).retained_bytes, kRetainedBytesMax);
 }
 
+TEST(ExtentTableTest, OpenColdExtentIsDeadAfterItsLastSnapshot) {
+  ExtentTable extents(1, kExtentBlocksMax);
+  const uint32_t index = extents.add({.kind = ExtentKind::Cold, .open = true});
+  extents.add_retained_bytes(index, kMiB);
+  extents.set_retained_bytes(index, kKiB);
+  EXPECT_TRUE(extents.get(index).open);
+  extents.set_retained_bytes(index, 0);
+  EXPECT_EQ(extents.get_dead_bytes(), extents.get_slot_bytes());
+}
+
 }  // namespace
 }  // namespace firn
