@@ -314,6 +314,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N359: A rolled-back import was `importing` again after a rebuild](bug-N359-rollback-without-label.md)
 - [N360: `firn scrub` ran for minutes after a server lost power](bug-N360-scrub-waits-for-dead-server.md)
 - [N357: Detaches without writes used up the reserve (partly fixed)](bug-N357-detach-takes-reserve-slot.md)
+- [N362: The unwritten part of open extents counts as live data (open)](bug-N362-open-extents-count-as-live.md)
+- [N363: Many lightly writing volumes took every slot of an empty cluster (partly fixed)](bug-N363-light-writers-take-every-slot.md)
 - [N358: Resizes used up the reserve](bug-N358-resize-takes-reserve-slot.md)
 - [N337: A migration's source refused flushes](bug-N337-source-refuses-flushes.md)
 - [N356: A crash at one handover blocked the guest's other volume](bug-N356-crash-at-handover-keeps-marker.md)

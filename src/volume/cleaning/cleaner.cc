@@ -25,6 +25,8 @@ constexpr Duration kLogLagMax = 100ms;
 constexpr uint64_t kLiveExtentsPerOpenExtentMin = 8;
 // Packing ends when this many slots per column are free, one for each open extent that it saves.
 constexpr uint64_t kUnpackedFreeSlotsPerColumn = 4;
+// One for the map, and one for data.
+constexpr uint64_t kWrittenVolumeExtentCountMin = 2;
 
 // The bytes freed per byte written are 1 at the allowance, and 0 this fraction below it.
 constexpr int64_t kPaceRangeDivisor = 4;
@@ -69,6 +71,14 @@ std::vector<uint64_t> compute_live_limits(const ColumnSet& columns, uint64_t slo
     }
   }
   return limits;
+}
+
+// The copy of a volume's only data extent takes the slot that it frees. Without a grant, such
+// copies of many volumes can leave no slot for the checkpoints that delete their victims.
+bool is_copy_futile(const ExtentTable& extents, const ColumnSet& columns, const Extent& extent) {
+  return extent.open && extent.kind == ExtentKind::Log && extent.live_bytes > 0 &&
+         extents.get_extent_count() <= kWrittenVolumeExtentCountMin &&
+         columns.get_space_offer().overwrite_reserved_bytes == 0;
 }
 
 }  // namespace
@@ -267,6 +277,9 @@ Task<> Cleaner::add_victims(Selection& selection, std::vector<int64_t> column_qu
       compute_live_limits(store_.columns, extents.get_slot_bytes(), now);
   const auto get_copied_bytes = [&](uint32_t index) -> std::optional<uint32_t> {
     const Extent& extent = extents.get(index);
+    if (is_copy_futile(extents, store_.columns, extent)) {
+      return std::nullopt;
+    }
     return extents.is_cleaning_candidate(extent) && column_quotas[extent.column_index] > 0 &&
                    extent.live_bytes <= live_limits[extent.column_index]
                ? std::optional(extent.live_bytes)

@@ -179,6 +179,7 @@ const ColumnSet::SpaceOffer& ColumnSet::get_space_offer() const {
     offer.reserved_bytes += grant.shared_bytes > 0 ? grant.reserved_bytes : 0;
     offer.overwrite_reserved_bytes += grant.reserved_bytes;
     offer.shared_bytes = std::max<uint64_t>(offer.shared_bytes, grant.shared_bytes);
+    offer.has_oversubscribed_disk |= grant.shared_bytes > 0 && grant.reserved_bytes == 0;
     if (grant.shared_bytes > 0 || grant.reserved_bytes > 0) {
       backing_bytes = std::min<uint64_t>(backing_bytes, grant.backing_bytes);
     }

@@ -63,6 +63,8 @@ class ColumnSet {
     // Of all columns. For operations that free as much space as they use.
     uint64_t overwrite_reserved_bytes = 0;
     uint64_t shared_bytes = 0;  // Of the column that has most.
+    // A disk that is not full has so many columns that its reserve grants them nothing.
+    bool has_oversubscribed_disk = false;
     // These two cover the columns that were responsive.
     uint64_t free_bytes = 0;  // Outside the reserve.
     double mean_free_fraction = 1;

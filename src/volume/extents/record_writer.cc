@@ -30,6 +30,13 @@ constexpr double kPriceFreeFractionOffset = 0.01;
 // One for the map, one for cold records, and one that has just been filled.
 constexpr size_t kPackedOpenExtentCountMax = 3;
 
+// Whether a full column can still store three copies of a record in an open extent.
+bool lacks_only_slots(const ColumnSet& columns, uint32_t column_index) {
+  const SpaceGrant grant = columns.get_space_grant(column_index);
+  return grant.first_allowed_use <= SpaceUse::Data && grant.backing_bytes > 0 &&
+         columns.get_write_set(column_index).size() > 2;
+}
+
 }  // namespace
 
 RecordWriter::RecordWriter(VolumeEnvironment environment, ColumnSet& columns, ExtentTable& extents,
@@ -217,11 +224,19 @@ bool RecordWriter::needs_slot(Destination destination, const OutgoingRecord& rec
   return !is_open(open) || !can_extend(*open, destination, std::max(record.get_block_count(), 1U));
 }
 
+// An oversubscribed disk has too few slots for an open extent in each of its columns. A volume that
+// appends less than one extent per second does not need the bandwidth of several columns.
+bool RecordWriter::should_conserve_slots(TimePoint now) const {
+  return columns_.get_space_offer().has_oversubscribed_disk &&
+         append_rate_.get_rate(now) < static_cast<double>(extents_.get_slot_bytes());
+}
+
 // Among the columns of the best grade, prefers an open window, and then disks that are not fuller
 // than the others. A log entry then prefers low latency if flushes wait for it, and then the column
 // that exceeds its share least.
 //
 // In the reserve, copies fill one extent at a time. Each slot that they take then empties a victim.
+// A volume that conserves slots fills one extent at a time with every kind of record.
 std::optional<RecordWriter::Selection> RecordWriter::select_column(const OutgoingRecord& record,
                                                                    uint64_t position,
                                                                    const Attempts& attempts) {
@@ -232,14 +247,20 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
   constexpr Rank kBestRank(ColumnGrade::Whole, false, WindowState::Open, false, false, 0);
   Rank best_rank(ColumnGrade::Unusable, false, WindowState::Open, false, false, 0);
   const double price_max = get_space_price_max(now);
+  const bool conserves_slots = should_conserve_slots(now);
   std::optional<Selection> best;
   bool lacks_space = false;
   for (uint32_t step = 0; step < columns_.size() && best_rank != kBestRank; ++step) {
     const uint32_t index = layout_.get_column(position, step);
     const Destination destination{index, columns_.get_membership(index).version};
-    const ColumnGrade grade = columns_.get_grade(index, now);
+    ColumnGrade grade = columns_.get_grade(index, now);
+    if (conserves_slots && grade == ColumnGrade::Full && !needs_slot(destination, record) &&
+        lacks_only_slots(columns_, index)) {
+      grade = ColumnGrade::Whole;
+    }
     const WindowState window = get_window_state(index, now);
-    const bool is_packed = !is_log && (is_packing_ || grade == ColumnGrade::Full);
+    const bool is_packed =
+        conserves_slots || (!is_log && (is_packing_ || grade == ColumnGrade::Full));
     const Rank rank(grade, is_packed && needs_slot(destination, record), window,
                     get_space_price(index) > price_max,
                     is_awaited && should_avoid_for_latency(index, now),

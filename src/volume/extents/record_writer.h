@@ -120,6 +120,7 @@ class RecordWriter {
   double get_space_price(uint32_t column_index) const;
   double get_space_price_max(TimePoint now) const;
   bool needs_slot(Destination destination, const OutgoingRecord& record) const;
+  bool should_conserve_slots(TimePoint now) const;
   uint64_t assign_position(const OutgoingRecord& record);
   uint64_t get_first_position() const;
   uint32_t get_free_bytes(const OutgoingRecord& record, uint64_t position);

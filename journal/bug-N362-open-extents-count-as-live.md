@@ -1,0 +1,12 @@
+# N362: The unwritten part of open extents counts as live data (open)
+
+**Found by:** An independent tester (a model), core part.
+
+**Symptom:** On 8 disks of 2 GiB, 80 volumes wrote 10 MB in total. `live_percent` reached 94, with `disk_full` and `no_rebuild_space`.
+
+**Cause:** A volume reports garbage only for closed extents, and the controller counts all other used slots as live. Each volume had an open log extent in every column.
+
+**What was done:** Since [N363](bug-N363-light-writers-take-every-slot.md), light writers on oversubscribed disks open few extents, and this case reaches 34% without a problem.
+The accounting is unchanged. Counting the unwritten part as garbage was rejected: cleaning cannot free a volume's last two slots, so `df` and repair would count on space that never becomes free.
+
+**Test:** `LightWriterTest.UnwrittenBlocksOfOpenExtentsAreNotLiveData`, expected to fail.
