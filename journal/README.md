@@ -371,3 +371,4 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N371: A reservation that was never admitted stopped a project's growth](bug-N371-unadmitted-reservation.md)
 - [N372: `agent evacuate --to` took the volumes of a running agent](bug-N372-evacuation-witnesses.md)
 - [N377: A drain alternated between two failing targets](bug-N377-drain-alternates-targets.md)
+- [N373: A salvage failed after a rename of its source](bug-N373-renamed-salvage-is-fenced.md)

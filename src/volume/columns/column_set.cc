@@ -42,6 +42,7 @@ ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, 
       volume_name_(record.name),
       volume_id_(record.id),
       role_(role),
+      is_salvage_(role == ColumnRole::Writer && record.is_salvaging()),
       traffic_(environment.disks.get_traffic(record.id)),
       normal_statistics_(environment.disks.get_statistics(RpcLane::Normal)),
       bulk_statistics_(environment.disks.get_statistics(RpcLane::Bulk)),
@@ -307,6 +308,12 @@ Task<Result<void>> ColumnSet::mark_outdated_if_smaller(uint64_t root_size_bytes)
   });
 }
 
+bool ColumnSet::has_own_generation(const VolumeRecord& record) const {
+  return record.generation == generation_ ||
+         (is_salvage_ && record.is_salvaging() &&
+          record.generation == generation_ + record.salvage_rename_count);
+}
+
 // Applies `mutate` if the record has this writer's generation, and adopts the result. The store had
 // committed every state that was known before the read, so it has lost any that the record lacks.
 Task<Result<void>> ColumnSet::update_own_record(std::function<void(VolumeRecord&)> mutate) {
@@ -330,13 +337,23 @@ Task<Result<void>> ColumnSet::update_own_record(std::function<void(VolumeRecord&
       record.is_outdated |=
           is_record_behind(record, index, known_generation, known_memberships[index]);
     }
-    if (!record.is_outdated && record.generation == generation_) {
+    if (!record.is_outdated && has_own_generation(record)) {
       mutate(record);
     }
     return {};
   };
-  const auto record =
-      co_await update_unchecked_volume(environment_.metadata, volume_name_, check_and_mutate);
+  std::string name = volume_name_;
+  auto record = co_await update_unchecked_volume(environment_.metadata, name, check_and_mutate);
+  while (is_salvage_ &&
+         (record ? record->id != volume_id_ : has_error_code(record, ErrorCode::NotFound))) {
+    const auto renamed = co_await get_volume_by_id(environment_.metadata, name, volume_id_);
+    if (has_error_code(renamed, ErrorCode::NotFound)) {
+      break;
+    }
+    FIRN_CO_RETURN_IF_ERROR(renamed);
+    volume_name_ = name = renamed->name;
+    record = co_await update_unchecked_volume(environment_.metadata, name, check_and_mutate);
+  }
   FIRN_CO_RETURN_IF_ERROR(record);
   if (reply_count == unchecked_reply_count_) {
     unchecked_reply_count_ = 0;
@@ -462,8 +479,7 @@ void ColumnSet::adopt_membership(uint32_t index, const ColumnMembership& members
 }
 
 Result<void> ColumnSet::adopt_record(const VolumeRecord& record) {
-  if (record.id != volume_id_ || record.generation != generation_ ||
-      record.columns.size() < size()) {
+  if (record.id != volume_id_ || !has_own_generation(record) || record.columns.size() < size()) {
     return fail_as_fenced(record.generation);
   }
   for (uint32_t index = 0; index < size(); ++index) {

@@ -265,6 +265,7 @@ class ColumnSet {
   Replica* find_replica(uint32_t index, DiskId disk_id);
   void record_error(uint32_t index, DiskId disk_id, const Error& error);
   Result<void> record_reply(uint32_t index, DiskId disk_id, const ReplicaStatus& status);
+  bool has_own_generation(const VolumeRecord& record) const;
   Result<void> fail_as_fenced(Generation current_generation);
   void renew_lease(TimePoint send_time);
 
@@ -272,6 +273,7 @@ class ColumnSet {
   std::string volume_name_;
   VolumeId volume_id_;
   ColumnRole role_;
+  bool is_salvage_;  // The only writer that a rename does not fence.
   const VolumeTraffic& traffic_;
   const LaneStatistics& normal_statistics_;
   const LaneStatistics& bulk_statistics_;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/volume_rename.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -88,6 +89,41 @@ TEST_F(UnreadableSectorTest, SalvageCopiesTheRestAndListsWhatIsMissing) {
   const NbdReply content = read_sectors(*attach_and_connect("copy"), 0, image_.size());
   EXPECT_EQ(decode_sectors(content.data.get_span(), 0), image_);
 }
+
+// The parameter says whether another volume gets the old name.
+class RenamedSalvageTest : public UnreadableSectorTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RenamedSalvageTest, ContinuesAfterADamagedBlock) {
+  for (const char* name : {"copy", "other"}) {
+    const CreateVolumeRequest creation{.name = name, .size_bytes = 4 * kMiB};
+    ASSERT_TRUE(is_success(world_.run(scenario_.cluster.call_controller(creation))));
+  }
+  MetadataStore& metadata = scenario_.cluster.get_client().get_metadata_store();
+  const VolumeRecord other = world_.run(get_volume(metadata, "other")).value();
+  std::optional<Result<SalvageVolumeRequest::Reply>> reply;
+  Condition salvage_finished;
+  TaskScope salvage;
+  const auto start_and_rename = [&]() -> Task<Result<VolumeRecord>> {
+    const SalvageVolumeRequest request{"volume", "copy"};
+    salvage.spawn(store_result(scenario_.cluster.call(agent_, request), reply, salvage_finished));
+    Result<VolumeRecord> record;
+    while (record && !record->is_salvaging()) {
+      record = co_await get_volume(metadata, "volume");
+    }
+    record = co_await rename_volume(metadata, record.value(), "renamed");
+    if (record && GetParam()) {
+      record = co_await rename_volume(metadata, other, "volume");
+    }
+    co_return record;
+  };
+  ASSERT_TRUE(is_success(world_.run(start_and_rename())));
+  ASSERT_FALSE(reply);
+  world_.run(salvage.join());
+  ASSERT_TRUE(is_success(reply.value()));
+  EXPECT_EQ(reply.value()->missing_ranges.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(NameReuse, RenamedSalvageTest, testing::Bool());
 
 // Recovery rewrites the entries that server0 does not list, and reads them from any member.
 class IncompleteTailTest : public testing::Test, protected Scenario {
