@@ -302,6 +302,10 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N355: A repeated attach with `migrate_from` fails after the handover (open)](bug-N355-repeated-migration-attach.md)
 - [N317: After an agent restart, a snapshot was detached from an idle client](bug-N317-idle-snapshot-client.md)
 - [N318: The end of a migration blocked writes to another volume (partly fixed)](bug-N318-ended-migration-blocks-writes.md)
+- [N364: A probe erased the last client's dependency on an unsaved flush](bug-N364-probe-erases-flush-dependency.md)
+- [N365: An orderly reboot made a saved guest restorable although its flush was lost](bug-N365-reboot-with-unsaved-flush.md)
+- [N366: A migration that was cancelled while the source's agent restarted blocked writes](bug-N366-cancelled-migration-with-restarting-source.md)
+- [N367: A volume that was closed behind a waiting request counted as open](bug-N367-disconnect-behind-waiting-request.md)
 - [N324: A few fast disks beside slow ones lower the write rate (open)](bug-N324-fast-disks-beside-slow-ones.md)
 - [K78: No sanitizer ran vhost-user-blk (partly fixed)](bug-K78-gaps-of-ci.md)
 - [N330: On slow disks, a healthy member was marked absent repeatedly](bug-N330-slow-member-absent-repeatedly.md)

@@ -94,7 +94,7 @@ struct Agent::State {
       GetCheckpointRootRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.source_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    (*attachment)->get_volume().expect_handover();
+    (*attachment)->expect_handover();
     GetCheckpointRootRequest::Reply reply{
         encode_envelope((*attachment)->get_volume().get_committed_root())};
     co_return reply;

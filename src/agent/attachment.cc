@@ -110,6 +110,20 @@ Task<> Attachment::wait_for_migration_end() {
   volume_.set_destination_waits(false);
 }
 
+void Attachment::expect_handover() {
+  volume_.expect_handover();
+  if (endpoint_ && !std::exchange(has_migration_started_, true)) {
+    endpoint_->get_order().record_migration_start();
+  }
+}
+
+void Attachment::update_closed_volume_flushes(const ClientDirectory& directory) {
+  CrossVolumeOrder order(environment_.runtime, directory, claimed_record_, attachment_.id);
+  if (order.restore_clients()) {
+    final_closed_volume_flushes_ = order.get_closed_volume_flushes();
+  }
+}
+
 Result<void> Attachment::check_handover_order() const {
   if (get_closed_volume_flushes() != ClosedVolumeFlushes::Saved) {
     return make_error(

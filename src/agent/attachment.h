@@ -30,6 +30,8 @@ class Attachment {
   // Makes flushes wait for durability until the volume has no incoming attachment. The destination
   // then need not know when its guest has switched over.
   void save_flushes_during_migration();
+  // A destination repeats this call while its migration is pending.
+  void expect_handover();
   // Returns null if the attachment does not serve.
   std::unique_ptr<Endpoint> take_endpoint() { return std::move(endpoint_); }
   // Disconnects all clients and closes the endpoint.
@@ -73,11 +75,13 @@ class Attachment {
       endpoint_->get_order().remove_markers_after_drain();
     }
   }
-  // See CrossVolumeOrder::get_closed_volume_flushes(). Constant after stop_serving().
+  // See CrossVolumeOrder::get_closed_volume_flushes(). stop_serving() caches the value.
   ClosedVolumeFlushes get_closed_volume_flushes() const {
     return endpoint_ ? endpoint_->get_order().get_closed_volume_flushes()
                      : final_closed_volume_flushes_;
   }
+  // Recomputes the cached value from the markers in `directory`.
+  void update_closed_volume_flushes(const ClientDirectory& directory);
   // Fails unless those flushes are saved.
   Result<void> check_handover_order() const;
   // See Endpoint::count_clients().
@@ -98,6 +102,7 @@ class Attachment {
   // The replies to concurrent reads of the record can arrive in any order.
   Semaphore reload_mutex_{1};
   bool has_new_save_request_ = false;
+  bool has_migration_started_ = claimed_record_.incoming.has_value();
   TaskScope quota_task_;
   TaskScope migration_task_;
 };

@@ -153,7 +153,7 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
       FIRN_CO_RETURN_IF_ERROR(record);
       if (!slot->attachment) {
         permit = {};
-        // Until then, a client's next connection would take its markers for a loss.
+        // Until then, its markers delay the writes of its clients to other volumes.
         const std::function<bool()> is_releasing = [&] {
           return incoming && incoming->is_releasing_clients;
         };

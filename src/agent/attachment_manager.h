@@ -121,6 +121,7 @@ class AttachmentManager {
   // Opens, closes or cancels the incoming attachment, as `record` requires.
   Task<Result<void>> reconcile_incoming(VolumeRecord record, Slot& slot);
   // Removes the markers of an ended incoming attachment once its source has saved every write.
+  // Removes its buffer then, or when the source has ended.
   Task<> release_saved_clients(std::shared_ptr<Incoming> incoming,
                                std::vector<std::string> client_ids);
   static void close_incoming(Slot& slot);

@@ -108,8 +108,9 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
         client_ids && !client_ids->empty()) {
       slot.incoming->is_releasing_clients = true;
       tasks_.spawn(release_saved_clients(slot.incoming, std::move(*client_ids)));
+    } else {
+      tasks_.spawn(buffers_.remove_file_if_ended({record.name, slot.incoming->record.id}));
     }
-    tasks_.spawn(buffers_.remove_file_if_ended({record.name, slot.incoming->record.id}));
     close_incoming(slot);
   }
   if (slot.incoming) {
@@ -147,11 +148,18 @@ Task<> AttachmentManager::release_saved_clients(std::shared_ptr<Incoming> incomi
   Runtime& runtime = environment_.runtime;
   const absl::Cleanup clear_flag = [&] { incoming->is_releasing_clients = false; };
   const AttachmentId source_id = incoming->source->get_attachment_id();
-  const TimePoint deadline = runtime.get_time() + kSourceSaveTimeout;
+  // After this call, the remaining EarlyFlush markers count as lost flushes.
+  auto remove_buffer = [&, is_removed = false]() mutable {
+    if (!std::exchange(is_removed, true)) {
+      tasks_.spawn(buffers_.remove_file_if_ended({incoming->volume.name, incoming->record.id}));
+    }
+  };
+  TimePoint deadline = runtime.get_time() + kSourceSaveTimeout;
   for (bool is_saved = false; !is_saved;) {
     // The first delay also lets the endpoint close, after which no client sees another flush.
     co_await runtime.sleep_for(kSourceSavePollInterval);
     if (runtime.get_time() >= deadline) {
+      remove_buffer();
       co_return;
     }
     const Result<void> flushed =
@@ -160,12 +168,18 @@ Task<> AttachmentManager::release_saved_clients(std::shared_ptr<Incoming> incomi
         co_await get_volume(environment_.metadata, incoming->volume.name);
     is_saved = flushed || (record && record->find_saved_epoch(source_id) &&
                            !record->has_ended_uncleanly(source_id));
+    if (record && has_live_attachment(*record, source_id)) {
+      deadline = runtime.get_time() + kSourceSaveTimeout;
+    } else if (!is_saved && (record || has_error_code(record, ErrorCode::NotFound))) {
+      remove_buffer();
+    }
   }
   for (const std::string& client_id : client_ids) {
     for (const MarkerKind kind : {MarkerKind::EarlyFlush, MarkerKind::Connection}) {
       clients_.remove_marker(client_id, {incoming->volume.id, incoming->record.id, kind});
     }
   }
+  remove_buffer();
 }
 
 void AttachmentManager::close_incoming(Slot& slot) {

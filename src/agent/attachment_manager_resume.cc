@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kPermanentErrorRetryInterval = 10s;
 constexpr Duration kRestorationPollInterval = 2s;
+constexpr Duration kUnsavedFlushPollInterval = 20ms;
 
 }  // namespace
 
@@ -109,7 +110,15 @@ Task<Result<void>> AttachmentManager::mark_stopped_attachments() {
     const auto& [name, attachment] = attachments[index];
     const Result<void> drained = co_await attachment->get_volume().drain();
     FIRN_CO_RETURN_IF_ERROR(drained);
+    // stop() may have timed out on an earlier volume.
+    if (!attachment->is_serving()) {
+      clients_.remove_early_flush_markers(attachment->get_record().id);
+    }
     // After a reboot, a stopped attachment would become restorable or pass the volume on.
+    while (attachment->get_closed_volume_flushes() == ClosedVolumeFlushes::Unsaved) {
+      co_await environment_.runtime.sleep_for(kUnsavedFlushPollInterval);
+      attachment->update_closed_volume_flushes(clients_);
+    }
     if (attachment->get_closed_volume_flushes() == ClosedVolumeFlushes::Lost) {
       co_return Result<void>{};
     }

@@ -103,7 +103,7 @@ Result<void> CrossVolumeOrder::add_connection(const std::string& client_id) {
     ++client.connection_count;
     client.final_epoch.reset();
     client.may_reconnect = false;
-    release_retained_clients();
+    release_independent_clients(client_id);
   } else {
     spdlog::warn("volume {}: refusing a connection: {}", volume_name_, added.error().message);
   }
@@ -150,8 +150,27 @@ void CrossVolumeOrder::remove_connection(const std::string& client_id) {
   update_clients();
 }
 
+void CrossVolumeOrder::record_disconnect(const std::string& client_id) {
+  // A write that still waits for another volume needs the marker to learn of a loss.
+  if (Client& client = clients_.at(client_id); client.may_write && !client.may_reconnect) {
+    directory_.remove_marker(client_id, make_marker(MarkerKind::Connection));
+    client.has_connection_marker = false;
+  }
+}
+
+void CrossVolumeOrder::record_migration_start() {
+  if (has_connection() || count_absent_clients() > 0) {
+    release_retained_clients();
+    update_clients();
+  }
+}
+
 void CrossVolumeOrder::retain_client(const std::string& client_id, Client& client) {
-  release_retained_clients();
+  if (client.may_write) {
+    release_retained_clients();
+  } else {
+    release_independent_clients(client_id);
+  }
   client.is_retained = has_foreign_marker(client_id, MarkerKind::EarlyFlush);
   if (has_lost_flush(client_id, client)) {
     client.is_retained = true;
@@ -162,12 +181,29 @@ void CrossVolumeOrder::retain_client(const std::string& client_id, Client& clien
   }
 }
 
+void CrossVolumeOrder::release_retained_client(const std::string& client_id, Client& client) {
+  if (std::exchange(client.is_retained, false)) {
+    directory_.remove_marker(client_id, make_marker(MarkerKind::LostFlush));
+  }
+  client.may_reconnect &= client.has_connection_marker;
+}
+
 void CrossVolumeOrder::release_retained_clients() {
   for (auto& [client_id, client] : clients_) {
-    if (std::exchange(client.is_retained, false)) {
-      directory_.remove_marker(client_id, make_marker(MarkerKind::LostFlush));
+    release_retained_client(client_id, client);
+  }
+}
+
+void CrossVolumeOrder::release_independent_clients(const std::string& client_id) {
+  for (auto& [id, client] : clients_) {
+    // restore_clients() sets only `may_reconnect` for a retained client without a lost flush.
+    if (id != client_id && !client.has_connection_marker &&
+        (client.is_retained || client.may_reconnect) && depends_on_closed_volume(id)) {
+      client.is_retained = true;
+      client.may_reconnect = false;
+    } else {
+      release_retained_client(id, client);
     }
-    client.may_reconnect &= client.has_connection_marker;
   }
 }
 
@@ -286,6 +322,9 @@ Task<> CrossVolumeOrder::wait_until_writable() {
     for (auto& [client_id, client] : clients_) {
       if (client.connection_count > 0 && !client.may_write) {
         client.may_write = try_permit_writes(client_id, client);
+        if (client.may_write) {
+          release_retained_clients();
+        }
       }
     }
     update_clients();
@@ -466,10 +505,13 @@ Task<> CrossVolumeOrder::release_early_flush_markers() {
   remove_early_flush_markers();
 }
 
+bool CrossVolumeOrder::has_connection() const {
+  return std::ranges::any_of(clients_,
+                             [](const auto& entry) { return entry.second.connection_count > 0; });
+}
+
 bool CrossVolumeOrder::is_idle() const {
-  const bool has_connection = std::ranges::any_of(
-      clients_, [](const auto& entry) { return entry.second.connection_count > 0; });
-  return (!has_connection || runtime_.get_time() >= last_flush_time_ + kIdleDuration) &&
+  return (!has_connection() || runtime_.get_time() >= last_flush_time_ + kIdleDuration) &&
          has_saved_all_flushes();
 }
 

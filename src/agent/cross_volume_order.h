@@ -10,7 +10,8 @@
 // client's writes to other volumes, on each connection until the client itself closes that.
 //
 // The guest of the last client to leave may continue in another process, after a migration or a
-// restore. So the attachment remembers such a client until the next one connects.
+// restore. So the attachment remembers such a client until another one writes or migrates. A mere
+// connection may be a probe or a reader.
 #pragma once
 
 #include <map>
@@ -46,6 +47,10 @@ class CrossVolumeOrder {
 
   Result<void> add_connection(const std::string& client_id);
   void remove_connection(const std::string& client_id);
+  // The client has closed all its connections, whose last requests may wait indefinitely.
+  void record_disconnect(const std::string& client_id);
+  // A migration continues the clients that are connected at its start, if there are any.
+  void record_migration_start();
   // Call it before the agent ends a connection of that client.
   void expect_reconnection(const std::string& client_id) {
     clients_.at(client_id).may_reconnect = true;
@@ -102,7 +107,10 @@ class CrossVolumeOrder {
   bool has_lost_flush(const std::string& client_id, const Client& client) const;
   // Precedes the removal of the Connection marker, by which other attachments report a loss.
   void retain_client(const std::string& client_id, Client& client);
+  void release_retained_client(const std::string& client_id, Client& client);
   void release_retained_clients();
+  // Releases `client_id`, and the other retained clients that depend on no closed volume.
+  void release_independent_clients(const std::string& client_id);
   Result<void> add_connection_markers(const std::string& client_id, Client& client);
   // For a connection that the client itself opens or closes.
   Result<void> remove_ended_markers(const std::string& client_id, bool is_connecting);
@@ -116,6 +124,7 @@ class CrossVolumeOrder {
   void update_clients();
   Task<> release_early_flush_markers();
   Task<> expire_writer_markers();
+  bool has_connection() const;
   bool is_idle() const;
   bool has_saved_all_flushes() const;
   Task<Result<void>> wait_for_acknowledged_flushes();

@@ -36,6 +36,7 @@ struct Connection : ListHook {
   const CloseDetector& socket;  // `stream` owns it, and may use it on another thread.
   std::string client_id;
   std::unique_ptr<Stream> stream;
+  bool has_sent_disconnect = false;
   bool is_closing = false;             // See PeerMonitor::record_disconnect.
   bool has_finished_requests = false;  // Only replies remain to be sent.
   // Sampled while another client waits for a slot.
@@ -52,8 +53,8 @@ struct ConnectionList {
 
 class ConnectionMonitor final : public nbd::PeerMonitor {
  public:
-  ConnectionMonitor(ConnectionList& list, Connection& connection)
-      : list_(list), connection_(connection) {}
+  ConnectionMonitor(ConnectionList& list, Connection& connection, const NbdExportOptions& options)
+      : list_(list), connection_(connection), options_(options) {}
 
   bool has_peer_closed() override { return connection_.socket.has_peer_closed(); }
 
@@ -78,6 +79,15 @@ class ConnectionMonitor final : public nbd::PeerMonitor {
     }
   }
 
+  void record_disconnect_request() override {
+    connection_.has_sent_disconnect = true;
+    if (std::ranges::all_of(list_.connections, [this](const Connection& other) {
+          return other.has_sent_disconnect || other.client_id != connection_.client_id;
+        })) {
+      options_.record_disconnect(connection_.client_id);
+    }
+  }
+
   void record_disconnect() override {
     connection_.is_closing = true;
     list_.last_request_started.notify_all();
@@ -86,6 +96,7 @@ class ConnectionMonitor final : public nbd::PeerMonitor {
  private:
   ConnectionList& list_;
   Connection& connection_;
+  const NbdExportOptions& options_;
 };
 
 }  // namespace
@@ -142,7 +153,7 @@ struct NbdServer::State : ConnectionList {
   }
 
   Task<> serve_requests(Connection& connection, StreamReader& reader, nbd::Session session) {
-    ConnectionMonitor monitor(*this, connection);
+    ConnectionMonitor monitor(*this, connection, options);
     nbd::Transmission transmission(runtime, *connection.stream, reader, monitor, device, session,
                                    options.memory_budget);
     const Result<void> received = co_await transmission.receive_requests();

@@ -145,6 +145,21 @@ class CrossVolumeTest : public testing::Test, protected Scenario {
     return get_data_record();
   }
 
+  // Another process opens and closes `data_volume`, like `qemu-img info`.
+  void probe_data() {
+    connect(data_volume, get_agent(0).get_host().add_process("probe"));
+    data_volume.connection.reset();
+    world.run_for(100ms);
+  }
+
+  void reboot_host() {
+    std::ignore = world.run(get_agent(0).agent->stop(10s));
+    Cluster::cut_power(get_agent(0));
+    world.get_network().heal_partitions();
+    cluster.start_node(get_agent(0));
+    world.run_for(30s);
+  }
+
   uint8_t recover_counter(CounterVolume& target) {
     attach(target, 1);
     connect(target, destination_client);
@@ -369,6 +384,92 @@ TEST_F(CrossVolumeTest, LostFlushOfAnEarlierClientPreventsNoRestore) {
   EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
   data_volume.connection.reset();
   EXPECT_EQ(detach_data().list_restorable_attachments().size(), 1);
+}
+
+TEST_F(CrossVolumeTest, ProbeKeepsTheLostFlushOfTheLastClient) {
+  close_volumes_after_early_flush(/*is_lost=*/true);
+  probe_data();
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "lost");
+}
+
+TEST_F(CrossVolumeTest, ProbeAfterAnAgentRestartKeepsTheUnsavedFlushOfTheLastClient) {
+  close_volumes_after_early_flush(/*is_lost=*/false);
+  restart_agent();
+  probe_data();
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "unsaved");
+  world.get_network().heal_partitions();
+  world.run_for(30s);
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "saved");
+}
+
+TEST_F(CrossVolumeTest, ReaderOfTheSourceReleasesNoWriteOfAPendingMigration) {
+  const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
+  const auto incoming = world.run(cluster.call(get_agent(1), request)).value();
+  close_volumes_after_early_flush(/*is_lost=*/false);
+  connect(data_volume, get_agent(0).get_host().add_process("reader"));
+  const auto reader_connection = std::move(data_volume.connection);
+  world.run_for(5s);
+  data_volume.attachment = incoming;
+  expect_data_write_waits_for_log(destination_client);
+}
+
+TEST_F(CrossVolumeTest, NewClientThatHasNotWrittenMigratesAfterALostFlushOfAnEarlierClient) {
+  close_volumes_after_early_flush(/*is_lost=*/true);
+  connect(data_volume, get_agent(0).get_host().add_process("other_client"));
+  const auto source_connection = std::move(data_volume.connection);
+  const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
+  data_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  connect(data_volume, destination_client);
+  const Outcome& written = start(write_counter(data_volume, 1));
+  world.run_for(1s);
+  EXPECT_TRUE(has_succeeded(written));
+}
+
+TEST_F(CrossVolumeTest, RebootThatLosesTheFlushOfTheLastClientPreventsARestore) {
+  close_volumes_after_early_flush(/*is_lost=*/false);
+  reboot_host();
+  EXPECT_FALSE(get_data_record().is_attached());
+  EXPECT_TRUE(get_data_record().list_restorable_attachments().empty());
+}
+
+TEST_F(CrossVolumeTest, RebootThatSavesTheFlushOfTheLastClientPreventsNoRestore) {
+  close_volumes_after_early_flush(/*is_lost=*/false);
+  world.get_network().heal_partitions();
+  reboot_host();
+  EXPECT_EQ(get_data_record().list_restorable_attachments().size(), 1);
+}
+
+TEST_F(CrossVolumeTest, DisconnectBehindAWaitingWriteClosesTheVolume) {
+  connect(data_volume, client);
+  flush_log_early();
+  world.run_for(5s);
+  log_volume.connection->send_request({.command = nbd::Command::WriteZeroes, .size = kSectorBytes});
+  log_volume.connection->send_request({.command = nbd::Command::Disconnect});
+  world.run_for(100ms);
+  ASSERT_EQ(get_status(log_volume).connection_count, 1);
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "unsaved");
+  world.get_network().heal_partitions();
+  world.run_for(30s);
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "saved");
+}
+
+TEST_F(CrossVolumeTest, MigrationThatIsCancelledWhileTheSourceRestartsBlocksNoWrite) {
+  attach(data_volume, 1);
+  const OpenIncomingRequest request{log_volume.name, log_volume.attachment.attachment_id};
+  log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  connect(log_volume, destination_client);
+  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  log_volume.connection.reset();
+  Cluster::kill_node(get_agent(0));
+  const DetachVolumeRequest cancel{log_volume.name, false, log_volume.attachment.attachment_id};
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), cancel))));
+  world.run_for(90s);
+  connect(data_volume, destination_client);
+  const Outcome& written = start(write_counter(data_volume, 1));
+  EXPECT_FALSE(written);
+  cluster.start_node(get_agent(0));
+  world.run_for(10s);
+  EXPECT_TRUE(has_succeeded(written));
 }
 
 TEST_F(CrossVolumeTest, ClientThatExitsJustAfterAFlushIsRestorable) {
