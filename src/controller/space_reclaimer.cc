@@ -5,6 +5,7 @@
 #include "base/threshold.h"
 #include "controller/deletion_check.h"
 #include "controller/snapshot_metadata.h"
+#include "controller/tombstone_archive.h"
 #include "metadata/outdated_record.h"
 
 namespace firn {
@@ -199,9 +200,7 @@ Task<Result<bool>> SpaceReclaimer::has_clone_ended(VolumeId clone_id) {
     // An origin is never set again, so a stale record without one is still right.
     co_return !cached->second.origin;
   }
-  const Result<KeyValue> tombstone = co_await context_.metadata.get(get_tombstone_key(clone_id));
-  FIRN_CO_RETURN_IF_ERROR(tombstone);
-  co_return tombstone->value.has_value();
+  co_return co_await is_volume_deleted(context_.metadata, clone_id);
 }
 
 }  // namespace firn

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "metadata/records.h"
+
 namespace firn {
 namespace {
 
@@ -40,6 +42,16 @@ Task<Result<bool>> is_volume_archived(MetadataStore& metadata, VolumeId volume_i
   const Result<KeyValue> entry = co_await metadata.get(get_archive_key(volume_id));
   FIRN_CO_RETURN_IF_ERROR(entry);
   co_return decode_archived_ids({&*entry, 1}).contains(volume_id);
+}
+
+// An id is archived before its tombstone is removed.
+Task<Result<bool>> is_volume_deleted(MetadataStore& metadata, VolumeId volume_id) {
+  const Result<KeyValue> tombstone = co_await metadata.get(get_tombstone_key(volume_id));
+  FIRN_CO_RETURN_IF_ERROR(tombstone);
+  if (tombstone->value) {
+    co_return true;
+  }
+  co_return co_await is_volume_archived(metadata, volume_id);
 }
 
 std::set<VolumeId> decode_archived_ids(std::span<const KeyValue> entries) {

@@ -19,6 +19,8 @@ inline constexpr size_t kArchivedIdsPerKeyMax = 4096;
 // Durable on success. Idempotent.
 Task<Result<void>> archive_volume_ids(MetadataStore& metadata, std::set<VolumeId> volume_ids);
 Task<Result<bool>> is_volume_archived(MetadataStore& metadata, VolumeId volume_id);
+// Whether the volume has a tombstone or is archived.
+Task<Result<bool>> is_volume_deleted(MetadataStore& metadata, VolumeId volume_id);
 // Ignores the entries with other keys, and invalid ids.
 std::set<VolumeId> decode_archived_ids(std::span<const KeyValue> entries);
 

@@ -46,11 +46,9 @@ Task<Result<bool>> has_unrecorded_clone(Runtime& runtime, MetadataStore& metadat
   FIRN_CO_RETURN_IF_ERROR(records);
   for (const VolumeId clone_id : *clone_ids) {
     if (std::ranges::count(*records, clone_id, &VolumeRecord::id) == 0) {
-      const Result<KeyValue> tombstone = co_await metadata.get(get_tombstone_key(clone_id));
-      FIRN_CO_RETURN_IF_ERROR(tombstone);
-      const Result<bool> is_archived = co_await is_volume_archived(metadata, clone_id);
-      FIRN_CO_RETURN_IF_ERROR(is_archived);
-      if (!tombstone->value && !*is_archived) {
+      const Result<bool> is_deleted = co_await is_volume_deleted(metadata, clone_id);
+      FIRN_CO_RETURN_IF_ERROR(is_deleted);
+      if (!*is_deleted) {
         co_return true;
       }
     }

@@ -1,6 +1,7 @@
 // Freeing space on full clusters, and beside snapshots and salvages.
 #include "agent/ownership.h"
 #include "controller/snapshot_metadata.h"
+#include "controller/tombstone_archive.h"
 #include "controller/volume_rename.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
@@ -268,6 +269,30 @@ TEST(LateReclaimTest, WaitsForTheEndOfALongSalvage) {
   world.run(record_salvage_state(metadata, claimed, /*is_running=*/false));
   world.run_for(45s);
   EXPECT_EQ(scenario.volume.read_record().reclaim_request_count, 0);
+}
+
+// A rebuild has discarded the clone, which requests no reclaim of its parent.
+TEST(ArchivedCloneTest, IsReleasedByTheNextReclaimOfItsParent) {
+  Scenario scenario(Scenario::get_default_options(3));
+  World& world = scenario.world;
+  SnapshotClient snapshot(scenario.cluster, scenario.volume, "snapshot");
+  ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
+  VolumeClient clone(scenario.cluster, snapshot.describe_clone("clone"));
+  ASSERT_TRUE(is_success(world.run(clone.create_volume())));
+  MetadataStore& metadata = scenario.cluster.get_client().get_metadata_store();
+  ASSERT_TRUE(is_success(world.run(archive_volume_ids(metadata, {clone.read_record().id}))));
+  const std::string key = get_record_key<VolumeRecord>("clone");
+  const Revision revision = world.run(metadata.get(key)).value().revision;
+  ASSERT_TRUE(is_success(world.run(metadata.compare_and_swap(key, revision, std::nullopt))));
+  const auto count_clones = [&] {
+    return world.run(change_snapshots(scenario.cluster, scenario.volume.read_record(), {}))
+        .value()
+        .clone_ids.size();
+  };
+  ASSERT_EQ(count_clones(), 1);
+  ASSERT_TRUE(is_success(world.run(snapshot.delete_snapshot())));
+  world.run_for(30s);
+  EXPECT_EQ(count_clones(), 0);
 }
 
 TEST(RunningReclaimTest, PausesAfterTheClaimOfASalvage) {
