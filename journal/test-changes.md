@@ -437,3 +437,25 @@ These are weak:
 `wait_for_lines` counts further lines, so a retry in `kill_agent_with_open_request` waits for `pass_count + 1` of them instead of one. That is stricter.
 
 The retry now waits for one line, as the reviewer proposed.
+
+## Changes after 3e4a602
+
+An independent reviewer (a model) read the differences of `tests/`, `.ci/` and `scripts/` from 3e4a602 to 573beef, so the verdicts are model-labelled. It ran nothing.
+One test's timing changed. No limit, workload or seed changed.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable` | No expected failure. Before the detach, it waits until both agents have noticed the closes | [N300](bug-N300-restore-with-unsaved-writes.md) is partly fixed | Accepted. Its check is unchanged, and could not fail the test before. The wait excludes a real defect: a detach before the other volume's agent has noticed the close. That remains the expected failure of `test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable`. A paused or slow agent has the same effect, and no test |
+| `test_exit_of_the_source_does_not_release_a_write_that_follows_a_lost_flush`, `test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client` | No expected failure | N220 is fixed | Stricter |
+| `test_recovery_combines_the_valid_blocks_of_damaged_replicas` | No expected failure, `assert` replaces `check_promise`, and a second case salvages the volume | N261 is fixed | Stricter. The first case keeps its steps and checks |
+| The simulator's `Socket` | It numbers closes, at the first end of stream, reset or `stop_receiving` | N336 added `get_close_number` | As strict. These are the events of `has_peer_closed`, and no delay or random number changed. Its order is exact, unlike that of Linux, so only a process test shows N375 |
+| `scenario_test` | 24 processes instead of 12 | Idle cores under AddressSanitizer | As strict. The same tests run, in simulated time |
+| `rpc_message_fuzzer` | Two more request types | New messages | Stricter |
+
+Each new test has a check that can fail, apart from the first item below. These are weak:
+
+- The new expected failures of N300, N339 and N375 are not strict, so only their setup can fail.
+- `check_detach_forbids_restore` ignores the exit status of the detach. An attached volume has no restorable attachment, so a failed detach passes.
+- `test_write_does_not_use_the_room_of_a_running_flatten` passes without its fix if the flatten ends before the write, and
+  `test_source_answers_flushes_after_a_handover_during_a_forwarded_read` if the read does.
+- `test_new_volume_does_not_get_the_settings_of_a_deleted_one` is skipped if the deletion takes over 1.8 s.
