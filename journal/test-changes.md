@@ -455,7 +455,7 @@ One test's timing changed. No limit, workload or seed changed.
 Each new test has a check that can fail, apart from the first item below. These are weak:
 
 - The new expected failures of N300, N339 and N375 are not strict, so only their setup can fail.
-- `check_detach_forbids_restore` ignores the exit status of the detach. An attached volume has no restorable attachment, so a failed detach passes.
+- `check_detach_forbids_restore` ignored the exit status of the detach, so a failed detach passed. It now requires success, as the reviewer proposed.
 - `test_write_does_not_use_the_room_of_a_running_flatten` passes without its fix if the flatten ends before the write, and
   `test_source_answers_flushes_after_a_handover_during_a_forwarded_read` if the read does.
 - `test_new_volume_does_not_get_the_settings_of_a_deleted_one` is skipped if the deletion takes over 1.8 s.

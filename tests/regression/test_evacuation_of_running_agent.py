@@ -40,9 +40,10 @@ def has_local_port(process_id, port):
             links.add(os.readlink(path))
     # A listing can omit a socket while others are created or closed.
     for _ in range(3):
-        for fields in map(str.split, Path("/proc/net/tcp").read_text().splitlines()):
-            if fields[1].endswith(f":{port:04X}") and f"socket:[{fields[9]}]" in links:
-                return True
+        with open("/proc/net/tcp") as table:
+            for fields in map(str.split, table):
+                if fields[1].endswith(f":{port:04X}") and f"socket:[{fields[9]}]" in links:
+                    return True
     return False
 
 

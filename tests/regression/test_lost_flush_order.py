@@ -342,7 +342,7 @@ def test_end_of_a_migration_with_a_healthy_source_blocks_no_write(start_cluster,
 
 
 def check_detach_forbids_restore(cluster):
-    cluster.start_command("volume", "detach", "data").wait_for_output()
+    cluster.run_command("volume", "detach", "data")
     restorable = cluster.get_volume_status("data")["restorable_attachments"]
     check_promise(not restorable, "a saved guest could continue in a new process")
 

@@ -125,12 +125,12 @@ void Socket::transmit_queued_bytes() {
   process_.notify(sent_);
 }
 
-// Each arrival makes the oldest segment readable, so jitter does not reorder bytes.
 void Socket::assign_close_number() {
   static thread_local uint64_t close_count = 0;
   close_number_ = std::min(close_number_, close_count++);
 }
 
+// Each arrival makes the oldest segment readable, so jitter does not reorder bytes.
 void Socket::transmit_segment(Buffer segment) {
   const size_t size = segment.size();
   if (size == 0) {
