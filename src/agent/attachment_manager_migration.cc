@@ -106,6 +106,11 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
     }
     if (auto client_ids = clients_.list_clients(slot.incoming->record.id);
         client_ids && !client_ids->empty()) {
+      // The endpoint is about to close, and its clients can never reconnect.
+      for (const std::string& client_id : *client_ids) {
+        clients_.remove_marker(client_id, {slot.incoming->volume.id, slot.incoming->record.id,
+                                           MarkerKind::Connection});
+      }
       slot.incoming->is_releasing_clients = true;
       tasks_.spawn(release_saved_clients(slot.incoming, std::move(*client_ids)));
     } else {

@@ -472,6 +472,23 @@ TEST_F(CrossVolumeTest, MigrationThatIsCancelledWhileTheSourceRestartsBlocksNoWr
   EXPECT_TRUE(has_succeeded(written));
 }
 
+TEST_F(CrossVolumeTest, DestinationThatIsDetachedByForceCountsAsClosed) {
+  attach(data_volume, 1);
+  const OpenIncomingRequest request{log_volume.name, log_volume.attachment.attachment_id};
+  log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  connect(log_volume, destination_client);
+  connect(data_volume, destination_client);
+  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  Cluster::kill_node(get_agent(0));
+  const DetachVolumeRequest cancel{log_volume.name, true, log_volume.attachment.attachment_id};
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), cancel))));
+  const GetVolumeStatusRequest query{data_volume.name};
+  EXPECT_EQ(world.run(cluster.call(get_agent(1), query)).value().closed_volume_flushes, "unsaved");
+  cluster.start_node(get_agent(0));
+  world.run_for(10s);
+  EXPECT_EQ(world.run(cluster.call(get_agent(1), query)).value().closed_volume_flushes, "saved");
+}
+
 TEST_F(CrossVolumeTest, ClientThatExitsJustAfterAFlushIsRestorable) {
   connect(data_volume, client);
   connect(log_volume, client);
