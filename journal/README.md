@@ -306,6 +306,10 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N365: An orderly reboot made a saved guest restorable although its flush was lost](bug-N365-reboot-with-unsaved-flush.md)
 - [N366: A migration that was cancelled while the source's agent restarted blocked writes](bug-N366-cancelled-migration-with-restarting-source.md)
 - [N367: A volume that was closed behind a waiting request counted as open](bug-N367-disconnect-behind-waiting-request.md)
+- [N382: Two more disconnections behind a waiting request count as open (open)](bug-N382-disconnect-behind-waiting-flush.md)
+- [N383: A restart of the destination's agent after a cancelled migration blocks writes (open)](bug-N383-destination-restart-after-cancellation.md)
+- [N384: Closing every connection after a migration's source failed does not end the wait (open)](bug-N384-disconnection-after-source-failure.md)
+- [N385: An exited reader of a migration's destination makes another volume count as unsaved (open)](bug-N385-exited-reader-of-destination.md)
 - [N324: A few fast disks beside slow ones lower the write rate (open)](bug-N324-fast-disks-beside-slow-ones.md)
 - [K78: No sanitizer ran vhost-user-blk (partly fixed)](bug-K78-gaps-of-ci.md)
 - [N330: On slow disks, a healthy member was marked absent repeatedly](bug-N330-slow-member-absent-repeatedly.md)

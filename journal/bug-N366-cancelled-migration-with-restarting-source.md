@@ -9,5 +9,6 @@
 **Fix:** The attachment ends there only when the source has saved its writes or has ended. The destination keeps asking for as long as the source is attached.
 
 **Cost:** The destination's empty write buffer stays that long. If the source never returns, a reconnection does not end the wait of that process until the source is detached or replaced by force.
+If the source's host has failed, a disconnection before that does not count: a connection that the process opens afterwards waits too ([N384](bug-N384-disconnection-after-source-failure.md)).
 
 **Test:** `CrossVolumeTest.MigrationThatIsCancelledWhileTheSourceRestartsBlocksNoWrite`.
