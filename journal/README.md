@@ -332,6 +332,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N376: After a stall of all disks, a hung one delayed a write for 4 s](bug-N376-hung-disk-after-general-stall.md)
 - [N380: A discarded clone kept its parent's space](bug-N380-archived-clone-keeps-space.md)
 - [N381: A cancelled destination hid a lost flush](bug-N381-cancelled-destination-counts-as-open.md)
+- [N386: The garbage of light writers filled a file system](bug-N386-light-writers-fill-file-system.md)
 - [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)

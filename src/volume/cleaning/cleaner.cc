@@ -74,11 +74,14 @@ std::vector<uint64_t> compute_live_limits(const ColumnSet& columns, uint64_t slo
 }
 
 // The copy of a volume's only data extent takes the slot that it frees. Without a grant, such
-// copies of many volumes can leave no slot for the checkpoints that delete their victims.
+// copies of many volumes can leave no slot for the checkpoints that delete their victims. In a
+// sparse file, the copy still frees the blocks of the garbage.
 bool is_copy_futile(const ExtentTable& extents, const ColumnSet& columns, const Extent& extent) {
   return extent.open && extent.kind == ExtentKind::Log && extent.live_bytes > 0 &&
          extents.get_extent_count() <= kWrittenVolumeExtentCountMin &&
-         columns.get_space_offer().overwrite_reserved_bytes == 0;
+         columns.get_space_offer().overwrite_reserved_bytes == 0 &&
+         extents.get_occupied_bytes(extent) - extent.live_bytes <=
+             columns.get_space_grant(extent.column_index).backing_bytes;
 }
 
 }  // namespace

@@ -77,6 +77,25 @@ TEST_F(LightWriterTest, CleaningLeavesSlotsForCheckpointsAfterFirstWritesFillThe
   EXPECT_TRUE(is_success(world_.run(volumes_.back().detach_volume())));
 }
 
+TEST_F(LightWriterTest, GarbageOfOpenExtentsDoesNotFillAFileSystem) {
+  attach_volumes(8);
+  FileSystem& file_system = scenario_.cluster.get_file_system();
+  file_system.capacity_bytes = 48 * kMiB;
+  for (size_t index = 0; index < 4; ++index) {
+    for (Disk* disk : scenario_.get_server(index).disks) {
+      file_system.capacity_bytes += disk->get_allocated_bytes();
+      disk->set_file_system(file_system);
+    }
+  }
+  for (int round_index = 0; round_index < 60; ++round_index) {
+    for (VolumeClient& volume : volumes_) {
+      volume.get_guest()->submit_request({nbd::Command::Write, 0, 16 * kBlockSectors});
+      ASSERT_TRUE(is_success(world_.run(volume.get_guest()->wait_until_idle(45s)))) << round_index;
+    }
+    world_.run_for(100ms);
+  }
+}
+
 TEST_F(LightWriterTest, UnwrittenBlocksOfOpenExtentsAreNotLiveData) {
   attach_volumes(80);
   ASSERT_TRUE(write_blocks(12));
