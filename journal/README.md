@@ -383,3 +383,4 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N372: `agent evacuate --to` took the volumes of a running agent](bug-N372-evacuation-witnesses.md)
 - [N377: A drain alternated between two failing targets](bug-N377-drain-alternates-targets.md)
 - [N373: A salvage failed after a rename of its source](bug-N373-renamed-salvage-is-fenced.md)
+- [N387: A move ended with two active members on one server](bug-N387-move-into-shared-domain.md)

@@ -93,6 +93,14 @@ class MembershipPlanner {
     });
   }
 
+  // Its promotion removes one active member if there are three, and none otherwise.
+  bool would_share_domain(const ColumnMember& joining) const {
+    const bool is_move = next_.count_members(MemberState::Active) >= kReplicaCount;
+    return std::ranges::count_if(next_.members, [&](const ColumnMember& member) {
+             return is_active_in_domain(member, joining);
+           }) > (is_move ? 1 : 0);
+  }
+
   ColumnMember& select_moved_member(const ColumnMember& joining) {
     return *std::ranges::max_element(next_.members, {}, [&](const auto& member) {
       const MemberObservation observation = environment_.observe_member(member.disk_id);
@@ -120,19 +128,18 @@ class MembershipPlanner {
     for (ColumnMember& member : next_.members) {
       if (member.state == MemberState::Joining &&
           environment_.observe_member(member.disk_id).copied && is_source(member) &&
-          (next_.count_members(MemberState::Active) >= kReplicaCount
-               ? remove_moved_member(member)
-               : !has_domain_conflict(member))) {
+          !would_share_domain(member) &&
+          (next_.count_members(MemberState::Active) < kReplicaCount ||
+           remove_moved_member(member))) {
         member.state = MemberState::Active;
       }
     }
   }
 
-  // A column that has lost a member needs a copy in another domain, not a second one in the same.
+  // A column that has lost a member, or has two in the target's domain, needs a copy in another.
   void abort_conflicting_moves() {
     for (ColumnMember& member : next_.members) {
-      if (member.state == MemberState::Joining &&
-          next_.count_members(MemberState::Active) < kReplicaCount && has_domain_conflict(member)) {
+      if (member.state == MemberState::Joining && would_share_domain(member)) {
         member.state = MemberState::Absent;
       }
     }

@@ -204,5 +204,13 @@ TEST_F(MembershipPlanTest, MoveRemovesAMemberThatSharesADomain) {
   EXPECT_EQ(plan_members({{1}, {11}, {2}, {3, Joining}}), (Members{{1}, {2}, {3}}));
 }
 
+TEST_F(MembershipPlanTest, AbortsAMoveIntoADomainWithTwoActiveMembers) {
+  for (const bool is_copied : {false, true}) {
+    observations_[21] = {.condition = Healthy, .copied = is_copied};
+    EXPECT_EQ(plan_members({{1}, {11}, {2}, {21, Joining}}), (Members{{1}, {11}, {2}}));
+  }
+  EXPECT_EQ(plan_members({{1}, {2}, {3}, {21, Joining}}), (Members{{2}, {3}, {21}}));
+}
+
 }  // namespace
 }  // namespace firn
