@@ -277,7 +277,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N254: A guest whose only disk is an NBD snapshot was never resumed](bug-N254-snapshot-guest-not-resumed.md)
 - [N255: The service tried to reconnect the disks of a starting domain](bug-N255-reconnection-of-starting-domain.md)
 - [N256: QEMU crashed after a failed vhost-user handshake (partly fixed)](bug-N256-failed-handshake.md)
-- [N300: A save and restore broke the order of two volumes (partly fixed)](bug-N300-restore-with-unsaved-writes.md)
+- [N300: A save and restore broke the order of two volumes](bug-N300-restore-with-unsaved-writes.md)
 - [N301: One blocked QEMU stopped the resume service for every guest](bug-N301-blocked-monitor.md)
 - [N302: An agent restart counted as a write, and a saved guest was refused](bug-N302-restart-counted-as-write.md)
 - [N303: After a hot plug or unplug, a domain could not start with an unused volume](bug-N303-start-after-hot-plug.md)
@@ -306,10 +306,10 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N365: An orderly reboot made a saved guest restorable although its flush was lost](bug-N365-reboot-with-unsaved-flush.md)
 - [N366: A migration that was cancelled while the source's agent restarted blocked writes](bug-N366-cancelled-migration-with-restarting-source.md)
 - [N367: A volume that was closed behind a waiting request counted as open](bug-N367-disconnect-behind-waiting-request.md)
-- [N382: Two more disconnections behind a waiting request count as open (open)](bug-N382-disconnect-behind-waiting-flush.md)
-- [N383: A restart of the destination's agent after a cancelled migration blocks writes (open)](bug-N383-destination-restart-after-cancellation.md)
+- [N382: Two more disconnections behind a waiting request count as open](bug-N382-disconnect-behind-waiting-flush.md)
+- [N383: A restart of the destination's agent after a cancelled migration blocks writes](bug-N383-destination-restart-after-cancellation.md)
 - [N384: Closing every connection after a migration's source failed does not end the wait (open)](bug-N384-disconnection-after-source-failure.md)
-- [N385: An exited reader of a migration's destination makes another volume count as unsaved (open)](bug-N385-exited-reader-of-destination.md)
+- [N385: An exited reader of a migration's destination makes another volume count as unsaved](bug-N385-exited-reader-of-destination.md)
 - [N324: A few fast disks beside slow ones lower the write rate (open)](bug-N324-fast-disks-beside-slow-ones.md)
 - [K78: No sanitizer ran vhost-user-blk (partly fixed)](bug-K78-gaps-of-ci.md)
 - [N330: On slow disks, a healthy member was marked absent repeatedly](bug-N330-slow-member-absent-repeatedly.md)

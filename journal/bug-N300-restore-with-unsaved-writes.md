@@ -1,4 +1,4 @@
-# N300: A save and restore broke the order of two volumes (partly fixed)
+# N300: A save and restore broke the order of two volumes
 
 **Found by:** An independent tester (a model), clients part.
 
@@ -29,6 +29,26 @@ appear as lost although they saved everything. A save runs one more `volume stat
 
 **Test:** `test_restore_is_refused_unless_the_flushes_of_closed_volumes_are_saved` (the hook, with a substituted status), `test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable`, and the `CrossVolumeTest` scenarios about restores.
 
-**Still open:** Found by the developer (a model). A volume that the guest unplugs while its agent is down keeps its `connection` marker, so neither a detach nor a handover takes it for closed.
-Counting every volume of an ended process as closed would hold healthy guests back where an agent cannot tell processes apart.
-`test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable` is expected to fail.
+## A volume that was unplugged while its agent was down
+
+**Found by:** The developer of that fix (a model).
+
+**Cause:** Such a volume keeps its `connection` marker, so neither a detach nor a handover took it for closed. Nor does its agent learn of the close after a restart, because
+QEMU reconnects only at its next request. A stalled agent, `detach --force` of a stalled volume and [N382](bug-N382-disconnect-behind-waiting-flush.md) leave the same marker.
+
+**Fix:** Nothing can tell from outside whether that volume is open, so the decision no longer asks. Whenever a guest may continue in another process, the attachment adds a `barrier` marker,
+and counts the early flushes of all other volumes as unsaved until their markers are gone. That happens when the client leaves, at a handover, and,
+for a client that has not reconnected, at the resume and at a `sync`, which the hook runs on a hot-plugged volume after a save.
+An agent that stops leaves a barrier for every connected client, because it cannot see later flushes on another agent, and a reboot makes its attachments restorable.
+
+Merely counting those volumes as closed would hold a healthy guest back for as long as its process, or one with the same id, keeps flushing. So the other volumes treat a barrier like a `writer` marker,
+and release their markers at the next poll. It is a separate kind, because a restarted agent takes a `writer` marker for a connection.
+An attachment that has handed its volume over adds none, because nothing would remove it.
+
+**Cost:** A barrier affects only a client that writes to one volume, and has another open that it has not written. Its flushes wait for durability for about 200 ms, or until
+the stopped agent has resumed the other volume. A handover takes up to 100 ms longer than saving those flushes does. If they cannot be saved, the handover waits, as the destination's write would have; a detach leaves the attachment
+not restorable; and a stop takes 8 s longer, after which a reboot shows the unwritten volume as lost. Earlier releases ignore the marker.
+
+**Test:** `test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable` and `test_flush_is_not_early_while_the_agent_of_another_volume_is_stopped`. In `CrossVolumeTest`: `MigrationWaitsForAVolumeThatWasClosedDuringAnAgentRestart`, `VolumeThatWasClosedDuringAnAgentRestartCountsAsUnsaved`,
+`SyncFindsTheUnsavedFlushOfAClientThatHasNotReconnected` and `RebootThatLosesTheFlushOfAConnectedClientPreventsARestore`. The `ContinuousFlushes` scenarios, `DisconnectionAfterTheHandoverLeavesNoBarrier` and
+`RebootThatSavesTheFlushOfAConnectedClientPreventsNoRestore` cover healthy guests.

@@ -15,3 +15,6 @@ an earlier migration of that attachment: the destination's request has no id by 
 
 **Test:** In `CrossVolumeTest`: `ProbeKeepsTheLostFlushOfTheLastClient`, `ProbeAfterAnAgentRestartKeepsTheUnsavedFlushOfTheLastClient` and `ReaderOfTheSourceReleasesNoWriteOfAPendingMigration`.
 `NewClientThatHasNotWrittenMigratesAfterALostFlushOfAnEarlierClient` covers the healthy guest.
+
+**Still open:** The cost above. To the agent, a guest that has only read is the same as a probe, so a fix needs a request by which the hook reports a boot.
+`test_guest_that_has_booted_after_a_loss_is_restorable_before_its_first_write` is expected to fail.

@@ -7,7 +7,7 @@
 **Cause:** The `connection` marker stayed until the last request had finished.
 
 **Fix:** It is removed when every connection of the client has sent `NBD_CMD_DISC`. A client that is not yet permitted to write keeps it, because its waiting write learns of a lost flush through that marker.
-The open part of [N300](bug-N300-restore-with-unsaved-writes.md) remains: a dead agent receives no request.
+A dead agent receives no request; the barrier of [N300](bug-N300-restore-with-unsaved-writes.md) covers that.
 
 **Cost:** None.
 

@@ -1,4 +1,4 @@
-# N382: Two more disconnections behind a waiting request count as open (open)
+# N382: Two more disconnections behind a waiting request count as open
 
 **Found by:** An independent tester (a model), review of the fixes of N364 to N367.
 
@@ -8,8 +8,9 @@ The migration destination of `data` then admitted a write. After a host failure 
 **Cause:** The fix of [N367](bug-N367-disconnect-behind-waiting-request.md) is incomplete; this is no regression. `record_disconnect` keeps the `connection` marker of every client without `may_write`, even if no write waits.
 `record_disconnect_request` does not run when the client's other connection ends.
 
-**Fix:** None. Proposed, but not built for lack of time: keep the marker only if the connection has an unfinished or queued modification, and repeat the check of all connections when one of them ends.
+**Fix:** A handover, a detach and a stop no longer rely on the `connection` marker of another volume: see the barrier of [N300](bug-N300-restore-with-unsaved-writes.md).
+Removing that marker in more cases was rejected, because a connection with a waiting write learns of a lost flush through it.
 
-**Cost:** None.
+**Cost:** That of the barrier.
 
-**Test:** `test_disconnect_behind_a_waiting_flush_closes_the_volume`, an expected failure. It covers the first trigger, with a partition instead of a stall.
+**Test:** `test_disconnect_behind_a_waiting_flush_closes_the_volume` for the first trigger, with a partition instead of a stall, and `CrossVolumeTest.MigrationWaitsForAVolumeThatWasClosedOnTwoConnections` for the second.

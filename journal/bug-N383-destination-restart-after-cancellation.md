@@ -1,4 +1,4 @@
-# N383: A restart of the destination's agent after a cancelled migration blocks writes (open)
+# N383: A restart of the destination's agent after a cancelled migration blocks writes
 
 **Found by:** An independent tester (a model), review of the fixes of N364 to N367.
 
@@ -7,9 +7,9 @@ By the code, another reconnection ends the wait.
 
 **Cause:** A regression that the fix of N366 removed only in part. `release_saved_clients` does not survive a restart: `begin_resume` removes the buffer and the index, so the remaining `early_flush` marker counts as lost.
 
-**Fix:** None. Proposed, but not built for lack of time: restart `release_saved_clients` from `begin_resume` for an ended buffer that has clients. Its content origin names the source.
-The fix of N220 caused N366 and this remainder. That fix stays, because the older bug broke the order of writes, whereas this one loses nothing.
+**Fix:** `begin_resume` recognizes the buffer of an ended incoming attachment with clients: it has no operation, and its content origin names the source. If that is still attached,
+`release_saved_clients` starts again. If it has ended cleanly, the markers are removed. Otherwise they stay as evidence of a loss.
 
-**Cost:** None.
+**Cost:** That of N366, now also after a restart: the empty buffer stays, and a reconnection does not end the wait, until the source answers or has ended.
 
-**Test:** `test_destination_restart_after_a_cancelled_migration_blocks_no_write`, an expected failure.
+**Test:** `test_destination_restart_after_a_cancelled_migration_blocks_no_write`. In `CrossVolumeTest.DestinationRestartAfterACancellationWaitsForTheSource`, the write waits for a stalled source, and no longer.

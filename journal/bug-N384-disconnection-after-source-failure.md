@@ -7,7 +7,8 @@ After the reboot and a new attach of `log`, it opened `data`. Its write still wa
 
 **Cause:** A regression of N366's fix. At the close, the incoming attachment has not ended in the client directory, so `remove_ended_markers` keeps its `early_flush` marker. The next connection turns that into `blocked`.
 
-**Fix:** None. Proposed, but not built for lack of time: remove the marker of a client without connections. That alone would also erase the evidence that a retained client needs (N364).
+**Fix:** None. Removing the marker of a client without connections was rejected. At the close, the destination cannot tell a failed source from a stalled one, and a client that reopens `data` must wait for a stalled one.
+Nor can it tell later whether the close preceded the failure, in which case the next connection must wait too. The removal would also erase the evidence that a retained client needs (N364).
 The fix of N366 completes that of N220. Both stay, because the older bug broke the order of writes, whereas this one loses nothing.
 
 **Cost:** None.

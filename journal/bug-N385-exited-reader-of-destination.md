@@ -1,4 +1,4 @@
-# N385: An exited reader of a migration's destination makes another volume count as unsaved (open)
+# N385: An exited reader of a migration's destination makes another volume count as unsaved
 
 **Found by:** An independent tester (a model), review of the fixes of N364 to N367.
 
@@ -7,9 +7,9 @@ the agent's stop took 8 s instead of 0.1 s, and after a reboot `data` was `lost`
 
 **Cause:** A regression of the fixes of N364 and N365. Every connection to a destination adds an `early_flush` marker, which stays after the close. The guest's connection no longer releases that reader, and the stop waits for its marker.
 
-**Fix:** None. Proposed, but not built for lack of time: in `release_early_flush_markers`, also set `is_releasing_` if `source_` is set and a client with the marker has no connection and cannot reconnect. The source's flushes would then wait for durability until the migration ends.
-The fixes of N364 and N365 stay, because the older bugs broke the order of writes, whereas this one loses nothing.
+**Fix:** The reader's departure from `data` adds a [barrier](bug-N300-restore-with-unsaved-writes.md), so the destination asks the source to save its writes, and removes the marker.
+An agent that stops does the same for each incoming attachment with clients, because a closed destination cannot react to a barrier.
 
-**Cost:** None.
+**Cost:** The source's flushes then wait for durability until the migration ends. If the source does not answer, the stop takes 1 s longer, and the marker stays.
 
-**Test:** `test_exited_reader_of_a_destination_prevents_no_orderly_stop`, an expected failure.
+**Test:** `test_exited_reader_of_a_destination_prevents_no_orderly_stop` and `CrossVolumeTest.ExitedReaderOfADestinationLeavesNoUnsavedFlush`.

@@ -128,6 +128,8 @@ struct Agent::State {
   Task<Result<DurableEpochReply>> handle_request(SyncVolumeRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
+    // A sync follows the save of a guest whose volume stays attached.
+    (*attachment)->add_barriers_of_absent_clients();
     const Result<void> result = co_await (*attachment)->get_volume().sync(request.sync_id);
     FIRN_CO_RETURN_IF_ERROR(result);
     (*attachment)->remove_markers_of_saved_flushes();

@@ -125,11 +125,14 @@ void Attachment::update_closed_volume_flushes(const ClientDirectory& directory) 
 }
 
 Result<void> Attachment::check_handover_order() const {
+  if (endpoint_) {
+    endpoint_->get_order().add_barriers();
+  }
   if (get_closed_volume_flushes() != ClosedVolumeFlushes::Saved) {
     return make_error(
         ErrorCode::Busy,
-        "volume {} cannot migrate yet: its client has flushed another volume, now closed or lost, "
-        "whose writes are not known to be saved",
+        "volume {} cannot migrate yet: its client has flushed another volume, whose writes are not "
+        "known to be saved",
         claimed_record_.name);
   }
   return {};

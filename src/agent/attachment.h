@@ -75,6 +75,18 @@ class Attachment {
       endpoint_->get_order().remove_markers_after_drain();
     }
   }
+  // See CrossVolumeOrder::prepare_agent_stop().
+  void prepare_agent_stop() {
+    if (endpoint_) {
+      endpoint_->get_order().prepare_agent_stop();
+    }
+  }
+  // See CrossVolumeOrder::add_barriers_of_absent_clients().
+  void add_barriers_of_absent_clients() {
+    if (endpoint_) {
+      endpoint_->get_order().add_barriers_of_absent_clients();
+    }
+  }
   // See CrossVolumeOrder::get_closed_volume_flushes(). stop_serving() caches the value.
   ClosedVolumeFlushes get_closed_volume_flushes() const {
     return endpoint_ ? endpoint_->get_order().get_closed_volume_flushes()
@@ -82,7 +94,7 @@ class Attachment {
   }
   // Recomputes the cached value from the markers in `directory`.
   void update_closed_volume_flushes(const ClientDirectory& directory);
-  // Fails unless those flushes are saved.
+  // Asks the other volumes to save those flushes, and fails unless they are saved.
   Result<void> check_handover_order() const;
   // See Endpoint::count_clients().
   uint32_t count_clients() const { return endpoint_ ? endpoint_->count_clients() : 0; }

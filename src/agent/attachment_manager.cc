@@ -352,6 +352,8 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
         record.name, slot,
         {ErrorCode::Fenced, fmt::format("volume {} was attached again", record.name)});
     if (slot.incoming) {
+      remove_markers_of_saved_source(claim->record, slot.incoming->record.id,
+                                     slot.incoming->source->get_attachment_id());
       buffers_.remove_file({record.name, slot.incoming->record.id});
       close_incoming(slot);
     }

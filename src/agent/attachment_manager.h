@@ -102,6 +102,16 @@ class AttachmentManager {
   static bool is_permanent(const Error& error);
   Result<void> check_buffers_saved() const;
   NamedAttachments list_attachments() const;
+  // Removes the buffer of an attachment that `records` do not assign to this agent. That of an
+  // ended incoming attachment stays until release_saved_clients() removes it.
+  void remove_ended_buffer(const BufferDirectory::File& file,
+                           const std::vector<VolumeRecord>& records);
+  // Removes the EarlyFlush markers of `incoming_id` if `source_id` has ended cleanly.
+  void remove_markers_of_saved_source(const VolumeRecord& record, AttachmentId incoming_id,
+                                      AttachmentId source_id);
+  // Removes the EarlyFlush markers of a closed incoming attachment if its source saves every write
+  // in time.
+  Task<> save_source_flushes(std::shared_ptr<Incoming> incoming);
   // Resumes the attachment of `file` if a rebuild of the metadata restores it.
   Task<> resume_when_restored(BufferDirectory::File file);
   void reconcile_later(const std::string& name, const Slot& slot);
@@ -137,6 +147,7 @@ class AttachmentManager {
   bool listed_ = false;
   bool stopping_ = false;
   std::map<std::string, Slot> slots_;
+  std::vector<std::shared_ptr<Incoming>> stopped_incomings_;  // Closed by stop().
   TaskScope tasks_;
 };
 

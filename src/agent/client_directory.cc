@@ -9,9 +9,9 @@ namespace {
 
 // The smallest size with which Runtime creates a file. No page of it is allocated.
 constexpr uint64_t kFileBytes = 1;
-// Indexed by MarkerKind. Earlier releases ignore the last three.
-constexpr std::array<std::string_view, 5> kSuffixes{"writer", "early_flush", "connection",
-                                                    "blocked", "lost_flush"};
+// Indexed by MarkerKind. Earlier releases ignore the last four.
+constexpr std::array<std::string_view, 6> kSuffixes{"writer",  "early_flush", "connection",
+                                                    "blocked", "lost_flush",  "barrier"};
 constexpr int kCreationAttemptCountMax = 8;
 // Earlier releases take it for a client without markers.
 constexpr const char* kActiveFileName = "active";

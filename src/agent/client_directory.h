@@ -20,6 +20,7 @@ enum class MarkerKind : uint8_t {
   Connection,  // The client is connected, or the agent has ended its connection.
   Blocked,     // Another volume has lost the client's flushes, so that connection admits no write.
   LostFlush,   // The client was the last to leave, and another volume had lost its flushes.
+  Barrier,     // The client's guest may continue elsewhere, so other volumes save its flushes.
 };
 
 struct ClientMarker {

@@ -19,6 +19,8 @@ constexpr Duration kNewMarkerDuration = 1s;
 constexpr Duration kWritePollInterval = 2ms;
 // A volume without a flush for this long removes its EarlyFlush markers, and stops polling.
 constexpr Duration kIdleDuration = 1s;
+// A barrier outlasts its last request by this time, so that a repeated handover finds it complete.
+constexpr Duration kBarrierDurationMin = 200ms;
 constexpr Duration kSourceTimeout = 1s;
 // After a restart, a client that has not reconnected in this time may have closed the volume.
 constexpr Duration kWriterMarkerTimeout = 20s;
@@ -55,11 +57,13 @@ Result<void> CrossVolumeOrder::restore_clients() {
     clients_[client_id] = {.may_reconnect = true,
                            .is_retained = has_marker(MarkerKind::LostFlush),
                            .has_connection_marker = is_connected,
-                           .has_early_flush_marker = has_marker(MarkerKind::EarlyFlush)};
+                           .has_early_flush_marker = has_marker(MarkerKind::EarlyFlush),
+                           .has_barrier = has_marker(MarkerKind::Barrier)};
   }
   if (!clients_.empty()) {
     release_task_.spawn(release_early_flush_markers());
     expiry_task_.spawn(expire_writer_markers());
+    barrier_task_.spawn(remove_completed_barriers());
   }
   return {};
 }
@@ -77,6 +81,12 @@ Task<> CrossVolumeOrder::expire_writer_markers() {
 void CrossVolumeOrder::set_volume(Volume& volume) {
   source_.reset();
   volume_ = &volume;
+  // They may have left while the agent was down, or while the attachment was incoming.
+  for (auto& [client_id, client] : clients_) {
+    if (client.connection_count == 0 && (client.may_reconnect || client.is_retained)) {
+      add_barrier(client_id, client);
+    }
+  }
   const auto has_marker = [](const auto& entry) { return entry.second.has_early_flush_marker; };
   if (release_task_.empty() && std::ranges::any_of(clients_, has_marker)) {
     release_task_.spawn(release_early_flush_markers());
@@ -172,6 +182,9 @@ void CrossVolumeOrder::retain_client(const std::string& client_id, Client& clien
     release_independent_clients(client_id);
   }
   client.is_retained = has_foreign_marker(client_id, MarkerKind::EarlyFlush);
+  if (client.is_retained) {
+    add_barrier(client_id, client);
+  }
   if (has_lost_flush(client_id, client)) {
     client.is_retained = true;
     if (const auto added = directory_.add_marker(client_id, make_marker(MarkerKind::LostFlush));
@@ -198,7 +211,7 @@ void CrossVolumeOrder::release_independent_clients(const std::string& client_id)
   for (auto& [id, client] : clients_) {
     // restore_clients() sets only `may_reconnect` for a retained client without a lost flush.
     if (id != client_id && !client.has_connection_marker &&
-        (client.is_retained || client.may_reconnect) && depends_on_closed_volume(id)) {
+        (client.is_retained || client.may_reconnect) && depends_on_closed_volume(id, client)) {
       client.is_retained = true;
       client.may_reconnect = false;
     } else {
@@ -273,7 +286,7 @@ ClosedVolumeFlushes CrossVolumeOrder::get_closed_volume_flushes() const {
   ClosedVolumeFlushes state = ClosedVolumeFlushes::Saved;
   for (const auto& [client_id, client] : clients_) {
     if ((client.connection_count > 0 || client.may_reconnect || client.is_retained) &&
-        depends_on_closed_volume(client_id)) {
+        depends_on_closed_volume(client_id, client)) {
       state = std::max(state, has_lost_flush(client_id, client) ? ClosedVolumeFlushes::Lost
                                                                 : ClosedVolumeFlushes::Unsaved);
     }
@@ -302,7 +315,73 @@ bool CrossVolumeOrder::has_lost_flush(const std::string& client_id, const Client
   });
 }
 
-bool CrossVolumeOrder::depends_on_closed_volume(const std::string& client_id) const {
+bool CrossVolumeOrder::requires_durable_flushes(const std::string& client_id) const {
+  const auto markers = directory_.list_markers(client_id);
+  return !markers || std::ranges::any_of(*markers, [&](const ClientMarker& marker) {
+    return marker.volume_id != volume_id_ &&
+           (marker.kind == MarkerKind::Writer || marker.kind == MarkerKind::Barrier);
+  });
+}
+
+bool CrossVolumeOrder::has_pending_flushes(const std::string& client_id) const {
+  const auto markers = directory_.list_markers(client_id);
+  return !markers || std::ranges::any_of(*markers, [&](const ClientMarker& marker) {
+    return marker.volume_id != volume_id_ && marker.kind == MarkerKind::EarlyFlush &&
+           !directory_.has_attachment_ended(marker.attachment_id).value_or(false);
+  });
+}
+
+void CrossVolumeOrder::add_barrier(const std::string& client_id, Client& client) {
+  if (volume_ != nullptr && has_pending_flushes(client_id)) {
+    add_barrier_marker(client_id, client);
+  }
+}
+
+void CrossVolumeOrder::add_barrier_marker(const std::string& client_id, Client& client) {
+  client.has_barrier = true;
+  last_barrier_time_ = runtime_.get_time();
+  // Without the marker, the other volumes release theirs when they are idle.
+  if (const auto added = directory_.add_marker(client_id, make_marker(MarkerKind::Barrier));
+      !added) {
+    spdlog::warn("volume {}: {}", volume_name_, added.error().message);
+  }
+  if (barrier_task_.empty()) {
+    barrier_task_.spawn(remove_completed_barriers());
+  }
+}
+
+void CrossVolumeOrder::add_barriers(bool includes_connected) {
+  for (auto& [client_id, client] : clients_) {
+    if (client.connection_count > 0 ? includes_connected : client.may_reconnect) {
+      add_barrier(client_id, client);
+    }
+  }
+}
+
+void CrossVolumeOrder::prepare_agent_stop() {
+  for (auto& [client_id, client] : clients_) {
+    if (client.connection_count > 0 || client.has_connection_marker) {
+      add_barrier_marker(client_id, client);
+    }
+  }
+}
+
+Task<> CrossVolumeOrder::remove_completed_barriers() {
+  while (
+      std::ranges::any_of(clients_, [](const auto& entry) { return entry.second.has_barrier; })) {
+    co_await runtime_.sleep_for(kReleasePollIntervalMax);
+    for (auto& [client_id, client] : clients_) {
+      if (client.has_barrier && runtime_.get_time() >= last_barrier_time_ + kBarrierDurationMin &&
+          !has_pending_flushes(client_id)) {
+        directory_.remove_marker(client_id, make_marker(MarkerKind::Barrier));
+        client.has_barrier = false;
+      }
+    }
+  }
+}
+
+bool CrossVolumeOrder::depends_on_closed_volume(const std::string& client_id,
+                                                const Client& client) const {
   const auto markers = directory_.list_markers(client_id);
   return !markers || std::ranges::any_of(*markers, [&](const ClientMarker& marker) {
     if (marker.kind != MarkerKind::EarlyFlush || marker.volume_id == volume_id_) {
@@ -310,7 +389,7 @@ bool CrossVolumeOrder::depends_on_closed_volume(const std::string& client_id) co
              marker == make_marker(MarkerKind::LostFlush);
     }
     const ClientMarker connection{marker.volume_id, marker.attachment_id, MarkerKind::Connection};
-    return std::ranges::count(*markers, connection) == 0 ||
+    return client.has_barrier || std::ranges::count(*markers, connection) == 0 ||
            directory_.has_attachment_ended(marker.attachment_id).value_or(true);
   });
 }
@@ -423,14 +502,14 @@ bool CrossVolumeOrder::prepare_flush() {
 }
 
 bool CrossVolumeOrder::try_permit_early_flushes(const std::string& client_id, Client& client) {
-  if (has_foreign_marker(client_id, MarkerKind::Writer)) {
+  if (requires_durable_flushes(client_id)) {
     return false;
   }
   if (const Result<void> added = add_early_flush_marker(client_id, client); !added) {
     spdlog::warn("volume {}: {}", volume_name_, added.error().message);
     return false;
   }
-  is_releasing_ = has_foreign_marker(client_id, MarkerKind::Writer);
+  is_releasing_ = requires_durable_flushes(client_id);
   return !is_releasing_;
 }
 
@@ -481,8 +560,7 @@ void CrossVolumeOrder::remove_markers_of_closed_clients() {
 // Runs while there is an EarlyFlush marker.
 Task<> CrossVolumeOrder::release_early_flush_markers() {
   const auto has_conflict = [this](const auto& entry) {
-    return entry.second.has_early_flush_marker &&
-           has_foreign_marker(entry.first, MarkerKind::Writer);
+    return entry.second.has_early_flush_marker && requires_durable_flushes(entry.first);
   };
   for (TimePoint start_time = runtime_.get_time();;) {
     const TimePoint now = runtime_.get_time();

@@ -12,6 +12,10 @@
 // The guest of the last client to leave may continue in another process, after a migration or a
 // restore. So the attachment remembers such a client until another one writes or migrates. A mere
 // connection may be a probe or a reader.
+//
+// The Connection marker of another volume does not prove that the guest still has that volume: its
+// agent may not have seen the close. So whenever a guest may continue elsewhere, a Barrier marker
+// makes all other volumes save its early flushes, which count as unsaved until then.
 #pragma once
 
 #include <map>
@@ -62,6 +66,14 @@ class CrossVolumeOrder {
   Result<void> check_free_slot(const std::string& client_id, uint32_t connection_count,
                                uint32_t max_connections);
 
+  // For a stop of the agent. Until the resume, other volumes acknowledge no flush of the current
+  // clients early, because a reboot may make this attachment restorable.
+  void prepare_agent_stop();
+  // For a handover, after which this attachment cannot see its clients leave.
+  void add_barriers() { add_barriers(/*includes_connected=*/true); }
+  // For the clients that have not reconnected, and so may have left unnoticed.
+  void add_barriers_of_absent_clients() { add_barriers(/*includes_connected=*/false); }
+
   // The worst state among the current clients and the last that has left. A process that continues
   // their guest learns only of the early flushes of volumes that it opens.
   ClosedVolumeFlushes get_closed_volume_flushes() const;
@@ -93,6 +105,7 @@ class CrossVolumeOrder {
     bool has_connection_marker = false;
     bool has_early_flush_marker = false;
     bool has_writer_marker = false;
+    bool has_barrier = false;  // Also true if the marker could not be created.
     bool may_write = false;
     bool may_have_flushed = true;         // False from its first marker until a flush.
     std::optional<uint64_t> final_epoch;  // Covers its flushes, while it has no connection.
@@ -101,8 +114,19 @@ class CrossVolumeOrder {
   ClientMarker make_marker(MarkerKind kind) const { return {volume_id_, attachment_id_, kind}; }
   // Also true if the markers cannot be listed.
   bool has_foreign_marker(const std::string& client_id, MarkerKind kind) const;
-  // Whether a volume that the client has closed or lost may lack its flushes.
-  bool depends_on_closed_volume(const std::string& client_id) const;
+  // Whether other volumes require that the client's flushes of this one wait for durability.
+  bool requires_durable_flushes(const std::string& client_id) const;
+  // Whether an attachment of another volume that has not ended may lack the client's flushes.
+  bool has_pending_flushes(const std::string& client_id) const;
+  // Whether a volume that the client has closed or lost may lack its flushes. During a barrier,
+  // every other volume counts as closed.
+  bool depends_on_closed_volume(const std::string& client_id, const Client& client) const;
+  // Does nothing without pending flushes, or without a volume: set_volume() then adds it.
+  void add_barrier(const std::string& client_id, Client& client);
+  void add_barrier_marker(const std::string& client_id, Client& client);
+  void add_barriers(bool includes_connected);
+  // Runs while a client has a barrier.
+  Task<> remove_completed_barriers();
   // Whether another volume has certainly ended without confirming the client's flushes.
   bool has_lost_flush(const std::string& client_id, const Client& client) const;
   // Precedes the removal of the Connection marker, by which other attachments report a loss.
@@ -142,6 +166,8 @@ class CrossVolumeOrder {
   bool is_write_waiting_ = false;
   bool is_releasing_ = false;  // No marker is added or used until the current ones are removed.
   TimePoint last_flush_time_ = TimePoint::min();
+  TimePoint last_barrier_time_ = TimePoint::min();
+  TaskScope barrier_task_;
   TaskScope release_task_;
   TaskScope expiry_task_;
 };

@@ -1,4 +1,4 @@
-"""Open bugs in the tracking of a client's flushes of a volume that it has closed."""
+"""The tracking of a client's flushes of a volume that it has closed."""
 
 import contextlib
 import subprocess
@@ -34,7 +34,6 @@ def check_write_completes(uri):
     check_promise(is_admitted, "the write waits although no flush was lost")
 
 
-@mark_known_bug("N382", is_deterministic=False)
 def test_disconnect_behind_a_waiting_flush_closes_the_volume(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="8G", agent_count=3)
     with contextlib.ExitStack() as stack:
@@ -55,7 +54,6 @@ def test_disconnect_behind_a_waiting_flush_closes_the_volume(start_cluster):
     check_promise(cluster.get_volume_status("data")["written_bytes"] == 0, "the write is admitted")
 
 
-@mark_known_bug("N383", is_deterministic=False)
 def test_destination_restart_after_a_cancelled_migration_blocks_no_write(small_cluster):
     cluster = small_cluster
     data_attachment, incoming = start_log_migration(cluster)
@@ -89,7 +87,6 @@ def test_disconnection_after_the_failure_of_the_source_ends_the_wait(small_clust
     check_write_completes(data_attachment["uri"])
 
 
-@mark_known_bug("N385", is_deterministic=False)
 def test_exited_reader_of_a_destination_prevents_no_orderly_stop(small_cluster):
     cluster = small_cluster
     data_attachment, incoming = start_log_migration(cluster)
@@ -105,3 +102,19 @@ def test_exited_reader_of_a_destination_prevents_no_orderly_stop(small_cluster):
     wait_until(lambda: cluster.get_volume_status("data")["state"] != "attached", "it has ended")
     state = cluster.get_volume_status("data")["state"]
     check_promise(state == "detached", f"data is {state} after an orderly reboot")
+
+
+def test_flush_is_not_early_while_the_agent_of_another_volume_is_stopped(small_cluster):
+    cluster = small_cluster
+    log_uri = cluster.attach_new_volume("log", "1M")["uri"]
+    cluster.run_command("volume", "create", "data", "--size", "1M")
+    data_uri = cluster.run_command("volume", "attach", "data", "--agent", "agent1")["uri"]
+    with open_export(data_uri), open_export(log_uri) as log:
+        log.pwrite(make_block("first"), 0)
+        cluster.terminate_process("agent1")
+        cluster.run_command("volume", "sync", "log")
+        cluster.pause_processes(cluster.server_names)
+        log.aio_pwrite(make_block("record"), 0)
+        is_acknowledged = wait_for_reply(log, log.aio_flush(), WAIT_SECONDS)
+        shut_down_socket(log)
+    check_promise(not is_acknowledged, "a reboot would lose the flush, and make data restorable")

@@ -355,9 +355,18 @@ def test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable(volume
     check_detach_forbids_restore(volumes.cluster)
 
 
-@mark_known_bug("N300", is_deterministic=False)
 def test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable(volumes):
     volumes.cluster.inject_fault("kill", "agent0")
     shut_down_socket(volumes.log)
     shut_down_socket(volumes.data)
     check_detach_forbids_restore(volumes.cluster)
+
+
+@mark_known_bug("N364", is_deterministic=True)
+def test_guest_that_has_booted_after_a_loss_is_restorable_before_its_first_write(volumes):
+    volumes.lose_log()
+    volumes.data.shutdown()
+    run_tool("qemu-io", "-f", "raw", "-c", "read 0 4k", volumes.data_uri)
+    volumes.cluster.run_command("volume", "detach", "data")
+    restorable = volumes.cluster.get_volume_status("data")["restorable_attachments"]
+    check_promise(restorable, "the new guest has lost no flush, but cannot be restored")

@@ -152,6 +152,37 @@ class CrossVolumeTest : public testing::Test, protected Scenario {
     world.run_for(100ms);
   }
 
+  // The client keeps its connection to the source.
+  void open_data_destination() {
+    source_data_connection = std::move(data_volume.connection);
+    const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
+    data_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  }
+
+  // The agent never learns that the client, which keeps running, has closed `log_volume`.
+  void close_log_during_agent_restart() {
+    connect(data_volume, client);
+    flush_log_early();
+    Cluster::kill_node(get_agent(0));
+    log_volume.connection.reset();
+    data_volume.connection.reset();
+    cluster.start_node(get_agent(0));
+    world.run_for(3s);
+  }
+
+  void start_log_flushes() {
+    const auto repeat_flushes = [](Process& process, CounterVolume& target) -> Task<> {
+      while (true) {
+        const Result<void> written = co_await write_counter(target, 1, nbd::kFlagFua);
+        EXPECT_TRUE(is_success(written));
+        co_await process.sleep_for(10ms);
+      }
+    };
+    connect(log_volume, client);
+    tasks.spawn(repeat_flushes(client, log_volume));
+    world.run_for(2s);
+  }
+
   void reboot_host() {
     std::ignore = world.run(get_agent(0).agent->stop(10s));
     Cluster::cut_power(get_agent(0));
@@ -171,6 +202,7 @@ class CrossVolumeTest : public testing::Test, protected Scenario {
   Process& destination_client = get_agent(1).get_host().add_process("destination_client");
   CounterVolume log_volume{"log"};
   CounterVolume data_volume{"data"};
+  std::unique_ptr<NbdConnection> source_data_connection;
   std::deque<Outcome> outcomes;
   Condition finished;
   TaskScope tasks;
@@ -451,6 +483,151 @@ TEST_F(CrossVolumeTest, DisconnectBehindAWaitingWriteClosesTheVolume) {
   world.get_network().heal_partitions();
   world.run_for(30s);
   EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "saved");
+}
+
+TEST_F(CrossVolumeTest, MigrationWaitsForAVolumeThatWasClosedOnTwoConnections) {
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), DetachVolumeRequest{"log"}))));
+  const AttachVolumeRequest request{.name = log_volume.name, .max_connections = 2};
+  log_volume.attachment = world.run(cluster.call(get_agent(0), request)).value();
+  connect(data_volume, client);
+  connect(log_volume, client);
+  auto idle_connection = std::move(log_volume.connection);
+  flush_log_early();
+  world.run_for(5s);
+  log_volume.connection->send_request({.command = nbd::Command::WriteZeroes, .size = kSectorBytes});
+  log_volume.connection->send_request({.command = nbd::Command::Disconnect});
+  world.run_for(100ms);
+  idle_connection.reset();
+  world.run_for(100ms);
+  ASSERT_EQ(get_status(log_volume).connection_count, 1);
+  open_data_destination();
+  expect_data_write_waits_for_log(destination_client);
+}
+
+TEST_F(CrossVolumeTest, MigrationWaitsForAVolumeThatWasClosedDuringAnAgentRestart) {
+  close_log_during_agent_restart();
+  connect(data_volume, client);
+  open_data_destination();
+  expect_data_write_waits_for_log(destination_client);
+}
+
+TEST_F(CrossVolumeTest, VolumeThatWasClosedDuringAnAgentRestartCountsAsUnsaved) {
+  close_log_during_agent_restart();
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "unsaved");
+  world.get_network().heal_partitions();
+  world.run_for(30s);
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "saved");
+}
+
+TEST_F(CrossVolumeTest, SyncFindsTheUnsavedFlushOfAClientThatHasNotReconnected) {
+  connect(data_volume, client);
+  restart_agent();
+  flush_log_early();
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), SyncVolumeRequest{"data"}))));
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "unsaved");
+}
+
+TEST_F(CrossVolumeTest, RebootThatLosesTheFlushOfAConnectedClientPreventsARestore) {
+  connect(data_volume, client);
+  flush_log_early();
+  reboot_host();
+  EXPECT_FALSE(get_data_record().is_attached());
+  EXPECT_TRUE(get_data_record().list_restorable_attachments().empty());
+}
+
+TEST_F(CrossVolumeTest, RebootThatSavesTheFlushOfAConnectedClientPreventsNoRestore) {
+  connect(data_volume, client);
+  flush_log_early();
+  world.get_network().heal_partitions();
+  reboot_host();
+  EXPECT_EQ(get_data_record().list_restorable_attachments().size(), 1);
+}
+
+TEST_F(CrossVolumeTest, ContinuousFlushesOfAnOpenVolumeDelayNoMigration) {
+  connect(data_volume, client);
+  start_log_flushes();
+  open_data_destination();
+  connect(data_volume, destination_client);
+  const Outcome& written = start(write_counter(data_volume, 1));
+  world.run_for(200ms);
+  EXPECT_TRUE(has_succeeded(written));
+}
+
+TEST_F(CrossVolumeTest, DisconnectionAfterTheHandoverLeavesNoBarrier) {
+  connect(data_volume, client);
+  open_data_destination();
+  connect(data_volume, destination_client);
+  ASSERT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
+  world.run_for(1s);
+  connect(log_volume, client);
+  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  source_data_connection.reset();
+  world.run_for(2s);
+  block_log_disks();
+  EXPECT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
+}
+
+TEST_F(CrossVolumeTest, ContinuousFlushesOfAnOpenVolumeAreEarlyAgainAfterABarrier) {
+  connect(data_volume, client);
+  start_log_flushes();
+  data_volume.connection.reset();
+  world.run_for(1s);
+  EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "saved");
+  block_log_disks();
+  const uint64_t initial_epoch = get_status(log_volume).acknowledged_epoch;
+  world.run_for(200ms);
+  EXPECT_GT(get_status(log_volume).acknowledged_epoch, initial_epoch + 5);
+}
+
+TEST_F(CrossVolumeTest, ExitedReaderOfADestinationLeavesNoUnsavedFlush) {
+  attach(data_volume, 1);
+  const OpenIncomingRequest request{log_volume.name, log_volume.attachment.attachment_id};
+  log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  connect(log_volume, destination_client);
+  connect(data_volume, destination_client);
+  log_volume.connection.reset();
+  data_volume.connection.reset();
+  world.run_for(1s);
+  const GetVolumeStatusRequest query{data_volume.name};
+  EXPECT_EQ(world.run(cluster.call(get_agent(1), query)).value().closed_volume_flushes, "saved");
+}
+
+TEST_F(CrossVolumeTest, ForcedAttachOnTheDestinationBlocksWritesOnlyAfterALoss) {
+  attach(data_volume, 1);
+  for (const bool is_lost : {false, true}) {
+    attach(log_volume, 0);
+    if (is_lost) {
+      flush_log_early();
+    }
+    const OpenIncomingRequest request{log_volume.name, log_volume.attachment.attachment_id};
+    log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+    connect(log_volume, destination_client);
+    ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+    log_volume.connection.reset();
+    attach(log_volume, 1);
+    connect(data_volume, destination_client);
+    const Outcome& written = start(write_counter(data_volume, 1));
+    world.run_for(5s);
+    EXPECT_EQ(has_succeeded(written), !is_lost);
+    tasks.cancel();
+    data_volume.connection.reset();
+  }
+}
+
+TEST_F(CrossVolumeTest, DestinationRestartAfterACancellationWaitsForTheSource) {
+  attach(data_volume, 1);
+  flush_log_early();
+  const OpenIncomingRequest request{log_volume.name, log_volume.attachment.attachment_id};
+  log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
+  connect(log_volume, destination_client);
+  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  log_volume.connection.reset();
+  const DetachVolumeRequest cancel{log_volume.name, false, log_volume.attachment.attachment_id};
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), cancel))));
+  Cluster::kill_node(get_agent(1));
+  cluster.start_node(get_agent(1));
+  world.run_for(3s);
+  expect_data_write_waits_for_log(destination_client);
 }
 
 TEST_F(CrossVolumeTest, MigrationThatIsCancelledWhileTheSourceRestartsBlocksNoWrite) {
