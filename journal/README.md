@@ -384,3 +384,4 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N377: A drain alternated between two failing targets](bug-N377-drain-alternates-targets.md)
 - [N373: A salvage failed after a rename of its source](bug-N373-renamed-salvage-is-fenced.md)
 - [N387: A move ended with two active members on one server](bug-N387-move-into-shared-domain.md)
+- [N388: Beside a joining member, a recovery dropped a damaged log entry silently](bug-N388-joining-member-hides-damage.md)

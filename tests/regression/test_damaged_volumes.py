@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import os
+import signal
 import time
 
 import nbd
@@ -208,6 +210,42 @@ def test_recovery_combines_the_valid_blocks_of_damaged_replicas(start_cluster, n
     exit_status, output, error = cluster.start_command("volume", "attach", name).wait_for_output()
     assert exit_status == 0, f"the attach failed: {output} {error}"
     verify_damaged_write(json.loads(output)["uri"])
+
+
+@pytest.mark.parametrize("block_indexes", [[1, 2, 3], [1, 1, 1]], ids=["distinct", "equal"])
+def test_joining_member_hides_no_damage_of_the_last_log_entry(start_cluster, block_indexes):
+    cluster = start_cluster(server_count=4, disks_per_server=1, disk_size="512M", agent_count=1,
+                            settings={"agent.idle_delay": "1h",
+                                      "server.repair_bytes_per_second": "1M"})
+    cluster.run_command("volume", "create", "data", "--size", 64 * MIB, "--stripe-width", 3,
+                        "--flush-mode", "durable")
+    write_volume(cluster, 64 * MIB, seed=2)
+    agent_pid = cluster.list_processes()["agent0"]["pid"]
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.run_command("volume", "attach", "data")["uri"])
+    handle.pwrite(make_pattern(1, 0, 64 * KIB), 0, nbd.CMD_FLAG_FUA)
+    # A later entry would record that this one was saved, which also reveals the loss.
+    os.kill(agent_pid, signal.SIGSTOP)
+    cluster.inject_fault("power-loss", "agent0")
+    copies = find_copies(cluster, get_marker(1, 0))
+    assert len(copies) == 3
+    for (disk_name, offsets), block_index in zip(copies.items(), block_indexes):
+        for offset in offsets:
+            flip_bit(cluster, disk_name, offset + block_index * 4 * KIB)
+    cluster.inject_fault("restart", "agent0")
+    cluster.run_command("disk", "drain", min(copies))
+
+    def has_joining_member():
+        disks = cluster.run_command("volume", "status", "data")["columns"][0]["disks"]
+        return any(disk["state"] == "joining" for disk in disks)
+
+    wait_until(has_joining_member, "a member joins")
+    exit_status, output, error = cluster.start_command("volume", "attach", "data").wait_for_output()
+    if len(set(block_indexes)) == 1:
+        assert exit_status == 1 and "data_loss" in output, f"the loss is not reported: {output}"
+    else:
+        assert exit_status == 0, f"the attach failed: {output} {error}"
+        verify_damaged_write(json.loads(output)["uri"])
 
 
 def test_salvage_copies_a_sector_whose_two_blocks_are_valid_on_different_replicas(cluster):

@@ -24,18 +24,28 @@ struct ColumnAnswers {
   ColumnMembership membership;  // Under which the answers were given.
   std::map<DiskId, Answer> answers;
 
+  bool is_active(DiskId disk_id) const {
+    return membership.find_member(disk_id)->state == MemberState::Active;
+  }
+
+  bool has_two_complete_answers() const {
+    return std::ranges::count_if(answers, [&](const auto& entry) {
+             return is_active(entry.first) && !entry.second.status.is_incomplete;
+           }) >= 2;
+  }
+
   // An incomplete member and an old image may both lack a stored record.
   bool has_quorum() const {
-    size_t answered_count = 0;
-    size_t complete_count = 0;
-    for (const auto& [disk_id, answer] : answers) {
-      if (membership.find_member(disk_id)->state == MemberState::Active) {
-        ++answered_count;
-        complete_count += answer.status.is_incomplete ? 0 : 1;
-      }
-    }
-    return complete_count >= 2 ||
+    const size_t answered_count =
+        std::ranges::count_if(answers, [&](const auto& entry) { return is_active(entry.first); });
+    return has_two_complete_answers() ||
            answered_count >= std::max<size_t>(membership.count_members(MemberState::Active), 1);
+  }
+
+  // Whether the quorum rests on the answer of `disk_id`. Any other member may lack a saved record.
+  bool is_authoritative(DiskId disk_id) const {
+    return is_active(disk_id) &&
+           (!answers.at(disk_id).status.is_incomplete || !has_two_complete_answers());
   }
 
   std::vector<DiskId> get_silent_disks() const {
@@ -278,7 +288,8 @@ Task<> send_repair_requests(VolumeStore& store, std::span<const RepairExtentRequ
 }
 
 // A record with a damaged block in every copy is in no listing, although each of its blocks may be
-// valid somewhere. Returns a request for each copy of the extents that have only damaged copies.
+// valid somewhere. Returns a request for each damaged copy of the extents that are damaged on every
+// authoritative member.
 std::vector<RepairExtentRequest> list_block_merges(
     const VolumeStore& store, std::span<const ColumnAnswers<Listing>> columns) {
   std::vector<RepairExtentRequest> requests;
@@ -290,7 +301,12 @@ std::vector<RepairExtentRequest> list_block_merges(
       extent_requests[request.extent.extent_id].push_back(request);
     }
     for (const auto& [extent_id, copies] : extent_requests) {
-      if (copies.size() >= 2 && copies.size() == columns[index].answers.size()) {
+      const auto is_intact = [&](const auto& entry) {
+        return columns[index].is_authoritative(entry.first) &&
+               std::ranges::count(copies, entry.first, &RepairExtentRequest::disk_id) == 0;
+      };
+      if (columns[index].answers.size() >= 2 &&
+          std::ranges::none_of(columns[index].answers, is_intact)) {
         std::ranges::copy(copies, std::back_inserter(requests));
       }
     }
@@ -429,12 +445,12 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
   for (ColumnAnswers<Listing>& column : *columns) {
     ColumnTail& tail = tails.emplace_back();
     tail.has_quorum = root.has_quorum && column.has_quorum();
+    for (auto& [disk_id, listing] : column.answers) {
+      tail.listings.push_back({std::move(listing.extents), column.is_authoritative(disk_id)});
+    }
     tail.covers_write_set = std::ranges::all_of(column.get_silent_disks(), [&](DiskId disk_id) {
       return column.membership.mark_absent(disk_id);
     });
-    for (auto& [disk_id, listing] : column.answers) {
-      tail.listings.push_back(std::move(listing.extents));
-    }
   }
   co_return tails;
 }

@@ -24,10 +24,15 @@ struct SurveyedRoot : Root {
   bool has_quorum = false;
 };
 
+struct TailListing {
+  std::vector<ListedExtent> extents;
+  bool is_authoritative = false;  // A record that it lacks without damage was not saved.
+};
+
 struct ColumnTail {
-  std::vector<std::vector<ListedExtent>> listings;  // One per member that answered.
-  bool has_quorum = false;                          // In both rounds.
-  bool covers_write_set = false;                    // No silent member remains in the write set.
+  std::vector<TailListing> listings;  // One per member that answered.
+  bool has_quorum = false;            // In both rounds.
+  bool covers_write_set = false;      // No silent member remains in the write set.
 };
 
 // Installs this writer's generation on every column, and returns the highest root.

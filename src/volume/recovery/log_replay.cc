@@ -18,10 +18,12 @@ struct MergedExtent {
   };
   uint64_t nonce = 0;
   std::map<uint32_t, Record> records;  // By first block.
-  size_t corrupt_count = 0;            // Members that report a damaged block.
-  size_t corrupt_suffix_count = 0;     // Those whose damage lies after their last valid record.
+  bool has_corrupt_copy = false;
+  size_t corrupt_count = 0;         // Authoritative members that report a damaged block.
+  size_t corrupt_suffix_count = 0;  // Those whose damage lies after their last valid record.
 
-  // Whether a record at or after `known_block` may be damaged on all `member_count` members.
+  // Whether a record at or after `known_block` may be damaged on all `member_count`
+  // authoritative members.
   bool may_lack_record(size_t member_count, uint32_t known_block) const {
     uint32_t end_block = 0;
     for (const auto& [first_block, record] : records) {
@@ -43,8 +45,8 @@ struct EntryCopy {
 
 std::map<ExtentId, MergedExtent> merge_listings(const ColumnTail& tail) {
   std::map<ExtentId, MergedExtent> extents;
-  for (const std::vector<ListedExtent>& listing : tail.listings) {
-    for (const ListedExtent& listed : listing) {
+  for (const TailListing& listing : tail.listings) {
+    for (const ListedExtent& listed : listing.extents) {
       MergedExtent& merged = extents[listed.extent_id];
       merged.nonce = listed.nonce;
       uint32_t end_block = 0;
@@ -55,8 +57,11 @@ std::map<ExtentId, MergedExtent> merge_listings(const ColumnTail& tail) {
         contiguous &= record.first_block == end_block;
         end_block = record.first_block + get_record_block_count(record.record_bytes);
       }
-      merged.corrupt_suffix_count += listed.corrupt && contiguous ? 1 : 0;
-      merged.corrupt_count += listed.corrupt ? 1 : 0;
+      merged.has_corrupt_copy |= listed.corrupt;
+      if (listed.corrupt && listing.is_authoritative) {
+        ++merged.corrupt_count;
+        merged.corrupt_suffix_count += contiguous ? 1 : 0;
+      }
     }
   }
   return extents;
@@ -82,6 +87,8 @@ class LogReplay {
       outcome_.completeness =
           make_error(ErrorCode::DataLoss, "column {} did not answer", column_index);
     }
+    const size_t authoritative_count =
+        std::ranges::count(tail.listings, true, &TailListing::is_authoritative);
     for (const auto& [extent_id, merged] : merge_listings(tail)) {
       if (extent_id.generation != root_.stamp.generation) {
         continue;
@@ -91,11 +98,12 @@ class LogReplay {
         known->second = store_.extents.add(
             {.id = extent_id, .nonce = merged.nonce, .column_index = column_index});
       }
-      if (merged.may_lack_record(tail.listings.size(),
+      if (tail.has_quorum &&
+          merged.may_lack_record(authoritative_count,
                                  store_.extents.get(known->second).stored_blocks)) {
         outcome_.completeness =
             make_error(ErrorCode::DataLoss,
-                       "log extent {}.{} is corrupt on every member of column {} that answered",
+                       "log extent {}.{} is corrupt on every complete member of column {}",
                        extent_id.generation, extent_id.counter, column_index);
       }
       FIRN_RETURN_IF_ERROR(add_records(known->second, merged, tail));
@@ -153,7 +161,7 @@ class LogReplay {
             static_cast<uint32_t>((first_block * kBlockDataBytes) + listed.header.size())};
         entries_[entry_index] = {std::move(*header), location,
                                  end_block <= store_.extents.get(extent_index).stored_blocks,
-                                 merged.corrupt_count > 0};
+                                 merged.has_corrupt_copy};
       }
     }
     return {};
