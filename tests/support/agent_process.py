@@ -17,10 +17,16 @@ def read_command_line(cluster: DevCluster, name: str) -> list[str]:
 @contextlib.contextmanager
 def run_agent(cluster: DevCluster, command: list[str]) -> Iterator[None]:
     """The agent inherits the signals that Python ignores, which include SIGXFSZ."""
-    with subprocess.Popen(
-        command, env={**os.environ, "FIRN_CONFIG": str(cluster.config_path)},
-        stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, restore_signals=False,
-    ) as process:
+    # It closes the ready descriptor, whose original number would name a descriptor of its own.
+    with open(os.devnull, "wb") as ready_file:
+        command = list(command)
+        command[command.index("--dev-ready-descriptor") + 1] = str(ready_file.fileno())
+        process = subprocess.Popen(
+            command, env={**os.environ, "FIRN_CONFIG": str(cluster.config_path)},
+            stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, restore_signals=False,
+            pass_fds=[ready_file.fileno()],
+        )
+    with process:
         try:
             yield
         finally:
