@@ -9,7 +9,6 @@ namespace firn {
 namespace {
 
 constexpr Duration kRetryInterval = 500ms;
-constexpr Duration kChallengeTimeout = 3s;
 
 std::string get_first_address(const AgentRecord& record) {
   return record.shard_addresses.empty() ? "" : record.shard_addresses.front();

@@ -8,6 +8,9 @@
 
 namespace firn {
 
+// How long a starting agent waits for the answer of the one that has its name at another location.
+inline constexpr Duration kChallengeTimeout = 3s;
+
 class Registration {
  public:
   Registration(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import select
 import socket
 import socketserver
@@ -11,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from support.agent_process import read_command_line, run_agent
+from support.etcd_recovery import run_etcdctl
 from support.polling import wait_until
 
 
@@ -31,6 +33,23 @@ def test_evacuation_refuses_an_agent_with_another_key(small_cluster, tmp_path):
         wait_until(lambda: "authentication" in str(get_agent_row(cluster, "agent0")),
                    "agent0 refuses the handshake")
         assert "responds" in cluster.run_refused_command("agent", "evacuate", "agent0", "--yes")
+
+
+def has_challenged_or_registered(cluster):
+    records = run_etcdctl(cluster, "get", "--prefix", "/firn/", "--print-value-only")
+    return re.search(r'"challenge_count":[1-9]|127\.0\.0\.2', records)
+
+
+def test_evacuation_refuses_an_agent_that_starts_at_another_address(small_cluster):
+    cluster = small_cluster
+    cluster.attach_new_volume("data", "1M")
+    command = read_command_line(cluster, "agent0")
+    cluster.inject_fault("kill", "agent0")
+    # The agent rejects the connections that are made to its registered address.
+    with run_agent(cluster, [*command, "--advertise-host", "127.0.0.2"]):
+        wait_until(lambda: has_challenged_or_registered(cluster), "agent0 has started")
+        assert "pass --force" in cluster.run_refused_command(
+            "agent", "evacuate", "agent0", "--yes")
 
 
 def has_local_port(process_id, port):

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/ownership.h"
+#include "agent/registration.h"
 #include "base/checksum.h"
 #include "cli/commands/cluster_action.h"
 #include "cli/commands/command_tree.h"
@@ -65,6 +66,27 @@ std::unexpected<Error> refuse_responding_agent(const std::string& agent_name) {
                     agent_name);
 }
 
+// An agent that starts at another address registers it only after its challenge has timed out, so
+// no probe reaches it until then. The challenge of a process that has ended stays unanswered.
+Task<Result<void>> check_address_unchanged(ClusterClient& client, AgentRecord agent) {
+  const TimePoint deadline = client.runtime->get_time() + kChallengeTimeout + kProbeTimeout;
+  while (true) {
+    const auto current = co_await find_record<AgentRecord>(*client.metadata, agent.name);
+    FIRN_CO_RETURN_IF_ERROR(current);
+    if (*current && (*current)->shard_addresses != agent.shard_addresses) {
+      co_return make_error(ErrorCode::Conflict,
+                           "agent '{}' has just started at another address, so its guests may be "
+                           "running; migrate or stop them, or pass --force to take their disks",
+                           agent.name);
+    }
+    if (!*current || (*current)->answer_count >= (*current)->challenge_count ||
+        client.runtime->get_time() >= deadline) {
+      co_return Result<void>();
+    }
+    co_await client.runtime->sleep_for(kRetryInterval);
+  }
+}
+
 // Only a running host refuses a connection, so its agent can resume from the write buffers.
 // The agents in `witness_names` probe it too, because only this host's link to it may be down.
 Task<Result<void>> check_host_down(ClusterClient& client, AgentRecord agent,
@@ -104,7 +126,7 @@ Task<Result<void>> check_host_down(ClusterClient& client, AgentRecord agent,
         "no write, or pass --force to give up its unsaved writes",
         agent.name);
   }
-  co_return Result<void>();
+  co_return co_await check_address_unchanged(client, agent);
 }
 
 // Returns those of `agent_names` that have started and answer a request.
