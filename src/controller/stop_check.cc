@@ -161,6 +161,7 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
         }
       }
       std::set<std::string> comparisons;
+      std::set<std::string> unreachable_members;
       const std::vector<DiskId> ready_ids = remaining_ids;
       for (const DiskId disk_id : ready_ids) {
         const DiskReport& disk = *disks[disk_id];
@@ -171,6 +172,13 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
           awaited_names.insert(disk.record.name);
           std::erase(remaining_ids, disk_id);
         }
+        if (volume.status &&
+            std::ranges::binary_search(volume.status->unreachable_disk_ids, disk_id)) {
+          unreachable_members.insert(
+              fmt::format("{} from {}", disk.record.name, record.attachment->agent_name));
+          awaited_names.insert(disk.record.name);
+          std::erase(remaining_ids, disk_id);
+        }
       }
       if (is_affected && count_remaining_domains(topology, record.columns[index], remaining_ids,
                                                  joining_ids) < kRemainingDomainCountMin) {
@@ -178,6 +186,7 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
         check.unsafe_volume_names.insert(record.name);
         check.awaited_disk_names.merge(awaited_names);
         check.pending_comparisons.merge(comparisons);
+        check.unreachable_members.merge(unreachable_members);
       } else if (is_affected) {
         ++check.degraded_column_count;
       }

@@ -15,10 +15,11 @@ struct StopCheck {
   std::set<std::string>
       awaited_disk_names;  // The other members of unsafe columns that are not ready.
   std::set<std::string> pending_comparisons;  // Of unsafe columns, as "DISK with DISK".
+  std::set<std::string> unreachable_members;  // Of unsafe columns, as "DISK from AGENT".
 };
 
-// Servers in maintenance count as stopped, and so do disks that are still catching up, or
-// have a pending comparison with a member that keeps running.
+// Servers in maintenance count as stopped, and so do disks that are still catching up, have a
+// pending comparison with a member that keeps running, or do not answer the volume's agent.
 StopCheck check_server_stop(const ClusterHealth& cluster,
                             const std::set<std::string>& server_names);
 

@@ -158,6 +158,7 @@ struct VolumeStatus {
   // Whether the clients' flushes of other volumes, which they have closed or lost, are "saved",
   // "unsaved" or "lost". Includes the last client that has left.
   std::string closed_volume_flushes;
+  std::vector<DiskId> unreachable_disk_ids;  // Members that do not answer this agent. Ascending.
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
@@ -167,7 +168,8 @@ struct VolumeStatus {
               map_load_count, map_counting, reads, writes, flushes, throttled_seconds)
   FIRN_ADDED_FIELDS(multi_volume_client, last_write_unix_us, column_garbage_bytes,
                     backpressure_seconds, snapshot_bytes, slow_disk_ids, used_bytes,
-                    recovered_write_unix_us, flush_mode, closed_volume_flushes)
+                    recovered_write_unix_us, flush_mode, closed_volume_flushes,
+                    unreachable_disk_ids)
 };
 
 // Like the following agent requests, fails with ErrorCode::NotFound if the agent does not have the

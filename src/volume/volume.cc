@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/request_timer.h"
 #include "volume/recovery/recovery.h"
@@ -37,6 +38,21 @@ void subtract_range(std::vector<ByteRange>& ranges, ByteRange removed) {
     }
   }
   ranges = std::move(remainders);
+}
+
+// Includes absent members, because the controller may have activated one since.
+std::vector<DiskId> list_unreachable_disks(const VolumeStore& store, TimePoint now) {
+  constexpr Duration kSilenceMin = 2s;  // A disk under load often misses the redirect deadline.
+  std::set<DiskId> disk_ids;
+  for (uint32_t index = 0; index < store.columns.size(); ++index) {
+    for (const ColumnMember& member : store.columns.get_membership(index).members) {
+      const DiskHealth& health = store.environment.disks.get_health(member.disk_id);
+      if (!health.reachable || health.get_silence(RpcLane::Normal, now) >= kSilenceMin) {
+        disk_ids.insert(member.disk_id);
+      }
+    }
+  }
+  return {disk_ids.begin(), disk_ids.end()};
 }
 
 }  // namespace
@@ -537,6 +553,7 @@ VolumeStatus Volume::get_status() const {
     status.whole_column_count +=
         write_set.size() >= 3 && std::ranges::none_of(write_set, is_silent) ? 1 : 0;
   }
+  status.unreachable_disk_ids = list_unreachable_disks(store_, now);
   status.snapshot_bytes = store_.extents.get_retained_space().charged_bytes;
   status.used_bytes = SpaceView(store_).get_used_bytes();
   status.recovered_write_unix_us = get_committed_root().predecessor_write_unix_us;

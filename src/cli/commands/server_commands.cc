@@ -78,7 +78,7 @@ std::string explain_refusal(const SelectedServers& servers) {
   const StopCheck& check = servers.check;
   return fmt::format(
       "stopping {} would leave {} columns of {} with fewer than two copies in separate failure "
-      "domains; {}{}",
+      "domains; {}{}{}",
       format_names(servers.names), check.unsafe_column_count,
       format_names(check.unsafe_volume_names),
       check.awaited_disk_names.empty()
@@ -89,7 +89,10 @@ std::string explain_refusal(const SelectedServers& servers) {
           ? ""
           : fmt::format("; a restart requires the comparison of {}, so check the link between them "
                         "if this lasts",
-                        format_names(check.pending_comparisons)));
+                        format_names(check.pending_comparisons)),
+      check.unreachable_members.empty() ? ""
+                                        : "; check the links of agents that get no answer: " +
+                                              format_names(check.unreachable_members));
 }
 
 CommandTask run_ok_to_stop(ClusterClient& client, const ServerArguments& arguments) {

@@ -76,6 +76,26 @@ TEST(PartialPartitionTest, StopIsRefusedIfTheRemainingMembersHaveNotCompared) {
   EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2)));
 }
 
+TEST(PartialPartitionTest, StopIsRefusedIfAnAgentDoesNotReachARemainingMember) {
+  for (const size_t server_count : {3, 4}) {
+    PartitionScenario scenario(server_count, 1);
+    scenario.block_both_directions(scenario.get_agent(0).get_host(),
+                                   scenario.get_server(0).get_host());
+    scenario.world.run_for(10s);
+    // With three servers, the agent marks the member absent and the controller activates it again.
+    for (int index = 0; index < 100; ++index) {
+      ASSERT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2))) << server_count;
+      scenario.world.run_for(300ms);
+    }
+    if (server_count == 4) {
+      EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(0)));
+    }
+    scenario.world.get_network().heal_partitions();
+    scenario.world.run_for(1min);
+    EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2)));
+  }
+}
+
 TEST(PartialPartitionTest, RepairReplacesATargetThatCannotReachASource) {
   PartitionScenario scenario(6, 2);
   scenario.block_both_directions(scenario.get_server(0).get_host(),
