@@ -6,8 +6,9 @@
 
 **Cause:** The fix of N354 copied the settings of the existing volume into a request that could still create a volume.
 
-**Fix:** A request that the copy has changed sets `must_exist`. The client compares its other parameters itself, because an earlier controller ignores that field.
+**Fix:** A request that the copy has changed is not sent to the controller. The client compares it with the record, and waits up to 6 s for a creation in progress.
+A first fix sent it with `must_exist`, which a controller of an earlier release ignores.
 
-**Cost:** Such a creation fails and must be repeated. With a controller of an earlier release, one whose other parameters all match can still get the settings.
+**Cost:** Such a creation fails and must be repeated.
 
-**Test:** `regression/test_repeated_creation.py::test_new_volume_does_not_get_the_settings_of_a_deleted_one`.
+**Test:** `regression/test_repeated_creation.py::test_new_volume_does_not_get_the_settings_of_a_deleted_one` and `test_copied_settings_are_not_sent_to_a_controller`.

@@ -40,6 +40,18 @@ Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
   } while (endpoint->get_connection_count() > 0);
 }
 
+// Whether `attachment` has replaced `source_id` in a migration, and still has the content that the
+// guest of that source last saw. After a write, that guest is outdated and must not migrate again.
+bool is_unwritten_successor(const VolumeRecord& record, const Attachment& attachment,
+                            AttachmentId source_id) {
+  const auto source = std::ranges::find(record.ended_attachments, source_id, &EndedAttachment::id);
+  const VolumeStatus status = attachment.get_status();
+  return has_live_attachment(record, attachment.get_record().id) && attachment.is_serving() &&
+         record.attachment->source_id == source_id && !record.incoming &&
+         source != record.ended_attachments.end() && source->has_current_content &&
+         !record.lease_wait_pending && status.written_bytes == 0 && status.zeroed_bytes == 0;
+}
+
 }  // namespace
 
 Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
@@ -52,6 +64,10 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
   Result<VolumeRecord> record = co_await reconcile_slot(request.name, *slot);
   FIRN_CO_RETURN_IF_ERROR(record);
   FIRN_CO_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
+  if (slot->attachment && is_unwritten_successor(*record, *slot->attachment, request.source_id) &&
+      record->attachment->max_connections == request.max_connections) {
+    co_return slot->attachment->get_attach_reply();
+  }
   FIRN_CO_RETURN_IF_ERROR(check_migratable(*record, request.source_id, options_.name));
   // After a rollback of the metadata store, only the disks know that the source has a successor.
   const Result<VolumeRecord> confirmed = co_await get_confirmed_volume(
@@ -62,6 +78,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
     const AttachmentRecord source = record->attachment.value_or(AttachmentRecord());
     incoming.export_alias = source.export_alias;
     incoming.protocol = source.protocol;
+    incoming.source_id = request.source_id;
     if (const auto buffer = create_buffer(*record, incoming.id)) {
       (*buffer)->set_content_origin(request.source_id);
     } else {

@@ -71,6 +71,9 @@ void visit_fields(T& record, Visitor visit) {
     visit("last_write_unix_us", Added{record.last_write_unix_us});
     visit("export_alias", record.export_alias);
     visit("transfer_id", Hexadecimal{record.transfer_id});
+    if (Hexadecimal source_id{record.source_id}; !std::is_const_v<T> || record.source_id != 0) {
+      visit("source_id", Added{source_id});
+    }
   } else if constexpr (std::is_same_v<Record, ImportRecord>) {
     visit("transfer_id", Hexadecimal{record.transfer_id});
     visit("base_snapshot_id", Hexadecimal{record.base_snapshot_id});

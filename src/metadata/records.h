@@ -39,6 +39,8 @@ struct AttachmentRecord {
   // Nonzero for the attachment of an import, export or evacuation, which has no NBD endpoint.
   uint64_t transfer_id = 0;
   FrontendProtocol protocol = FrontendProtocol::Nbd;
+  // The attachment from which it migrates or has migrated, or 0. Earlier releases drop this field.
+  AttachmentId source_id = 0;
   bool operator==(const AttachmentRecord&) const = default;
 };
 

@@ -2,9 +2,10 @@
 
 import pytest
 
+from support.block_io import open_export, write_pattern
 from support.command_line import CommandLine
 from support.etcd_gate import READ_PATH
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.units import MIB
 
 
@@ -39,7 +40,15 @@ def test_new_volume_does_not_get_the_settings_of_a_deleted_one(small_cluster, et
     assert (status["flush_mode"], status["iops_limit"]) == ("fast", 0)
 
 
-@mark_known_bug("N355", is_deterministic=True)
+def test_copied_settings_are_not_sent_to_a_controller(small_cluster):
+    """A controller of an earlier release would create the volume again if it had been deleted."""
+    cluster = small_cluster
+    creation = ["volume", "create", "data", "--size", "1M"]
+    first = cluster.run_command(*creation, "--flush-mode", "durable", "--iops-limit", 100)
+    cluster.inject_fault("kill", "controller0")
+    assert cluster.run_command(*creation) == first
+
+
 def test_attach_for_a_migration_is_repeatable_after_the_handover(api):
     token = api.administrator
     path = f"{api.create_volume(token, 'data')}/attachments"
@@ -50,3 +59,23 @@ def test_attach_for_a_migration_is_repeatable_after_the_handover(api):
     assert api.cluster.get_volume_status("data")["attachment_id"] == incoming_id
     status, document = api.send_request(token, "POST", path, body)
     check_promise(document.get("attachment_id") == incoming_id, f"{status=} {document=}")
+
+
+@pytest.mark.parametrize("change", ["write", "write_and_restart", "new_attachment"])
+def test_outdated_guest_cannot_migrate_after_the_handover(small_cluster, change):
+    cluster = small_cluster
+    source_id = cluster.attach_new_volume("data", "1M")["attachment_id"]
+    attach = ["volume", "attach", "data", "--agent", "agent1"]
+    incoming = cluster.run_command(*attach, "--migrate-from", source_id)
+    cluster.run_command("volume", "detach", "data", "--attachment", source_id)
+    assert cluster.run_command(*attach, "--migrate-from", source_id)["uri"] == incoming["uri"]
+    if change == "new_attachment":
+        cluster.detach_volume("data")
+        cluster.run_command(*attach)
+    else:
+        with open_export(incoming["uri"]) as handle:
+            write_pattern(handle, 1, MIB)
+    if change == "write_and_restart":
+        cluster.inject_fault("kill", "agent1")
+        cluster.start()
+    assert "cannot migrate" in cluster.run_refused_command(*attach, "--migrate-from", source_id)

@@ -264,8 +264,9 @@ ApiTask serve_attach_volume(ApiCall& call) {
   const Result<AttachmentId> source_id = get_id_member(call.body, "migrate_from");
   FIRN_CO_RETURN_IF_ERROR(source_id);
   // The request for a migration names the volume only through this id.
-  if (*source_id != 0 &&
-      (*replaced_id != 0 || !call.volume.attachment || call.volume.attachment->id != *source_id)) {
+  const std::optional<AttachmentRecord>& current = call.volume.attachment;
+  if (*source_id != 0 && (*replaced_id != 0 || !current ||
+                          (current->id != *source_id && current->source_id != *source_id))) {
     co_return make_error(ErrorCode::Conflict,
                          "migrate_from must be the volume's attachment, and excludes replaces");
   }

@@ -12,6 +12,7 @@
 #include "controller/volume_manager.h"
 #include "controller/volume_rename.h"
 #include "controller/volume_size.h"
+#include "metadata/outdated_record.h"
 #include "metadata/project_records.h"
 #include "metadata/volume_identity.h"
 
@@ -60,6 +61,26 @@ Result<CreateVolumeRequest> make_request(const NewVolume& volume, const Defaults
   request.project = settings.project;
   request.labels = settings.labels;
   return request;
+}
+
+// Fails with ErrorCode::Unavailable while the creation of `volume_id` is in progress.
+Task<Result<VolumeRecord>> get_created_volume(ClusterClient& client, VolumeId volume_id,
+                                              CreateVolumeRequest request) {
+  const auto record = co_await find_record<VolumeRecord>(*client.metadata, request.name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (!*record || (*record)->id != volume_id) {
+    co_return make_error(ErrorCode::Conflict,
+                         "volume '{}' was deleted or renamed during the request; repeat it",
+                         request.name);
+  }
+  FIRN_CO_RETURN_IF_ERROR(check_record_current(**record));
+  FIRN_CO_RETURN_IF_ERROR(check_same_parameters(**record, request));
+  if ((*record)->lifecycle == VolumeLifecycle::Creating) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "the creation of volume '{}' has not finished; see `firn status`",
+                         request.name);
+  }
+  co_return **record;
 }
 
 // Fails if `name` has passed from the project of the client's token to another.
@@ -212,6 +233,7 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
         co_await check_upgrade_complete(*client.metadata, "a volume with a project or labels");
     FIRN_CO_RETURN_IF_ERROR(upgraded);
   }
+  const bool has_copied_settings = request->must_exist;
   Result<QuotaReservation> reservation;
   if (!request->project.empty()) {
     const Result<ProjectRecord> project = co_await resolve_project(client, request->project);
@@ -220,8 +242,12 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
     reservation = co_await reserve_creation_quota(client, *project, volume, *existing, *request);
     FIRN_CO_RETURN_IF_ERROR(reservation);
   }
+  // An earlier controller ignores `must_exist`, and the volume may be deleted meanwhile.
+  if (*existing && has_copied_settings) {
+    const auto attempt = [&] { return get_created_volume(client, (*existing)->id, *request); };
+    co_return co_await retry_for(*client.runtime, client.config.control.takeover_timeout, attempt);
+  }
   if (*existing && request->must_exist) {
-    // An earlier controller ignores `must_exist`, and the volume may be deleted meanwhile.
     FIRN_CO_RETURN_IF_ERROR(check_same_parameters(**existing, *request));
   }
   const auto reply = co_await call_controller(client, *request);
