@@ -299,7 +299,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N339: Writes before a cancelled discard nearly doubled a quota (partly fixed)](bug-N339-cancelled-discard-overdraft.md)
 - [N353: At the quota, sufficient trims did not release the waiting writes (partly fixed)](bug-N353-trims-do-not-release-writes.md)
 - [N354: A repeated clone failed after its parent's settings had changed](bug-N354-repeated-creation-refused.md)
-- [N355: A repeated attach with `migrate_from` fails after the handover (open)](bug-N355-repeated-migration-attach.md)
+- [N355: A repeated attach with `migrate_from` failed after the handover](bug-N355-repeated-migration-attach.md)
 - [N317: After an agent restart, a snapshot was detached from an idle client](bug-N317-idle-snapshot-client.md)
 - [N318: The end of a migration blocked writes to another volume (partly fixed)](bug-N318-ended-migration-blocks-writes.md)
 - [N364: A probe erased the last client's dependency on an unsaved flush](bug-N364-probe-erases-flush-dependency.md)
@@ -381,6 +381,9 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N370: A new volume got the settings of a deleted one](bug-N370-settings-of-deleted-volume.md)
 - [N371: A reservation that was never admitted stopped a project's growth](bug-N371-unadmitted-reservation.md)
 - [N372: `agent evacuate --to` took the volumes of a running agent](bug-N372-evacuation-witnesses.md)
+- [N390: An evacuation took the volumes of an agent that was starting at another address](bug-N390-evacuation-during-address-change.md)
+- [N391: `ok-to-stop` counted a member that the volume's agent could not reach](bug-N391-stop-with-unreachable-member.md)
+- [N392: `disk replace` waits while the leader is cut off from a server (no bug)](bug-N392-replace-with-isolated-leader.md)
 - [N377: A drain alternated between two failing targets](bug-N377-drain-alternates-targets.md)
 - [N373: A salvage failed after a rename of its source](bug-N373-renamed-salvage-is-fenced.md)
 - [N387: A move ended with two active members on one server](bug-N387-move-into-shared-domain.md)
