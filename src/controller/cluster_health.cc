@@ -162,7 +162,7 @@ struct Prober {
     co_return {};
   }
 
-  Task<Result<void>> start_volume_probes(ClusterHealth& cluster) {
+  Task<Result<void>> list_volumes(ClusterHealth& cluster) {
     auto listing = co_await list_readable_records<VolumeRecord>(metadata);
     FIRN_CO_RETURN_IF_ERROR(listing);
     cluster.unreadable_volumes = std::move(listing->decoding_errors);
@@ -174,26 +174,32 @@ struct Prober {
         cluster.volumes.emplace_back().record = std::move(record);
       }
     }
+    co_return {};
+  }
+
+  void start_volume_probes(ClusterHealth& cluster) {
     for (VolumeReport& volume : cluster.volumes) {
       if (volume.record.is_attached()) {
         probes.spawn(probe_attachment(volume));
       }
     }
-    co_return {};
   }
 
-  Task<Result<void>> start_disk_probes(std::vector<DiskReport>& disks) {
+  Task<Result<void>> list_disks(std::vector<DiskReport>& disks) {
     auto records = co_await list_records<DiskRecord>(metadata);
     FIRN_CO_RETURN_IF_ERROR(records);
     for (DiskRecord& record : *records) {
       disks.emplace_back().record = std::move(record);
     }
+    co_return {};
+  }
+
+  void start_disk_probes(std::vector<DiskReport>& disks) {
     for (DiskReport& disk : disks) {
       if (disk.record.state != DiskState::Lost) {
         probes.spawn(probe_disk(disk));
       }
     }
-    co_return {};
   }
 
   Clock& clock;
@@ -212,11 +218,13 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
                                                RpcClient& rpc, Duration probe_timeout) {
   ClusterHealth cluster;
   Prober prober{clock, metadata, rpc, probe_timeout};
-  const std::function<Task<Result<void>>(size_t)> start_probes = [&](size_t index) {
-    return index == 0 ? prober.start_disk_probes(cluster.disks)
-                      : prober.start_volume_probes(cluster);
+  const std::function<Task<Result<void>>(size_t)> load_records = [&](size_t index) {
+    return index == 0 ? prober.list_disks(cluster.disks) : prober.list_volumes(cluster);
   };
-  FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(2, 2, start_probes));
+  FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(2, 2, load_records));
+  // Garbage that is freed between the probes of a disk and of its volumes counts as live data.
+  prober.start_volume_probes(cluster);
+  prober.start_disk_probes(cluster.disks);
   FIRN_CO_RETURN_IF_ERROR(co_await prober.start_controller_probe(cluster));
   const Result<bool> is_rebuilding = co_await is_rebuild_incomplete(metadata);
   FIRN_CO_RETURN_IF_ERROR(is_rebuilding);
@@ -226,7 +234,8 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   // A volume may name a disk that registered after the concurrent listing of the disks.
   if (!has_all_disks(cluster.disks, active_columns)) {
     cluster.disks.clear();
-    FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(cluster.disks));
+    FIRN_CO_RETURN_IF_ERROR(co_await prober.list_disks(cluster.disks));
+    prober.start_disk_probes(cluster.disks);
     co_await prober.probes.join();
   }
   for (DiskReport& disk : cluster.disks) {
@@ -275,7 +284,8 @@ Task<Result<std::vector<DiskReport>>> get_disk_reports(Clock& clock, MetadataSto
                                                        RpcClient& rpc, Duration probe_timeout) {
   std::vector<DiskReport> disks;
   Prober prober{clock, metadata, rpc, probe_timeout};
-  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_disk_probes(disks));
+  FIRN_CO_RETURN_IF_ERROR(co_await prober.list_disks(disks));
+  prober.start_disk_probes(disks);
   co_await prober.probes.join();
   co_return disks;
 }
@@ -285,7 +295,8 @@ Task<Result<ClusterHealth>> get_volume_reports(Clock& clock, MetadataStore& meta
                                                VolumeFilter filter) {
   ClusterHealth cluster;
   Prober prober{clock, metadata, rpc, probe_timeout, std::move(filter)};
-  FIRN_CO_RETURN_IF_ERROR(co_await prober.start_volume_probes(cluster));
+  FIRN_CO_RETURN_IF_ERROR(co_await prober.list_volumes(cluster));
+  prober.start_volume_probes(cluster);
   co_await prober.probes.join();
   co_return cluster;
 }

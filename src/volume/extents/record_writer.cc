@@ -383,7 +383,7 @@ RecordWriter::ReservedBlocks RecordWriter::reserve_blocks(uint32_t column_index,
   return {extent_index, first_block, ExtentTable::Pin(extents_, extent_index)};
 }
 
-bool RecordWriter::close_surplus_extents() {
+std::vector<uint32_t> RecordWriter::list_packable_extents() const {
   std::vector<uint32_t> extent_indexes;
   for (const auto& streams : open_extents_) {
     for (const std::optional<OpenExtent>& open : streams) {
@@ -394,12 +394,29 @@ bool RecordWriter::close_surplus_extents() {
     }
   }
   if (extent_indexes.size() <= kPackedOpenExtentCountMax) {
-    return false;
+    extent_indexes.clear();
   }
+  return extent_indexes;
+}
+
+bool RecordWriter::close_surplus_extents() {
+  const std::vector<uint32_t> extent_indexes = list_packable_extents();
   for (const uint32_t index : extent_indexes) {
     extents_.abandon(index);
   }
-  return true;
+  return !extent_indexes.empty();
+}
+
+// The extents that stay open after packing may be in any column.
+std::vector<uint64_t> RecordWriter::add_packable_bytes(std::vector<uint64_t> column_bytes) const {
+  const std::vector<uint32_t> extent_indexes = list_packable_extents();
+  for (const uint32_t index : extent_indexes) {
+    const Extent& extent = extents_.get(index);
+    column_bytes[extent.column_index] += (extents_.get_slot_bytes() - extent.live_bytes) *
+                                         (extent_indexes.size() - kPackedOpenExtentCountMax) /
+                                         extent_indexes.size();
+  }
+  return column_bytes;
 }
 
 uint32_t RecordWriter::get_free_compaction_blocks(uint32_t column_index, ColdTier tier) const {

@@ -69,6 +69,8 @@ class RecordWriter {
   // If map and cold records have more open extents than they need, closes these, so that the
   // cleaner can free their unwritten blocks, and returns true.
   bool close_surplus_extents();
+  // Adds the bytes that cleaning frees in each column after close_surplus_extents().
+  std::vector<uint64_t> add_packable_bytes(std::vector<uint64_t> column_bytes) const;
   // While this is set, map and cold records each fill one extent at a time.
   void set_packing(bool is_packing) { is_packing_ = is_packing; }
   bool is_packing() const { return is_packing_; }
@@ -133,6 +135,8 @@ class RecordWriter {
   bool has_space(Destination destination, const OutgoingRecord& record) const;
   static size_t get_stream(const OutgoingRecord& record);
   bool can_extend(const OpenExtent& open, Destination destination, uint32_t block_count) const;
+  // The open map and cold extents, or none if packing would leave as many.
+  std::vector<uint32_t> list_packable_extents() const;
   bool is_open(const std::optional<OpenExtent>& open) const;
   bool has_avoidable_padding(const OpenExtent& open) const;
   uint32_t get_open_extent(Destination destination, ExtentKind kind, size_t stream,

@@ -33,7 +33,9 @@ struct SpaceView {
   }
   // By column. Empty while the live bytes of the extents are incomplete.
   std::vector<uint64_t> list_column_garbage() const {
-    return map.has_uncounted_pages() ? std::vector<uint64_t>() : extents.get_column_garbage_bytes();
+    return map.has_uncounted_pages()
+               ? std::vector<uint64_t>()
+               : writer.add_packable_bytes(extents.get_column_garbage_bytes());
   }
 
   VolumeEnvironment environment;

@@ -288,7 +288,7 @@ INSTANTIATE_TEST_SUITE_P(Percentages, WellFilledClusterTest,
 TEST_P(WellFilledClusterTest, IsHealthyAndRebuildsAServerWithoutAPause) {
   ASSERT_NO_FATAL_FAILURE(rebuild_server(100ms));
   EXPECT_TRUE(scenario_.verify_recovery());
-  // Open extents and recent garbage count as live data.
+  // Extents whose deletion is in flight count as live data.
   expect_known_bug(
       "K61", [&] { EXPECT_EQ(false_report_count_, 0) << "health understated the free space"; },
       /*is_strict=*/false);
@@ -370,6 +370,52 @@ TEST(CapacityTest, WritableBytesCanBeWrittenAndAreZeroWhenWritesStop) {
   EXPECT_EQ(health.problems[0].code, "backpressure");
   EXPECT_EQ(health.problems[1].code, "disk_full");
   EXPECT_EQ(health.problems[1].disks.size(), 3);
+}
+
+// A volume on five servers, whose cleaner has run.
+class LiveBytesTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(is_success(world_.run(scenario_.guest.write_sequentially(1s))));
+    ASSERT_TRUE(overwrite_randomly(world_, scenario_.guest, size_bytes_, 1s));
+  }
+
+  // Returns the slots of one replica that count as live data, beyond the size of the volume.
+  double measure_excess_slots() {
+    double live_bytes = 0;
+    for (const ClusterHealth health = get_health(scenario_);
+         const DiskReport& disk : health.disks) {
+      live_bytes += static_cast<double>(disk.space.live_bytes);
+    }
+    return ((live_bytes / 3) - static_cast<double>(size_bytes_)) / (128 * kKiB);
+  }
+
+  uint64_t size_bytes_ = get_volume_bytes(5, 58, 1);
+  Scenario scenario_{get_full_cluster_options(5), size_bytes_};
+  World& world_ = scenario_.world;
+};
+
+TEST_F(LiveBytesTest, OmitOpenExtentsThatPackingFrees) {
+  double slot_sum = 0;
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_TRUE(overwrite_randomly(world_, scenario_.guest, size_bytes_ / 40, 1s));
+    world_.run_for(200ms);
+    slot_sum += measure_excess_slots();
+  }
+  EXPECT_LT(slot_sum / 10, 8);
+}
+
+// A manifest that is in flight during the probes still causes a deviation (K61).
+TEST_F(LiveBytesTest, RarelyDeviateWhileTheMetadataStoreIsSlow) {
+  world_.get_metadata_service().get_conditions().latency = {5ms, 5ms};
+  TaskScope load;
+  load.spawn(overwrite_continually(scenario_.cluster, scenario_.guest, 0ms));
+  int deviation_count = 0;
+  for (int round = 0; round < 30; ++round) {
+    const double slot_count = measure_excess_slots();
+    deviation_count += slot_count < 2 || slot_count > 14 ? 1 : 0;
+  }
+  EXPECT_LE(deviation_count, 5);
 }
 
 TEST(CapacityTest, GarbageCausesNoRebalancing) {
