@@ -10,6 +10,7 @@ from support.api_server import write_volume
 from support.block_io import open_export
 from support.command_line import CommandLine
 from support.etcd_gate import WRITE_PATH
+from support.etcd_recovery import run_etcdctl
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import KIB, MIB
@@ -66,6 +67,24 @@ def test_write_does_not_use_the_room_of_a_running_flatten(api, is_attached):
         # What the flatten has copied is no longer reserved.
         cluster.run_command("project", "set", "acme", "--quota", 2 * IMAGE_BYTES + 6 * MIB)
         wait_for_completions(handle)
+
+
+@pytest.mark.parametrize("keeps_snapshot", [False, True])
+def test_flatten_reserves_room_only_while_its_volume_has_a_snapshot(api, keeps_snapshot):
+    cluster = api.cluster
+    create_image(cluster)
+    api.create_tenant("acme", 2 * IMAGE_BYTES + MIB)
+    cluster.run_command("volume", "create", "data", "--size", "1G", "--project", "acme")
+    cluster.run_command("volume", "clone", "image@base", "copy", "--project", "acme")
+    cluster.run_command("snapshot", "create", "copy@deleted")
+    if keeps_snapshot:
+        cluster.run_command("snapshot", "create", "copy@kept")
+    path = f"/volumes/{cluster.get_volume_status('copy')['id']}/flatten"
+    cluster.inject_faults("throttle", cluster.disk_names, "--megabytes-per-second", 4)
+    api.call_operation(api.administrator, "POST", path)
+    cluster.run_command("snapshot", "delete", "copy@deleted", "--yes")
+    keys = run_etcdctl(cluster, "get", "", "--prefix", "--keys-only")
+    assert ("quota_reservations/" in keys) == keeps_snapshot
 
 
 def test_clone_that_exceeds_the_quota_stores_no_reservation(small_cluster, etcd_gate):

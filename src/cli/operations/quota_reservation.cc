@@ -88,4 +88,17 @@ Task<> release_quota(ClusterClient& client, QuotaReservation reservation) {
   }
 }
 
+Task<std::vector<QuotaReservation>> list_flatten_reservations(ClusterClient& client,
+                                                              VolumeId volume_id) {
+  const std::string prefix(ReservationRecord::kPrefix);
+  const auto records = co_await list_reservations(*client.metadata, prefix);
+  std::vector<QuotaReservation> reservations;
+  for (const ReservationRecord& record : records.value_or(std::vector<ReservationRecord>())) {
+    if (record.volume_id == volume_id) {
+      reservations.push_back({record.key, record.revision});
+    }
+  }
+  co_return reservations;
+}
+
 }  // namespace firn

@@ -22,5 +22,8 @@ Task<Result<QuotaReservation>> reserve_quota(ClusterClient& client, ProjectRecor
                                              uint64_t initial_snapshot_bytes = 0);
 // A reservation that is not released expires after two minutes.
 Task<> release_quota(ClusterClient& client, QuotaReservation reservation);
+// Returns those of the flattens of `volume`, or none if the metadata store does not answer.
+Task<std::vector<QuotaReservation>> list_flatten_reservations(ClusterClient& client,
+                                                              VolumeId volume_id);
 
 }  // namespace firn

@@ -83,6 +83,22 @@ Task<Result<QuotaReservation>> reserve_growth(ClusterClient& client, VolumeRecor
   co_return co_await reserve_quota(client, **project, **growth_bytes);
 }
 
+// A flatten reserves what the snapshots of `volume` inherit. Without any, it needs no room.
+Task<> release_unneeded_flatten_quota(ClusterClient& client, VolumeRecord volume) {
+  // Read first: a later flatten may have a new snapshot.
+  const std::vector<QuotaReservation> reservations =
+      co_await list_flatten_reservations(client, volume.id);
+  if (reservations.empty()) {
+    co_return;
+  }
+  const auto list = co_await list_snapshots(client, volume.name, /*measure_usage=*/false);
+  if (list && list->snapshots.empty()) {
+    for (const QuotaReservation& reservation : reservations) {
+      co_await release_quota(client, reservation);
+    }
+  }
+}
+
 // Whether an earlier request has made `change`, so that a repetition needs no room.
 Task<bool> is_repetition(ClusterClient& client, VolumeRecord volume, SnapshotChange change) {
   if (change.action == SnapshotAction::Create) {
@@ -169,6 +185,9 @@ Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord
     state.error() = co_await explain_failed_rollback(client, volume, change, state.error());
   }
   FIRN_CO_RETURN_IF_ERROR(state);
+  if (change.action == SnapshotAction::Delete && !volume.project.empty()) {
+    co_await release_unneeded_flatten_quota(client, volume);
+  }
   const Result<void> labeled =
       co_await store_changed_label(client, volume, change.action, state->has_ancestors);
   FIRN_CO_RETURN_IF_ERROR(labeled);
