@@ -31,6 +31,21 @@ Task<uint64_t> count_freeable_bytes(SpaceView store, const SpacePolicy& policy, 
   }
 }
 
+// Whether a checkpoint would take a slot of full disks without a grant, and free none, because
+// snapshots retain every extent. That of the directory may be missing from the table.
+bool lacks_checkpoint_space(const VolumeStore& store, const Root& root) {
+  if (!store.columns.is_full() || store.columns.get_space_offer().overwrite_reserved_bytes > 0) {
+    return false;
+  }
+  const auto has_directory = [&](const Extent& extent) {
+    return extent.exists && !store.extents.is_inherited(extent) &&
+           extent.id == root.directory->extent_id;
+  };
+  return store.extents.get_occupied_bytes() ==
+             static_cast<uint64_t>(store.extents.get_retained_space().occupied_bytes) &&
+         std::ranges::any_of(store.extents.get_extents(), has_directory);
+}
+
 Task<Result<void>> load_latest_map(VolumeStore& store, WorkQueue& work) {
   const Generation generation = store.columns.get_generation();
   const Result<Root> root = co_await fence_columns(store, RecoveryMode::Follow);
@@ -123,6 +138,12 @@ Task<Result<void>> DetachedVolume::replace_map(std::optional<SnapshotChange> sna
   if (entry == catalog.snapshots.end()) {
     co_return make_missing_snapshot_error(store_.name, snapshot->snapshot_name);
   }
+  if (lacks_checkpoint_space(store_, *root)) {
+    co_return make_error(ErrorCode::NoSpace,
+                         "the disks of volume '{}' are full, and the rollback would free nothing; "
+                         "free space or add disks first",
+                         store_.name);
+  }
   // Retained extents may hold data that only the replaced map referred to.
   catalog.sweep_due = true;
   const Result<Directory> map = co_await read_stored<Directory>(store_, entry->directory);
@@ -175,7 +196,9 @@ Task<> DetachedVolume::free_space() {
       }
     } while (snapshots_->get_sweeper().has_work() || cleaner.is_running() ||
              (cleaner.has_victims() && cleaner.has_excess()));
-    if (extents.get_occupied_bytes() > 0) {
+    const bool is_skipped = checkpointer_->is_current() &&
+                            lacks_checkpoint_space(store_, checkpointer_->get_committed_root());
+    if (extents.get_occupied_bytes() > 0 && !is_skipped) {
       co_await checkpointer_->write_checkpoint();
     }
   }

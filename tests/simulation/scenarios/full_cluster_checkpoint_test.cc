@@ -1,4 +1,7 @@
 // Operations that change no data take no slot of full disks.
+#include <deque>
+
+#include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
 
 namespace firn::sim {
@@ -61,6 +64,80 @@ TEST_F(FullClusterCheckpointTest, ResizeTakesNoSpaceAndSurvivesAPowerLoss) {
   ASSERT_TRUE(scenario_.verify_and_sync(guest));
   Cluster::cut_power(scenario_.get_agent(1));
   attach_volume(0);
+}
+
+// Detached volumes with one snapshot each, which outnumber the slots of the reserve.
+class FullClusterRollbackTest : public testing::Test {
+ protected:
+  static ClusterOptions get_options() {
+    ClusterOptions options = get_full_cluster_options(3);
+    options.disk_bytes = 12 * kMiB;
+    return options;
+  }
+
+  void SetUp() override {
+    const SnapshotChange change{
+        .action = SnapshotAction::Create, .snapshot_name = "base", .request_id = 1};
+    for (int index = 0; index < 24; ++index) {
+      VolumeClient& volume = volumes_.emplace_back(
+          scenario_.cluster,
+          CreateVolumeRequest{.name = fmt::format("idle{}", index), .size_bytes = 16 * kKiB});
+      ASSERT_TRUE(is_success(world_.run(volume.create_volume())));
+      const Result<SnapshotState> state =
+          world_.run(change_snapshots(scenario_.cluster, volume.read_record(), change));
+      ASSERT_TRUE(is_success(state));
+      snapshot_ids_.push_back(state->snapshot->id);
+    }
+  }
+
+  void fill_cluster() {
+    ASSERT_FALSE(world_.run(scenario_.attach_new_volume(runaway_).write_sequentially(10s)));
+  }
+
+  Result<SnapshotState> roll_back_volume(size_t index) {
+    const VolumeRecord record = volumes_[index].read_record();
+    const SnapshotChange change{.action = SnapshotAction::Rollback,
+                                .snapshot_id = snapshot_ids_[index],
+                                .snapshot_name = "base",
+                                .last_attachment_id = record.get_last_attachment_id()};
+    return world_.run(change_snapshots(scenario_.cluster, record, change));
+  }
+
+  Scenario scenario_{get_options(), 16 * kKiB};
+  World& world_ = scenario_.world;
+  std::deque<VolumeClient> volumes_;
+  std::vector<SnapshotId> snapshot_ids_;
+  VolumeClient runaway_{scenario_.cluster, {.name = "runaway", .size_bytes = kDiskBytes}};
+};
+
+TEST_F(FullClusterRollbackTest, RollbacksThatFreeNothingTakeNoSpace) {
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  const uint64_t used_bytes = get_health(scenario_).disks[0].status->used_bytes;
+  for (size_t index = 0; index < volumes_.size(); ++index) {
+    const Result<SnapshotState> state = roll_back_volume(index);
+    ASSERT_TRUE(state || has_error_code(state, ErrorCode::NoSpace)) << state.error().message;
+  }
+  world_.run_for(10s);
+  // The waiting write may have left one slot outside the reserve.
+  EXPECT_LE(get_health(scenario_).disks[0].status->used_bytes, used_bytes + (128 * kKiB));
+  ASSERT_TRUE(is_success(world_.run(volumes_[0].attach_volume(scenario_.get_agent(1), false))));
+  EXPECT_TRUE(scenario_.verify_and_sync(*volumes_[0].get_guest()));
+
+  ASSERT_TRUE(is_success(world_.run(runaway_.detach_volume())));
+  Node& controller = scenario_.cluster.get_node(Role::Controller, 0);
+  ASSERT_TRUE(
+      is_success(world_.run(scenario_.cluster.call(controller, DeleteVolumeRequest{"runaway"}))));
+  world_.run_for(10s);
+  EXPECT_TRUE(is_success(roll_back_volume(1)));
+}
+
+TEST_F(FullClusterRollbackTest, RollbackThatFreesAnExtentCompletesAndCanBeRepeated) {
+  ASSERT_TRUE(is_success(world_.run(volumes_[0].attach_volume(scenario_.get_agent(1), false))));
+  ASSERT_TRUE(is_success(world_.run(volumes_[0].get_guest()->write_sequentially(1s))));
+  ASSERT_TRUE(is_success(world_.run(volumes_[0].detach_volume())));
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  EXPECT_TRUE(is_success(roll_back_volume(0)));
+  EXPECT_TRUE(is_success(roll_back_volume(0)));
 }
 
 }  // namespace
