@@ -380,6 +380,10 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N335: One server that could not reach etcd stopped creations, repairs and drains](bug-N335-server-without-etcd.md)
 - [N370: A new volume got the settings of a deleted one](bug-N370-settings-of-deleted-volume.md)
 - [N371: A reservation that was never admitted stopped a project's growth](bug-N371-unadmitted-reservation.md)
+- [K61: Garbage of a busy volume counted as live data (partly fixed)](bug-K61-live-data-overstated.md)
+- [N400: A flatten kept its reservation after the deletion of its snapshot](bug-N400-deleted-snapshot-keeps-reservation.md)
+- [N401: Rollbacks took every slot of full disks](bug-N401-rollbacks-take-reserve.md)
+- [N402: Idle volumes keep garbage on a full file system (open)](bug-N402-idle-garbage-fills-file-system.md)
 - [N372: `agent evacuate --to` took the volumes of a running agent](bug-N372-evacuation-witnesses.md)
 - [N390: An evacuation took the volumes of an agent that was starting at another address](bug-N390-evacuation-during-address-change.md)
 - [N391: `ok-to-stop` counted a member that the volume's agent could not reach](bug-N391-stop-with-unreachable-member.md)

@@ -6,7 +6,17 @@
 
 **Cause:** `Admission::check_space` requires twice the payload to fit into the volume's grants, which are its share of a reserve that all columns divide.
 
-**Fix:** None tried. A write is atomic, so it frees nothing until all of it is stored. Admitting it without the space could leave it half stored in the
+**Tried:** Two rules for an overwrite that is alone in the log, and is acknowledged only when stored. One or four volumes each sent one write in the simulator, with slots of 128 KiB and 20 or 32 free slots.
+
+| Rule | Largest that completed, one volume | Four volumes | A neighbour's small overwrites after writes of 1 MiB |
+|---|---|---|---|
+| Unchanged | 128 KiB | under 128 KiB | complete |
+| The payload must fit once | 256 KiB | 128 KiB | complete |
+| Admit while the disks accept data | 384 KiB | 384 KiB | wait; 4 slots are left |
+
+Neither was kept. The first only doubles the limit, and leaves no room for a redirected copy. The second stops other volumes.
+
+**Fix:** None. A write is atomic, so it frees nothing until all of it is stored. Admitting it without the space could leave it half stored in the
 reserve that other volumes need for their trims. A fix needs a way to lend unused shares, which is a change of the protocol.
 
 **Test:** `LargeOverwriteTest`, an expected failure.

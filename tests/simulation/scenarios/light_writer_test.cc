@@ -108,5 +108,29 @@ TEST_F(LightWriterTest, VolumesWithUnderTwoSlotsEachCanWrite) {
   expect_known_bug("N363", [&] { EXPECT_TRUE(write_blocks(3)); });
 }
 
+// Each idle volume stores 4 MiB of garbage, which is less than a slot.
+TEST(IdleGarbageTest, IsFreedForAWriteOnAFullFileSystem) {
+  Scenario scenario({.server_count = 3, .disks_per_server = 1, .disk_bytes = 2 * kGiB}, 24 * kMiB);
+  World& world = scenario.world;
+  FileSystem& file_system = scenario.cluster.get_file_system();
+  file_system.capacity_bytes = 128 * kMiB;
+  for (size_t index = 0; index < 3; ++index) {
+    Disk* disk = scenario.get_server(index).disks[0];
+    file_system.capacity_bytes += disk->get_allocated_bytes();
+    disk->set_file_system(file_system);
+  }
+  std::deque<VolumeClient> volumes;
+  for (int index = 0; index < 4; ++index) {
+    Guest& guest = scenario.attach_new_volume(volumes.emplace_back(
+        scenario.cluster,
+        CreateVolumeRequest{.name = fmt::format("idle{}", index), .size_bytes = 256 * kKiB}));
+    ASSERT_TRUE(is_success(world.run(guest.write_sequentially(5s))));
+    ASSERT_TRUE(overwrite_randomly(world, guest, 4 * kMiB, 45s));
+  }
+  world.run_for(10s);
+  expect_known_bug(
+      "N402", [&] { EXPECT_TRUE(is_success(world.run(scenario.guest.write_sequentially(150s)))); });
+}
+
 }  // namespace
 }  // namespace firn::sim
