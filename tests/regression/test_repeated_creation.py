@@ -49,6 +49,26 @@ def test_copied_settings_are_not_sent_to_a_controller(small_cluster):
     assert cluster.run_command(*creation) == first
 
 
+@pytest.mark.parametrize("quota_bytes", [0, 16 * MIB])
+def test_creation_does_not_depend_on_the_settings_of_another_project(api, quota_bytes):
+    """N410. A burst is validated against the limit, which the error names."""
+    owner_token, token = api.create_tenant("owner"), api.create_tenant("other", quota_bytes)
+    body = {"name": "data", "size_bytes": MIB}
+
+    def send_creations():
+        return [
+            api.send_request(token, "POST", "/volumes", body | {key: value})
+            for key in ("iops_burst", "bandwidth_burst") for value in (1, 10**9)
+        ]
+
+    expected_replies = send_creations()
+    limits = {"iops_limit": 1234, "bandwidth_limit": 56789000}
+    api.call_operation(owner_token, "POST", "/volumes", body | limits)
+    assert send_creations() == expected_replies
+    status, document = api.send_request(token, "POST", "/volumes", body)
+    assert status == 409 and "in use in another project" in str(document)
+
+
 def test_attach_for_a_migration_is_repeatable_after_the_handover(api):
     token = api.administrator
     path = f"{api.create_volume(token, 'data')}/attachments"

@@ -225,7 +225,10 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
   const auto existing =
       co_await retry_for(*client.runtime, client.config.control.takeover_timeout, read_existing);
   FIRN_CO_RETURN_IF_ERROR(existing);
-  Result<CreateVolumeRequest> request = make_request(volume, *defaults, *existing);
+  // A validation error would disclose the settings of another project's volume.
+  const bool is_visible = *existing && check_volume_project(**existing, client.required_project);
+  Result<CreateVolumeRequest> request =
+      make_request(volume, *defaults, is_visible ? *existing : std::nullopt);
   FIRN_CO_RETURN_IF_ERROR(request);
   if (!request->project.empty() || !request->labels.empty()) {
     // A controller of release 0.1.0 would ignore both.
