@@ -67,6 +67,7 @@ DOMAIN_THREAD_COUNT_MAX = 1024
 PIDFD_GETFD_SYSCALL_NUMBER = 438
 TEMPORARY_CHARDEV_NAME = "firn-reconnect"
 VIRSH_START_TIMEOUT_SECONDS = 20
+INITIALIZATION_THREAD_NAME = b"daemon-init"  # In libvirtd.
 RESTORE_ATTEMPT_COUNT_MAX = 3
 ATTACHMENT_SOCKET_PATTERN = r"[0-9a-f]{16}\.sock"
 METADATA_NAMESPACE = "urn:firn:attachments"
@@ -857,12 +858,23 @@ def make_record_arguments(uuid: str) -> list[str]:
             "--set", ElementTree.tostring(root, encoding="unicode")]
 
 
+def is_libvirtd_initializing() -> bool:
+    """libvirtd accepts no client until its initialization ends, which includes each autostart."""
+    with contextlib.suppress(OSError):  # A security policy may deny the access.
+        for path in Path(f"/proc/{os.getppid()}/task").iterdir():
+            with contextlib.suppress(OSError):  # The thread has ended.
+                if (path / "comm").read_bytes().strip() == INITIALIZATION_THREAD_NAME:
+                    return True
+    return False
+
+
 def record_attachments_later(domain: Domain) -> None:
     """libvirt would deadlock if the hook waited for the call, so it waits until virsh connects."""
     if any(not owner.is_incoming for owner in list_domain_owners(domain.uuid).values()):
         script = f"uri; {shlex.join(make_record_arguments(domain.uuid))}"
         process = start_in_background(*VIRSH_COMMAND, script, output=subprocess.PIPE)
-        select.select([process.stdout], [], [], VIRSH_START_TIMEOUT_SECONDS)
+        if not is_libvirtd_initializing():
+            select.select([process.stdout], [], [], VIRSH_START_TIMEOUT_SECONDS)
 
 
 def start_in_background(*command: str, output: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:

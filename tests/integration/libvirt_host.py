@@ -4,11 +4,12 @@ import contextlib
 import grp
 import os
 import shlex
+import shutil
 import subprocess
 import tempfile
 import uuid
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Optional
 
 from integration.guest import KERNEL_ARGUMENTS, MEMORY_KIB
 from support.block_io import run_tool
@@ -153,13 +154,20 @@ class LibvirtHost:
 
 
 @contextlib.contextmanager
-def run_libvirt(cluster: CommandLine) -> Iterator[LibvirtHost]:
+def run_libvirt(
+    cluster: CommandLine, previous_host: Optional[LibvirtHost] = None
+) -> Iterator[LibvirtHost]:
+    """Starts with the domain definitions of `previous_host`, like that host after a reboot."""
     with tempfile.TemporaryDirectory(prefix="firn-libvirt-") as name:
         directory = Path(name)
         directory.chmod(0o755)
         (directory / "run").mkdir()
         (directory / "bin").mkdir()
         (directory / "etc/hooks/qemu.d").mkdir(parents=True)
+        if previous_host:
+            shutil.copytree(
+                previous_host.directory / "etc/qemu", directory / "etc/qemu", symlinks=True
+            )
         (directory / "etc/qemu.conf").write_text(_QEMU_CONFIG)
         (directory / "etc/libvirtd.conf").write_text(
             f'auth_unix_rw = "none"\nhost_uuid = "{uuid.uuid4()}"'

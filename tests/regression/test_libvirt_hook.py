@@ -181,6 +181,21 @@ def test_save_right_after_a_start_names_the_attachment_although_virsh_starts_lat
     host.run_virsh("start", "guest")
 
 
+def test_autostart_does_not_wait_for_libvirtd_and_records_the_attachment(cluster, host):
+    """N412. The modification times of two files bound the start, without the probing of QEMU."""
+    host.run_virsh("autostart", "guest")
+    with run_libvirt(cluster, host) as rebooted:
+        attach_time = (rebooted.directory / "run/firn-libvirt/volume.owner").stat().st_mtime
+        launch_time = (rebooted.directory / "run/libvirt/qemu/guest.pid").stat().st_mtime
+        assert launch_time - attach_time < 20  # The hook's timeout for a connection of virsh.
+        attachment_id = cluster.get_volume_status("volume")["attachment_id"]
+        wait_until(
+            lambda: attachment_id in rebooted.try_virsh(
+                "metadata", "guest", "urn:firn:attachments").stdout,
+            "the metadata names the attachment",
+        )
+
+
 def test_service_resumes_a_guest_whose_disks_have_changed_since_its_start(cluster, host):
     def get_read_count():
         return int(host.run_virsh("domblkstat", "guest", "vdb").split()[2])
