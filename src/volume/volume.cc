@@ -15,6 +15,8 @@ constexpr size_t kUnreadableRangeCountMax = 1024;
 constexpr size_t kRecentSyncCountMax = 1024;
 // Longer than the interval at which the destination of a migration asks for the root.
 constexpr Duration kHandoverExpectationDuration = 10s;
+// A shorter outage of the lease is reported only if a write waits for its admission.
+constexpr Duration kReportedLeaseOutageMin = 1s;
 
 // Keeps a range whole if its split would exceed kUnreadableRangeCountMax.
 void subtract_range(std::vector<ByteRange>& ranges, ByteRange removed) {
@@ -544,6 +546,9 @@ VolumeStatus Volume::get_status() const {
       .slow_disk_ids = store_.columns.list_slow_disks(now)};
   if (const std::optional<BackpressureReason> reason = admission_->get_backpressure_reason(now)) {
     status.backpressure_reason = get_reason_name(*reason);
+  } else if ((!requests_.empty() || log_->get_oldest_undurable_time()) &&
+             monitor_->get_lease_outage_duration(now) >= kReportedLeaseOutageMin) {
+    status.backpressure_reason = get_reason_name(BackpressureReason::LeaseExpired);
   }
   for (uint32_t index = 0; index < store_.columns.size(); ++index) {
     const auto& write_set = store_.columns.get_write_set(index);

@@ -70,6 +70,14 @@ ColumnMonitor::ColumnMonitor(VolumeEnvironment environment, ColumnSet& columns)
   tasks_.spawn(run_scans());
 }
 
+Duration ColumnMonitor::get_lease_outage_duration(TimePoint now) const {
+  return is_lease_outage_detected() ? now - *lease_outage_time_ : 0ns;
+}
+
+bool ColumnMonitor::is_lease_outage_detected() const {
+  return lease_outage_time_ && columns_.get_lease_expiry() <= *lease_outage_time_;
+}
+
 Task<> ColumnMonitor::run_scans() {
   Runtime& runtime = environment_.runtime;
   while (columns_.check_health()) {
@@ -81,6 +89,9 @@ Task<> ColumnMonitor::run_scans() {
 }
 
 TimePoint ColumnMonitor::scan_columns(TimePoint now) {
+  if (now >= columns_.get_lease_expiry() && !is_lease_outage_detected()) {
+    lease_outage_time_ = now;
+  }
   std::vector<uint32_t> usable_columns;
   std::vector<uint32_t> impaired_columns;
   std::vector<uint32_t> stalled_columns;  // Unusable, although every member is operational.

@@ -13,10 +13,15 @@ class ColumnMonitor {
  public:
   ColumnMonitor(VolumeEnvironment environment, ColumnSet& columns);
 
+  // The time since a scan first found the lease expired, or 0 if it has been renewed since. Unlike
+  // the age of the expiry, this excludes a pause of the process during which the lease expired.
+  Duration get_lease_outage_duration(TimePoint now) const;
+
  private:
   Task<> run_scans();
   // Returns the time of the next scan.
   TimePoint scan_columns(TimePoint now);
+  bool is_lease_outage_detected() const;
   // Returns the time at which to call it again.
   TimePoint renew_lease(TimePoint now, const std::vector<uint32_t>& usable_columns);
   void probe_impaired_columns(const std::vector<uint32_t>& indexes, TimePoint now);
@@ -40,6 +45,7 @@ class ColumnMonitor {
   TimePoint refresh_time_ = TimePoint::min();
   std::optional<TimePoint> outage_start_time_;
   std::optional<TimePoint> unusable_start_time_;  // Since when some column has been unusable.
+  std::optional<TimePoint> lease_outage_time_;    // The first scan of the latest lease outage.
   std::set<std::pair<uint32_t, DiskId>> outstanding_probes_;
   TaskScope tasks_;
 };

@@ -31,6 +31,17 @@ struct PartitionScenario : Scenario {
     block_both_directions(server.get_host(), world.get_metadata_service().get_host());
   }
 
+  // Requires three servers.
+  void block_agent_from_servers() {
+    for (const size_t index : {0, 1, 2}) {
+      block_both_directions(get_agent(0).get_host(), get_server(index).get_host());
+    }
+  }
+
+  std::string get_backpressure_reason() {
+    return world.run(guest.get_status()).value().backpressure_reason;
+  }
+
   bool is_ok_to_stop(const Node& server) {
     ClusterHealth health = world.run(cluster.get_health()).value();
     world.run(query_pending_comparisons(cluster.get_client(), cluster.get_rpc(), 1s, health.disks));
@@ -141,6 +152,42 @@ TEST(PartialPartitionTest, DrainLeavesTwoEmptyTargetsThatCannotReachTheMetadataS
   scenario.world.run_for(10min);
   EXPECT_EQ(scenario.count_replicas(scenario.get_server(2)), 0);
   EXPECT_TRUE(scenario.verify_recovery());
+}
+
+// N411. No write waits for its admission.
+TEST(PartialPartitionTest, HealthReportsAnExpiredLeaseThatBlocksAReadOrUndurableData) {
+  for (const nbd::Command command : {nbd::Command::Read, nbd::Command::Write}) {
+    PartitionScenario scenario(3, 1);
+    scenario.block_agent_from_servers();
+    scenario.guest.submit_request({.command = command, .sector_count = 8});
+    scenario.world.run_for(5s);
+    EXPECT_EQ(scenario.guest.get_pending_count(), command == nbd::Command::Read ? 1 : 0);
+    EXPECT_EQ(scenario.get_backpressure_reason(), "lease_expired");
+    EXPECT_EQ(scenario.world.run(scenario.cluster.get_health())->health, Health::Error);
+    scenario.world.get_network().heal_partitions();
+    EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+    EXPECT_EQ(scenario.get_backpressure_reason(), "");
+  }
+}
+
+TEST(PartialPartitionTest, ExpiredLeaseIsNotReportedAfterAPauseOrForAnIdleVolume) {
+  PartitionScenario scenario(3, 1);
+  Node& agent = scenario.get_agent(0);
+  // The status then overtakes the renewal of the lease.
+  scenario.block_agent_from_servers();
+  scenario.guest.submit_request({.command = nbd::Command::Read, .sector_count = 8});
+  scenario.world.run_for(10ms);
+  agent.process.pause();
+  scenario.world.run_for(5s);
+  agent.process.resume();
+  scenario.world.run_for(100ms);
+  EXPECT_EQ(scenario.guest.get_pending_count(), 1);
+  EXPECT_EQ(scenario.get_backpressure_reason(), "");
+  scenario.world.get_network().heal_partitions();
+  ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+  scenario.block_agent_from_servers();
+  scenario.world.run_for(10s);
+  EXPECT_EQ(scenario.get_backpressure_reason(), "");
 }
 
 TEST(PartialPartitionTest, CreationAvoidsAServerThatCannotReachTheMetadataStore) {
