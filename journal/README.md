@@ -392,3 +392,6 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N373: A salvage failed after a rename of its source](bug-N373-renamed-salvage-is-fenced.md)
 - [N387: A move ended with two active members on one server](bug-N387-move-into-shared-domain.md)
 - [N388: Beside a joining member, a recovery dropped a damaged log entry silently](bug-N388-joining-member-hides-damage.md)
+- [N410: A project's token read another project's rate limits](bug-N410-foreign-rate-limits.md)
+- [N411: Health was `ok` while a read or flush waited for an expired lease](bug-N411-unreported-lease-outage.md)
+- [N412: Each autostart blocked libvirtd for 40 s](bug-N412-slow-autostart.md)
