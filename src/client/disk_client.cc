@@ -71,7 +71,8 @@ struct Disk {
   // The server answered ErrorCode::Unavailable: a probe decides whether it has the disk at all.
   bool suspected = false;
   bool probing = false;
-  Condition probe_event;  // The address changed, or the probe has its reply.
+  bool is_between_probes = false;
+  Condition probe_event;  // The address changed, or the probe is due or has its reply.
   // Calls wait while this is set, and resume in the order in which they started.
   bool waiting_for_record = false;
   size_t waiting_call_count = 0;
@@ -342,7 +343,9 @@ struct DiskClient::State {
     while (disk.needs_probe()) {
       const uint64_t address_version = disk.address_version;
       const Duration jitter(runtime.generate_random() % (interval / 4).count());
+      disk.is_between_probes = true;
       co_await runtime.wait_for(disk.probe_event, interval - jitter);
+      disk.is_between_probes = false;
       TaskScope probe;
       if (disk.needs_probe()) {
         probe.spawn(probe_disk(disk));
@@ -405,6 +408,12 @@ void DiskClient::start_read(std::shared_ptr<BlockRead> read) {
 
 const DiskHealth& DiskClient::get_health(DiskId disk_id) {
   return state_->get_disk(disk_id).health;
+}
+
+void DiskClient::expedite_probe(DiskId disk_id) {
+  if (Disk& disk = state_->get_disk(disk_id); disk.is_between_probes && !disk.health.reachable) {
+    disk.probe_event.notify_all();
+  }
 }
 
 const VolumeTraffic& DiskClient::get_traffic(VolumeId volume_id) {

@@ -114,6 +114,8 @@ class DiskClient {
 
   // The reference stays valid, and current, for the lifetime of this client.
   const DiskHealth& get_health(DiskId disk_id);
+  // Probes an unreachable disk without waiting for the backoff, unless a probe is outstanding.
+  void expedite_probe(DiskId disk_id);
   // Likewise.
   const VolumeTraffic& get_traffic(VolumeId volume_id);
   const LaneStatistics& get_statistics(RpcLane lane) const;

@@ -9,7 +9,7 @@ import pytest
 
 from support.block_io import open_export, write_pattern
 from support.command_line import CommandLine
-from support.etcd_gate import LIST_PATH
+from support.etcd_gate import LIST_PATH, WRITE_PATH
 from support.etcd_recovery import list_problem_codes, list_volume_servers, replace_etcd
 from support.polling import wait_until
 from support.units import MIB
@@ -50,6 +50,21 @@ def test_added_disk_joins_the_maintenance_of_its_server(cluster):
     cluster.run_command("disk", "add", "server0", cluster.get_disk_path("server0/new"),
                         "--size", "1G")
     assert "maintenance" in cluster.wait_for_disk("server0/new", "up").values()
+
+
+def test_enter_keeps_waiting_after_its_second_check_fails(small_cluster, etcd_gate):
+    def is_in_maintenance():
+        return "maintenance" in small_cluster.wait_for_disk("server0/disk0", "up").values()
+
+    small_cluster.run_command("volume", "create", "data", "--size", MIB)
+    with etcd_gate.hold_next(WRITE_PATH, holds_response=True, key="disks/") as hold:
+        enter = CommandLine(etcd_gate.config_path).start_command(
+            "server", "maintenance", "enter", "server0", "--wait", "60s")
+        hold.wait_until_reached()
+        small_cluster.run_command("server", "maintenance", "enter", "server1", "--force")
+    wait_until(lambda: not is_in_maintenance(), "the second check has failed")
+    small_cluster.run_command("server", "maintenance", "exit", "server1")
+    assert enter.wait_for_result()["in_maintenance"] and is_in_maintenance()
 
 
 def test_no_stop_is_approved_on_an_empty_etcd(cluster):

@@ -34,15 +34,15 @@ struct SelectedServers {
   StopCheck check;
 };
 
-// Repeats the check for the duration of --wait while stopping is unsafe.
-Task<Result<SelectedServers>> check_servers(ClusterClient& client,
-                                            const ServerArguments& arguments) {
+// Repeats the check while stopping is unsafe, until --wait has passed since `start_time`.
+Task<Result<SelectedServers>> check_servers(ClusterClient& client, const ServerArguments& arguments,
+                                            TimePoint start_time) {
   const Result<Duration> wait_duration = parse_duration(arguments.wait_duration);
   FIRN_CO_RETURN_IF_ERROR(wait_duration);
   if (arguments.server_names.empty() && arguments.rack.empty()) {
     co_return make_error(ErrorCode::InvalidArgument, "name at least one server, or pass --rack");
   }
-  const TimePoint deadline = client.runtime->get_time() + *wait_duration;
+  const TimePoint deadline = start_time + *wait_duration;
   ProgressPrinter printer(*client.runtime);
   while (true) {
     auto cluster = co_await query_cluster(client);
@@ -96,7 +96,7 @@ std::string explain_refusal(const SelectedServers& servers) {
 }
 
 CommandTask run_ok_to_stop(ClusterClient& client, const ServerArguments& arguments) {
-  const auto servers = co_await check_servers(client, arguments);
+  const auto servers = co_await check_servers(client, arguments, client.runtime->get_time());
   FIRN_CO_RETURN_IF_ERROR(servers);
   const StopCheck& check = servers->check;
   const bool is_safe = check.unsafe_column_count == 0;
@@ -122,22 +122,41 @@ Task<Result<void>> set_maintenance(ClusterClient& client, const SelectedServers&
   co_return co_await run_in_parallel(servers.disk_ids.size(), kUpdateConcurrency, update);
 }
 
-CommandTask run_maintenance_enter(ClusterClient& client, const ServerArguments& arguments) {
-  auto servers = co_await check_servers(client, arguments);
-  FIRN_CO_RETURN_IF_ERROR(servers);
-  if (arguments.force || servers->check.unsafe_column_count == 0) {
-    FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, true));
-  }
-  // Of two commands that run at once, at least one sees the other's flags in this second check.
-  if (!arguments.force && servers->check.unsafe_column_count == 0) {
-    ServerArguments immediate = arguments;
-    immediate.wait_duration = "0";
-    servers = co_await check_servers(client, immediate);
-    FIRN_CO_RETURN_IF_ERROR(servers);
-    if (servers->check.unsafe_column_count != 0) {
-      FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, false));
+// Returns the last check. Without --force, the servers are in maintenance only if it is safe.
+Task<Result<SelectedServers>> enter_maintenance(ClusterClient& client,
+                                                const ServerArguments& arguments) {
+  Runtime& runtime = *client.runtime;
+  const Result<Duration> wait_duration = parse_duration(arguments.wait_duration);
+  FIRN_CO_RETURN_IF_ERROR(wait_duration);
+  const TimePoint start_time = runtime.get_time();
+  ServerArguments immediate = arguments;
+  immediate.wait_duration = "0";
+  while (true) {
+    auto servers = co_await check_servers(client, arguments, start_time);
+    if (!servers || (!arguments.force && servers->check.unsafe_column_count != 0)) {
+      co_return servers;
     }
+    FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, true));
+    if (arguments.force) {
+      co_return servers;
+    }
+    // Of two commands that run at once, at least one sees the other's flags in this second check.
+    servers = co_await check_servers(client, immediate, start_time);
+    if (!servers || servers->check.unsafe_column_count == 0) {
+      co_return servers;
+    }
+    FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, false));
+    if (runtime.get_time() >= start_time + *wait_duration) {
+      co_return servers;
+    }
+    // The jitter separates two commands that have refused each other.
+    co_await runtime.sleep_for(Duration(runtime.generate_random() % kCheckInterval.count()));
   }
+}
+
+CommandTask run_maintenance_enter(ClusterClient& client, const ServerArguments& arguments) {
+  const auto servers = co_await enter_maintenance(client, arguments);
+  FIRN_CO_RETURN_IF_ERROR(servers);
   if (!arguments.force && servers->check.unsafe_column_count != 0) {
     co_return make_error(ErrorCode::Conflict,
                          "{}. Use --wait, or --force to let those volumes stall",
@@ -151,7 +170,7 @@ CommandTask run_maintenance_enter(ClusterClient& client, const ServerArguments& 
 CommandTask run_maintenance_exit(ClusterClient& client, const ServerArguments& arguments) {
   ServerArguments forced = arguments;
   forced.force = true;  // No server stops, so an unrecorded volume is no obstacle.
-  const auto servers = co_await check_servers(client, forced);
+  const auto servers = co_await check_servers(client, forced, client.runtime->get_time());
   FIRN_CO_RETURN_IF_ERROR(servers);
   FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, false));
   co_return CommandOutput{

@@ -474,6 +474,10 @@ void ColumnSet::adopt_membership(uint32_t index, const ColumnMembership& members
   if (membership.version > get_membership(index).version) {
     spdlog::debug("volume {}: column {} has version {}", volume_name_, index, membership.version);
     set_membership(index, membership);
+    // A member that has returned since its last probe would be marked absent again.
+    for (const Replica& replica : get_write_set(index)) {
+      environment_.disks.expedite_probe(replica.disk_id);
+    }
     health_changed_.notify_all();
   }
 }

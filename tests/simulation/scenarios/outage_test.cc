@@ -42,6 +42,23 @@ TEST(BackpressureTest, BoundsUndurableAgeWhileAllDisksStall) {
   EXPECT_EQ(scenario.guest.get_history().get_applied_count(), 500);
 }
 
+// The outages end at different phases of the agent's probe interval.
+TEST(MembershipTest, ReturnedMemberIsNotMarkedAbsentAgain) {
+  Scenario scenario(Scenario::get_default_options(3));
+  for (int round_index = 0; round_index < 30; ++round_index) {
+    const uint32_t version = scenario.volume.read_record().columns.at(0).version;
+    Node& server = scenario.get_server(round_index % 3);
+    Cluster::kill_node(server);
+    scenario.world.run_for(3s + round_index * 70ms);
+    scenario.cluster.start_node(server);
+    ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+    scenario.world.run_for(10s);
+    ASSERT_TRUE(scenario.wait_until_repaired());
+    // Absent, joining and active.
+    EXPECT_EQ(scenario.volume.read_record().columns.at(0).version, version + 3) << round_index;
+  }
+}
+
 TEST(MembershipTest, OverloadThatReachesServersInTurnDropsNoCopy) {
   Scenario scenario(Scenario::get_default_options(4));
   ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
