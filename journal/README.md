@@ -385,6 +385,8 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N401: Rollbacks took every slot of full disks](bug-N401-rollbacks-take-reserve.md)
 - [N402: Idle volumes keep garbage on a full file system (open)](bug-N402-idle-garbage-fills-file-system.md)
 - [N372: `agent evacuate --to` took the volumes of a running agent](bug-N372-evacuation-witnesses.md)
+- [N415: `maintenance enter --wait` approved a stop that halted a volume](bug-N415-approved-stop-halts-volume.md)
+- [N416: A rebuild never restored a volume that had lost a column](bug-N416-rebuild-with-lost-column.md)
 - [N390: An evacuation took the volumes of an agent that was starting at another address](bug-N390-evacuation-during-address-change.md)
 - [N391: `ok-to-stop` counted a member that the volume's agent could not reach](bug-N391-stop-with-unreachable-member.md)
 - [N392: `disk replace` waits while the leader is cut off from a server (no bug)](bug-N392-replace-with-isolated-leader.md)

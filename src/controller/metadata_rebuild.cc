@@ -672,7 +672,29 @@ class MetadataRebuilder {
     });
   }
 
+  // Only its own disks know a column's members. It counts as lost if the lost disks can have held a
+  // write set, which spans two servers, and all other known disks respond.
+  void add_lost_columns(VolumeEvidence& evidence) {
+    const std::vector<uint32_t> indexes = evidence.list_missing_columns();
+    std::vector<DiskRecord> lost_disks;
+    lost_disks.reserve(availability_.lost_ids.size());
+    for (const DiskId disk_id : availability_.lost_ids) {
+      lost_disks.push_back(disks_.at(disk_id));
+    }
+    if (indexes.empty() || count_servers(lost_disks) < 2) {
+      return;
+    }
+    report_.required_disk_ids.insert(report_.silent_disk_ids.begin(),
+                                     report_.silent_disk_ids.end());
+    if (report_.silent_disk_ids.empty()) {
+      for (const uint32_t index : indexes) {
+        evidence.memberships[index] = {.version = kUnknownColumnVersion};
+      }
+    }
+  }
+
   Task<Result<VolumeRecord>> fence_volume(VolumeId volume_id, VolumeEvidence& evidence) {
+    add_lost_columns(evidence);
     FIRN_CO_RETURN_IF_ERROR(check_evidence(evidence, availability_, report_.required_disk_ids));
     if (may_have_left_members(evidence) && require_silent_disks()) {
       co_return make_error(ErrorCode::Unavailable,

@@ -144,6 +144,17 @@ void VolumeEvidence::settle_column_count() {
   replicas.erase(replicas.lower_bound(label->column_count), replicas.end());
 }
 
+std::vector<uint32_t> VolumeEvidence::list_missing_columns() const {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; label && index < label->column_count && index < kColumnCountMax;
+       ++index) {
+    if (!memberships.contains(index)) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
 bool is_column_dropped(const ColumnMembership& membership, const std::set<DiskId>& replicas,
                        const DiskAvailability& disks) {
   return std::ranges::count_if(membership.members, [&](const ColumnMember& member) {
@@ -197,8 +208,15 @@ Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailabili
                                    .value_or(VolumeRecord())
                                    .column_version_min;
   for (uint32_t index = 0; index < evidence.label->column_count; ++index) {
-    if (const auto membership = evidence.memberships.find(index);
-        membership == evidence.memberships.end() || membership->second.version < version_min) {
+    const auto membership = evidence.memberships.find(index);
+    if (membership == evidence.memberships.end()) {
+      return make_error(ErrorCode::NotFound,
+                        "no responding disk has column {}; start its servers, or declare their "
+                        "disks lost to salvage the other columns",
+                        index);
+    }
+    if (membership->second.version != kUnknownColumnVersion &&
+        membership->second.version < version_min) {
       return make_error(ErrorCode::NotFound, "no responding disk has column {}", index);
     }
   }
@@ -231,6 +249,13 @@ Result<VolumeRecord> derive_volume_record(const VolumeEvidence& evidence, Genera
   record->columns.clear();
   for (uint32_t index = 0; index < evidence.label->column_count; ++index) {
     ColumnMembership& membership = record->columns.emplace_back(evidence.memberships.at(index));
+    if (membership.version == kUnknownColumnVersion) {
+      // The controller would continue the creation.
+      if (record->lifecycle == VolumeLifecycle::Creating && root.stamp.generation == 0) {
+        return make_error(ErrorCode::NotFound, "no responding disk has column {}", index);
+      }
+      continue;
+    }
     const Result<uint32_t> version = skip_rebuild_margin(membership.version);
     FIRN_RETURN_IF_ERROR(version);
     // The generation exceeds that of every earlier rebuild, even one whose versions no disk saw.

@@ -16,6 +16,10 @@ namespace firn {
 // rebuild skips at least this many of each.
 inline constexpr uint32_t kRebuildMargin = 1U << 16;
 
+// The version of a membership without members, for a column of which no disk knows. Every replica
+// has a higher one, so the record is outdated as soon as one appears.
+inline constexpr uint32_t kUnknownColumnVersion = 0;
+
 struct VolumeEvidence {
   // These keep what is newer.
   void add_label(const VolumeLabel& other);
@@ -26,6 +30,8 @@ struct VolumeEvidence {
   // Makes the label count the columns that were added after it and have been used, and forgets the
   // others beyond it, which an unfinished widening has left.
   void settle_column_count();
+  // Returns the indexes of the labeled columns that have no entry in `memberships`.
+  std::vector<uint32_t> list_missing_columns() const;
 
   std::optional<VolumeLabel> label;
   std::optional<VolumeLabel> disk_label;  // The newest of those that the disks have.

@@ -7,6 +7,7 @@
 #include "cli/commands/command_tree.h"
 #include "cli/operations/cluster_summary.h"
 #include "controller/metadata_rebuild.h"
+#include "controller/volume_evidence.h"
 #include "metadata/rebuild_state.h"
 
 namespace firn {
@@ -100,8 +101,12 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
   std::vector<std::string> restored_names;
   std::vector<std::string> lost_names;
   std::vector<std::string> migration_names;
+  std::vector<std::string> incomplete_names;
   for (const VolumeRecord& volume : report.restored_volumes) {
     restored_names.push_back(volume.name);
+    if (std::ranges::count(volume.columns, kUnknownColumnVersion, &ColumnMembership::version) > 0) {
+      incomplete_names.push_back(volume.name);
+    }
     if (volume.attachment && volume.attachment->lost) {
       lost_names.push_back(volume.name);
     } else if (report.ended_migration_ids.contains(volume.id)) {
@@ -115,6 +120,7 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
   CommandOutput output{{{"restored_volumes", restored_names},
                         {"current_volume_count", report.current_volume_count},
                         {"lost_attachments", lost_names},
+                        {"incomplete_volumes", incomplete_names},
                         {"ended_migrations", migration_names},
                         {"deleted_volumes", report.deleted_volume_names},
                         {"deferred_volumes", Json::array()},
@@ -132,6 +138,8 @@ CommandOutput describe_rebuild(const RebuildReport& report) {
     }
   };
   add_list("Deleted since the backup or etcd snapshot", report.deleted_volume_names);
+  add_list("These lack a column; start any server that is still missing, or salvage them",
+           incomplete_names);
   add_list("Attach these again, because their attachments cannot resume", lost_names);
   add_list("These stay on the sources of their migrations; restart a guest that had moved",
            migration_names);

@@ -1,5 +1,6 @@
 // Attachments whose metadata store is lost and rebuilt.
 #include "agent/ownership.h"
+#include "controller/disk_administration.h"
 #include "controller/metadata_rebuild.h"
 #include "simulation/cluster/migration.h"
 #include "simulation/scenarios/scenario.h"
@@ -76,6 +77,92 @@ TEST_F(MetadataLossTest, SourceResumesIfTheDestinationWroteNoCheckpoint) {
   ASSERT_TRUE(verify_and_sync(guest));
   EXPECT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
   EXPECT_FALSE(world.run(successor.wait_until_idle(10s)));
+  EXPECT_TRUE(verify_recovery());
+}
+
+// The three servers of the last column are lost together with the store.
+class LostColumnTest : public testing::Test, protected Scenario {
+ protected:
+  LostColumnTest() : Scenario(get_default_options(7), 16 * kMiB) {}
+
+  void SetUp() override {
+    for (uint32_t index = 0; index < 16; ++index) {
+      guest.submit_request({nbd::Command::Write, index * kSectorsPerMiB, kSectorsPerMiB});
+    }
+    ASSERT_TRUE(verify_and_sync(guest));
+    ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+    world.run_for(10s);
+    const ColumnMembership column = volume.read_record().columns.back();
+    Cluster::kill_node(cluster.get_node(Role::Controller, 0));
+    world.get_metadata_service().erase_values();
+    for (size_t index = 0; index < 7; ++index) {
+      Node& server = get_server(index);
+      Cluster::kill_node(server);
+      if (column.find_member(server.disk_ids[0]) != nullptr) {
+        lost_servers.push_back(&server);
+      } else {
+        cluster.start_node(server);
+      }
+    }
+    for (size_t index = 0; index < 2; ++index) {
+      Cluster::kill_node(get_agent(index));
+      cluster.start_node(get_agent(index));
+    }
+    world.run_for(5s);
+    for (const Node* server : lost_servers) {
+      const RebuildReport report = run_rebuild();
+      ASSERT_EQ(report.deferred_volumes.size(), 1);
+      ASSERT_TRUE(report.required_disk_ids.contains(server->disk_ids[0]));
+      ASSERT_TRUE(is_success(world.run(declare_disk_lost(metadata, server->disk_ids[0], true))));
+    }
+    ASSERT_TRUE(run_rebuild().is_complete);
+    cluster.start_node(cluster.get_node(Role::Controller, 0));
+    world.run_for(1min);
+  }
+
+  RebuildReport run_rebuild() {
+    return world.run(rebuild_metadata(cluster.get_client(), metadata, cluster.get_rpc(), {}))
+        .value();
+  }
+
+  Result<SalvageVolumeRequest::Reply> salvage_volume() {
+    const CreateVolumeRequest creation{.name = "copy", .size_bytes = 16 * kMiB};
+    FIRN_RETURN_IF_ERROR(world.run(cluster.call_controller(creation)));
+    return world.run(cluster.call(get_agent(1), SalvageVolumeRequest{"volume", "copy"}));
+  }
+
+  MetadataStore& metadata = cluster.get_client().get_metadata_store();
+  std::vector<Node*> lost_servers;
+};
+
+TEST_F(LostColumnTest, AttachFailsAndSalvageCopiesTheOtherColumns) {
+  EXPECT_FALSE(world.run(volume.attach_volume(get_agent(1), false)));
+  const auto reply = salvage_volume();
+  ASSERT_TRUE(is_success(reply));
+  EXPECT_GT(reply->copied_bytes, 8 * kMiB);
+  EXPECT_LT(reply->copied_bytes, 16 * kMiB);
+}
+
+// Without their records, the disks are those of servers that the rebuild did not know.
+TEST_F(LostColumnTest, ColumnIsRestoredWhenItsServersAppear) {
+  ASSERT_TRUE(is_success(salvage_volume()));
+  const auto mark_outdated = [](VolumeRecord& record) -> Result<void> {
+    record.is_outdated = true;
+    return {};
+  };
+  ASSERT_TRUE(is_success(world.run(update_volume(metadata, "volume", mark_outdated))));
+  ASSERT_TRUE(run_rebuild().is_complete);
+  const RecordMutation<DiskRecord> remove_record = [](std::optional<DiskRecord>& record) {
+    record.reset();
+    return Result<void>();
+  };
+  for (Node* server : lost_servers) {
+    ASSERT_TRUE(is_success(
+        world.run(update_record(metadata, format_id(server->disk_ids[0]), remove_record))));
+    cluster.start_node(*server);
+    world.run_for(1min);
+  }
+  ASSERT_TRUE(wait_until_repaired());
   EXPECT_TRUE(verify_recovery());
 }
 
