@@ -397,3 +397,4 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N410: A project's token read another project's rate limits](bug-N410-foreign-rate-limits.md)
 - [N411: Health was `ok` while a read or flush waited for an expired lease](bug-N411-unreported-lease-outage.md)
 - [N412: Each autostart blocked libvirtd for 40 s](bug-N412-slow-autostart.md)
+- [N389: An unreadable record hid the loss of the last log entry of its extent](bug-N389-early-damage-hides-last-entry.md)

@@ -225,6 +225,8 @@ struct ListedExtent {
   std::vector<ListedRecord> records;
   // A block that is known to have been synced is invalid or unreadable.
   bool corrupt = false;
+  // The end of the last such block, or 0 if unknown. It is sent in `corrupt_end_blocks`.
+  uint32_t corrupt_end_block = 0;
   FIRN_FIELDS(extent_id, nonce, records, corrupt)
 };
 
@@ -235,8 +237,10 @@ struct ListTailRequest {
   struct Reply {
     ReplicaStatus status;
     std::vector<ListedExtent> extents;
-    std::optional<ExtentId> next_extent_id;  // If set, the listing continues there.
+    std::optional<ExtentId> next_extent_id;    // If set, the listing continues there.
+    std::vector<uint32_t> corrupt_end_blocks;  // One per extent. Empty from an earlier release.
     FIRN_FIELDS(status, extents, next_extent_id)
+    FIRN_ADDED_FIELDS(corrupt_end_blocks)
   };
   ReplicaTarget target;
   ExtentId first_extent_id;

@@ -93,7 +93,10 @@ ListedExtent list_extent_records(ExtentId extent_id, uint64_t nonce, ByteSpan bl
     for (uint32_t index = range.begin; index < range.end; ++index) {
       const Result<BlockTrailer> trailer =
           verify_block(blocks.subspan(size_t{index} * kBlockBytes, kBlockBytes), nonce, index);
-      listed.corrupt |= !trailer;
+      if (!trailer) {
+        listed.corrupt = true;
+        listed.corrupt_end_block = index + 1;
+      }
       if (!trailer || (trailer->index_in_record != 0 && !continues_record(previous, *trailer))) {
         continue;
       }
@@ -134,6 +137,8 @@ Task<ListTailRequest::Reply> list_tail_page(const Clock& clock, Disk& disk, cons
   if (listed.size() < identities.size()) {
     reply.next_extent_id = identities[listed.size()].id;
   }
+  std::ranges::transform(listed, std::back_inserter(reply.corrupt_end_blocks),
+                         &ListedExtent::corrupt_end_block);
   reply.extents = std::move(listed);
   co_return reply;
 }

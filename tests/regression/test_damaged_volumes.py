@@ -248,6 +248,33 @@ def test_joining_member_hides_no_damage_of_the_last_log_entry(start_cluster, blo
         verify_damaged_write(json.loads(output)["uri"])
 
 
+@pytest.mark.parametrize("damaged_seeds", [[1, 3], [2, 3], [1], [2]], ids=str)
+def test_unreadable_record_before_the_checkpoint_hides_no_loss_after_it(start_cluster,
+                                                                        damaged_seeds):
+    cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="256M", agent_count=1,
+                            settings={"agent.idle_delay": "1s"})
+    cluster.run_command("volume", "create", "data", "--size", MIB, "--flush-mode", "durable")
+    agent_pid = cluster.list_processes()["agent0"]["pid"]
+    handle = nbd.NBD()
+    handle.connect_uri(cluster.run_command("volume", "attach", "data")["uri"])
+
+    def get_checkpoint_count():
+        return cluster.run_command("volume", "status", "data")["checkpoint_count"]
+
+    checkpoint_count = get_checkpoint_count()
+    for seed in (1, 2):
+        handle.pwrite(make_pattern(seed, 0, 64 * KIB), 0, nbd.CMD_FLAG_FUA)
+    wait_until(lambda: get_checkpoint_count() > checkpoint_count, "the idle checkpoint")
+    handle.pwrite(make_pattern(3, 0, 64 * KIB), 0, nbd.CMD_FLAG_FUA)
+    os.kill(agent_pid, signal.SIGSTOP)
+    cluster.inject_fault("power-loss", "agent0")
+    for seed in damaged_seeds:
+        damage_all_copies(cluster, get_marker(seed, 0))
+    cluster.inject_fault("restart", "agent0")
+    report = cluster.run_command("volume", "salvage", "data", "copy")
+    assert report["log_truncated"] == (3 in damaged_seeds)
+
+
 def test_salvage_copies_a_sector_whose_two_blocks_are_valid_on_different_replicas(cluster):
     create_volume_with_damaged_blocks(cluster, [1, 1, 2])
     assert cluster.run_command("volume", "salvage", "data", "copy")["missing_ranges"] == []

@@ -398,6 +398,10 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
       auto page = co_await store.columns.call_member(index, disk_id, request, payload);
       FIRN_CO_RETURN_IF_ERROR(page);
       listing.status.is_incomplete |= page->status.is_incomplete;
+      for (size_t position = 0;
+           position < std::min(page->extents.size(), page->corrupt_end_blocks.size()); ++position) {
+        page->extents[position].corrupt_end_block = page->corrupt_end_blocks[position];
+      }
       std::ranges::move(page->extents, std::back_inserter(listing.extents));
       if (!page->next_extent_id) {
         co_return listing;

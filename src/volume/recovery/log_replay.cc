@@ -16,23 +16,32 @@ struct MergedExtent {
     const ListedRecord* listed = nullptr;
     size_t member_count = 0;
   };
+  struct CorruptCopy {
+    bool is_contiguous = false;  // All damage lies after its last valid record.
+    uint32_t end_block = 0;      // See ListedExtent::corrupt_end_block.
+  };
   uint64_t nonce = 0;
   std::map<uint32_t, Record> records;  // By first block.
   bool has_corrupt_copy = false;
-  size_t corrupt_count = 0;         // Authoritative members that report a damaged block.
-  size_t corrupt_suffix_count = 0;  // Those whose damage lies after their last valid record.
+  std::vector<CorruptCopy> corrupt_copies;  // Of the authoritative members.
 
   // Whether a record at or after `known_block` may be damaged on all `member_count`
   // authoritative members.
   bool may_lack_record(size_t member_count, uint32_t known_block) const {
+    if (corrupt_copies.size() < member_count) {
+      return false;
+    }
     uint32_t end_block = 0;
     for (const auto& [first_block, record] : records) {
-      if (corrupt_count == member_count && first_block > std::max(end_block, known_block)) {
+      if (first_block > std::max(end_block, known_block)) {
         return true;
       }
       end_block = first_block + get_record_block_count(record.listed->record_bytes);
     }
-    return corrupt_suffix_count == member_count && end_block >= known_block;
+    return std::ranges::all_of(corrupt_copies, [&](const CorruptCopy& copy) {
+      return copy.end_block != 0 ? copy.end_block > std::max(end_block, known_block)
+                                 : copy.is_contiguous && end_block >= known_block;
+    });
   }
 };
 
@@ -59,8 +68,7 @@ std::map<ExtentId, MergedExtent> merge_listings(const ColumnTail& tail) {
       }
       merged.has_corrupt_copy |= listed.corrupt;
       if (listed.corrupt && listing.is_authoritative) {
-        ++merged.corrupt_count;
-        merged.corrupt_suffix_count += contiguous ? 1 : 0;
+        merged.corrupt_copies.push_back({contiguous, listed.corrupt_end_block});
       }
     }
   }
