@@ -398,3 +398,5 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N411: Health was `ok` while a read or flush waited for an expired lease](bug-N411-unreported-lease-outage.md)
 - [N412: Each autostart blocked libvirtd for 40 s](bug-N412-slow-autostart.md)
 - [N389: An unreadable record hid the loss of the last log entry of its extent](bug-N389-early-damage-hides-last-entry.md)
+- [N421: A recovery reported a loss although a joining member had the entry](bug-N421-false-loss-beside-joining-member.md)
+- [N422: A salvage dropped a readable log while its copies were being combined](bug-N422-salvage-outruns-repair.md)

@@ -8,6 +8,6 @@
 
 **Fix:** Both rules consider only the members on which the quorum rests: the complete active ones if two answered, and otherwise all active ones. The other listings still add records, and the merge also fetches from those members.
 
-**Cost:** If two complete members have a damaged entry and only a third has it whole, the recovery takes a second more to repair them.
+**Cost:** If two complete members have a damaged entry and only a third has it whole, the recovery takes up to 4 s more to repair them. The fix caused [N421](bug-N421-false-loss-beside-joining-member.md).
 
 **Test:** `test_joining_member_hides_no_damage_of_the_last_log_entry`. Both cases fail without the fix. No test covers the restarted member.

@@ -323,7 +323,11 @@ struct PutManifestRequest {
 // and fetches invalid or missing blocks from the other members.
 struct RepairExtentRequest {
   static constexpr RpcMethod kMethod = RpcMethod::RepairExtent;
-  using Reply = EmptyReply;
+  struct Reply {
+    bool was_running = false;  // An earlier repair of the extent has not ended.
+    FIRN_FIELDS()
+    FIRN_ADDED_FIELDS(was_running)
+  };
   DiskId disk_id = 0;
   ColumnId column_id;
   ManifestExtent extent;

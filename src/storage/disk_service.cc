@@ -177,7 +177,7 @@ Task<Result<ReplicaReply>> DiskService::handle_request(CreateColumnRequest reque
   co_return co_await handle_request<CreateColumnRequest>(std::move(request));
 }
 
-Task<Result<EmptyReply>> DiskService::handle_request(RepairExtentRequest request) {
+Task<Result<RepairExtentRequest::Reply>> DiskService::handle_request(RepairExtentRequest request) {
   FIRN_CO_RETURN_IF_ERROR(disk_->get_health());
   FIRN_CO_RETURN_IF_ERROR(
       validate_manifest_extent(request.extent, disk_->get_superblock().extent_blocks));
@@ -188,8 +188,10 @@ Task<Result<EmptyReply>> DiskService::handle_request(RepairExtentRequest request
     request.extent.block_count =
         std::max(request.extent.block_count, extent->stored_blocks.get_prefix_end());
   }
+  const RepairExtentRequest::Reply reply{
+      .was_running = (*column)->repairing_extents.contains(request.extent.extent_id)};
   FIRN_CO_RETURN_IF_ERROR(repairer_.start_extent_repair(*column, request.extent));
-  co_return EmptyReply();
+  co_return reply;
 }
 
 DiskService::Outcome DiskService::commit_column(const Column& column) {

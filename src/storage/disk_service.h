@@ -38,7 +38,7 @@ class DiskService {
   Task<Result<ListPendingComparisonsRequest::Reply>> handle_request(
       ListPendingComparisonsRequest request);
   Task<Result<ReplicaReply>> handle_request(CreateColumnRequest request);
-  Task<Result<EmptyReply>> handle_request(RepairExtentRequest request);
+  Task<Result<RepairExtentRequest::Reply>> handle_request(RepairExtentRequest request);
   Task<Result<EmptyReply>> handle_request(PutLabelRequest request);
   Task<Result<ListLabelsRequest::Reply>> handle_request(ListLabelsRequest request);
   Task<Result<CompactRequest::Reply>> handle_request(CompactRequest request);

@@ -212,34 +212,51 @@ def test_recovery_combines_the_valid_blocks_of_damaged_replicas(start_cluster, n
     verify_damaged_write(json.loads(output)["uri"])
 
 
-@pytest.mark.parametrize("block_indexes", [[1, 2, 3], [1, 1, 1]], ids=["distinct", "equal"])
-def test_joining_member_hides_no_damage_of_the_last_log_entry(start_cluster, block_indexes):
+def start_cluster_with_slow_repair(start_cluster, stored_bytes):
+    """The repair of an extent, and the copy of the column, take a second per MiB."""
     cluster = start_cluster(server_count=4, disks_per_server=1, disk_size="512M", agent_count=1,
                             settings={"agent.idle_delay": "1h",
                                       "server.repair_bytes_per_second": "1M"})
     cluster.run_command("volume", "create", "data", "--size", 64 * MIB, "--stripe-width", 3,
                         "--flush-mode", "durable")
-    write_volume(cluster, 64 * MIB, seed=2)
+    write_volume(cluster, stored_bytes, seed=2)
+    return cluster
+
+
+def list_member_names(cluster, state):
+    disks = cluster.run_command("volume", "status", "data")["columns"][0]["disks"]
+    return [disk["name"] for disk in disks if disk["state"] == state]
+
+
+def start_move(cluster):
+    cluster.run_command("disk", "drain", list_member_names(cluster, "active")[0])
+    wait_until(lambda: list_member_names(cluster, "joining"), "a member joins")
+
+
+def damage_last_log_entry(cluster, block_indexes, preceding_mib=0):
+    """Saves a write, fails the host, and damages one of the write's blocks per active member."""
     agent_pid = cluster.list_processes()["agent0"]["pid"]
     handle = nbd.NBD()
     handle.connect_uri(cluster.run_command("volume", "attach", "data")["uri"])
+    for _ in range(preceding_mib):
+        handle.pwrite(make_pattern(3, MIB, MIB), MIB, nbd.CMD_FLAG_FUA)
     handle.pwrite(make_pattern(1, 0, 64 * KIB), 0, nbd.CMD_FLAG_FUA)
-    # A later entry would record that this one was saved, which also reveals the loss.
+    # A later entry would record that this one was saved, which also reveals its loss.
     os.kill(agent_pid, signal.SIGSTOP)
     cluster.inject_fault("power-loss", "agent0")
-    copies = find_copies(cluster, get_marker(1, 0))
-    assert len(copies) == 3
-    for (disk_name, offsets), block_index in zip(copies.items(), block_indexes):
-        for offset in offsets:
-            flip_bit(cluster, disk_name, offset + block_index * 4 * KIB)
     cluster.inject_fault("restart", "agent0")
-    cluster.run_command("disk", "drain", min(copies))
+    copies = find_copies(cluster, get_marker(1, 0))
+    for disk_name, block_index in zip(list_member_names(cluster, "active"), block_indexes,
+                                      strict=True):
+        for offset in copies[disk_name]:
+            flip_bit(cluster, disk_name, offset + block_index * 4 * KIB)
 
-    def has_joining_member():
-        disks = cluster.run_command("volume", "status", "data")["columns"][0]["disks"]
-        return any(disk["state"] == "joining" for disk in disks)
 
-    wait_until(has_joining_member, "a member joins")
+@pytest.mark.parametrize("block_indexes", [[1, 2, 3], [1, 1, 1]], ids=["distinct", "equal"])
+def test_joining_member_hides_no_damage_of_the_last_log_entry(start_cluster, block_indexes):
+    cluster = start_cluster_with_slow_repair(start_cluster, 64 * MIB)
+    damage_last_log_entry(cluster, block_indexes)
+    start_move(cluster)
     exit_status, output, error = cluster.start_command("volume", "attach", "data").wait_for_output()
     if len(set(block_indexes)) == 1:
         assert exit_status == 1 and "data_loss" in output, f"the loss is not reported: {output}"
@@ -248,11 +265,25 @@ def test_joining_member_hides_no_damage_of_the_last_log_entry(start_cluster, blo
         verify_damaged_write(json.loads(output)["uri"])
 
 
+def test_recovery_uses_a_log_entry_that_only_a_joining_member_has_whole(start_cluster):
+    cluster = start_cluster_with_slow_repair(start_cluster, 64 * MIB)
+    start_move(cluster)
+    damage_last_log_entry(cluster, [1, 1, 1], preceding_mib=7)
+    verify_damaged_write(cluster.run_command("volume", "attach", "data")["uri"])
+
+
+def test_salvage_waits_for_a_slow_combination_of_damaged_replicas(start_cluster):
+    cluster = start_cluster_with_slow_repair(start_cluster, MIB)
+    damage_last_log_entry(cluster, [1, 2, 3], preceding_mib=7)
+    assert not cluster.run_command("volume", "salvage", "data", "copy")["log_truncated"]
+    verify_damaged_write(cluster.run_command("volume", "attach", "copy")["uri"])
+
+
 @pytest.mark.parametrize("damaged_seeds", [[1, 3], [2, 3], [1], [2]], ids=str)
 def test_unreadable_record_before_the_checkpoint_hides_no_loss_after_it(start_cluster,
                                                                         damaged_seeds):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="256M", agent_count=1,
-                            settings={"agent.idle_delay": "1s"})
+                            settings={"agent.idle_delay": "100ms"})
     cluster.run_command("volume", "create", "data", "--size", MIB, "--flush-mode", "durable")
     agent_pid = cluster.list_processes()["agent0"]["pid"]
     handle = nbd.NBD()

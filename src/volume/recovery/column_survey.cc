@@ -278,13 +278,27 @@ std::vector<RepairExtentRequest> list_repairs(ColumnId column_id,
   return requests;
 }
 
-Task<> send_repair_requests(VolumeStore& store, std::span<const RepairExtentRequest> requests) {
+// Per disk and extent, the number of repairs that requests have started.
+using RepairCounts = std::map<std::pair<DiskId, ExtentId>, int>;
+
+// Returns whether the first repair of one of the extents is still running.
+Task<bool> send_repair_requests(VolumeStore& store, std::span<const RepairExtentRequest> requests,
+                                RepairCounts& repair_counts) {
+  bool is_repairing = false;
   const auto send_request = [&](size_t request_index) -> Task<Result<void>> {
-    auto call = store.environment.disks.call(requests[request_index]);
-    co_await run_with_timeout(store.environment.runtime, kRepairInterval, std::move(call));
+    const RepairExtentRequest& request = requests[request_index];
+    auto call = store.environment.disks.call(request);
+    const auto reply =
+        co_await run_with_timeout(store.environment.runtime, kRepairInterval, std::move(call));
+    if (reply) {
+      int& repair_count = repair_counts[{request.disk_id, request.extent.extent_id}];
+      repair_count += reply->was_running ? 0 : 1;
+      is_repairing |= repair_count <= 1;
+    }
     co_return Result<void>();
   };
   co_await run_in_parallel(requests.size(), kRepairConcurrency, send_request);
+  co_return is_repairing;
 }
 
 // A record with a damaged block in every copy is in no listing, although each of its blocks may be
@@ -319,6 +333,7 @@ std::vector<RepairExtentRequest> list_block_merges(
 Task<uint64_t> request_repairs(VolumeStore& store,
                                std::span<const ColumnAnswers<Listing>> columns) {
   uint64_t total_bytes = 0;
+  RepairCounts repair_counts;
   for (uint32_t index = 0; index < columns.size(); ++index) {
     const uint64_t size = count_rewritten_bytes(columns[index], std::nullopt);
     if (size <= get_rewritten_bytes_max(store)) {
@@ -327,7 +342,7 @@ Task<uint64_t> request_repairs(VolumeStore& store,
     const std::vector<RepairExtentRequest> requests =
         list_repairs(store.columns.get_column_id(index), columns[index]);
     total_bytes += requests.empty() ? 0 : size;
-    co_await send_repair_requests(store, requests);
+    co_await send_repair_requests(store, requests, repair_counts);
   }
   co_return total_bytes;
 }
@@ -419,6 +434,7 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
   auto columns = co_await survey_columns(store, mode, list_tail, filter_listings);
   Runtime& runtime = store.environment.runtime;
   size_t least_merge_count = SIZE_MAX;
+  RepairCounts repair_counts;
   for (int failed_count = 0; columns && mode != RecoveryMode::Follow;) {
     const std::vector<RepairExtentRequest> merges = list_block_merges(store, *columns);
     failed_count = merges.size() < least_merge_count ? 0 : failed_count + 1;
@@ -426,7 +442,12 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
     if (merges.empty() || failed_count == kFailedMergeCountMax) {
       break;
     }
-    co_await send_repair_requests(store, merges);
+    const bool is_repairing = co_await send_repair_requests(store, merges, repair_counts);
+    // An attach fails instead, and is repeated. A salvage would drop the rest of the log.
+    if (is_repairing && mode == RecoveryMode::Salvage) {
+      failed_count = 0;
+      ++store.recovery_progress;
+    }
     co_await runtime.sleep_for(kRepairInterval);
     columns = co_await survey_columns(store, mode, list_tail, filter_listings);
   }
