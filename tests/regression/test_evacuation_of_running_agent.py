@@ -7,6 +7,7 @@ import select
 import socket
 import socketserver
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -50,6 +51,25 @@ def test_evacuation_refuses_an_agent_that_starts_at_another_address(small_cluste
         wait_until(lambda: has_challenged_or_registered(cluster), "agent0 has started")
         assert "pass --force" in cluster.run_refused_command(
             "agent", "evacuate", "agent0", "--yes")
+
+
+def test_evacuation_refuses_an_agent_that_answers_a_challenge_meanwhile(small_cluster):
+    cluster = small_cluster
+    cluster.attach_new_volume("data", "1M")
+    command = read_command_line(cluster, "agent0")
+    cluster.terminate_process("agent0")
+    with run_agent(cluster, [*command, "--advertise-host", "127.0.0.2"]):
+        wait_until(lambda: has_challenged_or_registered(cluster), "agent0 has started")
+    start_time = time.monotonic()
+    evacuation = cluster.start_command("agent", "evacuate", "agent0", "--yes")
+    time.sleep(1.5)
+    is_waiting = evacuation.is_running()
+    cluster.inject_fault("restart", "agent0")
+    if not is_waiting or time.monotonic() > start_time + 4:
+        evacuation.wait_for_output()
+        pytest.skip("the host was too slow to start agent0 while the command waits")
+    assert evacuation.wait_for_output()[0] != 0
+    assert cluster.get_volume_status("data")["state"] == "attached"
 
 
 def has_local_port(process_id, port):

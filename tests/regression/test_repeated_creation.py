@@ -1,11 +1,15 @@
 """A repeated creation or attach returns the existing object, although other state has changed."""
 
+import time
+
 import pytest
 
 from support.block_io import open_export, write_pattern
 from support.command_line import CommandLine
 from support.etcd_gate import READ_PATH
+from support.etcd_recovery import run_etcdctl
 from support.known_bugs import check_promise
+from support.polling import wait_until
 from support.units import MIB
 
 
@@ -67,6 +71,20 @@ def test_creation_does_not_depend_on_the_settings_of_another_project(api, quota_
     assert send_creations() == expected_replies
     status, document = api.send_request(token, "POST", "/volumes", body)
     assert status == 409 and "in use in another project" in str(document)
+
+
+def test_repeated_creation_waits_as_long_as_the_first(small_cluster):
+    cluster = small_cluster
+    cluster.run_command("volume", "create", "other", "--size", "1M")
+    creation = ["volume", "create", "data", "--size", "1M"]
+    cluster.inject_fault("pause", "server0")
+    first = cluster.start_command(*creation, "--flush-mode", "durable")
+    listing = ["get", "--prefix", "/firn/", "--keys-only"]
+    wait_until(lambda: "volumes/data" in run_etcdctl(cluster, *listing), "the creation has begun")
+    second = cluster.start_command(*creation)
+    time.sleep(8)
+    cluster.inject_fault("resume", "server0")
+    assert second.wait_for_result() == first.wait_for_result()
 
 
 def test_attach_for_a_migration_is_repeatable_after_the_handover(api):

@@ -79,6 +79,11 @@ Task<Result<void>> check_address_unchanged(ClusterClient& client, AgentRecord ag
                            "running; migrate or stop them, or pass --force to take their disks",
                            agent.name);
     }
+    // Only a running agent answers a challenge, or registers another boot.
+    if (*current &&
+        ((*current)->answer_count > agent.answer_count || (*current)->boot_id != agent.boot_id)) {
+      co_return refuse_responding_agent(agent.name);
+    }
     if (!*current || (*current)->answer_count >= (*current)->challenge_count ||
         client.runtime->get_time() >= deadline) {
       co_return Result<void>();

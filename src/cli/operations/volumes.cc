@@ -248,7 +248,7 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
   // An earlier controller ignores `must_exist`, and the volume may be deleted meanwhile.
   if (*existing && has_copied_settings) {
     const auto attempt = [&] { return get_created_volume(client, (*existing)->id, *request); };
-    co_return co_await retry_for(*client.runtime, client.config.control.takeover_timeout, attempt);
+    co_return co_await retry_for(*client.runtime, client.config.control.create_timeout, attempt);
   }
   if (*existing && request->must_exist) {
     FIRN_CO_RETURN_IF_ERROR(check_same_parameters(**existing, *request));
