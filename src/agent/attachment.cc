@@ -125,9 +125,7 @@ void Attachment::update_closed_volume_flushes(const ClientDirectory& directory) 
 }
 
 Result<void> Attachment::check_handover_order() const {
-  if (endpoint_) {
-    endpoint_->get_order().add_barriers();
-  }
+  add_barriers();
   if (get_closed_volume_flushes() != ClosedVolumeFlushes::Saved) {
     return make_error(
         ErrorCode::Busy,

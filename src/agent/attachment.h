@@ -81,6 +81,12 @@ class Attachment {
       endpoint_->get_order().prepare_agent_stop();
     }
   }
+  // See CrossVolumeOrder::add_barriers().
+  void add_barriers() const {
+    if (endpoint_) {
+      endpoint_->get_order().add_barriers();
+    }
+  }
   // See CrossVolumeOrder::add_barriers_of_absent_clients().
   void add_barriers_of_absent_clients() {
     if (endpoint_) {

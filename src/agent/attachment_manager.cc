@@ -16,11 +16,14 @@ constexpr Duration kStartTimeout = 5s;
 constexpr Duration kStartPollInterval = 20ms;
 // How long a detach waits until other attachments have saved its clients' flushes.
 constexpr Duration kClosedVolumeTimeout = 2s;
+// The same for a forced detach, for which request_clean_detach() may wait only 1 s.
+constexpr Duration kForcedClosedVolumeTimeout = 500ms;
 constexpr Duration kClosedVolumePollInterval = 20ms;
 
-// Returns when `is_pending` is false, or after kClosedVolumeTimeout.
-Task<> wait_for_saved_flushes(Clock& clock, const std::function<bool()>& is_pending) {
-  const TimePoint deadline = clock.get_time() + kClosedVolumeTimeout;
+// Returns when `is_pending` is false, or after `timeout`.
+Task<> wait_for_saved_flushes(Clock& clock, const std::function<bool()>& is_pending,
+                              Duration timeout = kClosedVolumeTimeout) {
+  const TimePoint deadline = clock.get_time() + timeout;
   while (is_pending() && clock.get_time() < deadline) {
     co_await clock.sleep_for(kClosedVolumePollInterval);
   }
@@ -167,7 +170,9 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   Attachment& attachment = **found;
   const Result<void> disconnected = co_await wait_for_clients(*slot, request);
   FIRN_CO_RETURN_IF_ERROR(disconnected);
-  if (!request.force) {
+  if (request.force) {
+    attachment.add_barriers();
+  } else {
     const Result<void> ordered = co_await wait_for_closed_volumes(*slot, attachment, request);
     FIRN_CO_RETURN_IF_ERROR(ordered);
   }
@@ -179,6 +184,15 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   const Result<void> drained = co_await volume.drain();
   FIRN_CO_RETURN_IF_ERROR(drained);
   clients_.remove_early_flush_markers(attachment.get_record().id);
+  const std::function<bool()> is_unsaved = [&] {
+    if (attachment.get_closed_volume_flushes() == ClosedVolumeFlushes::Unsaved) {
+      attachment.update_closed_volume_flushes(clients_);
+    }
+    return attachment.get_closed_volume_flushes() == ClosedVolumeFlushes::Unsaved;
+  };
+  if (request.force) {
+    co_await wait_for_saved_flushes(runtime, is_unsaved, kForcedClosedVolumeTimeout);
+  }
   permit = co_await slot->mutex.acquire();
   if (slot->attachment != *found) {
     co_return Result<void>{};
@@ -265,6 +279,15 @@ Task<Result<void>> AttachmentManager::wait_for_closed_volumes(const Slot& slot,
   co_return co_await wait_for_clients(slot, request);
 }
 
+Task<> AttachmentManager::wait_for_handover_order(const Attachment& attachment) const {
+  // Each check extends the barriers, so they outlast the wait.
+  const std::function<bool()> is_unsaved = [&] {
+    return attachment.is_serving() && !attachment.check_handover_order() &&
+           attachment.get_closed_volume_flushes() != ClosedVolumeFlushes::Lost;
+  };
+  co_await wait_for_saved_flushes(environment_.runtime, is_unsaved);
+}
+
 Result<std::shared_ptr<Attachment>> AttachmentManager::find_attachment(
     const std::string& name, std::optional<AttachmentId> attachment_id) const {
   const auto entry = slots_.find(name);
@@ -314,6 +337,7 @@ Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
   close_incoming(slot);
   attachment->serve(std::move(endpoint), rpc_);
   if (stopping_) {
+    attachment->prepare_agent_stop();
     attachment->stop_serving();
   }
   slot.attachment = attachment;

@@ -90,6 +90,8 @@ class AttachmentManager {
   // For a detach without `force`, after which the guest may continue in another process.
   Task<Result<void>> wait_for_closed_volumes(const Slot& slot, const Attachment& attachment,
                                              DetachVolumeRequest request) const;
+  // Returns when check_handover_order() succeeds or cannot succeed, or after a timeout.
+  Task<> wait_for_handover_order(const Attachment& attachment) const;
   Task<Result<void>> start_attachment(VolumeRecord record, std::unique_ptr<WriteBuffer> buffer,
                                       Slot& slot);
   Task<Result<void>> claim_and_start(AttachVolumeRequest request, VolumeRecord record, Slot& slot);

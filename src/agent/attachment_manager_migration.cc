@@ -320,12 +320,15 @@ Task<Result<void>> AttachmentManager::flush_for_destination(ForwardFlushRequest 
 Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
   Runtime& runtime = environment_.runtime;
   const SlotReference slot(*this, request.name);
+  const auto make_busy_error = [&] {
+    return make_error(ErrorCode::Busy, "attachment {} of volume {} is starting or ending",
+                      format_id(request.source_id), request.name);
+  };
   // A destination repeats its request, so none needs to queue.
   if (slot->mutex.is_held()) {
-    co_return make_error(ErrorCode::Busy, "attachment {} of volume {} is starting or ending",
-                         format_id(request.source_id), request.name);
+    co_return make_busy_error();
   }
-  const Semaphore::Permit permit = co_await slot->mutex.acquire();
+  Semaphore::Permit permit = co_await slot->mutex.acquire();
   const auto found = find_attachment(request.name, request.source_id);
   FIRN_CO_RETURN_IF_ERROR(found);
   // A source does not pause for a cancelled migration, nor while the metadata store is down.
@@ -335,7 +338,16 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
     co_return make_error(ErrorCode::Conflict, "volume {} has no incoming attachment {}",
                          request.name, format_id(request.incoming_id));
   }
-  FIRN_CO_RETURN_IF_ERROR((*found)->check_handover_order());
+  if (!(*found)->check_handover_order()) {
+    // The barriers may end before a repeated request arrives. A detach must not wait for them.
+    permit = {};
+    co_await wait_for_handover_order(**found);
+    if (slot->mutex.is_held() || slot->attachment != *found || !(*found)->is_serving()) {
+      co_return make_busy_error();
+    }
+    permit = co_await slot->mutex.acquire();
+    FIRN_CO_RETURN_IF_ERROR((*found)->check_handover_order());
+  }
 
   const TimePoint start_time = runtime.get_time();
   Volume& volume = (*found)->get_volume();

@@ -101,8 +101,11 @@ Task<> AttachmentManager::save_source_flushes(std::shared_ptr<Incoming> incoming
   if (!client_ids || client_ids->empty()) {
     co_return;
   }
-  const Result<void> flushed = co_await run_with_timeout(environment_.runtime, kSourceFlushTimeout,
-                                                         incoming->source->flush(true));
+  // Not OwnerClient::flush(): after its fallback, an earlier release still acknowledges early.
+  const ForwardFlushRequest request{incoming->volume.name, incoming->source->get_attachment_id(),
+                                    /*must_save=*/true};
+  const auto flushed = co_await run_with_timeout(environment_.runtime, kSourceFlushTimeout,
+                                                 incoming->source->call(request));
   if (flushed) {
     clients_.remove_early_flush_markers(incoming->record.id);
   }

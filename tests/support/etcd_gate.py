@@ -56,6 +56,7 @@ class EtcdGate:
     def __init__(self, cluster: DevCluster):
         self._cluster = cluster
         self._listener = socket.create_server(("127.0.0.1", 0))
+        self.response_delay_seconds = 0.0
         self._lock = threading.Lock()
         self._hold: Optional[Hold] = None
         config = cluster.config_path.read_text()
@@ -125,6 +126,8 @@ class EtcdGate:
                 while data := server.recv(65536):
                     if response_holds:
                         response_holds.pop().block_until_released()
+                    if self.response_delay_seconds:
+                        time.sleep(self.response_delay_seconds)
                     client.sendall(data)
                 client.shutdown(socket.SHUT_RDWR)
 
