@@ -390,6 +390,14 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N390: An evacuation took the volumes of an agent that was starting at another address](bug-N390-evacuation-during-address-change.md)
 - [N391: `ok-to-stop` counted a member that the volume's agent could not reach](bug-N391-stop-with-unreachable-member.md)
 - [N392: `disk replace` waits while the leader is cut off from a server (no bug)](bug-N392-replace-with-isolated-leader.md)
+- [N430: With a slow etcd, a handover waited without end](bug-N430-handover-outlasts-barrier.md)
+- [N431: A restart of a destination broke the order of volumes that migrated from 5078e2d](bug-N431-destination-stop-with-earlier-source.md)
+- [N432: A forced detach made a volume restorable despite an unsaved flush](bug-N432-forced-detach-without-barrier.md)
+- [N433: An agent that was stopped during a resume left no barrier](bug-N433-stop-during-resume-without-barrier.md)
+- [N434: A stopped agent's barrier outlasts the use of its volume (open)](bug-N434-barrier-of-stopped-agent.md)
+- [N436: An evacuation took an answered challenge for a dead agent](bug-N436-evacuation-after-answered-challenge.md)
+- [N437: A repeated creation gave up before the first one](bug-N437-repeated-creation-timeout.md)
+- [N438: `ok-to-stop` ignores the links of a migration's destination (open)](bug-N438-stop-with-unreachable-member-of-destination.md)
 - [N377: A drain alternated between two failing targets](bug-N377-drain-alternates-targets.md)
 - [N373: A salvage failed after a rename of its source](bug-N373-renamed-salvage-is-fenced.md)
 - [N387: A move ended with two active members on one server](bug-N387-move-into-shared-domain.md)

@@ -6,7 +6,7 @@
 
 **Cause:** The fix of N354 copied the settings of the existing volume into a request that could still create a volume.
 
-**Fix:** A request that the copy has changed is not sent to the controller. The client compares it with the record, and waits up to 6 s for a creation in progress.
+**Fix:** A request that the copy has changed is not sent to the controller. The client compares it with the record, and waits for a creation in progress, [up to 30 s](bug-N437-repeated-creation-timeout.md).
 A first fix sent it with `must_exist`, which a controller of an earlier release ignores.
 
 **Cost:** Such a creation fails and must be repeated.

@@ -1,6 +1,8 @@
 // One link is down, while the controller and the commands reach every daemon.
 #include "controller/stop_check.h"
 #include "metadata/record_store.h"
+#include "rpc/migration_messages.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -105,6 +107,18 @@ TEST(PartialPartitionTest, StopIsRefusedIfAnAgentDoesNotReachARemainingMember) {
     scenario.world.run_for(1min);
     EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2)));
   }
+}
+
+TEST(PartialPartitionTest, StopIsRefusedIfADestinationDoesNotReachARemainingMember) {
+  PartitionScenario scenario(4, 1);
+  scenario.block_both_directions(scenario.get_agent(1).get_host(),
+                                 scenario.get_server(0).get_host());
+  const VolumeRecord record = scenario.volume.read_record();
+  const OpenIncomingRequest request{record.name, record.attachment.value().id};
+  ASSERT_TRUE(
+      is_success(scenario.world.run(scenario.cluster.call(scenario.get_agent(1), request))));
+  scenario.world.run_for(10s);
+  expect_known_bug("N438", [&] { EXPECT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2))); });
 }
 
 TEST(PartialPartitionTest, RepairReplacesATargetThatCannotReachASource) {
