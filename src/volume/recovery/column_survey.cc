@@ -68,8 +68,9 @@ using AnswerFilter = std::function<void(ColumnAnswers<Answer>& column)>;
 
 // Returns false if the membership changed before enough members answered.
 template <typename Answer>
-Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index,
-                           const MemberQuery<Answer>& query, ColumnAnswers<Answer>& column) {
+Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, Duration salvage_timeout,
+                           uint32_t index, const MemberQuery<Answer>& query,
+                           ColumnAnswers<Answer>& column) {
   Runtime& runtime = store.environment.runtime;
   column = {store.columns.get_membership(index)};
   Condition answered;
@@ -94,7 +95,7 @@ Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index
   }
   // An absent member has an earlier state of the column, which is better than none.
   const auto query_as_last_resort = [&](DiskId disk_id) -> Task<> {
-    co_await runtime.sleep_for(kSalvageTimeout / 2);
+    co_await runtime.sleep_for(salvage_timeout / 2);
     if (column.answers.empty()) {
       co_await query_until_answered(disk_id);
     }
@@ -106,7 +107,7 @@ Task<bool> collect_answers(VolumeStore& store, RecoveryMode mode, uint32_t index
     }
   }
   const TimePoint start_time = runtime.get_time();
-  RecoveryDeadline salvage_deadline(store, kSalvageTimeout);
+  RecoveryDeadline salvage_deadline(store, salvage_timeout);
   TimePoint deadline = TimePoint::max();
   while (store.columns.get_membership(index).version == column.membership.version) {
     const TimePoint now = runtime.get_time();
@@ -140,7 +141,7 @@ Task<> refresh_memberships_periodically(VolumeStore& store) {
 
 template <typename Answer>
 Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(
-    VolumeStore& store, RecoveryMode mode, MemberQuery<Answer> query,
+    VolumeStore& store, RecoveryMode mode, Duration salvage_timeout, MemberQuery<Answer> query,
     AnswerFilter<Answer> filter_answers = {}) {
   std::vector<ColumnAnswers<Answer>> columns(store.columns.size());
   std::vector<uint32_t> remaining_columns(columns.size());
@@ -152,7 +153,8 @@ Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(
     const auto survey_column = [&](size_t position) -> Task<Result<void>> {
       const uint32_t index = remaining_columns[position];
       for (bool complete = false; !complete;) {
-        complete = co_await collect_answers(store, mode, index, query, columns[index]);
+        complete =
+            co_await collect_answers(store, mode, salvage_timeout, index, query, columns[index]);
       }
       if (filter_answers && mode == RecoveryMode::Exact) {
         filter_answers(columns[index]);
@@ -354,7 +356,7 @@ Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode) 
   const MemberQuery<FenceRequest::Reply> send_fence = [&](uint32_t index, DiskId disk_id) {
     return store.columns.fence_member(index, disk_id);
   };
-  const auto columns = co_await survey_columns(store, mode, send_fence);
+  const auto columns = co_await survey_columns(store, mode, kSalvageTimeout, send_fence);
   FIRN_CO_RETURN_IF_ERROR(columns);
   const StampedRoot* highest = nullptr;
   for (const auto& column : *columns) {
@@ -431,7 +433,11 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
   const AnswerFilter<Listing> filter_listings = [&](ColumnAnswers<Listing>& column) {
     remove_lagging_members(column, get_rewritten_bytes_max(store));
   };
-  auto columns = co_await survey_columns(store, mode, list_tail, filter_listings);
+  // Members that have just answered the fence may only be slow to read their extents.
+  const Duration salvage_timeout =
+      root.has_quorum ? std::max(kSalvageTimeout, store.environment.options.recovery_timeout / 2)
+                      : kSalvageTimeout;
+  auto columns = co_await survey_columns(store, mode, salvage_timeout, list_tail, filter_listings);
   Runtime& runtime = store.environment.runtime;
   size_t least_merge_count = SIZE_MAX;
   RepairCounts repair_counts;
@@ -444,12 +450,12 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
     }
     const bool is_repairing = co_await send_repair_requests(store, merges, repair_counts);
     // An attach fails instead, and is repeated. A salvage would drop the rest of the log.
-    if (is_repairing && mode == RecoveryMode::Salvage) {
-      failed_count = 0;
+    if (mode == RecoveryMode::Salvage) {
+      failed_count = is_repairing ? 0 : failed_count;
       ++store.recovery_progress;
     }
     co_await runtime.sleep_for(kRepairInterval);
-    columns = co_await survey_columns(store, mode, list_tail, filter_listings);
+    columns = co_await survey_columns(store, mode, salvage_timeout, list_tail, filter_listings);
   }
   TimePoint progress_deadline;
   for (uint64_t least_bytes = UINT64_MAX; columns && mode == RecoveryMode::Exact;) {
@@ -463,7 +469,7 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
       break;
     }
     co_await runtime.sleep_for(kRepairInterval);
-    columns = co_await survey_columns(store, mode, list_tail, filter_listings);
+    columns = co_await survey_columns(store, mode, salvage_timeout, list_tail, filter_listings);
   }
   FIRN_CO_RETURN_IF_ERROR(columns);
   std::vector<ColumnTail> tails;

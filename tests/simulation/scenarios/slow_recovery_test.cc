@@ -11,7 +11,8 @@ class SlowRecoveryTest : public testing::Test, protected Scenario {
  protected:
   static constexpr uint64_t kVolumeBytes = 24 * kMiB;
 
-  SlowRecoveryTest() : Scenario(get_options(), kVolumeBytes) {}
+  explicit SlowRecoveryTest(const ClusterOptions& options = get_options())
+      : Scenario(options, kVolumeBytes) {}
 
   static ClusterOptions get_options() {
     ClusterOptions options = get_default_options(3);
@@ -36,6 +37,22 @@ class SlowRecoveryTest : public testing::Test, protected Scenario {
     for (size_t index = 0; index < 3; ++index) {
       get_server(index).disks[0]->stall(duration);
     }
+  }
+
+  void verify_salvage() {
+    // A salvage needs a failed attach, which ends the attachment and keeps its log tail.
+    stall_disks(1h);
+    ASSERT_FALSE(world.run(volume.attach_volume(get_agent(1), true)));
+    stall_disks(0s);
+    world.run_for(10s);
+
+    const CreateVolumeRequest creation{.name = "copy", .size_bytes = kVolumeBytes};
+    ASSERT_TRUE(is_success(world.run(cluster.call_controller(creation))));
+    const SalvageVolumeRequest request{"volume", "copy"};
+    const auto reply = world.run(cluster.call(get_agent(1), request, 30min));
+    ASSERT_TRUE(is_success(reply));
+    EXPECT_FALSE(reply->log_truncated);
+    EXPECT_THAT(reply->missing_ranges, testing::IsEmpty());
   }
 };
 
@@ -62,19 +79,22 @@ TEST_F(SlowRecoveryTest, AttachFailsIfTheDisksHangDuringTheListing) {
 }
 
 TEST_F(SlowRecoveryTest, SalvageKeepsTheWholeLogTail) {
-  // A salvage needs a failed attach, which ends the attachment and keeps its log tail.
-  stall_disks(1h);
-  ASSERT_FALSE(world.run(volume.attach_volume(get_agent(1), true)));
-  stall_disks(0s);
-  world.run_for(10s);
+  verify_salvage();
+}
 
-  const CreateVolumeRequest creation{.name = "copy", .size_bytes = kVolumeBytes};
-  ASSERT_TRUE(is_success(world.run(cluster.call_controller(creation))));
-  const SalvageVolumeRequest request{"volume", "copy"};
-  const auto reply = world.run(cluster.call(get_agent(1), request, 30min));
-  ASSERT_TRUE(is_success(reply));
-  EXPECT_FALSE(reply->log_truncated);
-  EXPECT_THAT(reply->missing_ranges, testing::IsEmpty());
+// With default extents, the first page of the listing takes over 10 s.
+struct SlowListingTest : SlowRecoveryTest {
+  SlowListingTest() : SlowRecoveryTest(get_listing_options()) {}
+
+  static ClusterOptions get_listing_options() {
+    ClusterOptions options = get_default_options(3);
+    options.server.extent_blocks = 2048;
+    return options;
+  }
+};
+
+TEST_F(SlowListingTest, SalvageWaitsForMembersThatHaveAnsweredTheFence) {
+  verify_salvage();
 }
 
 }  // namespace
