@@ -488,8 +488,12 @@ Result<void> CrossVolumeOrder::remove_ended_markers(const std::string& client_id
 
 bool CrossVolumeOrder::prepare_flush() {
   last_flush_time_ = runtime_.get_time();
-  bool may_acknowledge_early = !is_releasing_;
+  // A flush in durable mode needs no marker, and must not prolong one from fast mode or from a
+  // migration: the marker would report a loss of that flush, although it was never acknowledged.
+  const bool is_durable = volume_ != nullptr && volume_->get_flush_mode() == FlushMode::Durable;
+  bool may_acknowledge_early = !is_releasing_ && !is_durable;
   for (auto& [client_id, client] : clients_) {
+    is_releasing_ |= is_durable && client.has_early_flush_marker;
     client.may_have_flushed |= client.connection_count > 0;
     if (may_acknowledge_early && client.connection_count > 0 && !client.has_early_flush_marker) {
       may_acknowledge_early = try_permit_early_flushes(client_id, client);

@@ -1,4 +1,5 @@
 // One client process with two volumes in fast mode.
+#include "metadata/record_store.h"
 #include "rpc/migration_messages.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -708,6 +709,83 @@ TEST_F(CrossVolumeTest, FlushesAreEarlyAgainIfOtherVolumeDoesNotReconnect) {
   world.run_for(30s);
   block_log_disks();
   EXPECT_TRUE(has_succeeded(start(flush(log_volume))));
+  expect_data_write_waits_for_log(client);
+}
+
+class CrossVolumeFlushModeTest : public CrossVolumeTest {
+ protected:
+  void set_log_flush_mode(FlushMode mode) {
+    const auto set_mode = [mode](VolumeRecord& record) {
+      record.flush_mode = mode;
+      return Result<void>();
+    };
+    MetadataStore& store = cluster.get_client().get_metadata_store();
+    ASSERT_TRUE(is_success(world.run(update_volume(store, log_volume.name, set_mode))));
+    const ReloadVolumeRequest request{log_volume.name};
+    ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), request))));
+    ASSERT_EQ(get_status(log_volume).flush_mode, mode);
+  }
+
+  void expect_unconfirmed_flush_blocks_no_write() {
+    connect(data_volume, client);
+    block_log_disks();
+    ASSERT_FALSE(start(write_counter(log_volume, 2, nbd::kFlagFua)));
+    attach(log_volume, 1);
+    world.get_network().heal_partitions();
+    world.run_for(10s);
+    EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "saved");
+    EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
+  }
+};
+
+TEST_F(CrossVolumeFlushModeTest, LossOfAnUnconfirmedDurableFlushBlocksNoWrite) {
+  set_log_flush_mode(FlushMode::Durable);
+  connect(log_volume, client);
+  expect_unconfirmed_flush_blocks_no_write();
+}
+
+TEST_F(CrossVolumeFlushModeTest, DurableFlushesEndTheMarkerOfFastMode) {
+  connect(log_volume, client);
+  ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
+  set_log_flush_mode(FlushMode::Durable);
+  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  expect_unconfirmed_flush_blocks_no_write();
+}
+
+TEST_F(CrossVolumeFlushModeTest, EarlyFlushStaysOrderedAfterAChangeToDurable) {
+  flush_log_early();
+  set_log_flush_mode(FlushMode::Durable);
+  EXPECT_FALSE(start(flush(log_volume)));
+  expect_data_write_waits_for_log(client);
+}
+
+TEST_F(CrossVolumeFlushModeTest, EarlyFlushStaysOrderedAfterARestartInDurableMode) {
+  flush_log_early();
+  set_log_flush_mode(FlushMode::Durable);
+  restart_agent();
+  expect_data_write_waits_for_log(client);
+}
+
+TEST_F(CrossVolumeFlushModeTest, PendingFlushStillWaitsAfterAChangeToFast) {
+  set_log_flush_mode(FlushMode::Durable);
+  connect(log_volume, client);
+  block_log_disks();
+  const Outcome& flushed = start(write_counter(log_volume, 1, nbd::kFlagFua));
+  set_log_flush_mode(FlushMode::Fast);
+  world.run_for(1s);
+  EXPECT_FALSE(flushed);
+  world.get_network().heal_partitions();
+  world.run_for(5s);
+  EXPECT_TRUE(has_succeeded(flushed));
+}
+
+TEST_F(CrossVolumeFlushModeTest, FlushesAreEarlyAndOrderedAfterAChangeToFast) {
+  set_log_flush_mode(FlushMode::Durable);
+  connect(log_volume, client);
+  ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
+  set_log_flush_mode(FlushMode::Fast);
+  block_log_disks();
+  ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 2, nbd::kFlagFua))));
   expect_data_write_waits_for_log(client);
 }
 
