@@ -207,7 +207,8 @@ Result<void> check_configuration_errors(const std::vector<Candidate>& candidates
 
 Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
                                                  const StorageServerOptions& options,
-                                                 AlignedBufferPool& buffers, DiskIdCheck check_id) {
+                                                 AlignedBufferPool& buffers, DiskIdCheck check_id,
+                                                 FormatCheck check_format) {
   std::vector<Candidate> candidates(options.disks.size());
   for (size_t index = 0; index < candidates.size(); ++index) {
     candidates[index].options = &options.disks[index];
@@ -220,7 +221,7 @@ Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
   FIRN_CO_RETURN_IF_ERROR(check_configuration_errors(candidates, has_run_before));
   const auto claim_candidate = [&](Candidate& candidate) -> Task<Result<void>> {
     if (!candidate.superblock.format_complete) {
-      co_return Result<void>();
+      co_return co_await check_format();
     }
     FIRN_CO_RETURN_IF_ERROR(co_await check_id(*candidate.options, candidate.superblock.disk_id));
     co_return lock_candidate(options, candidate);

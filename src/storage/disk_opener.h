@@ -23,12 +23,15 @@ struct OpenedDisk {
 
 // Fails if a formatted disk with this id must not be opened.
 using DiskIdCheck = std::function<Task<Result<void>>(const StorageDiskOptions&, DiskId)>;
+// Fails if no empty disk may be formatted.
+using FormatCheck = std::function<Task<Result<void>>()>;
 
 // Returns one element per configured disk. StorageServer::start documents which errors are fatal.
 // Formats nothing if inspecting any disk finds a fatal error. Writes to a disk only after
 // `check_id` has accepted it and its id is locked, because a device can have several paths.
 Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
                                                  const StorageServerOptions& options,
-                                                 AlignedBufferPool& buffers, DiskIdCheck check_id);
+                                                 AlignedBufferPool& buffers, DiskIdCheck check_id,
+                                                 FormatCheck check_format);
 
 }  // namespace firn::storage

@@ -241,16 +241,44 @@ struct StorageServer::State {
     tasks.spawn(serve_until_displaced(record));
   }
 
-  // A new disk joins the maintenance of its server.
-  Task<bool> is_in_maintenance() {
+  // The records stay empty if the metadata store is unavailable.
+  Task<> wait_for_disk_records() {
     RecordCache<DiskRecord>& records = disk_client.get_disk_records();
     if (!records.is_loaded()) {
       co_await runtime.wait_for(records.get_change_condition(), kRunningCheckTimeout);
     }
-    co_return std::ranges::any_of(records.get_records(), [&](const auto& entry) {
-      return entry.second.server_name == options.server_name && entry.second.in_maintenance &&
-             entry.second.state != DiskState::Lost;
-    });
+  }
+
+  // A volume has the smallest extent size of its disks, and each extent takes a whole slot of the
+  // other disks. So a new disk must not add an extent size to the cluster.
+  Task<Result<void>> check_extent_blocks() {
+    co_await wait_for_disk_records();
+    uint32_t cluster_extent_blocks = 0;
+    for (const auto& [key, record] : disk_client.get_disk_records().get_records()) {
+      if (record.state != DiskState::Lost) {
+        if (record.extent_blocks == options.extent_blocks) {
+          co_return Result<void>();
+        }
+        cluster_extent_blocks = std::max(cluster_extent_blocks, record.extent_blocks);
+      }
+    }
+    if (cluster_extent_blocks == 0) {
+      co_return Result<void>();
+    }
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "no disk of the cluster has extent_blocks={}, and mixed extent sizes "
+                         "waste space; set server.extent_blocks = {} and restart the server",
+                         options.extent_blocks, cluster_extent_blocks);
+  }
+
+  // A new disk joins the maintenance of its server.
+  Task<bool> is_in_maintenance() {
+    co_await wait_for_disk_records();
+    co_return std::ranges::any_of(
+        disk_client.get_disk_records().get_records(), [&](const auto& entry) {
+          return entry.second.server_name == options.server_name && entry.second.in_maintenance &&
+                 entry.second.state != DiskState::Lost;
+        });
   }
 
   Task<> serve_until_displaced(DiskRecord record) {
@@ -288,7 +316,8 @@ struct StorageServer::State {
     disk_options.disks.assign(1, disk);
     disk_options.waits_for_file_system = true;
     disk_options.report_formatted_disk = [](bool) { return true; };
-    auto disks = co_await storage::open_disks(runtime, disk_options, buffers, std::move(check_id));
+    auto disks = co_await storage::open_disks(runtime, disk_options, buffers, std::move(check_id),
+                                              std::bind_front(&State::check_extent_blocks, this));
     FIRN_CO_RETURN_IF_ERROR(disks);
     co_return std::move(disks->front());
   }
@@ -339,7 +368,8 @@ Task<Result<void>> StorageServer::start() {
   State& state = *state_;
   FIRN_CO_RETURN_IF_ERROR(validate_options(state.options));
   auto disks = co_await storage::open_disks(state.runtime, state.options, state.buffers,
-                                            std::bind_front(&State::check_configured_disk, &state));
+                                            std::bind_front(&State::check_configured_disk, &state),
+                                            std::bind_front(&State::check_extent_blocks, &state));
   FIRN_CO_RETURN_IF_ERROR(disks);
   const auto may_be_usable = [](const storage::OpenedDisk& opened) {
     return opened.disk || opened.obstacle == OpenObstacle::Stalled;
