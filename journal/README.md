@@ -408,3 +408,6 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N389: An unreadable record hid the loss of the last log entry of its extent](bug-N389-early-damage-hides-last-entry.md)
 - [N421: A recovery reported a loss although a joining member had the entry](bug-N421-false-loss-beside-joining-member.md)
 - [N422: A salvage dropped a readable log while its copies were being combined](bug-N422-salvage-outruns-repair.md)
+- [N417: One disk with small extents filled the cluster (narrowed)](bug-N417-mixed-extent-sizes.md)
+- [N418: An unconfirmed flush of a `durable` volume blocked the guest's other volume](bug-N418-unconfirmed-durable-flush.md)
+- [N420: With three servers, one slow link stops writes repeatedly (open)](bug-N420-slow-link-of-three-servers.md)

@@ -14,4 +14,4 @@ Placing volumes on one size only would remove targets of repairs and drains from
 
 **Cost:** A cluster cannot change its extent size by replacing disks. Without etcd, formatting waits for 2 s.
 
-**Test:** `OpenTest.FormatsNoDiskWithAnotherExtentSizeThanTheCluster` and `OpenTest.AcceptsEachExtentSizeOfAMixedCluster`. `MixedExtentSizeTest` is an expected failure.
+**Test:** `OpenTest.FormatsNoDiskWithAnotherExtentSizeThanTheCluster` and `OpenTest.AcceptsEachExtentSizeOfAMixedCluster`. `VolumeManagerTest.PlacesAVolumeOnDisksOfOneExtentSize` is an expected failure.

@@ -237,6 +237,21 @@ TEST(MixedDiskLatencyTest, FastDisksDoNotLowerTheWriteRate) {
   expect_known_bug("N324", [&] { EXPECT_GE(mixed_bytes, uniform_bytes / 2); }, /*is_strict=*/false);
 }
 
+TEST(SlowLinkTest, OneServerOfThreeKeepsNoWriteUnsavedBeyondTheAgeLimit) {
+  ClusterOptions options = get_options(3);
+  options.disks_per_server = 2;
+  options.volume.replication = ReplicationMode::Relay;
+  Scenario scenario(options, 32 * kMiB);
+  TaskScope writer;
+  writer.spawn(submit_writes(scenario.cluster, scenario.guest, {1.5e7, 16, 64}));
+  scenario.world.run_for(2s);
+  ASSERT_LT(get_status(scenario.world, scenario.guest).durability_lag_max_seconds, 0.1);
+  scenario.world.get_network().set_receive_rate(scenario.get_server(0).get_host(), 3'750'000);
+  scenario.world.run_for(30s);
+  const double lag_max = get_status(scenario.world, scenario.guest).durability_lag_max_seconds;
+  expect_known_bug("N420", [&] { EXPECT_LT(lag_max, 2); }, /*is_strict=*/false);
+}
+
 class SlowBurstTest : public testing::Test {
  protected:
   void SetUp() override {

@@ -98,8 +98,7 @@ Duration Network::draw_latency(const Host& source, const Host& destination) {
   return latency;
 }
 
-Duration Network::enqueue_segment(const Host& source, size_t payload_bytes) {
-  Uplink& uplink = uplinks_[&source];
+Duration Network::enqueue_segment(Uplink& uplink, size_t payload_bytes) {
   uplink.sent_bytes += payload_bytes;
   if (uplink.bytes_per_second == 0) {
     return 0ns;
@@ -113,7 +112,10 @@ Duration Network::enqueue_segment(const Host& source, size_t payload_bytes) {
 void Network::send_packet(const Host& source, const Host& destination, Scheduler::Event arrival,
                           size_t payload_bytes) {
   const Duration queue_delay =
-      &source == &destination || payload_bytes == 0 ? 0ns : enqueue_segment(source, payload_bytes);
+      &source == &destination || payload_bytes == 0
+          ? 0ns
+          : std::max(enqueue_segment(uplinks_[&source], payload_bytes),
+                     enqueue_segment(downlinks_[&destination], payload_bytes));
   world_.schedule(queue_delay + draw_latency(source, destination),
                   [this, packet = Packet{&source, &destination, std::move(arrival)}]() mutable {
                     if (is_reachable(*packet.source, *packet.destination)) {

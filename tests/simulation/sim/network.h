@@ -43,6 +43,10 @@ class Network {
   void set_send_rate(const Host& host, uint64_t bytes_per_second) {
     uplinks_[&host].bytes_per_second = bytes_per_second;
   }
+  // Limits the TCP payload that `host` receives from other hosts, in the same way.
+  void set_receive_rate(const Host& host, uint64_t bytes_per_second) {
+    downlinks_[&host].bytes_per_second = bytes_per_second;
+  }
   // The TCP payload that `host` has sent to other hosts.
   uint64_t get_sent_bytes(const Host& host) { return uplinks_[&host].sent_bytes; }
   // Resets each TCP connection of `host` with the given probability.
@@ -75,8 +79,8 @@ class Network {
   using Endpoint = std::pair<Host*, std::string>;
 
   Result<Endpoint> resolve_address(Host& local_host, const std::string& address);
-  // Returns the time until the segment has left `source`.
-  Duration enqueue_segment(const Host& source, size_t payload_bytes);
+  // Returns the time until the segment has passed `uplink`.
+  Duration enqueue_segment(Uplink& uplink, size_t payload_bytes);
   void accept_connection(const Endpoint& endpoint, ConnectAttempt& attempt);
 
   World& world_;
@@ -85,6 +89,7 @@ class Network {
   std::set<std::pair<const Host*, const Host*>> blocked_links_;
   std::map<const Host*, DelayRange> extra_delays_;
   std::map<const Host*, Uplink> uplinks_;
+  std::map<const Host*, Uplink> downlinks_;  // Of the switch to each host.
   std::map<Endpoint, SimulatedListener*> listeners_;
   std::vector<Packet> blocked_packets_;
   std::vector<std::weak_ptr<Socket>> tcp_sockets_;

@@ -4,6 +4,7 @@
 #include "controller/placeholder_disk.h"
 #include "controller/tombstone_archive.h"
 #include "format/root.h"
+#include "simulation/scenarios/known_bug.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace firn {
@@ -152,6 +153,22 @@ TEST_F(VolumeManagerTest, PlacesNoVolumeOnAPlaceholderWhoseDiskResponds) {
   ASSERT_EQ(read_disk(disk_id).extent_blocks, 0);
   EXPECT_EQ(read_volume().extent_blocks, 16);
   EXPECT_EQ(count_columns(disk_id), 0);
+}
+
+TEST_F(VolumeManagerTest, PlacesAVolumeOnDisksOfOneExtentSize) {
+  start_cluster(4, 1);
+  // Without the metadata store, a server formats a disk with any extent size.
+  kill_server(3);
+  get_disk(3).wipe();
+  servers_[3].options.extent_blocks = 2048;
+  world_.get_network().isolate_host(servers_[3].process->get_host());
+  start_server(3);
+  world_.get_network().heal_partitions();
+  world_.run_for(30s);
+  ASSERT_EQ(read_disk(get_disk_id(3)).extent_blocks, 2048);
+  ASSERT_TRUE(create_volume("volume"));
+  ASSERT_EQ(read_volume().extent_blocks, 16);
+  sim::expect_known_bug("N417", [&] { EXPECT_EQ(count_columns(get_disk_id(3)), 0); });
 }
 
 TEST_F(VolumeManagerTest, DeletesAVolumeDuringItsCreation) {

@@ -1,0 +1,28 @@
+# N420: With three servers, one slow link stops writes repeatedly (open)
+
+**Found by:** An independent tester (a model), core part.
+
+**Symptom:** One server's link fell to 30 Mbit/s under writes of 15 MB/s. Writes stopped for 2 to 6 s, several times in 90 s, and stayed unsaved for 3.9 to 6.5 s. With 2 Mbit/s outbound and
+reads, it was 7.9 s. A dead link cost 0.1 s, and with four servers the longest request took 0.2 s. 5078e2d behaves alike. No saved data is lost.
+
+**Cause:** From the code and logs, and not confirmed by a fix: only silence makes a member absent, and each slow reply ends the silence. With three servers, no column avoids that member.
+Once it is absent, the controller rejoins it, and its copy shares the link with the appends.
+
+**Fix:** None. To end the stops, stop that server or repair its link.
+
+**What failed:** While no whole column avoided it, a disk also counted as failed if its longest wait was above a limit and three times that of every other server.
+The table has the longest durability lag in 30 simulated seconds, with two disks per server and one seed.
+
+| Inbound rate | Replication | Unchanged | Limit of 1 s | Limit of 0.4 s |
+|---|---|---|---|---|
+| 30 Mbit/s | Relay | 3.6 s | 3.6 s | 4.2 s |
+| 30 Mbit/s | Fan-out | 1.3 s | 1.3 s | 1.3 s |
+| 8 Mbit/s | Relay | 0.7 s | 1.9 s | 1.1 s |
+| 8 Mbit/s | Fan-out | 12.6 s | 4.0 s | 0.4 s |
+
+The rule helps at 8 Mbit/s, where it also restores the write rate, but not in the reported case. Probably the windows keep each request short there, and the backlog waits in the agent.
+Not tried: comparing the rates of the servers while the log is at its age limit, and a longer delay before a slow member rejoins.
+
+**Cost:** None.
+
+**Test:** `SlowLinkTest`, an expected failure.
