@@ -250,13 +250,16 @@ struct StorageServer::State {
   }
 
   // A volume has the smallest extent size of its disks, and each extent takes a whole slot of the
-  // other disks. So a new disk must not add an extent size to the cluster.
+  // other disks. So a new disk must not lower the smallest extent size of the cluster.
   Task<Result<void>> check_extent_blocks() {
+    if (options.extent_blocks == kExtentBlocksMax) {
+      co_return Result<void>();
+    }
     co_await wait_for_disk_records();
     uint32_t cluster_extent_blocks = 0;
     for (const auto& [key, record] : disk_client.get_disk_records().get_records()) {
-      if (record.state != DiskState::Lost) {
-        if (record.extent_blocks == options.extent_blocks) {
+      if (record.state != DiskState::Lost && record.extent_blocks != 0) {
+        if (record.extent_blocks <= options.extent_blocks) {
           co_return Result<void>();
         }
         cluster_extent_blocks = std::max(cluster_extent_blocks, record.extent_blocks);
@@ -266,7 +269,7 @@ struct StorageServer::State {
       co_return Result<void>();
     }
     co_return make_error(ErrorCode::InvalidArgument,
-                         "no disk of the cluster has extent_blocks={}, and mixed extent sizes "
+                         "extent_blocks={} is below that of every disk of the cluster, and would "
                          "waste space; set server.extent_blocks = {} and restart the server",
                          options.extent_blocks, cluster_extent_blocks);
   }

@@ -28,7 +28,7 @@ class StorageServer {
   // unless no disk is left. A device that is missing, too small or holds other data is skipped if
   // another disk is already formatted, and is an error otherwise. A disk that is stalled or in use
   // is opened in the background when that has ended. An empty device is treated like one that is
-  // too small if `extent_blocks` differs from that of every registered disk.
+  // too small if `extent_blocks` is below that of every registered disk.
   Task<Result<void>> start();
 
   // The advertised address. Valid after start().

@@ -157,13 +157,10 @@ TEST_F(VolumeManagerTest, PlacesNoVolumeOnAPlaceholderWhoseDiskResponds) {
 
 TEST_F(VolumeManagerTest, PlacesAVolumeOnDisksOfOneExtentSize) {
   start_cluster(4, 1);
-  // Without the metadata store, a server formats a disk with any extent size.
   kill_server(3);
   get_disk(3).wipe();
   servers_[3].options.extent_blocks = 2048;
-  world_.get_network().isolate_host(servers_[3].process->get_host());
   start_server(3);
-  world_.get_network().heal_partitions();
   world_.run_for(30s);
   ASSERT_EQ(read_disk(get_disk_id(3)).extent_blocks, 2048);
   ASSERT_TRUE(create_volume("volume"));

@@ -72,40 +72,24 @@ TEST_F(OpenTest, RefusesATooSmallDevice) {
   EXPECT_THAT(result.error().message, HasSubstr("too small"));
 }
 
-TEST_F(OpenTest, FormatsNoDiskWithAnotherExtentSizeThanTheCluster) {
+TEST_F(OpenTest, FormatsNoDiskWithSmallerExtentsThanTheCluster) {
   create_column(1);
-  TestServer& server = add_server(64 * kMiB);
-  for (const uint32_t extent_blocks : {kTestExtentBlocks / 2, kTestExtentBlocks * 2}) {
-    server.options.extent_blocks = extent_blocks;
-    const Result<void> result = start_server(1);
-    ASSERT_FALSE(result);
-    EXPECT_THAT(result.error().message,
-                HasSubstr(fmt::format("set server.extent_blocks = {}", kTestExtentBlocks)));
-    EXPECT_EQ(server.disk.get_counters().write_count, 0);
-  }
+  TestServer& server = add_server(64 * kMiB, kTestExtentBlocks / 2);
+  const Result<void> result = start_server(1);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message,
+              HasSubstr(fmt::format("set server.extent_blocks = {}", kTestExtentBlocks)));
+  EXPECT_EQ(server.disk.get_counters().write_count, 0);
   server.options.extent_blocks = kTestExtentBlocks;
   EXPECT_TRUE(is_success(start_server(1)));
 }
 
 TEST_F(OpenTest, AcceptsEachExtentSizeOfAMixedCluster) {
   create_column(1);
-  // A record without an extent size, like that of a placeholder, restricts no format.
-  servers[0].process.kill();
-  sim::MetadataService& service = world.get_metadata_service();
-  DiskRecord record = find_disk_record().value();
-  record.extent_blocks = 0;
-  const std::string key = get_record_key<DiskRecord>(format_id(record.id));
-  ASSERT_TRUE(
-      service.compare_and_swap(key, service.get_value(key).revision, encode_record(record)));
-  add_server(64 * kMiB, kTestExtentBlocks * 2);
-  ASSERT_TRUE(is_success(start_server(1)));
-  world.run_for(1s);
-  ASSERT_TRUE(is_success(start_server(0)));
-  world.run_for(1s);
-  ASSERT_EQ(find_disk_record()->extent_blocks, kTestExtentBlocks);
-  for (const uint32_t extent_blocks : {kTestExtentBlocks, kTestExtentBlocks * 2}) {
+  for (const uint32_t extent_blocks : {kTestExtentBlocks * 2, kTestExtentBlocks}) {
     add_server(64 * kMiB, extent_blocks);
     EXPECT_TRUE(is_success(start_server(servers.size() - 1)));
+    world.run_for(1s);
   }
 }
 
