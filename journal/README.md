@@ -411,3 +411,5 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N417: One disk with small extents filled the cluster (narrowed)](bug-N417-mixed-extent-sizes.md)
 - [N418: An unconfirmed flush of a `durable` volume blocked the guest's other volume](bug-N418-unconfirmed-durable-flush.md)
 - [N420: With three servers, one slow link stops writes repeatedly (open)](bug-N420-slow-link-of-three-servers.md)
+- [N426: A rebuild waits for a working disk that a creation never reached (open)](bug-N426-rebuild-after-interrupted-creation.md)
+- [N427: A new leader does not continue an incomplete rebuild (open)](bug-N427-rebuild-not-continued-by-new-leader.md)

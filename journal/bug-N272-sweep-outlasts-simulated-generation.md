@@ -10,3 +10,8 @@ and no setting changes that. With a longer generation 50, patched in for one run
 
 **Fix.** None, so such a seed still fails. Longer generations would give all other seeds with snapshots fewer renewals, and passing the count
 through a renewal would add code for a case that the product cannot reach.
+
+**Second seed.** A developer (a model) found the same with seed 4100004441 of 3bc7c36, where an idle volume renewed its generation every 0.9 s.
+It has records of 1 KiB, and a generation of 220 extents of 16 KiB. With a log line patched in, the sampled generations each had five reference scans,
+with 1.2 to 1.3 MB of garbage at each, and were renewed before the sweep could give up. In three runs the volume got full-length generations from
+262170, 262200 or 262230 on. The sweep then gave up after 7, 7 and 11 scans, within 1.7 s, and the seed passed each time.
