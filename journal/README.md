@@ -395,6 +395,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N432: A forced detach made a volume restorable despite an unsaved flush](bug-N432-forced-detach-without-barrier.md)
 - [N433: An agent that was stopped during a resume left no barrier](bug-N433-stop-during-resume-without-barrier.md)
 - [N434: A stopped agent's barrier outlasts the use of its volume (open)](bug-N434-barrier-of-stopped-agent.md)
+- [N435: A barrier survived a downgrade, and delayed flushes after the next upgrade](bug-N435-barrier-after-downgrade.md)
 - [N436: An evacuation took an answered challenge for a dead agent](bug-N436-evacuation-after-answered-challenge.md)
 - [N437: A repeated creation gave up before the first one](bug-N437-repeated-creation-timeout.md)
 - [N438: `ok-to-stop` ignores the links of a migration's destination (open)](bug-N438-stop-with-unreachable-member-of-destination.md)

@@ -318,8 +318,12 @@ bool CrossVolumeOrder::has_lost_flush(const std::string& client_id, const Client
 bool CrossVolumeOrder::requires_durable_flushes(const std::string& client_id) const {
   const auto markers = directory_.list_markers(client_id);
   return !markers || std::ranges::any_of(*markers, [&](const ClientMarker& marker) {
-    return marker.volume_id != volume_id_ &&
-           (marker.kind == MarkerKind::Writer || marker.kind == MarkerKind::Barrier);
+    if (marker.volume_id == volume_id_ || marker.kind != MarkerKind::Barrier) {
+      return marker.volume_id != volume_id_ && marker.kind == MarkerKind::Writer;
+    }
+    // An earlier release removes the client from the attachment's index, and leaves the barrier.
+    const auto client_ids = directory_.list_clients(marker.attachment_id);
+    return !client_ids || std::ranges::count(*client_ids, client_id) != 0;
   });
 }
 

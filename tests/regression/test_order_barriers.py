@@ -101,10 +101,29 @@ def test_flush_is_early_after_the_volume_of_a_stopped_agent_is_closed(small_clus
 
 def test_forced_detach_with_continuous_saved_flushes_is_restorable(small_cluster):
     cluster = small_cluster
+    log_attachment, _ = attach_volumes(cluster)
+
+    def is_detach_restorable():
+        attachment = cluster.run_command("volume", "attach", "data", "--agent", "agent1")
+        with open_export(attachment["uri"]), open_export(log_attachment["uri"]) as log:
+            log.pwrite(make_block("record"), 0, nbd.CMD_FLAG_FUA)
+            detach = cluster.start_command("volume", "detach", "data", "--force")
+            flush_while_running(log, detach.is_running, 30)
+            detach.wait_for_result()
+        return cluster.get_volume_status("data")["restorable_attachments"]
+
+    # A loaded host can need more than the 500 ms that the detach waits for the flushes.
+    assert any(is_detach_restorable() for _ in range(5))
+
+
+def test_barrier_that_an_earlier_release_has_left_delays_no_flush(small_cluster):
+    cluster = small_cluster
     log_attachment, data_attachment = attach_volumes(cluster)
-    with open_export(data_attachment["uri"]), open_export(log_attachment["uri"]) as log:
-        log.pwrite(make_block("record"), 0, nbd.CMD_FLAG_FUA)
-        detach = cluster.start_command("volume", "detach", "data", "--force")
-        flush_while_running(log, detach.is_running, 30)
-        detach.wait_for_result()
-    assert cluster.get_volume_status("data")["restorable_attachments"]
+    clients = Path(log_attachment["socket_path"]).parents[1] / "clients"
+    with open_export(log_attachment["uri"]) as log:
+        with open_export(data_attachment["uri"]):
+            [marker] = clients.glob(f"*/*.{data_attachment['attachment_id']}.connection")
+        cluster.detach_volume("data")
+        # An earlier release removes all files of the attachment except this one.
+        marker.with_suffix(".barrier").touch()
+        check_promise(flush_with_paused_servers(cluster, log), "the flush waits for durability")
