@@ -58,6 +58,7 @@ RECONNECT_REQUEST_COUNT = 2  # QEMU's NBD client notices the disconnection, and 
 RESUME_INTERVAL_SECONDS = 1
 DETACH_RETRY_INTERVAL_SECONDS = 5
 MIGRATION_POLL_INTERVAL_SECONDS = 0.05
+DEFINITION_POLL_INTERVAL_SECONDS = 0.1
 FLUSH_POLL_INTERVAL_SECONDS = 0.2
 FLUSH_TIMEOUT_SECONDS = 5
 STATUS_TIMEOUT_SECONDS = 30
@@ -79,6 +80,7 @@ PREPARE_TIMEOUT_SECONDS = 60
 # libvirt passes a hook neither the kind of a start nor the flags of a migration. It records both
 # in its status file, from the launch of QEMU on.
 STATUS_DIRECTORY = Path("/run/libvirt/qemu")
+DEFINITION_DIRECTORY = Path("/etc/libvirt/qemu")
 INCOMING_MIGRATION_JOB = "migration in"
 OUTGOING_MIGRATION_JOB = "migration out"
 START_JOBS = ("start", INCOMING_MIGRATION_JOB)  # Monitor commands wait until these end.
@@ -110,13 +112,15 @@ class Domain:
     name: str = ""
     uuid: str = ""
     disks: list[Disk] = dataclasses.field(default_factory=list)
-    # Of vhost-user-blk disks without an alias, which libvirt drops if the volume's name has a dot.
+    # Of vhost-user-blk disks without an alias, which libvirt drops if the volume's name has a dot,
+    # and of read-only NBD disks, whose export name may be that of a volume or of a snapshot.
     unnamed_socket_paths: list[str] = dataclasses.field(default_factory=list)
     vhost_user_paths: dict[str, Path] = dataclasses.field(default_factory=dict)  # By disk alias.
     nbd_paths: list[Path] = dataclasses.field(default_factory=list)  # Includes snapshots.
     # Of NBD disks without an overlay, by QEMU's name of the device. Only the status file has that.
     nbd_device_paths: dict[str, Path] = dataclasses.field(default_factory=dict)
     runtime_id: str = ""  # Changes with each start.
+    migration_tokens: list[str] = dataclasses.field(default_factory=list)  # From the metadata.
 
 
 @dataclasses.dataclass
@@ -174,10 +178,8 @@ def get_plugged_path(volume_name: str) -> Path:
 
 def parse_domain(xml: bytes) -> Domain:
     root = ElementTree.fromstring(xml)
-    attachments = {
-        element.get("volume"): element.attrib
-        for element in root.iterfind(f"metadata/{{{METADATA_NAMESPACE}}}attachments/*")
-    }
+    entries = root.findall(f"metadata/{{{METADATA_NAMESPACE}}}attachments/*")
+    attachments = {element.get("volume"): element.attrib for element in entries}
 
     def make_linked_disk(volume_name: str, is_vhost_user: bool) -> Disk:
         attributes = attachments.get(volume_name, {})
@@ -202,6 +204,8 @@ def parse_domain(xml: bytes) -> Domain:
                 continue
             elif is_writable:
                 disks[export[1]] = Disk(export[1], export[2], socket_path)
+            else:
+                unnamed_socket_paths.append(socket_path)
             nbd_paths.append(path)
             if source in element and (device := element.find("privateData/qom")) is not None:
                 nbd_device_paths[device.get("name", "")] = path
@@ -222,6 +226,7 @@ def parse_domain(xml: bytes) -> Domain:
     return Domain(
         root.findtext("name", ""), root.findtext("uuid", ""), list(disks.values()),
         unnamed_socket_paths, vhost_user_paths, nbd_paths, nbd_device_paths, root.get("id", ""),
+        [token for element in entries if (token := element.get("token"))],
     )
 
 
@@ -239,7 +244,10 @@ def resolve_unnamed_disks(domain: Domain) -> None:
     }
     for socket_path in list(domain.unnamed_socket_paths):
         if (attachment_id := Path(socket_path).stem) in volume_names:
-            domain.disks.append(Disk(volume_names[attachment_id], attachment_id, socket_path, True))
+            is_vhost_user = Path(socket_path) not in domain.nbd_paths
+            domain.disks.append(
+                Disk(volume_names[attachment_id], attachment_id, socket_path, is_vhost_user)
+            )
             domain.unnamed_socket_paths.remove(socket_path)
 
 
@@ -545,16 +553,59 @@ def detach_volumes(domain: Domain) -> None:
         raise HookError("; ".join(errors))
 
 
+def get_migration_token(owner: Owner) -> str:
+    """Identifies the call of the `migrate` hook that wrote `owner`."""
+    return f"{owner.attachment_id}-{owner.open_time:.9f}"
+
+
+def is_migration_offline(owner: Owner) -> bool:
+    """Only an offline migration stores the `migrate` hook's XML while `owner` is unprepared."""
+    token = get_migration_token(owner).encode()
+    try:
+        with contextlib.suppress(FileNotFoundError):  # The host has no definitions.
+            for path in DEFINITION_DIRECTORY.iterdir():  # The domain may have been renamed.
+                with contextlib.suppress(FileNotFoundError):
+                    if path.suffix == ".xml" and token in path.read_bytes():
+                        return True
+    except OSError as error:
+        raise HookError(
+            f"cannot tell whether domain {owner.domain_name} arrives by migration: {error}"
+        ) from error
+    return False
+
+
+def is_arriving_by_migration(domain: Domain, owner: Owner) -> bool:
+    """Any other guest would take the volume from the migration's source with its first write."""
+    return (
+        not owner.is_prepared and owner.domain_uuid == domain.uuid
+        and get_migration_token(owner) in domain.migration_tokens
+        and not is_migration_offline(owner)
+    )
+
+
+def check_socket_not_incoming(domain: Domain, disk: Disk, owner: Optional[Owner]) -> None:
+    if owner and owner.is_incoming and owner.attachment_id == disk.attachment_id and (
+        not owner.is_prepared  # The attachment is about to end, also after a handover.
+        or get_volume_status(disk.volume_name)["incoming_attachment_id"] == disk.attachment_id
+    ):
+        raise HookError(
+            f"domain {domain.name} names socket {disk.socket_path}, which was opened for a "
+            f"migration of volume {disk.volume_name}; stop the domain on the other host, and "
+            "replace the disk with the output of `firn volume libvirt-xml`"
+        )
+
+
 def prepare_volume(domain: Domain, disk: Disk) -> None:
     repeat_failed_detach(disk.volume_name)
     release_unplugged_link(disk.volume_name)
     with lock_volume(disk.volume_name):
         owner = read_owner(disk.volume_name)
-        if owner and not owner.is_prepared and owner.attachment_id == disk.attachment_id:
+        if owner and is_arriving_by_migration(domain, owner):
             write_owner(disk.volume_name, dataclasses.replace(owner, is_prepared=True))
             return
     if disk.socket_path:
         check_socket_unused(domain, disk.volume_name, disk.socket_path)
+        check_socket_not_incoming(domain, disk, owner)
         sync_plugged_volume(disk)
         return
     detach_plugged_volume(domain, disk.volume_name)
@@ -678,8 +729,8 @@ def check_content_unchanged(domain: Domain, disk: Disk, status: dict[str, Any]) 
         )
 
 
-def mark_restored(xml: bytes, disks: list[Disk]) -> bytes:
-    """Tells the `prepare` hook which attachments to check again, until the metadata is replaced."""
+def replace_metadata(xml: bytes, entries: list[dict[str, str]]) -> bytes:
+    """Each item of `entries` has the attributes of one <attachment>."""
     document = minidom.parseString(xml)  # Unlike ElementTree, it keeps namespace prefixes.
     root = document.documentElement
     for element in root.getElementsByTagNameNS(METADATA_NAMESPACE, "attachments"):
@@ -688,12 +739,27 @@ def mark_restored(xml: bytes, disks: list[Disk]) -> bytes:
     metadata = metadata or root.appendChild(document.createElement("metadata"))
     attachments = metadata.appendChild(document.createElement("firn:attachments"))
     attachments.setAttribute("xmlns:firn", METADATA_NAMESPACE)
-    for disk in disks:
+    for attributes in entries:
         element = attachments.appendChild(document.createElement("firn:attachment"))
-        element.setAttribute("volume", disk.volume_name)
-        element.setAttribute("id", disk.attachment_id)
-        element.setAttribute("restored", "true")
+        for name, value in attributes.items():
+            element.setAttribute(name, value)
     return root.toxml("utf-8")
+
+
+def mark_restored(xml: bytes, disks: list[Disk]) -> bytes:
+    """Tells the `prepare` hook which attachments to check again, until the metadata is replaced."""
+    return replace_metadata(xml, [
+        {"volume": disk.volume_name, "id": disk.attachment_id or "", "restored": "true"}
+        for disk in disks
+    ])
+
+
+def mark_incoming(xml: bytes, owners: dict[str, Owner]) -> bytes:
+    """Tells the `prepare` hook which call of the `migrate` hook has returned the XML."""
+    return replace_metadata(xml, [
+        {"volume": volume_name, "id": owner.attachment_id, "token": get_migration_token(owner)}
+        for volume_name, owner in owners.items()
+    ])
 
 
 def check_restorable(domain: Domain, xml: bytes) -> bytes:
@@ -818,6 +884,7 @@ def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
         cancel_unprepared(list_domain_owners(domain.uuid))
         raise
     if disks:
+        xml = mark_incoming(xml, list_domain_owners(domain.uuid))
         start_in_background(sys.executable, __file__, "cancel-unprepared", domain.uuid)
     return xml
 
@@ -828,8 +895,34 @@ def cancel_unprepared(owners: dict[str, Owner]) -> None:
             detach_volume(volume_name, owner)
 
 
+def query_migration_tokens(uuid: str) -> list[str]:
+    with contextlib.suppress(HookError):  # libvirt does not know the domain yet.
+        return parse_domain(run_virsh("dumpxml", uuid).encode()).migration_tokens
+    return []
+
+
+def cancel_unprepared_later(uuid: str) -> None:
+    """Cancels as soon as a migration proves offline, because its definition may not stay stored.
+
+    libvirt locks the domain of a live migration until the `prepare` hook has replaced its owners.
+    """
+    owners = {name: owner for name, owner in list_domain_owners(uuid).items()
+              if not owner.is_prepared}
+    tokens = set(map(get_migration_token, owners.values()))
+    deadline = time.monotonic() + PREPARE_TIMEOUT_SECONDS
+    try:
+        while (
+            time.monotonic() < deadline
+            and any(read_owner(name) == owner for name, owner in owners.items())
+            and tokens.isdisjoint(query_migration_tokens(uuid))
+        ):
+            time.sleep(DEFINITION_POLL_INTERVAL_SECONDS)
+    finally:
+        cancel_unprepared(owners)
+
+
 def check_start(domain: Domain) -> None:
-    """Runs before the guest does, and before a migration copies anything."""
+    """Runs before a migration copies anything, but after any other start has resumed its guest."""
     _, attributes = read_status(domain)
     is_migration = attributes.get("async") == INCOMING_MIGRATION_JOB
     owners = list_domain_owners(domain.uuid)
@@ -1220,9 +1313,7 @@ def main(arguments: list[str]) -> int:
         if len(arguments) == 2 and arguments[0] == "record-attachments":
             run_virsh(*make_record_arguments(arguments[1]))
         elif len(arguments) == 2 and arguments[0] == "cancel-unprepared":
-            owners = list_domain_owners(arguments[1])
-            time.sleep(PREPARE_TIMEOUT_SECONDS)
-            cancel_unprepared(owners)
+            cancel_unprepared_later(arguments[1])
         elif len(arguments) == 4:
             run_hook(arguments[1], sys.stdin.buffer.read())
         else:

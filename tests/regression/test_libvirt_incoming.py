@@ -1,0 +1,160 @@
+"""Only a guest that arrives by migration uses an incoming attachment."""
+
+import pytest
+
+from integration.libvirt_host import run_libvirt
+from integration.test_migration import configure_second_host
+from support.block_io import run_tool
+from support.known_bugs import check_promise, mark_known_bug
+from support.polling import wait_until
+
+pytestmark = pytest.mark.root
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(server_count=3, disks_per_server=1)
+
+
+@pytest.fixture
+def hosts(cluster):
+    """Returns the source and the destination. The volume `volume` is detached."""
+    second_command_line = configure_second_host(cluster)
+    cluster.run_command("volume", "create", "volume", "--size", "16M")
+    with run_libvirt(cluster) as source, run_libvirt(second_command_line) as destination:
+        yield source, destination
+
+
+def start_guest(cluster, host, command="libvirt-xml"):
+    disk_xml = cluster.run_command("volume", command, "volume")["libvirt_xml"]
+    host.define_empty_domain("guest", disk_xml)
+    host.run_virsh("start", "guest")
+
+
+def get_agents(cluster):
+    status = cluster.get_volume_status("volume")
+    return status["agent"], status["incoming_agent"]
+
+
+def migrate_offline(source, destination):
+    source.run_virsh("migrate", "--offline", "--persistent", "guest", destination.uri)
+
+
+def migrate_live(cluster, source, destination):
+    result = source.try_migration("guest", destination, "--persistent")
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: get_agents(cluster) == ("agent1", None), "the source detaches")
+
+
+def delay_background_cancellation(host):
+    """An incoming attachment then outlives its offline migration, as with a slow process."""
+    host.wrap_program("virsh", "grep -q cancel-unprepared /proc/$PPID/cmdline && exit 1")
+
+
+def check_refused_before_launch(cluster, host, expected_error, *arguments):
+    result = host.try_virsh(*arguments)
+    assert "prepare begin" in result.stderr and expected_error in result.stderr, result.stderr
+    assert get_agents(cluster)[0] == "agent0"
+
+
+def write_definition(host):
+    path = host.directory / "copy.xml"
+    path.write_text(host.run_virsh("dumpxml", "guest"))
+    return path
+
+
+@pytest.mark.parametrize(
+    "command, expected_error", [("libvirt-xml", "agent0"), ("attach", "opened for a migration")]
+)
+def test_start_after_an_offline_migration_is_refused_before_qemu_runs(
+    cluster, hosts, command, expected_error
+):
+    """N413. With `attach`, the disk names the socket of its attachment."""
+    source, destination = hosts
+    delay_background_cancellation(destination)
+    start_guest(cluster, source, command)
+    migrate_offline(source, destination)
+    destination.run_virsh("domrename", "guest", "renamed")
+    check_refused_before_launch(cluster, destination, expected_error, "start", "renamed")
+
+
+def test_only_the_latest_migration_uses_a_repeated_incoming_attachment(cluster, hosts):
+    """N413. Consecutive migrations get the same attachment."""
+    source, destination = hosts
+    delay_background_cancellation(destination)
+    start_guest(cluster, source)
+    migrate_offline(source, destination)
+    path = write_definition(destination)
+    migrate_offline(source, destination)
+    check_refused_before_launch(cluster, destination, "agent0", "create", path)
+    migrate_offline(source, destination)
+    migrate_live(cluster, source, destination)
+
+
+def fail_offline_migration(source, destination):
+    """libvirt keeps the XML of the migration in memory, although it cannot store it."""
+    destination.run_virsh("define", write_definition(source))
+    (destination.directory / "etc/qemu/guest.xml.new").mkdir()
+    result = source.try_virsh("migrate", "--offline", "--persistent", "guest", destination.uri)
+    assert "guest.xml.new" in result.stderr
+
+
+def test_offline_migration_cancels_its_incoming_attachment_at_once(cluster, hosts):
+    """N413."""
+    source, destination = hosts
+    start_guest(cluster, source)
+    fail_offline_migration(source, destination)
+    wait_until(lambda: get_agents(cluster) == ("agent0", None), "the hook cancels", 40)
+    check_refused_before_launch(cluster, destination, "agent0", "start", "guest")
+
+
+@mark_known_bug("N413", is_deterministic=False)
+def test_start_without_a_stored_definition_is_refused_before_the_cancellation(cluster, hosts):
+    source, destination = hosts
+    delay_background_cancellation(destination)
+    start_guest(cluster, source)
+    fail_offline_migration(source, destination)
+    result = destination.try_virsh("start", "guest")
+    assert result.returncode != 0
+    check_promise("started begin" not in result.stderr, "the second guest has run")
+
+
+def test_domain_starts_after_an_offline_migration_and_a_stop_on_its_source(cluster, hosts):
+    """N414."""
+    source, destination = hosts
+    delay_background_cancellation(destination)
+    start_guest(cluster, source)
+    migrate_offline(source, destination)
+    source.run_virsh("destroy", "guest")
+    destination.run_virsh("start", "guest")
+    assert get_agents(cluster) == ("agent1", None)
+
+
+def start_guest_with_readonly_disk(cluster, host):
+    """Returns the writable attachment behind that disk."""
+    host.define_empty_domain("guest", "")
+    host.run_virsh("start", "guest")
+    attachment = cluster.run_command("volume", "attach", "volume")
+    host.plug_disk("guest", attachment["libvirt_xml"].replace("</disk>", "<readonly/></disk>"))
+    return attachment
+
+
+def test_hot_plugged_readonly_volume_migrates(cluster, hosts):
+    """N419."""
+    source, destination = hosts
+    start_guest_with_readonly_disk(cluster, source)
+    migrate_live(cluster, source, destination)
+    destination.run_virsh("managedsave", "guest")
+    destination.run_virsh("start", "guest")
+    assert cluster.get_volume_status("volume")["connection_count"] == 1
+
+
+def test_restore_is_refused_after_a_write_to_a_hot_plugged_readonly_volume(cluster, hosts):
+    """N419."""
+    host, _ = hosts
+    attachment = start_guest_with_readonly_disk(cluster, host)
+    host.run_virsh("managedsave", "guest")
+    host.run_virsh("start", "guest")
+    host.run_virsh("managedsave", "guest")
+    run_tool("qemu-io", "-f", "raw", "-c", "write -P 1 0 512", attachment["uri"])
+    assert "after this image" in host.try_virsh("start", "guest").stderr
