@@ -299,7 +299,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N339: Writes before a cancelled discard nearly doubled a quota (partly fixed)](bug-N339-cancelled-discard-overdraft.md)
 - [N353: At the quota, sufficient trims did not release the waiting writes (partly fixed)](bug-N353-trims-do-not-release-writes.md)
 - [N354: A repeated clone failed after its parent's settings had changed](bug-N354-repeated-creation-refused.md)
-- [N355: A repeated attach with `migrate_from` failed after the handover](bug-N355-repeated-migration-attach.md)
+- [N355: A repeated attach with `migrate_from` failed after the handover (partly fixed)](bug-N355-repeated-migration-attach.md)
 - [N317: After an agent restart, a snapshot was detached from an idle client](bug-N317-idle-snapshot-client.md)
 - [N318: The end of a migration blocked writes to another volume (partly fixed)](bug-N318-ended-migration-blocks-writes.md)
 - [N364: A probe erased the last client's dependency on an unsaved flush](bug-N364-probe-erases-flush-dependency.md)
@@ -381,12 +381,12 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N370: A new volume got the settings of a deleted one](bug-N370-settings-of-deleted-volume.md)
 - [N371: A reservation that was never admitted stopped a project's growth](bug-N371-unadmitted-reservation.md)
 - [K61: Garbage of a busy volume counted as live data (partly fixed)](bug-K61-live-data-overstated.md)
-- [N400: A flatten kept its reservation after the deletion of its snapshot](bug-N400-deleted-snapshot-keeps-reservation.md)
+- [N400: A flatten kept its reservation after the deletion of its snapshot (partly fixed)](bug-N400-deleted-snapshot-keeps-reservation.md)
 - [N401: Rollbacks took every slot of full disks](bug-N401-rollbacks-take-reserve.md)
 - [N402: Idle volumes keep garbage on a full file system (open)](bug-N402-idle-garbage-fills-file-system.md)
 - [N372: `agent evacuate --to` took the volumes of a running agent](bug-N372-evacuation-witnesses.md)
 - [N415: `maintenance enter --wait` approved a stop that halted a volume](bug-N415-approved-stop-halts-volume.md)
-- [N416: A rebuild never restored a volume that had lost a column](bug-N416-rebuild-with-lost-column.md)
+- [N416: A rebuild never restored a volume that had lost a column (partly fixed)](bug-N416-rebuild-with-lost-column.md)
 - [N390: An evacuation took the volumes of an agent that was starting at another address](bug-N390-evacuation-during-address-change.md)
 - [N391: `ok-to-stop` counted a member that the volume's agent could not reach](bug-N391-stop-with-unreachable-member.md)
 - [N392: `disk replace` waits while the leader is cut off from a server (no bug)](bug-N392-replace-with-isolated-leader.md)
@@ -417,3 +417,5 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N413: A refused start after an offline migration took the volume from the running guest (partly fixed)](bug-N413-start-after-offline-migration.md)
 - [N414: The first start after an offline migration of a running domain failed](bug-N414-cold-move-fails-once.md)
 - [N419: The libvirt hook ignored a hot-plugged NBD volume with `<readonly/>`](bug-N419-readonly-plugged-volume.md)
+- [N424: An export or attach did not name a lost column](bug-N424-unnamed-lost-column.md)
+- [N425: A salvage waited silently at a quota, and a step of the rebuild was missing](bug-N425-silent-salvage-at-quota.md)

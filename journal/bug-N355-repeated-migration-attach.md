@@ -1,4 +1,4 @@
-# N355: A repeated attach with `migrate_from` failed after the handover
+# N355: A repeated attach with `migrate_from` failed after the handover (partly fixed)
 
 **Found by.** A lead of an independent tester (a model), clients part, which a developer (a model) reproduced.
 
@@ -15,3 +15,5 @@ guest, whose memory does not match the volume any more. A caller that has starte
 **Cost.** A record gains 31 bytes from a migration until the detach. A process of an earlier release drops the field when it rewrites the record, and the repetition then fails as before.
 
 **Test.** In `tests/regression/test_repeated_creation.py`, `test_attach_for_a_migration_is_repeatable_after_the_handover` and `test_outdated_guest_cannot_migrate_after_the_handover`.
+
+**Open.** The repetition after the first write needs a request id in the attach and in the record; that was not tried. `tests/regression/test_migration_repetition.py` is an expected failure.

@@ -1,4 +1,4 @@
-# N400: A flatten kept its reservation after the deletion of its snapshot
+# N400: A flatten kept its reservation after the deletion of its snapshot (partly fixed)
 
 **Found by:** A lead of an independent tester (a model).
 
@@ -11,3 +11,5 @@
 **Cost:** One more etcd read per deletion in a project. With other snapshots left, or if the command is killed, the room that the deletion frees is still usable only after the flatten and the sweep.
 
 **Test:** `regression/test_quota_room.py::test_flatten_reserves_room_only_while_its_volume_has_a_snapshot`.
+
+**Open:** With other snapshots left, the reservation would have to be measured again while the flatten changes it; that was not tried. `test_flatten_reserves_no_room_if_the_remaining_snapshot_inherits_nothing` is an expected failure.

@@ -1,4 +1,4 @@
-# N416: a rebuild never restored a volume that had lost a column
+# N416: a rebuild never restored a volume that had lost a column (partly fixed)
 
 **Found by:** An independent tester (a model), operator part.
 
@@ -21,3 +21,4 @@ The column may still exist on servers that the rebuild does not know. That is sa
 **Remains:** The volume stays deferred if the lost disks had all of its labels, if its label lacks a lost column that was just added, or if a disk has only the remains of an aborted widening for that column.
 
 **Test:** `LostColumnTest.AttachFailsAndSalvageCopiesTheOtherColumns` and `LostColumnTest.ColumnIsRestoredWhenItsServersAppear`.
+`regression/test_lost_column.py::test_rebuild_restores_a_volume_whose_labels_are_lost` is an expected failure. The two cases of a widening have no test, and no fix of the three was tried.

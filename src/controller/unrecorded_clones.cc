@@ -4,6 +4,7 @@
 
 #include "base/threshold.h"
 #include "controller/tombstone_archive.h"
+#include "metadata/lost_column.h"
 #include "volume/snapshot/snapshot_reader.h"
 
 namespace firn {
@@ -13,9 +14,7 @@ constexpr Threshold kParentConcurrency(16);
 
 bool has_lost_column(const VolumeRecord& volume, const std::set<DiskId>& lost_disk_ids) {
   return std::ranges::any_of(volume.columns, [&](const ColumnMembership& column) {
-    return std::ranges::none_of(column.members, [&](const ColumnMember& member) {
-      return member.state == MemberState::Active && !lost_disk_ids.contains(member.disk_id);
-    });
+    return is_column_lost(column, lost_disk_ids);
   });
 }
 

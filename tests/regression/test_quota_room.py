@@ -1,5 +1,7 @@
 """Writes at a quota use the room that trims free, and not the room that a flatten has reserved."""
 
+import os
+import subprocess
 import time
 
 import pytest
@@ -8,7 +10,7 @@ from integration.test_projects import create_project
 from regression.test_tenant_limits import IMAGE_BYTES, create_image, get_charged_bytes
 from support.api_server import write_volume
 from support.block_io import open_export
-from support.command_line import CommandLine
+from support.command_line import CommandLine, get_binary_path
 from support.etcd_gate import WRITE_PATH
 from support.etcd_recovery import run_etcdctl
 from support.known_bugs import check_promise, mark_known_bug
@@ -85,6 +87,42 @@ def test_flatten_reserves_room_only_while_its_volume_has_a_snapshot(api, keeps_s
     cluster.run_command("snapshot", "delete", "copy@deleted", "--yes")
     keys = run_etcdctl(cluster, "get", "", "--prefix", "--keys-only")
     assert ("quota_reservations/" in keys) == keeps_snapshot
+
+
+@mark_known_bug("N400", is_deterministic=False)
+def test_flatten_reserves_no_room_if_the_remaining_snapshot_inherits_nothing(api):
+    cluster = api.cluster
+    create_image(cluster)
+    api.create_tenant("acme", 2 * IMAGE_BYTES + MIB)
+    cluster.run_command("volume", "clone", "image@base", "copy", "--project", "acme")
+    cluster.run_command("snapshot", "create", "copy@deleted")
+    with open_export(cluster.run_command("volume", "attach", "copy")["uri"]) as handle:
+        handle.trim(IMAGE_BYTES, 0)
+    cluster.detach_volume("copy")
+    cluster.run_command("snapshot", "create", "copy@empty")
+    path = f"/volumes/{cluster.get_volume_status('copy')['id']}/flatten"
+    cluster.inject_faults("throttle", cluster.disk_names, "--megabytes-per-second", 4)
+    api.call_operation(api.administrator, "POST", path)
+    cluster.run_command("snapshot", "delete", "copy@deleted", "--yes")
+    keys = run_etcdctl(cluster, "get", "", "--prefix", "--keys-only")
+    check_promise("quota_reservations/" not in keys, "the deleted snapshot's room is reserved")
+
+
+def test_salvage_reports_that_it_waits_for_the_quota(small_cluster, tmp_path):
+    cluster = small_cluster
+    attach_volume_at_quota(cluster, 32 * MIB, "nbd")
+    cluster.detach_volume("data")
+    log_path = tmp_path / "stderr"
+    arguments = [get_binary_path(), "volume", "salvage", "data", "copy"]
+    environment = {**os.environ, "FIRN_CONFIG": str(cluster.config_path)}
+    with (log_path.open("w") as log,
+          subprocess.Popen(arguments, env=environment, stderr=log) as salvage):
+        try:
+            wait_until(lambda: "'acme' is at its quota" in log_path.read_text(), "a notice", 30)
+            cluster.run_command("project", "set", "acme", "--quota", "1G")
+            assert salvage.wait(60) == 0
+        finally:
+            salvage.kill()
 
 
 def test_clone_that_exceeds_the_quota_stores_no_reservation(small_cluster, etcd_gate):

@@ -15,6 +15,7 @@
 #include "cli/support/progress_bar.h"
 #include "client/record_confirmation.h"
 #include "controller/volume_size.h"
+#include "metadata/lost_column.h"
 #include "metadata/volume_identity.h"
 #include "transfer/backup_stream.h"
 #include "transfer/rbd_diff.h"
@@ -401,6 +402,19 @@ Result<void> check_export_arguments(const TransferArguments& arguments) {
   return {};
 }
 
+// The export would otherwise repeat a recovery that cannot succeed.
+Task<Result<void>> check_no_lost_column(ClusterClient& client, VolumeRecord volume) {
+  const auto disks = co_await list_records<DiskRecord>(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(disks);
+  const std::set<DiskId> lost_ids = list_lost_disk_ids(*disks);
+  for (size_t index = 0; index < volume.columns.size(); ++index) {
+    if (is_column_lost(volume.columns[index], lost_ids)) {
+      co_return make_error(ErrorCode::DataLoss, "{}", describe_lost_column(volume.name, index));
+    }
+  }
+  co_return Result<void>();
+}
+
 CommandTask run_export(ClusterClient& client, const TransferArguments& arguments) {
   Result<SnapshotName> name = SnapshotName{arguments.name};
   if (is_snapshot_name(arguments.name)) {
@@ -409,6 +423,9 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
   }
   const auto volume = co_await get_volume(*client.metadata, name->volume_name);
   FIRN_CO_RETURN_IF_ERROR(volume);
+  if (volume->lifecycle == VolumeLifecycle::Ready && !volume->is_attached()) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_no_lost_column(client, *volume));
+  }
   const Result<ImageDescription> image = co_await describe_export(client, arguments, *volume);
   FIRN_CO_RETURN_IF_ERROR(image);
   FIRN_CO_RETURN_IF_ERROR(check_export_arguments(arguments));

@@ -1,5 +1,8 @@
 #include "volume/recovery/recovery.h"
 
+#include <ranges>
+
+#include "metadata/lost_column.h"
 #include "volume/checkpoint/checkpoint_loader.h"
 #include "volume/recovery/recovery_deadline.h"
 
@@ -70,6 +73,14 @@ Task<Result<void>> run_recovery_step(VolumeStore& store, Task<Result<void>> task
   }
   FIRN_CO_RETURN_IF_ERROR(store.columns.check_health());
   if (!result) {
+    const std::set<DiskId> lost_ids = list_lost_disk_ids(
+        std::views::values(store.environment.disks.get_disk_records().get_records()));
+    for (uint32_t index = 0; index < store.columns.size(); ++index) {
+      // With ErrorCode::DataLoss, a resume would give up its write buffer.
+      if (is_column_lost(store.columns.get_membership(index), lost_ids)) {
+        co_return make_error(ErrorCode::Unavailable, "{}", describe_lost_column(store.name, index));
+      }
+    }
     co_return make_error(
         ErrorCode::Unavailable,
         "volume {} was not recovered within {:g} s; disks that do not respond: {}. "
