@@ -419,3 +419,5 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N419: The libvirt hook ignored a hot-plugged NBD volume with `<readonly/>`](bug-N419-readonly-plugged-volume.md)
 - [N424: An export or attach did not name a lost column](bug-N424-unnamed-lost-column.md)
 - [N425: A salvage waited silently at a quota, and a step of the rebuild was missing](bug-N425-silent-salvage-at-quota.md)
+- [N428: A member that caught up from damaged copies hid the loss of the last write](bug-N428-catch-up-hides-damage.md)
+- [N429: A salvage stopped waiting for repairs that a restart had interrupted](bug-N429-restart-ends-salvage-wait.md)

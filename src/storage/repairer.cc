@@ -348,6 +348,12 @@ Task<Result<void>> Repairer::compare_with_members(Column& column, CatchUp& catch
     }
   }
   const bool has_listed_all = listed_ids.size() == disk_ids.size();
+  if (has_listed_all && !missing.empty()) {
+    const Result<void> added = co_await add_commonly_damaged_blocks(column, std::move(missing));
+    if (!added) {
+      co_return handle_error(added.error());
+    }
+  }
   // The blocks for which an earlier attempt had no space may be only on a member that is silent
   // now.
   catch_up.lacks_blocks &= catch_up.accepts_requests && !has_listed_all;
@@ -358,6 +364,36 @@ Task<Result<void>> Repairer::compare_with_members(Column& column, CatchUp& catch
                          format_column_id(column.id), join_messages(answers->errors));
   }
   std::ranges::copy(listed_ids, std::back_inserter(catch_up.compared_ids));
+  co_return Result<void>();
+}
+
+Result<void> Repairer::add_corrupt_blocks(Column& column, MissingBlocks lost,
+                                          std::span<const PeerListing> listings, SpaceUse use) {
+  lost.blocks.intersect(find_blocks_in_all_listings(listings, lost.identity.id));
+  if (!lost.blocks.empty()) {
+    const auto extent = disk_.find_or_create_extent(column, lost.identity, use);
+    FIRN_RETURN_IF_ERROR(extent);
+    disk_.add_stored_blocks(**extent, lost.blocks);
+  }
+  return {};
+}
+
+Task<Result<void>> Repairer::add_commonly_damaged_blocks(Column& column,
+                                                         std::vector<MissingBlocks> missing) {
+  // The comparison may have listed them one at a time.
+  const std::vector<DiskId> disk_ids = get_other_members(column, true);
+  const auto answers = co_await list_members(column, disk_ids, disk_ids.size());
+  FIRN_CO_RETURN_IF_ERROR(answers);
+  // Damage on one source alone does not suggest that this member had the block.
+  if (answers->listings.size() < kCopySourceCount) {
+    co_return Result<void>();
+  }
+  for (const MissingBlocks& lost : missing) {
+    if (!column.is_extent_deleted(lost.identity.id)) {
+      FIRN_CO_RETURN_IF_ERROR(
+          add_corrupt_blocks(column, lost, answers->listings, SpaceUse::Reclamation));
+    }
+  }
   co_return Result<void>();
 }
 
@@ -414,13 +450,7 @@ Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool 
     }
     const ManifestExtent* required = column.find_manifest_extent(lost.identity.id);
     record_damage(disk_.get_id(), column, lost, required == nullptr ? 0 : required->block_count);
-    // Blocks that may have been saved must remain corrupt here, and not become absent.
-    lost.blocks.intersect(find_blocks_in_all_listings(*listings, lost.identity.id));
-    if (!lost.blocks.empty()) {
-      const auto extent = disk_.find_or_create_extent(column, lost.identity, SpaceUse::Repair);
-      FIRN_CO_RETURN_IF_ERROR(extent);
-      disk_.add_stored_blocks(**extent, lost.blocks);
-    }
+    FIRN_CO_RETURN_IF_ERROR(add_corrupt_blocks(column, lost, *listings, SpaceUse::Repair));
   }
   co_await disk_.store_damaged_ranges();
   FIRN_CO_RETURN_IF_ERROR(co_await disk_.commit_metadata());

@@ -65,6 +65,13 @@ class Repairer {
   // not answer.
   Task<Result<void>> fetch_from_all_members(Column& column, BlockFetcher& fetcher,
                                             std::vector<MissingBlocks>& missing);
+  // Counts the blocks of `lost` that all `listings` have as stored. They may have been saved, so
+  // recovery must find them corrupt here, and not absent.
+  Result<void> add_corrupt_blocks(Column& column, MissingBlocks lost,
+                                  std::span<const PeerListing> listings, SpaceUse use);
+  // Does so for the blocks that a comparison could not fetch.
+  Task<Result<void>> add_commonly_damaged_blocks(Column& column,
+                                                 std::vector<MissingBlocks> missing);
   std::vector<DiskId> get_other_members(const Column& column, bool active_only) const;
 
   Runtime& runtime_;

@@ -279,6 +279,32 @@ def test_salvage_waits_for_a_slow_combination_of_damaged_replicas(start_cluster)
     verify_damaged_write(cluster.run_command("volume", "attach", "copy")["uri"])
 
 
+def test_salvage_waits_for_a_combination_that_a_restart_has_interrupted(start_cluster):
+    cluster = start_cluster_with_slow_repair(start_cluster, MIB)
+    damage_last_log_entry(cluster, [1, 2, 3], preceding_mib=7)
+    server_names = [name.split("/")[0] for name in list_member_names(cluster, "active")]
+    salvage = cluster.start_command("volume", "salvage", "data", "copy")
+    time.sleep(3)
+    cluster.inject_faults("restart", server_names)
+    assert not salvage.wait_for_result()["log_truncated"]
+
+
+def test_old_image_hides_no_damage_of_the_last_log_entry(start_cluster):
+    cluster = start_cluster_with_slow_repair(start_cluster, MIB)
+    disk_name = list_member_names(cluster, "active")[0]
+    path, image_path = cluster.get_disk_path(disk_name), cluster.directory / "image"
+    run_tool("cp", "--sparse=always", path, image_path)
+    damage_last_log_entry(cluster, [1, 1, 1])
+    server_name = disk_name.split("/")[0]
+    cluster.inject_fault("kill", server_name)
+    image_path.replace(path)
+    cluster.inject_fault("restart", server_name)
+    wait_until(lambda: not {"disk_catching_up", "disk_missing"} & set(list_problem_codes(cluster)),
+               f"{server_name} has caught up")
+    exit_status, output, _ = cluster.start_command("volume", "attach", "data").wait_for_output()
+    assert exit_status == 1 and "data_loss" in output, f"the loss is not reported: {output}"
+
+
 @pytest.mark.parametrize("damaged_seeds", [[1, 3], [2, 3], [1], [2]], ids=str)
 def test_unreadable_record_before_the_checkpoint_hides_no_loss_after_it(start_cluster,
                                                                         damaged_seeds):

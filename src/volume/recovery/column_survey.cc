@@ -404,6 +404,8 @@ Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode) 
 Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMode mode,
                                                  const SurveyedRoot& root) {
   std::map<std::pair<uint32_t, DiskId>, ExtentId> listed_end_ids;  // By column and member.
+  RepairCounts repair_counts;
+  std::map<DiskId, uint64_t> incarnations;
   const MemberQuery<Listing> list_tail = [&](uint32_t index,
                                              DiskId disk_id) -> Task<Result<Listing>> {
     const uint32_t counter =
@@ -414,6 +416,12 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
     while (true) {
       auto page = co_await store.columns.call_member(index, disk_id, request, payload);
       FIRN_CO_RETURN_IF_ERROR(page);
+      // A restart ends the disk's repairs without a result.
+      if (const uint64_t incarnation = page->status.incarnation;
+          std::exchange(incarnations[disk_id], incarnation) != incarnation) {
+        std::erase_if(repair_counts,
+                      [&](const auto& entry) { return entry.first.first == disk_id; });
+      }
       listing.status.is_incomplete |= page->status.is_incomplete;
       for (size_t position = 0;
            position < std::min(page->extents.size(), page->corrupt_end_blocks.size()); ++position) {
@@ -440,7 +448,6 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
   auto columns = co_await survey_columns(store, mode, salvage_timeout, list_tail, filter_listings);
   Runtime& runtime = store.environment.runtime;
   size_t least_merge_count = SIZE_MAX;
-  RepairCounts repair_counts;
   for (int failed_count = 0; columns && mode != RecoveryMode::Follow;) {
     const std::vector<RepairExtentRequest> merges = list_block_merges(store, *columns);
     failed_count = merges.size() < least_merge_count ? 0 : failed_count + 1;
