@@ -421,3 +421,6 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N425: A salvage waited silently at a quota, and a step of the rebuild was missing](bug-N425-silent-salvage-at-quota.md)
 - [N428: A member that caught up from damaged copies hid the loss of the last write](bug-N428-catch-up-hides-damage.md)
 - [N429: A salvage stopped waiting for repairs that a restart had interrupted](bug-N429-restart-ends-salvage-wait.md)
+- [N440: A snapshot during a flatten let a project exceed its quota](bug-N440-snapshot-during-flatten.md)
+- [N441: A refused rollback passed the quota when it was repeated](bug-N441-repeated-rollback-passes-quota.md)
+- [N442: The flatten of a clone without snapshots raises the charge (open)](bug-N442-flatten-raises-charge.md)

@@ -54,7 +54,7 @@ struct SnapshotChange {
   AttachmentId last_attachment_id = 0;
   // See check_volume_project(). Encoded by the request, because this struct cannot gain fields.
   std::optional<ProjectIdentity> required_project;
-  // Create is a repetition without room in the quota, and creates nothing. Encoded likewise.
+  // Create or Rollback is repeated without room in the quota, and adds no data. Encoded likewise.
   bool must_exist = false;
   FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids,
               last_attachment_id)

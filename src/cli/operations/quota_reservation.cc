@@ -1,5 +1,8 @@
 #include "cli/operations/quota_reservation.h"
 
+#include <algorithm>
+#include <map>
+
 #include "base/quantities.h"
 #include "cli/operations/projects.h"
 #include "metadata/reservation_records.h"
@@ -17,13 +20,23 @@ Task<Result<uint64_t>> sum_earlier_reservations(ClusterClient& client, ProjectRe
   const auto reservations = co_await list_reservations(*client.metadata, prefix);
   FIRN_CO_RETURN_IF_ERROR(reservations);
   uint64_t reserved_bytes = 0;
+  // The reservations of one volume's flatten cover the same data, so only the largest counts.
+  std::map<VolumeId, uint64_t> flatten_bytes;
   for (const ReservationRecord& reservation : *reservations) {
     if (reservation.has_expired(client.runtime->get_unix_time())) {
       const QuotaReservation expired{reservation.key, reservation.revision};
       co_await release_quota(client, expired);
     } else if (reservation.revision < revision || reservation.is_renewed) {
-      reserved_bytes += reservation.size_bytes;
+      if (reservation.volume_id == 0) {
+        reserved_bytes += reservation.size_bytes;
+      } else {
+        uint64_t& size_bytes = flatten_bytes[reservation.volume_id];
+        size_bytes = std::max(size_bytes, reservation.size_bytes);
+      }
     }
+  }
+  for (const auto& [volume_id, size_bytes] : flatten_bytes) {
+    reserved_bytes += size_bytes;
   }
   co_return reserved_bytes;
 }
@@ -86,6 +99,18 @@ Task<> release_quota(ClusterClient& client, QuotaReservation reservation) {
     const std::optional<std::string> no_value;
     co_await client.metadata->compare_and_swap(reservation.key, reservation.revision, no_value);
   }
+}
+
+Task<> transfer_quota_to_flatten(ClusterClient& client, QuotaReservation reservation,
+                                 uint64_t size_bytes, VolumeId volume_id,
+                                 uint64_t initial_snapshot_bytes) {
+  const std::optional<std::string> value =
+      encode_reservation({.size_bytes = size_bytes,
+                          .start_unix_seconds = client.runtime->get_unix_time() / 1s,
+                          .volume_id = volume_id,
+                          .initial_snapshot_bytes = initial_snapshot_bytes,
+                          .is_renewed = true});
+  co_await client.metadata->compare_and_swap(reservation.key, reservation.revision, value);
 }
 
 Task<std::vector<QuotaReservation>> list_flatten_reservations(ClusterClient& client,

@@ -22,6 +22,11 @@ Task<Result<QuotaReservation>> reserve_quota(ClusterClient& client, ProjectRecor
                                              uint64_t initial_snapshot_bytes = 0);
 // A reservation that is not released expires after two minutes.
 Task<> release_quota(ClusterClient& client, QuotaReservation reservation);
+// Replaces the admitted `reservation` with one of `size_bytes` for the flatten of `volume_id`.
+// After a failure it remains unchanged until it expires.
+Task<> transfer_quota_to_flatten(ClusterClient& client, QuotaReservation reservation,
+                                 uint64_t size_bytes, VolumeId volume_id,
+                                 uint64_t initial_snapshot_bytes);
 // Returns those of the flattens of `volume`, or none if the metadata store does not answer.
 Task<std::vector<QuotaReservation>> list_flatten_reservations(ClusterClient& client,
                                                               VolumeId volume_id);

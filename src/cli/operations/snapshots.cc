@@ -99,7 +99,16 @@ Task<> release_unneeded_flatten_quota(ClusterClient& client, VolumeRecord volume
   }
 }
 
-// Whether an earlier request has made `change`, so that a repetition needs no room.
+// What a new snapshot inherits is charged only when the running flatten copies it.
+Task<> reserve_inherited_bytes(ClusterClient& client, VolumeRecord volume,
+                               QuotaReservation reservation, uint64_t inherited_bytes) {
+  const auto current = co_await get_volume_by_id(*client.metadata, volume.name, volume.id);
+  const VolumeRecord measured = co_await measure_charge(client, current.value_or(volume));
+  co_await transfer_quota_to_flatten(client, reservation, inherited_bytes, volume.id,
+                                     measured.snapshot_bytes);
+}
+
+// Whether an earlier request may have made `change`, so that a repetition needs no room.
 Task<bool> is_repetition(ClusterClient& client, VolumeRecord volume, SnapshotChange change) {
   if (change.action == SnapshotAction::Create) {
     const SnapshotName name{volume.name, change.snapshot_name};
@@ -177,8 +186,14 @@ Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord
   }
   const ChangeSnapshotsRequest request{volume.name, volume.id, change};
   Result<SnapshotState> state = co_await call_controller(client, request);
+  if (!reservation && has_error_code(state, ErrorCode::QuotaExceeded)) {
+    co_return forward_error(reservation);
+  }
   // The charge of a flatten follows in the background, so its reservation remains until it expires.
-  if (reservation && (!state || change.action != SnapshotAction::Flatten)) {
+  if (reservation && !reservation->key.empty() && state && state->flattening &&
+      state->inherited_bytes > 0 && change.action == SnapshotAction::Create) {
+    co_await reserve_inherited_bytes(client, volume, *reservation, state->inherited_bytes);
+  } else if (reservation && (!state || change.action != SnapshotAction::Flatten)) {
     co_await release_quota(client, *reservation);
   }
   if (!state && change.action == SnapshotAction::Rollback) {
