@@ -424,3 +424,4 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N440: A snapshot during a flatten let a project exceed its quota](bug-N440-snapshot-during-flatten.md)
 - [N441: A refused rollback passed the quota when it was repeated](bug-N441-repeated-rollback-passes-quota.md)
 - [N442: The flatten of a clone without snapshots raises the charge (open)](bug-N442-flatten-raises-charge.md)
+- [N443: On full disks, the detach of an unchanged volume took 10 s](bug-N443-idle-detach-waits-for-timeout.md)

@@ -375,8 +375,12 @@ Task<> Volume::write_final_checkpoint(Duration timeout) {
     co_return;
   }
   // A checkpoint must not be cancelled, so it runs on after the timeout.
+  is_final_checkpoint_written_ = false;
   tasks_.spawn(run_final_checkpoint(/*is_handover=*/false));
-  co_await runtime_.wait_for(final_checkpoint_written_, timeout);
+  // A task that skips the checkpoint can complete without suspending.
+  if (!is_final_checkpoint_written_) {
+    co_await runtime_.wait_for(final_checkpoint_written_, timeout);
+  }
 }
 
 Task<> Volume::write_handover_checkpoint(Duration timeout) {
@@ -444,6 +448,7 @@ Task<> Volume::run_final_checkpoint(bool is_handover) {
     co_await checkpointer_->write_checkpoint();
   }
   co_await checkpointer_->wait_for_manifests();
+  is_final_checkpoint_written_ = true;
   final_checkpoint_written_.notify_all();
 }
 

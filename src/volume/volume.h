@@ -163,6 +163,7 @@ class Volume final : public BlockDevice {
   uint64_t zeroed_bytes_ = 0;
   std::vector<ByteRange> unreadable_ranges_;
   std::deque<uint64_t> recent_sync_ids_;
+  bool is_final_checkpoint_written_ = false;
   Condition final_checkpoint_written_;
   // Set by recover().
   std::optional<ColumnMonitor> monitor_;

@@ -156,6 +156,15 @@ TEST_F(FullClusterRollbackTest, RollbackWithoutRoomInTheQuotaSucceedsOnlyIfItAdd
   EXPECT_TRUE(is_success(apply_change(rollback)));
 }
 
+TEST_F(FullClusterRollbackTest, DetachOfAnUnchangedVolumeDoesNotWaitForTheTimeout) {
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  ASSERT_TRUE(is_success(world_.run(volumes_[0].attach_volume(scenario_.get_agent(1), false))));
+  world_.run_for(5s);
+  const Duration start_time = world_.get_elapsed_time();
+  ASSERT_TRUE(is_success(world_.run(volumes_[0].detach_volume())));
+  EXPECT_LT(world_.get_elapsed_time() - start_time, 2s);
+}
+
 TEST_F(FullClusterRollbackTest, RollbackThatFreesAnExtentCompletesAndCanBeRepeated) {
   ASSERT_TRUE(is_success(world_.run(volumes_[0].attach_volume(scenario_.get_agent(1), false))));
   ASSERT_TRUE(is_success(world_.run(volumes_[0].get_guest()->write_sequentially(1s))));
