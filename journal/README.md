@@ -425,3 +425,6 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N441: A refused rollback passed the quota when it was repeated](bug-N441-repeated-rollback-passes-quota.md)
 - [N442: The flatten of a clone without snapshots raises the charge (open)](bug-N442-flatten-raises-charge.md)
 - [N443: On full disks, the detach of an unchanged volume took 10 s](bug-N443-idle-detach-waits-for-timeout.md)
+- [N450: Concurrent `maintenance enter` commands approved two of three servers](bug-N450-concurrent-maintenance-enter.md)
+- [N451: `firn scrub` exited with 0 for a column without members](bug-N451-scrub-of-memberless-column.md)
+- [N452: A resuming volume with a lost column cannot be detached (open)](bug-N452-resuming-volume-with-lost-column.md)

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "controller/cluster_context.h"
+#include "controller/copysets.h"
 
 namespace firn {
 namespace {
@@ -135,6 +136,12 @@ Task<ScrubOutcome> scrub_replicas(Clock& clock, RpcClient& rpc, const ClusterHea
       continue;
     }
     for (uint32_t index = 0; index < volume.columns.size(); ++index) {
+      if (selection.disk_ids.empty() &&
+          volume.columns[index].count_members(MemberState::Active) == 0) {
+        scrubber.outcome.replica_count += kReplicaCount;
+        scrubber.outcome.failures.push_back(
+            fmt::format("volume {} column {}: it has no active member", volume.name, index));
+      }
       for (const ColumnMember& member : volume.columns[index].members) {
         if (member.state == MemberState::Active &&
             (selection.disk_ids.empty() || selection.disk_ids.contains(member.disk_id))) {

@@ -3,8 +3,9 @@
 import pytest
 
 from support.api_server import write_volume
-from support.etcd_recovery import begin_recovery, wait_for_labels
+from support.etcd_recovery import begin_recovery, finish_recovery, wait_for_labels
 from support.known_bugs import check_promise, mark_known_bug
+from support.polling import wait_until
 from support.units import MIB
 
 
@@ -36,6 +37,24 @@ def test_error_names_the_lost_column_and_the_salvage(start_cluster, tmp_path, co
     assert "column 0 of volume data" in message and "firn volume salvage" in message
 
 
+def test_scrub_fails_for_a_column_without_members(start_cluster):
+    def run_scrub():
+        return cluster.start_command("scrub", "data").wait_for_output()
+
+    cluster = start_cluster(server_count=7, disks_per_server=1, agent_count=1)
+    columns = create_volume(cluster)
+    wait_for_labels(cluster)
+    begin_recovery(cluster, stopped_server_names=list_server_names(columns[-1]))
+    cluster.start_command("metadata", "rebuild", "--yes").wait_for_output()
+    declare_disks_lost(cluster, columns[-1])
+    cluster.run_command("metadata", "rebuild", "--yes")
+    finish_recovery(cluster)
+    wait_until(lambda: f'"scrubbed_replica_count": {3 * (len(columns) - 1)},' in run_scrub()[1],
+               "the other columns are verified")
+    exit_status, stdout, _ = run_scrub()
+    assert exit_status == 1 and f"column {len(columns) - 1}: it has no active member" in stdout
+
+
 @mark_known_bug("N416", is_deterministic=False)
 def test_rebuild_restores_a_volume_whose_labels_are_lost(start_cluster):
     cluster = start_cluster(server_count=8, disks_per_server=1, agent_count=1)
@@ -48,3 +67,20 @@ def test_rebuild_restores_a_volume_whose_labels_are_lost(start_cluster):
     exit_status, stdout, _ = cluster.start_command("metadata", "rebuild", "--yes").wait_for_output()
     check_promise("the volume's label" not in stdout, stdout)
     assert exit_status == 0, stdout
+
+
+@mark_known_bug("N452", is_deterministic=True)
+def test_resuming_volume_with_a_lost_column_can_be_detached(start_cluster):
+    cluster = start_cluster(server_count=7, disks_per_server=1, agent_count=2,
+                            settings={"agent.recovery_timeout": "1s"})
+    disks = create_volume(cluster)[-1]
+    cluster.run_command("volume", "attach", "data", "--agent", "agent0")
+    cluster.inject_faults("kill", ["agent0", *list_server_names(disks)])
+    declare_disks_lost(cluster, disks)
+    cluster.inject_fault("restart", "agent0")
+    detach = cluster.start_command("volume", "detach", "data", "--force")
+    exit_status, stdout, _ = detach.wait_for_output()
+    # The workaround.
+    cluster.run_refused_command("volume", "attach", "data", "--force", "--agent", "agent1")
+    cluster.run_command("volume", "delete", "data", "--yes")
+    check_promise(exit_status == 0, stdout)

@@ -67,6 +67,31 @@ def test_enter_keeps_waiting_after_its_second_check_fails(small_cluster, etcd_ga
     assert enter.wait_for_result()["in_maintenance"] and is_in_maintenance()
 
 
+@pytest.mark.parametrize("options", [[], ["--force"]], ids=["checked", "forced"])
+def test_refused_enter_keeps_the_flag_of_an_approved_one(small_cluster, etcd_gate, options):
+    enter_arguments = ["server", "maintenance", "enter"]
+    small_cluster.run_command("volume", "create", "data", "--size", MIB)
+    with etcd_gate.hold_next(WRITE_PATH, holds_response=True, key="disks/") as hold:
+        enter = CommandLine(etcd_gate.config_path).start_command(*enter_arguments, "server0")
+        hold.wait_until_reached()
+        small_cluster.run_command(*enter_arguments, "server0", *options)
+        small_cluster.run_command(*enter_arguments, "server1", "--force")
+    exit_status, stdout, stderr = enter.wait_for_output()
+    assert "maintenance" in small_cluster.wait_for_disk("server0/disk0", "up").values()
+    assert exit_status == 1 and "may remain in maintenance" in stdout + stderr
+
+
+def test_enter_clears_its_flag_after_an_error_in_its_second_check(small_cluster, etcd_gate):
+    with etcd_gate.hold_next(WRITE_PATH, holds_response=True, key="disks/") as hold:
+        enter = CommandLine(etcd_gate.config_path).start_command(
+            "server", "maintenance", "enter", "server0")
+        hold.wait_until_reached()
+        etcd_gate.put_value("volumes/invalid", "invalid")
+    exit_status, stdout, stderr = enter.wait_for_output()
+    assert exit_status == 1 and "volume 'invalid'" in stdout + stderr
+    assert "maintenance" not in small_cluster.wait_for_disk("server0/disk0", "up").values()
+
+
 def test_no_stop_is_approved_on_an_empty_etcd(cluster):
     server_names = list_volume_servers(cluster, "data")
     replace_etcd(cluster)

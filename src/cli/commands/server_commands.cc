@@ -13,6 +13,7 @@
 #include "controller/disk_administration.h"
 #include "controller/disk_loss.h"
 #include "controller/stop_check.h"
+#include "metadata/record_store.h"
 
 namespace firn {
 namespace {
@@ -112,19 +113,64 @@ CommandTask run_ok_to_stop(ClusterClient& client, const ServerArguments& argumen
                           is_safe ? 0 : 1};
 }
 
-Task<Result<void>> set_maintenance(ClusterClient& client, const SelectedServers& servers,
-                                   bool in_maintenance) {
+Task<Result<void>> clear_maintenance(ClusterClient& client, const SelectedServers& servers) {
   const std::function<Task<Result<void>>(size_t)> update = [&](size_t index) -> Task<Result<void>> {
     FIRN_CO_RETURN_IF_ERROR(
-        co_await set_disk_maintenance(*client.metadata, servers.disk_ids[index], in_maintenance));
+        co_await set_disk_maintenance(*client.metadata, servers.disk_ids[index], false));
     co_return {};
   };
   co_return co_await run_in_parallel(servers.disk_ids.size(), kUpdateConcurrency, update);
 }
 
-// Returns the last check. Without --force, the servers are in maintenance only if it is safe.
+// Writes the record even if the flag is set, so that the command that set it cannot revert it any
+// more. If the flag was unset, adds the previous value with the new revision to `undo_log`.
+Task<Result<void>> write_maintenance_flag(MetadataStore& metadata, DiskId disk_id,
+                                          std::vector<KeyValue>& undo_log) {
+  constexpr int kUnknownOutcomeCountMax = 3;
+  const std::string key = get_record_key<DiskRecord>(format_id(disk_id));
+  for (int unknown_outcome_count = 0;;) {
+    const Result<KeyValue> entry = co_await metadata.get(key);
+    FIRN_CO_RETURN_IF_ERROR(entry);
+    if (!entry->value) {
+      co_return make_error(ErrorCode::NotFound, "disk {} does not exist", format_id(disk_id));
+    }
+    Result<DiskRecord> record = decode_record<DiskRecord>(*entry->value);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    const bool was_set = std::exchange(record->in_maintenance, true);
+    const std::optional<std::string> value = encode_record(*record);
+    const Result<Revision> revision =
+        co_await metadata.compare_and_swap(key, entry->revision, value);
+    if (revision) {
+      if (!was_set) {
+        undo_log.push_back({key, entry->value, *revision});
+      }
+      co_return {};
+    }
+    if (revision.error().code != ErrorCode::Conflict &&
+        ++unknown_outcome_count == kUnknownOutcomeCountMax) {
+      co_return forward_error(revision);
+    }
+  }
+}
+
+// Skips each record that was written again, because an approval may rest on its flag. Returns the
+// number of reverted records.
+Task<size_t> revert_maintenance_flags(MetadataStore& metadata,
+                                      const std::vector<KeyValue>& undo_log) {
+  size_t reverted_count = 0;
+  for (const KeyValue& entry : undo_log) {
+    const Result<Revision> revision =
+        co_await metadata.compare_and_swap(entry.key, entry.revision, entry.value);
+    reverted_count += revision ? 1 : 0;
+  }
+  co_return reverted_count;
+}
+
+// Returns the last check. If that is an error or a refusal, `may_remain_flagged` tells whether the
+// command has written a flag that it did not revert.
 Task<Result<SelectedServers>> enter_maintenance(ClusterClient& client,
-                                                const ServerArguments& arguments) {
+                                                const ServerArguments& arguments,
+                                                bool& may_remain_flagged) {
   Runtime& runtime = *client.runtime;
   const Result<Duration> wait_duration = parse_duration(arguments.wait_duration);
   FIRN_CO_RETURN_IF_ERROR(wait_duration);
@@ -136,17 +182,25 @@ Task<Result<SelectedServers>> enter_maintenance(ClusterClient& client,
     if (!servers || (!arguments.force && servers->check.unsafe_column_count != 0)) {
       co_return servers;
     }
-    FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, true));
-    if (arguments.force) {
+    const std::vector<DiskId> disk_ids = servers->disk_ids;
+    std::vector<KeyValue> undo_log;
+    const std::function<Task<Result<void>>(size_t)> write_flag = [&](size_t index) {
+      return write_maintenance_flag(*client.metadata, disk_ids[index], undo_log);
+    };
+    const Result<void> written =
+        co_await run_in_parallel(disk_ids.size(), kUpdateConcurrency, write_flag);
+    if (!written) {
+      servers = forward_error(written);
+    } else if (!arguments.force) {
+      // Of two commands that run at once, at least one sees the other's flags in this second check.
+      servers = co_await check_servers(client, immediate, start_time);
+    }
+    if (servers && (arguments.force || servers->check.unsafe_column_count == 0)) {
       co_return servers;
     }
-    // Of two commands that run at once, at least one sees the other's flags in this second check.
-    servers = co_await check_servers(client, immediate, start_time);
-    if (!servers || servers->check.unsafe_column_count == 0) {
-      co_return servers;
-    }
-    FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, false));
-    if (runtime.get_time() >= start_time + *wait_duration) {
+    const size_t reverted_count = co_await revert_maintenance_flags(*client.metadata, undo_log);
+    may_remain_flagged = reverted_count != disk_ids.size();
+    if (!servers || runtime.get_time() >= start_time + *wait_duration) {
       co_return servers;
     }
     // The jitter separates two commands that have refused each other.
@@ -155,13 +209,19 @@ Task<Result<SelectedServers>> enter_maintenance(ClusterClient& client,
 }
 
 CommandTask run_maintenance_enter(ClusterClient& client, const ServerArguments& arguments) {
-  const auto servers = co_await enter_maintenance(client, arguments);
-  FIRN_CO_RETURN_IF_ERROR(servers);
-  if (!arguments.force && servers->check.unsafe_column_count != 0) {
-    co_return make_error(ErrorCode::Conflict,
-                         "{}. Use --wait, or --force to let those volumes stall",
-                         explain_refusal(*servers));
+  bool may_remain_flagged = false;
+  auto servers = co_await enter_maintenance(client, arguments, may_remain_flagged);
+  if (servers && !arguments.force && servers->check.unsafe_column_count != 0) {
+    servers =
+        make_error(ErrorCode::Conflict, "{}. Use --wait, or --force to let those volumes stall",
+                   explain_refusal(*servers));
   }
+  if (!servers && may_remain_flagged) {
+    servers.error().message +=
+        ". The selected servers may remain in maintenance; unless another command was approved for "
+        "them, run `firn server maintenance exit`";
+  }
+  FIRN_CO_RETURN_IF_ERROR(servers);
   co_return CommandOutput{{{"servers", servers->names}, {"in_maintenance", true}},
                           fmt::format("In maintenance: {}. Missing disks there are not replaced.\n",
                                       format_names(servers->names))};
@@ -172,7 +232,7 @@ CommandTask run_maintenance_exit(ClusterClient& client, const ServerArguments& a
   forced.force = true;  // No server stops, so an unrecorded volume is no obstacle.
   const auto servers = co_await check_servers(client, forced, client.runtime->get_time());
   FIRN_CO_RETURN_IF_ERROR(servers);
-  FIRN_CO_RETURN_IF_ERROR(co_await set_maintenance(client, *servers, false));
+  FIRN_CO_RETURN_IF_ERROR(co_await clear_maintenance(client, *servers));
   co_return CommandOutput{
       {{"servers", servers->names}, {"in_maintenance", false}},
       fmt::format("Maintenance has ended: {}.\n", format_names(servers->names))};
