@@ -413,7 +413,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N418: An unconfirmed flush of a `durable` volume blocked the guest's other volume](bug-N418-unconfirmed-durable-flush.md)
 - [N420: With three servers, one slow link stops writes repeatedly (open)](bug-N420-slow-link-of-three-servers.md)
 - [N426: A rebuild waits for a working disk that a creation never reached (open)](bug-N426-rebuild-after-interrupted-creation.md)
-- [N427: A new leader does not continue an incomplete rebuild (open)](bug-N427-rebuild-not-continued-by-new-leader.md)
+- [N427: A new leader does not continue an incomplete rebuild](bug-N427-rebuild-not-continued-by-new-leader.md)
 - [N413: A refused start after an offline migration took the volume from the running guest (partly fixed)](bug-N413-start-after-offline-migration.md)
 - [N414: The first start after an offline migration of a running domain failed](bug-N414-cold-move-fails-once.md)
 - [N419: The libvirt hook ignored a hot-plugged NBD volume with `<readonly/>`](bug-N419-readonly-plugged-volume.md)

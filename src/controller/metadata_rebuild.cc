@@ -235,7 +235,8 @@ class MetadataRebuilder {
   Task<Result<void>> restore_key(const KeyValue& entry) {
     if (entry.key == kRebuildStateKey || entry.key == kLogOffsetKey ||
         entry.key == kLacksBackupKey || entry.key == kStoreIdKey ||
-        entry.key.starts_with(kLostKeyPrefix) || entry.key.starts_with(kRestoredBackupPrefix)) {
+        entry.key == kControllerRebuildKey || entry.key.starts_with(kLostKeyPrefix) ||
+        entry.key.starts_with(kRestoredBackupPrefix)) {
       co_return {};
     }
     // Agents and controllers write their own records when they start.

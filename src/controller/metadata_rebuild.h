@@ -16,6 +16,8 @@ namespace firn {
 
 // Exists from a rebuild of an empty store until the keys of a backup are restored.
 inline constexpr const char* kLacksBackupKey = "rebuild/lacks_backup";
+// Exists while a controller's own rebuild is incomplete, so that the next leader continues it.
+inline constexpr const char* kControllerRebuildKey = "rebuild/controller";
 
 // Returns the key that exists once the keys of `backup` are restored.
 std::string get_restored_backup_key(const MetadataBackup& backup);

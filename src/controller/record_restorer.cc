@@ -1,6 +1,6 @@
 #include "controller/record_restorer.h"
 
-#include "controller/metadata_rebuild.h"
+#include "metadata/key_creation.h"
 #include "metadata/restore_detection.h"
 
 namespace firn {
@@ -12,8 +12,10 @@ RecordRestorer::RecordRestorer(ClusterContext& context) : context_(context) {
 Task<> RecordRestorer::run_restorations() {
   const RecordSelection<VolumeRecord> outdated(
       context_.volumes, [](const VolumeRecord& volume) { return volume.is_outdated; });
+  bool has_read_mark = false;
+  bool is_interrupted = false;  // An earlier leader has left its rebuild incomplete.
   while (true) {
-    bool needs_rebuild = !outdated.get_records().empty();
+    bool needs_rebuild = std::exchange(is_interrupted, false) || !outdated.get_records().empty();
     if (!needs_rebuild && has_raft_position_) {
       needs_rebuild = co_await detect_restoration();
     }
@@ -22,6 +24,11 @@ Task<> RecordRestorer::run_restorations() {
       co_await rebuild_until_complete();
     }
     co_await context_.runtime.sleep_for(context_.options.reconcile_interval);
+    if (!has_read_mark) {
+      const Result<KeyValue> mark = co_await context_.metadata.get(kControllerRebuildKey);
+      has_read_mark = mark.has_value();
+      is_interrupted = mark && mark->value;
+    }
   }
 }
 
@@ -36,11 +43,25 @@ Task<bool> RecordRestorer::detect_restoration() {
   co_return is_restored.value_or(false);
 }
 
-Task<> RecordRestorer::rebuild_until_complete() {
+Task<Result<RebuildReport>> RecordRestorer::attempt_rebuild() {
+  MetadataStore& metadata = context_.metadata;
+  FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata, kControllerRebuildKey, "1"));
   const RebuildOptions options{.request_timeout = context_.options.request_timeout};
+  Result<RebuildReport> report =
+      co_await rebuild_metadata(context_.runtime, metadata, context_.rpc, options);
+  if (report && report->is_complete) {
+    const Result<KeyValue> mark = co_await metadata.get(kControllerRebuildKey);
+    FIRN_CO_RETURN_IF_ERROR(mark);
+    const std::optional<std::string> no_value;
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await metadata.compare_and_swap(kControllerRebuildKey, mark->revision, no_value));
+  }
+  co_return report;
+}
+
+Task<> RecordRestorer::rebuild_until_complete() {
   for (Duration retry_delay{};;) {
-    const Result<RebuildReport> report =
-        co_await rebuild_metadata(context_.runtime, context_.metadata, context_.rpc, options);
+    const Result<RebuildReport> report = co_await attempt_rebuild();
     if (!report) {
       spdlog::warn("cannot rebuild the metadata: {}", report.error().message);
     } else if (report->is_complete) {

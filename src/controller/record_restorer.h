@@ -4,6 +4,7 @@
 #pragma once
 
 #include "controller/cluster_context.h"
+#include "controller/metadata_rebuild.h"
 
 namespace firn {
 
@@ -14,6 +15,7 @@ class RecordRestorer {
  private:
   Task<> run_restorations();
   Task<bool> detect_restoration();
+  Task<Result<RebuildReport>> attempt_rebuild();
   Task<> rebuild_until_complete();
 
   ClusterContext& context_;

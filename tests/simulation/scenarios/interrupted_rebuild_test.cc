@@ -1,7 +1,6 @@
 // A controller's rebuild that has restored every record and still waits for silent disks.
 #include "controller/metadata_rebuild.h"
 #include "metadata/rebuild_state.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -60,12 +59,8 @@ TEST_F(InterruptedRebuildTest, RestartedControllerCompletesTheRebuild) {
   cluster.start_node(controller);
   start_empty_servers();
   world.run_for(2min);
-  const bool was_incomplete = is_incomplete();
-  ASSERT_TRUE(world.run(rebuild_metadata(cluster.get_client(), metadata, cluster.get_rpc(), {}))
-                  .value()
-                  .is_complete);
-  ASSERT_FALSE(is_incomplete());
-  expect_known_bug("N427", [&] { EXPECT_FALSE(was_incomplete); });
+  EXPECT_FALSE(is_incomplete());
+  EXPECT_FALSE(world.run(metadata.get(kControllerRebuildKey)).value().value);
 }
 
 }  // namespace
