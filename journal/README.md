@@ -86,6 +86,7 @@ One file per design decision: the problem, the options with their figures, and w
 ## Bugs
 
 One file per bug: who found it, its cause, the fix or what was tried, the cost and the test. The README lists the [open ones](../README.md#known-issues).
+What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of N357 under K43. What remains of K78 concerns only CI.
 
 - [N1: A clone of a running volume made that volume unreadable](bug-N1-retained-bytes.md)
 - [N2: a migration's destination confirmed a flush that saved nothing](bug-N2-flush-on-destination.md)
@@ -273,7 +274,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N250: A paused guest was lost in a migration with outdated pages](bug-N250-paused-guest-lost-in-migration.md)
 - [N251: A hot-plugged volume stayed on the source of a migration](bug-N251-hot-plugged-volume-stays-on-source.md)
 - [N252: A guest that an I/O error had paused stayed paused after a migration](bug-N252-io-error-pause-after-migration.md)
-- [N253: The first migration of an idle NBD guest failed after an agent restart](bug-N253-idle-nbd-guest-cannot-migrate.md)
+- [N253: The first migration of an idle NBD guest failed after an agent restart (partly fixed)](bug-N253-idle-nbd-guest-cannot-migrate.md)
 - [N254: A guest whose only disk is an NBD snapshot was never resumed](bug-N254-snapshot-guest-not-resumed.md)
 - [N255: The service tried to reconnect the disks of a starting domain](bug-N255-reconnection-of-starting-domain.md)
 - [N256: QEMU crashed after a failed vhost-user handshake (partly fixed)](bug-N256-failed-handshake.md)
@@ -302,7 +303,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N355: A repeated attach with `migrate_from` failed after the handover (partly fixed)](bug-N355-repeated-migration-attach.md)
 - [N317: After an agent restart, a snapshot was detached from an idle client](bug-N317-idle-snapshot-client.md)
 - [N318: The end of a migration blocked writes to another volume (partly fixed)](bug-N318-ended-migration-blocks-writes.md)
-- [N364: A probe erased the last client's dependency on an unsaved flush](bug-N364-probe-erases-flush-dependency.md)
+- [N364: A probe erased the last client's dependency on an unsaved flush (partly fixed)](bug-N364-probe-erases-flush-dependency.md)
 - [N365: An orderly reboot made a saved guest restorable although its flush was lost](bug-N365-reboot-with-unsaved-flush.md)
 - [N366: A migration that was cancelled while the source's agent restarted blocked writes](bug-N366-cancelled-migration-with-restarting-source.md)
 - [N367: A volume that was closed behind a waiting request counted as open](bug-N367-disconnect-behind-waiting-request.md)
@@ -421,7 +422,7 @@ One file per bug: who found it, its cause, the fix or what was tried, the cost a
 - [N425: A salvage waited silently at a quota, and a step of the rebuild was missing](bug-N425-silent-salvage-at-quota.md)
 - [N428: A member that caught up from damaged copies hid the loss of the last write](bug-N428-catch-up-hides-damage.md)
 - [N429: A salvage stopped waiting for repairs that a restart had interrupted](bug-N429-restart-ends-salvage-wait.md)
-- [N440: A snapshot during a flatten let a project exceed its quota](bug-N440-snapshot-during-flatten.md)
+- [N440: A snapshot during a flatten let a project exceed its quota (partly fixed)](bug-N440-snapshot-during-flatten.md)
 - [N441: A refused rollback passed the quota when it was repeated](bug-N441-repeated-rollback-passes-quota.md)
 - [N442: The flatten of a clone without snapshots raises the charge (open)](bug-N442-flatten-raises-charge.md)
 - [N443: On full disks, the detach of an unchanged volume took 10 s](bug-N443-idle-detach-waits-for-timeout.md)

@@ -1,4 +1,4 @@
-# N253: The first migration of an idle NBD guest failed after an agent restart
+# N253: The first migration of an idle NBD guest failed after an agent restart (partly fixed)
 
 **Found by:** An independent tester (a model), clients part.
 

@@ -1,4 +1,4 @@
-# N364: A probe erased the last client's dependency on an unsaved flush
+# N364: A probe erased the last client's dependency on an unsaved flush (partly fixed)
 
 **Found by:** An independent tester (a model), review of the fixes of N220, N300 and N318.
 

@@ -1,4 +1,4 @@
-# N413: A refused start after an offline migration took the volume from the running guest
+# N413: A refused start after an offline migration took the volume from the running guest (partly fixed)
 
 **Found by:** An independent tester (a model), clients part.
 

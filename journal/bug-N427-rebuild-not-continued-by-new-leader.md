@@ -8,7 +8,7 @@
 
 **Fix:** A controller stores `rebuild/controller` before each attempt, and deletes it after a complete one. A new leader that finds the key continues the rebuild. `rebuild/state` cannot serve: `firn metadata restore` sets it too, and a controller's rebuild lacks the backup, so it could complete without the volumes that only the backup names. A restore skips the new key.
 
-**Cost:** One etcd read per leadership, and up to three requests per attempt. Controllers of earlier releases ignore the key.
+**Cost:** One etcd read per leadership, and up to three requests per attempt. A new leader continues the rebuild only after one `reconcile_interval`. Controllers of earlier releases ignore the key.
 
 **Also tried:** Reading the key at the start of a leadership instead of one `reconcile_interval` later. That changed the workloads that `OverloadPacingTest` draws, and one (73 MB/s, writes of 16 KiB at depth 9) had a longest write of 119 ms, against the test's limit of 100 ms. That is K63, which stays open. The later read keeps the test's workloads; it does not remove that delay.
 

@@ -1,4 +1,4 @@
-# N440: A snapshot during a flatten let a project exceed its quota
+# N440: A snapshot during a flatten let a project exceed its quota (partly fixed)
 
 **Found by:** An independent tester (a model), review of the fixes of N400 and N401.
 
