@@ -417,7 +417,11 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N427: A new leader does not continue an incomplete rebuild](bug-N427-rebuild-not-continued-by-new-leader.md)
 - [N413: A refused start after an offline migration took the volume from the running guest (partly fixed)](bug-N413-start-after-offline-migration.md)
 - [N414: The first start after an offline migration of a running domain failed](bug-N414-cold-move-fails-once.md)
-- [N419: The libvirt hook ignored a hot-plugged NBD volume with `<readonly/>`](bug-N419-readonly-plugged-volume.md)
+- [N419: The libvirt hook ignored a hot-plugged NBD volume with `<readonly/>` (partly fixed)](bug-N419-readonly-plugged-volume.md)
+- [N460: The stop of a read-only user took the disk from a migrated writer](bug-N460-readonly-stop-cancels-migration.md)
+- [N461: Two domains could not share a volume with `<readonly/>`](bug-N461-shared-readonly-volume.md)
+- [N462: A directory named `*.xml` failed every incoming live migration](bug-N462-directory-among-definitions.md)
+- [N463: A domain with a snapshot's export could not start while etcd was down](bug-N463-snapshot-start-needs-etcd.md)
 - [N424: An export or attach did not name a lost column](bug-N424-unnamed-lost-column.md)
 - [N425: A salvage waited silently at a quota, and a step of the rebuild was missing](bug-N425-silent-salvage-at-quota.md)
 - [N428: A member that caught up from damaged copies hid the loss of the last write](bug-N428-catch-up-hides-damage.md)

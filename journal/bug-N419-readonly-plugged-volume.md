@@ -6,8 +6,10 @@
 
 **Cause:** The export name of a snapshot cannot be told from that of a volume, so the hook took every read-only disk for a snapshot.
 
-**Fix:** The hook looks up the attachment id of such a disk in `volume list`, as it does for a vhost-user-blk disk without an alias. A snapshot's id is not in that list.
+**Fix:** The `restore` hook looks up the attachment id of such a disk in `volume list`, as it does for a vhost-user-blk disk without an alias. A snapshot's id is not in that list.
 
-**Cost:** The hooks of a domain with a snapshot's NBD export run `volume list`, so its start needs etcd. A domain cannot start with the socket of a volume that another domain uses, now also if either has `<readonly/>`.
+**Still open:** The live migration fails. The same lookup in all hooks made it work, but they assume that an attachment has one domain. That caused [N460](bug-N460-readonly-stop-cancels-migration.md), [N461](bug-N461-shared-readonly-volume.md) and [N463](bug-N463-snapshot-start-needs-etcd.md), and was undone. A fix must keep a reader's migration from moving an attachment that other domains use on the source, which the destination's hook cannot see.
 
-**Test:** `regression/test_libvirt_incoming.py::test_hot_plugged_readonly_volume_migrates` and `test_restore_is_refused_after_a_write_to_a_hot_plugged_readonly_volume`.
+**Cost:** The restore of a domain with a snapshot's NBD export runs `volume list`, so it needs etcd.
+
+**Test:** `regression/test_libvirt_incoming.py::test_restore_is_refused_after_a_write_to_a_hot_plugged_readonly_volume`. `test_hot_plugged_readonly_volume_migrates` is expected to fail.

@@ -112,8 +112,7 @@ class Domain:
     name: str = ""
     uuid: str = ""
     disks: list[Disk] = dataclasses.field(default_factory=list)
-    # Of vhost-user-blk disks without an alias, which libvirt drops if the volume's name has a dot,
-    # and of read-only NBD disks, whose export name may be that of a volume or of a snapshot.
+    # Of vhost-user-blk disks without an alias, which libvirt drops if the volume's name has a dot.
     unnamed_socket_paths: list[str] = dataclasses.field(default_factory=list)
     vhost_user_paths: dict[str, Path] = dataclasses.field(default_factory=dict)  # By disk alias.
     nbd_paths: list[Path] = dataclasses.field(default_factory=list)  # Includes snapshots.
@@ -121,6 +120,9 @@ class Domain:
     nbd_device_paths: dict[str, Path] = dataclasses.field(default_factory=dict)
     runtime_id: str = ""  # Changes with each start.
     migration_tokens: list[str] = dataclasses.field(default_factory=list)  # From the metadata.
+    # Of read-only NBD disks without a link, which may be volumes or snapshots. Only a restore
+    # checks them: other domains may share their attachments, which must not move or end.
+    readonly_socket_paths: list[str] = dataclasses.field(default_factory=list)
 
 
 @dataclasses.dataclass
@@ -188,6 +190,7 @@ def parse_domain(xml: bytes) -> Domain:
 
     disks = {}
     unnamed_socket_paths = []
+    readonly_socket_paths = []
     vhost_user_paths = {}
     nbd_paths = []
     nbd_device_paths = {}
@@ -205,7 +208,7 @@ def parse_domain(xml: bytes) -> Domain:
             elif is_writable:
                 disks[export[1]] = Disk(export[1], export[2], socket_path)
             else:
-                unnamed_socket_paths.append(socket_path)
+                readonly_socket_paths.append(socket_path)
             nbd_paths.append(path)
             if source in element and (device := element.find("privateData/qom")) is not None:
                 nbd_device_paths[device.get("name", "")] = path
@@ -226,7 +229,7 @@ def parse_domain(xml: bytes) -> Domain:
     return Domain(
         root.findtext("name", ""), root.findtext("uuid", ""), list(disks.values()),
         unnamed_socket_paths, vhost_user_paths, nbd_paths, nbd_device_paths, root.get("id", ""),
-        [token for element in entries if (token := element.get("token"))],
+        [token for element in entries if (token := element.get("token"))], readonly_socket_paths,
     )
 
 
@@ -565,7 +568,7 @@ def is_migration_offline(owner: Owner) -> bool:
         with contextlib.suppress(FileNotFoundError):  # The host has no definitions.
             for path in DEFINITION_DIRECTORY.iterdir():  # The domain may have been renamed.
                 with contextlib.suppress(FileNotFoundError):
-                    if path.suffix == ".xml" and token in path.read_bytes():
+                    if path.suffix == ".xml" and path.is_file() and token in path.read_bytes():
                         return True
     except OSError as error:
         raise HookError(
@@ -767,6 +770,7 @@ def check_restorable(domain: Domain, xml: bytes) -> bytes:
 
     Returns `xml` with links in place of the sockets of attachments that have ended.
     """
+    domain.unnamed_socket_paths += domain.readonly_socket_paths
     resolve_unnamed_disks(domain)
     for socket_path in domain.unnamed_socket_paths:
         if not Path(socket_path).exists():

@@ -139,11 +139,14 @@ def start_guest_with_readonly_disk(cluster, host):
     return attachment
 
 
+@mark_known_bug("N419", is_deterministic=True)
 def test_hot_plugged_readonly_volume_migrates(cluster, hosts):
     """N419."""
     source, destination = hosts
     start_guest_with_readonly_disk(cluster, source)
-    migrate_live(cluster, source, destination)
+    result = source.try_migration("guest", destination, "--persistent")
+    check_promise(result.returncode == 0, result.stderr)
+    wait_until(lambda: get_agents(cluster) == ("agent1", None), "the source detaches")
     destination.run_virsh("managedsave", "guest")
     destination.run_virsh("start", "guest")
     assert cluster.get_volume_status("volume")["connection_count"] == 1
@@ -158,3 +161,56 @@ def test_restore_is_refused_after_a_write_to_a_hot_plugged_readonly_volume(clust
     host.run_virsh("managedsave", "guest")
     run_tool("qemu-io", "-f", "raw", "-c", "write -P 1 0 512", attachment["uri"])
     assert "after this image" in host.try_virsh("start", "guest").stderr
+
+
+def attach_shared_volume(cluster):
+    """Returns the XML of a writable disk and of a read-only disk."""
+    disk_xml = cluster.run_command(
+        "volume", "attach", "volume", "--max-connections", "2"
+    )["libvirt_xml"]
+    return disk_xml, disk_xml.replace("</disk>", "<readonly/></disk>")
+
+
+def test_stop_of_a_readonly_user_leaves_the_volume_with_its_migrated_writer(cluster, hosts):
+    """N460."""
+    source, destination = hosts
+    for name, disk_xml in zip(("guest", "reader"), attach_shared_volume(cluster)):
+        source.define_empty_domain(name, "")
+        source.run_virsh("start", name)
+        source.plug_disk(name, disk_xml)
+    result = source.try_migration("guest", destination)
+    assert result.returncode == 0, result.stderr
+    source.run_virsh("destroy", "reader")
+    assert "agent1" in get_agents(cluster)
+    destination.run_disk_command("guest", 0, "write 0 4096")
+    wait_until(lambda: get_agents(cluster) == ("agent1", None), "the source detaches")
+
+
+def test_domains_start_and_are_restored_with_a_shared_readonly_volume(cluster, hosts):
+    """N461."""
+    host, _ = hosts
+    _, readonly_xml = attach_shared_volume(cluster)
+    for name in ("first", "second"):
+        host.define_empty_domain(name, readonly_xml)
+        host.run_virsh("start", name)
+    host.run_virsh("managedsave", "second")
+    host.run_virsh("start", "second")
+    assert host.run_virsh("domstate", "--reason", "second") == "running (restored)"
+
+
+def test_migration_ignores_a_directory_among_the_definitions(cluster, hosts):
+    """N462."""
+    source, destination = hosts
+    start_guest(cluster, source)
+    (destination.directory / "etc/qemu/backup.xml").mkdir(parents=True)
+    migrate_live(cluster, source, destination)
+
+
+def test_domain_with_a_snapshot_starts_while_firn_commands_fail(cluster, hosts):
+    """N463. They fail while etcd is down."""
+    host, _ = hosts
+    cluster.run_command("snapshot", "create", "volume@first")
+    attachment = cluster.run_command("volume", "attach", "volume@first")
+    host.define_empty_domain("guest", attachment["libvirt_xml"])
+    host.wrap_program("firn", "exit 1")
+    host.run_virsh("start", "guest")
