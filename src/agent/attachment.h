@@ -87,6 +87,12 @@ class Attachment {
       endpoint_->get_order().add_barriers();
     }
   }
+  // See CrossVolumeOrder::extend_barriers().
+  void extend_barriers() const {
+    if (endpoint_) {
+      endpoint_->get_order().extend_barriers();
+    }
+  }
   // See CrossVolumeOrder::add_barriers_of_absent_clients().
   void add_barriers_of_absent_clients() {
     if (endpoint_) {

@@ -21,6 +21,7 @@ constexpr Duration kDrainTimeout = 1s;
 // Without the checkpoint, the destination replays the log.
 constexpr Duration kCheckpointTimeout = 2s;
 constexpr Duration kRetiredPollInterval = 50ms;
+constexpr Duration kBarrierExtensionInterval = 50ms;
 constexpr Duration kPreloadInterval = 2s;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kSourceSaveTimeout = 1min;
@@ -50,6 +51,23 @@ bool is_unwritten_successor(const VolumeRecord& record, const Attachment& attach
          record.attachment->source_id == source_id && !record.incoming &&
          source != record.ended_attachments.end() && source->has_current_content &&
          !record.lease_wait_pending && status.written_bytes == 0 && status.zeroed_bytes == 0;
+}
+
+Task<Result<void>> check_migration_pending(MetadataStore& metadata, HandOverRequest request) {
+  const Result<VolumeRecord> record = co_await get_volume(metadata, request.name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (!has_incoming_attachment(*record, request.incoming_id)) {
+    co_return make_error(ErrorCode::Conflict, "volume {} has no incoming attachment {}",
+                         request.name, format_id(request.incoming_id));
+  }
+  co_return Result<void>{};
+}
+
+Task<> extend_barriers_periodically(Clock& clock, std::shared_ptr<Attachment> attachment) {
+  while (true) {
+    attachment->extend_barriers();
+    co_await clock.sleep_for(kBarrierExtensionInterval);
+  }
 }
 
 }  // namespace
@@ -332,16 +350,17 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
   const auto found = find_attachment(request.name, request.source_id);
   FIRN_CO_RETURN_IF_ERROR(found);
   // A source does not pause for a cancelled migration, nor while the metadata store is down.
-  const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, request.name);
-  FIRN_CO_RETURN_IF_ERROR(record);
-  if (!has_incoming_attachment(*record, request.incoming_id)) {
-    co_return make_error(ErrorCode::Conflict, "volume {} has no incoming attachment {}",
-                         request.name, format_id(request.incoming_id));
-  }
+  const Result<void> pending = co_await check_migration_pending(environment_.metadata, request);
+  FIRN_CO_RETURN_IF_ERROR(pending);
   if (!(*found)->check_handover_order()) {
     // The barriers may end before a repeated request arrives. A detach must not wait for them.
     permit = {};
     co_await wait_for_handover_order(**found);
+    TaskScope extension_task;
+    extension_task.spawn(extend_barriers_periodically(runtime, *found));
+    const Result<void> still_pending =
+        co_await check_migration_pending(environment_.metadata, request);
+    FIRN_CO_RETURN_IF_ERROR(still_pending);
     if (slot->mutex.is_held() || slot->attachment != *found || !(*found)->is_serving()) {
       co_return make_busy_error();
     }

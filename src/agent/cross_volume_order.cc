@@ -25,8 +25,9 @@ constexpr Duration kSourceTimeout = 1s;
 // After a restart, a client that has not reconnected in this time may have closed the volume.
 constexpr Duration kWriterMarkerTimeout = 20s;
 
-Task<Result<void>> wait_for_source_writes(std::shared_ptr<OwnerClient> source) {
-  co_return co_await source->flush(true);
+Task<Result<void>> wait_for_source_writes(std::shared_ptr<OwnerClient> source,
+                                          bool allows_sync_fallback) {
+  co_return co_await source->flush(true, allows_sync_fallback);
 }
 
 }  // namespace
@@ -624,7 +625,13 @@ bool CrossVolumeOrder::has_saved_all_flushes() const {
 
 Task<Result<void>> CrossVolumeOrder::wait_for_acknowledged_flushes() {
   if (volume_ == nullptr) {
-    return run_with_timeout(runtime_, kSourceTimeout, wait_for_source_writes(source_));
+    // One sync of an earlier release suffices only after the switchover. A write indicates that,
+    // and must not wait for a handover that nothing may request. A barrier can wait.
+    const bool has_writer = std::ranges::any_of(clients_, [this](const auto& entry) {
+      return entry.second.has_early_flush_marker &&
+             has_foreign_marker(entry.first, MarkerKind::Writer);
+    });
+    return run_with_timeout(runtime_, kSourceTimeout, wait_for_source_writes(source_, has_writer));
   }
   volume_->set_flushes_wait(true);
   return volume_->drain();

@@ -71,6 +71,8 @@ class CrossVolumeOrder {
   void prepare_agent_stop();
   // For a handover, after which this attachment cannot see its clients leave.
   void add_barriers() { add_barriers(/*includes_connected=*/true); }
+  // Restarts the minimum duration of the current barriers, even if no flush is pending.
+  void extend_barriers() { last_barrier_time_ = runtime_.get_time(); }
   // For the clients that have not reconnected, and so may have left unnoticed.
   void add_barriers_of_absent_clients() { add_barriers(/*includes_connected=*/false); }
 

@@ -40,8 +40,9 @@ class OwnerClient {
 
   // Reads the volume as the attachment's own client would.
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size);
-  // See ForwardFlushRequest.
-  Task<Result<void>> flush(bool must_save);
+  // See ForwardFlushRequest. An agent of an earlier release lacks it. With `allows_sync_fallback`,
+  // that agent syncs once, and still acknowledges later flushes early. Otherwise the call fails.
+  Task<Result<void>> flush(bool must_save, bool allows_sync_fallback = true);
 
  private:
   MetadataStore& metadata_;

@@ -505,6 +505,25 @@ TEST_F(CrossVolumeTest, MigrationWaitsForAVolumeThatWasClosedOnTwoConnections) {
   expect_data_write_waits_for_log(destination_client);
 }
 
+TEST_F(CrossVolumeTest, SourceServesWithoutMetadataAfterACancellationDuringTheBarrier) {
+  connect(data_volume, client);
+  flush_log_early();
+  open_data_destination();
+  connect(data_volume, destination_client);
+  ASSERT_FALSE(start(write_counter(data_volume, 1)));
+  const DetachVolumeRequest cancel{data_volume.name, true, data_volume.attachment.attachment_id};
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), cancel))));
+  world.get_metadata_service().set_available(false);
+  world.get_network().heal_partitions();
+  world.run_for(5s);
+
+  const nbd::Request request{.command = nbd::Command::WriteZeroes, .size = kSectorBytes};
+  const Outcome& written = start(run_request(*source_data_connection, request, {}));
+  world.run_for(5s);
+  EXPECT_TRUE(has_succeeded(written));
+  world.get_metadata_service().set_available(true);
+}
+
 TEST_F(CrossVolumeTest, MigrationWaitsForAVolumeThatWasClosedDuringAnAgentRestart) {
   close_log_during_agent_restart();
   connect(data_volume, client);
