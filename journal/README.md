@@ -435,3 +435,4 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N452: A resuming volume with a lost column cannot be detached (open)](bug-N452-resuming-volume-with-lost-column.md)
 - [N470: A destination trusts one sync of a source of 5078e2d before the switchover (narrowed, open)](bug-N470-barrier-with-earlier-source.md)
 - [N471: A cancelled migration paused its source until etcd returned](bug-N471-cancellation-during-barrier.md)
+- [N472: Two memberships with one version kept a rebuild from completing (partly fixed)](bug-N472-forked-membership-blocks-rebuild.md)

@@ -38,6 +38,23 @@ VolumeRecord get_labeled_record(const VolumeEvidence& evidence) {
       .value_or(VolumeRecord());
 }
 
+// A store that was rolled back can assign a version twice. Only active members decide what is
+// saved, so either membership serves if the two agree on those.
+bool is_equivalent_fork(const ColumnState& first, const ColumnState& second) {
+  const auto list_active_ids = [](const ColumnState& state) {
+    std::set<DiskId> disk_ids;
+    for (const ColumnMember& member : state.membership.members) {
+      if (member.state == MemberState::Active) {
+        disk_ids.insert(member.disk_id);
+      }
+    }
+    return disk_ids;
+  };
+  return first.generation == second.generation &&
+         first.membership.version == second.membership.version &&
+         first.membership != second.membership && list_active_ids(first) == list_active_ids(second);
+}
+
 // The disks learn only what the store has committed, so this proves that the store was rolled back.
 bool is_behind_disks(const VolumeRecord& record, const VolumeEvidence& evidence) {
   return record.is_outdated || evidence.generation > record.generation ||
@@ -741,7 +758,11 @@ class MetadataRebuilder {
       co_return make_error(reply.error().code, "disk {}: {}", disks_.at(target.disk_id).name,
                            reply.error().message);
     }
-    if (reply->status.newer_state) {
+    if (const std::optional<ColumnState>& state = reply->status.newer_state) {
+      if (is_equivalent_fork(*state, target.state)) {
+        target.state = *state;
+        co_return co_await fence_replica(std::move(target), evidence);
+      }
       co_return make_error(ErrorCode::Conflict, "column {} changed during the rebuild",
                            target.column_id.index);
     }
