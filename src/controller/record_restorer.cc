@@ -1,6 +1,7 @@
 #include "controller/record_restorer.h"
 
 #include "metadata/key_creation.h"
+#include "metadata/rebuild_state.h"
 #include "metadata/restore_detection.h"
 
 namespace firn {
@@ -25,9 +26,9 @@ Task<> RecordRestorer::run_restorations() {
     }
     co_await context_.runtime.sleep_for(context_.options.reconcile_interval);
     if (!has_read_mark) {
-      const Result<KeyValue> mark = co_await context_.metadata.get(kControllerRebuildKey);
-      has_read_mark = mark.has_value();
-      is_interrupted = mark && mark->value;
+      const Result<bool> detected = co_await detect_interrupted_rebuild();
+      has_read_mark = detected.has_value();
+      is_interrupted = detected.value_or(false);
     }
   }
 }
@@ -43,6 +44,26 @@ Task<bool> RecordRestorer::detect_restoration() {
   co_return is_restored.value_or(false);
 }
 
+Task<Result<bool>> RecordRestorer::detect_interrupted_rebuild() {
+  const Result<KeyValue> mark = co_await context_.metadata.get(kControllerRebuildKey);
+  FIRN_CO_RETURN_IF_ERROR(mark);
+  if (!mark->value) {
+    co_return false;
+  }
+  const Result<bool> is_incomplete = co_await is_rebuild_incomplete(context_.metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_incomplete);
+  if (!*is_incomplete) {  // An operator has completed it.
+    FIRN_CO_RETURN_IF_ERROR(co_await delete_mark(*mark));
+  }
+  co_return *is_incomplete;
+}
+
+Task<Result<Revision>> RecordRestorer::delete_mark(KeyValue mark) {
+  const std::optional<std::string> no_value;
+  co_return co_await context_.metadata.compare_and_swap(kControllerRebuildKey, mark.revision,
+                                                        no_value);
+}
+
 Task<Result<RebuildReport>> RecordRestorer::attempt_rebuild() {
   MetadataStore& metadata = context_.metadata;
   FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata, kControllerRebuildKey, "1"));
@@ -52,9 +73,7 @@ Task<Result<RebuildReport>> RecordRestorer::attempt_rebuild() {
   if (report && report->is_complete) {
     const Result<KeyValue> mark = co_await metadata.get(kControllerRebuildKey);
     FIRN_CO_RETURN_IF_ERROR(mark);
-    const std::optional<std::string> no_value;
-    FIRN_CO_RETURN_IF_ERROR(
-        co_await metadata.compare_and_swap(kControllerRebuildKey, mark->revision, no_value));
+    FIRN_CO_RETURN_IF_ERROR(co_await delete_mark(*mark));
   }
   co_return report;
 }

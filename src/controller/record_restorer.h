@@ -15,6 +15,8 @@ class RecordRestorer {
  private:
   Task<> run_restorations();
   Task<bool> detect_restoration();
+  Task<Result<bool>> detect_interrupted_rebuild();
+  Task<Result<Revision>> delete_mark(KeyValue mark);
   Task<Result<RebuildReport>> attempt_rebuild();
   Task<> rebuild_until_complete();
 

@@ -369,6 +369,8 @@ Task<Result<void>> Repairer::compare_with_members(Column& column, CatchUp& catch
 
 Result<void> Repairer::add_corrupt_blocks(Column& column, MissingBlocks lost,
                                           std::span<const PeerListing> listings, SpaceUse use) {
+  const ManifestExtent* required = column.find_manifest_extent(lost.identity.id);
+  record_damage(disk_.get_id(), column, lost, required == nullptr ? 0 : required->block_count);
   lost.blocks.intersect(find_blocks_in_all_listings(listings, lost.identity.id));
   if (!lost.blocks.empty()) {
     const auto extent = disk_.find_or_create_extent(column, lost.identity, use);
@@ -448,8 +450,6 @@ Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool 
     if (column.is_extent_deleted(lost.identity.id)) {
       continue;
     }
-    const ManifestExtent* required = column.find_manifest_extent(lost.identity.id);
-    record_damage(disk_.get_id(), column, lost, required == nullptr ? 0 : required->block_count);
     FIRN_CO_RETURN_IF_ERROR(add_corrupt_blocks(column, lost, *listings, SpaceUse::Repair));
   }
   co_await disk_.store_damaged_ranges();

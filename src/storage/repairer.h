@@ -65,8 +65,8 @@ class Repairer {
   // not answer.
   Task<Result<void>> fetch_from_all_members(Column& column, BlockFetcher& fetcher,
                                             std::vector<MissingBlocks>& missing);
-  // Counts the blocks of `lost` that all `listings` have as stored. They may have been saved, so
-  // recovery must find them corrupt here, and not absent.
+  // Records `lost` as damage, and counts its blocks that all `listings` have as stored. They may
+  // have been saved, so recovery must find them corrupt here, and not absent.
   Result<void> add_corrupt_blocks(Column& column, MissingBlocks lost,
                                   std::span<const PeerListing> listings, SpaceUse use);
   // Does so for the blocks that a comparison could not fetch.

@@ -305,6 +305,18 @@ def test_old_image_hides_no_damage_of_the_last_log_entry(start_cluster):
     assert exit_status == 1 and "data_loss" in output, f"the loss is not reported: {output}"
 
 
+def test_old_image_reports_a_block_that_no_other_member_can_read(cluster):
+    cluster.run_command("volume", "create", "data", "--size", MIB)
+    path, image_path = cluster.get_disk_path("server0/disk0"), cluster.directory / "image"
+    run_tool("cp", "--sparse=always", path, image_path)
+    write_volume(cluster, MIB)
+    damage_all_copies(cluster, get_marker(1, 0))
+    cluster.inject_fault("kill", "server0")
+    image_path.replace(path)
+    cluster.inject_fault("restart", "server0")
+    wait_until(lambda: "damaged_range" in list_problem_codes(cluster), "the damage is reported")
+
+
 @pytest.mark.parametrize("damaged_seeds", [[1, 3], [2, 3], [1], [2]], ids=str)
 def test_unreadable_record_before_the_checkpoint_hides_no_loss_after_it(start_cluster,
                                                                         damaged_seeds):

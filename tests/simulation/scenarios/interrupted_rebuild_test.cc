@@ -63,5 +63,19 @@ TEST_F(InterruptedRebuildTest, RestartedControllerCompletesTheRebuild) {
   EXPECT_FALSE(world.run(metadata.get(kControllerRebuildKey)).value().value);
 }
 
+TEST_F(InterruptedRebuildTest, NextLeaderDoesNotRepeatARebuildThatTheOperatorHasCompleted) {
+  Cluster::kill_node(controller);
+  start_empty_servers();
+  ASSERT_TRUE(world.run(rebuild_metadata(cluster.get_client(), metadata, cluster.get_rpc(), {}))
+                  .value()
+                  .is_complete);
+  Cluster::kill_node(get_server(3));
+  Cluster::kill_node(get_server(4));
+  cluster.start_node(controller);
+  world.run_for(1min);
+  EXPECT_FALSE(is_incomplete());
+  EXPECT_FALSE(world.run(metadata.get(kControllerRebuildKey)).value().value);
+}
+
 }  // namespace
 }  // namespace firn::sim
