@@ -212,7 +212,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N270: On an old etcd, the guest of an ended attachment could begin a migration](bug-N270-ended-attachment-migrates-on-old-etcd.md)
 - [N271: The simulated operator left a server in maintenance](bug-N271-simulated-maintenance-never-ends.md)
 - [N272: A sweep outlasted every simulated generation (no product bug)](bug-N272-sweep-outlasts-simulated-generation.md)
-- [N273: Replicas of an undone widening block every later one (open)](bug-N273-orphan-columns-block-widening.md)
+- [N273: Replicas of an undone widening block every later one](bug-N273-orphan-columns-block-widening.md)
 - [K54: A detached volume kept its garbage after a rename (partly fixed)](bug-K54-garbage-after-rename.md)
 - [N202: Small detached volumes kept garbage that counted as free](bug-N202-small-detached-garbage.md)
 - [N203: A large overwrite waits on a full cluster (open)](bug-N203-large-overwrite-waits.md)

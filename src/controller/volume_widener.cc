@@ -227,6 +227,13 @@ Task<Result<void>> VolumeWidener::add_columns(VolumeRecord volume, Plan plan) {
     const Result<VolumeRecord> appended =
         co_await update_if_unchanged(context_.metadata, *reserved, append_columns);
     result = appended ? Result<void>() : forward_error(appended);
+  } else if (has_error_code(result, ErrorCode::Fenced)) {
+    const Result<void> dropped = co_await drop_orphan_replicas(*reserved);
+    if (!dropped) {
+      result =
+          make_error(ErrorCode::Fenced, "{}; cannot drop the replicas of an earlier widening: {}",
+                     result.error().message, dropped.error().message);
+    }
   }
   if (!result) {
     for (const ReplicaTarget& target : list_replica_targets(widened, volume.columns.size())) {
@@ -256,6 +263,66 @@ Task<Result<void>> VolumeWidener::create_replicas(const VolumeRecord& widened,
     return context_.call_replica(std::move(request), context_.options.request_timeout);
   };
   co_return co_await run_in_parallel(targets.size(), kConcurrentRequestCountMax.get(), create);
+}
+
+Task<Result<std::vector<ReplicaTarget>>> VolumeWidener::list_orphan_replicas(
+    const VolumeRecord& volume) {
+  std::vector<DiskRecord> disks = context_.list_disks();
+  std::erase_if(disks, [](const DiskRecord& disk) { return disk.state == DiskState::Lost; });
+  std::vector<ReplicaTarget> orphans;
+  const Step list = [&](size_t index) -> Task<Result<void>> {
+    const DiskId disk_id = disks[index].id;
+    const ListColumnsRequest request{disk_id};
+    const auto reply =
+        co_await context_.call_disk(disk_id, request, context_.options.request_timeout);
+    FIRN_CO_RETURN_IF_ERROR(reply);
+    for (const ColumnSummary& column : reply->columns) {
+      const Generation generation = column.state.generation;
+      if (column.column_id.volume_id != volume.id ||
+          column.column_id.index < volume.columns.size() || generation == 0) {
+        continue;
+      }
+      if (column.used_bytes != 0 || generation >= volume.generation) {
+        co_return make_error(
+            ErrorCode::Conflict, "column {} on disk {} may be in use: used_bytes={} generation={}",
+            column.column_id.index, context_.describe_disk(disk_id), column.used_bytes, generation);
+      }
+      orphans.push_back({disk_id, column.column_id, column.state});
+    }
+    co_return {};
+  };
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await run_in_parallel(disks.size(), context_.options.metadata_concurrency, list));
+  co_return orphans;
+}
+
+// All members have installed the generation of `volume`, so a writer in the lower generation of an
+// orphan can no longer commit a root. A later writer makes the disk reject the drop.
+Task<Result<void>> VolumeWidener::drop_orphan_replicas(const VolumeRecord& volume) {
+  const Result<std::vector<ReplicaTarget>> orphans = co_await list_orphan_replicas(volume);
+  FIRN_CO_RETURN_IF_ERROR(orphans);
+  // A root can count a column that has no extent, but its writer has fenced that column.
+  for (const ReplicaTarget& orphan : *orphans) {
+    const FenceRequest request{.target = orphan, .accepts_uncompared = true};
+    const auto reply =
+        co_await context_.call_disk(orphan.disk_id, request, context_.options.request_timeout);
+    FIRN_CO_RETURN_IF_ERROR(reply);
+    if (reply->status.newer_state || reply->writer) {
+      co_return make_error(ErrorCode::Conflict, "a writer may have fenced column {} on disk {}",
+                           orphan.column_id.index, context_.describe_disk(orphan.disk_id));
+    }
+  }
+  // An attempt of another controller changes the record before it creates a replica.
+  const auto keep_record = [](VolumeRecord& /*record*/) {};
+  FIRN_CO_RETURN_IF_ERROR(co_await update_if_unchanged(context_.metadata, volume, keep_record));
+  for (const ReplicaTarget& orphan : *orphans) {
+    DropColumnRequest request{orphan};
+    request.target.state.membership = {.version = orphan.state.membership.version + 1};
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await context_.call_replica(request, context_.options.request_timeout));
+    backoffs_.erase(volume.id);
+  }
+  co_return {};
 }
 
 Task<> VolumeWidener::run_releases() {

@@ -35,6 +35,12 @@ class VolumeWidener {
   // Fails unless every member accepts the state that `volume` has for it.
   Task<Result<void>> install_states(const VolumeRecord& volume);
   Task<Result<void>> create_replicas(const VolumeRecord& widened, uint32_t first_column_index);
+  // The replicas beyond the columns of `volume` that have a generation, which a rollback of the
+  // metadata store leaves. Fails if a disk does not respond, or if one of them has an extent or at
+  // least the generation of `volume`.
+  Task<Result<std::vector<ReplicaTarget>>> list_orphan_replicas(const VolumeRecord& volume);
+  // Drops none of them unless all are unused. Requires a successful install_states(volume).
+  Task<Result<void>> drop_orphan_replicas(const VolumeRecord& volume);
 
   Task<> run_releases();
   // Lets writers use the added columns, once a rebuild of the metadata would find them.

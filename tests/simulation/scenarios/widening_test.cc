@@ -1,11 +1,11 @@
 // Volumes that gain columns when servers join.
+#include "base/checksum.h"
 #include "controller/cluster_context.h"
 #include "controller/disk_administration.h"
 #include "controller/metadata_rebuild.h"
 #include "metadata/record_store.h"
 #include "rpc/peer_messages.h"
 #include "simulation/cluster/snapshot_client.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -80,6 +80,43 @@ class WideningTest : public testing::Test, protected Scenario {
     return world.run(rebuild_metadata(client, client.get_metadata_store(), cluster.get_rpc(), {}));
   }
 
+  // Rolls the store back across a widening that has no label yet. Leaves the controller stopped.
+  void create_orphan_replicas() {
+    const KeyValueList snapshot = world.get_metadata_service().list_values("");
+    start_late_servers();
+    ASSERT_TRUE(world.run_until([&] { return volume.read_record().columns.size() > 1; }, 10s));
+    const VolumeRecord widened = volume.read_record();
+    orphans = list_replica_targets(widened, 1);
+    Node& controller = cluster.get_node(Role::Controller, 0);
+    Cluster::kill_node(controller);
+    volume.allow_ends();
+    world.get_metadata_service().restore_values(snapshot);
+    ASSERT_EQ(run_rebuild().value().restored_volumes.at(0).columns.size(), 1);
+    // Delayed requests of the controller give the added replicas a generation.
+    for (const ReplicaTarget& target : orphans) {
+      ASSERT_TRUE(is_success(
+          world.run(cluster.call(find_server(target.disk_id), HeartbeatRequest{target}))));
+    }
+  }
+
+  Node& find_server(DiskId disk_id) {
+    return *std::ranges::find(cluster.get_nodes(), std::vector{disk_id}, &Node::disk_ids);
+  }
+
+  void expect_orphans_kept() {
+    cluster.start_node(cluster.get_node(Role::Controller, 0));
+    world.run_for(30s);
+    EXPECT_EQ(volume.read_record().columns.size(), 1);
+    for (const ReplicaTarget& orphan : orphans) {
+      const ListColumnsRequest request{orphan.disk_id};
+      const auto reply = world.run(cluster.call(find_server(orphan.disk_id), request));
+      EXPECT_EQ(
+          std::ranges::count(reply.value().columns, orphan.column_id, &ColumnSummary::column_id),
+          1);
+    }
+  }
+
+  std::vector<ReplicaTarget> orphans;
   std::deque<VolumeClient> clones;
   std::deque<SnapshotClient> snapshots;
 };
@@ -210,28 +247,33 @@ TEST_F(WideningTest, RestoresARecordThatWasRolledBackAcrossTheWidening) {
 }
 
 TEST_F(WideningTest, IsRepeatedAfterARollbackThatPrecedesItsLabel) {
-  const KeyValueList snapshot = world.get_metadata_service().list_values("");
-  start_late_servers();
-  ASSERT_TRUE(world.run_until([&] { return volume.read_record().columns.size() > 1; }, 10s));
-  const VolumeRecord widened = volume.read_record();
-  Node& controller = cluster.get_node(Role::Controller, 0);
-  Cluster::kill_node(controller);
-  volume.allow_ends();
-  world.get_metadata_service().restore_values(snapshot);
-  ASSERT_EQ(run_rebuild().value().restored_volumes.at(0).columns.size(), 1);
-  // Delayed requests of the controller give the added replicas a generation.
-  for (const ReplicaTarget& target : list_replica_targets(widened, 1)) {
-    for (size_t index = 0; index < kServerCount; ++index) {
-      if (get_server(index).disk_ids[0] == target.disk_id) {
-        ASSERT_TRUE(
-            is_success(world.run(cluster.call(get_server(index), HeartbeatRequest{target}))));
-      }
-    }
-  }
-  cluster.start_node(controller);
+  ASSERT_NO_FATAL_FAILURE(create_orphan_replicas());
+  cluster.start_node(cluster.get_node(Role::Controller, 0));
   world.run_for(30s);
   EXPECT_TRUE(verify_recovery());
-  expect_known_bug("N273", [&] { EXPECT_TRUE(wait_until_widened(volume)); });
+  EXPECT_TRUE(wait_until_widened(volume));
+  fill_volume(*volume.get_guest());
+  EXPECT_TRUE(verify_recovery());
+}
+
+TEST_F(WideningTest, KeepsAllOrphanReplicasIfOneHasAnExtent) {
+  ASSERT_NO_FATAL_FAILURE(create_orphan_replicas());
+  const ReplicaTarget& orphan = orphans.back();
+  const BufferChain payload(1, Buffer::copy_from(as_byte_span("record")));
+  const AppendRequest request{.target = orphan,
+                              .extent_id = {orphan.state.generation, 1},
+                              .kind = ExtentKind::Cold,
+                              .checksum = compute_checksum(payload.front().get_span())};
+  ASSERT_TRUE(is_success(world.run(cluster.get_rpc().call_with_payload(
+      find_server(orphan.disk_id).get_address(), request, payload))));
+  expect_orphans_kept();
+}
+
+TEST_F(WideningTest, KeepsAllOrphanReplicasIfAWriterHasFencedOne) {
+  ASSERT_NO_FATAL_FAILURE(create_orphan_replicas());
+  const FenceRequest request{.target = orphans.back(), .writer_id = 1};
+  ASSERT_TRUE(is_success(world.run(cluster.call(find_server(request.target.disk_id), request))));
+  expect_orphans_kept();
 }
 
 // A renewal, and so the use of added columns, waits until every column is whole.
