@@ -433,7 +433,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N450: Concurrent `maintenance enter` commands approved two of three servers](bug-N450-concurrent-maintenance-enter.md)
 - [N451: `firn scrub` exited with 0 for a column without members](bug-N451-scrub-of-memberless-column.md)
 - [N452: A resuming volume with a lost column cannot be detached (open)](bug-N452-resuming-volume-with-lost-column.md)
-- [N470: A destination trusts one sync of a source of 5078e2d before the switchover (narrowed, open)](bug-N470-barrier-with-earlier-source.md)
+- [N470: A destination trusts one sync of a source of 5078e2d before the switchover (narrowed)](bug-N470-barrier-with-earlier-source.md)
 - [N471: A cancelled migration paused its source until etcd returned](bug-N471-cancellation-during-barrier.md)
 - [N472: Two memberships with one version kept a rebuild from completing (partly fixed)](bug-N472-forked-membership-blocks-rebuild.md)
 - [N473: A catch-up without a valid source no longer reported the damage](bug-N473-catch-up-reports-no-damage.md)

@@ -1,4 +1,4 @@
-# N419: The libvirt hook ignored a hot-plugged NBD volume with `<readonly/>`
+# N419: The libvirt hook ignored a hot-plugged NBD volume with `<readonly/>` (partly fixed)
 
 **Found by:** A lead of an independent tester (a model), clients part.
 

@@ -1,4 +1,4 @@
-# N470: A destination trusts one sync of a source of 5078e2d before the switchover (narrowed, open)
+# N470: A destination trusts one sync of a source of 5078e2d before the switchover (narrowed)
 
 **Found by:** An independent tester (a model), review of the fixes of N430 to N435.
 

@@ -489,3 +489,13 @@ These are weak:
 - `test_evacuation_refuses_an_agent_that_answers_a_challenge_meanwhile` and `test_forced_detach_with_an_unsaved_flush_is_not_restorable` are skipped on a slow host.
 - `test_salvage_waits_for_a_combination_that_a_restart_has_interrupted` and `test_agent_that_stops_during_a_resume_leaves_a_barrier` reach their cases through fixed delays.
 - `test_disconnect_behind_a_waiting_flush_closes_the_volume` also passes if `qemu-io` fails, and `test_forced_detach_with_continuous_saved_flushes_is_restorable` needs one success in five.
+
+The same reviewer then read the differences up to 5c7be21.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `test_hot_plugged_readonly_volume_migrates` | It passed, and is now a strict expected failure | That part of the fix of [N419](bug-N419-readonly-plugged-volume.md) caused N460, N461 and N463, and was undone | **Weaker**, and accepted: the regressions were worse, the checks remain, and the README lists the bug. Any failure of the migration satisfies the mark |
+| `IsRepeatedAfterARollbackThatPrecedesItsLabel` | No expected failure, a shared setup, and a further write and recovery | N273 is fixed | Stricter |
+| `StopOfTheDestinationKeepsTheEarlyFlushMarker` | A shared setup, whose source refuses a handover as busy | New tests | As strict. Its check is unchanged |
+
+Each further new test has a check that can fail. The expected failures of N470 and N472 are strict. That of N470 checks a marker beside a mock source, not the order of the data.
