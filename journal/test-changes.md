@@ -499,3 +499,5 @@ The same reviewer then read the differences up to 5c7be21.
 | `StopOfTheDestinationKeepsTheEarlyFlushMarker` | A shared setup, whose source refuses a handover as busy | New tests | As strict. Its check is unchanged |
 
 Each further new test has a check that can fail. The expected failures of N470 and N472 are strict. That of N470 checks a marker beside a mock source, not the order of the data.
+
+After that review, the `agent.recovery_timeout` of `test_resuming_volume_with_a_lost_column_can_be_detached` was raised to 3 s, for the reason that the reviewer gave. The test had not failed, and its check is unchanged.

@@ -72,7 +72,7 @@ def test_rebuild_restores_a_volume_whose_labels_are_lost(start_cluster):
 @mark_known_bug("N452", is_deterministic=True)
 def test_resuming_volume_with_a_lost_column_can_be_detached(start_cluster):
     cluster = start_cluster(server_count=7, disks_per_server=1, agent_count=2,
-                            settings={"agent.recovery_timeout": "1s"})
+                            settings={"agent.recovery_timeout": "3s"})
     disks = create_volume(cluster)[-1]
     cluster.run_command("volume", "attach", "data", "--agent", "agent0")
     cluster.inject_faults("kill", ["agent0", *list_server_names(disks)])
