@@ -438,3 +438,4 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N472: Two memberships with one version kept a rebuild from completing (partly fixed)](bug-N472-forked-membership-blocks-rebuild.md)
 - [N473: A catch-up without a valid source no longer reported the damage](bug-N473-catch-up-reports-no-damage.md)
 - [N474: A new leader repeated a rebuild that the operator had completed](bug-N474-stale-controller-rebuild-key.md)
+- [N475: A former leader dropped the replicas of the next widening](bug-N475-stale-drop-of-new-replicas.md)

@@ -103,13 +103,22 @@ Result<DiskService::ColumnPointer> DiskService::admit_request(const CreateColumn
 Result<DiskService::ColumnPointer> DiskService::admit_request(const DropColumnRequest& request) {
   const ReplicaTarget& target = request.target;
   FIRN_RETURN_IF_ERROR(disk_->get_health());
-  if (target.state.generation != std::numeric_limits<Generation>::max() &&
-      target.state.membership.find_member(target.disk_id) != nullptr) {
+  const bool is_deletion = target.state.generation == std::numeric_limits<Generation>::max();
+  if (!is_deletion && target.state.membership.find_member(target.disk_id) != nullptr) {
     return make_error(ErrorCode::InvalidArgument, "disk {} is a member of column {} in version {}",
                       format_id(target.disk_id), format_column_id(target.column_id),
                       target.state.membership.version);
   }
-  return disk_->find_column(target.column_id).value_or(nullptr);
+  ColumnPointer column = disk_->find_column(target.column_id).value_or(nullptr);
+  // Such a drop is meant for the replica of an undone widening. The next one starts in generation
+  // 0.
+  if (!is_deletion && target.state.membership.members.empty() && column &&
+      column->state.generation < target.state.generation) {
+    return make_error(ErrorCode::Conflict, "column {} on disk {} has generation {}, not {}",
+                      format_column_id(target.column_id), format_id(target.disk_id),
+                      column->state.generation, target.state.generation);
+  }
+  return column;
 }
 
 Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, Buffer payload,

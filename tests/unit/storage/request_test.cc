@@ -185,6 +185,18 @@ TEST_F(RequestTest, DropsAColumnOnlyAsANonMember) {
   EXPECT_TRUE(call(0, ListColumnsRequest{servers[0].disk_id}).value().columns.empty());
 }
 
+TEST_F(RequestTest, DropWithoutMembersAppliesOnlyToItsOwnGeneration) {
+  create_column(1);
+  DropColumnRequest request{get_target(0)};
+  request.target.state.membership = {.version = state.membership.version + 1};
+  ++request.target.state.generation;
+  EXPECT_TRUE(has_error_code(call(0, request), ErrorCode::Conflict));
+  EXPECT_EQ(call(0, ListColumnsRequest{servers[0].disk_id}).value().columns.size(), 1);
+  --request.target.state.generation;
+  ASSERT_TRUE(is_success(call(0, request)));
+  EXPECT_TRUE(call(0, ListColumnsRequest{servers[0].disk_id}).value().columns.empty());
+}
+
 TEST_F(RequestTest, PagesATailWithManyExtents) {
   add_server(8 * kMiB, 2);
   create_column(1);
