@@ -155,22 +155,6 @@ struct Agent::State {
     co_return EmptyReply{};
   }
 
-  Task<Result<LimitChargeRequest::Reply>> handle_request(LimitChargeRequest request) const {
-    const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
-    FIRN_CO_RETURN_IF_ERROR(attachment);
-    Volume& volume = (*attachment)->get_volume();
-    // Either the settings or the request are outdated, and nothing would lift an outdated limit.
-    if (request.charged_bytes_max && !volume.has_project()) {
-      FIRN_CO_RETURN_IF_ERROR(co_await (*attachment)->reload_settings());
-      if (!volume.has_project()) {
-        request.charged_bytes_max.reset();
-      }
-    }
-    const uint64_t bytes_max = volume.limit_charge(std::nullopt).charged_bytes_max;
-    const bool is_replaced = request.replaced_bytes_max.value_or(bytes_max) == bytes_max;
-    co_return volume.limit_charge(is_replaced ? request.charged_bytes_max : std::nullopt);
-  }
-
   Task<Result<SalvageVolumeRequest::Reply>> handle_request(SalvageVolumeRequest request) {
     FIRN_CO_RETURN_IF_ERROR(co_await attachments.get_recoverable_volume(request.name));
     const Result<VolumeRecord> source =
@@ -260,7 +244,6 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
   state_->add_handler<SyncVolumeRequest>();
   state_->add_handler<WaitForEpochRequest>();
   state_->add_handler<ReloadVolumeRequest>();
-  state_->add_handler<LimitChargeRequest>();
   state_->add_handler<SalvageVolumeRequest>();
   state_->add_handler<ListMissingRangesRequest>();
   state_->transfers.add_handlers(state_->server);

@@ -4,7 +4,6 @@
 
 #include <array>
 
-#include "agent/initial_quota.h"
 #include "agent/lease_wait.h"
 #include "agent/ownership.h"
 
@@ -58,14 +57,9 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
   co_return volume_.check_health();
 }
 
-void Attachment::serve(std::unique_ptr<Endpoint> endpoint, RpcClient& rpc) {
+void Attachment::serve(std::unique_ptr<Endpoint> endpoint) {
   endpoint_ = std::move(endpoint);
   endpoint_->apply_settings(claimed_record_);
-  if (!claimed_record_.project.empty()) {
-    volume_.limit_charge(kInitialChargeLimit);
-    quota_task_.spawn(
-        end_initial_charge_limit(environment_, rpc, claimed_record_.project, volume_));
-  }
   // The destination may have asked an earlier process for that.
   if (claimed_record_.incoming) {
     save_flushes_during_migration();

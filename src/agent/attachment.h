@@ -24,7 +24,7 @@ class Attachment {
   // Recovers the volume, and waits until earlier writers have stopped.
   Task<Result<void>> recover(RecoveryHints hints);
   // Requires a successful recover(), and an endpoint that listens.
-  void serve(std::unique_ptr<Endpoint> endpoint, RpcClient& rpc);
+  void serve(std::unique_ptr<Endpoint> endpoint);
   // Applies the settings of the current record. Fails unless that has this attachment's generation.
   Task<Result<void>> reload_settings();
   // Makes flushes wait for durability until the volume has no incoming attachment. The destination
@@ -127,7 +127,6 @@ class Attachment {
   Semaphore reload_mutex_{1};
   bool has_new_save_request_ = false;
   bool has_migration_started_ = claimed_record_.incoming.has_value();
-  TaskScope quota_task_;
   TaskScope migration_task_;
 };
 

@@ -335,7 +335,7 @@ Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
     FIRN_CO_RETURN_IF_ERROR(endpoint->listen());
   }
   close_incoming(slot);
-  attachment->serve(std::move(endpoint), rpc_);
+  attachment->serve(std::move(endpoint));
   if (stopping_) {
     attachment->prepare_agent_stop();
     attachment->stop_serving();

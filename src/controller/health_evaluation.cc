@@ -320,10 +320,8 @@ class HealthEvaluator {
   }
 
   void evaluate_attachment(const VolumeStatus& status, const std::string& volume_name) {
-    // A project at its quota is no problem of the cluster.
     if (const std::string& reason = status.backpressure_reason;
-        !reason.empty() && !is_brief_space_wait(status) &&
-        parse_backpressure_reason(reason) != BackpressureReason::ProjectQuota) {
+        !reason.empty() && !is_brief_space_wait(status)) {
       const std::optional<BackpressureReason> known_reason = parse_backpressure_reason(reason);
       const bool is_blocked = known_reason && requires_operator(*known_reason);
       const std::string message =

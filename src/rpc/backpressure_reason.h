@@ -23,16 +23,15 @@ enum class BackpressureReason : uint8_t {
   CheckpointBacklog,
   CleanerBacklog,
   LogBacklog,
-  ProjectQuota,
 };
 
 // By value of BackpressureReason.
 inline constexpr auto kBackpressureReasonNames = std::to_array<std::string_view>(
     {"migration", "other_volume", "lease_expired", "undurable_limit", "memory_limit",
      "reserve_limit", "cluster_full", "buffer_full", "checkpoint_backlog", "cleaner_backlog",
-     "log_backlog", "project_quota"});
+     "log_backlog"});
 static_assert(kBackpressureReasonNames.size() ==
-              std::to_underlying(BackpressureReason::ProjectQuota) + 1);
+              std::to_underlying(BackpressureReason::LogBacklog) + 1);
 
 constexpr std::string_view get_reason_name(BackpressureReason reason) {
   return kBackpressureReasonNames[std::to_underlying(reason)];

@@ -8,11 +8,6 @@ namespace firn {
 namespace {
 
 constexpr Duration kOverwriteLookupTimeout = 1s;
-constexpr Duration kMeasuredPageCost = 5us;
-// The excess over the limit up to which an overdraft may begin.
-constexpr uint64_t kExcessBytesMax = 4 * kMiB;
-// Bounds the excess that remains if the client cancels the trims that an overdraft relies on.
-constexpr uint64_t kOverdraftBytesMax = 64 * kMiB;
 
 // Of the thread's time, until the operation is in the map (journal/work-scheduler.md).
 Duration estimate_cost(const OperationPiece& operation) {
@@ -32,24 +27,15 @@ Admission::Admission(Access store, LogWriter& log, WriteBuffer& buffer, Maintena
 Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
   Runtime& runtime = store_.environment.runtime;
   Waiter waiter;
-  waiter.operation = operation;
   waiters_.push_back(waiter);
-  waiting_trim_count_ += waiter.is_trim() ? 1 : 0;
   const absl::Cleanup remove_waiter = [this, &waiter] {
-    // A trim that is cancelled frees nothing, so the overdraft ends and the excess remains.
-    overdraft_bytes_ = waiter.is_trim() && waiter.mapped_bytes ? 0 : overdraft_bytes_;
-    waiting_trim_count_ -= waiter.is_trim() ? 1 : 0;
     waiter.unlink();
     if (!waiters_.empty()) {
       waiters_.front().became_first.notify_all();
     }
   };
   while (&waiters_.front() != &waiter) {
-    if (is_measurement_due(waiter)) {
-      waiter.mapped_bytes = co_await measure_mapped_bytes(waiter);
-    } else {
-      co_await waiter.became_first.wait();
-    }
+    co_await waiter.became_first.wait();
   }
   for (Result<MapPager::PagePins> pages;;) {
     if (work_.must_wait()) {
@@ -59,22 +45,12 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
     const TimePoint now = runtime.get_time();
     const std::optional<Obstacle> obstacle = find_obstacle(operation, now);
     if (!obstacle) {
-      overdraft_bytes_ += exceeds_quota(operation) ? waiter.get_added_bytes() : 0;
-      overdraft_bytes_ -= std::min(overdraft_bytes_, waiter.get_freed_bytes());
-      waiter.mapped_bytes.reset();
       pacer_.add_write(operation.get_payload_bytes());
       work_.add_cost(estimate_cost(operation));
       co_return now;
     }
     waiter.wait_start_time = std::min(waiter.wait_start_time, now);
     waiter.reason = obstacle->reason;
-    if (obstacle->reason == BackpressureReason::ProjectQuota) {
-      for (Waiter& later : waiters_) {
-        if (is_measurement_due(later)) {
-          later.became_first.notify_all();
-        }
-      }
-    }
     if (obstacle->reason == BackpressureReason::ClusterFull) {
       space_requester_.request_space(log_.estimate_required_space(operation.get_payload_bytes()),
                                      now);
@@ -83,12 +59,8 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
       log_.request_send();
     }
     co_await runtime.wait_for(log_.get_durable_condition(), obstacle->retry_delay);
-    if (is_measurement_due(waiter)) {
-      waiter.mapped_bytes = co_await measure_mapped_bytes(waiter);
-    }
     // Only a resident page shows that the write is an overwrite.
-    if (operation.kind == OperationKind::Write &&
-        (store_.columns.is_full() || waiter.reason == BackpressureReason::ProjectQuota) &&
+    if (operation.kind == OperationKind::Write && store_.columns.is_full() &&
         !store_.map.access_range(operation.sector, operation.sector_count)) {
       pages = co_await run_with_timeout(
           runtime, kOverwriteLookupTimeout,
@@ -159,116 +131,7 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
   if (maintenance_.is_tail_full()) {
     return BackpressureReason::CheckpointBacklog;
   }
-  if (exceeds_quota(operation) && !is_covered_by_waiting_trims()) {
-    return BackpressureReason::ProjectQuota;
-  }
   return check_space(operation, now);
-}
-
-LimitChargeRequest::Reply Admission::limit_charge(std::optional<uint64_t> charged_bytes_max) {
-  charged_bytes_max_ = charged_bytes_max.value_or(charged_bytes_max_);
-  LimitChargeRequest::Reply reply{
-      get_charged_bytes(), charged_bytes_max_, 0,
-      static_cast<uint64_t>(store_.extents.get_retained_space().charged_bytes)};
-  if (!waiters_.empty() && waiters_.front().reason == BackpressureReason::ProjectQuota) {
-    reply.waiting_bytes =
-        log_.get_undurable_bytes() + waiters_.front().operation.get_payload_bytes();
-  }
-  return reply;
-}
-
-uint64_t Admission::get_charged_bytes() const {
-  return compute_charged_bytes(store_.map.get_live_bytes(),
-                               store_.extents.get_retained_space().charged_bytes);
-}
-
-// The map does not have the undurable writes yet, so all of them count as growth.
-bool Admission::exceeds_quota(const OperationPiece& operation) {
-  if (operation.kind != OperationKind::Write ||
-      get_charged_bytes() + log_.get_undurable_bytes() + operation.get_payload_bytes() <=
-          charged_bytes_max_) {
-    return false;
-  }
-  return count_mapped_sectors(operation.sector, operation.sector_count) < operation.sector_count;
-}
-
-uint64_t Admission::count_mapped_sectors(uint64_t sector, uint64_t sector_count) {
-  uint64_t mapped_sector_count = 0;
-  if (store_.map.access_range(sector, sector_count)) {
-    store_.map.visit_range(sector, sector_count, [&](const MappedRange& range) {
-      mapped_sector_count += range.sector_count;
-    });
-  }
-  return mapped_sector_count;
-}
-
-// The map must have every admitted operation, or it could show sectors that are freed already.
-bool Admission::is_measurement_due(const Waiter& waiter) {
-  return waiting_trim_count_ != 0 &&
-         (waiter.is_trim() || waiter.operation.kind == OperationKind::Write) &&
-         !waiter.mapped_bytes && waiters_.front().reason == BackpressureReason::ProjectQuota &&
-         !log_.get_oldest_undurable_time();
-}
-
-Task<uint64_t> Admission::measure_mapped_bytes(const Waiter& waiter) {
-  const uint64_t end_sector = waiter.operation.sector + waiter.operation.sector_count;
-  // The first and end sectors of the earlier trims. The initial element ends the last gap.
-  std::vector<std::pair<uint64_t, uint64_t>> trims = {{end_sector, end_sector}};
-  for (const Waiter& other : waiters_) {
-    if (&other == &waiter) {
-      break;
-    }
-    const uint64_t other_end_sector = other.operation.sector + other.operation.sector_count;
-    if (other.is_trim() && other.operation.sector < end_sector &&
-        waiter.operation.sector < other_end_sector) {
-      trims.emplace_back(other.operation.sector, other_end_sector);
-    }
-  }
-  std::ranges::sort(trims);
-  uint64_t mapped_bytes = 0;
-  auto next_trim = trims.begin();
-  for (uint64_t sector = waiter.operation.sector; sector < end_sector;) {
-    if (next_trim->first <= sector) {
-      sector = std::max(sector, next_trim->second);
-      ++next_trim;
-      continue;
-    }
-    const uint64_t sector_count = std::min<uint64_t>(kPageSectors, next_trim->first - sector);
-    const Result<MapPager::PagePins> pages =
-        co_await run_with_timeout(store_.environment.runtime, kOverwriteLookupTimeout,
-                                  store_.pager.load_range(sector, sector_count));
-    if (!pages) {
-      break;
-    }
-    mapped_bytes += count_mapped_sectors(sector, sector_count) * kSectorBytes;
-    sector += sector_count;
-    if (work_.add_cost(kMeasuredPageCost)) {
-      co_await work_.wait_for_slice();
-    }
-  }
-  co_return mapped_bytes;
-}
-
-// The trims cannot pass the writes before them, so those writes may use what the trims will free.
-bool Admission::is_covered_by_waiting_trims() {
-  // Otherwise a client that cancels its trims could use the same sectors again and again.
-  if (overdraft_bytes_ == 0 &&
-      get_charged_bytes() + log_.get_undurable_bytes() > charged_bytes_max_ + kExcessBytesMax) {
-    return false;
-  }
-  uint64_t added_bytes = overdraft_bytes_;
-  uint64_t freed_bytes = 0;
-  for (const Waiter& waiter : waiters_) {
-    added_bytes += waiter.get_added_bytes();
-    freed_bytes += waiter.get_freed_bytes();
-    if (added_bytes > freed_bytes + kOverdraftBytesMax) {
-      return false;
-    }
-    if (freed_bytes >= added_bytes) {
-      return true;
-    }
-  }
-  return false;
 }
 
 std::optional<BackpressureReason> Admission::check_space(const OperationPiece& operation,

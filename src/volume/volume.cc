@@ -65,7 +65,6 @@ Volume::Volume(VolumeEnvironment environment, const VolumeRecord& record,
       runtime_(environment.runtime),
       buffer_(std::move(buffer)),
       flush_mode_(record.flush_mode),
-      has_project_(!record.project.empty()),
       ended_attachments_(record.ended_attachments) {
   initial_write_unix_us_ = record.attachment ? record.attachment->last_write_unix_us : 0;
   store_.writer.get_replicator().set_flush_mode(flush_mode_);
@@ -460,10 +459,6 @@ Result<void> Volume::apply_settings(const VolumeRecord& record) {
                       store_.name, store_.columns.get_generation(), record.generation);
   }
   store_.columns.detect_added_columns(record);
-  has_project_ = !record.project.empty();
-  if (!has_project_) {
-    limit_charge(kUnlimitedCharge);
-  }
   flush_mode_ = record.flush_mode;
   store_.writer.get_replicator().set_flush_mode(flush_mode_);
   if (record.size_bytes > store_.size_bytes) {

@@ -111,11 +111,6 @@ class Volume final : public BlockDevice {
   // Adopts the flush mode and a larger size. Fails unless `record` has this writer's generation.
   // A checkpoint in the background makes the size take effect.
   Result<void> apply_settings(const VolumeRecord& record);
-  LimitChargeRequest::Reply limit_charge(std::optional<uint64_t> charged_bytes_max) {
-    return admission_->limit_charge(charged_bytes_max);
-  }
-  // According to the latest settings that were applied.
-  bool has_project() const { return has_project_; }
   // Returns when get_size() is the adopted size.
   Task<Result<void>> wait_for_size();
   VolumeStatus get_status() const;
@@ -145,7 +140,6 @@ class Volume final : public BlockDevice {
   VolumeReader reader_{store_};
   std::unique_ptr<WriteBuffer> buffer_;
   FlushMode flush_mode_;
-  bool has_project_;
   bool flushes_wait_ = false;
   bool destination_waits_ = false;
   bool is_interrupted_ = false;

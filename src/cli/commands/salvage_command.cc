@@ -11,8 +11,6 @@
 #include "cli/operations/reports.h"
 #include "cli/operations/volume_label.h"
 #include "metadata/volume_identity.h"
-#include "rpc/backpressure_reason.h"
-#include "runtime/concurrency.h"
 
 namespace firn {
 namespace {
@@ -110,24 +108,6 @@ Task<Result<VolumeRecord>> wait_for_reclaim(ClusterClient& client, std::string n
   }
 }
 
-// Prints a notice once the writes to `destination` wait for the quota of its project.
-Task<> report_quota_wait(ClusterClient& client, std::string agent_name, VolumeRecord destination) {
-  constexpr Duration kPollInterval = 2s;
-  const GetVolumeStatusRequest request{destination.name};
-  while (true) {
-    co_await client.runtime->sleep_for(kPollInterval);
-    const auto status = co_await call_agent(client, agent_name, destination.name, request);
-    if (status &&
-        status->backpressure_reason == get_reason_name(BackpressureReason::ProjectQuota)) {
-      fmt::print(stderr,
-                 "Waiting while project '{0}' is at its quota. Free space, or raise the quota "
-                 "with `firn project set {0} --quota SIZE`.\n",
-                 destination.project);
-      co_return;
-    }
-  }
-}
-
 // Sends `request`, and fetches the missing ranges that its reply omits.
 Task<Result<SalvageVolumeRequest::Reply>> request_salvage(ClusterClient& client,
                                                           std::string agent_name,
@@ -162,12 +142,7 @@ CommandTask run_salvage(ClusterClient& client, const SalvageArguments& arguments
   const SalvageVolumeRequest request{arguments.name,  arguments.destination_name,
                                      kPageRangeCount, source->id,
                                      created->id,     transfer_id};
-  TaskScope quota_monitor;
-  if (!created->project.empty()) {
-    quota_monitor.spawn(report_quota_wait(client, *agent_name, *created));
-  }
   auto reply = co_await request_salvage(client, *agent_name, request);
-  quota_monitor.cancel();
   // The agent continues after an interruption, but the copy is usable only with its missing ranges.
   if (reply) {
     const auto attempt = [&] {
