@@ -22,27 +22,34 @@
 #include "base/buffer.h"
 #include "base/result.h"
 
-#define FIRN_FIELDS(...)          \
-  auto get_fields() {             \
-    return std::tie(__VA_ARGS__); \
-  }                               \
-  auto get_fields() const {       \
-    return std::tie(__VA_ARGS__); \
+// The accessors are templates, so that only a file that calls one instantiates its tuple. Otherwise
+// the tuples of all messages take half of the time that parsing the headers takes.
+#define FIRN_FIELD_ACCESSORS(name, ...)      \
+  template <typename Tie = ::firn::FieldTie> \
+  auto name() {                              \
+    return Tie::tie_fields(__VA_ARGS__);     \
+  }                                          \
+  template <typename Tie = ::firn::FieldTie> \
+  auto name() const {                        \
+    return Tie::tie_fields(__VA_ARGS__);     \
   }
+
+#define FIRN_FIELDS(...) FIRN_FIELD_ACCESSORS(get_fields, __VA_ARGS__)
 
 // Append only. A struct that is nested in another needs this macro, even if empty, from its first
 // release on. A request or reply may acquire it later.
-#define FIRN_ADDED_FIELDS(...)    \
-  auto get_added_fields() {       \
-    return std::tie(__VA_ARGS__); \
-  }                               \
-  auto get_added_fields() const { \
-    return std::tie(__VA_ARGS__); \
-  }
+#define FIRN_ADDED_FIELDS(...) FIRN_FIELD_ACCESSORS(get_added_fields, __VA_ARGS__)
 
 namespace firn {
 
 static_assert(std::endian::native == std::endian::little);
+
+struct FieldTie {
+  template <typename... Fields>
+  static std::tuple<Fields&...> tie_fields(Fields&... fields) {
+    return {fields...};
+  }
+};
 
 template <typename T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;

@@ -21,17 +21,18 @@ bool has_same_encoding(const T& first, const T& second) {
   return std::ranges::equal(encode_value(first).get_span(), encode_value(second).get_span());
 }
 
+struct EnvelopePrefix {
+  uint32_t magic = 0;
+  uint32_t checksum = 0;
+  uint32_t version = 0;
+  FIRN_FIELDS(magic, checksum, version)
+};
+
 // Keeps the stored format version. Each readable block was verified by its own checksum.
 void update_envelope_checksum(std::span<uint8_t> envelope) {
-  struct Header {
-    uint32_t magic = 0;
-    uint32_t checksum = 0;
-    uint32_t version = 0;
-    FIRN_FIELDS(magic, checksum, version)
-  };
   if (envelope.size() >= kEnvelopeHeaderBytes) {
     FormatType type = Directory::kFormat;
-    type.version = decode_value<Header>(envelope)->version;
+    type.version = decode_value<EnvelopePrefix>(envelope)->version;
     write_envelope_header(type, envelope);
   }
 }
