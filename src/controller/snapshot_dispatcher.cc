@@ -15,6 +15,32 @@ constexpr Duration kWriterIdleTimeout = 1s;
 // Replaces an incomplete import until a rollback is saved. No image can continue it.
 constexpr ImportRecord kRollbackImport{.base_snapshot_id = std::numeric_limits<SnapshotId>::max()};
 
+// Records that the writer of `claimed` replaces the content. This ends the restorability of saved
+// guests and the base of an incremental import, so it must follow every check of `rollback`.
+Task<Result<void>> record_rollback(MetadataStore& metadata, VolumeRecord claimed,
+                                   SnapshotChange rollback) {
+  const auto record_new_content = [&](VolumeRecord& current) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_identity(current, claimed.id));
+    FIRN_RETURN_IF_ERROR(check_change(current, rollback));
+    if (current.generation != claimed.generation) {
+      return make_error(ErrorCode::Fenced, "volume '{}' has generation {} instead of {}",
+                        claimed.name, current.generation, claimed.generation);
+    }
+    current.add_ended_attachment(get_rollback_id(rollback), 0).has_saved_writes = true;
+    current.record_content_change();
+    // From here on the content may be that of no import, and none may continue on it.
+    current.import = current.is_importing() ? std::optional(kRollbackImport) : std::nullopt;
+    return {};
+  };
+  const auto updated = co_await update_volume(metadata, claimed.name, record_new_content);
+  if (has_error_code(updated, ErrorCode::NotFound)) {
+    // The repeated request tells a rename from a deletion.
+    co_return make_error(ErrorCode::Unavailable, "{}", updated.error().message);
+  }
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return Result<void>();
+}
+
 }  // namespace
 
 Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, VolumeId volume_id,
@@ -182,16 +208,6 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
       return make_error(ErrorCode::Unavailable, "a salvage of volume '{}' has begun", record.name);
     }
     ++current.generation;
-    if (change.action == SnapshotAction::Rollback) {
-      current.add_ended_attachment(get_rollback_id(change), 0).has_saved_writes = true;
-      current.record_content_change();
-    }
-    // From here on the content may be that of no import, and none may continue on it.
-    if (change.action == SnapshotAction::Rollback && current.is_importing()) {
-      current.import = kRollbackImport;
-    } else if (change.action == SnapshotAction::Rollback) {
-      current.import.reset();
-    }
     return {};
   };
   Result<VolumeRecord> claimed = co_await get_volume_for_recovery(
@@ -209,7 +225,10 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
     previous->fail({ErrorCode::Fenced, fmt::format("volume {} has a newer writer", record.name)});
   }
   const auto writer = std::make_shared<DetachedVolume>(environment, *claimed);
-  const Result<void> recovered = co_await writer->recover(change);
+  const DetachedVolume::RollbackRecorder recorder = [&] {
+    return record_rollback(context_.metadata, *claimed, change);
+  };
+  const Result<void> recovered = co_await writer->recover(change, recorder);
   FIRN_CO_RETURN_IF_ERROR(recovered);
   slot.writer = writer;
   co_return Result<void>();

@@ -156,6 +156,24 @@ TEST_F(FullClusterRollbackTest, RollbackWithoutRoomInTheQuotaSucceedsOnlyIfItAdd
   EXPECT_TRUE(is_success(apply_change(rollback)));
 }
 
+TEST_F(FullClusterRollbackTest, RefusedRollbackKeepsSavedGuestsRestorable) {
+  ASSERT_TRUE(is_success(world_.run(volumes_[0].attach_volume(scenario_.get_agent(1), false))));
+  ASSERT_TRUE(is_success(world_.run(volumes_[0].detach_volume())));
+  const SnapshotChange change{
+      .action = SnapshotAction::Create, .snapshot_name = "second", .request_id = 2};
+  ASSERT_TRUE(is_success(
+      world_.run(change_snapshots(scenario_.cluster, volumes_[0].read_record(), change))));
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  // These take the slots that the waiting write has left outside the reserve.
+  for (size_t index = 1; index < volumes_.size(); ++index) {
+    std::ignore = roll_back_volume(index);
+  }
+  const VolumeRecord original = volumes_[0].read_record();
+  ASSERT_EQ(original.list_restorable_attachments().size(), 1);
+  ASSERT_TRUE(has_error_code(roll_back_volume(0), ErrorCode::NoSpace));
+  EXPECT_EQ(volumes_[0].read_record().ended_attachments, original.ended_attachments);
+}
+
 TEST_F(FullClusterRollbackTest, DetachOfAnUnchangedVolumeDoesNotWaitForTheTimeout) {
   ASSERT_NO_FATAL_FAILURE(fill_cluster());
   ASSERT_TRUE(is_success(world_.run(volumes_[0].attach_volume(scenario_.get_agent(1), false))));
