@@ -62,7 +62,7 @@ Result<void> check_project_access(const ApiToken& token, const std::string& proj
 Task<Result<VolumeRecord>> resolve_volume(ApiCall& call, std::string id_text, bool accepts_shared) {
   const Result<VolumeId> volume_id = parse_id(id_text);
   FIRN_CO_RETURN_IF_ERROR(volume_id);
-  const auto record = co_await call.index.find_volume(*call.client.metadata, *volume_id);
+  const auto record = co_await call.index.find_volume(call.client, *volume_id);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (!*record || !(check_volume_project(**record, call.client.required_project) ||
                     (accepts_shared && (*record)->is_shared))) {
@@ -297,7 +297,7 @@ ApiTask serve_detach_volume(ApiCall& call) {
   const auto has_id = [&](const std::optional<AttachmentRecord>& attachment) {
     return attachment && attachment->id == call.attachment_id;
   };
-  bool was_lost = call.volume.has_ended_uncleanly(call.attachment_id);
+  bool was_lost = !has_saved_all_writes(call.volume, call.attachment_id);
   if (has_id(call.volume.attachment) || has_id(call.volume.incoming)) {
     const bool force = call.get_parameter("force") == "true";
     const auto ended =
@@ -451,7 +451,7 @@ Task<Result<Json>> run_api_operation(ClusterClient& client, VolumeIndex& index, 
           has_error_code(document, ErrorCode::Conflict))) {
       co_return document;
     }
-    const auto current = co_await index.find_volume(*client.metadata, call.volume.id);
+    const auto current = co_await index.find_volume(client, call.volume.id);
     FIRN_CO_RETURN_IF_ERROR(current);
     if (!*current || (*current)->settings_version == call.volume.settings_version) {
       co_return document;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "cli/operations/cluster_client.h"
 #include "metadata/record_store.h"
 
 namespace firn {
@@ -12,9 +13,9 @@ namespace firn {
 // Thread-safe. Remembers names only as hints: every result is a current record.
 class VolumeIndex {
  public:
-  // Returns no record for a deleted or unknown volume.
-  Task<Result<std::optional<VolumeRecord>>> find_volume(MetadataStore& metadata,
-                                                        VolumeId volume_id);
+  // Returns no record for a deleted or unknown volume. Fails if its record may be one that cannot
+  // be decoded.
+  Task<Result<std::optional<VolumeRecord>>> find_volume(ClusterClient& client, VolumeId volume_id);
   void add_volume(const VolumeRecord& record);
 
  private:

@@ -122,7 +122,7 @@ bool has_attachment_ended(const Error& error) {
 
 // For an attachment that has ended although its agent did not confirm the detach.
 Result<void> check_clean_end(const VolumeRecord& record, const AttachmentRecord& attachment) {
-  if (!record.find_saved_epoch(attachment.id) || record.has_ended_uncleanly(attachment.id)) {
+  if (!has_saved_all_writes(record, attachment.id)) {
     return make_error(ErrorCode::Conflict,
                       "agent '{}' did not confirm the detach, and attachment {} of volume '{}' has "
                       "ended meanwhile; its undurable writes may be lost: see recovered_epoch of "
@@ -272,6 +272,10 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
   }
 }
 
+bool has_saved_all_writes(const VolumeRecord& record, AttachmentId attachment_id) {
+  return record.find_saved_epoch(attachment_id) && !record.has_ended_uncleanly(attachment_id);
+}
+
 Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     ClusterClient& client, std::string name, bool force,
     std::optional<AttachmentId> attachment_id) {
@@ -301,7 +305,7 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     }
   }
   if (attachment_id && (!attachment || attachment->id != *attachment_id)) {
-    co_return location->record->has_ended_uncleanly(*attachment_id)
+    co_return !has_saved_all_writes(*location->record, *attachment_id)
         ? std::optional(AttachmentRecord{.id = *attachment_id, .lost = true})
         : std::nullopt;
   }

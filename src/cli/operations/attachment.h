@@ -45,9 +45,13 @@ Task<Result<DurableEpochReply>> wait_until_durable(ClusterClient& client, std::s
                                                    std::optional<AttachmentId> attachment_id,
                                                    std::optional<uint64_t> epoch);
 
+// Whether `record` proves that `attachment_id` has ended and has saved every acknowledged write. It
+// lists only the latest ended attachments, so this is false for an older id.
+bool has_saved_all_writes(const VolumeRecord& record, AttachmentId attachment_id);
+
 // Ends a live attachment after saving its writes, or clears a lost one. Returns the attachment that
 // the volume had, if any. With `attachment_id`, ends only that one, which may be incoming; if
-// it has already ended uncleanly, the result has only its id and `lost`.
+// it has already ended without has_saved_all_writes(), the result has only its id and `lost`.
 Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     ClusterClient& client, std::string name, bool force,
     std::optional<AttachmentId> attachment_id = {});
