@@ -62,6 +62,7 @@ struct BackingSpace {
   uint64_t free_bytes = 0;
   uint64_t allocated_bytes = 0;  // By this file.
   uint64_t file_system_id = 0;   // Unique on its host. 0 if unknown.
+  bool is_remote = false;        // Other hosts may mount it, and it has the same id there.
 };
 
 // An exclusively opened file or block device. Offsets, sizes and memory addresses are multiples of

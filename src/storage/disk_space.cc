@@ -115,7 +115,8 @@ std::optional<SharedSpace> Disk::get_shared_space() const {
   const uint64_t used_bytes =
       (superblock_.slot_count - slots_.get_free_count()) * superblock_.get_slot_bytes();
   const uint64_t owned_bytes = used_bytes + (backing_free_bytes_ - backing_space_.free_bytes);
-  return SharedSpace{runtime_.get_boot_id() ^ backing_space_.file_system_id, free_bytes,
+  const uint64_t host_id = backing_space_.is_remote ? 0 : runtime_.get_boot_id();
+  return SharedSpace{host_id ^ backing_space_.file_system_id, free_bytes,
                      subtract_saturating(get_usable_bytes(), owned_bytes)};
 }
 

@@ -18,6 +18,7 @@
 #include <thread>
 
 #include "runtime/uring/file_status.h"
+#include "runtime/uring/file_system_id.h"
 #include "runtime/uring/posix.h"
 
 namespace firn {
@@ -140,10 +141,14 @@ class DirectDisk final : public DiskFile {
     if (!file || !file_system || file_system->f_blocks == 0) {
       return std::nullopt;
     }
-    return BackingSpace{.capacity_bytes = file_system->f_blocks * file_system->f_frsize,
+    const uint64_t capacity_bytes = file_system->f_blocks * file_system->f_frsize;
+    const FileSystemId id =
+        mount_ ? compute_file_system_id(*mount_, capacity_bytes) : FileSystemId{file->st_dev};
+    return BackingSpace{.capacity_bytes = capacity_bytes,
                         .free_bytes = file_system->f_bavail * file_system->f_frsize,
                         .allocated_bytes = static_cast<uint64_t>(file->st_blocks) * S_BLKSIZE,
-                        .file_system_id = file->st_dev};
+                        .file_system_id = id.value,
+                        .is_remote = id.is_remote};
   }
 
  private:
@@ -192,6 +197,7 @@ class DirectDisk final : public DiskFile {
   std::string path_;
   std::shared_ptr<LockedFile> file_;
   mutable FileStatusReader status_reader_{file_};
+  std::optional<MountEntry> mount_ = find_mount_entry(*file_);
   uint64_t size_;
   DiskPollPolicy::History read_history_;
   DiskPollPolicy::History write_history_;
