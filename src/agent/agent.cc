@@ -85,6 +85,10 @@ struct Agent::State {
     co_return co_await probe_agent_host(environment.metadata, rpc, std::move(request.agent_name));
   }
 
+  Task<Result<ProbeDiskLinksRequest::Reply>> handle_request(ProbeDiskLinksRequest request) {
+    return probe_disk_links(disks.get_disk_records(), rpc, std::move(request.disk_ids));
+  }
+
   Task<Result<OpenIncomingRequest::Reply>> handle_request(OpenIncomingRequest request) {
     FIRN_CO_RETURN_IF_ERROR(options.check_shard(request.name));
     co_return co_await attachments.open_incoming(std::move(request));
@@ -232,6 +236,7 @@ Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
   state_->add_handler<PauseVolumeRequest>();
   state_->add_handler<GetAgentNameRequest>();
   state_->add_handler<ProbePeerAgentRequest>();
+  state_->add_handler<ProbeDiskLinksRequest>();
   state_->add_handler<OpenIncomingRequest>();
   state_->add_handler<GetCheckpointRootRequest>();
   state_->add_handler<HandOverRequest>();

@@ -1,10 +1,12 @@
 #include "agent/agent_probe.h"
 
 #include <cerrno>
+#include <map>
 #include <system_error>
 
 #include "metadata/record_store.h"
 #include "rpc/control_messages.h"
+#include "rpc/version_message.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
@@ -38,6 +40,35 @@ Task<Result<ProbePeerAgentRequest::Reply>> probe_agent_host(MetadataStore& metad
       .has_responded = probed.has_value() || probed.error().code == ErrorCode::Unauthenticated,
       .is_connection_refused = !probed && probed.error().message.contains(
                                               std::generic_category().message(ECONNREFUSED))};
+  co_return reply;
+}
+
+Task<Result<ProbeDiskLinksRequest::Reply>> probe_disk_links(const RecordCache<DiskRecord>& disks,
+                                                            RpcClient& rpc,
+                                                            std::vector<DiskId> disk_ids) {
+  ProbeDiskLinksRequest::Reply reply;
+  std::map<std::string, std::vector<DiskId>> ids_by_address;
+  for (const DiskId disk_id : disk_ids) {
+    const auto disk = disks.get_records().find(format_id(disk_id));
+    if (disk == disks.get_records().end()) {
+      reply.unreachable_disk_ids.push_back(disk_id);
+    } else {
+      ids_by_address[disk->second.address].push_back(disk_id);
+    }
+  }
+  const std::vector<std::pair<std::string, std::vector<DiskId>>> servers(ids_by_address.begin(),
+                                                                         ids_by_address.end());
+  const std::function<Task<Result<void>>(size_t)> probe = [&](size_t index) -> Task<Result<void>> {
+    const GetVersionRequest request;
+    const auto version =
+        co_await run_with_timeout(rpc.get_runtime(), ProbeDiskLinksRequest::kTimeout,
+                                  rpc.call(servers[index].first, request));
+    if (!version) {
+      std::ranges::copy(servers[index].second, std::back_inserter(reply.unreachable_disk_ids));
+    }
+    co_return {};
+  };
+  co_await run_in_parallel(servers.size(), servers.size(), probe);
   co_return reply;
 }
 

@@ -159,6 +159,9 @@ struct VolumeStatus {
   // "unsaved" or "lost". Includes the last client that has left.
   std::string closed_volume_flushes;
   std::vector<DiskId> unreachable_disk_ids;  // Members that do not answer this agent. Ascending.
+  // By column, and empty while `map_counting`: its extents, and the part of them that is live data.
+  std::vector<uint32_t> column_extent_counts;
+  std::vector<uint64_t> column_live_bytes;
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
@@ -169,7 +172,7 @@ struct VolumeStatus {
   FIRN_ADDED_FIELDS(multi_volume_client, last_write_unix_us, column_garbage_bytes,
                     backpressure_seconds, snapshot_bytes, slow_disk_ids, used_bytes,
                     recovered_write_unix_us, flush_mode, closed_volume_flushes,
-                    unreachable_disk_ids)
+                    unreachable_disk_ids, column_extent_counts, column_live_bytes)
 };
 
 // Like the following agent requests, fails with ErrorCode::NotFound if the agent does not have the

@@ -78,6 +78,7 @@ enum class RpcMethod : uint16_t {
   // Agent, for commands and other agents.
   GetAgentName,
   ProbePeerAgent = 112,
+  ProbeDiskLinks,
   // Controller.
   CreateVolume = 96,
   DeleteVolume,

@@ -21,6 +21,18 @@ struct ProbePeerAgentRequest {
   FIRN_FIELDS(agent_name)
 };
 
+// Makes an agent contact the server of each disk now, on the connections of the receiving thread.
+struct ProbeDiskLinksRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::ProbeDiskLinks;
+  static constexpr Duration kTimeout = 2s;  // Of those probes, which run in parallel.
+  struct Reply {
+    std::vector<DiskId> unreachable_disk_ids;  // Includes the disks that the agent does not know.
+    FIRN_FIELDS(unreachable_disk_ids)
+  };
+  std::vector<DiskId> disk_ids;
+  FIRN_FIELDS(disk_ids)
+};
+
 // An active member that a restarted disk has yet to compare its replica with.
 struct PendingComparison {
   ColumnId column_id;

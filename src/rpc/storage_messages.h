@@ -118,10 +118,16 @@ inline uint64_t hash_column_id(ColumnId column_id) {
 
 // The free space that a sparse disk file shares with the others on its file system.
 struct SharedSpace {
-  uint64_t file_system_id = 0;  // Differs between hosts.
+  uint64_t file_system_id = 0;  // Unique in the cluster.
   uint64_t free_bytes = 0;      // Outside the file system's reserve.
   uint64_t claimed_bytes = 0;   // The part of `free_bytes` that DiskStatus::usable_bytes includes.
   FIRN_FIELDS(file_system_id, free_bytes, claimed_bytes)
+};
+
+struct ColumnUsage {
+  ColumnId column_id;
+  uint64_t used_bytes = 0;  // The slots of its extents.
+  FIRN_FIELDS(column_id, used_bytes)
 };
 
 struct DiskStatus {
@@ -147,11 +153,16 @@ struct DiskStatus {
   std::optional<SharedSpace> shared_space;
   // A write or a copy waits for all space outside the reserve, or more.
   bool has_unmet_demand = false;
+  uint64_t read_error_count = 0;  // Failed reads of the device in this incarnation.
+  // Those of the last hour, without the repetitions that one bad range causes within a minute.
+  uint32_t recent_read_fault_count = 0;
+  std::vector<ColumnUsage> column_usages;  // See ProbeDiskRequest::lists_columns.
   FIRN_FIELDS(capacity_bytes, used_bytes, space_state, failure, incarnation, column_count,
               catching_up_column_count, appended_bytes, read_bytes, copied_bytes,
               repaired_block_count, damaged_ranges, reads, appends)
   FIRN_ADDED_FIELDS(device_written_bytes, usable_bytes, is_file_system_full, column_digest,
-                    shared_space, has_unmet_demand)
+                    shared_space, has_unmet_demand, read_error_count, recent_read_fault_count,
+                    column_usages)
 };
 
 // Performs no disk I/O. Any request for a disk that the server does not have fails with
@@ -160,7 +171,9 @@ struct ProbeDiskRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ProbeDisk;
   using Reply = DiskStatus;
   DiskId disk_id = 0;
+  bool lists_columns = false;  // Whether the reply has `column_usages`.
   FIRN_FIELDS(disk_id)
+  FIRN_ADDED_FIELDS(lists_columns)
 };
 
 // Checks or installs the state. Performs no disk I/O if the state is already installed.

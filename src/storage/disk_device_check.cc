@@ -1,4 +1,6 @@
 // The periodic check of Disk's device, which also finds the faults of a disk without requests.
+#include <spdlog/spdlog.h>
+
 #include "storage/block_io.h"
 #include "storage/disk.h"
 
@@ -11,6 +13,7 @@ constexpr int kReadAttemptCount = 3;
 constexpr Duration kReadRetryInterval = 500ms;
 // The writes of a busy device check it.
 constexpr Duration kUnwrittenDurationMin = 1s;
+constexpr Duration kReadErrorLogInterval = 1min;
 
 Task<Result<void>> check_reads(Clock& clock, DiskFile& file, const Superblock& superblock) {
   Result<void> result = co_await verify_superblock(file, superblock);
@@ -27,9 +30,29 @@ Task<Result<void>> check_writes(MonitoredFile& file) {
   return file.write_durably(kDeviceCheckOffset, pad_to_blocks({}, kBlockBytes));
 }
 
+// Logs the failed reads of a disk, at most once per kReadErrorLogInterval.
+class ReadErrorLog {
+ public:
+  void log_new_errors(DiskId disk_id, const ReadErrorHistory& errors, TimePoint now) {
+    if (errors.get_error_count() == logged_count_ || now < next_log_time_) {
+      return;
+    }
+    spdlog::warn("disk {} has failed {} reads, {} since it was opened; the latest: {}",
+                 format_id(disk_id), errors.get_error_count() - logged_count_,
+                 errors.get_error_count(), errors.get_last_message());
+    logged_count_ = errors.get_error_count();
+    next_log_time_ = now + kReadErrorLogInterval;
+  }
+
+ private:
+  uint64_t logged_count_ = 0;
+  TimePoint next_log_time_ = TimePoint::min();
+};
+
 }  // namespace
 
 Task<> Disk::run_device_checks() {
+  ReadErrorLog read_error_log;
   while (get_health()) {
     co_await runtime_.sleep_for(kCheckInterval);
     Result<void> result = co_await check_reads(runtime_, *file_, superblock_);
@@ -39,6 +62,7 @@ Task<> Disk::run_device_checks() {
     if (!result && result.error().code != ErrorCode::NoSpace) {
       journal_.fail(result.error());
     }
+    read_error_log.log_new_errors(get_id(), file_->get_read_errors(), runtime_.get_time());
     co_await store_damaged_ranges();
   }
 }

@@ -140,13 +140,19 @@ Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, B
 }
 
 // Fails with ErrorCode::Io while the device is stalled, so that the disk counts as missing.
-Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest /*request*/) {
+Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest request) {
   if (disk_->get_health()) {
     FIRN_CO_RETURN_IF_ERROR(disk_->check_progress());
   }
   DiskStatus status = disk_->get_status();
   status.reads = reads_;
   status.appends = appends_;
+  if (request.lists_columns) {
+    const uint64_t slot_bytes = disk_->get_superblock().get_slot_bytes();
+    for (const auto& [column_id, column] : disk_->get_columns()) {
+      status.column_usages.push_back({column_id, column->extents.size() * slot_bytes});
+    }
+  }
   co_return status;
 }
 

@@ -2,11 +2,14 @@
 
 namespace firn::storage {
 
-template <typename T>
-Task<T> MonitoredFile::track_operation(Task<T> task) {
-  Operation operation;
+void MonitoredFile::begin_operation(Operation& operation) {
   operation.start_time = clock_.get_time();
   operations_.push_back(operation);
+}
+
+Task<Result<void>> MonitoredFile::track_operation(Task<Result<void>> task) {
+  Operation operation;
+  begin_operation(operation);
   co_return co_await task;
 }
 
@@ -21,7 +24,14 @@ Result<void> MonitoredFile::check_progress() const {
 }
 
 Task<Result<void>> MonitoredFile::read(uint64_t offset, Buffer destination) {
-  return track_operation(base_->read(offset, std::move(destination)));
+  const uint64_t size = destination.size();
+  Operation operation;
+  begin_operation(operation);
+  Result<void> result = co_await base_->read(offset, std::move(destination));
+  if (has_error_code(result, ErrorCode::Io)) {
+    read_errors_.record_error(clock_.get_time(), offset, size, result.error());
+  }
+  co_return result;
 }
 
 Task<Result<void>> MonitoredFile::write(uint64_t offset, Buffer source) {

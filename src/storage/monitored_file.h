@@ -1,9 +1,11 @@
-// Detects a device that does not complete its operations, and counts the bytes written to it.
+// Detects a device that does not complete its operations, and counts its failed reads and the bytes
+// written to it.
 #pragma once
 
 #include <memory>
 
 #include "runtime/runtime.h"
+#include "storage/read_error_history.h"
 
 namespace firn::storage {
 
@@ -21,6 +23,7 @@ class MonitoredFile final : public DiskFile {
   // Fails with ErrorCode::Io while the device is stalled.
   Result<void> check_progress() const;
   uint64_t get_written_bytes() const { return written_bytes_; }
+  const ReadErrorHistory& get_read_errors() const { return read_errors_; }
   Duration get_time_since_write() const { return clock_.get_time() - last_write_time_; }
   // Whether a write() has started since the last sync() did.
   bool has_unsynced_writes() const { return has_unsynced_writes_; }
@@ -40,8 +43,8 @@ class MonitoredFile final : public DiskFile {
     TimePoint start_time;
   };
 
-  template <typename T>
-  Task<T> track_operation(Task<T> task);
+  void begin_operation(Operation& operation);
+  Task<Result<void>> track_operation(Task<Result<void>> task);
 
   const Clock& clock_;
   std::shared_ptr<void> lock_;
@@ -50,6 +53,7 @@ class MonitoredFile final : public DiskFile {
   uint64_t written_bytes_ = 0;           // Includes failed writes.
   TimePoint last_write_time_ = clock_.get_time();
   bool has_unsynced_writes_ = false;
+  ReadErrorHistory read_errors_;
 };
 
 }  // namespace firn::storage

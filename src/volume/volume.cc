@@ -560,6 +560,10 @@ VolumeStatus Volume::get_status() const {
   }
   status.unreachable_disk_ids = list_unreachable_disks(store_, now);
   status.snapshot_bytes = store_.extents.get_retained_space().charged_bytes;
+  if (!status.map_counting) {
+    status.column_extent_counts = store_.extents.get_column_extent_counts();
+    status.column_live_bytes = store_.extents.get_column_live_bytes();
+  }
   status.used_bytes = SpaceView(store_).get_used_bytes();
   status.recovered_write_unix_us = get_committed_root().predecessor_write_unix_us;
   status.last_write_unix_us = last_write_time_

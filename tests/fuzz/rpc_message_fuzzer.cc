@@ -73,7 +73,8 @@ constexpr auto kMessageTypes = describe_methods<
     ReadVolumeChunkRequest, WriteVolumeChunkRequest, CreateVolumeRequest, DeleteVolumeRequest,
     ChangeSnapshotsRequest, ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest,
     DetachSnapshotRequest, ProbeControllerRequest, InjectFaultRequest, ListMissingRangesRequest,
-    LimitChargeRequest, ProbePeerAgentRequest, ListPendingComparisonsRequest>();
+    LimitChargeRequest, ProbePeerAgentRequest, ListPendingComparisonsRequest,
+    ProbeDiskLinksRequest>();
 
 }  // namespace
 

@@ -100,6 +100,8 @@ class ExtentTable {
       : column_count_(column_count),
         extent_blocks_(extent_blocks),
         column_garbage_bytes_(column_count),
+        column_extent_counts_(column_count),
+        column_live_bytes_(column_count),
         candidate_spaces_(column_count) {}
 
   // Includes unused indexes, whose `exists` is false.
@@ -184,6 +186,10 @@ class ExtentTable {
   uint64_t get_used_bytes() const { return used_bytes_; }
   // By column: the occupied bytes that the cleaner, the sweeper or a checkpoint can free.
   const std::vector<uint64_t>& get_column_garbage_bytes() const { return column_garbage_bytes_; }
+  const std::vector<uint32_t>& get_column_extent_counts() const { return column_extent_counts_; }
+  // By column: the bytes that are referred to, and the written blocks of closed extents that
+  // cleaning would only reproduce.
+  const std::vector<uint64_t>& get_column_live_bytes() const { return column_live_bytes_; }
   const CandidateSpace& get_candidate_space(uint32_t column_index) const {
     return candidate_spaces_[column_index];
   }
@@ -221,7 +227,13 @@ class ExtentTable {
                                        std::min<uint32_t>(extent.retained_bytes,
                                                           extent.stored_blocks * kBlockDataBytes));
       }
-      if (!extent.open && (extent.cleanable || extent.is_dead())) {
+      const bool may_have_garbage = extent.open || extent.cleanable || extent.is_dead();
+      const uint64_t live_bytes = may_have_garbage
+                                      ? std::max(extent.live_bytes, extent.retained_bytes)
+                                      : uint64_t{extent.appended_blocks} * kBlockBytes;
+      column_extent_counts_[extent.column_index] += sign;
+      column_live_bytes_[extent.column_index] += sign * std::min(live_bytes, get_slot_bytes());
+      if (!extent.open && may_have_garbage) {
         const int64_t unreferenced_bytes = static_cast<int64_t>(get_slot_bytes()) -
                                            std::max(extent.live_bytes, extent.retained_bytes);
         column_garbage_bytes_[extent.column_index] +=
@@ -240,6 +252,8 @@ class ExtentTable {
   uint32_t column_count_;
   uint32_t extent_blocks_;
   std::vector<uint64_t> column_garbage_bytes_;
+  std::vector<uint32_t> column_extent_counts_;
+  std::vector<uint64_t> column_live_bytes_;
   std::vector<CandidateSpace> candidate_spaces_;  // By column.
   std::vector<Extent> extents_;
   std::vector<uint32_t> free_indexes_;
