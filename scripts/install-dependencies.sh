@@ -15,7 +15,7 @@ test_packages=(
   busybox-static cpio e2fsprogs etcd-client fio fuse3 kmod libnbd-bin nbdkit openssl qemu-system-x86
   curl libopenapi-client-perl libio-socket-ssl-perl libvirt-clients libvirt-daemon-system prometheus sqlite3
   python3-cryptography python3-libnbd python3-numpy python3-pytest python3-pytest-xdist
-  clang-19 clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mypy shellcheck spin
+  ccache clang-19 clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mold mypy shellcheck spin
 )
 benchmark_packages=(
   ceph-common ceph-mgr ceph-mon ceph-osd e2fsprogs fio fuse3 libnbd-bin nbdkit postgresql-15
