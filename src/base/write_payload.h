@@ -18,6 +18,8 @@ class WritePayload {
 
   // The bytes that are still to be copied.
   size_t size() const { return size_; }
+  // Whether its owner can still change it.
+  bool is_mutable() const { return size_ != 0 && buffer_.empty(); }
   // Consumes as many bytes as `destination` has.
   void copy_to(std::span<uint8_t> destination);
   // Like copy_to(), and returns the CRC32C of the copy. A large copy bypasses the cache, for a

@@ -53,6 +53,11 @@ class BlockDevice {
   virtual bool is_read_only() const { return false; }
   // May be null. Lives as long as the device.
   virtual DirtyBitmap* get_dirty_bitmap() { return nullptr; }
+  // A front end awaits this directly before add_connection() of a new connection, and refuses the
+  // connection if it fails. It can take 5 s.
+  virtual Task<Result<void>> wait_for_client_admission(std::string /*client_id*/) {
+    co_return Result<void>();
+  }
   // A front end brackets the requests of each connection with these two calls, and passes
   // Stream::get_peer_process_id(). It omits the second call when it is destroyed.
   // It refuses the connection if the first call fails.

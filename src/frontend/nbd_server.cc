@@ -181,6 +181,18 @@ struct NbdServer::State : ConnectionList {
   }
 
   Task<Result<void>> admit_connection(std::string client_id) {
+    do {
+      const Result<void> available = co_await wait_for_free_slot();
+      FIRN_CO_RETURN_IF_ERROR(available);
+      const Result<void> admitted = co_await device.wait_for_client_admission(client_id);
+      FIRN_CO_RETURN_IF_ERROR(admitted);
+    } while (connection_count >= options.max_connections);
+    FIRN_CO_RETURN_IF_ERROR(device.add_connection(client_id));
+    ++connection_count;
+    co_return Result<void>();
+  }
+
+  Task<Result<void>> wait_for_free_slot() {
     for (uint32_t index = 0; connection_count >= options.max_connections; ++index) {
       sample_reply_queues();
       const bool has_closing_connection =
@@ -199,8 +211,6 @@ struct NbdServer::State : ConnectionList {
       }
       co_await runtime.wait_for(connection_ended, kAdmissionInterval);
     }
-    FIRN_CO_RETURN_IF_ERROR(device.add_connection(client_id));
-    ++connection_count;
     co_return Result<void>();
   }
 

@@ -17,7 +17,11 @@
 
 namespace firn {
 
+class HostIpc;
 class Runtime;
+
+// Ends the id of a process that maps one volume as a block device or file, such as nbd-client.
+inline constexpr std::string_view kMapperProcessSuffix = ".mapper";
 
 // A reliable byte stream. Destroying it closes it and discards bytes that are still queued.
 class Stream {
@@ -140,6 +144,7 @@ class Runtime : public Clock {
   virtual void remove_shared_memory(const std::string& path) = 0;
   // Returns the sorted paths of the files in `directory`, which may be missing.
   virtual Result<std::vector<std::string>> list_shared_memory(const std::string& directory) = 0;
+  virtual HostIpc& get_host_ipc() = 0;
   // `process_id` is a result of Stream::get_peer_process_id(). Returns false after a failure.
   virtual bool has_process_ended(const std::string& /*process_id*/) { return false; }
   // Changes when the host restarts.

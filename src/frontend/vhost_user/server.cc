@@ -59,6 +59,11 @@ class VhostUserServer final : public FrontendServer {
  private:
   bool is_full() const { return get_connection_count() >= options_.max_connections; }
 
+  std::unexpected<Error> make_full_error() const {
+    return make_error(ErrorCode::Conflict, "the device is in use (max_connections={})",
+                      options_.max_connections);
+  }
+
   Task<> accept_connections() {
     while (true) {
       Result<std::unique_ptr<Stream>> stream = co_await listener_->accept();
@@ -71,8 +76,7 @@ class VhostUserServer final : public FrontendServer {
         co_await runtime_.wait_for(connection_ended_, kAdmissionTimeout);
       }
       if (is_full()) {
-        log_failure({ErrorCode::Conflict, fmt::format("the device is in use (max_connections={})",
-                                                      options_.max_connections)});
+        log_failure(make_full_error().error());
       } else {
         tasks_.spawn(serve_connection(std::move(*stream)));
       }
@@ -86,7 +90,11 @@ class VhostUserServer final : public FrontendServer {
       co_return;
     }
     const std::string client_id = stream->get_peer_process_id();
-    if (const Result<void> added = device_.add_connection(client_id); !added) {
+    Result<void> added = co_await device_.wait_for_client_admission(client_id);
+    if (added) {
+      added = is_full() ? make_full_error() : device_.add_connection(client_id);
+    }
+    if (!added) {
       log_failure(added.error());
       co_return;
     }

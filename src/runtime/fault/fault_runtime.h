@@ -42,6 +42,7 @@ class FaultRuntime : public Runtime {
   Result<std::vector<std::string>> list_shared_memory(const std::string& directory) override {
     return base_.list_shared_memory(directory);
   }
+  HostIpc& get_host_ipc() override { return base_.get_host_ipc(); }
   bool has_process_ended(const std::string& process_id) override {
     return base_.has_process_ended(process_id);
   }

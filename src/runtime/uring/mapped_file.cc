@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <functional>
 
@@ -78,7 +79,7 @@ class MappedFile final : public SharedMemory {
   std::shared_ptr<void> mapping_;
 };
 
-Result<FileDescriptor> open_locked_file(const std::string& path, bool create) {
+Result<FileDescriptor> open_file(const std::string& path, bool create) {
   if (create) {
     FIRN_RETURN_IF_ERROR(create_parent_directories(path));
   }
@@ -87,7 +88,13 @@ Result<FileDescriptor> open_locked_file(const std::string& path, bool create) {
   if (!file.is_open()) {
     return make_system_error(errno, "open shared memory file", path);
   }
-  if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+  return file;
+}
+
+Result<FileDescriptor> open_locked_file(const std::string& path, bool create) {
+  Result<FileDescriptor> file = open_file(path, create);
+  FIRN_RETURN_IF_ERROR(file);
+  if (::flock(file->get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) {
       return make_system_error(errno, "lock shared memory file", path);
     }
@@ -95,6 +102,16 @@ Result<FileDescriptor> open_locked_file(const std::string& path, bool create) {
                       "shared memory file {} is in use; stop the process that has it open", path);
   }
   return file;
+}
+
+Result<std::unique_ptr<SharedMemory>> map_file(Ring& ring, const std::string& path,
+                                               FileDescriptor file, size_t size) {
+  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (address == MAP_FAILED) {
+    return make_system_error(errno, "map shared memory file", path);
+  }
+  return std::make_unique<MappedFile>(ring, path, std::move(file),
+                                      std::span(static_cast<uint8_t*>(address), size));
 }
 
 }  // namespace
@@ -121,12 +138,41 @@ Result<std::unique_ptr<SharedMemory>> open_mapped_file(Ring& ring, const std::st
   if (size == 0) {
     return make_error(ErrorCode::Corrupt, "shared memory file {} is empty", path);
   }
-  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-  if (address == MAP_FAILED) {
-    return make_system_error(errno, "map shared memory file", path);
+  return map_file(ring, path, std::move(*file), size);
+}
+
+Result<std::unique_ptr<SharedMemory>> open_unlocked_mapped_file(Ring& ring, const std::string& path,
+                                                                uint64_t size) {
+  Result<FileDescriptor> file = open_file(path, /*create=*/true);
+  FIRN_RETURN_IF_ERROR(file);
+  struct stat status{};
+  // Concurrent creators set the same size, which changes no content.
+  if (::fstat(file->get(), &status) != 0 ||
+      (status.st_size == 0 && ::ftruncate(file->get(), static_cast<off_t>(size)) != 0)) {
+    return make_system_error(errno, "create shared memory file", path);
   }
-  return std::make_unique<MappedFile>(ring, path, std::move(*file),
-                                      std::span(static_cast<uint8_t*>(address), size));
+  if (status.st_size != 0 && static_cast<uint64_t>(status.st_size) != size) {
+    return make_error(ErrorCode::Corrupt, "shared memory file {} has size={}, expected {}", path,
+                      status.st_size, size);
+  }
+  return map_file(ring, path, std::move(*file), size);
+}
+
+Result<std::vector<std::string>> list_directory_entries(const std::string& directory,
+                                                        std::filesystem::file_type type) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    if (std::error_code removal; entry->status(removal).type() == type) {
+      paths.push_back(entry->path());
+    }
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return make_system_error(error.value(), "list", directory);
+  }
+  std::ranges::sort(paths);
+  return paths;
 }
 
 }  // namespace firn

@@ -1,5 +1,7 @@
-// Shared memory as a locked, mapped file.
+// Shared memory as a mapped file.
 #pragma once
+
+#include <filesystem>
 
 #include "runtime/runtime.h"
 #include "runtime/uring/ring.h"
@@ -9,5 +11,11 @@ namespace firn {
 // Implements Runtime::open_shared_memory. Creating replaces the content of an unlocked file.
 Result<std::unique_ptr<SharedMemory>> open_mapped_file(Ring& ring, const std::string& path,
                                                        uint64_t create_size);
+// Implements HostIpc::map_file.
+Result<std::unique_ptr<SharedMemory>> open_unlocked_mapped_file(Ring& ring, const std::string& path,
+                                                                uint64_t size);
+// Returns the sorted paths of the entries of `type` in `directory`, which may be missing.
+Result<std::vector<std::string>> list_directory_entries(const std::string& directory,
+                                                        std::filesystem::file_type type);
 
 }  // namespace firn

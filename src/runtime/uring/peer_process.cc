@@ -8,8 +8,10 @@
 #include <sys/syscall.h>
 
 #include <filesystem>
+#include <fstream>
 #include <optional>
 
+#include "runtime/runtime.h"
 #include "runtime/uring/posix.h"
 
 namespace firn {
@@ -49,26 +51,41 @@ bool may_be_running_as(pid_t pid, const std::string& process_id) {
          ::poll(&exit_event, 1, 0) != 1;
 }
 
+// Returns no value if this process lacks the resources to tell.
+std::optional<std::string_view> find_id_suffix(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/comm", pid));
+  if (!file.is_open() && is_resource_shortage(errno)) {
+    return std::nullopt;
+  }
+  std::string program_name;
+  std::getline(file, program_name);
+  return program_name == "nbd-client" || program_name == "nbdfuse" ? kMapperProcessSuffix : "";
+}
+
 }  // namespace
 
 std::string identify_peer_process(int socket) {
+  ucred credentials{};
+  socklen_t size = sizeof(credentials);
+  ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  const std::optional<std::string_view> suffix = find_id_suffix(credentials.pid);
+  if (!suffix) {
+    return "";
+  }
   int descriptor = -1;
-  socklen_t size = sizeof(descriptor);
+  size = sizeof(descriptor);
+  std::optional<std::string> pidfs_id;
   if (::getsockopt(socket, SOL_SOCKET, kPeerPidfdOption, &descriptor, &size) == 0) {
-    if (std::optional<std::string> process_id = find_pidfs_id(FileDescriptor(descriptor))) {
-      return std::move(*process_id);
-    }
+    pidfs_id = find_pidfs_id(FileDescriptor(descriptor));
   } else if (is_resource_shortage(errno)) {
     // The PID would give the process a second identity.
     return "";
   }
-  ucred credentials{};
-  size = sizeof(credentials);
-  ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size);
-  return format_pid(credentials.pid);
+  return pidfs_id.value_or(format_pid(credentials.pid)).append(*suffix);
 }
 
-bool has_peer_process_ended(const std::string& process_id) {
+bool has_peer_process_ended(const std::string& suffixed_id) {
+  const std::string process_id = suffixed_id.substr(0, suffixed_id.find(kMapperProcessSuffix));
   std::error_code error;
   for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
        entry.increment(error)) {

@@ -10,6 +10,6 @@ namespace firn {
 // a reused PID has the same result, and so do all processes outside of that namespace.
 std::string identify_peer_process(int socket);
 // Implements Runtime::has_process_ended(). False if /proc hides the processes of other users.
-bool has_peer_process_ended(const std::string& process_id);
+bool has_peer_process_ended(const std::string& suffixed_id);
 
 }  // namespace firn

@@ -15,6 +15,7 @@
 #include "runtime/uring/direct_disk.h"
 #include "runtime/uring/mapped_file.h"
 #include "runtime/uring/peer_process.h"
+#include "runtime/uring/posix_host_ipc.h"
 #include "runtime/uring/socket_listener.h"
 #include "runtime/uring/socket_stream.h"
 #include "runtime/uring/worker_thread.h"
@@ -56,6 +57,7 @@ struct UringRuntime::State {
   }
 
   std::unique_ptr<Ring> ring;
+  std::unique_ptr<HostIpc> host_ipc;
   std::set<std::string> used_disk_paths;  // Those that the latest open_disk() found in use.
   uint64_t boot_id = 0;
   std::array<uint64_t, 64> random_values{};
@@ -172,19 +174,14 @@ void UringRuntime::remove_shared_memory(const std::string& path) {
 }
 
 Result<std::vector<std::string>> UringRuntime::list_shared_memory(const std::string& directory) {
-  std::vector<std::string> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    if (std::error_code removal; entry->is_regular_file(removal)) {
-      paths.push_back(entry->path());
-    }
+  return list_directory_entries(directory, std::filesystem::file_type::regular);
+}
+
+HostIpc& UringRuntime::get_host_ipc() {
+  if (!state_->host_ipc) {
+    state_->host_ipc = create_posix_host_ipc(*state_->ring);
   }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    return make_system_error(error.value(), "list", directory);
-  }
-  std::ranges::sort(paths);
-  return paths;
+  return *state_->host_ipc;
 }
 
 bool UringRuntime::has_process_ended(const std::string& process_id) {

@@ -63,6 +63,7 @@ class UringRuntime : public Runtime {
                                                            uint64_t create_size) override;
   void remove_shared_memory(const std::string& path) override;
   Result<std::vector<std::string>> list_shared_memory(const std::string& directory) override;
+  HostIpc& get_host_ipc() override;
   bool has_process_ended(const std::string& process_id) override;
   uint64_t get_boot_id() const override;
   Duration get_unix_time() const override {

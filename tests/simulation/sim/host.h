@@ -2,7 +2,9 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "simulation/sim/disk.h"
@@ -32,6 +34,13 @@ class Host {
   // Each of the two disks, which are closed, takes the host and the path of the other.
   void exchange_disks(const std::string& path, Host& other_host, const std::string& other_path);
   SharedMemoryFileSystem& get_shared_memory() { return shared_memory_; }
+  // By the path of a HostEvent.
+  std::map<std::string, std::function<void()>>& get_event_handlers() { return event_handlers_; }
+  // A client process counts as running until a test records its exit.
+  void record_process_exit(const std::string& process_id) { exited_ids_.insert(process_id); }
+  bool has_process_exited(const std::string& process_id) const {
+    return exited_ids_.contains(process_id);
+  }
 
   // Kills all processes without closing their TCP connections, loses shared memory and unsynced
   // writes, and changes the boot id and the clock. The host answers no packet until power_on().
@@ -61,6 +70,8 @@ class Host {
   Duration reference_elapsed_time_{};
   double clock_rate_ = 1;
   SharedMemoryFileSystem shared_memory_;
+  std::map<std::string, std::function<void()>> event_handlers_;
+  std::set<std::string> exited_ids_;
   std::map<std::string, Disk> disks_;
   std::deque<Process> processes_;
 };

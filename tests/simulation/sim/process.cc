@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/offload/offloaded_stream.h"
+#include "simulation/sim/host_ipc.h"
 #include "simulation/sim/worker_loop.h"
 #include "simulation/sim/world.h"
 
@@ -20,7 +21,8 @@ Process::Process(Host& host, std::string name)
     : host_(host),
       name_(std::move(name)),
       random_(host.get_world().get_random().generate()),
-      metadata_store_(host.get_world().get_metadata_service().create_client(*this)) {}
+      metadata_store_(host.get_world().get_metadata_service().create_client(*this)),
+      host_ipc_(create_host_ipc(*this)) {}
 
 Process::~Process() {
   kill();
@@ -139,6 +141,10 @@ void Process::remove_shared_memory(const std::string& path) {
 
 Result<std::vector<std::string>> Process::list_shared_memory(const std::string& directory) {
   return host_.get_shared_memory().list_files(directory);
+}
+
+bool Process::has_process_ended(const std::string& process_id) {
+  return host_.has_process_exited(process_id);
 }
 
 uint64_t Process::get_boot_id() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/metadata_store.h"
+#include "runtime/host_ipc.h"
 #include "runtime/offload/stream_offloader.h"
 #include "simulation/sim/scheduler.h"
 
@@ -28,8 +29,13 @@ class Process final : public Runtime {
   const std::string& get_name() const { return name_; }
   // For the process that runs all guests of a host: each listener sees another peer process.
   void act_as_one_process_per_address() { is_one_process_per_address_ = true; }
+  // Its later connections appear to come from the process `process_id`, unless that is empty.
+  void act_as_process(std::string process_id) { process_id_ = std::move(process_id); }
   // What Stream::get_peer_process_id() returns for its connections to `address`.
   std::string get_process_id(const std::string& address) const {
+    if (!process_id_.empty()) {
+      return process_id_;
+    }
     return is_one_process_per_address_ ? name_ + "-" + address.substr(address.rfind('/') + 1)
                                        : name_;
   }
@@ -75,6 +81,8 @@ class Process final : public Runtime {
                                                            uint64_t create_size) override;
   void remove_shared_memory(const std::string& path) override;
   Result<std::vector<std::string>> list_shared_memory(const std::string& directory) override;
+  HostIpc& get_host_ipc() override { return *host_ipc_; }
+  bool has_process_ended(const std::string& process_id) override;
   uint64_t get_boot_id() const override;
   Duration get_unix_time() const override { return get_time().time_since_epoch(); }
   uint64_t generate_random() override { return random_.generate(); }
@@ -84,8 +92,10 @@ class Process final : public Runtime {
 
   Host& host_;
   std::string name_;
+  std::string process_id_;
   SeededRandom random_;
   std::unique_ptr<MetadataStore> metadata_store_;
+  std::unique_ptr<HostIpc> host_ipc_;
   bool is_one_process_per_address_ = false;
   bool is_paused_ = false;
   bool is_being_killed_ = false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "simulation/sim/process.h"
 
@@ -101,6 +102,30 @@ Result<std::unique_ptr<SharedMemory>> SharedMemoryFileSystem::open_file(Process&
     return make_error(ErrorCode::NotFound, "shared memory does not exist: path={}", path);
   }
   return std::make_unique<Mapping>(process, files_[path]);
+}
+
+Result<std::unique_ptr<SharedMemory>> SharedMemoryFileSystem::open_unlocked_file(
+    Process& process, const std::string& path, uint64_t size) {
+  std::shared_ptr<File>& file = files_[path];
+  if (!file) {
+    file = std::make_shared<File>(*this, size);
+  }
+  if (file->bytes.size() != size) {
+    return make_error(ErrorCode::Corrupt, "shared memory has another size: path={}", path);
+  }
+  return std::make_unique<Mapping>(process, file);
+}
+
+std::vector<std::string> SharedMemoryFileSystem::list_directories(
+    const std::string& directory) const {
+  std::set<std::string> paths;
+  for (const auto& [path, file] : files_) {
+    if (const size_t end = path.find('/', directory.size() + 1);
+        path.starts_with(directory + "/") && end != std::string::npos) {
+      paths.insert(path.substr(0, end));
+    }
+  }
+  return {paths.begin(), paths.end()};
 }
 
 std::vector<std::string> SharedMemoryFileSystem::list_files(const std::string& directory) const {

@@ -18,9 +18,13 @@ class SharedMemoryFileSystem {
   // The contract of Runtime::open_shared_memory. Creating replaces an unlocked file.
   Result<std::unique_ptr<SharedMemory>> open_file(Process& process, const std::string& path,
                                                   uint64_t create_size);
+  // The contract of HostIpc::map_file.
+  Result<std::unique_ptr<SharedMemory>> open_unlocked_file(Process& process,
+                                                           const std::string& path, uint64_t size);
   void remove_file(const std::string& path) { files_.erase(path); }
   void remove_all_files() { files_.clear(); }
   std::vector<std::string> list_files(const std::string& directory) const;
+  std::vector<std::string> list_directories(const std::string& directory) const;
   // Ignores the lock, so that tests can damage an existing file.
   std::span<uint8_t> get_file_bytes(const std::string& path);
 

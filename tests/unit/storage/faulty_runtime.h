@@ -89,6 +89,7 @@ class FaultyRuntime final : public Runtime {
   Result<std::vector<std::string>> list_shared_memory(const std::string& directory) override {
     return process_.list_shared_memory(directory);
   }
+  HostIpc& get_host_ipc() override { return process_.get_host_ipc(); }
   uint64_t get_boot_id() const override { return process_.get_boot_id(); }
   Duration get_unix_time() const override { return process_.get_unix_time(); }
   uint64_t generate_random() override { return process_.generate_random(); }
