@@ -36,6 +36,7 @@ DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClien
     : clock_(runtime),
       disk_(std::move(disk)),
       peers_(peers),
+      report_metadata_change_(options.report_metadata_change),
       append_queue_("append", options.queue_limits.append_count_max,
                     options.queue_limits.append_bytes_max, &disk_->get_file()),
       read_queue_("read", options.queue_limits.read_count_max, options.queue_limits.read_bytes_max,
@@ -67,6 +68,9 @@ Result<DiskService::ColumnPointer> DiskService::admit_target(const ReplicaTarget
   Result<ColumnPointer> column = disk_->find_column(target.column_id);
   if (!column || is_newer_state((*column)->state, target.state)) {
     return column;
+  }
+  if (is_newer_state(target.state, (*column)->state)) {
+    report_metadata_change_();
   }
   disk_->install_state(**column, target.state);
   repairer_.update_catch_up(*column);

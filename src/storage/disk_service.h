@@ -105,6 +105,7 @@ class DiskService {
   const Clock& clock_;
   std::unique_ptr<Disk> disk_;
   PeerClient& peers_;
+  std::function<void()> report_metadata_change_;
   uint64_t drop_count_ = 0;  // Including requests for unknown columns.
   RequestStatistics reads_;
   RequestStatistics appends_;

@@ -9,7 +9,8 @@
 
 #include "base/ids.h"
 #include "base/units.h"
-#include "rpc/message.h"
+#include "rpc/history_messages.h"
+#include "runtime/task.h"
 
 namespace firn {
 
@@ -49,8 +50,10 @@ struct StorageServerOptions {
   std::function<Result<std::shared_ptr<void>>(DiskId)> lock_disk_id = [](DiskId) {
     return std::shared_ptr<void>();
   };
-  // Called for each request that follows the creation or the claim of a volume in etcd.
+  // Called when a request brings a new column, or a newer state of one, from the metadata store.
   std::function<void()> report_metadata_change = [] {};
+  // If empty, the server has seen no history, and confirms any.
+  std::function<Task<Result<ConfirmHistoryRequest::Reply>>(ConfirmHistoryRequest)> confirm_history;
   // Whether open_disks() waits for a hung file system. Otherwise its disk counts as stalled.
   bool waits_for_file_system = false;
   uint32_t extent_blocks = 2048;  // Applies when a disk is formatted.

@@ -82,8 +82,7 @@ struct StorageServer::State {
   template <typename Request>
   void add_handler() {
     rpc_server.add_handler<Request>([this](Request request) {
-      if constexpr (std::is_same_v<Request, FenceRequest> ||
-                    std::is_same_v<Request, CreateColumnRequest>) {
+      if constexpr (std::is_same_v<Request, CreateColumnRequest>) {
         options.report_metadata_change();
       }
       const DiskId disk_id = get_target_disk_id(request);
@@ -114,6 +113,16 @@ struct StorageServer::State {
     DiskService* service = find_service(disk_id);
     return service != nullptr ? service->read_batch(std::move(request))
                               : report_missing_disk<Message<EmptyReply>>(disk_id);
+  }
+
+  Task<Result<ConfirmHistoryRequest::Reply>> confirm_history(ConfirmHistoryRequest request) {
+    if (find_service(request.disk_id) == nullptr) {
+      co_return co_await report_missing_disk<ConfirmHistoryRequest::Reply>(request.disk_id);
+    }
+    if (!options.confirm_history) {
+      co_return ConfirmHistoryRequest::Reply();
+    }
+    co_return co_await options.confirm_history(std::move(request));
   }
 
   void add_handlers() {
@@ -152,6 +161,7 @@ struct StorageServer::State {
     add_handler<ListReplicaRequest>();
     add_handler<PutLabelRequest>();
     add_handler<ListLabelsRequest>();
+    rpc_server.add_handler<ConfirmHistoryRequest>(std::bind_front(&State::confirm_history, this));
     rpc_server.add_handler<AddDiskRequest>(
         [this](AddDiskRequest request) { return open_added_disk(std::move(request)); });
   }
