@@ -49,6 +49,7 @@ DATA_LOSS = "saved_data_survives"
 
 SCENARIOS = [
     Check("migration", "", model="migration.pml"),
+    Check("guest_migration", "", model="guest_migration.pml"),
     Check("recovery_during_absence_and_rejoin", "WITH_CONTROLLER CHANGE_COUNT=3"),
     Check("recovery_during_rejoin_of_third_member", REJOIN),
     Check("recovery_during_rejoin_without_state_copy", f"{REJOIN} WITHOUT_STATE_COPY"),
@@ -71,6 +72,15 @@ SCENARIOS = [
 ]
 
 MUTATIONS = [
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", violation, "guest_migration.pml")
+        for rule, violation in (
+            ("confirmation", "only_migrated_guest_takes_volume"),
+            ("migration_block", "guest_runs_on_one_host"),
+            ("incoming_check", "guest_runs_on_one_host"),
+            ("wait_for_resume", "guest_runs_on_one_host"),
+        )
+    ),
     create_migration_mutation("handover_pause", "source_has_stopped_answering"),
     create_migration_mutation("handover_drain", "destination_has_acknowledged_writes"),
     create_migration_mutation("pause_until_outcome", "source_has_stopped_answering"),

@@ -60,6 +60,10 @@ Task<Result<void>> check_migration_pending(MetadataStore& metadata, HandOverRequ
     co_return make_error(ErrorCode::Conflict, "volume {} has no incoming attachment {}",
                          request.name, format_id(request.incoming_id));
   }
+  if (record->has_provisional_incoming()) {
+    co_return make_error(ErrorCode::Conflict, "incoming attachment {} of volume {} is provisional",
+                         format_id(request.incoming_id), request.name);
+  }
   co_return Result<void>{};
 }
 
@@ -102,8 +106,9 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
     } else {
       co_return forward_error(buffer);
     }
-    const Result<void> added = co_await add_incoming(
-        environment_.metadata, request.name, request.source_id, incoming, request.required_project);
+    const Result<void> added =
+        co_await add_incoming(environment_.metadata, request.name, request.source_id, incoming,
+                              request.required_project, request.is_provisional);
     if (!added) {
       // If the metadata store names this attachment, it is cancelled for lack of a buffer.
       buffers_.remove_file({request.name, incoming.id});
@@ -117,7 +122,8 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
     }
     FIRN_CO_RETURN_IF_ERROR(check_migratable(*record, request.source_id, options_.name));
   }
-  if (!slot->incoming || slot->incoming->record.max_connections != request.max_connections) {
+  if (!slot->incoming || slot->incoming->record.max_connections != request.max_connections ||
+      record->has_provisional_incoming() != request.is_provisional) {
     co_return make_error(ErrorCode::Conflict,
                          "volume {} has an incoming attachment with other options, or it was "
                          "cancelled; see `firn volume status`",
@@ -268,7 +274,9 @@ Task<> AttachmentManager::follow_source(std::string name, std::shared_ptr<Incomi
   const SlotReference slot(*this, name);
   const HandOverRequest request{name, incoming->source->get_attachment_id(), incoming->record.id};
   const auto needs_ownership = [&] {
-    return slot->incoming == incoming && incoming->endpoint->needs_ownership();
+    // A source of an earlier release would hand over to a provisional attachment.
+    return slot->incoming == incoming && incoming->endpoint->needs_ownership() &&
+           !incoming->volume.has_provisional_incoming();
   };
   std::string logged_message;
   const auto log_error = [&](const Error& error) {

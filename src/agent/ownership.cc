@@ -52,6 +52,9 @@ void record_attachment_end(VolumeRecord& record, bool is_abandoned = false) {
 // For an attachment that has saved everything and answers no request, so no lease wait is due.
 void record_clean_end(VolumeRecord& record, bool has_changed_content = true) {
   std::optional<AttachmentRecord> successor = record.incoming;
+  if (record.has_provisional_incoming()) {
+    successor.reset();
+  }
   record_attachment_end(record);
   for (EndedAttachment& ended : record.ended_attachments) {
     ended.has_current_content =
@@ -286,7 +289,7 @@ Task<Result<bool>> transfer_volume(MetadataStore& store, std::string name, Volum
                                    AttachmentId incoming_id) {
   const auto transfer = [&](VolumeRecord& record) -> Result<void> {
     if (has_live_attachment(record, status.attachment_id) &&
-        has_incoming_attachment(record, incoming_id)) {
+        has_incoming_attachment(record, incoming_id) && !record.has_provisional_incoming()) {
       record_saved_state(record, status);
       record_clean_end(record);
     }
@@ -313,6 +316,13 @@ Result<void> check_migratable(const VolumeRecord& record, AttachmentId source_id
                       "volume {} is attached for an import or export, which cannot migrate",
                       record.name);
   }
+  if (record.migration_blocked_id == source_id) {
+    return make_error(ErrorCode::Conflict,
+                      "the guest of volume {0} is being resumed on agent {1}; repeat the "
+                      "migration. If nothing resumes that guest any more, run `firn volume "
+                      "unblock-migration {0} --attachment {2}`",
+                      record.name, record.attachment->agent_name, format_id(source_id));
+  }
   if (record.attachment->agent_name == agent_name) {
     return make_error(
         ErrorCode::Conflict,
@@ -330,11 +340,15 @@ Result<void> check_migratable(const VolumeRecord& record, AttachmentId source_id
 
 Task<Result<void>> add_incoming(MetadataStore& store, std::string name, AttachmentId source_id,
                                 AttachmentRecord incoming,
-                                std::optional<ProjectIdentity> required_project) {
+                                std::optional<ProjectIdentity> required_project,
+                                bool is_provisional) {
   const auto add = [&](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_project(record, required_project));
     FIRN_RETURN_IF_ERROR(check_migratable(record, source_id, incoming.agent_name));
-    record.incoming = record.incoming.value_or(incoming);
+    if (!record.incoming) {
+      record.incoming = incoming;
+      record.provisional_incoming_id = is_provisional ? incoming.id : 0;
+    }
     return {};
   };
   const Result<VolumeRecord> record = co_await update_volume(store, name, add);

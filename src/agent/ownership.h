@@ -56,19 +56,21 @@ Task<Result<void>> mark_attachment_stopped(MetadataStore& store, std::string nam
 Task<Result<void>> release_volume(MetadataStore& store, std::string name, VolumeStatus status,
                                   bool is_restorable);
 
-// Like release_volume(), but only while `incoming_id` is the incoming attachment. Returns whether
-// the attachment of `status` has ended. If not, no earlier call can still take effect.
+// Like release_volume(), but only while `incoming_id` is the incoming attachment and is not
+// provisional. Returns whether the attachment of `status` has ended. If not, no earlier call can
+// still take effect.
 Task<Result<bool>> transfer_volume(MetadataStore& store, std::string name, VolumeStatus status,
                                    AttachmentId incoming_id);
 
 // Fails with ErrorCode::Conflict unless `source_id` is the live attachment, on another agent than
-// `agent_name`, and no third agent has an incoming attachment.
+// `agent_name`, its migration is not blocked, and no third agent has an incoming attachment.
 Result<void> check_migratable(const VolumeRecord& record, AttachmentId source_id,
                               const std::string& agent_name);
 // Makes `incoming` the destination of a migration from `source_id`.
 Task<Result<void>> add_incoming(MetadataStore& store, std::string name, AttachmentId source_id,
                                 AttachmentRecord incoming,
-                                std::optional<ProjectIdentity> required_project = {});
+                                std::optional<ProjectIdentity> required_project = {},
+                                bool is_provisional = false);
 // Does nothing unless `incoming_id` is still the incoming attachment.
 Task<Result<void>> cancel_incoming(MetadataStore& store, std::string name,
                                    AttachmentId incoming_id);

@@ -22,6 +22,9 @@ VolumeLabel make_volume_label(VolumeRecord volume, Revision revision) {
   // A disk's space for labels is limited.
   volume.salvage_rename_count = 0;
   volume.has_deferred_flatten = false;
+  volume.provisional_incoming_id = 0;
+  volume.migration_blocked_id = 0;
+  volume.memory_saves.clear();
   return {volume.generation, revision, column_count, encode_record(volume)};
 }
 

@@ -94,6 +94,9 @@ void visit_fields(T& record, Visitor visit) {
     visit("last_write_unix_us", Added{record.last_write_unix_us});
     visit("had_no_client", Added{record.had_no_client});
     visit("has_saved_writes", Added{record.has_saved_writes});
+  } else if constexpr (std::is_same_v<Record, MemorySave>) {
+    visit("begin_unix_us", record.begin_unix_us);
+    visit("end_unix_us", record.end_unix_us);
   } else if constexpr (std::is_same_v<Record, CloneOrigin>) {
     visit("volume_id", Hexadecimal{record.volume_id});
     visit("volume_name", record.volume_name);
@@ -136,6 +139,15 @@ void visit_fields(T& record, Visitor visit) {
     }
     if (!std::is_const_v<T> || record.has_deferred_flatten) {
       visit("has_deferred_flatten", Added{record.has_deferred_flatten});
+    }
+    if (Hexadecimal id{record.provisional_incoming_id}; !std::is_const_v<T> || id.value != 0) {
+      visit("provisional_incoming_id", Added{id});
+    }
+    if (Hexadecimal id{record.migration_blocked_id}; !std::is_const_v<T> || id.value != 0) {
+      visit("migration_blocked_id", Added{id});
+    }
+    if (!std::is_const_v<T> || !record.memory_saves.empty()) {
+      visit("memory_saves", Added{record.memory_saves});
     }
     visit("used_bytes", Added{record.used_bytes});
     visit("origin", record.origin);

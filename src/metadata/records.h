@@ -65,6 +65,13 @@ struct EndedAttachment {
 
 inline constexpr size_t kEndedAttachmentCountMax = 16;
 
+// An interval in which a guest of the volume was saved to an image, after which it never ran again.
+struct MemorySave {
+  uint64_t begin_unix_us = 0;
+  uint64_t end_unix_us = 0;
+  bool operator==(const MemorySave&) const = default;
+};
+
 // A read-only export of a snapshot. It fences nothing.
 struct SnapshotAttachmentRecord {
   AttachmentId id = 0;
@@ -155,6 +162,10 @@ struct VolumeRecord {
   std::vector<SnapshotId> deleting_snapshot_ids;
   // A flatten was accepted, but the disks had no slot for the checkpoint that stores its request.
   bool has_deferred_flatten = false;
+  // These three are not nested, because earlier releases keep only unknown top-level fields.
+  AttachmentId provisional_incoming_id = 0;  // Cannot become the owner. See confirm_incoming().
+  AttachmentId migration_blocked_id = 0;     // Cannot migrate. See block_migration().
+  std::vector<MemorySave> memory_saves;      // The most recent ones, oldest first.
   bool operator==(const VolumeRecord&) const = default;
 
   // A generation uses as many columns as this returned when it was claimed.
@@ -182,6 +193,9 @@ struct VolumeRecord {
   bool is_importing() const { return import && !import->complete; }
   // A lost attachment does not count.
   bool is_attached() const { return attachment && !attachment->lost; }
+  bool has_provisional_incoming() const {
+    return incoming && incoming->id == provisional_incoming_id;
+  }
   // The latest attachment that has ended, or 0.
   AttachmentId get_last_attachment_id() const {
     return ended_attachments.empty() ? 0 : ended_attachments.back().id;

@@ -14,8 +14,9 @@ struct OpenIncomingRequest {
   AttachmentId source_id = 0;
   uint32_t max_connections = 1;
   std::optional<ProjectIdentity> required_project;  // See check_volume_project().
+  bool is_provisional = false;                      // Its writes wait for confirm_incoming().
   FIRN_FIELDS(name, source_id, max_connections)
-  FIRN_ADDED_FIELDS(required_project)
+  FIRN_ADDED_FIELDS(required_project, is_provisional)
 };
 
 inline constexpr uint64_t kForwardedReadBytesMax = 4 * kMiB;

@@ -30,6 +30,7 @@ struct AttachmentArguments {
   std::optional<std::string> timeout;
   bool force = false;
   bool forbids_restore = false;
+  bool is_provisional = false;
 };
 
 Result<std::optional<AttachmentId>> parse_optional_id(const std::optional<std::string>& text) {
@@ -71,8 +72,10 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
   }
   const auto source_id = parse_optional_id(arguments.source_id);
   FIRN_CO_RETURN_IF_ERROR(source_id);
-  const OpenIncomingRequest incoming_request{arguments.name, source_id->value_or(0),
-                                             arguments.max_connections};
+  const OpenIncomingRequest incoming_request{.name = arguments.name,
+                                             .source_id = source_id->value_or(0),
+                                             .max_connections = arguments.max_connections,
+                                             .is_provisional = arguments.is_provisional};
   if (!arguments.base_snapshot_name.empty() && !is_snapshot_name(arguments.name)) {
     co_return make_error(ErrorCode::InvalidArgument, "--since requires a snapshot: VOLUME@NAME");
   }
@@ -244,6 +247,10 @@ void add_attachment_commands(CLI::App& volume_group, CommandContext& context) {
       ->add_option("--migrate-from", arguments->source_id,
                    "Open the volume for a guest that migrates from the attachment with this id")
       ->excludes("--force");
+  command
+      ->add_flag("--provisional", arguments->is_provisional,
+                 "Take the volume from the source only after `volume confirm-migration`")
+      ->needs("--migrate-from");
   command->add_option("--max-connections", arguments->max_connections, "Clients (default: 1)")
       ->check(CLI::Range(1, 65535));
   command->add_option("--since", arguments->base_snapshot_name,

@@ -112,6 +112,10 @@ Json describe_volume(const VolumeReport& volume, bool has_metadata) {
     document["last_attachment_id"] = last_id != 0 ? Json(format_id(last_id)) : Json();
     document["incoming_attachment_id"] = incoming ? Json(format_id(incoming->id)) : Json();
     document["incoming_agent"] = incoming ? Json(incoming->agent_name) : Json();
+    Json& saves = document["memory_saves"] = Json::array();
+    for (const MemorySave& save : volume.record.memory_saves) {
+      saves.push_back({{"begin_unix_us", save.begin_unix_us}, {"end_unix_us", save.end_unix_us}});
+    }
     Json& restorable = document["restorable_attachments"] = Json::array();
     for (const EndedAttachment& ended : volume.record.list_restorable_attachments()) {
       restorable.push_back(

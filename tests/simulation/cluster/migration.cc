@@ -43,12 +43,13 @@ Clock::Timer sleep_randomly(Cluster& cluster) {
 
 }  // namespace
 
-Task<Result<void>> Migration::open_destination() {
+Task<Result<void>> Migration::open_destination(bool is_provisional) {
   const AttachmentId source_id = source_.get_history().get_id();
   spdlog::info("migrating attachment={:x} to {}", source_id, destination_.get_name());
   const bool had_successor = source_.get_history().get_successor_start_time().has_value();
   destination_boot_id_ = destination_.get_host().get_boot_id();
-  const OpenIncomingRequest request{volume_.get_volume().name, source_id};
+  const OpenIncomingRequest request{
+      .name = volume_.get_volume().name, .source_id = source_id, .is_provisional = is_provisional};
   const auto reply = co_await cluster_.call(destination_, request, kStepTimeout);
   FIRN_CO_RETURN_IF_ERROR(reply);
   if (cluster_.get_report().evaluate_check("P1_migration_source", had_successor)) {

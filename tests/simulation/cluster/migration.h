@@ -11,7 +11,7 @@ class Migration {
   Migration(Cluster& cluster, VolumeClient& volume, Guest& source, Node& destination)
       : cluster_(cluster), volume_(volume), source_(source), destination_(destination) {}
 
-  Task<Result<void>> open_destination();
+  Task<Result<void>> open_destination(bool is_provisional = false);
   // Reads and flushes on the destination while the source runs.
   Task<Result<void>> probe_destination();
   // Stops the source guest, flushes, and starts a guest on the destination that remembers every
