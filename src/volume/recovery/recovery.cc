@@ -5,6 +5,7 @@
 #include "metadata/lost_column.h"
 #include "volume/checkpoint/checkpoint_loader.h"
 #include "volume/recovery/recovery_deadline.h"
+#include "volume/recovery/timeout_diagnosis.h"
 
 namespace firn {
 
@@ -81,11 +82,9 @@ Task<Result<void>> run_recovery_step(VolumeStore& store, Task<Result<void>> task
         co_return make_error(ErrorCode::Unavailable, "{}", describe_lost_column(store.name, index));
       }
     }
-    co_return make_error(
-        ErrorCode::Unavailable,
-        "volume {} was not recovered within {:g} s; disks that do not respond: {}. "
-        "Restore them, or declare them lost",
-        store.name, to_seconds(timeout), store.columns.describe_silent_disks());
+    const std::string awaited_disks = co_await describe_awaited_disks(store);
+    co_return make_error(ErrorCode::Unavailable, "volume {} was not recovered within {:g} s; {}",
+                         store.name, to_seconds(timeout), awaited_disks);
   }
   if (has_error_code(*result, ErrorCode::DataLoss)) {
     co_return make_error(ErrorCode::DataLoss,
