@@ -7,7 +7,6 @@
 
 #include "base/backoff.h"
 #include "base/threshold.h"
-#include "rpc/version_policy.h"
 
 namespace firn {
 namespace {
@@ -82,12 +81,9 @@ DetachedCleaner::DetachedCleaner(ClusterContext& context, const DiskMonitor& mon
 
 Task<> DetachedCleaner::run_reconciliation() {
   while (true) {
-    // An agent of the previous release may be unable to attach what this one has written.
-    const RpcVersionPolicy* policy = context_.options.credentials.version_policy.get();
-    const bool is_upgraded = policy == nullptr || policy->get_version_min() == kRpcProtocolVersion;
     std::vector<VolumeId> volume_ids;
     for (const auto& [name, record] : context_.volumes.get_records()) {
-      if (is_upgraded && is_cleanable(record)) {
+      if (is_cleanable(record)) {
         volume_ids.push_back(record.id);
         reconcile_volume(record);
       }

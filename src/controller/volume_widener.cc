@@ -7,7 +7,6 @@
 #include "format/root.h"
 #include "metadata/agent_address.h"
 #include "rpc/control_messages.h"
-#include "rpc/version_policy.h"
 
 namespace firn {
 namespace {
@@ -97,26 +96,6 @@ Task<> VolumeWidener::run_scans() {
   }
 }
 
-Task<Result<void>> VolumeWidener::check_agent_releases() {
-  const auto agents = co_await list_records<AgentRecord>(context_.metadata);
-  FIRN_CO_RETURN_IF_ERROR(agents);
-  for (const AgentRecord& agent : *agents) {
-    if (!agent.supports_widening) {
-      co_return make_error(ErrorCode::UnsupportedVersion,
-                           "agent '{}' last ran release 0.1.0; upgrade it, or run `firn agent "
-                           "forget` if its host is retired",
-                           agent.name);
-    }
-  }
-  // An agent that has returned to release 0.1.0 leaves its record unchanged.
-  if (const auto& policy = context_.options.credentials.version_policy;
-      policy && policy->get_version_min() < kRpcProtocolVersion) {
-    co_return make_error(ErrorCode::UnsupportedVersion,
-                         "the upgrade from release 0.1.0 is not complete; see `firn versions`");
-  }
-  co_return {};
-}
-
 bool VolumeWidener::is_candidate(const VolumeRecord& volume) const {
   const auto is_healthy = [this](const ColumnMember& member) {
     return member.state == MemberState::Active &&
@@ -168,8 +147,6 @@ Task<Result<void>> VolumeWidener::widen_volume(std::string name, Topology& topol
     co_return {};
   }
   std::ranges::transform(*copysets, std::back_inserter(plan.added_columns), make_membership);
-  const Result<void> supported = co_await check_agent_releases();
-  FIRN_CO_RETURN_IF_ERROR(supported);
   const Result<void> added = co_await add_columns(volume, plan);
   if (!added) {
     Backoff& backoff = backoffs_[volume.id];

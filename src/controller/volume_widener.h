@@ -27,8 +27,6 @@ class VolumeWidener {
   };
 
   Task<> run_scans();
-  // Fails while an agent is registered that would stop serving a volume that gains columns.
-  Task<Result<void>> check_agent_releases();
   bool is_candidate(const VolumeRecord& volume) const;
   Task<Result<void>> widen_volume(std::string name, Topology& topology);
   Task<Result<void>> add_columns(VolumeRecord volume, Plan plan);

@@ -11,14 +11,7 @@ namespace {
 constexpr size_t kIdLength = 16;
 constexpr size_t kVersionLength = 2 * (kIdLength + 1);
 
-// An agent registers again when it starts. Its record matters before that only because the agent
-// may run RPC protocol version 1.
 Task<Result<bool>> is_obsolete(MetadataStore& store, KeyCopy copy) {
-  if (copy.key.starts_with(AgentRecord::kPrefix)) {
-    const Result<KeyValue> version_min = co_await store.get(kRpcVersionMinKey);
-    FIRN_CO_RETURN_IF_ERROR(version_min);
-    co_return version_min->value.has_value();
-  }
   const Result<ProjectRecord> project = decode_record<ProjectRecord>(copy.value);
   if (copy.key.starts_with(ProjectRecord::kPrefix) && project) {
     co_return co_await is_project_deleted(store, project->id);
@@ -96,7 +89,6 @@ Task<Result<void>> restore_lost_keys(MetadataStore& store) {
     FIRN_CO_RETURN_IF_ERROR(obsolete);
     if (!*obsolete &&
         (copy.key.starts_with(DefaultsRecord::kPrefix) ||
-         copy.key.starts_with(AgentRecord::kPrefix) ||
          (copy.key.starts_with(ProjectRecord::kPrefix) && is_assigned_project(copy.value)))) {
       FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, copy.key, copy.value));
     }

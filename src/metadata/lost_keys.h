@@ -7,15 +7,13 @@
 namespace firn {
 
 inline constexpr std::string_view kLostKeyPrefix = "rebuild/lost/";
-// Exists once the cluster refuses RPC protocol version 1.
-inline constexpr const char* kRpcVersionMinKey = "rpc/version_min";
 
 // Returns "STORE_ID/REVISION/", which sorts like `version`.
 std::string format_store_version(StoreVersion version);
 // Ignores the rest of `text`.
 std::optional<StoreVersion> parse_store_version(std::string_view text);
 
-// A project, the tombstone of one, the volume defaults, or an agent.
+// A project, the tombstone of one, or the volume defaults.
 struct KeyCopy {
   StoreVersion version;
   std::string key;
@@ -31,9 +29,8 @@ std::optional<KeyCopy> decode_key_copy(const KeyValue& entry);
 // so it returns to its own key at once.
 Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy);
 
-// Creates from their latest copies the missing defaults, each missing project to which a volume is
-// assigned, and during the upgrade from RPC protocol version 1 the missing agents. Deletes all keys
-// under kLostKeyPrefix. Requires the records of all volumes.
+// Creates from their latest copies the missing defaults, and each missing project to which a volume
+// is assigned. Deletes all keys under kLostKeyPrefix. Requires the records of all volumes.
 Task<Result<void>> restore_lost_keys(MetadataStore& store);
 
 }  // namespace firn

@@ -133,7 +133,6 @@ Task<Result<void>> ClientConnection::receive_replies() {
   while (true) {
     Result<Frame> frame = co_await stream_->receive_frame();
     FIRN_CO_RETURN_IF_ERROR(frame);
-    FIRN_CO_RETURN_IF_ERROR(session_->check_version());
     const FrameType type = frame->header.type;
     if (type == FrameType::Pong) {
       continue;

@@ -9,7 +9,6 @@
 #include "base/address.h"
 #include "base/ids.h"
 #include "rpc/tls_stream.h"
-#include "rpc/version_policy.h"
 
 namespace firn {
 namespace {
@@ -17,38 +16,27 @@ namespace {
 constexpr FrameLimits kHandshakeLimits{.body_bytes_max = 1024, .payload_bytes_max = 0};
 constexpr size_t kProofBytes = SHA256_DIGEST_LENGTH;
 
-// Ends the client nonce of every release after version 1. A proof of version 1 covers the nonce but
-// no added field, so this keeps the network from making two later releases agree on version 1.
+// A Hello of protocol version 1 has random bytes in this position.
 constexpr uint64_t kVersion2Marker = 0x322d435052524946;  // "FIRRPC-2"
 
-struct Nonce {
-  uint64_t low = 0;
-  uint64_t high = 0;
-  FIRN_FIELDS(low, high)
-};
-
-struct HelloVersion1 {
+struct Hello {
   uint64_t cluster_id = 0;
-  Nonce client_nonce;
+  uint64_t client_nonce = 0;
+  uint64_t version_marker = kVersion2Marker;
   bool requires_tls = false;
-  FIRN_FIELDS(cluster_id, client_nonce, requires_tls)
-};
-
-struct Hello : HelloVersion1 {
   uint64_t nonce_extension = 0;
   std::string server_address;
   uint64_t boot_id = 0;  // See get_address_scope().
+  FIRN_FIELDS(cluster_id, client_nonce, version_marker, requires_tls)
   FIRN_ADDED_FIELDS(nonce_extension, server_address, boot_id)
 };
 
-struct ChallengeVersion1 {
-  Nonce server_nonce;
+struct Challenge {
+  uint64_t server_nonce = 0;
+  uint64_t nonce_extension = 0;
   bool requires_tls = false;
-  FIRN_FIELDS(server_nonce, requires_tls)
-};
-
-struct Challenge : ChallengeVersion1 {
-  uint16_t version = 1;
+  uint16_t version = 1;  // A server of that version does not send this field.
+  FIRN_FIELDS(server_nonce, nonce_extension, requires_tls)
   FIRN_ADDED_FIELDS(version)
 };
 
@@ -69,20 +57,15 @@ uint64_t get_address_scope(const Runtime& runtime, const std::string& address) {
 
 HandshakeTranscript make_transcript(const EncodedMessage<Hello>& hello,
                                     const EncodedMessage<Challenge>& challenge) {
-  const uint16_t version = challenge.fields.version;
   // An encoded Buffer starts with its size, so no byte can move from one body to the other.
-  return {version,
-          version == 1
-              ? concatenate_buffers({encode_value<HelloVersion1>(hello.fields),
-                                     encode_value<ChallengeVersion1>(challenge.fields)})
-              : concatenate_buffers({encode_value(hello.body), encode_value(challenge.body)}),
+  return {concatenate_buffers({encode_value(hello.body), encode_value(challenge.body)}),
           hello.fields.requires_tls || challenge.fields.requires_tls};
 }
 
 Buffer compute_hmac(const std::string& key, Purpose purpose,
                     const HandshakeTranscript& transcript) {
   const Buffer input =
-      concatenate_buffers({encode_value(kFrameMagic), encode_value(transcript.version),
+      concatenate_buffers({encode_value(kFrameMagic), encode_value(kRpcProtocolVersion),
                            encode_value(std::to_underlying(purpose)), transcript.bytes});
   Buffer output = Buffer::allocate(kProofBytes);
   FIRN_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), input.data(),
@@ -147,14 +130,12 @@ Task<Result<EncodedMessage<Fields>>> receive_fields(FrameStream& stream, FrameTy
 // Starts the tags and TLS, with keys that only this connection has.
 Task<Result<void>> protect_stream(FrameStream& stream, TlsRole role, const std::string& key,
                                   const HandshakeTranscript& transcript) {
-  if (transcript.version != 1) {
-    Buffer send_key = compute_hmac(key, Purpose::ClientTagKey, transcript);
-    Buffer receive_key = compute_hmac(key, Purpose::ServerTagKey, transcript);
-    if (role == TlsRole::Server) {
-      std::swap(send_key, receive_key);
-    }
-    stream.enable_tags(send_key.get_span(), receive_key.get_span());
+  Buffer send_key = compute_hmac(key, Purpose::ClientTagKey, transcript);
+  Buffer receive_key = compute_hmac(key, Purpose::ServerTagKey, transcript);
+  if (role == TlsRole::Server) {
+    std::swap(send_key, receive_key);
   }
+  stream.enable_tags(send_key.get_span(), receive_key.get_span());
   if (!transcript.uses_tls) {
     co_return Result<void>{};
   }
@@ -170,18 +151,15 @@ Task<Result<void>> protect_stream(FrameStream& stream, TlsRole role, const std::
   co_return co_await tls.run_handshake();
 }
 
-Task<Result<void>> check_protocol_version(const RpcCredentials& credentials, uint16_t version) {
-  if (version == 1) {
-    co_return co_await RpcVersionPolicy::look_up_version_1(credentials.version_policy.get());
-  }
+Result<void> check_protocol_version(std::string_view peer_role, uint16_t version) {
   if (version != kRpcProtocolVersion) {
-    co_return make_error(
+    return make_error(
         ErrorCode::UnsupportedVersion,
-        "the server selected RPC protocol version {}, and this process has version "
-        "{}; run compatible Firn releases on both hosts",
-        version, kRpcProtocolVersion);
+        "the {} uses RPC protocol version {}, but version {} is required; upgrade Firn on the host "
+        "with the lower version as its changelog describes, and restart the process",
+        peer_role, version, kRpcProtocolVersion);
   }
-  co_return Result<void>{};
+  return {};
 }
 
 // Unavailable, because a client with an outdated address must look it up again.
@@ -221,12 +199,10 @@ Task<Result<ProvenClient>> challenge_client(Runtime& runtime, FrameStream& strea
                          "listens on this address",
                          format_id(hello->fields.cluster_id), format_id(credentials.cluster_id));
   }
-  Challenge challenge;
-  challenge.server_nonce = {runtime.generate_random(), runtime.generate_random()};
-  challenge.requires_tls = credentials.requires_tls;
-  challenge.version = hello->fields.client_nonce.high == kVersion2Marker ? kRpcProtocolVersion : 1;
-  const Result<void> supported = co_await check_protocol_version(credentials, challenge.version);
-  FIRN_CO_RETURN_IF_ERROR(supported);
+  FIRN_CO_RETURN_IF_ERROR(check_protocol_version(
+      "client", hello->fields.version_marker == kVersion2Marker ? kRpcProtocolVersion : 1));
+  const Challenge challenge{runtime.generate_random(), runtime.generate_random(),
+                            credentials.requires_tls, kRpcProtocolVersion};
   const HandshakeTranscript transcript =
       make_transcript(*hello, send_fields(stream, FrameType::Challenge, challenge));
   const Result<Buffer> proofs = co_await receive_message(stream, FrameType::ClientProof);
@@ -234,20 +210,13 @@ Task<Result<ProvenClient>> challenge_client(Runtime& runtime, FrameStream& strea
   const Result<std::string> key =
       find_proven_key(credentials.keys, Purpose::ClientProof, transcript, *proofs);
   FIRN_CO_RETURN_IF_ERROR(key);
-  if (transcript.version != 1) {
-    FIRN_CO_RETURN_IF_ERROR(check_server_identity(runtime, hello->fields, server_address));
-  }
+  FIRN_CO_RETURN_IF_ERROR(check_server_identity(runtime, hello->fields, server_address));
   // The copy releases the receive buffer.
   ProvenClient client{transcript, Buffer::copy_from(proofs->get_span()), *key};
   co_return client;
 }
 
 }  // namespace
-
-Result<void> RpcSession::check_version() const {
-  return transcript_.version == 1 ? RpcVersionPolicy::check_version_1(version_policy_.get())
-                                  : Result<void>{};
-}
 
 void RpcSession::send_changed_proofs(FrameStream& stream) {
   const uint64_t key_version = keys_.get_version();
@@ -280,7 +249,7 @@ Task<Result<RpcSession>> authenticate_to_server(Runtime& runtime, FrameStream& s
                                                 const std::string& server_address) {
   Hello fields;
   fields.cluster_id = credentials.cluster_id;
-  fields.client_nonce = {runtime.generate_random(), kVersion2Marker};
+  fields.client_nonce = runtime.generate_random();
   fields.requires_tls = credentials.requires_tls;
   fields.nonce_extension = runtime.generate_random();
   fields.server_address = server_address;
@@ -289,8 +258,7 @@ Task<Result<RpcSession>> authenticate_to_server(Runtime& runtime, FrameStream& s
   const auto challenge = co_await receive_fields<Challenge>(stream, FrameType::Challenge);
   FIRN_CO_RETURN_IF_ERROR(challenge);
   const HandshakeTranscript transcript = make_transcript(hello, *challenge);
-  const Result<void> supported = co_await check_protocol_version(credentials, transcript.version);
-  FIRN_CO_RETURN_IF_ERROR(supported);
+  FIRN_CO_RETURN_IF_ERROR(check_protocol_version("server", challenge->fields.version));
   RpcSession session(credentials, transcript);
   session.send_changed_proofs(stream);
   const Result<Buffer> proof = co_await receive_message(stream, FrameType::ServerProof);

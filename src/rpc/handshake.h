@@ -6,10 +6,11 @@
 
 namespace firn {
 
+inline constexpr uint16_t kRpcProtocolVersion = 2;
+
 // What the proofs and keys of a connection are derived from. Each side contributes a new nonce, so
 // a recorded proof is useless.
 struct HandshakeTranscript {
-  uint16_t version = 0;  // Of the protocol.
   Buffer bytes;
   bool uses_tls = false;
 };
@@ -20,12 +21,9 @@ class RpcSession {
   RpcSession(const RpcCredentials& credentials, HandshakeTranscript transcript,
              Buffer client_proofs = {})
       : keys_(credentials.keys),
-        version_policy_(credentials.version_policy),
         transcript_(std::move(transcript)),
         client_proofs_(std::move(client_proofs)) {}
 
-  // Fails once the cluster no longer accepts the protocol version of the connection.
-  Result<void> check_version() const;
   // Client: sends a proof for each key, unless it has done so since the keys last changed.
   void send_changed_proofs(FrameStream& stream);
   // Server: replaces the client's proofs with the body of a later ClientProof frame.
@@ -36,17 +34,16 @@ class RpcSession {
 
  private:
   KeyRing keys_;
-  std::shared_ptr<RpcVersionPolicy> version_policy_;
   HandshakeTranscript transcript_;
   Buffer client_proofs_;
   std::optional<uint64_t> proven_key_version_;
 };
 
 // Both fail with ErrorCode::Unauthenticated if the peer has another cluster id or no common key,
-// with ErrorCode::UnsupportedVersion if its protocol version is refused, and with
+// with ErrorCode::UnsupportedVersion if it has another protocol version, and with
 // ErrorCode::Unavailable if the two sides differ in `server_address`, the address that the server
-// advertises. Neither has a timeout. On return, `stream` tags its frames, unless the peer has
-// version 1, and is encrypted if either side requires TLS. `runtime` supplies the nonce.
+// advertises. Neither has a timeout. On return, `stream` tags its frames, and is
+// encrypted if either side requires TLS. `runtime` supplies the nonce.
 Task<Result<RpcSession>> authenticate_to_server(Runtime& runtime, FrameStream& stream,
                                                 const RpcCredentials& credentials,
                                                 const std::string& server_address);

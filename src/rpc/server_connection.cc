@@ -57,7 +57,6 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       }
       Result<Frame> frame = co_await stream_->receive_frame();
       FIRN_CO_RETURN_IF_ERROR(frame);
-      FIRN_CO_RETURN_IF_ERROR(session_.check_version());
       const FrameType type = frame->header.type;
       if (type == FrameType::Request) {
         FIRN_CO_RETURN_IF_ERROR(session_.verify_client());

@@ -42,8 +42,6 @@ class Export {
     const auto volume =
         co_await get_volume(transfer_.get_environment().metadata, image_.volume_name);
     FIRN_CO_RETURN_IF_ERROR(volume);
-    // An agent of release 0.1.0 ignores the id in the request.
-    FIRN_CO_RETURN_IF_ERROR(check_volume_id(*volume, volume_id_.value_or(volume->id)));
     if (volume->size_bytes != image_.size_bytes) {
       co_return make_error(ErrorCode::Conflict, "volume '{}' was resized; repeat the command",
                            image_.volume_name);

@@ -7,16 +7,15 @@ with another build id, which exercises the procedure but no difference between r
 import contextlib
 import os
 import re
-import socket
 from pathlib import Path
 
 import pytest
 
-from support import rpc_frames
 from support.block_io import run_tool
 from support.command_line import get_binary_path
-from support.polling import TIMEOUT_SECONDS, wait_until
+from support.polling import wait_until
 from support.qemu_load import QemuLoad
+from support.rpc_frames import accepts_rpc_version_1
 from support.units import MIB
 
 
@@ -42,15 +41,6 @@ def previous_binary(tmp_path):
 def list_versions(cluster):
     daemons = cluster.run_command("versions")["daemons"]
     return {daemon["name"]: daemon["version"] for daemon in daemons}
-
-
-def accepts_rpc_version_1(cluster, name):
-    cluster_id = cluster.run_command("cluster", "check-config")["cluster_id"]
-    key = (cluster.directory / "cluster.key").read_text().strip()
-    host, port = cluster.list_processes()[name]["address"].split(":")
-    with socket.create_connection((host, int(port)), TIMEOUT_SECONDS) as connection:
-        session = rpc_frames.Session(connection, cluster_id, key, version=1)
-    return session.answer_type == rpc_frames.SERVER_PROOF
 
 
 @pytest.mark.parametrize("server_count", [3, 4])

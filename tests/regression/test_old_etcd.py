@@ -753,62 +753,6 @@ def test_agent_keeps_and_resumes_the_buffer_of_an_unrecorded_attachment(cluster)
     verify_after_resume(uri, 1)
 
 
-def begin_upgrade(cluster):
-    """Leaves agent1 stopped, as if it had yet to be upgraded. Returns the key of the minimum."""
-    key = get_version_key(cluster)
-    cluster.inject_faults("kill", ["controller0", *cluster.agent_names, *cluster.server_names])
-    for path in cluster.directory.glob("server*/rpc-version-min-*"):
-        path.unlink()
-    run_etcdctl(cluster, "del", key)
-    cluster.inject_faults("restart", [*cluster.server_names, "controller0", "agent0"])
-    return key
-
-
-@mark_known_bug("K27", is_deterministic=True)
-def test_retired_host_does_not_keep_rpc_version_1_enabled(cluster):
-    key = begin_upgrade(cluster)
-    time.sleep(2)  # agent0 checks the other daemons.
-    check_promise(run_etcdctl(cluster, "get", key), "the stopped agent1 keeps version 1 enabled")
-
-
-def test_loss_of_etcd_does_not_lock_out_an_idle_agent_of_the_previous_release(cluster):
-    create_volume(cluster, "data")
-    key = begin_upgrade(cluster)
-    begin_recovery(cluster)
-    assert run_rebuild(cluster) == 0
-    cluster.inject_faults("restart", ["controller0", "agent0"])
-    time.sleep(2)  # agent0 checks the other daemons.
-    check_promise(not run_etcdctl(cluster, "get", key), "version 1 is refused before agent1 starts")
-    cluster.inject_fault("restart", "agent1")
-    wait_until(lambda: run_etcdctl(cluster, "get", key), "the upgrade is complete")
-
-
-def test_volumes_widen_only_after_the_upgrade(cluster):
-    """An agent that returns to release 0.1.0 leaves `supports_widening` in its record."""
-    create_volume(cluster, "data")
-    begin_upgrade(cluster)
-    for name in cluster.server_names:
-        path = cluster.directory / name / "added.img"
-        cluster.run_command("disk", "add", name, path, "--size", "1G")
-    time.sleep(25)  # Widening begins 10 to 20 s after the last disk was added.
-    assert list_volumes(cluster)["data"]["stripe_width"] == 3
-    cluster.inject_fault("restart", "agent1")
-    wait_until(lambda: list_volumes(cluster)["data"]["stripe_width"] == 6, "the volume widens")
-
-
-def test_key_of_a_crashed_agent_does_not_finish_the_upgrade(cluster):
-    """Its successor may run release 0.1.0."""
-    key = begin_upgrade(cluster)
-    upgraded_key = key.replace("version_min", "upgraded/agent/agent0")
-    wait_until(lambda: run_etcdctl(cluster, "get", upgraded_key), "agent0 has its key")
-    cluster.inject_fault("kill", "agent0")
-    cluster.inject_fault("restart", "agent1")
-    time.sleep(2)  # agent1 checks the other daemons.
-    assert not run_etcdctl(cluster, "get", key)
-    cluster.inject_fault("restart", "agent0")
-    wait_until(lambda: run_etcdctl(cluster, "get", key), "the upgrade is complete")
-
-
 def test_rebuild_without_a_backup_keeps_a_quota(cluster):
     cluster.run_command("project", "create", "tenant", "--quota", "100M")
     create_volume(cluster, "data", "--project", "tenant")

@@ -10,6 +10,8 @@ from typing import Optional
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from support.checksums import compute_crc32c
+from support.dev_cluster import DevCluster
+from support.polling import TIMEOUT_SECONDS
 
 HELLO, CHALLENGE, CLIENT_PROOF, SERVER_PROOF, REQUEST, REPLY, ERROR = range(7)
 LIST_KEYS_METHOD = 136
@@ -88,3 +90,12 @@ class Session:
     def _compute_tag(self, purpose: int, data: bytes) -> bytes:
         nonce = struct.pack("<Q4x", self._call_count)
         return AESGCM(self._derive(purpose)).encrypt(nonce, b"", data)
+
+
+def accepts_rpc_version_1(cluster: DevCluster, process_name: str) -> bool:
+    cluster_id = cluster.run_command("cluster", "check-config")["cluster_id"]
+    key = (cluster.directory / "cluster.key").read_text().strip()
+    host, port = cluster.list_processes()[process_name]["address"].split(":")
+    with socket.create_connection((host, int(port)), TIMEOUT_SECONDS) as connection:
+        session = Session(connection, cluster_id, key, version=1)
+    return session.answer_type == SERVER_PROOF

@@ -11,9 +11,9 @@
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/disk_selection.h"
 #include "cli/operations/reports.h"
-#include "cli/operations/rpc_upgrade.h"
 #include "cli/support/progress_printer.h"
 #include "controller/scrub_request.h"
+#include "rpc/handshake.h"
 
 namespace firn {
 namespace {
@@ -171,26 +171,16 @@ CommandOutput describe_versions(const std::vector<QueriedDaemon>& daemons) {
                     {"count", names.size()},
                     {"names", format_name_list(names, kListedNameCountMax)}});
   }
-  return {{{"command_version", get_build_version()}, {"daemons", list}},
+  return {{{"command_version", get_build_version()},
+           {"daemons", list},
+           {"rpc_version_min", kRpcProtocolVersion}},
           format_table(rows, {"role", "version", "count", "names"})};
 }
 
 CommandTask run_versions(ClusterClient& client, const InspectionArguments& /*arguments*/) {
   const auto daemons = co_await query_daemons(client);
   FIRN_CO_RETURN_IF_ERROR(daemons);
-  CommandOutput output = describe_versions(*daemons);
-  const Result<uint16_t> rpc_version_min = co_await get_rpc_version_min(*client.metadata);
-  FIRN_CO_RETURN_IF_ERROR(rpc_version_min);
-  output.json["rpc_version_min"] = *rpc_version_min;
-  if (*rpc_version_min == 1) {
-    const auto names = co_await list_daemons_to_upgrade(*client.metadata);
-    FIRN_CO_RETURN_IF_ERROR(names);
-    output.text += fmt::format(
-        "\nThe cluster accepts RPC protocol version 1, whose frames are not authenticated, until "
-        "every daemon runs a later release. Remaining: {}\n",
-        names->empty() ? "none" : format_name_list(*names, kListedNameCountMax));
-  }
-  co_return output;
+  co_return describe_versions(*daemons);
 }
 
 }  // namespace

@@ -29,7 +29,6 @@ RollbackMonitor::RollbackMonitor(Runtime& runtime, MetadataStore& metadata, std:
   saved_keys_.emplace_back(metadata, kProjectTombstonePrefix, path_prefix_ + "deleted-projects");
   saved_keys_.emplace_back(metadata, ProjectRecord::kPrefix, path_prefix_ + "projects");
   saved_keys_.emplace_back(metadata, DefaultsRecord::kPrefix, path_prefix_ + "defaults");
-  saved_keys_.emplace_back(metadata, AgentRecord::kPrefix, path_prefix_ + "agents");
 }
 
 Task<> RollbackMonitor::start_monitoring() {

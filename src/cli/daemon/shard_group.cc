@@ -14,6 +14,7 @@
 #include "cli/config/cluster_key.h"
 #include "cli/daemon/fault_service.h"
 #include "cli/daemon/rollback_monitor.h"
+#include "cli/daemon/rpc_version_key.h"
 #include "cli/daemon/saved_disk_records.h"
 #include "cli/support/daemon_process.h"
 #include "metadata/records.h"
@@ -214,30 +215,17 @@ class ShardGroup {
       store = &shared_store.emplace(*disk_watch_, uring, *store,
                                     std::bind_front(&UringRuntime::post, &uring));
     }
-    RpcCredentials probe_credentials = credentials_;
-    probe_credentials.version_policy.reset();
-    RpcClient probe_client(*runtime, probe_credentials);
-    std::unique_ptr<RpcVersionTracker> version_tracker;
+    TaskScope version_key_task;
     if (index == 0) {
-      const RpcVersionTracker::Options options{
-          &probe_client, is_server() ? get_state_path("rpc-version-min") : Path()};
-      version_tracker = std::make_unique<RpcVersionTracker>(
-          uring, **metadata, *credentials_.version_policy, daemon_, options);
+      version_key_task.spawn(maintain_rpc_version_key(uring, **metadata));
     }
-    uring.run(wait_for_version_policy(uring, *credentials_.version_policy));
-    std::unique_ptr<Shard> shard = create_shard_(
+    const std::unique_ptr<Shard> shard = create_shard_(
         {index, *runtime, uring, *store, credentials_, [this] { request_revision_check(); }});
 
     Condition changed;
     const std::stop_callback wake_shard(stop_token,
                                         [&] { uring.post([&changed] { changed.notify_all(); }); });
-    const Result<void> result =
-        uring.run(serve_until_stopped(*shard, version_tracker.get(), stop_token, changed));
-    shard.reset();
-    if (version_tracker) {
-      uring.run(version_tracker->report_stopped());
-    }
-    return result;
+    return uring.run(serve_until_stopped(*shard, stop_token, changed));
   }
 
   Result<std::string> serve_fault_commands(RpcServer& server, const Clock& clock) {
@@ -249,8 +237,8 @@ class ShardGroup {
     return server.listen(development_.fault_address);
   }
 
-  Task<Result<void>> serve_until_stopped(Shard& shard, RpcVersionTracker* version_tracker,
-                                         const std::stop_token& stop_token, Condition& changed) {
+  Task<Result<void>> serve_until_stopped(Shard& shard, const std::stop_token& stop_token,
+                                         Condition& changed) {
     std::optional<Result<void>> started;
     TaskScope scope;
     scope.spawn(store_result(shard.start(), started, changed));
@@ -262,9 +250,6 @@ class ShardGroup {
       co_return co_await shard.stop();
     }
     FIRN_CO_RETURN_IF_ERROR(*started);
-    if (version_tracker != nullptr) {
-      version_tracker->report_started();
-    }
     report_started(shard);
     while (!stop_token.stop_requested()) {
       co_await changed.wait();
@@ -317,7 +302,6 @@ Result<void> run_shards(const Config& config, const DevelopmentOptions& developm
                         const UringOptions& event_loop, const ShardFactory& create_shard) {
   auto credentials = load_credentials(config);
   FIRN_RETURN_IF_ERROR(credentials);
-  credentials->version_policy = std::make_shared<RpcVersionPolicy>();
   const sigset_t stop_signals = prepare_daemon_process();
   start_log_thread();
 

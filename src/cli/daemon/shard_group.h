@@ -8,10 +8,16 @@
 
 #include "base/ids.h"
 #include "cli/config/config.h"
-#include "cli/daemon/rpc_version_tracker.h"
+#include "metadata/metadata_store.h"
+#include "rpc/message.h"
 #include "runtime/runtime.h"
 
 namespace firn {
+
+struct DaemonName {
+  std::string role;
+  std::string name;
+};
 
 // Set only by `firn dev`.
 struct DevelopmentOptions {

@@ -1,28 +1,9 @@
 #include "cli/operations/cluster_client.h"
 
 #include "cli/config/cluster_key.h"
-#include "cli/operations/rpc_upgrade.h"
 #include "metadata/agent_address.h"
-#include "rpc/version_policy.h"
 
 namespace firn {
-namespace {
-
-constexpr Duration kVersionLookupTimeout = 500ms;
-
-// Without etcd, a command can only reach the local agent. The file of that agent shows whether it
-// runs release 0.1.0, which wrote no `supports_widening`.
-Task<Result<uint16_t>> look_up_version_min(Clock& clock, MetadataStore& metadata, Path agent_path) {
-  const Result<std::string> agent = read_file(agent_path);
-  if (!agent || agent->contains("supports_widening")) {
-    co_return co_await get_rpc_version_min(metadata);
-  }
-  const Result<uint16_t> version_min =
-      co_await run_with_timeout(clock, kVersionLookupTimeout, get_rpc_version_min(metadata));
-  co_return version_min.value_or(1);
-}
-
-}  // namespace
 
 Result<ClusterClient> ClusterClient::create(const Path& config_path) {
   auto config = load_config(config_path);
@@ -37,9 +18,6 @@ Result<ClusterClient> ClusterClient::create(Config config) {
   FIRN_RETURN_IF_ERROR(runtime);
   auto metadata = EtcdStore::create(**runtime, config.etcd);
   FIRN_RETURN_IF_ERROR(metadata);
-  credentials->version_policy = std::make_shared<RpcVersionPolicy>(
-      std::bind_front(look_up_version_min, std::ref(**runtime), std::ref(**metadata),
-                      get_local_agent_path(config)));
   auto rpc = std::make_unique<RpcClient>(**runtime, *credentials);
   return ClusterClient{std::move(config), std::move(*runtime), std::move(*metadata),
                        std::move(rpc)};

@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "cli/operations/daemon_list.h"
-#include "rpc/version_policy.h"
+#include "rpc/handshake.h"
 
 namespace firn {
 namespace {
 
 constexpr const char* kUpgradedDaemonPrefix = "rpc/upgraded/";
+constexpr const char* kRpcVersionMinKey = "rpc/version_min";
 
 }  // namespace
 

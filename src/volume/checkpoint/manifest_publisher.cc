@@ -178,26 +178,20 @@ Task<Result<typename Request::Reply>> ManifestPublisher::call_member(uint32_t co
       store_.columns.call_member(column_index, disk_id, std::move(request), BufferChain()));
 }
 
-// A server of the previous release answers both newer methods with ErrorCode::UnsupportedVersion.
 Task<Result<void>> ManifestPublisher::update_member(uint32_t column_index, DiskId disk_id,
                                                     const std::optional<ManifestDelta>& delta) {
   if (delta) {
     const PutManifestDeltaRequest request{.delta = *delta};
     const Result<ManifestUpdateReply> reply = co_await call_member(column_index, disk_id, request);
-    if (!has_error_code(reply, ErrorCode::UnsupportedVersion)) {
-      FIRN_CO_RETURN_IF_ERROR(reply);
-      if (reply->is_stored) {
-        co_return Result<void>{};
-      }
+    FIRN_CO_RETURN_IF_ERROR(reply);
+    if (reply->is_stored) {
+      co_return Result<void>{};
     }
   }
   co_await wait_until_updated(columns_[column_index]);
   PutManifestRequest request{.manifest = columns_[column_index].manifest.to_manifest()};
   if (request.manifest.extents.size() > store_.environment.options.manifest_page_row_count) {
-    const Result<void> sent = co_await send_pages(column_index, disk_id, request.manifest);
-    if (!has_error_code(sent, ErrorCode::UnsupportedVersion)) {
-      co_return sent;
-    }
+    co_return co_await send_pages(column_index, disk_id, request.manifest);
   }
   auto call = call_member(column_index, disk_id, std::move(request));
   const Result<ReplicaReply> reply = co_await call;

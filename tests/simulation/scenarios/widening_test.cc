@@ -156,17 +156,14 @@ TEST_F(WideningTest, DetachedVolumeWidensButAnExplicitWidthStays) {
   EXPECT_TRUE(verify_and_sync(*world.run(volume.attach_volume(get_agent(1), false)).value()));
 }
 
-TEST_F(WideningTest, WaitsUntilEveryAgentIsUpgraded) {
-  const RecordMutation<AgentRecord> downgrade = [](std::optional<AgentRecord>& record) {
-    record->supports_widening = false;
+TEST_F(WideningTest, DoesNotWaitForTheRecordOfARetiredAgent) {
+  const RecordMutation<AgentRecord> add_agent = [](std::optional<AgentRecord>& record) {
+    record = AgentRecord{.name = "retired", .shard_addresses = {"retired:7100"}};
     return Result<void>();
   };
   ASSERT_TRUE(
-      world.run(update_record(cluster.get_client().get_metadata_store(), "agent1", downgrade)));
+      world.run(update_record(cluster.get_client().get_metadata_store(), "retired", add_agent)));
   start_late_servers();
-  world.run_for(20s);
-  EXPECT_EQ(volume.read_record().columns.size(), 1);
-  restart_node(get_agent(1));
   EXPECT_TRUE(wait_until_widened(volume));
 }
 

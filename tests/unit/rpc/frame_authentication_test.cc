@@ -1,5 +1,4 @@
 // What the network cannot do to a connection without TLS.
-#include "rpc/version_policy.h"
 #include "unit/rpc/proxy_fixture.h"
 
 namespace firn {
@@ -117,21 +116,21 @@ TEST_F(FrameAuthenticationTest, LoopbackAddressIdentifiesOnlyAServerOfTheSameHos
   }
 }
 
-TEST_F(FrameAuthenticationTest, TwoCurrentPeersCannotBeDowngradedDuringAnUpgrade) {
+TEST_F(FrameAuthenticationTest, TwoCurrentPeersCannotBeDowngraded) {
   constexpr size_t kHelloVersion1Bytes = 25;
   constexpr size_t kChallengeVersion1Bytes = 17;
   constexpr size_t kMarkerOffset = 16;
-  version_policy = std::make_shared<RpcVersionPolicy>();
-  version_policy->raise_version_min(1);
   ASSERT_TRUE(call_through_proxy());
-  alter_received =
-      alter_first_body([](std::string& body) { body.resize(kChallengeVersion1Bytes); });
   for (const char marker_change : {'\0', '\1'}) {
+    // Without the marker, the server sends a refusal instead of a challenge.
+    alter_received = alter_first_body([&](std::string& body) {
+      body.resize(marker_change == '\0' ? kChallengeVersion1Bytes : body.size());
+    });
     alter_sent = alter_first_body([&](std::string& body) {
       body.resize(kHelloVersion1Bytes);
       body[kMarkerOffset] = static_cast<char>(body[kMarkerOffset] ^ marker_change);
     });
-    EXPECT_TRUE(has_error_code(call_through_proxy(), ErrorCode::Unauthenticated));
+    EXPECT_TRUE(has_error_code(call_through_proxy(), ErrorCode::UnsupportedVersion));
   }
 }
 

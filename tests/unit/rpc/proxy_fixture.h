@@ -52,10 +52,10 @@ class ProxyTest : public RpcTest {
   // Makes `call_count` concurrent calls with kSecret as the payload, and returns the first error.
   Result<void> call_through_proxy(bool client_requires_tls = false,
                                   bool server_requires_tls = false) {
-    RpcServer server(server_process, {42, credentials.keys, server_requires_tls, version_policy});
+    RpcServer server(server_process, {42, credentials.keys, server_requires_tls});
     server.add_encoded_handler(kMethod, std::bind_front(&ProxyTest::echo_message, this));
     EXPECT_TRUE(server.listen("server:7002", advertised_address));
-    RpcClient caller(client_process, {42, credentials.keys, client_requires_tls, version_policy});
+    RpcClient caller(client_process, {42, credentials.keys, client_requires_tls});
     handled_count = 0;
     BackgroundTask calls(run_in_parallel(call_count, call_count,
                                          [&](size_t /*index*/) { return call_once(caller); }));
@@ -71,7 +71,6 @@ class ProxyTest : public RpcTest {
   const std::string proxy_address = "server:7001";
   std::unique_ptr<Listener> listener = server_process.listen(proxy_address).value();
   std::string advertised_address = proxy_address;
-  std::shared_ptr<RpcVersionPolicy> version_policy;  // Of both sides.
   size_t call_count = 1;
   Alteration alter_sent = [](std::string&, size_t) {};
   Alteration alter_received = alter_sent;
