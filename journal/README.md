@@ -48,6 +48,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Placement: copysets that cover every disk and survive growth](placement.md)
 - [Power loss in development clusters](power-loss-injection.md)
 - [Projects, quotas and the management API](projects-and-api.md)
+- [A quota on provisioned size](provisioned-quota.md)
 - [Review of the protocol code after commit 3621afa](protocol-review.md)
 - [Reads, and the servers' share of a write](read-path.md)
 - [Read workers, and a scan beside writes](read-workers.md)
@@ -171,7 +172,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N76: an agent on an old or empty etcd gave up its attachments](bug-N76-agent-on-old-etcd.md)
 - [N77: a disk that was newer than etcd blocked the restoration](bug-N77-added-disk-stays-unregistered.md)
 - [N78: Waiting requests or idle connections shut out other API clients](bug-N78-api-connections-exhausted.md)
-- [N79: Overwrites and the deletion of a snapshot raise the charge (partly fixed)](bug-N79-charge-rises-without-data.md)
+- [N79: Overwrites and the deletion of a snapshot raise the charge](bug-N79-charge-rises-without-data.md)
 - [N80: Three dead agents stop every snapshot command](bug-N80-dead-agents-stop-snapshot-commands.md)
 - [N81: A snapshot is both deleted and attached](bug-N81-attached-snapshot-deleted.md)
 - [N82: A save after an offline migration moved the volume](bug-N82-offline-migration.md)
@@ -202,7 +203,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N113: A saved vhost-user-blk guest misses a resize (open)](bug-N113-resize-of-saved-guest.md)
 - [N114: A flatten filled the disks and stopped every volume on them](bug-N114-flatten-exhausts-reserve.md)
 - [N115: With many snapshots, a deletion freed nothing (partly fixed)](bug-N115-sweep-never-fits.md)
-- [N160: Without a controller, each agent restart granted the quota again (partly fixed)](bug-N160-quota-after-agent-restarts.md)
+- [N160: Without a controller, each agent restart granted the quota again](bug-N160-quota-after-agent-restarts.md)
 - [N161: A repair that did not fit stopped overwrites](bug-N161-stall-beside-a-failed-disk.md)
 - [N200: A snapshot was refused although space had been freed](bug-N200-snapshot-refused-for-space.md)
 - [N201: The retries of a failing sweep fenced a salvage](bug-N201-sweep-fences-salvage.md)
@@ -297,8 +298,8 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N315: A volume kept a quota limit after it had left its project](bug-N315-limit-after-leaving-project.md)
 - [N316: A project's charge dropped while an agent was down](bug-N316-charge-of-silent-agent.md)
 - [N338: Writes used the room that a flatten had reserved](bug-N338-writes-use-reserved-room.md)
-- [N339: Writes before a cancelled discard nearly doubled a quota (partly fixed)](bug-N339-cancelled-discard-overdraft.md)
-- [N353: At the quota, sufficient trims did not release the waiting writes (partly fixed)](bug-N353-trims-do-not-release-writes.md)
+- [N339: Writes before a cancelled discard nearly doubled a quota](bug-N339-cancelled-discard-overdraft.md)
+- [N353: At the quota, sufficient trims did not release the waiting writes](bug-N353-trims-do-not-release-writes.md)
 - [N354: A repeated clone failed after its parent's settings had changed](bug-N354-repeated-creation-refused.md)
 - [N355: A repeated attach with `migrate_from` failed after the handover (partly fixed)](bug-N355-repeated-migration-attach.md)
 - [N317: After an agent restart, a snapshot was detached from an idle client](bug-N317-idle-snapshot-client.md)
@@ -382,7 +383,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N370: A new volume got the settings of a deleted one](bug-N370-settings-of-deleted-volume.md)
 - [N371: A reservation that was never admitted stopped a project's growth](bug-N371-unadmitted-reservation.md)
 - [K61: Garbage of a busy volume counted as live data (partly fixed)](bug-K61-live-data-overstated.md)
-- [N400: A flatten kept its reservation after the deletion of its snapshot (partly fixed)](bug-N400-deleted-snapshot-keeps-reservation.md)
+- [N400: A flatten kept its reservation after the deletion of its snapshot](bug-N400-deleted-snapshot-keeps-reservation.md)
 - [N401: Rollbacks took every slot of full disks](bug-N401-rollbacks-take-reserve.md)
 - [N402: Idle volumes keep garbage on a full file system (open)](bug-N402-idle-garbage-fills-file-system.md)
 - [N372: `agent evacuate --to` took the volumes of a running agent](bug-N372-evacuation-witnesses.md)
@@ -426,9 +427,9 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N425: A salvage waited silently at a quota, and a step of the rebuild was missing](bug-N425-silent-salvage-at-quota.md)
 - [N428: A member that caught up from damaged copies hid the loss of the last write](bug-N428-catch-up-hides-damage.md)
 - [N429: A salvage stopped waiting for repairs that a restart had interrupted](bug-N429-restart-ends-salvage-wait.md)
-- [N440: A snapshot during a flatten let a project exceed its quota (partly fixed)](bug-N440-snapshot-during-flatten.md)
+- [N440: A snapshot during a flatten let a project exceed its quota](bug-N440-snapshot-during-flatten.md)
 - [N441: A refused rollback passed the quota when it was repeated](bug-N441-repeated-rollback-passes-quota.md)
-- [N442: The flatten of a clone without snapshots raises the charge (open)](bug-N442-flatten-raises-charge.md)
+- [N442: The flatten of a clone without snapshots raises the charge](bug-N442-flatten-raises-charge.md)
 - [N443: On full disks, the detach of an unchanged volume took 10 s](bug-N443-idle-detach-waits-for-timeout.md)
 - [N450: Concurrent `maintenance enter` commands approved two of three servers](bug-N450-concurrent-maintenance-enter.md)
 - [N451: `firn scrub` exited with 0 for a column without members](bug-N451-scrub-of-memberless-column.md)

@@ -1,4 +1,4 @@
-# N160: Without a controller, each agent restart granted the quota again (partly fixed)
+# N160: Without a controller, each agent restart granted the quota again
 
 **Found by:** An independent tester (a model), clients part.
 
@@ -19,3 +19,5 @@ A volume does not get its share back until a controller runs.
 **Test:** In `tests/regression/test_tenant_limits.py`, `test_agent_restart_without_a_controller_keeps_the_quota` and
 `test_attach_without_a_controller_lowers_the_shares_of_other_volumes`.
 `test_attach_without_a_controller_counts_the_volume_of_a_silent_agent` is expected to fail.
+
+**Closed** by [the quota on provisioned size](provisioned-quota.md), which replaces this mechanism. Test: `regression/test_provisioned_quota.py::test_silent_agent_and_absent_controller_change_no_limit`.

@@ -16,3 +16,5 @@ Only the tombstone, not a missing record, counts as a deletion.
 volume in the deleted project, whose id no token can use.
 
 **Test.** `tests/regression/test_project_isolation.py`, the tests on the deletion of a project
+
+**Closed** by [the quota on provisioned size](provisioned-quota.md), which replaces this mechanism. Test: `regression/test_provisioned_quota.py::test_move_is_not_stored_after_the_deletion_of_its_project`.

@@ -15,3 +15,5 @@ the two counts by their number. Each API host paces by itself, and a project wit
 
 **Test.** `tests/regression/test_tenant_limits.py`: `test_quota_limits_the_volumes_and_labels_of_a_project`,
 `test_changes_of_a_project_are_paced_after_a_burst`
+
+**Closed** by [the quota on provisioned size](provisioned-quota.md), which replaces this mechanism. Test: `regression/test_provisioned_quota.py::test_concurrent_creations_do_not_exceed_the_volume_count`.

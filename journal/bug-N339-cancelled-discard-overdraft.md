@@ -1,4 +1,4 @@
-# N339: Writes before a cancelled discard nearly doubled a quota (partly fixed)
+# N339: Writes before a cancelled discard nearly doubled a quota
 
 **Found by.** An independent tester (a model), clients part.
 
@@ -14,3 +14,5 @@ Applying the discard without the cancelled writes before it would break the orde
 64 MiB, once. On disks that store less per second, that is more than the writes of a second.
 
 **Test.** `tests/regression/test_quota_room.py::test_trim_does_not_release_more_than_64_mib_of_writes`. `test_cancelled_discard_leaves_at_most_the_writes_of_a_second` is expected to fail.
+
+**Closed** by [the quota on provisioned size](provisioned-quota.md), which replaces this mechanism. Test: `regression/test_provisioned_quota.py::test_project_above_its_quota_writes_and_discards`.

@@ -1,4 +1,4 @@
-# N353: At the quota, sufficient trims did not release the waiting writes (partly fixed)
+# N353: At the quota, sufficient trims did not release the waiting writes
 
 **Found by.** An independent tester (a model), clients part.
 
@@ -19,3 +19,5 @@ modifications of such a guest hide all discards behind them.
 
 **Test.** In `tests/regression/test_quota_room.py`: `test_overwrite_does_not_count_against_a_waiting_trim`,
 `test_overlapping_trims_release_a_waiting_write`, and the expected failure `test_discard_releases_a_waiting_write_that_it_overlaps`.
+
+**Closed** by [the quota on provisioned size](provisioned-quota.md), which replaces this mechanism. Test: `regression/test_provisioned_quota.py::test_project_above_its_quota_writes_and_discards`.

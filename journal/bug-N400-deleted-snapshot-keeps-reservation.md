@@ -1,4 +1,4 @@
-# N400: A flatten kept its reservation after the deletion of its snapshot (partly fixed)
+# N400: A flatten kept its reservation after the deletion of its snapshot
 
 **Found by:** A lead of an independent tester (a model).
 
@@ -13,3 +13,5 @@
 **Test:** `regression/test_quota_room.py::test_flatten_reserves_room_only_while_its_volume_has_a_snapshot`.
 
 **Open:** With other snapshots left, the reservation would have to be measured again while the flatten changes it; that was not tried. `test_flatten_reserves_no_room_if_the_remaining_snapshot_inherits_nothing` is an expected failure.
+
+**Closed** by [the quota on provisioned size](provisioned-quota.md), which replaces this mechanism. Test: `regression/test_provisioned_quota.py::test_snapshots_overwrites_flattens_and_rollbacks_keep_the_charge`.

@@ -1,4 +1,4 @@
-# N440: A snapshot during a flatten let a project exceed its quota (partly fixed)
+# N440: A snapshot during a flatten let a project exceed its quota
 
 **Found by:** An independent tester (a model), review of the fixes of N400 and N401.
 
@@ -13,3 +13,5 @@
 **Not covered, by reading:** A snapshot has no such reservation if its command fails or is killed after the snapshot was taken, or if it is taken between the quota check and the start of a concurrent flatten.
 
 **Test:** `regression/test_quota_operations.py::test_write_does_not_use_the_room_of_a_snapshot_during_a_flatten` and `test_reservations_of_one_flatten_count_once`.
+
+**Closed** by [the quota on provisioned size](provisioned-quota.md), which replaces this mechanism. Test: `regression/test_provisioned_quota.py::test_snapshots_overwrites_flattens_and_rollbacks_keep_the_charge`.

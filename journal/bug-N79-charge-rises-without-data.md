@@ -1,4 +1,4 @@
-# N79: Overwrites and the deletion of a snapshot raise the charge (partly fixed)
+# N79: Overwrites and the deletion of a snapshot raise the charge
 
 **Found by.** An independent tester (a model), api part.
 
@@ -20,3 +20,5 @@ extent's slot equals its maximum. Storing only the referenced bytes of a clone's
 
 **Test.** `tests/regression/test_tenant_limits.py`: `test_overwrites_do_not_raise_the_charge` and
 `test_deletion_of_a_cloned_snapshot_does_not_raise_the_charge`. Their cases `first` and `garbage` are expected failures.
+
+**Closed** by [the quota on provisioned size](provisioned-quota.md), which replaces this mechanism. Test: `regression/test_provisioned_quota.py::test_snapshots_overwrites_flattens_and_rollbacks_keep_the_charge`.

@@ -7,6 +7,8 @@ are what a quota counts, and what a lost or rolled-back etcd does to names, proj
 
 ## What a quota counts
 
+This section and the next describe the design up to 77667fd. [A quota on provisioned size](provisioned-quota.md) has replaced it.
+
 A tenant at its quota must still be able to overwrite. But an overwrite of data that a snapshot or a parent holds adds data.
 
 | Option | Verdict |

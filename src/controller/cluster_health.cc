@@ -229,6 +229,8 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   const Result<bool> is_rebuilding = co_await is_rebuild_incomplete(metadata);
   FIRN_CO_RETURN_IF_ERROR(is_rebuilding);
   cluster.is_rebuild_incomplete = *is_rebuilding;
+  const auto projects = co_await list_readable_records<ProjectRecord>(metadata);
+  FIRN_CO_RETURN_IF_ERROR(projects);
   ActiveColumns active_columns = list_active_columns(cluster.volumes);
   co_await prober.probes.join();
   // A volume may name a disk that registered after the concurrent listing of the disks.
@@ -247,6 +249,7 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   }
   co_await prober.probes.join();
   FIRN_CO_RETURN_IF_ERROR(co_await remove_deleted_volumes(metadata, cluster));
+  cluster.projects = summarize_projects(projects->records, cluster);
   evaluate_health(cluster);
   co_return cluster;
 }

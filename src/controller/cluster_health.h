@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "controller/project_usage.h"
 #include "controller/space_usage.h"
 #include "metadata/metadata_store.h"
 #include "metadata/records.h"
@@ -75,6 +76,7 @@ struct ClusterHealth {
   // The volumes that `volumes` omits because their records cannot be decoded, by name.
   std::map<std::string, Error> unreadable_volumes;
   ClusterSpace space;
+  std::vector<ProjectReport> projects;
 };
 
 // Reads the records, then queries all disks, agents and the controller in parallel, each for at

@@ -1,5 +1,6 @@
 #include "controller/controller.h"
 
+#include "controller/charge_limit_remover.h"
 #include "controller/cluster_context.h"
 #include "controller/column_auditor.h"
 #include "controller/detached_cleaner.h"
@@ -7,12 +8,12 @@
 #include "controller/election.h"
 #include "controller/label_publisher.h"
 #include "controller/move_scheduler.h"
-#include "controller/quota_enforcer.h"
 #include "controller/record_restorer.h"
 #include "controller/repair_scheduler.h"
 #include "controller/scrub_scheduler.h"
 #include "controller/snapshot_coordinator.h"
 #include "controller/tombstone_collector.h"
+#include "controller/usage_recorder.h"
 #include "controller/volume_manager.h"
 #include "controller/volume_widener.h"
 #include "rpc/control_messages.h"
@@ -35,7 +36,8 @@ struct Leader {
         moves(context, monitor, garbage, repair),
         labels(context, monitor),
         widener(context, monitor, auditor, labels),
-        quotas(context),
+        charge_limits(context),
+        usage(context),
         snapshots(context, monitor),
         detached_cleaner(context, monitor, repair, snapshots.get_dispatcher()),
         volumes(context, monitor, auditor, snapshots) {}
@@ -50,7 +52,8 @@ struct Leader {
   MoveScheduler moves;
   LabelPublisher labels;
   VolumeWidener widener;
-  QuotaEnforcer quotas;
+  ChargeLimitRemover charge_limits;
+  UsageRecorder usage;
   SnapshotCoordinator snapshots;
   DetachedCleaner detached_cleaner;
   VolumeManager volumes;
@@ -131,8 +134,8 @@ struct Controller::State {
     progress.silent_disk_ids = leader->monitor.list_silent_disks();
     std::ranges::copy(leader->garbage.get_silent_agents(),
                       std::back_inserter(progress.silent_agent_names));
-    for (const auto& [volume_id, charge] : leader->quotas.get_sampled_bytes()) {
-      progress.sampled_charges.push_back(charge);
+    for (const auto& [volume_id, usage] : leader->garbage.get_usages()) {
+      progress.sampled_usages.push_back(usage);
     }
     co_return progress;
   }

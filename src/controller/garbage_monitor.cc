@@ -144,6 +144,8 @@ Task<> GarbageMonitor::refresh_samples() {
       if (const VolumeRecord* record = context_.find_volume(volume.first, volume.second);
           status && record != nullptr) {
         volumes_[record->id] = compute_volume_space(*record, &*status);
+        usages_[record->id] = {record->id, status->live_bytes + status->snapshot_bytes,
+                               status->snapshot_bytes};
         unanswered_ids.erase(record->id);
       }
     }
@@ -154,12 +156,16 @@ Task<> GarbageMonitor::refresh_samples() {
   unanswered_ids_ = std::move(unanswered_ids);
 
   std::unordered_map<VolumeId, VolumeSpace> previous = std::exchange(volumes_, {});
+  auto previous_usages = std::exchange(usages_, {});
   disks_.clear();
   for (const auto& [name, record] : context_.volumes.get_records()) {
     VolumeSpace& space = volumes_[record.id];
     space = record.is_attached() ? std::move(previous[record.id])
                                  : compute_volume_space(record, nullptr);
     add_disk_garbage(record, space, disks_);
+    if (record.is_attached() && !record.project.empty()) {
+      usages_.insert(previous_usages.extract(record.id));
+    }
   }
 }
 

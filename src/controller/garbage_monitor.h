@@ -8,6 +8,7 @@
 
 #include "controller/cluster_context.h"
 #include "controller/space_usage.h"
+#include "rpc/admin_messages.h"
 
 namespace firn {
 
@@ -30,6 +31,8 @@ class GarbageMonitor {
   uint64_t get_column_live_bytes(ColumnId column_id) const;
   // The agents that left a request of the latest sample unanswered.
   const std::set<std::string>& get_silent_agents() const { return silent_agents_; }
+  // The latest answer for each attached volume of a project.
+  const auto& get_usages() const { return usages_; }
 
  private:
   Task<> run_samples();
@@ -37,6 +40,7 @@ class GarbageMonitor {
 
   ClusterContext& context_;
   std::unordered_map<VolumeId, VolumeSpace> volumes_;
+  std::map<VolumeId, ControllerProgress::VolumeUsage> usages_;
   DiskGarbage disks_;
   std::map<ColumnId, uint64_t> column_live_bytes_;
   std::set<VolumeId> unanswered_ids_;  // Attached volumes that the latest sample lacks.

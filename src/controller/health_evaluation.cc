@@ -144,6 +144,7 @@ class HealthEvaluator {
     for (const auto& [name, error] : cluster_.unreadable_volumes) {
       add_problem({Health::Error, "record_unreadable", error.message}, {}, {name});
     }
+    evaluate_projects();
     if (!cluster_.controller_name) {
       add_problem(kNoController, {}, {});
     }
@@ -195,6 +196,23 @@ class HealthEvaluator {
   const DiskReport* find_disk(DiskId disk_id) const {
     const auto disk = disks_.find(disk_id);
     return disk == disks_.end() ? nullptr : disk->second;
+  }
+
+  // A project above its quota keeps its volumes, so the cluster is healthy.
+  void evaluate_projects() {
+    std::string names;
+    for (const ProjectReport& project : cluster_.projects) {
+      if (project.exceeds_quota()) {
+        names += (names.empty() ? "" : ", ") + project.record.name;
+      }
+    }
+    if (!names.empty()) {
+      const std::string message = fmt::format(
+          "projects above their quotas cannot grow: {}; see `firn project list`, and delete "
+          "volumes or raise the quotas",
+          names);
+      add_problem({Health::Ok, "project_over_quota", message}, {}, {});
+    }
   }
 
   void evaluate_space() {

@@ -796,7 +796,7 @@ class MetadataRebuilder {
       }
       return {};
     };
-    const auto stored = co_await update_record(metadata_, record.name, write);
+    const auto stored = co_await update_record(metadata_, record.name, write, QuotaCheck::Skip);
     FIRN_CO_RETURN_IF_ERROR(stored);
     report_.restored_volumes.push_back(**stored);
     co_return {};

@@ -7,7 +7,7 @@
 namespace firn {
 
 Task<Result<SnapshotState>> SnapshotCoordinator::change_snapshots(ChangeSnapshotsRequest request) {
-  const SnapshotChange& change = request.change;
+  SnapshotChange& change = request.change;
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", request.volume_name));
   if (change.action > SnapshotAction::Flatten) {
     co_return make_error(ErrorCode::InvalidArgument, "snapshot action {} is internal",
@@ -27,6 +27,11 @@ Task<Result<SnapshotState>> SnapshotCoordinator::change_snapshots(ChangeSnapshot
     co_return make_error(ErrorCode::NotFound, "volume '{}' was renamed", request.volume_name);
   }
   FIRN_CO_RETURN_IF_ERROR(check_change(*record, change));
+  if (change.action == SnapshotAction::Create && change.required_project) {
+    const auto project = co_await find_record<ProjectRecord>(context_.metadata, record->project);
+    FIRN_CO_RETURN_IF_ERROR(project);
+    change.snapshot_limit = project->value_or(ProjectRecord()).snapshot_limit;
+  }
   // The first request survives a crash of the controller. It may be finished before the change is
   // applied, so a second one follows.
   const bool frees_space = change.action > SnapshotAction::Create;

@@ -67,7 +67,6 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& 
   volume.origin = request.origin;
   volume.set_project({request.project, request.project_id});
   volume.labels = request.labels;
-  volume.live_bytes = request.inherited_bytes;
   volume.stripe_width_max = request.stripe_width != 0 ? request.stripe_width : kDefaultStripeWidth;
   const auto columns =
       place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id, &layers);
@@ -194,11 +193,6 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
   if (*existing) {
     co_return std::move(**existing);
   }
-  if (request.must_exist) {
-    co_return make_error(ErrorCode::Conflict,
-                         "volume '{}' was deleted or renamed during the request; repeat it",
-                         request.name);
-  }
   if (request.origin) {
     const VolumeRecord parent{.name = request.origin->volume_name, .id = request.origin->volume_id};
     FIRN_CO_RETURN_IF_ERROR(co_await check_volume_exists(context_.metadata, parent));
@@ -206,6 +200,11 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
   const auto snapshot = co_await get_placement_snapshot();
   FIRN_CO_RETURN_IF_ERROR(snapshot);
   FIRN_CO_RETURN_IF_ERROR(co_await auditor_.check_name_unused(request.name));
+  // Concurrent creations in a project would make each other repeat the check of the quota.
+  Semaphore::Permit permit;
+  if (!request.project.empty()) {
+    permit = co_await project_permits_.try_emplace(request.project, 1).first->second.acquire();
+  }
   VolumeId placed_id = 0;
   const RecordMutation<VolumeRecord> mutate =
       [&](std::optional<VolumeRecord>& record) -> Result<void> {

@@ -72,6 +72,7 @@ class VolumeManager {
   const DiskMonitor& monitor_;
   ColumnAuditor& auditor_;
   SnapshotCoordinator& snapshots_;
+  std::map<std::string, Semaphore> project_permits_;  // By project name.
   Semaphore listing_permit_{1};
   uint64_t listing_count_ = 0;  // Listings of the disks that have started.
   std::shared_ptr<PlacementSnapshot> placement_snapshot_;

@@ -31,6 +31,12 @@ struct StoredBlob {
   FIRN_FIELDS(top, depth, records)
 };
 
+// The upper half of the `request_id` of a snapshot that a project's token has created.
+inline constexpr uint64_t kTenantRequestTag = 0x544E4E54;
+constexpr uint64_t make_tenant_request_id(uint64_t request_id) {
+  return (kTenantRequestTag << 32) | (request_id & UINT32_MAX);
+}
+
 struct SnapshotEntry {
   SnapshotId id = 0;
   uint64_t request_id = 0;
@@ -39,6 +45,8 @@ struct SnapshotEntry {
   uint64_t created_unix_seconds = 0;
   StoredBlob directory;  // Lists only chunks. They refer to the volume's current extent table.
   FIRN_FIELDS(id, request_id, name, size_bytes, created_unix_seconds, directory)
+
+  bool is_created_by_tenant() const { return request_id >> 32 == kTenantRequestTag; }
 };
 
 // The state of a snapshot from which clones start. The extents that it refers to are never moved.

@@ -235,18 +235,12 @@ std::string encode_etcd_list(std::string_view prefix, std::string_view first_key
   return encode_grpc_header(message.size()) + message;
 }
 
-std::string encode_etcd_compare_and_swap(std::string_view key, Revision expected_revision,
-                                         const std::optional<std::string>& value) {
+std::string encode_etcd_transaction(const std::string& key_prefix,
+                                    const std::vector<KeyValue>& writes) {
   Json transaction;
-  add_conditional_write(transaction, key, expected_revision, value);
-  return transaction.dump();
-}
-
-std::string encode_etcd_compare_and_move(std::string_view key, Revision expected_revision,
-                                         std::string_view new_key, const std::string& value) {
-  Json transaction;
-  add_conditional_write(transaction, key, expected_revision, std::nullopt);
-  add_conditional_write(transaction, new_key, 0, value);
+  for (const KeyValue& write : writes) {
+    add_conditional_write(transaction, key_prefix + write.key, write.revision, write.value);
+  }
   return transaction.dump();
 }
 

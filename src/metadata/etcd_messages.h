@@ -26,10 +26,9 @@ std::string encode_etcd_get(std::string_view key);
 // Requests the keys with `prefix` from `first_key` on. `revision` 0 is the current revision.
 std::string encode_etcd_list(std::string_view prefix, std::string_view first_key,
                              uint32_t key_count_max, Revision revision, bool keys_only = false);
-std::string encode_etcd_compare_and_swap(std::string_view key, Revision expected_revision,
-                                         const std::optional<std::string>& value);
-std::string encode_etcd_compare_and_move(std::string_view key, Revision expected_revision,
-                                         std::string_view new_key, const std::string& value);
+// See MetadataStore::commit_writes(). The keys of `writes` lack `key_prefix`.
+std::string encode_etcd_transaction(const std::string& key_prefix,
+                                    const std::vector<KeyValue>& writes);
 std::string encode_etcd_watch(std::string_view prefix, Revision first_revision);
 
 struct EtcdResponse {

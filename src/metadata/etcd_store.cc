@@ -417,29 +417,20 @@ Task<Result<KeyValueList>> EtcdStore::list(std::string prefix) {
 
 Task<Result<Revision>> EtcdStore::compare_and_swap(std::string key, Revision expected_revision,
                                                    std::optional<std::string> value) {
-  const Result<EtcdResponse> response = co_await state_->call_cluster(
-      kEtcdTransactionPath,
-      encode_etcd_compare_and_swap(state_->options.key_prefix + key, expected_revision, value));
-  FIRN_CO_RETURN_IF_ERROR(response);
-  if (!response->succeeded) {
-    co_return make_error(ErrorCode::Conflict, "metadata key {} is no longer at revision {}", key,
-                         expected_revision);
-  }
-  co_return response->revision;
+  return commit_writes({{std::move(key), std::move(value), expected_revision}});
 }
 
-Task<Result<Revision>> EtcdStore::compare_and_move(std::string key, Revision expected_revision,
-                                                   std::string new_key, std::string value) {
-  const std::string& prefix = state_->options.key_prefix;
-  const std::string transaction =
-      encode_etcd_compare_and_move(prefix + key, expected_revision, prefix + new_key, value);
-  const Result<EtcdResponse> response =
-      co_await state_->call_cluster(kEtcdTransactionPath, transaction);
+Task<Result<Revision>> EtcdStore::commit_writes(std::vector<KeyValue> writes) {
+  const Result<EtcdResponse> response = co_await state_->call_cluster(
+      kEtcdTransactionPath, encode_etcd_transaction(state_->options.key_prefix, writes));
   FIRN_CO_RETURN_IF_ERROR(response);
   if (!response->succeeded) {
-    co_return make_error(ErrorCode::Conflict,
-                         "metadata key {} is no longer at revision {}, or key {} exists", key,
-                         expected_revision, new_key);
+    std::string causes;
+    for (const KeyValue& write : writes) {
+      causes += fmt::format("{}key {} is no longer at revision {}", causes.empty() ? "" : ", or ",
+                            write.key, write.revision);
+    }
+    co_return make_error(ErrorCode::Conflict, "metadata {}", causes);
   }
   co_return response->revision;
 }

@@ -51,8 +51,7 @@ class EtcdStore : public MetadataStore {
   Task<Result<KeyValueList>> list(std::string prefix) override;
   Task<Result<Revision>> compare_and_swap(std::string key, Revision expected_revision,
                                           std::optional<std::string> value) override;
-  Task<Result<Revision>> compare_and_move(std::string key, Revision expected_revision,
-                                          std::string new_key, std::string value) override;
+  Task<Result<Revision>> commit_writes(std::vector<KeyValue> writes) override;
   Task<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision after_revision) override;
   Task<Result<RaftPosition>> get_raft_position() override;
 

@@ -43,10 +43,15 @@ class MetadataStore {
   // the write may have taken effect, or may still take effect later.
   virtual Task<Result<Revision>> compare_and_swap(std::string key, Revision expected_revision,
                                                   std::optional<std::string> value) = 0;
-  // Like compare_and_swap, but deletes `key` and creates `new_key`, which must not exist, in one
-  // revision.
-  virtual Task<Result<Revision>> compare_and_move(std::string key, Revision expected_revision,
-                                                  std::string new_key, std::string value) = 0;
+  // Like compare_and_swap for several distinct keys, which all change in one revision or not at
+  // all. The revision of each write is the expected one.
+  virtual Task<Result<Revision>> commit_writes(std::vector<KeyValue> writes) = 0;
+  // Deletes `key` and creates `new_key`, which must not exist.
+  Task<Result<Revision>> compare_and_move(std::string key, Revision expected_revision,
+                                          std::string new_key, std::string value) {
+    return commit_writes({{std::move(key), std::nullopt, expected_revision},
+                          {std::move(new_key), std::move(value), 0}});
+  }
   // Waits for changes under `prefix` after `after_revision` and returns them in revision order. May
   // return no entries. After ErrorCode::Compacted, list the prefix again.
   virtual Task<Result<KeyValueList>> wait_for_changes(std::string prefix,

@@ -33,6 +33,10 @@ Task<Result<void>> confirm_project(MetadataStore& store, ProjectIdentity project
       FIRN_CO_RETURN_IF_ERROR(revision);
     }
   }
+  co_return co_await check_project_not_deleted(store, project);
+}
+
+Task<Result<void>> check_project_not_deleted(MetadataStore& store, ProjectIdentity project) {
   const Result<bool> is_deleted = co_await is_project_deleted(store, project.id);
   FIRN_CO_RETURN_IF_ERROR(is_deleted);
   if (*is_deleted) {

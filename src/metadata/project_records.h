@@ -1,8 +1,8 @@
 // Keeps the records of projects and of their volumes consistent.
 //
 // A project is deleted only if its record still has the revision that it had before a listing of
-// the volumes showed none in it. Whoever adds a volume first writes the volume's record, and then
-// gives the project's record a new revision. So one of the two notices the other.
+// the volumes showed none in it. The transaction that adds a volume gives the project's record a
+// new revision. So one of the two notices the other.
 #pragma once
 
 #include "metadata/provisioning_records.h"
@@ -15,9 +15,11 @@ namespace firn {
 inline constexpr std::string_view kProjectTombstonePrefix = "deleted_projects/";
 
 Task<Result<bool>> is_project_deleted(MetadataStore& store, uint64_t project_id);
+// Fails with ErrorCode::NotFound.
+Task<Result<void>> check_project_not_deleted(MetadataStore& store, ProjectIdentity project);
 
-// Call after the record of a volume names `project`. Fails with ErrorCode::NotFound if that project
-// was deleted. After a success, every deletion of it sees the volume.
+// For a volume record that a rebuild or an earlier release has written without that transaction.
+// Fails if `project` was deleted. After a success, every deletion of it sees the volume.
 Task<Result<void>> confirm_project(MetadataStore& store, ProjectIdentity project);
 
 // Fails with ErrorCode::Conflict if the project has volumes. Succeeds if it is deleted already.

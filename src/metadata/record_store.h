@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "metadata/metadata_store.h"
+#include "metadata/project_quota.h"
 #include "metadata/records.h"
 #include "runtime/clock.h"
 
@@ -77,13 +78,18 @@ Result<void> check_counter_limits(const VolumeRecord& record);
 template <typename Record>
 using RecordMutation = std::function<Result<void>(std::optional<Record>&)>;
 
+// Only the restoration of a lost record is exempt from the quota of the volume's project.
+enum class QuotaCheck : uint8_t { Enforce, Skip };
+
 // Reads the record, applies `mutate` and commits the change atomically; returns the resulting
 // record. `mutate` may create or delete the record, leave it unchanged, or fail. After a conflict
 // or an unknown outcome the record is read and `mutate` is applied again, so it must accept its own
-// earlier effect. If the store is unavailable, the outcome is unknown.
+// earlier effect. If the store is unavailable, the outcome is unknown. A volume record that
+// adds to a project must pass check_project_growth().
 template <typename Record>
-Task<Result<std::optional<Record>>> update_record(MetadataStore& store, std::string name,
-                                                  RecordMutation<Record> mutate) {
+Task<Result<std::optional<Record>>> update_record(
+    MetadataStore& store, std::string name, RecordMutation<Record> mutate,
+    [[maybe_unused]] QuotaCheck quota_check = QuotaCheck::Enforce) {
   constexpr int kUnknownOutcomeCountMax = 3;
   const std::string key = get_record_key<Record>(name);
   for (int unknown_outcome_count = 0;;) {
@@ -96,14 +102,19 @@ Task<Result<std::optional<Record>>> update_record(MetadataStore& store, std::str
     if (record == *original) {
       co_return record;
     }
-    std::optional<std::string> value;
+    std::vector<KeyValue> writes(1, KeyValue{key, std::nullopt, entry->revision});
     if (record) {
       if constexpr (std::is_same_v<Record, VolumeRecord>) {
         FIRN_CO_RETURN_IF_ERROR(check_counter_limits(*record));
+        if (quota_check == QuotaCheck::Enforce && is_project_growth(*original, *record)) {
+          const Result<KeyValue> project = co_await check_project_growth(store, *original, *record);
+          FIRN_CO_RETURN_IF_ERROR(project);
+          writes.push_back(*project);
+        }
       }
-      value = encode_record(*record);
+      writes[0].value = encode_record(*record);
     }
-    const Result<Revision> revision = co_await store.compare_and_swap(key, entry->revision, value);
+    const Result<Revision> revision = co_await store.commit_writes(std::move(writes));
     if (revision) {
       co_return record;
     }

@@ -180,6 +180,7 @@ void visit_fields(T& record, Visitor visit) {
     visit("name", record.name);
     visit("id", Hexadecimal{record.id});
     visit("quota_bytes", record.quota_bytes);
+    visit("snapshot_limit", Added{record.snapshot_limit});
   } else if constexpr (std::is_same_v<Record, DefaultsRecord>) {
     visit("flush_mode", record.flush_mode);
     visit("rate_limits", record.rate_limits);

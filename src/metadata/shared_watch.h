@@ -32,10 +32,8 @@ class SharedWatch {
                                             std::optional<std::string> value) override {
       return base_.compare_and_swap(std::move(key), expected_revision, std::move(value));
     }
-    Task<Result<Revision>> compare_and_move(std::string key, Revision expected_revision,
-                                            std::string new_key, std::string value) override {
-      return base_.compare_and_move(std::move(key), expected_revision, std::move(new_key),
-                                    std::move(value));
+    Task<Result<Revision>> commit_writes(std::vector<KeyValue> writes) override {
+      return base_.commit_writes(std::move(writes));
     }
     Task<Result<KeyValueList>> wait_for_changes(std::string prefix,
                                                 Revision after_revision) override;

@@ -52,11 +52,11 @@ struct AddDiskRequest {
 };
 
 struct ControllerProgress {
-  struct VolumeCharge {
+  struct VolumeUsage {
     VolumeId volume_id = 0;
-    uint64_t charged_bytes = 0;
-    uint64_t snapshot_bytes = 0;  // A part of `charged_bytes`.
-    FIRN_FIELDS(volume_id, charged_bytes, snapshot_bytes)
+    uint64_t used_bytes = 0;  // The live bytes and `snapshot_bytes`.
+    uint64_t snapshot_bytes = 0;
+    FIRN_FIELDS(volume_id, used_bytes, snapshot_bytes)
   };
 
   uint32_t queued_column_count = 0;  // Planned moves that have not started.
@@ -68,10 +68,10 @@ struct ControllerProgress {
   // They have left the controller's latest request unanswered.
   std::vector<DiskId> silent_disk_ids;
   std::vector<std::string> silent_agent_names;
-  std::vector<VolumeCharge> sampled_charges;  // The last answers of the writers in projects.
+  std::vector<VolumeUsage> sampled_usages;  // The last answers of the writers in projects.
   FIRN_FIELDS(queued_column_count, queued_bytes, copied_bytes_per_second, blocked_disk_ids,
               outdated_label_count, unrecorded_volume_ids)
-  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_charges)
+  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_usages)
 };
 
 // Answered by the leading controller.

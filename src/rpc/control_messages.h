@@ -275,10 +275,9 @@ struct CreateVolumeRequest {
   std::string project;
   std::vector<UserLabel> labels;  // In key order.
   uint64_t project_id = 0;        // 0 if unknown.
-  uint64_t inherited_bytes = 0;   // What a clone is charged from the start.
-  bool must_exist = false;        // A repetition without room in the quota, which creates nothing.
   FIRN_FIELDS(name, size_bytes, stripe_width, flush_mode, origin, rate_limits, importing)
-  FIRN_ADDED_FIELDS(project, labels, project_id, inherited_bytes, must_exist)
+  // Commit 77667fd appends a uint64_t and a bool, which a further field must skip.
+  FIRN_ADDED_FIELDS(project, labels, project_id)
 };
 
 struct DeleteVolumeRequest {

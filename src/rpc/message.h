@@ -73,7 +73,7 @@ enum class RpcMethod : uint16_t {
   ForwardFlush,
   // Agent, for a forced attach.
   PauseVolume,
-  // Agent, for the controller.
+  // Agent up to commit 77667fd, for the controller.
   LimitCharge = 78,
   // Agent, for commands and other agents.
   GetAgentName,

@@ -54,8 +54,8 @@ struct SnapshotChange {
   AttachmentId last_attachment_id = 0;
   // See check_volume_project(). Encoded by the request, because this struct cannot gain fields.
   std::optional<ProjectIdentity> required_project;
-  // Create or Rollback is repeated without room in the quota, and adds no data. Encoded likewise.
-  bool must_exist = false;
+  // For Create by a project's token, the controller sets the project's limit. Encoded likewise.
+  std::optional<uint32_t> snapshot_limit;
   FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids,
               last_attachment_id)
 };
@@ -85,8 +85,9 @@ struct ChangeSnapshotsRequest {
   VolumeId volume_id = 0;
   SnapshotChange change;
   Generation generation_min = 0;  // An agent with an older writer refuses the request.
+  bool unused = false;            // Commit 77667fd has a field in this position.
   FIRN_FIELDS(volume_name, volume_id, change, generation_min)
-  FIRN_ADDED_FIELDS(change.required_project, change.must_exist)
+  FIRN_ADDED_FIELDS(change.required_project, unused, change.snapshot_limit)
 };
 
 struct SnapshotUsage {
@@ -102,10 +103,7 @@ struct ListSnapshotsRequest {
   struct Reply {
     std::vector<SnapshotInfo> snapshots;  // Oldest first.
     std::vector<SnapshotUsage> usages;    // In the same order, if requested.
-    // What the snapshots together refer to in ancestors, if requested. Earlier releases omit it.
-    std::optional<uint64_t> inherited_bytes;
     FIRN_FIELDS(snapshots, usages)
-    FIRN_ADDED_FIELDS(inherited_bytes)
   };
   std::string volume_name;
   bool measure_usage = false;  // Reads the maps of all snapshots.

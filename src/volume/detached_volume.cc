@@ -155,11 +155,6 @@ Task<Result<void>> DetachedVolume::replace_map(std::optional<SnapshotChange> sna
   catalog.sweep_due = true;
   const Result<Directory> map = co_await read_stored<Directory>(store_, entry->directory);
   FIRN_CO_RETURN_IF_ERROR(map);
-  // The record also names a rollback that was refused or interrupted before it replaced the map.
-  if (snapshot->must_exist && map->live_bytes > directory->live_bytes) {
-    co_return make_error(ErrorCode::QuotaExceeded,
-                         "the rollback of volume '{}' needs room in the quota", store_.name);
-  }
   co_return store_.map.load_directory(*map);
 }
 

@@ -8,7 +8,6 @@
 #include "rpc/manifest_messages.h"
 #include "rpc/migration_messages.h"
 #include "rpc/peer_messages.h"
-#include "rpc/quota_messages.h"
 #include "rpc/reachability_messages.h"
 #include "rpc/read_batch_messages.h"
 #include "rpc/relay_messages.h"
@@ -73,8 +72,7 @@ constexpr auto kMessageTypes = describe_methods<
     ReadVolumeChunkRequest, WriteVolumeChunkRequest, CreateVolumeRequest, DeleteVolumeRequest,
     ChangeSnapshotsRequest, ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest,
     DetachSnapshotRequest, ProbeControllerRequest, InjectFaultRequest, ListMissingRangesRequest,
-    LimitChargeRequest, ProbePeerAgentRequest, ListPendingComparisonsRequest,
-    ProbeDiskLinksRequest>();
+    ProbePeerAgentRequest, ListPendingComparisonsRequest, ProbeDiskLinksRequest>();
 
 }  // namespace
 

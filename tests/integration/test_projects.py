@@ -1,13 +1,7 @@
 """Projects, quotas, defaults, labels and renames on the command line."""
 
-import contextlib
-
-import nbd
-
 from integration.test_metadata_recovery import replace_etcd
-from support.block_io import (
-    make_pattern, open_export, shut_down_socket, verify_pattern, write_pattern,
-)
+from support.block_io import make_pattern, open_export, verify_pattern, write_pattern
 from support.polling import wait_until
 from support.units import MIB
 
@@ -23,76 +17,27 @@ def create_project(cluster, name, quota_bytes):
 def test_project_at_its_quota_stops_only_its_own_growth(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="8G", agent_count=1)
     create_project(cluster, "tenant", 1024 * MIB)
-    neighbour_uri = cluster.attach_new_volume("neighbour", "64M")["uri"]
-    cluster.run_command("volume", "create", "runaway", "--size", "1G", "--project", "tenant")
-    uri = cluster.run_command("volume", "attach", "runaway", "--max-connections", 2)["uri"]
-
-    def get_charged_bytes():
-        cluster.run_command("volume", "sync", "runaway")
-        return cluster.run_command("project", "status", "tenant")["charged_bytes"]
-
-    with contextlib.ExitStack() as stack:
-        growing, other = (stack.enter_context(open_export(uri)) for _ in range(2))
-        write_pattern(growing, 1, 32 * MIB)
+    uri = cluster.attach_new_volume("runaway", "1G", "--project", "tenant")["uri"]
+    with open_export(uri) as handle:
+        write_pattern(handle, 1, 32 * MIB)
         cluster.run_command("snapshot", "create", "runaway@kept")
-        assert get_charged_bytes() >= 64 * MIB
-        cluster.run_command("project", "set", "tenant", "--quota", "1M")
-        offset = 32 * MIB
-
-        def complete_write(cookie):
-            growing.poll(50)
-            return growing.aio_command_completed(cookie)
-
-        def grow_until_waiting():
-            """Returns the cookie of the write that waits."""
-            nonlocal offset
-            while True:
-                cookie = growing.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(4096)), offset)
-                offset += 4096
-                while not complete_write(cookie):
-                    reason = cluster.get_volume_status("runaway")["backpressure_reason"]
-                    if reason == "project_quota":
-                        return cookie
-
-        cookie = grow_until_waiting()
-        with open_export(neighbour_uri) as handle:
-            write_pattern(handle, 2, 64 * MIB)
-        wait_until(lambda: cluster.get_cluster_status()["health"] == "ok", "the cluster is healthy")
         for command in (
-            ["snapshot", "create", "runaway@second"], ["volume", "clone", "runaway@kept", "clone"],
-            ["volume", "create", "second", "--size", "1M", "--project", "tenant"],
+            ["clone", "runaway@kept", "clone"], ["resize", "runaway", "--size", "2G"],
+            ["create", "second", "--size", "1M", "--project", "tenant"],
         ):
-            assert "quota" in cluster.run_refused_command(*command)
-        live_bytes = cluster.get_volume_status("runaway")["live_bytes"]
-        # Nothing passes the waiting write, until its connection ends.
-        flush_cookie = other.aio_flush()
-        other.poll(500)
-        assert not other.aio_command_completed(flush_cookie)
-        shut_down_socket(growing)
-        # The snapshot holds what these replace.
-        write_pattern(other, 3, 32 * MIB)
-        other.trim(16 * MIB, 16 * MIB)
-        cluster.run_command("snapshot", "delete", "runaway@kept", "--yes")
-        wait_until(lambda: get_charged_bytes() == live_bytes - 16 * MIB, "the snapshot is freed")
-        growing = stack.enter_context(open_export(uri))
-        cookie = grow_until_waiting()
-        assert cluster.get_volume_status("runaway")["live_bytes"] == live_bytes - 16 * MIB
-
-        # A detached volume of the project counts, and growth ends exactly at the quota.
-        cluster.run_command("volume", "detach", "neighbour", "--force")
-        cluster.run_command("volume", "set", "neighbour", "--project", "tenant")
-        quota_bytes = get_charged_bytes() + MIB
-        cluster.run_command("project", "set", "tenant", "--quota", quota_bytes)
-        wait_until(lambda: complete_write(cookie), "the waiting write completes")
-        while get_charged_bytes() < quota_bytes:
-            cookie = grow_until_waiting()
-            if get_charged_bytes() < quota_bytes:
-                wait_until(lambda: complete_write(cookie), "a write below the quota completes")
-        assert get_charged_bytes() == quota_bytes
-        cookie = grow_until_waiting()
+            assert "quota" in cluster.run_refused_command("volume", *command)
+        with open_export(cluster.attach_new_volume("neighbour", "64M")["uri"]) as neighbour:
+            write_pattern(neighbour, 2, 64 * MIB)
+        wait_until(lambda: cluster.get_cluster_status()["health"] == "ok", "the cluster is healthy")
+        write_pattern(handle, 3, 48 * MIB)
+        cluster.run_command("snapshot", "create", "runaway@second")
+        status = cluster.run_command("project", "status", "tenant")
+        assert (status["charged_bytes"], status["live_bytes"]) == (1024 * MIB, 48 * MIB)
+        assert status["used_bytes"] >= 96 * MIB
         cluster.run_command("volume", "set", "runaway", "--project", "")
-        wait_until(lambda: complete_write(cookie), "the volume has no quota")
-        verify_pattern(other, 3, 16 * MIB)
+        cluster.run_command("volume", "set", "neighbour", "--project", "tenant")
+        assert cluster.run_command("project", "status", "tenant")["charged_bytes"] == 64 * MIB
+        verify_pattern(handle, 3, 48 * MIB)
 
 
 def test_provisioned_settings_and_names_survive_the_loss_of_etcd(start_cluster, tmp_path):

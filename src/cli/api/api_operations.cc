@@ -141,8 +141,9 @@ ApiTask serve_get_project(ApiCall& call) {
 
 ApiTask serve_put_project(ApiCall& call) {
   const std::string name = call.get_parameter("project_name");
-  const auto quota_bytes = get_member<uint64_t>(call.body, "quota_bytes");
-  const auto stored = co_await set_project(call.client, name, quota_bytes, MissingProject::Create);
+  const ProjectLimits limits{get_member<uint64_t>(call.body, "quota_bytes"),
+                             get_member<uint64_t>(call.body, "snapshot_limit")};
+  const auto stored = co_await set_project(call.client, name, limits, MissingProject::Create);
   FIRN_CO_RETURN_IF_ERROR(stored);
   co_return co_await report_project(call.client, name);
 }

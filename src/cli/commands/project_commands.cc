@@ -14,6 +14,7 @@ namespace {
 struct ProjectArguments {
   std::string name;
   std::optional<std::string> quota;
+  std::optional<uint32_t> snapshot_limit;
 };
 
 CommandTask run_status(ClusterClient& client, const ProjectArguments& arguments) {
@@ -24,13 +25,16 @@ CommandTask run_status(ClusterClient& client, const ProjectArguments& arguments)
 
 template <MissingProject kIfMissing>
 CommandTask run_set(ClusterClient& client, const ProjectArguments& arguments) {
-  std::optional<uint64_t> quota_bytes;
+  if (kIfMissing == MissingProject::Refuse && !arguments.quota && !arguments.snapshot_limit) {
+    co_return make_error(ErrorCode::InvalidArgument, "pass --quota or --snapshot-limit");
+  }
+  ProjectLimits limits{.snapshot_limit = arguments.snapshot_limit};
   if (arguments.quota) {
     const Result<uint64_t> size_bytes = parse_size(*arguments.quota);
     FIRN_CO_RETURN_IF_ERROR(size_bytes);
-    quota_bytes = *size_bytes;
+    limits.quota_bytes = *size_bytes;
   }
-  const Result<void> stored = co_await set_project(client, arguments.name, quota_bytes, kIfMissing);
+  const Result<void> stored = co_await set_project(client, arguments.name, limits, kIfMissing);
   FIRN_CO_RETURN_IF_ERROR(stored);
   co_return co_await run_status(client, arguments);
 }
@@ -45,8 +49,8 @@ CommandTask run_list(ClusterClient& client, const ProjectArguments& arguments) {
     }
   }
   co_return CommandOutput{
-      *projects, format_table(*projects, {"name", "quota_bytes", "charged_bytes", "snapshot_bytes",
-                                          "size_bytes", "volume_count"})};
+      *projects, format_table(*projects, {"name", "quota_bytes", "charged_bytes", "used_bytes",
+                                          "snapshot_bytes", "volume_count"})};
 }
 
 CommandTask run_delete(ClusterClient& client, const ProjectArguments& arguments) {
@@ -82,7 +86,7 @@ CommandTask run_defaults(ClusterClient& client, const SettingOptions& options) {
 }  // namespace
 
 void add_project_commands(CLI::App& app, CLI::App& cluster, CommandContext& context) {
-  CLI::App& group = add_command_group(app, "project", "Group volumes under a space quota");
+  CLI::App& group = add_command_group(app, "project", "Group volumes under a quota");
   const auto arguments = std::make_shared<ProjectArguments>();
   const auto add_command = [&](const char* name, const char* description, auto action) {
     CLI::App* command = group.add_subcommand(name, description);
@@ -90,11 +94,15 @@ void add_project_commands(CLI::App& app, CLI::App& cluster, CommandContext& cont
     set_cluster_action(*command, context, arguments, action);
     return command;
   };
-  const auto add_quota = [&](CLI::App* command) {
-    return command->add_option("--quota", arguments->quota, "Such as 2T; 0: no quota");
+  const auto add_limits = [&](CLI::App* command) {
+    command->add_option("--quota", arguments->quota,
+                        "Limits the sum of the volumes' sizes, such as 2T; 0: no quota");
+    command->add_option("--snapshot-limit", arguments->snapshot_limit,
+                        fmt::format("Snapshots per volume that its tokens may keep; at first {}",
+                                    ProjectRecord().snapshot_limit));
   };
-  add_quota(add_command("create", "Create a project", run_set<MissingProject::Create>));
-  add_quota(add_command("set", "Change its quota", run_set<MissingProject::Refuse>))->required();
+  add_limits(add_command("create", "Create a project", run_set<MissingProject::Create>));
+  add_limits(add_command("set", "Change its limits", run_set<MissingProject::Refuse>));
   add_command("status", "Show its quota and the space that it uses", run_status);
   set_cluster_action(*group.add_subcommand("list", "List projects"), context, arguments, run_list);
   add_command("delete", "Delete a project that has no volumes", run_delete);

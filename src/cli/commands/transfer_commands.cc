@@ -273,6 +273,12 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   }
   if (*existing) {
     FIRN_CO_RETURN_IF_ERROR(check_importable(**existing, options));
+    // The import checks this too, but only after the prompt and the snapshot.
+    VolumeRecord grown = **existing;
+    grown.size_bytes = std::max(grown.size_bytes, image.size_bytes);
+    if (is_project_growth(*existing, grown)) {
+      FIRN_CO_RETURN_IF_ERROR(co_await check_project_growth(*client.metadata, *existing, grown));
+    }
   }
   const bool saves_content = *existing && arguments.replace && !(*existing)->is_importing();
   if (*existing && arguments.replace && !arguments.assume_base) {

@@ -190,6 +190,18 @@ void add_volume_metrics(MetricSet& metrics, const VolumeReport& volume) {
   }
 }
 
+void add_project_metrics(MetricSet& metrics, const ProjectReport& project) {
+  const Labels labels{{"project", project.record.name}};
+  if (project.record.quota_bytes != 0) {
+    metrics.add_gauge("project_quota_bytes", "Absent without a quota.", labels,
+                      project.record.quota_bytes);
+  }
+  metrics.add_gauge("project_charged_bytes", "The provisioned size, which the quota limits.",
+                    labels, project.charged_bytes);
+  metrics.add_gauge("project_used_bytes", "Live data and that of snapshots, in one replica.",
+                    labels, project.get_used_bytes());
+}
+
 }  // namespace
 
 std::vector<MetricFamily> build_metrics(const Result<ClusterHealth>& cluster,
@@ -208,6 +220,9 @@ std::vector<MetricFamily> build_metrics(const Result<ClusterHealth>& cluster,
     }
     for (const VolumeReport& volume : cluster->volumes) {
       add_volume_metrics(metrics, volume);
+    }
+    for (const ProjectReport& project : cluster->projects) {
+      add_project_metrics(metrics, project);
     }
   }
   return metrics.take_families();

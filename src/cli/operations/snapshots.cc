@@ -8,120 +8,12 @@
 #include "base/text.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/daemon_query.h"
-#include "cli/operations/quota_reservation.h"
 #include "cli/operations/volume_label.h"
 #include "controller/snapshot_metadata.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
-
-// Returns `volume` with the `live_bytes` and `snapshot_bytes` that its agent reports, if any.
-Task<VolumeRecord> measure_charge(ClusterClient& client, VolumeRecord volume) {
-  if (const auto location = co_await locate_volume(client, volume.name);
-      location && !location->address.empty()) {
-    const auto status = co_await get_volume_status(client, location->address, volume.name);
-    if (status) {
-      volume.live_bytes = status->live_bytes;
-      volume.snapshot_bytes = status->snapshot_bytes;
-    }
-  }
-  co_return volume;
-}
-
-// Returns by how much `change` raises the volume's charge, or no value if it needs no room at all.
-Task<Result<std::optional<uint64_t>>> estimate_growth(ClusterClient& client, VolumeRecord volume,
-                                                      SnapshotChange change) {
-  // A snapshot adds the live data that no other snapshot holds, which is at most all of it.
-  if (change.action == SnapshotAction::Create) {
-    const VolumeRecord measured = co_await measure_charge(client, volume);
-    co_return std::optional(measured.live_bytes);
-  }
-  const auto list = co_await list_snapshots(client, volume.name, /*measure_usage=*/true);
-  // A damaged snapshot must not prevent a rollback to another one.
-  if (has_error_code(list, ErrorCode::DataLoss) || has_error_code(list, ErrorCode::Corrupt)) {
-    co_return std::optional<uint64_t>();
-  }
-  FIRN_CO_RETURN_IF_ERROR(list);
-  uint64_t growth_bytes = 0;
-  for (size_t index = 0; index < list->usages.size(); ++index) {
-    const SnapshotUsage& usage = list->usages[index];
-    if (change.action == SnapshotAction::Flatten && index == 0) {
-      // What snapshots inherit is charged once it is copied. Without a rollback, the oldest one
-      // inherits all of it.
-      growth_bytes = list->inherited_bytes.value_or(
-          usage.referenced_bytes - std::min(usage.referenced_bytes, usage.used_bytes));
-    } else if (list->snapshots[index].id == change.snapshot_id) {
-      growth_bytes = usage.referenced_bytes - std::min(usage.referenced_bytes, volume.live_bytes);
-    }
-  }
-  co_return growth_bytes == 0 ? std::nullopt : std::optional(growth_bytes);
-}
-
-// Returns a reservation, which is empty if the volume has no quota or `change` needs no room.
-Task<Result<QuotaReservation>> reserve_growth(ClusterClient& client, VolumeRecord volume,
-                                              SnapshotChange change) {
-  if (volume.project.empty() || change.action == SnapshotAction::GetState ||
-      change.action == SnapshotAction::Delete) {
-    co_return QuotaReservation();
-  }
-  const auto project = co_await find_record<ProjectRecord>(*client.metadata, volume.project);
-  FIRN_CO_RETURN_IF_ERROR(project);
-  if (!*project || (*project)->quota_bytes == 0) {
-    co_return QuotaReservation();
-  }
-  const auto growth_bytes = co_await estimate_growth(client, volume, change);
-  FIRN_CO_RETURN_IF_ERROR(growth_bytes);
-  if (!*growth_bytes) {
-    co_return QuotaReservation();
-  }
-  if (change.action == SnapshotAction::Flatten) {
-    const VolumeRecord measured = co_await measure_charge(client, volume);
-    co_return co_await reserve_quota(client, **project, **growth_bytes, volume.id,
-                                     measured.snapshot_bytes);
-  }
-  co_return co_await reserve_quota(client, **project, **growth_bytes);
-}
-
-// A flatten reserves what the snapshots of `volume` inherit. Without any, it needs no room.
-Task<> release_unneeded_flatten_quota(ClusterClient& client, VolumeRecord volume) {
-  // Read first: a later flatten may have a new snapshot.
-  const std::vector<QuotaReservation> reservations =
-      co_await list_flatten_reservations(client, volume.id);
-  if (reservations.empty()) {
-    co_return;
-  }
-  const auto list = co_await list_snapshots(client, volume.name, /*measure_usage=*/false);
-  if (list && list->snapshots.empty()) {
-    for (const QuotaReservation& reservation : reservations) {
-      co_await release_quota(client, reservation);
-    }
-  }
-}
-
-// What a new snapshot inherits is charged only when the running flatten copies it.
-Task<> reserve_inherited_bytes(ClusterClient& client, VolumeRecord volume,
-                               QuotaReservation reservation, uint64_t inherited_bytes) {
-  const auto current = co_await get_volume_by_id(*client.metadata, volume.name, volume.id);
-  const VolumeRecord measured = co_await measure_charge(client, current.value_or(volume));
-  co_await transfer_quota_to_flatten(client, reservation, inherited_bytes, volume.id,
-                                     measured.snapshot_bytes);
-}
-
-// Whether an earlier request may have made `change`, so that a repetition needs no room.
-Task<bool> is_repetition(ClusterClient& client, VolumeRecord volume, SnapshotChange change) {
-  if (change.action == SnapshotAction::Create) {
-    const SnapshotName name{volume.name, change.snapshot_name};
-    const Result<SnapshotInfo> existing = co_await find_snapshot(client, name);
-    co_return existing.has_value();
-  }
-  if (change.action == SnapshotAction::Flatten) {
-    const ChangeSnapshotsRequest request{volume.name, volume.id};
-    const Result<SnapshotState> state = co_await call_controller(client, request);
-    co_return state.value_or(SnapshotState()).flattening;
-  }
-  co_return volume.get_last_attachment_id() == get_rollback_id(change);
-}
 
 // An attempt may have replaced the content before an attach made its repetition fail.
 Task<Error> explain_failed_rollback(ClusterClient& client, VolumeRecord volume,
@@ -176,33 +68,12 @@ Result<SnapshotName> parse_snapshot_name(std::string_view text) {
 Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord volume,
                                              SnapshotChange change) {
   change.required_project = client.required_project;
-  const Result<QuotaReservation> reservation = co_await reserve_growth(client, volume, change);
-  if (!reservation) {
-    const bool is_repeated = co_await is_repetition(client, volume, change);
-    if (!is_repeated) {
-      co_return forward_error(reservation);
-    }
-    change.must_exist = true;
-  }
   const ChangeSnapshotsRequest request{volume.name, volume.id, change};
   Result<SnapshotState> state = co_await call_controller(client, request);
-  if (!reservation && has_error_code(state, ErrorCode::QuotaExceeded)) {
-    co_return forward_error(reservation);
-  }
-  // The charge of a flatten follows in the background, so its reservation remains until it expires.
-  if (reservation && !reservation->key.empty() && state && state->flattening &&
-      state->inherited_bytes > 0 && change.action == SnapshotAction::Create) {
-    co_await reserve_inherited_bytes(client, volume, *reservation, state->inherited_bytes);
-  } else if (reservation && (!state || change.action != SnapshotAction::Flatten)) {
-    co_await release_quota(client, *reservation);
-  }
   if (!state && change.action == SnapshotAction::Rollback) {
     state.error() = co_await explain_failed_rollback(client, volume, change, state.error());
   }
   FIRN_CO_RETURN_IF_ERROR(state);
-  if (change.action == SnapshotAction::Delete && !volume.project.empty()) {
-    co_await release_unneeded_flatten_quota(client, volume);
-  }
   const Result<void> labeled =
       co_await store_changed_label(client, volume, change.action, state->has_ancestors);
   FIRN_CO_RETURN_IF_ERROR(labeled);

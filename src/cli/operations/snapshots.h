@@ -37,8 +37,7 @@ Task<Result<ListSnapshotsRequest::Reply>> list_snapshots(ClusterClient& client,
                                                          std::string volume_name,
                                                          bool measure_usage = false);
 Task<Result<SnapshotInfo>> find_snapshot(ClusterClient& client, SnapshotName name);
-// Succeeds for an existing snapshot only if that has the same `request_id`. The quota of the
-// volume's project must have room for the volume's live bytes.
+// Succeeds for an existing snapshot only if that has the same `request_id`.
 Task<Result<SnapshotInfo>> create_snapshot(ClusterClient& client, VolumeRecord volume,
                                            std::string snapshot_name, uint64_t request_id);
 

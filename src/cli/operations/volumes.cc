@@ -5,22 +5,21 @@
 #include "agent/ownership.h"
 #include "cli/operations/attachment.h"
 #include "cli/operations/projects.h"
-#include "cli/operations/quota_reservation.h"
-#include "cli/operations/rpc_upgrade.h"
 #include "cli/operations/snapshots.h"
 #include "cli/operations/volume_label.h"
 #include "controller/volume_manager.h"
 #include "controller/volume_rename.h"
 #include "controller/volume_size.h"
 #include "metadata/outdated_record.h"
-#include "metadata/project_records.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {
 
+// Sets `has_copied_settings` if the request differs from that for a new volume.
 Result<CreateVolumeRequest> make_request(const NewVolume& volume, const DefaultsRecord& defaults,
-                                         const std::optional<VolumeRecord>& existing) {
+                                         const std::optional<VolumeRecord>& existing,
+                                         bool& has_copied_settings) {
   CreateVolumeRequest request{volume.name, volume.size_bytes.value_or(0),
                               volume.settings.stripe_width};
   VolumeRecord settings{
@@ -54,8 +53,7 @@ Result<CreateVolumeRequest> make_request(const NewVolume& volume, const Defaults
   }
   FIRN_RETURN_IF_ERROR(apply_volume_change(volume.settings, settings));
   FIRN_RETURN_IF_ERROR(apply_volume_change(volume.settings, new_settings));
-  // `existing` may be deleted meanwhile, and a new volume must not get its settings.
-  request.must_exist = settings != new_settings;
+  has_copied_settings = settings != new_settings;
   request.flush_mode = settings.flush_mode;
   request.rate_limits = settings.rate_limits;
   request.project = settings.project;
@@ -93,61 +91,13 @@ Task<Result<ProjectRecord>> resolve_project(ClusterClient& client, std::string n
   co_return project;
 }
 
-// A clone is charged for the data that it inherits.
-Task<Result<QuotaReservation>> reserve_creation_quota(ClusterClient& client, ProjectRecord project,
-                                                      NewVolume volume,
-                                                      std::optional<VolumeRecord> existing,
-                                                      CreateVolumeRequest& request) {
-  if (project.quota_bytes == 0) {
-    co_return QuotaReservation();
-  }
-  if (existing) {
-    request.must_exist = true;
-    co_return QuotaReservation();
-  }
-  const VolumeRecord record{.name = request.name, .labels = request.labels};
-  FIRN_CO_RETURN_IF_ERROR(co_await check_object_limits(*client.metadata, project, record));
-  uint64_t inherited_bytes = 0;
-  if (volume.source) {
-    const auto list = co_await list_snapshots(client, volume.source->volume.name, true);
-    FIRN_CO_RETURN_IF_ERROR(list);
-    const size_t index =
-        std::ranges::find(list->snapshots, volume.source->snapshot.id, &SnapshotInfo::id) -
-        list->snapshots.begin();
-    inherited_bytes = index < list->usages.size() ? list->usages[index].referenced_bytes
-                                                  : volume.source->snapshot.size_bytes;
-  }
-  request.inherited_bytes = inherited_bytes;
-  co_return co_await reserve_quota(client, project, inherited_bytes);
-}
-
-Task<Result<void>> check_label_limit(MetadataStore& metadata, VolumeRecord volume,
-                                     VolumeChange change) {
-  FIRN_CO_RETURN_IF_ERROR(apply_volume_change(change, volume));
-  const auto project = co_await find_record<ProjectRecord>(metadata, volume.project);
-  FIRN_CO_RETURN_IF_ERROR(project);
-  co_return co_await check_object_limits(metadata, project->value_or(ProjectRecord()), volume);
-}
-
-// `moved` is the record that a move has written. If its project was deleted meanwhile, returns the
-// volume to `previous_project`, or to none if that is deleted too, and fails.
-Task<Result<void>> confirm_move(MetadataStore& metadata, VolumeRecord moved,
-                                ProjectIdentity previous_project) {
-  const Result<void> confirmed = co_await confirm_project(metadata, moved.get_project());
-  if (!has_error_code(confirmed, ErrorCode::NotFound)) {
-    co_return confirmed;
-  }
-  const auto revert_move = [&](VolumeRecord& record) -> Result<void> {
-    if (record.id == moved.id && record.get_project() == moved.get_project()) {
-      record.set_project(previous_project);
-    }
-    return {};
-  };
-  const auto reverted = co_await update_volume(metadata, moved.name, revert_move);
-  FIRN_CO_RETURN_IF_ERROR(reverted);
-  const ProjectIdentity no_project;
-  co_await confirm_move(metadata, *reverted, no_project);
-  co_return confirmed;
+// A controller up to commit 77667fd does not check the quota, and a later one decides by itself.
+Task<Result<void>> precheck_quota(MetadataStore& metadata, CreateVolumeRequest request) {
+  VolumeRecord record{.name = request.name, .size_bytes = request.size_bytes};
+  record.set_project({request.project, request.project_id});
+  const Result<KeyValue> checked = co_await check_project_growth(metadata, std::nullopt, record);
+  co_return has_error_code(checked, ErrorCode::QuotaExceeded) ? forward_error(checked)
+                                                              : Result<void>();
 }
 
 Task<Result<void>> request_reload(ClusterClient& client, VolumeRecord record,
@@ -227,34 +177,24 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
   FIRN_CO_RETURN_IF_ERROR(existing);
   // A validation error would disclose the settings of another project's volume.
   const bool is_visible = *existing && check_volume_project(**existing, client.required_project);
+  bool has_copied_settings = false;
   Result<CreateVolumeRequest> request =
-      make_request(volume, *defaults, is_visible ? *existing : std::nullopt);
+      make_request(volume, *defaults, is_visible ? *existing : std::nullopt, has_copied_settings);
   FIRN_CO_RETURN_IF_ERROR(request);
-  if (!request->project.empty() || !request->labels.empty()) {
-    // A controller of release 0.1.0 would ignore both.
-    const Result<void> upgraded =
-        co_await check_upgrade_complete(*client.metadata, "a volume with a project or labels");
-    FIRN_CO_RETURN_IF_ERROR(upgraded);
-  }
-  const bool has_copied_settings = request->must_exist;
-  Result<QuotaReservation> reservation;
   if (!request->project.empty()) {
     const Result<ProjectRecord> project = co_await resolve_project(client, request->project);
     FIRN_CO_RETURN_IF_ERROR(project);
     request->project_id = project->id;
-    reservation = co_await reserve_creation_quota(client, *project, volume, *existing, *request);
-    FIRN_CO_RETURN_IF_ERROR(reservation);
+    if (!*existing) {
+      FIRN_CO_RETURN_IF_ERROR(co_await precheck_quota(*client.metadata, *request));
+    }
   }
-  // An earlier controller ignores `must_exist`, and the volume may be deleted meanwhile.
+  // The volume may be deleted meanwhile, and a new one must not get its settings.
   if (*existing && has_copied_settings) {
     const auto attempt = [&] { return get_created_volume(client, (*existing)->id, *request); };
     co_return co_await retry_for(*client.runtime, client.config.control.create_timeout, attempt);
   }
-  if (*existing && request->must_exist) {
-    FIRN_CO_RETURN_IF_ERROR(check_same_parameters(**existing, *request));
-  }
   const auto reply = co_await call_controller(client, *request);
-  co_await release_quota(client, *reservation);
   FIRN_CO_RETURN_IF_ERROR(reply);
   const Result<VolumeRecord> record = co_await get_volume(*client.metadata, volume.name);
   if (record && !record->is_in_project({request->project, request->project_id})) {
@@ -272,9 +212,6 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
     FIRN_CO_RETURN_IF_ERROR(project);
     new_project = {project->name, project->id};
   }
-  if (!change.labels.empty()) {
-    FIRN_CO_RETURN_IF_ERROR(co_await check_label_limit(*client.metadata, volume, change));
-  }
   const auto apply_change = [&](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume.id));
     FIRN_RETURN_IF_ERROR(check_volume_project(record, client.required_project));
@@ -291,14 +228,9 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
   FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
   const auto record = co_await update_volume(*client.metadata, volume.name, apply_change);
   FIRN_CO_RETURN_IF_ERROR(record);
-  Result<void> moved;
-  if (change.project) {
-    moved = co_await confirm_move(*client.metadata, *record, volume.get_project());
-  }
   const std::string setting = "the setting";
   const Result<void> reloaded = co_await reload_attachment(client, *record, setting, false);
   const Result<void> labeled = co_await store_volume_label(client, *record);
-  FIRN_CO_RETURN_IF_ERROR(moved);
   FIRN_CO_RETURN_IF_ERROR(reloaded);
   FIRN_CO_RETURN_IF_ERROR(labeled);
   co_return record;
@@ -321,9 +253,6 @@ Task<Result<VolumeRecord>> change_volume_size(ClusterClient& client, VolumeRecor
 
 Task<Result<VolumeRecord>> change_volume_name(ClusterClient& client, VolumeRecord volume,
                                               std::string new_name) {
-  // The rebuild of release 0.1.0 would keep the name in an old store.
-  const Result<void> upgraded = co_await check_upgrade_complete(*client.metadata, "a rename");
-  FIRN_CO_RETURN_IF_ERROR(upgraded);
   FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
   const auto record =
       co_await rename_volume(*client.metadata, volume, new_name, client.required_project);
@@ -339,9 +268,6 @@ Task<Result<void>> delete_volume(ClusterClient& client, VolumeRecord volume) {
   if (has_error_code(labeled, ErrorCode::Fenced)) {
     co_return make_error(ErrorCode::Unavailable, "{}", labeled.error().message);
   }
-  // A controller of release 0.1.0 ignores the id in the request.
-  const Result<void> exists = co_await check_volume_exists(*client.metadata, volume);
-  FIRN_CO_RETURN_IF_ERROR(exists);
   const DeleteVolumeRequest request{volume.name, volume.id, client.required_project};
   const auto reply = co_await call_controller(client, request);
   // A repeated request finds no volume if the reply to the first one was lost.

@@ -185,7 +185,8 @@ Task<Result<void>> SnapshotManager::create_snapshot(const SnapshotChange& change
                                                     SnapshotState& state) {
   const auto existing =
       std::ranges::find(catalog_.snapshots, change.snapshot_name, &SnapshotEntry::name);
-  if (existing != catalog_.snapshots.end() && existing->request_id != change.request_id) {
+  if (existing != catalog_.snapshots.end() && existing->request_id != change.request_id &&
+      existing->request_id != make_tenant_request_id(change.request_id)) {
     co_return make_error(ErrorCode::AlreadyExists,
                          "snapshot '{}@{}' already exists; choose another name, or delete it first",
                          store_.name, change.snapshot_name);
@@ -194,10 +195,13 @@ Task<Result<void>> SnapshotManager::create_snapshot(const SnapshotChange& change
     state.snapshot = describe_snapshot(catalog_, *existing);
     co_return Result<void>{};
   }
-  if (change.must_exist) {
-    co_return make_error(ErrorCode::Conflict,
-                         "snapshot '{}@{}' was deleted during the request; repeat it", store_.name,
-                         change.snapshot_name);
+  if (const auto count =
+          std::ranges::count_if(catalog_.snapshots, &SnapshotEntry::is_created_by_tenant);
+      change.snapshot_limit && count >= *change.snapshot_limit) {
+    co_return make_error(ErrorCode::QuotaExceeded,
+                         "the project's tokens keep {} snapshots of volume '{}', and its "
+                         "snapshot_limit is {}; delete one first",
+                         count, store_.name, *change.snapshot_limit);
   }
   if (catalog_.snapshots.size() >= kSnapshotCountMax ||
       store_.extents.get_extent_count() >= kRetainableExtentCountMax) {
@@ -213,7 +217,8 @@ Task<Result<void>> SnapshotManager::create_snapshot(const SnapshotChange& change
   // The writer draws the id, because a repeated request may capture other content.
   const SnapshotEntry snapshot{
       .id = std::max<SnapshotId>(store_.environment.runtime.generate_random(), 1),
-      .request_id = change.request_id,
+      .request_id =
+          change.snapshot_limit ? make_tenant_request_id(change.request_id) : change.request_id,
       .name = change.snapshot_name,
       .created_unix_seconds = change.created_unix_seconds};
   const Checkpointer::Options options{.is_urgent = true, .snapshot = snapshot};

@@ -44,7 +44,6 @@ Task<Result<ListSnapshotsRequest::Reply>> measure_snapshots(SnapshotView& view) 
   const Result<void> loaded = co_await load_snapshot_maps(history, view.store.catalog.snapshots);
   FIRN_CO_RETURN_IF_ERROR(loaded);
   std::vector<SnapshotUsage> usages(view.store.catalog.snapshots.size());
-  uint64_t inherited_bytes = 0;
   // `referenced_bytes` first holds the difference from the previous snapshot, modulo 2^64.
   const MapHistory::StoredPageVisitor measure_page =
       [&](uint32_t page_index,
@@ -58,12 +57,7 @@ Task<Result<ListSnapshotsRequest::Reply>> measure_snapshots(SnapshotView& view) 
       SnapshotUsage& usage = usages[history.get_versions(page_index)[index].first_map_index];
       const uint64_t size = uint64_t{references.get_mapped_sector_count()} * kSectorBytes;
       usage.referenced_bytes += size - std::exchange(previous_bytes, size);
-      const uint64_t own_bytes = count_own_bytes(view.store, parts);
-      usage.used_bytes += own_bytes;
-      for (const Fragment part : parts) {
-        inherited_bytes += uint64_t{part.get_sector_count()} * kSectorBytes;
-      }
-      inherited_bytes -= own_bytes;
+      usage.used_bytes += count_own_bytes(view.store, parts);
       if (view.work.add_cost(std::ssize(version.changes) * PageReferences::kFragmentCost)) {
         co_await view.work.wait_for_slice();
       }
@@ -76,7 +70,7 @@ Task<Result<ListSnapshotsRequest::Reply>> measure_snapshots(SnapshotView& view) 
   for (size_t index = 1; index < usages.size(); ++index) {
     usages[index].referenced_bytes += usages[index - 1].referenced_bytes;
   }
-  ListSnapshotsRequest::Reply reply{{}, std::move(usages), inherited_bytes};
+  ListSnapshotsRequest::Reply reply{{}, std::move(usages)};
   co_return reply;
 }
 

@@ -131,31 +131,6 @@ TEST_F(FullClusterRollbackTest, RollbacksThatFreeNothingTakeNoSpace) {
   EXPECT_TRUE(is_success(roll_back_volume(1)));
 }
 
-TEST_F(FullClusterRollbackTest, RollbackWithoutRoomInTheQuotaSucceedsOnlyIfItAddsNoData) {
-  VolumeClient& volume = volumes_[0];
-  const auto apply_change = [&](const SnapshotChange& change) {
-    return world_.run(change_snapshots(scenario_.cluster, volume.read_record(), change));
-  };
-  ASSERT_TRUE(is_success(world_.run(volume.attach_volume(scenario_.get_agent(1), false))));
-  ASSERT_TRUE(is_success(world_.run(volume.get_guest()->write_sequentially(1s))));
-  ASSERT_TRUE(is_success(world_.run(volume.detach_volume())));
-  const Result<SnapshotState> state =
-      apply_change({.action = SnapshotAction::Create, .snapshot_name = "full", .request_id = 2});
-  ASSERT_TRUE(is_success(state));
-  ASSERT_TRUE(is_success(roll_back_volume(0)));
-
-  SnapshotChange rollback{.action = SnapshotAction::Rollback,
-                          .snapshot_id = state->snapshot->id,
-                          .snapshot_name = "full",
-                          .last_attachment_id = volume.read_record().get_last_attachment_id(),
-                          .must_exist = true};
-  EXPECT_TRUE(has_error_code(apply_change(rollback), ErrorCode::QuotaExceeded));
-  rollback.must_exist = false;
-  ASSERT_TRUE(is_success(apply_change(rollback)));
-  rollback.must_exist = true;
-  EXPECT_TRUE(is_success(apply_change(rollback)));
-}
-
 TEST_F(FullClusterRollbackTest, RefusedRollbackKeepsSavedGuestsRestorable) {
   ASSERT_TRUE(is_success(world_.run(volumes_[0].attach_volume(scenario_.get_agent(1), false))));
   ASSERT_TRUE(is_success(world_.run(volumes_[0].detach_volume())));

@@ -33,11 +33,8 @@ class MetadataService::Client : public MetadataStore {
         [=, this] { return service_.compare_and_swap(key, expected_revision, value); });
   }
 
-  Task<Result<Revision>> compare_and_move(std::string key, Revision expected_revision,
-                                          std::string new_key, std::string value) override {
-    return send_write([=, this] {
-      return service_.commit_writes({{key, std::nullopt, expected_revision}, {new_key, value, 0}});
-    });
+  Task<Result<Revision>> commit_writes(std::vector<KeyValue> writes) override {
+    return send_write([=, this] { return service_.commit_writes(writes); });
   }
 
   Task<Result<KeyValueList>> wait_for_changes(std::string prefix,

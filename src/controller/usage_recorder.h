@@ -1,0 +1,20 @@
+// After an unclean end of an attachment, the record has the used bytes of an earlier time. For a
+// volume in a project, whose use may be billed, this has the controller's writer measure them.
+#pragma once
+
+#include "controller/cluster_context.h"
+
+namespace firn {
+
+class UsageRecorder {
+ public:
+  explicit UsageRecorder(ClusterContext& context);
+
+ private:
+  Task<> request_measurements();
+
+  ClusterContext& context_;
+  TaskScope tasks_;
+};
+
+}  // namespace firn

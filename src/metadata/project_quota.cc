@@ -1,0 +1,170 @@
+#include "metadata/project_quota.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <unordered_map>
+
+#include "base/quantities.h"
+#include "metadata/outdated_record.h"
+#include "metadata/project_records.h"
+#include "metadata/rebuild_state.h"
+
+namespace firn {
+namespace {
+
+// An empty volume keeps a few extent slots, and a disk has 1 KiB for labels per column.
+constexpr uint64_t kBaseVolumeCount = 32;
+constexpr uint64_t kQuotaBytesPerVolume = 256 * kMiB;
+constexpr uint64_t kLabelBytesPerVolume = kKiB;
+
+// What a quota limits.
+struct Charge {
+  uint64_t volume_count = 0;
+  uint64_t size_bytes = 0;
+  uint64_t label_bytes = 0;  // As the records store them.
+
+  void add_volume(const VolumeRecord& volume) {
+    ++volume_count;
+    size_bytes += volume.size_bytes;
+    for (const UserLabel& label : volume.labels) {
+      label_bytes += nlohmann::json{{"key", label.key}, {"value", label.value}}
+                         .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)
+                         .size();
+    }
+  }
+};
+
+// Returns by how much each figure rises in the project of `next`.
+Charge compute_growth(const std::optional<VolumeRecord>& previous, const VolumeRecord& next) {
+  Charge before;
+  if (previous && previous->is_in_project(next.get_project())) {
+    before.add_volume(*previous);
+  }
+  Charge after;
+  after.add_volume(next);
+  return {after.volume_count - before.volume_count,
+          after.size_bytes - std::min(after.size_bytes, before.size_bytes),
+          after.label_bytes - std::min(after.label_bytes, before.label_bytes)};
+}
+
+// `total` includes `growth`. A figure that does not grow may be above its limit.
+Result<void> check_limits(const ProjectRecord& project, const Charge& total, const Charge& growth) {
+  if (growth.size_bytes != 0 && total.size_bytes > project.quota_bytes) {
+    return make_error(ErrorCode::QuotaExceeded,
+                      "project '{}' has provisioned {} of its quota of {}, and this requires {} "
+                      "more; delete a volume, or raise the quota",
+                      project.name, format_size(total.size_bytes - growth.size_bytes),
+                      format_size(project.quota_bytes), format_size(growth.size_bytes));
+  }
+  const uint64_t volume_count_max = kBaseVolumeCount + (project.quota_bytes / kQuotaBytesPerVolume);
+  if (growth.volume_count != 0 && total.volume_count > volume_count_max) {
+    return make_error(ErrorCode::QuotaExceeded,
+                      "project '{}' has {} volumes, and its quota allows {}; delete a volume, or "
+                      "raise the quota by {} for each further one",
+                      project.name, total.volume_count - 1, volume_count_max,
+                      format_size(kQuotaBytesPerVolume));
+  }
+  const uint64_t label_bytes_max = volume_count_max * kLabelBytesPerVolume;
+  if (growth.label_bytes != 0 && total.label_bytes > label_bytes_max) {
+    return make_error(ErrorCode::QuotaExceeded,
+                      "the labels of project '{}' would have {}, and its quota allows {}; remove "
+                      "labels, or raise the quota",
+                      project.name, format_size(total.label_bytes), format_size(label_bytes_max));
+  }
+  return {};
+}
+
+// Returns the charge of `project` with `next` in place of the record of that name.
+Task<Result<Charge>> load_charge(MetadataStore& store, ProjectRecord project, VolumeRecord next) {
+  const Result<bool> is_incomplete = co_await is_rebuild_incomplete(store);
+  FIRN_CO_RETURN_IF_ERROR(is_incomplete);
+  if (*is_incomplete) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "the charge of project '{}' is unknown until `firn metadata rebuild` is "
+                         "complete",
+                         project.name);
+  }
+  // A record that cannot be decoded may be in the project.
+  const auto records = co_await list_records<VolumeRecord>(store);
+  FIRN_CO_RETURN_IF_ERROR(records);
+  std::vector<const VolumeRecord*> volumes = {&next};
+  for (const VolumeRecord& record : *records) {
+    if (record.name != next.name) {
+      volumes.push_back(&record);
+    }
+  }
+  Charge charge;
+  for (const VolumeRecord* volume : list_charged_volumes(volumes)) {
+    if (is_charged_to(*volume, project)) {
+      FIRN_CO_RETURN_IF_ERROR(check_record_current(*volume));
+      charge.add_volume(*volume);
+    }
+  }
+  co_return charge;
+}
+
+}  // namespace
+
+std::vector<const VolumeRecord*> list_charged_volumes(
+    std::span<const VolumeRecord* const> volumes) {
+  std::vector<const VolumeRecord*> charged;
+  std::unordered_map<VolumeId, const VolumeRecord*> retired;
+  for (const VolumeRecord* volume : volumes) {
+    if (volume->is_retired()) {
+      retired[volume->id] = volume;
+    } else {
+      charged.push_back(volume);
+    }
+  }
+  // A deletion writes the retired record before it removes the original one.
+  for (const VolumeRecord* volume : charged) {
+    retired.erase(volume->id);
+  }
+  for (size_t index = 0; index < charged.size(); ++index) {
+    if (const std::optional<CloneOrigin>& origin = charged[index]->origin) {
+      if (const auto parent = retired.extract(origin->volume_id)) {
+        charged.push_back(parent.mapped());
+      }
+    }
+  }
+  return charged;
+}
+
+// A deleted parent can outlive its project, whose name can then pass to another.
+bool is_charged_to(const VolumeRecord& volume, const ProjectRecord& project) {
+  return volume.project == project.name &&
+         (!volume.is_retired() || volume.is_in_project({project.name, project.id}));
+}
+
+bool is_project_growth(const std::optional<VolumeRecord>& previous, const VolumeRecord& next) {
+  if (next.project.empty() || next.is_retired()) {
+    return false;
+  }
+  const Charge growth = compute_growth(previous, next);
+  return growth.volume_count != 0 || growth.size_bytes != 0 || growth.label_bytes != 0;
+}
+
+Task<Result<KeyValue>> check_project_growth(MetadataStore& store,
+                                            std::optional<VolumeRecord> previous,
+                                            VolumeRecord next) {
+  const Result<KeyValue> entry = co_await store.get(get_record_key<ProjectRecord>(next.project));
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  const ProjectIdentity identity = next.get_project();
+  FIRN_CO_RETURN_IF_ERROR(co_await check_project_not_deleted(store, identity));
+  const auto project = decode_optional_record<ProjectRecord>(*entry);
+  FIRN_CO_RETURN_IF_ERROR(project);
+  if (!*project) {
+    co_return make_error(ErrorCode::Conflict,
+                         "project '{0}' has no record, so its quota is unknown; run `firn project "
+                         "create {0}`",
+                         next.project);
+  }
+  if ((*project)->quota_bytes != 0) {
+    const Result<Charge> total = co_await load_charge(store, **project, next);
+    FIRN_CO_RETURN_IF_ERROR(total);
+    FIRN_CO_RETURN_IF_ERROR(check_limits(**project, *total, compute_growth(previous, next)));
+  }
+  co_return entry;
+}
+
+}  // namespace firn
