@@ -115,6 +115,70 @@ MUTATIONS = [
     ),
 ]
 
+GUEST_SCENARIOS = [
+    Check(f"guest_{model}{suffix}", definitions, model=f"guest/{model}.pml")
+    for model, suffix, definitions in (
+        ("order", "", "REQUEST_COUNT=4 FAULT_COUNT=0"),
+        ("order", "_with_faults", "REQUEST_COUNT=3 FAULT_COUNT=2"),
+        ("order", "_with_fixed_payloads",
+         "REQUEST_COUNT=3 FAULT_COUNT=2 MUTABLE_PAYLOAD=0 WITHOUT_COPY_BEFORE_SAMPLE"),
+        ("order", "_of_three_volumes", "REQUEST_COUNT=3 VOLUME_COUNT=3 DURABLE_MASK=4"),
+        ("order", "_on_full_disks", "REQUEST_COUNT=3 FULL_DISKS"),
+        ("order", "_of_snapshots", "REQUEST_COUNT=3 GROUP_SNAPSHOT FAULT_COUNT=0"),
+        ("transfer", "", ""),
+        ("transfer", "_by_restore", "RESTORE"),
+        ("identity", "_with_loss", "LOSS"),
+        ("identity", "_with_group", "GROUP LOSS"),
+        ("identity", "_with_mutable_payloads", "MUTABLE_PAYLOAD"),
+        ("cancellation", "", ""),
+    )
+]
+
+
+def create_guest_mutation(
+    model: str, rule: str, definitions: str = "", expected_violation: str = "dependency_is_saved"
+) -> Check:
+    definitions += f" WITHOUT_{rule.upper()}" + (" REQUEST_COUNT=3" if model == "order" else "")
+    return Check(f"without_{rule}", definitions, expected_violation, f"guest/{model}.pml")
+
+
+GUEST_MUTATIONS = [
+    create_guest_mutation(*arguments)
+    for arguments in (
+        ("order", "wait"),
+        ("order", "copy_before_sample"),
+        ("order", "publish_before_reply"),
+        ("order", "fua_publish"),
+        ("order", "trim_wait"),
+        ("order", "durable_volume_wait", "DURABLE_MASK=2"),
+        ("order", "slot_after_restart"),
+        ("order", "slot_after_loss"),
+        ("order", "admission_before_publish", "MUTABLE_PAYLOAD=0", "requests_complete"),
+        ("order", "space_before_publish", "FULL_DISKS", "requests_complete"),
+        ("order", "withheld_flushes", "GROUP_SNAPSHOT FAULT_COUNT=0", "snapshots_are_consistent"),
+        ("transfer", "seal_reply"),
+        ("transfer", "seal_of_related"),
+        ("transfer", "publish_before_seal_check"),
+        ("transfer", "seal_after_restart"),
+        ("transfer", "durable_forwarded_flush"),
+        ("transfer", "related_at_handover"),
+        ("transfer", "related_at_detach", "RESTORE"),
+        ("transfer", "join_wait", "RESTORE"),
+        ("transfer", "join_wait_in_both_records", "RESTORE"),
+        ("identity", "group_record", "GROUP"),
+        ("identity", "closed_member"),
+        ("identity", "related_at_close"),
+        ("identity", "record_after_exit", "LOSS"),
+        ("identity", "publish_before_end_check", "LOSS"),
+        ("identity", "saved_epoch", "LOSS", "requests_complete"),
+        ("identity", "unsampled_flag", "MUTABLE_PAYLOAD"),
+        ("cancellation", "save_after_close"),
+        ("cancellation", "save_after_cut"),
+        ("cancellation", "repeated_save"),
+        ("cancellation", "cut_before_unseal"),
+    )
+]
+
 
 def run_command(command: list[str], directory: str) -> str:
     result = subprocess.run(
@@ -131,12 +195,13 @@ def run_verifier(check: Check, print_trace: bool) -> str:
     # The processes share all state, so partial order reduction would remove nothing.
     verifier_options = ["-DSAFETY", "-DNOREDUCE", "-DNOFAIR", f"-DMEMLIM={MEMORY_LIMIT_MIB}"]
     with tempfile.TemporaryDirectory(prefix="firn-model-") as directory:
-        for source in SPEC_DIRECTORY.glob("*.pml"):
+        model_path = SPEC_DIRECTORY / check.model
+        for source in model_path.parent.glob("*.pml"):
             shutil.copy(source, directory)
-        run_command(["spin", *definitions, "-a", check.model], directory)
+        run_command(["spin", *definitions, "-a", model_path.name], directory)
         run_command(["gcc", "-O1", "-w", *verifier_options, "pan.c", "-o", "pan"], directory)
         output = run_command(["./pan", "-n", "-w24", f"-m{SEARCH_DEPTH_MAX}"], directory)
-        if print_trace and Path(directory, f"{check.model}.trail").exists():
+        if print_trace and Path(directory, f"{model_path.name}.trail").exists():
             output += run_command(["./pan", "-r", "-v"], directory)
         return output
 
@@ -166,7 +231,8 @@ def run_check(check: Check, print_trace: bool) -> bool:
 
 
 def main() -> int:
-    checks = {check.name: check for check in SCENARIOS + MUTATIONS}
+    all_checks = SCENARIOS + GUEST_SCENARIOS + MUTATIONS + GUEST_MUTATIONS
+    checks = {check.name: check for check in all_checks}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", help="checks to run (default: all)")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))

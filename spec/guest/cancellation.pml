@@ -1,0 +1,64 @@
+/* A guest arrives on a destination whose incoming attachment is cancelled, and writes to another
+ * volume there. QEMU's migration does not know of the cancellation, so the source's guest can flush
+ * after it, and arrive later. */
+#include "invariants.pml"
+
+#ifndef WITHOUT_SAVE_AFTER_CLOSE
+#define WITHOUT_SAVE_AFTER_CLOSE 0
+#endif
+#ifndef WITHOUT_SAVE_AFTER_CUT
+#define WITHOUT_SAVE_AFTER_CUT 0
+#endif
+#ifndef WITHOUT_REPEATED_SAVE
+#define WITHOUT_REPEATED_SAVE 0
+#endif
+#ifndef WITHOUT_CUT_BEFORE_UNSEAL
+#define WITHOUT_CUT_BEFORE_UNSEAL 0
+#endif
+#define FLUSH_COUNT 2
+
+/* The destination's connection to the incoming attachment. Its process closes it only after the
+ * guest has arrived, and its agent cuts it when it learns of the cancellation. */
+mtype = { OPEN, CLOSED, CUT };
+mtype connection = OPEN;
+byte flushed, stored, seen_flushed; /* Of the source. */
+byte flush_stage, arrived_seen_flushed;
+bool has_seal_flag, is_cancelled, is_source_lost, has_arrived;
+byte seal_stage, seal_target; /* 1: flag set. 2: sampled. 3: confirmed. */
+bool has_other_volume;
+byte save_stage, save_target; /* 1: requested. 2: sampled. 3: confirmed. */
+
+#define IS_SEALED (seal_stage == 3)
+#define OWES_SAVE ((connection == CLOSED && !IS_SEALED && !WITHOUT_SAVE_AFTER_CLOSE) || \
+                   (connection == CUT && !WITHOUT_SAVE_AFTER_CUT))
+
+active proctype run_source() {
+end:
+  do
+  :: d_step { !has_arrived && !is_source_lost && flush_stage == 0 && flushed < FLUSH_COUNT -> flushed++; flush_stage = 1 }
+  :: d_step { flush_stage == 1 && (!has_seal_flag || stored == flushed) -> seen_flushed = flushed; flush_stage = 0 }
+  :: d_step { !is_source_lost && stored < flushed -> stored++ }
+  :: d_step { !is_source_lost -> is_source_lost = true }
+  :: d_step { !is_cancelled -> is_cancelled = true } /* In etcd, perhaps without the destination's agent. */
+  :: d_step { has_seal_flag && is_cancelled && (connection != OPEN || WITHOUT_CUT_BEFORE_UNSEAL) -> has_seal_flag = false }
+  :: d_step { !is_source_lost && seal_stage == 0 && !is_cancelled && connection == OPEN -> has_seal_flag = true; seal_stage = 1 }
+  :: d_step { seal_stage == 1 -> seal_target = flushed; seal_stage = 2 }
+  :: d_step { seal_stage == 2 && stored >= seal_target && connection == OPEN -> seal_stage = 3 }
+  :: d_step { save_stage == 1 -> save_target = flushed; save_stage = 2 }
+  :: d_step { save_stage == 2 && stored >= save_target -> save_stage = 3 }
+  od
+}
+
+active proctype run_destination() {
+end:
+  do
+  :: d_step { !has_arrived && flush_stage == 0 -> has_arrived = true; arrived_seen_flushed = seen_flushed }
+  :: d_step { connection == OPEN && has_arrived -> connection = CLOSED }
+  :: d_step { connection == OPEN && is_cancelled -> connection = CUT }
+  :: d_step { !has_other_volume && (connection != OPEN || IS_SEALED) -> has_other_volume = true }
+  /* Each write requests its own save, so that request follows the guest's arrival. */
+  :: d_step { save_stage == 0 && OWES_SAVE && (has_arrived || connection == CLOSED || WITHOUT_REPEATED_SAVE) -> save_stage = 1 }
+  :: d_step { has_arrived && has_other_volume && (!OWES_SAVE || save_stage == 3) ->
+       CHECK(dependency_is_saved, arrived_seen_flushed <= stored) }
+  od
+}
