@@ -1,5 +1,5 @@
 // Requests that carry a manifest as a difference or in pages, so that no message grows with the
-// column. All are idempotent. A server of release 0.1.0 knows only PutManifestRequest.
+// column. All are idempotent.
 #pragma once
 
 #include <vector>

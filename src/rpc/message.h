@@ -96,8 +96,6 @@ struct EmptyReply {
   FIRN_FIELDS()
 };
 
-class RpcVersionPolicy;
-
 // Peers authenticate each other by proving knowledge of one of `keys` for the same `cluster_id`.
 struct RpcCredentials {
   uint64_t cluster_id = 0;
@@ -105,7 +103,6 @@ struct RpcCredentials {
   // A connection is encrypted if either side sets this. It protects data on an untrusted network,
   // and is off by default because of its CPU cost; see journal/tls-and-key-rotation.md.
   bool requires_tls = false;
-  std::shared_ptr<RpcVersionPolicy> version_policy;  // Null refuses protocol version 1.
 };
 
 template <typename Fields>
