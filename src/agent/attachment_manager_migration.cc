@@ -41,16 +41,24 @@ Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
   } while (endpoint->get_connection_count() > 0);
 }
 
-// Whether `attachment` has replaced `source_id` in a migration, and still has the content that the
-// guest of that source last saw. After a write, that guest is outdated and must not migrate again.
-bool is_unwritten_successor(const VolumeRecord& record, const Attachment& attachment,
-                            AttachmentId source_id) {
-  const auto source = std::ranges::find(record.ended_attachments, source_id, &EndedAttachment::id);
+// Whether `attachment` has replaced the source of `request` in a migration, and either was opened
+// by that request or still has the content that the source's guest last saw. After a write, that
+// guest is outdated and must not migrate again.
+bool is_repetition(const OpenIncomingRequest& request, const VolumeRecord& record,
+                   const Attachment& attachment) {
+  if (!has_live_attachment(record, attachment.get_record().id) || !attachment.is_serving() ||
+      record.attachment->source_id != request.source_id) {
+    return false;
+  }
+  if (request.request_id != 0 && request.request_id == record.attachment->request_id) {
+    return true;
+  }
+  const auto source =
+      std::ranges::find(record.ended_attachments, request.source_id, &EndedAttachment::id);
   const VolumeStatus status = attachment.get_status();
-  return has_live_attachment(record, attachment.get_record().id) && attachment.is_serving() &&
-         record.attachment->source_id == source_id && !record.incoming &&
-         source != record.ended_attachments.end() && source->has_current_content &&
-         !record.lease_wait_pending && status.written_bytes == 0 && status.zeroed_bytes == 0;
+  return !record.incoming && source != record.ended_attachments.end() &&
+         source->has_current_content && !record.lease_wait_pending && status.written_bytes == 0 &&
+         status.zeroed_bytes == 0;
 }
 
 Task<Result<void>> check_migration_pending(MetadataStore& metadata, HandOverRequest request) {
@@ -86,7 +94,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
   Result<VolumeRecord> record = co_await reconcile_slot(request.name, *slot);
   FIRN_CO_RETURN_IF_ERROR(record);
   FIRN_CO_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
-  if (slot->attachment && is_unwritten_successor(*record, *slot->attachment, request.source_id) &&
+  if (slot->attachment && is_repetition(request, *record, *slot->attachment) &&
       record->attachment->max_connections == request.max_connections) {
     co_return slot->attachment->get_attach_reply();
   }
@@ -101,6 +109,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
     incoming.export_alias = source.export_alias;
     incoming.protocol = source.protocol;
     incoming.source_id = request.source_id;
+    incoming.request_id = request.request_id;
     if (const auto buffer = create_buffer(*record, incoming.id)) {
       (*buffer)->set_content_origin(request.source_id);
     } else {

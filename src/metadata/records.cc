@@ -74,6 +74,9 @@ void visit_fields(T& record, Visitor visit) {
     if (Hexadecimal source_id{record.source_id}; !std::is_const_v<T> || record.source_id != 0) {
       visit("source_id", Added{source_id});
     }
+    if (Hexadecimal request_id{record.request_id}; !std::is_const_v<T> || record.request_id != 0) {
+      visit("request_id", Added{request_id});
+    }
   } else if constexpr (std::is_same_v<Record, ImportRecord>) {
     visit("transfer_id", Hexadecimal{record.transfer_id});
     visit("base_snapshot_id", Hexadecimal{record.base_snapshot_id});

@@ -41,6 +41,7 @@ struct AttachmentRecord {
   FrontendProtocol protocol = FrontendProtocol::Nbd;
   // The attachment from which it migrates or has migrated, or 0. Earlier releases drop this field.
   AttachmentId source_id = 0;
+  uint64_t request_id = 0;  // Of the OpenIncomingRequest that opened it, or 0.
   bool operator==(const AttachmentRecord&) const = default;
 };
 
@@ -252,7 +253,7 @@ struct AgentRecord {
   // proves that it runs by raising `answer_count` to that value.
   uint64_t challenge_count = 0;
   uint64_t answer_count = 0;
-  bool supports_widening = false;  // Release 0.1.0 requires a constant number of columns.
+  bool supports_widening = false;  // A controller of commit 77667fd widens no volume without it.
   bool operator==(const AgentRecord&) const = default;
 };
 

@@ -1,6 +1,7 @@
 // Requests that move an attachment between agents. All are safe to repeat and to interrupt.
 #pragma once
 
+#include "base/checksum.h"
 #include "rpc/control_messages.h"
 
 namespace firn {
@@ -15,9 +16,17 @@ struct OpenIncomingRequest {
   uint32_t max_connections = 1;
   std::optional<ProjectIdentity> required_project;  // See check_volume_project().
   bool is_provisional = false;                      // Its writes wait for confirm_incoming().
+  // If nonzero, tells a repetition from a second migration of the source's guest, which is refused
+  // once the destination has written.
+  uint64_t request_id = 0;
   FIRN_FIELDS(name, source_id, max_connections)
-  FIRN_ADDED_FIELDS(required_project, is_provisional)
+  FIRN_ADDED_FIELDS(required_project, is_provisional, request_id)
 };
+
+// Returns the OpenIncomingRequest::request_id for a user's `text`, which is 0 only without one.
+inline uint64_t compute_request_id(const std::optional<std::string>& text) {
+  return text ? (uint64_t{1} << 32) | compute_checksum(as_byte_span(*text)) : 0;
+}
 
 inline constexpr uint64_t kForwardedReadBytesMax = 4 * kMiB;
 

@@ -279,8 +279,12 @@ ApiTask serve_attach_volume(ApiCall& call) {
                                     .protocol = find_protocol(call.body.value("protocol", "")),
                                     .required_project = call.client.required_project,
                                     .replaces_own_attachment = true};
-  const OpenIncomingRequest incoming_request{request.name, *source_id, request.max_connections,
-                                             request.required_project};
+  const OpenIncomingRequest incoming_request{
+      .name = request.name,
+      .source_id = *source_id,
+      .max_connections = request.max_connections,
+      .required_project = request.required_project,
+      .request_id = compute_request_id(get_member<std::string>(call.body, "request_id"))};
   auto task = *source_id != 0 ? attach_volume(call.client, agent_name, incoming_request)
                               : attach_volume(call.client, agent_name, request);
   const auto reply = co_await task;

@@ -19,6 +19,7 @@ struct AttachmentArguments {
   std::string name;
   std::string agent_name;
   std::optional<std::string> source_id;
+  std::optional<std::string> request_id;
   std::string base_snapshot_name;
   uint32_t max_connections = 1;
   std::string protocol_name;
@@ -72,10 +73,12 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
   }
   const auto source_id = parse_optional_id(arguments.source_id);
   FIRN_CO_RETURN_IF_ERROR(source_id);
-  const OpenIncomingRequest incoming_request{.name = arguments.name,
-                                             .source_id = source_id->value_or(0),
-                                             .max_connections = arguments.max_connections,
-                                             .is_provisional = arguments.is_provisional};
+  const OpenIncomingRequest incoming_request{
+      .name = arguments.name,
+      .source_id = source_id->value_or(0),
+      .max_connections = arguments.max_connections,
+      .is_provisional = arguments.is_provisional,
+      .request_id = compute_request_id(arguments.request_id)};
   if (!arguments.base_snapshot_name.empty() && !is_snapshot_name(arguments.name)) {
     co_return make_error(ErrorCode::InvalidArgument, "--since requires a snapshot: VOLUME@NAME");
   }
@@ -154,14 +157,14 @@ CommandTask run_detach(ClusterClient& client, const AttachmentArguments& argumen
   const auto attachment =
       co_await detach_volume(client, arguments.name, arguments.force, *attachment_id);
   FIRN_CO_RETURN_IF_ERROR(attachment);
-  CommandOutput output{{{"name", arguments.name}, {"state", "detached"}, {"was_lost", false}},
+  CommandOutput output{{{"name", arguments.name}, {"state", "detached"}},
                        fmt::format("Volume '{}' was not attached.\n", arguments.name)};
-  if (!*attachment && *attachment_id) {
-    output.text = fmt::format("Attachment {} of volume '{}' had already ended.\n",
-                              format_id(**attachment_id), arguments.name);
-  }
-  if (*attachment) {
-    output.json["was_lost"] = (*attachment)->lost;
+  output.json["was_lost"] = *attachment && (*attachment)->lost;
+  if (*attachment_id && (!*attachment || (*attachment)->agent_name.empty())) {
+    output.text = fmt::format("Attachment {} of volume '{}' had already ended{}.\n",
+                              format_id(**attachment_id), arguments.name,
+                              *attachment ? ", and is not known to have saved every write" : "");
+  } else if (*attachment) {
     output.text =
         fmt::format("Detached volume '{}'. {}\n", arguments.name,
                     (*attachment)->lost ? "Its attachment was lost, with any undurable writes."
@@ -250,6 +253,11 @@ void add_attachment_commands(CLI::App& volume_group, CommandContext& context) {
   command
       ->add_flag("--provisional", arguments->is_provisional,
                  "Take the volume from the source only after `volume confirm-migration`")
+      ->needs("--migrate-from");
+  command
+      ->add_option("--request-id", arguments->request_id,
+                   "Unique text of this migration, with which a repetition also succeeds after the "
+                   "destination has written")
       ->needs("--migrate-from");
   command->add_option("--max-connections", arguments->max_connections, "Clients (default: 1)")
       ->check(CLI::Range(1, 65535));
