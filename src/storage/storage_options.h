@@ -31,6 +31,9 @@ struct StorageQueueLimits {
 
 struct StorageServerOptions {
   std::string server_name;
+  // Differs between hosts, even if their servers have one name. A change only delays the opening
+  // of the disks; see open_disks().
+  uint32_t host_id = 0;
   std::string rack;  // Empty if unlabelled.
   RpcCredentials credentials;
   std::string listen_address;

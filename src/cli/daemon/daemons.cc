@@ -15,6 +15,7 @@
 
 #include "agent/agent.h"
 #include "base/address.h"
+#include "base/checksum.h"
 #include "base/quantities.h"
 #include "cli/config/host_check.h"
 #include "cli/daemon/added_disks.h"
@@ -177,6 +178,13 @@ void wait_for_devices(const std::vector<StorageDiskOptions>& disks) {
   }
 }
 
+// Containers of one machine differ in their addresses. The port depends on the thread count.
+uint32_t compute_host_id(const DaemonConfig& server) {
+  const std::string address = server.get_advertised_address(0);
+  const std::string text = read_machine_id("/") + address.substr(0, address.rfind(':'));
+  return compute_checksum(as_byte_span(text));
+}
+
 // For StorageServerOptions::report_formatted_disk. Thread-safe.
 class FormattedDiskReports {
  public:
@@ -249,11 +257,13 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
   std::atomic<size_t> diskless_shard_count = 0;
   FormattedDiskReports formatted_disk_reports(shard_count);
   DiskIdLocks disk_id_locks(config.etcd);
+  const uint32_t host_id = compute_host_id(config.server);
   return run_shards(
       config, development, {"server", config.server.name}, shard_count,
       get_server_loop_options(config), [&](const ShardContext& context) {
         StorageServerOptions options = config.storage;
         options.server_name = config.server.name;
+        options.host_id = host_id;
         options.credentials = context.credentials;
         options.listen_address = config.server.get_listen_address(context.index);
         options.advertised_address = config.server.get_advertised_address(context.index);
