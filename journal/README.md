@@ -270,7 +270,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N195: AppArmor denied the libvirt hook, so no domain started](bug-N195-apparmor-denies-hook.md)
 - [N196: With a restrictive umask, root wrote files that the daemons could not read](bug-N196-umask-of-root.md)
 - [N197: A write behind its own read holds back other connections (open)](bug-N197-write-behind-unread-replies.md)
-- [N257: The service ran one guest on both hosts (partly fixed)](bug-N257-guest-runs-on-both-hosts.md)
+- [N257: The service ran one guest on both hosts](bug-N257-guest-runs-on-both-hosts.md)
 - [N230: A late server's copy of the disk records undoes later marks](bug-N230-obsolete-disk-records.md)
 - [N250: A paused guest was lost in a migration with outdated pages](bug-N250-paused-guest-lost-in-migration.md)
 - [N251: A hot-plugged volume stayed on the source of a migration](bug-N251-hot-plugged-volume-stays-on-source.md)
@@ -340,7 +340,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)
 - [K4: deleting a rolled-back `creating` record destroyed a clone's data](bug-K4-deleting-a-creating-record.md)
 - [K5: A write of a closed NBD connection overwrote a newer one](bug-K5-closed-connection.md)
-- [K6: A copied, edited or piped memory file was restored (partly fixed)](bug-K6-copied-memory-file.md)
+- [K6: A copied, edited or piped memory file was restored](bug-K6-copied-memory-file.md)
 - [K7: An rbd diff that is damaged, or of another image, applies (open)](bug-K7-rbd-diff-unverifiable.md)
 - [K8: A damaged incremental backup from a pipe destroyed its base](bug-K8-damaged-pipe-destroys-base.md)
 - [K9: a rebuild lost a confirmed resize (partly fixed)](bug-K9-rebuild-loses-confirmed-changes.md)
@@ -416,7 +416,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N420: With three servers, one slow link stops writes repeatedly (open)](bug-N420-slow-link-of-three-servers.md)
 - [N426: A rebuild waits for a working disk that a creation never reached (open)](bug-N426-rebuild-after-interrupted-creation.md)
 - [N427: A new leader does not continue an incomplete rebuild](bug-N427-rebuild-not-continued-by-new-leader.md)
-- [N413: A refused start after an offline migration took the volume from the running guest (partly fixed)](bug-N413-start-after-offline-migration.md)
+- [N413: A refused start after an offline migration took the volume from the running guest](bug-N413-start-after-offline-migration.md)
 - [N414: The first start after an offline migration of a running domain failed](bug-N414-cold-move-fails-once.md)
 - [N419: The libvirt hook ignored a hot-plugged NBD volume with `<readonly/>` (partly fixed)](bug-N419-readonly-plugged-volume.md)
 - [N460: The stop of a read-only user took the disk from a migrated writer](bug-N460-readonly-stop-cancels-migration.md)
@@ -440,3 +440,4 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N473: A catch-up without a valid source no longer reported the damage](bug-N473-catch-up-reports-no-damage.md)
 - [N474: A new leader repeated a rebuild that the operator had completed](bug-N474-stale-controller-rebuild-key.md)
 - [N475: A former leader dropped the replicas of the next widening](bug-N475-stale-drop-of-new-replicas.md)
+- [N501: Under libvirt 11.3, a refused restore deleted the saved memory](bug-N501-refused-restore-deletes-image.md)

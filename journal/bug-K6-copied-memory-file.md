@@ -1,4 +1,4 @@
-# K6: A copied, edited or piped memory file was restored (partly fixed)
+# K6: A copied, edited or piped memory file was restored
 
 **Found by:** Already recorded by the developers (models).
 
@@ -11,18 +11,20 @@ or came from a pipe.
 no image of that guest is accepted on any host.
 
 A guest that is snapshotted, writes and is then saved has two images with the same XML, and only their times differ. The same holds for a
-hot-plugged volume, whose attachment outlives the guest. libvirt stores no time in an image, but QEMU stores the state of the real-time
-clock, from which the host's time follows to one second. The hook uses the end of that second if it is earlier than the modification time.
-It decompresses a compressed image to find that state.
+hot-plugged volume, whose attachment outlives the guest. So the `stopped` hook of a save records the interval of that job in each volume's record, and
+an image passes only if its modification time lies in such an interval, and after the last write. The record first goes to a file, so that the service or the next restore repeats it after an outage of etcd.
 
-**Still open:** such an image without its modification time, if the last write came within that second, or if the hook finds no clock in
-it: the guest is not x86, or its clock does not follow the host's. Using the start of the second would refuse valid
-saves. libvirt calls no hook when it writes an image, and has closed it before the `stopped` hook. A counter in the domain's metadata, raised by the service at
-each resume, would tell the two images apart, but not if the save follows before the service has run.
+| Option | Result |
+|---|---|
+| Decode the x86 real-time clock in the image | Built first, and deleted. It missed a write within the same second, and guests without that clock, and decompressed each image twice. |
+| A counter in the domain's metadata, raised at each resume | Fails if the save follows before the service has run. libvirt calls no hook when it writes an image, and has closed it before the `stopped` hook. |
+| Any time between the last write and the stop | Accepts a copy that is made while the guest is idle, before the save. |
+| The interval begins with the modification time of libvirt's status file | Worked with libvirt 9.0, and refused valid saves with 11.3, which writes that file again 0.2 s after the image. With 9.0 too it would not cover a snapshot with `--halt` and an overlay. |
+| It begins with `asyncStarted` of the job in that file | Chosen. Both versions have it. |
 
-**Cost:** A snapshot's memory file is refused after a shutdown even if the guest never wrote again, and an image cannot be restored from a
-pipe. The id `any` overrides both. A compressed image is decompressed twice at a restore.
+**Limit:** A copy of an outdated memory file that loses its time, and ends while the same volume's guest is being saved, gets a time in the interval.
 
-**Test:** `test_copied_memory_file_is_refused_unless_its_guest_ended_with_a_save` and `test_memory_file_from_a_pipe_is_refused` in
-`tests/regression/test_libvirt_hook.py`, and `test_copied_memory_file_is_refused_after_a_write_in_a_later_second`.
-`test_copied_memory_file_is_refused_after_a_later_save` is expected to fail.
+**Cost:** An image that was copied or edited without its time is refused, and so is one from a pipe, and the memory file of a snapshot without `--halt` if its guest has ever written.
+Earlier releases recorded no interval, and a metadata rebuild forgets them. Without any interval, only an image in libvirt's directory for `managedsave` passes. The id `any` overrides all of this.
+
+**Test:** `test_copied_memory_file_is_refused_after_a_later_save` and its neighbours in `tests/regression/test_libvirt_hook.py`, and `tests/regression/test_libvirt_restore.py`.

@@ -1,4 +1,4 @@
-# N257: The service ran one guest on both hosts (partly fixed)
+# N257: The service ran one guest on both hosts
 
 **Found by.** An independent tester (a model), review of the fix of N252.
 
@@ -27,8 +27,18 @@ The `suspend; resume` that restarts a silent vhost-user-blk device had the same 
 **Test.** `test_migration_that_overtakes_a_resume_is_aborted`, on libvirt 9.0, for both commands. The tester's script, timed to the service's `resume`,
 ran both copies in 3 of 3 runs before the fix, and in 0 of 3 after it.
 
-**Still open.** The abort is not atomic with the check. Both copies still run if the service ends or stalls between its check and the abort until QEMU has completed the whole
-migration, and the client also disconnects. The last case of `test_service_queues_no_resume_behind_a_migration`, in whose model of libvirt no abort arrives, is expected to fail.
+## The abort was not atomic with the check
+
+Both copies still ran if the service ended or stalled until QEMU had completed the whole migration, and the client also disconnected.
+
+**Fix.** The service blocks the migration of each attachment in etcd before it resumes. That transaction fails if an incoming attachment exists, and opening one fails
+while the block exists. A file names the blocks, and virsh inherits a lock, so a new service removes them only after an orphaned virsh has ended. If the outcome is unknown,
+it also waits 35 s, beyond the time for which libvirtd keeps a command queued. A block has no lease, because a lease can expire while virsh is stalled.
+The abort remains for domains that have only snapshots, and for destinations of an earlier release.
+
+**Cost.** Two etcd transactions per volume and resume. A guest is not resumed while etcd is down, or while a failed migration has left an incoming attachment.
+
+**Test.** `test_migration_fails_while_a_resume_is_pending`, also with a killed service, `test_guest_is_not_resumed_while_a_migration_has_opened_its_volume`, and `spec/guest_migration.pml`.
 
 | Alternative | Result |
 |---|---|

@@ -49,7 +49,7 @@ mount --bind run /run
 for path in /var/lib /var/log /var/cache /sys/fs/cgroup; do
   mount -t tmpfs -o mode=755 none $path
 done
-"$0" resume-guests &
+until "$0" resume-guests; do sleep 1; done &  # Restarts it, as systemd does.
 /usr/sbin/libvirtd &
 wait
 """
@@ -110,6 +110,11 @@ class LibvirtHost:
             f'#!/bin/sh\nPATH=${{PATH#*:}}\n{script}\nexec {program_name} "$@"\n'
         )
         wrapper_path.chmod(0o755)
+
+    def wrap_hook(self, script: str) -> None:
+        """The hook then runs the shell commands `script` first."""
+        hook_path = self.directory / "etc/hooks/qemu.d/firn"
+        hook_path.write_text(hook_path.read_text().replace("\nexec ", f"\n{script}\nexec "))
 
     def try_migration(
         self, name: str, destination: "LibvirtHost", *options: object

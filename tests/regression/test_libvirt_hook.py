@@ -15,13 +15,13 @@ from integration.guest import build_boot_files
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import configure_second_host, wait_for_lines
 from support.etcd_gate import READ_PATH, EtcdGate
-from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.vhost_user import open_device
 
 pytestmark = pytest.mark.root
 VHOST_USER = ("--protocol", "vhost-user-blk")
 REFUSED_RESTORE = "may have lost writes or changed"
+UNPROVEN_IMAGE = "may precede the last write"
 
 
 @pytest.fixture
@@ -139,20 +139,24 @@ def test_copied_memory_file_is_refused_unless_its_guest_ended_with_a_save(host):
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_copied_memory_file_is_refused_after_a_write_in_a_later_second(host, is_compressed):
     memory_path = save_memory_and_write(host)
-    time.sleep(1.1)  # The real-time clock in the image counts whole seconds.
+    time.sleep(1.1)
     host.run_disk_command("guest", 0, "write -P 2 0 512")
     host.run_virsh("save", "guest", save_path := host.directory / "guest.save")
     copy_path = copy_image(memory_path, host.directory / "guest.copy", is_compressed)
-    assert "after this image" in host.try_virsh("restore", copy_path).stderr
-    host.run_virsh("restore", copy_image(save_path, copy_path, is_compressed))
+    assert UNPROVEN_IMAGE in host.try_virsh("restore", copy_path).stderr
+    shutil.copystat(save_path, copy_image(save_path, copy_path, is_compressed))
+    host.run_virsh("restore", copy_path)
 
 
-@mark_known_bug("K6", is_deterministic=False)
 def test_copied_memory_file_is_refused_after_a_later_save(host):
+    """K6. One copy follows the last write and precedes the save, and one follows the save."""
     memory_path = save_memory_and_write(host)
-    host.run_virsh("save", "guest", host.directory / "guest.save")
-    copy_path = shutil.copyfile(memory_path, host.directory / "guest.copy")
-    check_promise(host.try_virsh("restore", copy_path).returncode != 0, "it was restored")
+    early_path = shutil.copyfile(memory_path, host.directory / "early.copy")
+    host.run_virsh("save", "guest", save_path := host.directory / "guest.save")
+    late_path = shutil.copyfile(memory_path, host.directory / "late.copy")
+    for path in (early_path, late_path):
+        assert host.try_virsh("restore", path).returncode != 0
+    host.run_virsh("restore", save_path)
 
 
 def test_memory_file_from_a_pipe_is_refused(host):

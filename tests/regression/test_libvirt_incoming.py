@@ -4,11 +4,16 @@ import pytest
 
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import configure_second_host
-from support.block_io import run_tool
+from support.block_io import open_export, run_tool
 from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 
 pytestmark = pytest.mark.root
+WRITING_BOOT_SECTOR = bytes.fromhex(
+    "52 baf803 b078 ee 5a"  # Prints "x" to the serial port.
+    "b80103 b90200 b600 bb007c cd13"  # Writes the second sector through the BIOS.
+    "f4 ebfd"  # Halts.
+).ljust(510, b"\0") + b"\x55\xaa"
 
 
 @pytest.fixture
@@ -108,15 +113,28 @@ def test_offline_migration_cancels_its_incoming_attachment_at_once(cluster, host
     check_refused_before_launch(cluster, destination, "agent0", "start", "guest")
 
 
-@mark_known_bug("N413", is_deterministic=False)
-def test_start_without_a_stored_definition_is_refused_before_the_cancellation(cluster, hosts):
+def test_start_without_a_stored_definition_cannot_take_the_volume(cluster, hosts):
+    """N413. The `started` hook is late, so the second guest writes before it is refused."""
     source, destination = hosts
     delay_background_cancellation(destination)
-    start_guest(cluster, source)
+    with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
+        handle.pwrite(WRITING_BOOT_SECTOR, 0)
+    cluster.detach_volume("volume")
+    (console_path := source.directory / "console").touch()
+    source.define_empty_domain(
+        "guest", cluster.run_command("volume", "libvirt-xml", "volume")["libvirt_xml"]
+        + f"<serial type='file'><source path='{console_path}' append='on'/></serial>",
+    )
+    source.run_virsh("start", "guest")
+    wait_until(lambda: cluster.get_volume_status("volume")["written_bytes"], "the guest writes")
+    attachment_id = cluster.get_volume_status("volume")["attachment_id"]
     fail_offline_migration(source, destination)
-    result = destination.try_virsh("start", "guest")
-    assert result.returncode != 0
-    check_promise("started begin" not in result.stderr, "the second guest has run")
+    destination.wrap_hook(
+        f'[ "$2" = started ] && until grep -q xx {console_path}; do sleep 0.1; done && sleep 2'
+    )
+    assert "was opened for a migration" in destination.try_virsh("start", "guest").stderr
+    assert cluster.get_volume_status("volume")["attachment_id"] == attachment_id
+    wait_until(lambda: get_agents(cluster) == ("agent0", None), "the hook cancels")
 
 
 def test_domain_starts_after_an_offline_migration_and_a_stop_on_its_source(cluster, hosts):

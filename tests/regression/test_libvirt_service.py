@@ -131,9 +131,50 @@ def test_migration_that_overtakes_a_resume_is_aborted(cluster, host, second_host
             wait_until(continue_path.exists, "the service aborts the migration", 60)
         finally:
             continue_path.touch()
-        assert "canceled by client" in migration.result().stderr
+        assert "is being resumed" in migration.result().stderr
     wait_until(lambda: host.run_virsh("domstate", "guest") == "running", "it resumes", 60)
     assert second_host.run_virsh("list", "--name") == ""
+
+
+@pytest.mark.parametrize("is_service_killed", [False, True])
+def test_migration_fails_while_a_resume_is_pending(cluster, host, second_host, is_service_killed):
+    """N257. No abort reaches libvirt, and a new service must wait for the earlier virsh."""
+    start_empty_guest(host, get_disk_xml(cluster, "volume"))
+    resuming_path, continue_path = host.directory / "resuming", host.directory / "continue"
+    restart = "kill $PPID" if is_service_killed else ""
+    host.wrap_program("virsh", f"""
+        case "$*" in
+          *resume*) if mkdir {resuming_path}; then {restart}
+            until [ -e {continue_path} ]; do sleep 0.1; done; fi;;
+          *domjobabort*) exit 1;;
+        esac""")
+    cause_io_error(cluster, host)
+    cluster.inject_fault("restart", "agent0")
+    wait_until(resuming_path.exists, "the service has decided to resume the guest", 60)
+    time.sleep(3)  # A new service finds the block.
+    result = host.try_migration("guest", second_host)
+    continue_path.touch()
+    assert "is being resumed" in result.stderr
+    wait_until(lambda: host.run_virsh("domstate", "guest") == "running", "it resumes", 60)
+    wait_until(lambda: not list(host.directory.glob("run/*/*.blocked")), "it unblocks", 90)
+    result = host.try_migration("guest", second_host)
+    assert result.returncode == 0, result.stderr
+
+
+def test_guest_is_not_resumed_while_a_migration_has_opened_its_volume(cluster, host):
+    """N257."""
+    start_empty_guest(host, get_disk_xml(cluster, "volume"))
+    source_id = cluster.get_volume_status("volume")["attachment_id"]
+    incoming = cluster.run_command(
+        "volume", "attach", "volume", "--agent", "agent1", "--migrate-from", source_id
+    )
+    cause_io_error(cluster, host)
+    cluster.inject_fault("restart", "agent0")
+    wait_for_connection(cluster)
+    time.sleep(4)
+    assert host.run_virsh("domstate", "guest") == "paused"
+    cluster.run_command("volume", "detach", "volume", "--attachment", incoming["attachment_id"])
+    wait_until(lambda: host.run_virsh("domstate", "guest") == "running", "it resumes", 60)
 
 
 def test_suspended_guest_stays_paused_after_its_migration(cluster, host, second_host):

@@ -1,0 +1,1 @@
+"""The libvirt hook and `firn-libvirt-resume`. command_line.py describes both."""
