@@ -341,7 +341,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [K4: deleting a rolled-back `creating` record destroyed a clone's data](bug-K4-deleting-a-creating-record.md)
 - [K5: A write of a closed NBD connection overwrote a newer one](bug-K5-closed-connection.md)
 - [K6: A copied, edited or piped memory file was restored](bug-K6-copied-memory-file.md)
-- [K7: An rbd diff that is damaged, or of another image, applies (open)](bug-K7-rbd-diff-unverifiable.md)
+- [K7: An rbd diff that is damaged, or of another image, applied](bug-K7-rbd-diff-unverifiable.md)
 - [K8: A damaged incremental backup from a pipe destroyed its base](bug-K8-damaged-pipe-destroys-base.md)
 - [K9: a rebuild lost a confirmed resize (partly fixed)](bug-K9-rebuild-loses-confirmed-changes.md)
 - [K10: settings that were confirmed on an old etcd reverted](bug-K10-settings-revert.md)

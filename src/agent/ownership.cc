@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "metadata/outdated_record.h"
+#include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -92,6 +93,12 @@ Result<void> check_attachable(const VolumeRecord& record, bool force, uint64_t t
                       record.lifecycle == VolumeLifecycle::Creating ? "created" : "deleted");
   }
   if (record.is_importing() && (transfer_id == 0 || transfer_id != record.import->transfer_id)) {
+    if (is_unverified(record)) {
+      return make_error(ErrorCode::Conflict,
+                        "volume {0} was imported from an rbd diff, and is unverified; run `firn "
+                        "volume verify {0}` with --sha256 or --waive",
+                        record.name);
+    }
     return make_error(ErrorCode::Conflict,
                       "volume {} has an incomplete import or salvage; wait for that command, "
                       "repeat `firn volume import` if it was interrupted, or delete the volume",

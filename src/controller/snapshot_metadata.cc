@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "metadata/outdated_record.h"
 #include "metadata/rebuild_state.h"
+#include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -40,9 +41,9 @@ Result<void> check_change(const VolumeRecord& record, const SnapshotChange& chan
         record.name);
   }
   if (change.action == SnapshotAction::Create && record.is_importing()) {
-    return make_error(ErrorCode::Conflict,
-                      "volume '{}' holds an incomplete import; repeat the import first",
-                      record.name);
+    return make_error(ErrorCode::Conflict, "volume '{}' holds {}", record.name,
+                      is_unverified(record) ? "an unverified import; run `firn volume verify` first"
+                                            : "an incomplete import; repeat the import first");
   }
   const auto reader = std::ranges::find_if(record.snapshot_attachments, [&](const auto& attached) {
     return attached.snapshot_id == change.snapshot_id ||

@@ -94,10 +94,10 @@ struct ImportRecord {
   uint64_t transfer_id = 0;  // Until it is complete, only this transfer may attach the volume.
   uint64_t base_snapshot_id = 0;
   uint64_t snapshot_id = 0;
-  bool complete = false;  // All of its data is saved.
+  bool complete = false;  // All of its data is saved, and needs no verification.
   // Of the first attachment that may have changed the content since then.
   std::optional<Generation> writer_generation;
-  std::optional<uint32_t> image_checksum;  // See extend_image_checksum(). Set with `complete`.
+  std::optional<uint32_t> image_checksum;  // See extend_image_checksum(). Set when all is saved.
   bool operator==(const ImportRecord&) const = default;
 };
 

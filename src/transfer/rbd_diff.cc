@@ -22,6 +22,11 @@ constexpr uint32_t kSnapshotNameBytesMax = 4096;
 
 }  // namespace
 
+SnapshotId hash_rbd_identity(std::string_view identity) {
+  const ByteSpan bytes = as_byte_span(identity);
+  return std::max<SnapshotId>(::crc64_ecma_refl_base(0, bytes.data(), bytes.size()), 1);
+}
+
 Result<void> RbdDiffReader::read_bytes(std::span<uint8_t> destination) {
   const Result<size_t> filled_size = read_input_(destination);
   FIRN_RETURN_IF_ERROR(filled_size);
@@ -49,7 +54,7 @@ Result<void> RbdDiffReader::read_snapshot(SnapshotId& id, std::string& name) {
   }
   std::vector<uint8_t> bytes(*size);
   FIRN_RETURN_IF_ERROR(read_bytes(bytes));
-  id = std::max<SnapshotId>(::crc64_ecma_refl_base(0, bytes.data(), bytes.size()), 1);
+  id = hash_rbd_identity(as_string_view(bytes));
   name = absl::CHexEscape(std::string(as_string_view(bytes)));
   return {};
 }
@@ -107,7 +112,7 @@ Result<void> RbdDiffReader::read_range() {
                      (*size % kSectorBytes != 0 && *offset + *size != stated_size_bytes_))) {
     return make_error(ErrorCode::InvalidArgument,
                       "the rbd diff has a range with offset={} size={}, which is no run of "
-                      "512-byte sectors; export it with `rbd export-diff --whole-object`",
+                      "512-byte sectors; repeat the export with --whole-object",
                       *offset, *size);
   }
   unread_range_ = {*offset, *size};

@@ -10,6 +10,9 @@ namespace firn {
 
 inline constexpr std::string_view kRbdDiffBanner = "rbd diff v1\n";
 
+// Returns the nonzero id for the name of a snapshot, or for another text that identifies it.
+SnapshotId hash_rbd_identity(std::string_view identity);
+
 // Accepts arbitrary input. The id of a snapshot is a hash of its name, because the stream states
 // nothing else about it.
 class RbdDiffReader {

@@ -12,12 +12,13 @@ namespace {
 class Export {
  public:
   Export(TransferEnvironment environment, ImageDescription image, ChunkSink sink,
-         std::optional<VolumeId> volume_id)
+         std::optional<VolumeId> volume_id, ExportPreparation prepare)
       : transfer_(std::move(environment), image.volume_name),
         image_(std::move(image)),
         source_{image_.volume_name, 0, image_.snapshot_id, image_.base_snapshot_id},
         sink_(std::move(sink)),
-        volume_id_(volume_id) {}
+        volume_id_(volume_id),
+        prepare_(std::move(prepare)) {}
 
   Task<Result<TransferProgress>> run() {
     const Result<void> found = co_await transfer_.find_agent();
@@ -36,7 +37,12 @@ class Export {
 
  private:
   Task<Result<void>> attach_volume() {
-    const auto attachment_id = co_await transfer_.attach_volume(std::nullopt, volume_id_);
+    Result<std::optional<AttachmentRecord>> replaced;
+    if (prepare_) {
+      replaced = co_await prepare_(transfer_.get_id());
+      FIRN_CO_RETURN_IF_ERROR(replaced);
+    }
+    const auto attachment_id = co_await transfer_.attach_volume(*replaced, volume_id_);
     FIRN_CO_RETURN_IF_ERROR(attachment_id);
     source_.attachment_id = *attachment_id;
     const auto volume =
@@ -136,6 +142,7 @@ class Export {
   ExportSource source_;
   ChunkSink sink_;
   std::optional<VolumeId> volume_id_;
+  ExportPreparation prepare_;
   std::deque<ChangedRange> listed_ranges_;  // Those in [planned_offset_, listed_offset_).
   uint64_t planned_offset_ = 0;
   uint64_t listed_offset_ = 0;
@@ -145,8 +152,10 @@ class Export {
 
 Task<Result<TransferProgress>> export_volume(TransferEnvironment environment,
                                              ImageDescription image, ChunkSink sink,
-                                             std::optional<VolumeId> volume_id) {
-  Export volume_export(std::move(environment), std::move(image), std::move(sink), volume_id);
+                                             std::optional<VolumeId> volume_id,
+                                             ExportPreparation prepare) {
+  Export volume_export(std::move(environment), std::move(image), std::move(sink), volume_id,
+                       std::move(prepare));
   co_return co_await volume_export.run();
 }
 

@@ -1,6 +1,7 @@
 #include "transfer/volume_import.h"
 
 #include "base/checksum.h"
+#include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
 #include "runtime/concurrency.h"
 
@@ -204,7 +205,7 @@ class Import {
   Task<Result<void>> complete_import() {
     const auto complete = [this](VolumeRecord& volume) -> Result<void> {
       FIRN_RETURN_IF_ERROR(check_own_import(volume));
-      volume.import->complete = true;
+      volume.import->complete = !options_.needs_verification;
       volume.import->image_checksum = image_checksum_;
       return {};
     };
@@ -225,7 +226,7 @@ class Import {
 }  // namespace
 
 bool holds_snapshot(const VolumeRecord& volume, SnapshotId snapshot_id) {
-  return snapshot_id != 0 && volume.import && volume.import->complete &&
+  return snapshot_id != 0 && volume.import && (volume.import->complete || is_unverified(volume)) &&
          volume.import->snapshot_id == snapshot_id && !volume.import->writer_generation;
 }
 
@@ -235,7 +236,7 @@ Result<void> check_importable(const VolumeRecord& volume, const ImportOptions& o
   if (volume.lifecycle == VolumeLifecycle::Deleting) {
     return make_error(ErrorCode::Conflict, "volume '{}' is being deleted", volume.name);
   }
-  if (volume.is_importing()) {
+  if (volume.is_importing() && !is_unverified(volume)) {
     return replaces_all ? Result<void>() : check_repeatable(volume, options);
   }
   if (image.base_snapshot_id == 0 && !replaces_all) {
@@ -243,7 +244,12 @@ Result<void> check_importable(const VolumeRecord& volume, const ImportOptions& o
                       "volume '{}' already exists; import to another name, or pass --replace",
                       volume.name);
   }
-  if (volume.is_attached()) {
+  if (is_unverified(volume) && !replaces_all && !options.needs_verification) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' is unverified; run `firn volume verify` first", volume.name);
+  }
+  // The attachment of an unverified volume belongs to a verification.
+  if (volume.is_attached() && !is_unverified(volume)) {
     return make_error(ErrorCode::Conflict,
                       "volume '{0}' is attached to agent '{1}'; run `firn volume detach {0}` first",
                       volume.name, volume.attachment->agent_name);

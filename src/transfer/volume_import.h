@@ -19,9 +19,11 @@ struct ImportOptions {
   // Lets a full image replace the content of an existing volume. A volume that is larger than the
   // image keeps its size, and reads as zeros after it.
   bool replaces_content = false;
+  // The image has no checksums, so the import ends with is_unverified().
+  bool needs_verification = false;
 };
 
-// Returns true if `volume` is known to have the content of the source's snapshot `snapshot_id`.
+// Returns true if `volume` is unchanged since it received the whole snapshot `snapshot_id`.
 bool holds_snapshot(const VolumeRecord& volume, SnapshotId snapshot_id);
 
 // Fails if the state of the existing `volume` forbids the import.

@@ -11,6 +11,7 @@ void add_command_tree(CLI::App& app, CommandContext& context) {
   add_attachment_commands(volume, context);
   add_guest_commands(volume, context);
   add_transfer_commands(volume, context);
+  add_verify_command(volume, context);
   add_salvage_command(volume, context);
 
   CLI::App& snapshot = add_command_group(app, "snapshot", "Keep and restore states of volumes");

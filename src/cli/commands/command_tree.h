@@ -12,6 +12,7 @@ void add_volume_commands(CLI::App& volume_group, CommandContext& context);
 void add_attachment_commands(CLI::App& volume_group, CommandContext& context);
 void add_guest_commands(CLI::App& volume_group, CommandContext& context);
 void add_transfer_commands(CLI::App& volume_group, CommandContext& context);
+void add_verify_command(CLI::App& volume_group, CommandContext& context);
 void add_salvage_command(CLI::App& volume_group, CommandContext& context);
 void add_snapshot_commands(CLI::App& snapshot_group, CLI::App& volume_group,
                            CommandContext& context);

@@ -8,14 +8,15 @@
 #include "cli/commands/command_tree.h"
 #include "cli/operations/daemon_query.h"
 #include "cli/operations/snapshots.h"
+#include "cli/operations/transfers.h"
 #include "cli/operations/volume_label.h"
 #include "cli/support/image_input.h"
 #include "cli/support/image_output.h"
-#include "cli/support/interruption.h"
 #include "cli/support/progress_bar.h"
-#include "client/record_confirmation.h"
+#include "cli/support/rbd_export.h"
 #include "controller/volume_size.h"
 #include "metadata/lost_column.h"
+#include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
 #include "transfer/backup_stream.h"
 #include "transfer/rbd_diff.h"
@@ -36,12 +37,15 @@ struct TransferArguments {
   uint32_t stripe_width = 0;
   std::optional<std::string> flush_mode;
   bool apply = false;
+  bool runs_rbd = false;
+  bool copies_whole_objects = false;
   bool replace = false;
   bool assume_base = false;
   bool assume_yes = false;
 };
 
-enum class SourceFormat : uint8_t { Raw, Backup, RbdDiff };
+// An RbdDiff is supplied, and an RbdExport comes from an `rbd` that this command runs.
+enum class SourceFormat : uint8_t { Raw, Backup, RbdDiff, RbdExport };
 
 struct ImageSource {
   SourceFormat format = SourceFormat::Raw;
@@ -49,16 +53,6 @@ struct ImageSource {
   ChunkSource read_chunk;  // A copy has its own position in a stream.
   std::optional<VolumeSettings> settings;
 };
-
-TransferEnvironment make_environment(ClusterClient& client, const std::string& agent_name,
-                                     ProgressBar& progress_bar) {
-  catch_interruptions();
-  return {*client.runtime, *client.metadata, *client.rpc, agent_name,
-          [&progress_bar](const TransferProgress& progress) {
-            progress_bar.update(progress.offset, progress.data_bytes);
-            return check_not_interrupted();
-          }};
-}
 
 CommandOutput describe_transfer(const TransferArguments& arguments, const ImageDescription& image,
                                 const TransferProgress& progress, double seconds) {
@@ -179,23 +173,6 @@ Task<Result<std::string>> save_previous_content(ClusterClient& client, VolumeRec
   co_return name.format();
 }
 
-// Returns no record if volume `name` does not exist. After a rollback of etcd, only the disks know
-// that the volume has changed since its last import.
-Task<Result<std::optional<VolumeRecord>>> find_confirmed_volume(ClusterClient& client,
-                                                                std::string name) {
-  const auto existing = co_await find_record<VolumeRecord>(*client.metadata, name);
-  if (!existing || !*existing) {
-    co_return existing;
-  }
-  const auto attempt = [&] {
-    return get_confirmed_volume(*client.runtime, *client.metadata, *client.rpc, name);
-  };
-  const Result<VolumeRecord> confirmed =
-      co_await retry_for(*client.runtime, client.config.volume.recovery_timeout, attempt);
-  FIRN_CO_RETURN_IF_ERROR(confirmed);
-  co_return std::optional(*confirmed);
-}
-
 // Whether an earlier import has given `volume` the content of `source`. Does not consume `source`
 // unless it returns true, or check_importable() refuses the import.
 Result<bool> holds_source(const VolumeRecord& volume, const ImageSource& source,
@@ -205,7 +182,7 @@ Result<bool> holds_source(const VolumeRecord& volume, const ImageSource& source,
       (arguments.replace && image.base_snapshot_id == 0)) {
     return false;
   }
-  if (source.format == SourceFormat::Backup) {
+  if (source.format != SourceFormat::RbdDiff) {
     return true;
   }
   // Equal names of rbd snapshots do not prove equal content.
@@ -223,6 +200,18 @@ Result<bool> holds_source(const VolumeRecord& volume, const ImageSource& source,
   return volume.import->image_checksum == checksum;
 }
 
+CommandOutput report_import(Json document, bool needs_verification) {
+  document["unverified"] = needs_verification;
+  if (needs_verification) {
+    fmt::print(stderr,
+               "An rbd diff has no checksum and names no image, so the volume cannot be attached "
+               "yet. After the last diff, run `firn volume verify {} --sha256 DIGEST` with the "
+               "digest of `rbd export IMAGE@SNAPSHOT -`.\n",
+               document["name"].get<std::string>());
+  }
+  return make_field_output(document);
+}
+
 CommandTask import_image(ClusterClient& client, const TransferArguments& arguments,
                          ImageInput& input, const ImageSource& source) {
   const ImageDescription& image = source.image;
@@ -234,6 +223,7 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
     return call_controller(client, std::move(request));
   };
   ImportOptions options{arguments.name, image, arguments.assume_base, create_volume};
+  options.needs_verification = source.format == SourceFormat::RbdDiff;
   // An existing volume gains the protections that it lacks, and loses none without --flush-mode.
   options.change_settings = [&](VolumeRecord& volume) {
     if (arguments.flush_mode || settings.flush_mode == FlushMode::Durable) {
@@ -262,7 +252,8 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
     FIRN_CO_RETURN_IF_ERROR(co_await store_volume_label(client, **existing));
     fmt::print(stderr, "Volume '{}' already holds snapshot '{}@{}'.\n", arguments.name,
                image.volume_name, image.snapshot_name);
-    co_return describe_transfer(arguments, image, {}, 0);
+    co_return report_import(describe_transfer(arguments, image, {}, 0).json,
+                            is_unverified(**existing));
   }
   if (!*existing && image.base_snapshot_id != 0) {
     co_return make_error(ErrorCode::NotFound,
@@ -296,7 +287,8 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
         arguments.assume_yes));
   }
   // Damage that is found halfway would cost the base too, unless a snapshot keeps that.
-  if (*existing && !(*existing)->is_importing() && !saves_content && !input.get_size()) {
+  const bool has_base = *existing && (!(*existing)->is_importing() || is_unverified(**existing));
+  if (has_base && !saves_content && !input.get_size()) {
     FIRN_CO_RETURN_IF_ERROR(input.spool_pipe());
   }
   if (*existing && source.format != SourceFormat::Raw && input.get_size()) {
@@ -312,7 +304,8 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
     FIRN_CO_RETURN_IF_ERROR(previous_snapshot);
   }
   ProgressBar progress_bar("import", image.size_bytes);
-  const TransferEnvironment environment = make_environment(client, *agent_name, progress_bar);
+  const TransferEnvironment environment =
+      make_transfer_environment(client, *agent_name, progress_bar);
   const auto progress = co_await import_volume(environment, options, source.read_chunk);
   if (!progress) {
     co_await publish_volume_label(client, arguments.name);
@@ -328,10 +321,62 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   if (saves_content) {
     document["previous_snapshot"] = *previous_snapshot;
   }
-  co_return make_field_output(document);
+  co_return report_import(document, options.needs_verification);
+}
+
+// Returns the snapshot of `rbd` from which the import continues, or none for the whole image.
+Result<std::optional<RbdExport::Snapshot>> select_rbd_base(
+    const RbdExport& rbd, const std::optional<VolumeRecord>& volume,
+    const TransferArguments& arguments) {
+  const std::vector<RbdExport::Snapshot>& snapshots = rbd.get_earlier_snapshots();
+  if (const std::optional<std::string>& name = arguments.base_snapshot_name) {
+    const auto base = std::ranges::find(snapshots, *name, &RbdExport::Snapshot::name);
+    if (base == snapshots.end()) {
+      return make_error(ErrorCode::NotFound, "'{}' has no earlier snapshot '{}'", arguments.path,
+                        *name);
+    }
+    return *base;
+  }
+  if (!volume || arguments.replace || holds_snapshot(*volume, rbd.get_snapshot().id)) {
+    return std::nullopt;
+  }
+  const ImportRecord import = volume->import.value_or(ImportRecord());
+  const bool is_interrupted = volume->is_importing() && !is_unverified(*volume);
+  const SnapshotId base_id = is_interrupted ? import.base_snapshot_id : import.snapshot_id;
+  if (is_interrupted && base_id == 0) {
+    return std::nullopt;
+  }
+  const auto base = std::ranges::find(snapshots, base_id, &RbdExport::Snapshot::id);
+  if (base == snapshots.end()) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' exists, and its last import with --rbd was of no snapshot that "
+                      "precedes '{}' in that image; import to another name, or pass --replace",
+                      volume->name, arguments.path);
+  }
+  return *base;
+}
+
+CommandTask import_from_rbd(ClusterClient& client, const TransferArguments& arguments) {
+  FIRN_CO_RETURN_IF_ERROR(validate_name("volume", arguments.name));
+  RbdExport rbd;
+  FIRN_CO_RETURN_IF_ERROR(rbd.find_snapshot(arguments.path));
+  const auto existing = co_await find_record<VolumeRecord>(*client.metadata, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(existing);
+  const auto base = select_rbd_base(rbd, *existing, arguments);
+  FIRN_CO_RETURN_IF_ERROR(base);
+  FIRN_CO_RETURN_IF_ERROR(rbd.start(*base, arguments.copies_whole_objects));
+  const ImageSource source{SourceFormat::RbdExport, rbd.get_image(), rbd.make_source()};
+  co_return co_await import_image(client, arguments, rbd.get_input(), source);
 }
 
 CommandTask run_import(ClusterClient& client, const TransferArguments& arguments) {
+  if (arguments.assume_base && !arguments.apply && !arguments.base_snapshot_name) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "--assume-base requires --apply, or --rbd with --since");
+  }
+  if (arguments.runs_rbd) {
+    co_return co_await import_from_rbd(client, arguments);
+  }
   Result<ImageInput> input = ImageInput::open(arguments.path);
   FIRN_CO_RETURN_IF_ERROR(input);
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", arguments.name));
@@ -455,7 +500,8 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
     return output.write(chunk.data.get_span());
   };
   ProgressBar progress_bar("export", image->size_bytes);
-  const TransferEnvironment environment = make_environment(client, *agent_name, progress_bar);
+  const TransferEnvironment environment =
+      make_transfer_environment(client, *agent_name, progress_bar);
   const auto progress = co_await export_volume(environment, *image, sink, volume->id);
   if (image->snapshot_id == 0) {
     co_await publish_volume_label(client, volume->name);
@@ -490,14 +536,25 @@ void add_transfer_commands(CLI::App& volume_group, CommandContext& context) {
   command->add_option("NAME", arguments->name, "Name of the volume")->required();
   CLI::Option* apply = command->add_flag("--apply", arguments->apply,
                                          "FILE is a backup stream or from `rbd export-diff`");
+  CLI::Option* rbd =
+      command
+          ->add_flag("--rbd", arguments->runs_rbd,
+                     "FILE is Ceph's POOL/IMAGE@SNAPSHOT; copies what the volume lacks")
+          ->excludes(apply);
+  command
+      ->add_option("--since", arguments->base_snapshot_name,
+                   "Default: the rbd snapshot that the volume holds")
+      ->needs(rbd);
+  command
+      ->add_flag("--whole-object", arguments->copies_whole_objects, "Passed to `rbd export-diff`")
+      ->needs(rbd);
   command->add_flag("--replace", arguments->replace,
                     "Overwrite an existing, detached volume, after a snapshot of it");
-  command->add_flag("--assume-base", arguments->assume_base, "Skip the check of the base snapshot")
-      ->needs(apply);
+  command->add_flag("--assume-base", arguments->assume_base, "Skip the check of the base snapshot");
   command->add_option("--format", arguments->format, "raw: whatever FILE looks like")
       ->check(CLI::IsMember({"raw"}))
-      ->excludes(apply);
-  command->add_option("--size", arguments->size, "Default: the size of FILE")->excludes(apply);
+      ->excludes(apply, rbd);
+  command->add_option("--size", arguments->size, "Default: the size of FILE")->excludes(apply, rbd);
   command->add_option("--stripe-width", arguments->stripe_width, "As for `volume create`")
       ->check(CLI::Range(1, 65535));
   command->add_option("--flush-mode", arguments->flush_mode, "Default: the backup's, or else fast")

@@ -88,7 +88,7 @@ CommandTask run_list(ClusterClient& client, const VolumeArguments& arguments) {
     } else if (row["lifecycle"] != "ready") {
       row["state"] = row["lifecycle"];
     } else if (row["importing"] == true) {
-      row["state"] = "importing";
+      row["state"] = row["unverified"] == true ? "unverified" : "importing";
     } else if (!row["status_error"].is_null()) {
       row["state"] = "attached (no status from the agent)";
     }

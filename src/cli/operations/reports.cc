@@ -11,6 +11,7 @@
 #include "cli/operations/attachment.h"
 #include "cli/operations/diagnosis.h"
 #include "client/record_confirmation.h"
+#include "metadata/unverified_import.h"
 
 namespace firn {
 namespace {
@@ -347,6 +348,7 @@ Json describe_volume_settings(const VolumeRecord& record) {
       {"id", format_id(record.id)},
       {"lifecycle", format_lifecycle(record.lifecycle)},
       {"importing", record.is_importing()},
+      {"unverified", is_unverified(record)},
       {"size_bytes", record.size_bytes},
       {"stripe_width", record.stripe_width},
       {"stripe_width_max", std::max(record.stripe_width, record.stripe_width_max)},

@@ -20,15 +20,19 @@ Result<ImageInput> ImageInput::open(const Path& path) {
                                     ? FileDescriptor(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0))
                                     : open_file(path, O_RDONLY);
   FIRN_RETURN_IF_ERROR(file);
+  return open(path, std::move(*file));
+}
+
+Result<ImageInput> ImageInput::open(const Path& path, FileDescriptor file) {
   struct stat status{};
-  if (::fstat(file->get(), &status) != 0) {
+  if (::fstat(file.get(), &status) != 0) {
     return make_file_error("inspect", path, errno);
   }
-  if (::isatty(file->get()) == 1) {
+  if (::isatty(file.get()) == 1) {
     return make_error(ErrorCode::InvalidArgument, "'{}' is a terminal; name or redirect a file",
                       path.string());
   }
-  ImageInput input(path, std::move(*file));
+  ImageInput input(path, std::move(file));
   if (S_ISREG(status.st_mode) || S_ISBLK(status.st_mode)) {
     // The caller may have consumed a part of stdin.
     const off_t start_offset = std::max<off_t>(::lseek(input.file_.get(), 0, SEEK_CUR), 0);

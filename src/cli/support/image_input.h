@@ -13,6 +13,8 @@ class ImageInput {
  public:
   // The path "-" means stdin.
   static Result<ImageInput> open(const Path& path);
+  // `path` serves only for messages.
+  static Result<ImageInput> open(const Path& path, FileDescriptor file);
 
   // Empty for a pipe.
   std::optional<uint64_t> get_size() const { return size_; }
