@@ -16,6 +16,7 @@ import nbd
 from formats.archive import get_first_port, kill_daemons, write_archive
 from formats.content import SECTOR_BYTES, compute_digest
 from formats.etcd_keys import read_keys
+from support.api_server import ApiServer
 from support.block_io import open_export
 from support.command_line import get_binary_path
 from support.dev_cluster import DevCluster
@@ -114,10 +115,25 @@ class Generator:
                 volume.write_sectors(handle, range(start, start + 1))
         self.checkpoint_epoch(volume)
 
+    def add_project(self) -> None:
+        """Its token has reached the limit on snapshots of `clone`."""
+        api = ApiServer(self.cluster)
+        token = api.create_tenant("tenant", 32 * MIB)
+        self.cluster.run_command("project", "set", "tenant", "--snapshot-limit", 1)
+        clone = self.cluster.run_command("volume", "set", "clone", "--project", "tenant")
+        try:
+            api.start()
+            api.create_snapshot(token, f"/volumes/{clone['id']}", "own")
+        finally:
+            api.stop()
+        self.digests["clone@own"] = self.digests["clone"]
+
     def generate_description(self) -> dict[str, Any]:
         """Ends with the daemons killed. `lost` and `buffered` have a log after their checkpoint."""
         cluster = self.cluster
         self.add_snapshots_and_clone()
+        self.add_project()
+        cluster.run_command("volume", "record-save", "template", "--begin", 1, "--end", 2)
         self.add_sparse_volume()
         cluster.run_command("volume", "delete", self.create_volume("deleted", MIB).name, "--yes")
         lost, buffered = (self.create_volume(name, 32 * MIB) for name in ["lost", "buffered"])
@@ -168,6 +184,7 @@ def main() -> None:
         backup_directory = Path(directory)
         # No idle checkpoint may absorb the log tails. Small limits keep the write buffer small.
         settings = {**SETTINGS, "agent.idle_delay": "1h", "agent.undurable_bytes_max": "32M"}
+        settings["api.token_directory"] = f"{directory}/tokens"
         cluster = DevCluster(**CLUSTER_OPTIONS, settings=settings)
         try:
             cluster.start()
@@ -175,7 +192,8 @@ def main() -> None:
             paths = {f"disks/{name}": cluster.get_disk_path(name) for name in cluster.disk_names}
             buffer_directory = cluster.get_local_buffer_directory()
             paths |= {f"buffers/{path.name}": path for path in buffer_directory.iterdir()}
-            paths |= {f"backups/{path.name}": path for path in backup_directory.iterdir()}
+            paths |= {f"backups/{path.name}": path for path in backup_directory.iterdir()
+                      if path.is_file()}
             files = {name: path.read_bytes() for name, path in paths.items()}
             write_archive(output_path, description, files)
         finally:

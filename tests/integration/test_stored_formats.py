@@ -9,6 +9,7 @@ from formats.archive import Archive, kill_daemons, write_sparse_file
 from formats.content import read_digest
 from formats.envelopes import set_disk_version, set_envelope_version
 from formats.etcd_keys import read_keys, replace_keys
+from support.api_server import ApiServer
 from support.block_io import open_export, verify_pattern, write_pattern
 from support.polling import wait_until
 from support.units import KIB, MIB
@@ -95,6 +96,25 @@ def test_fixture_opens_with_its_content(stopped_cluster, archive, tmp_path):
         verify_pattern(handle, 1, MIB)
         handle.trim(MIB, 0)
     verify_volumes(cluster, archive, ["clone", "template@second"])
+
+
+def test_project_of_the_fixture_keeps_its_limits(start_cluster, archive, tmp_path):
+    if "clone@own" not in archive.description["digests"]:
+        pytest.skip("this fixture has no project")
+    options = archive.description["cluster"]
+    settings = options["settings"] | {"api.token_directory": str(tmp_path / "tokens")}
+    cluster = start_cluster(**options | {"settings": settings})
+    archive.install(cluster)
+    cluster.start()
+    assert "quota" in cluster.run_refused_command("volume", "resize", "clone", "--size", "33M")
+    api = ApiServer(cluster)
+    token = api.create_token("tenant", "--access", "read-write", "--project", "tenant")
+    path = f"/volumes/{cluster.get_volume_status('clone')['id']}/snapshots"
+    try:
+        api.start()
+        assert api.send_request(token, "POST", path, {"name": "b"})[1]["code"] == "quota_exceeded"
+    finally:
+        api.stop()
 
 
 def test_last_writes_of_the_fixture_are_only_in_the_write_buffer(stopped_cluster, archive):
