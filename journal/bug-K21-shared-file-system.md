@@ -10,7 +10,11 @@
 `divide_shared_space` scales the claims down for every sum: `writable_bytes`, the rebuild headroom, `firn df` and the check of a drain.
 The figures of a single disk stay, because one disk can take all of the free space. Disks of an older server count as before.
 
-**Cost:** 25 bytes per status. A file system that several hosts or Btrfs subvolumes share has several ids, and still counts more than once.
+**Cost:** 25 bytes per status.
+
+**Later:** Subvolumes, overlays and hosts that shared a file system had several ids. The id now comes from the mount table: the superblock's device for Btrfs, the pool for ZFS, the server and size for a network mount, and the size for an overlay.
+Comparing only sizes and free bytes was rejected, because it would merge equal hosts with level fill. A server under two names, or ZFS datasets exported over the network, still count twice; two equally large file systems of one server count once.
+ZFS and network mounts are tested only with lines of a mount table.
 
 **Test:** `test_sparse_disk_files_share_the_space_of_their_file_system` in `tests/regression/test_host_faults.py`, and
-`SpaceUsageTest.CountsTheFreeSpaceOfAFileSystemOnce`.
+`SpaceUsageTest.CountsTheFreeSpaceOfAFileSystemOnce`; `test_disk_files_share_the_space_of_a_file_system_across_mounts` and `FileSystemIdTest`.

@@ -1,4 +1,4 @@
-# K61: Garbage of a busy volume counted as live data (partly fixed)
+# K61: Garbage of a busy volume counted as live data
 
 **Found by:** The developers (models), in a weakened test of [K33](bug-K33-stall-after-a-server-died.md).
 
@@ -14,9 +14,9 @@
 
 **Fix:** All probes start together. A volume reports what packing would free as garbage. Then 2 of 100 draws showed a false report, both at 58% and during writes.
 
-**Still open:** The third error. Counting those extents as garbage until the manifest is confirmed was rejected: beside a dead member that takes a second, during which repairs
-would count freed space twice. A field with each column's live slots would bound the error, and was not tried.
+**The third error:** Counting those extents as garbage until the manifest is confirmed was rejected: beside a dead member that takes a second, during which repairs
+would count freed space twice. The reports now take [each column's size from its volume](space-reports.md), and call the rest pending.
 
 **Cost:** `firn status` probes the disks one etcd request later. Repairs and rebalancing also count the packable bytes as garbage, although only full disks make a volume pack.
 
-**Test:** `LiveBytesTest`. `WellFilledClusterTest` keeps the expected failure.
+**Test:** `LiveBytesTest`. `WellFilledClusterTest` permits no false report.

@@ -10,6 +10,6 @@ waited until C returned.
 **Fix:** The commands ask each disk for its pending comparisons, with the new request `ListPendingComparisons`. A member does not count if it has one with a member that keeps
 running, and the refusal names both. `disk declare-lost` is unchanged: it promises a remaining copy, which A is.
 
-**Cost:** One more request per disk and check. A server of an earlier release cannot answer it, and counts as before. The health stays `ok` in this state.
+**Cost:** One more request per disk and check. A server of an earlier release cannot answer it, and counts as before. The health stayed `ok` in this state until it [asked too](link-probes.md); it now reports `comparison_pending`.
 
 **Test:** `PartialPartitionTest.StopIsRefusedIfTheRemainingMembersHaveNotCompared`.

@@ -11,6 +11,6 @@ other columns, but the next recovery of the volume on that agent did not end. A 
 Such a member does not count, and the refusal names the disk and the agent.
 
 **Cost:** After a server has restarted, the check can refuse until the agents have probed its disks, which they do every second. An agent of an earlier release reports nothing.
-An idle volume contacts one column per second, so it can notice a cut link late. The links of a detached volume's future agent are unknown.
+An idle volume contacts one column per second, so it could notice a cut link late; agents now [probe during the check](link-probes.md). The links of a detached volume's future agent are unknown.
 
-**Test:** `PartialPartitionTest.StopIsRefusedIfAnAgentDoesNotReachARemainingMember`.
+**Test:** `PartialPartitionTest.StopIsRefusedIfAnAgentDoesNotReachARemainingMember` and `StopIsRefusedDirectlyAfterTheLinkOfAnAgentFails`.

@@ -17,6 +17,7 @@ whose view the check does not get. For an attached volume, the fix of N391 also 
 
 **Cost:** At most one more probe per unreachable member and change of membership.
 
-**Remains:** A probe that is already outstanding, as to a host that was down, is not repeated. The check is a sample: a fault after it can still halt a volume.
+**Later:** The check [probes the agents' links](link-probes.md), reads the records again afterwards, and refuses if an agent does not answer. A writer whose probe is still outstanding lists that member as unreachable, which also refuses the stop.
+A fault after the check can still halt a volume.
 
-**Test:** `MembershipTest.ReturnedMemberIsNotMarkedAbsentAgain` and `test_enter_keeps_waiting_after_its_second_check_fails`.
+**Test:** `MembershipTest.ReturnedMemberIsNotMarkedAbsentAgain` and `test_enter_keeps_waiting_after_its_second_check_fails`; `PartialPartitionTest.StopIsRefusedIfAMigrationStartsDuringTheCheck` and `StopIsRefusedWhileTheOwnerOrTheDestinationDoesNotAnswer`.

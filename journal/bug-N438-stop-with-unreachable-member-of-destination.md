@@ -1,4 +1,4 @@
-# N438: `ok-to-stop` ignores the links of a migration's destination (open)
+# N438: `ok-to-stop` ignores the links of a migration's destination
 
 **Found by:** An independent tester (a model), review of the fixes of N390 and N370.
 
@@ -6,6 +6,6 @@
 
 **Cause:** The fix of [N391](bug-N391-stop-with-unreachable-member.md) reads `unreachable_disk_ids` only from the owner.
 
-**Fix:** None was tried. The destination would have to report its silent disks, which needs a new message and does not cover a migration that starts after the stop. Holding the handover back instead would stall the guest too, because it has already switched over.
+**Fix:** The destination [probes the members](link-probes.md) during the check, and the health reports `disk_unreachable`. Holding the handover back instead would stall the guest too, because it has already switched over.
 
-**Test:** `PartialPartitionTest.StopIsRefusedIfADestinationDoesNotReachARemainingMember`, an expected failure.
+**Test:** `PartialPartitionTest.StopIsRefusedIfADestinationDoesNotReachARemainingMember`.

@@ -6,7 +6,6 @@
 
 #include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
-#include "rpc/reachability_messages.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
@@ -93,7 +92,7 @@ struct Prober {
   }
 
   Task<> probe_disk(DiskReport& disk) {
-    const ProbeDiskRequest request{disk.record.id};
+    const ProbeDiskRequest request{disk.record.id, lists_columns};
     const std::function<bool()> is_silent = [&] {
       return disk.record.state == DiskState::Missing ||
              std::ranges::binary_search(progress.silent_disk_ids, disk.record.id);
@@ -207,6 +206,7 @@ struct Prober {
   RpcClient& rpc;
   Duration timeout;
   VolumeFilter filter{};
+  bool lists_columns = false;
   std::vector<AgentRecord> agents{};
   ControllerProgress progress{};
   TaskScope probes{};
@@ -218,11 +218,12 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
                                                RpcClient& rpc, Duration probe_timeout) {
   ClusterHealth cluster;
   Prober prober{clock, metadata, rpc, probe_timeout};
+  prober.lists_columns = true;
   const std::function<Task<Result<void>>(size_t)> load_records = [&](size_t index) {
     return index == 0 ? prober.list_disks(cluster.disks) : prober.list_volumes(cluster);
   };
   FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(2, 2, load_records));
-  // Garbage that is freed between the probes of a disk and of its volumes counts as live data.
+  // Garbage that is freed between the probes of a disk and of its volumes counts as pending.
   prober.start_volume_probes(cluster);
   prober.start_disk_probes(cluster.disks);
   FIRN_CO_RETURN_IF_ERROR(co_await prober.start_controller_probe(cluster));
@@ -252,29 +253,6 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   cluster.projects = summarize_projects(projects->records, cluster);
   evaluate_health(cluster);
   co_return cluster;
-}
-
-Task<> query_pending_comparisons(Clock& clock, RpcClient& rpc, Duration probe_timeout,
-                                 std::vector<DiskReport>& disks) {
-  const std::function<Task<Result<void>>(size_t)> query_disk =
-      [&](size_t index) -> Task<Result<void>> {
-    DiskReport& disk = disks[index];
-    if (!disk.status) {
-      co_return {};
-    }
-    const ListPendingComparisonsRequest request{disk.record.id};
-    const auto reply =
-        co_await run_with_timeout(clock, probe_timeout, rpc.call(disk.record.address, request));
-    if (reply) {
-      for (const PendingComparison& comparison : reply->comparisons) {
-        disk.pending_comparisons[comparison.column_id].push_back(comparison.peer_id);
-      }
-    } else if (reply.error().code != ErrorCode::UnsupportedVersion) {
-      disk.status.reset();
-    }
-    co_return {};
-  };
-  co_await run_in_parallel(disks.size(), disks.size(), query_disk);
 }
 
 std::vector<DiskRecord> list_disk_records(const ClusterHealth& cluster) {

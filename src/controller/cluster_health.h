@@ -35,6 +35,10 @@ struct ClusterProblem {
   std::vector<std::string> volumes;  // Names.
 };
 
+// From these values of DiskStatus::recent_read_fault_count on, a disk is a problem, and is drained.
+inline constexpr uint32_t kReportedReadFaultCountMin = 3;
+inline constexpr uint32_t kDrainedReadFaultCountMin = 10;
+
 struct DiskReport {
   DiskRecord record;
   std::optional<DiskStatus> status;    // Empty if the disk is lost or did not respond.
@@ -43,7 +47,7 @@ struct DiskReport {
   std::set<ColumnId> incomplete_columns;  // Those of them that are known to lack blocks.
   bool is_stalled = false;                // Its server responded that the device completes no I/O.
   DiskSpace space;                        // Derived by evaluate_health().
-  // The peers of each column. Only query_pending_comparisons() fills it.
+  // The peers of each column. Only probe_links() fills it.
   std::map<ColumnId, std::vector<DiskId>> pending_comparisons{};
 
   bool has_working_replica(ColumnId column_id) const {
@@ -55,6 +59,13 @@ struct VolumeReport {
   VolumeRecord record;
   std::optional<VolumeStatus> status;  // Empty without a live attachment whose agent responded.
   std::string status_error;            // Why the agent of a live attachment gave no status.
+};
+
+// The answers of one agent to ProbeDiskLinksRequest.
+struct AgentLinks {
+  std::set<DiskId> probed_disk_ids;
+  std::set<DiskId> unreachable_disk_ids;  // A subset of those.
+  std::optional<Error> error;             // Of a request that failed.
 };
 
 struct ClusterHealth {
@@ -76,6 +87,7 @@ struct ClusterHealth {
   // The volumes that `volumes` omits because their records cannot be decoded, by name.
   std::map<std::string, Error> unreadable_volumes;
   ClusterSpace space;
+  std::map<std::string, AgentLinks> agent_links;  // By agent. Only probe_links() fills it.
   std::vector<ProjectReport> projects;
 };
 
@@ -92,10 +104,6 @@ using VolumeFilter = std::function<bool(const VolumeRecord&)>;
 Task<Result<ClusterHealth>> get_volume_reports(Clock& clock, MetadataStore& metadata,
                                                RpcClient& rpc, Duration probe_timeout,
                                                VolumeFilter filter);
-
-// Fills DiskReport::pending_comparisons, and clears the `status` of a disk that does not answer.
-Task<> query_pending_comparisons(Clock& clock, RpcClient& rpc, Duration probe_timeout,
-                                 std::vector<DiskReport>& disks);
 
 std::vector<DiskRecord> list_disk_records(const ClusterHealth& cluster);
 

@@ -8,6 +8,7 @@
 #include "controller/election.h"
 #include "controller/label_publisher.h"
 #include "controller/move_scheduler.h"
+#include "controller/read_error_drainer.h"
 #include "controller/record_restorer.h"
 #include "controller/repair_scheduler.h"
 #include "controller/scrub_scheduler.h"
@@ -34,6 +35,7 @@ struct Leader {
         tombstones(context),
         scrub(context, monitor),
         moves(context, monitor, garbage, repair),
+        drainer(context, monitor),
         labels(context, monitor),
         widener(context, monitor, auditor, labels),
         charge_limits(context),
@@ -50,6 +52,7 @@ struct Leader {
   TombstoneCollector tombstones;
   ScrubScheduler scrub;
   MoveScheduler moves;
+  ReadErrorDrainer drainer;
   LabelPublisher labels;
   VolumeWidener widener;
   ChargeLimitRemover charge_limits;

@@ -7,7 +7,10 @@
 #include "base/quantities.h"
 #include "controller/cluster_health.h"
 #include "controller/copysets.h"
+#include "controller/link_probe.h"
 #include "controller/membership_plan.h"
+#include "controller/space_breakdown.h"
+#include "controller/stop_check.h"
 #include "controller/topology.h"
 #include "rpc/backpressure_reason.h"
 
@@ -59,10 +62,10 @@ constexpr ProblemType kDiskMissing{
     Health::Degraded, "disk_missing",
     "disks do not respond; check their servers with `firn server list`, or run `firn disk replace "
     "DISK` for those that are gone for good"};
-constexpr ProblemType kDiskFull{
-    Health::Degraded, "disk_full",
-    "live data fills over 90% of these disks, so overwrites are slow and new data may wait; "
-    "discard data, delete snapshots or volumes, or add disks"};
+constexpr ProblemType kDiskFull{Health::Degraded, "disk_full",
+                                "live data and open extents fill over 90% of these disks, so "
+                                "overwrites are slow and new data may wait; "
+                                "discard data, delete snapshots or volumes, or add disks"};
 constexpr ProblemType kFileSystemFull{
     Health::Degraded, "file_system_full",
     "the file system that holds the files of these disks is full, so new data waits; free space "
@@ -71,6 +74,11 @@ constexpr ProblemType kDiskCatchingUp{
     Health::Degraded, "disk_catching_up",
     "restarted disks are comparing their columns with the other members; no action is needed "
     "while those respond"};
+constexpr ProblemType kComparisonPending{
+    Health::Degraded, "comparison_pending",
+    "restarted disks have not compared their columns with a working member, so the loss of the "
+    "third "
+    "would stop I/O; if this lasts, check the link between their servers"};
 constexpr ProblemType kNoController{
     Health::Degraded, "no_controller",
     "no controller responds, so repair and volume creation wait; start `firn controller`"};
@@ -106,7 +114,8 @@ constexpr ProblemType kVolumeUnrecorded{
 // Only such disks are reported with the names of their volumes.
 bool may_have_problem(const DiskReport& disk) {
   return !disk.status || !disk.status->failure.empty() || disk.space.is_full ||
-         disk.status->is_file_system_full || disk.status->catching_up_column_count > 0;
+         disk.status->is_file_system_full || disk.status->catching_up_column_count > 0 ||
+         disk.status->read_error_count > 0;
 }
 
 bool is_brief_space_wait(const VolumeStatus& status) {
@@ -140,6 +149,14 @@ class HealthEvaluator {
     }
     for (const DiskReport& disk : cluster_.disks) {
       evaluate_disk(disk);
+    }
+    if (!cluster_.agent_links.empty()) {
+      auto users = list_volume_users(cluster_);
+      for (const VolumeReport& volume : cluster_.volumes) {
+        for (const VolumeUser& user : users[volume.record.id]) {
+          evaluate_links(volume.record, user);
+        }
+      }
     }
     for (const auto& [name, error] : cluster_.unreadable_volumes) {
       add_problem({Health::Error, "record_unreadable", error.message}, {}, {name});
@@ -216,15 +233,7 @@ class HealthEvaluator {
   }
 
   void evaluate_space() {
-    DiskGarbage garbage;
-    for (const VolumeReport& volume : cluster_.volumes) {
-      const VolumeStatus* status = volume.status ? &*volume.status : nullptr;
-      add_disk_garbage(volume.record, compute_volume_space(volume.record, status), garbage);
-    }
-    for (DiskReport& disk : cluster_.disks) {
-      disk.space =
-          disk.status ? compute_disk_space(*disk.status, garbage[disk.record.id]) : DiskSpace();
-    }
+    compute_disk_spaces(cluster_);
     cluster_.space = compute_cluster_space(cluster_);
     if (const std::optional<WorstLoss>& loss = cluster_.space.worst_loss;
         loss && loss->headroom_bytes < 0) {
@@ -357,6 +366,73 @@ class HealthEvaluator {
     }
   }
 
+  // `record` is that of `user.volume`, or of an ancestor.
+  void evaluate_links(const VolumeRecord& record, const VolumeUser& user) {
+    const std::string& volume_name = user.volume->record.name;
+    std::vector<DiskId> unreachable_ids;
+    for (const ColumnMembership& column : record.columns) {
+      for (const ColumnMember& member : column.members) {
+        const DiskReport* disk = find_disk(member.disk_id);
+        if (disk != nullptr && disk->status &&
+            get_link_state(cluster_, user, member.disk_id) == LinkState::Broken) {
+          unreachable_ids.push_back(member.disk_id);
+        }
+      }
+    }
+    if (!unreachable_ids.empty()) {
+      const std::string message = fmt::format(
+          "agent {} gets no answer from disks that respond to this command; check the links "
+          "between their hosts",
+          user.agent_name);
+      add_problem({Health::Degraded, "disk_unreachable", message}, unreachable_ids, {volume_name});
+    }
+    if (const auto links = cluster_.agent_links.find(user.agent_name);
+        user.role == VolumeUser::Role::Destination && links != cluster_.agent_links.end() &&
+        links->second.error && links->second.error->code != ErrorCode::UnsupportedVersion) {
+      const std::string message = fmt::format(
+          "agent {} is the destination of a migration, but does not answer; start it, or cancel "
+          "with `firn volume detach NAME --attachment INCOMING_ID --force`",
+          user.agent_name);
+      add_problem({Health::Degraded, "destination_unreachable", message}, {}, {volume_name});
+    }
+  }
+
+  // Other problems cover a replica that is catching up, and a peer that does not work.
+  void evaluate_comparisons(const DiskReport& disk) {
+    for (const auto& [column_id, peer_ids] : disk.pending_comparisons) {
+      const auto name = volume_names_.find(column_id.volume_id);
+      for (const DiskId peer_id : peer_ids) {
+        const DiskReport* peer = find_disk(peer_id);
+        if (name != volume_names_.end() && !disk.catching_up_columns.contains(column_id) &&
+            disk.has_working_replica(column_id) && peer != nullptr &&
+            peer->has_working_replica(column_id)) {
+          add_problem(kComparisonPending, {disk.record.id, peer_id}, {name->second});
+        }
+      }
+    }
+  }
+
+  // A drained disk gets few reads, but stays a problem until it is replaced.
+  void evaluate_read_errors(const DiskReport& disk) {
+    const uint32_t fault_count = disk.status->recent_read_fault_count;
+    std::string action;
+    if (disk.record.draining && disk.status->read_error_count >= kDrainedReadFaultCountMin) {
+      action = "their columns move to other disks";
+    } else if (fault_count < kReportedReadFaultCountMin) {
+      return;
+    } else if (const Result<void> permitted = check_automatic_drain(cluster_, disk.record.id);
+               !permitted) {
+      action = "the controller does not drain them while " + permitted.error().message;
+    } else {
+      action = fmt::format("the controller drains a disk once, at {} faults within an hour",
+                           kDrainedReadFaultCountMin);
+    }
+    const std::string message =
+        fmt::format("disks keep failing reads; {}; run `firn disk replace DISK`", action);
+    add_problem({Health::Degraded, "disk_read_errors", message}, {disk.record.id},
+                disk_volumes_[disk.record.id]);
+  }
+
   void evaluate_disk(const DiskReport& disk) {
     const std::vector<DiskId> disk_ids{disk.record.id};
     const std::set<std::string>& volume_names = disk_volumes_[disk.record.id];
@@ -374,7 +450,10 @@ class HealthEvaluator {
           fmt::format("a disk takes no more writes ({}); replace it, or restart its server",
                       disk.status->failure);
       add_problem({Health::Degraded, "disk_failed", message}, disk_ids, volume_names);
+    } else {
+      evaluate_read_errors(disk);
     }
+    evaluate_comparisons(disk);
     if (disk.status->is_file_system_full) {
       add_problem(kFileSystemFull, disk_ids, volume_names);
     }

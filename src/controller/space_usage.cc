@@ -19,23 +19,21 @@ constexpr double kRebuiltFillMax = 0.85;
 
 using DomainBytes = std::map<uint32_t, uint64_t>;  // By failure domain.
 
-uint64_t subtract_saturating(uint64_t value, uint64_t subtrahend) {
-  return value - std::min(value, subtrahend);
-}
-
 // Returns how much data fits in `domains`, each of which holds at most one of its replicas.
-uint64_t compute_replicated_capacity(const DomainBytes& domains) {
-  if (domains.size() < kReplicaCount) {
+uint64_t compute_replicated_capacity(const DomainBytes& domains,
+                                     size_t replica_count = kReplicaCount) {
+  if (domains.size() < replica_count) {
     return 0;
   }
   std::vector<uint64_t> sizes;
   std::ranges::transform(domains, std::back_inserter(sizes), &DomainBytes::value_type::second);
-  std::ranges::partial_sort(sizes, sizes.begin() + kReplicaCount, std::greater{});
+  std::ranges::partial_sort(sizes, std::next(sizes.begin(), static_cast<ptrdiff_t>(replica_count)),
+                            std::greater{});
   uint64_t remaining_bytes = std::reduce(sizes.begin(), sizes.end());
   uint64_t capacity_bytes = UINT64_MAX;
   // The largest `index` domains hold at most `index` replicas, and the others the rest.
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    capacity_bytes = std::min(capacity_bytes, remaining_bytes / (kReplicaCount - index));
+  for (size_t index = 0; index < replica_count; ++index) {
+    capacity_bytes = std::min(capacity_bytes, remaining_bytes / (replica_count - index));
     remaining_bytes -= sizes[index];
   }
   return capacity_bytes;
@@ -45,13 +43,22 @@ bool is_working(const DiskReport& disk) {
   return disk.status && disk.status->failure.empty();
 }
 
-// Returns the live bytes of one replica. A missing replica is assumed to have the mean size.
+// Includes the domains that are down or lost.
+size_t count_domains(const ClusterHealth& cluster, const Topology& topology) {
+  std::set<uint32_t> domains;
+  for (const DiskReport& disk : cluster.disks) {
+    domains.insert(topology.describe_disk(disk.record).domain);
+  }
+  return domains.size();
+}
+
+// Returns the occupied bytes of one replica. A missing replica is assumed to have the mean size.
 uint64_t estimate_live_bytes(const ClusterHealth& cluster) {
   uint64_t live_bytes = 0;
   std::set<DiskId> working_ids;
   for (const DiskReport& disk : cluster.disks) {
     if (is_working(disk)) {
-      live_bytes += disk.space.live_bytes;
+      live_bytes += disk.space.get_occupied_bytes();
       working_ids.insert(disk.record.id);
     }
   }
@@ -78,7 +85,7 @@ class RebuildModel {
   void add_disk(DiskId disk_id, uint32_t domain, const DiskSpace& space) {
     const auto limit_bytes = static_cast<double>(std::max<uint64_t>(space.get_live_bytes_max(), 1));
     disks_[disk_id] = {domain, limit_bytes};
-    set_fill(disk_id, static_cast<double>(space.live_bytes) / limit_bytes);
+    set_fill(disk_id, static_cast<double>(space.get_occupied_bytes()) / limit_bytes);
   }
 
   // Call it after the last add_disk().
@@ -186,8 +193,7 @@ VolumeSpace compute_volume_space(const VolumeRecord& record, const VolumeStatus*
   const size_t column_count = std::max<size_t>(record.columns.size(), 1);
   if (status != nullptr) {
     space.column_garbage_bytes = status->column_garbage_bytes;
-  } else if (!record.attachment && !record.lease_wait_pending) {
-    // Only a clean detach leaves current figures in the record.
+  } else if (has_current_sizes(record)) {
     const bool is_freeable = record.garbage_bytes >= get_detached_garbage_bytes_min(record);
     space.column_garbage_bytes.assign(column_count,
                                       is_freeable ? record.garbage_bytes / column_count : 0);
@@ -277,7 +283,8 @@ ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
     const PlacementDisk location = topology.describe_disk(disk.record);
     const uint64_t limit_bytes = spaces[index].get_live_bytes_max();
     limits[location.domain] += limit_bytes;
-    free_space[location.domain] += subtract_saturating(limit_bytes, disk.space.live_bytes);
+    free_space[location.domain] +=
+        subtract_saturating(limit_bytes, disk.space.get_occupied_bytes());
     domain_servers[location.domain].insert(disk.record.server_name);
     losses["server " + disk.record.server_name][location.domain] += limit_bytes;
     lost_ids["server " + disk.record.server_name].insert(disk.record.id);
@@ -292,9 +299,14 @@ ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
     model.add_volume(volume);
   }
   const uint64_t live_bytes = estimate_live_bytes(cluster);
+  // Writes continue on two copies while the third failure domain is down.
+  const size_t copy_count =
+      limits.size() < kReplicaCount && count_domains(cluster, topology) >= kReplicaCount
+          ? kReplicaCount - 1
+          : kReplicaCount;
   ClusterSpace space{
-      std::min(compute_replicated_capacity(free_space),
-               subtract_saturating(compute_replicated_capacity(limits), live_bytes))};
+      std::min(compute_replicated_capacity(free_space, copy_count),
+               subtract_saturating(compute_replicated_capacity(limits, copy_count), live_bytes))};
   for (const auto& [name, lost_limits] : losses) {
     DomainBytes remaining = limits;
     for (const auto& [domain, limit_bytes] : lost_limits) {

@@ -1,8 +1,9 @@
 // How full disks and clusters are. Volumes fill spare space with garbage and free it on demand, so
-// only the live bytes count: the used bytes less the garbage that the volumes report. They include
-// the data of snapshots, block maps and open extents. journal/capacity.md has the reasoning.
+// only the occupied bytes count: live data, which includes snapshots and block maps, and the rest
+// of open extents. journal/capacity.md has the reasoning.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <unordered_map>
@@ -22,9 +23,18 @@ struct DiskReport;
 inline constexpr double kLiveFillMax = 0.9;
 
 // Cleaning a detached volume leaves a map extent and a cold extent partly filled. So less garbage
-// than this is never freed, and counts as live data.
+// than this is never freed, and counts as occupied.
 inline uint64_t get_detached_garbage_bytes_min(const VolumeRecord& record) {
   return uint64_t{3} * record.extent_blocks * kBlockBytes;
+}
+
+inline uint64_t subtract_saturating(uint64_t value, uint64_t subtrahend) {
+  return value - std::min(value, subtrahend);
+}
+
+// Only a clean detach leaves current sizes in the record.
+inline bool has_current_sizes(const VolumeRecord& record) {
+  return !record.attachment && !record.lease_wait_pending;
 }
 
 struct VolumeSpace {
@@ -51,13 +61,18 @@ void add_disk_garbage(const VolumeRecord& record, const VolumeSpace& space, Disk
 struct DiskSpace {
   uint64_t live_bytes = 0;
   uint64_t usable_bytes = 0;
-  bool is_full = false;  // The live bytes have reached their maximum.
+  bool is_full = false;     // The occupied bytes have reached get_live_bytes_max().
+  uint64_t open_bytes = 0;  // Holds no live data, but only further writes of its volume can use it.
+  uint64_t pending_bytes = 0;  // Extents and replicas whose deletion has not reached the disk yet.
 
+  // What neither cleaning nor waiting frees.
+  uint64_t get_occupied_bytes() const { return live_bytes + open_bytes; }
   uint64_t get_live_bytes_max() const {
     return static_cast<uint64_t>(kLiveFillMax * static_cast<double>(usable_bytes));
   }
 };
 
+// Counts all but `garbage_bytes` as live. compute_disk_spaces() is more exact.
 DiskSpace compute_disk_space(const DiskStatus& status, uint64_t garbage_bytes);
 
 // Returns the space of each of `disks` if all of them fill up: sparse files on one file system
@@ -73,7 +88,7 @@ struct WorstLoss {
 
 // Sizes are those of one replica.
 struct ClusterSpace {
-  uint64_t writable_bytes = 0;
+  uint64_t writable_bytes = 0;          // With two copies while only two failure domains work.
   std::optional<WorstLoss> worst_loss;  // Empty if every loss leaves fewer than three domains.
 };
 

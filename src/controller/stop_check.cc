@@ -4,12 +4,15 @@
 
 #include "base/quantities.h"
 #include "controller/disk_administration.h"
+#include "controller/link_probe.h"
 #include "controller/topology.h"
 
 namespace firn {
 namespace {
 
 constexpr size_t kRemainingDomainCountMin = 2;
+// A fault that many disks share, as of a driver, must not take much of the cluster's space.
+constexpr size_t kDisksPerAutomaticDrain = 10;
 
 bool is_ready(const DiskReport& disk, ColumnId column_id) {
   return disk.has_working_replica(column_id) && !disk.record.in_maintenance &&
@@ -32,6 +35,26 @@ std::set<std::string> describe_pending_comparisons(const DiskReport& disk, Colum
     }
   }
   return descriptions;
+}
+
+// Returns the worst state of the links from `users` to `disk`, and adds the reasons to `causes`.
+LinkState check_member_links(const ClusterHealth& cluster, const std::vector<VolumeUser>& users,
+                             const DiskRecord& disk, StopCheck& causes) {
+  LinkState worst_state = LinkState::Working;
+  for (const VolumeUser& user : users) {
+    // A writer acts on its own view, which can lag behind a link that works again.
+    const std::optional<VolumeStatus>& status = user.volume->status;
+    const bool is_avoided = user.role == VolumeUser::Role::Owner && status &&
+                            std::ranges::binary_search(status->unreachable_disk_ids, disk.id);
+    const LinkState state = is_avoided ? LinkState::Broken : get_link_state(cluster, user, disk.id);
+    if (state == LinkState::Broken) {
+      causes.unreachable_members.insert(fmt::format("{} from {}", disk.name, user.agent_name));
+    } else if (state == LinkState::Unknown) {
+      causes.unprobed_agent_names.insert(user.agent_name);
+    }
+    worst_state = std::max(worst_state, state);
+  }
+  return worst_state;
 }
 
 struct DrainTarget {
@@ -136,6 +159,7 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
     disks[disk.record.id] = &disk;
   }
   const Topology topology(list_disk_records(cluster));
+  auto users = list_volume_users(cluster);
   StopCheck check;
   for (const VolumeReport& volume : cluster.volumes) {
     const VolumeRecord& record = volume.record;
@@ -160,34 +184,34 @@ StopCheck check_server_stop(const ClusterHealth& cluster,
           awaited_names.insert(disk != nullptr ? disk->record.name : format_id(member.disk_id));
         }
       }
-      std::set<std::string> comparisons;
-      std::set<std::string> unreachable_members;
+      if (!is_affected) {
+        continue;
+      }
+      StopCheck causes;
       const std::vector<DiskId> ready_ids = remaining_ids;
       for (const DiskId disk_id : ready_ids) {
         const DiskReport& disk = *disks[disk_id];
         std::set<std::string> pending =
             describe_pending_comparisons(disk, {record.id, index}, disks, ready_ids);
-        if (!pending.empty()) {
-          comparisons.merge(pending);
+        const LinkState link_state =
+            check_member_links(cluster, users[record.id], disk.record, causes);
+        if (!pending.empty() || link_state == LinkState::Broken) {
           awaited_names.insert(disk.record.name);
-          std::erase(remaining_ids, disk_id);
         }
-        if (volume.status &&
-            std::ranges::binary_search(volume.status->unreachable_disk_ids, disk_id)) {
-          unreachable_members.insert(
-              fmt::format("{} from {}", disk.record.name, record.attachment->agent_name));
-          awaited_names.insert(disk.record.name);
+        if (!pending.empty() || link_state != LinkState::Working) {
+          causes.pending_comparisons.merge(pending);
           std::erase(remaining_ids, disk_id);
         }
       }
-      if (is_affected && count_remaining_domains(topology, record.columns[index], remaining_ids,
-                                                 joining_ids) < kRemainingDomainCountMin) {
+      if (count_remaining_domains(topology, record.columns[index], remaining_ids, joining_ids) <
+          kRemainingDomainCountMin) {
         ++check.unsafe_column_count;
         check.unsafe_volume_names.insert(record.name);
         check.awaited_disk_names.merge(awaited_names);
-        check.pending_comparisons.merge(comparisons);
-        check.unreachable_members.merge(unreachable_members);
-      } else if (is_affected) {
+        check.pending_comparisons.merge(causes.pending_comparisons);
+        check.unreachable_members.merge(causes.unreachable_members);
+        check.unprobed_agent_names.merge(causes.unprobed_agent_names);
+      } else {
         ++check.degraded_column_count;
       }
     }
@@ -208,18 +232,18 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
   for (const DiskReport& disk : cluster.disks) {
     if (disk.record.draining || disk_ids.contains(disk.record.id)) {
       leaving_ids.insert(disk.record.id);
-      required_bytes += disk.status ? disk.space.live_bytes : 0;
+      required_bytes += disk.space.get_occupied_bytes();
     } else if (disk.record.in_maintenance && disk.record.state != DiskState::Lost) {
       remedy = "disks in maintenance take no columns: run `firn server maintenance exit` first";
     } else if (disk.status && disk.status->failure.empty()) {
       domains.insert(topology.describe_disk(disk.record).domain);
-      const uint64_t bytes_max = disk.space.get_live_bytes_max();
-      targets.push_back({&disk.record, bytes_max - std::min(bytes_max, disk.space.live_bytes)});
+      targets.push_back({&disk.record, subtract_saturating(disk.space.get_live_bytes_max(),
+                                                           disk.space.get_occupied_bytes())});
       target_disks.push_back(&disk);
     }
   }
   for (const DiskSpace& space : divide_shared_space(target_disks)) {
-    available_bytes += std::max(space.get_live_bytes_max(), space.live_bytes) - space.live_bytes;
+    available_bytes += subtract_saturating(space.get_live_bytes_max(), space.get_occupied_bytes());
   }
   const bool has_columns = std::ranges::any_of(cluster.volumes, [&](const VolumeReport& volume) {
     return !list_member_columns(volume.record, disk_ids).empty();
@@ -237,6 +261,39 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
   }
   return has_columns ? check_replicas_fit(cluster, topology, leaving_ids, std::move(targets))
                      : Result<void>();
+}
+
+Result<void> check_automatic_drain(const ClusterHealth& cluster, DiskId disk_id) {
+  if (cluster.degraded_column_count != 0) {
+    return make_error(ErrorCode::Busy, "columns lack a copy");
+  }
+  if (cluster.is_rebuild_incomplete || !cluster.unreadable_volumes.empty()) {
+    return make_error(ErrorCode::Busy, "volumes lack a readable record");
+  }
+  size_t disk_count = 0;
+  size_t drained_count = 0;
+  for (const DiskReport& disk : cluster.disks) {
+    if (disk.record.state == DiskState::Lost) {
+      continue;
+    }
+    if (disk.record.in_maintenance) {
+      return make_error(ErrorCode::Busy, "a server is in maintenance");
+    }
+    if (disk.record.draining && disk.status && disk.status->column_count != 0) {
+      return make_error(ErrorCode::Busy, "another disk is draining");
+    }
+    ++disk_count;
+    drained_count += disk.record.draining ? 1 : 0;
+  }
+  if (const size_t count_max = std::max<size_t>(disk_count / kDisksPerAutomaticDrain, 1);
+      drained_count >= count_max) {
+    return make_error(ErrorCode::Busy, "{} drained disks await their replacement; the limit is {}",
+                      drained_count, count_max);
+  }
+  if (!check_drain(cluster, {disk_id}, /*awaits_repairs=*/true)) {
+    return make_error(ErrorCode::NoSpace, "the other disks lack the space or the failure domains");
+  }
+  return {};
 }
 
 }  // namespace firn

@@ -202,3 +202,28 @@ def test_sparse_disk_files_share_the_space_of_their_file_system(start_cluster, t
     free_bytes = shutil.disk_usage(cluster.directory).free
     check_promise(3 * writable_bytes < 2 * free_bytes,
                   f"writable_bytes={writable_bytes} with free_bytes={free_bytes}")
+
+
+@pytest.mark.root
+def test_disk_files_share_the_space_of_a_file_system_across_mounts(mount_path, start_cluster, stack,
+                                                                   tmp_path):
+    """K21. Like Btrfs subvolumes, the overlays give their files different device numbers."""
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1, disk_size="256M")
+    initial_bytes = cluster.run_command("df")["usable_bytes"]
+    for index in range(3):
+        paths = {name: mount_path / f"{name}{index}"
+                 for name in ("lowerdir", "upperdir", "workdir")}
+        overlay_path = tmp_path / f"overlay{index}"
+        for path in (*paths.values(), overlay_path):
+            path.mkdir()
+        run_tool("mount", "-t", "overlay", "overlay", overlay_path, "-o",
+                 ",".join(f"{name}={path}" for name, path in paths.items()))
+        stack.callback(run_tool, "umount", "--lazy", overlay_path)
+        cluster.run_command("disk", "add", f"server{index}", overlay_path / "added.img",
+                            "--size", "1G")
+
+    def get_added_bytes():
+        return cluster.run_command("df")["usable_bytes"] - initial_bytes
+
+    wait_until(lambda: 256 * MIB < get_added_bytes() < 512 * MIB,
+               "the file system of 512 MiB counts once")

@@ -92,6 +92,15 @@ def test_enter_clears_its_flag_after_an_error_in_its_second_check(small_cluster,
     assert "maintenance" not in small_cluster.wait_for_disk("server0/disk0", "up").values()
 
 
+def test_no_stop_is_approved_while_the_agent_of_a_volume_does_not_answer(small_cluster):
+    small_cluster.attach_new_volume("data", MIB)
+    small_cluster.inject_fault("pause", "agent0")
+    message = small_cluster.run_refused_command("server", "maintenance", "enter", "server0")
+    assert "unknown whether agent0 would reach" in message
+    small_cluster.inject_fault("resume", "agent0")
+    small_cluster.run_command("server", "maintenance", "enter", "server0", "--wait", "60s")
+
+
 def test_no_stop_is_approved_on_an_empty_etcd(cluster):
     server_names = list_volume_servers(cluster, "data")
     replace_etcd(cluster)

@@ -12,6 +12,7 @@
 #include "cli/support/progress_printer.h"
 #include "controller/disk_administration.h"
 #include "controller/disk_loss.h"
+#include "controller/link_probe.h"
 #include "controller/stop_check.h"
 #include "metadata/record_store.h"
 
@@ -48,7 +49,8 @@ Task<Result<SelectedServers>> check_servers(ClusterClient& client, const ServerA
   while (true) {
     auto cluster = co_await query_cluster(client);
     FIRN_CO_RETURN_IF_ERROR(cluster);
-    co_await query_pending_comparisons(*client.runtime, *client.rpc, kProbeTimeout, cluster->disks);
+    FIRN_CO_RETURN_IF_ERROR(co_await probe_links_of_current_records(*client.metadata, *client.rpc,
+                                                                    kProbeTimeout, *cluster));
     const auto disks = select_server_disks(*cluster, arguments.server_names, arguments.rack);
     FIRN_CO_RETURN_IF_ERROR(disks);
     SelectedServers servers;
@@ -77,6 +79,13 @@ std::string format_names(const std::set<std::string>& names) {
 
 std::string explain_refusal(const SelectedServers& servers) {
   const StopCheck& check = servers.check;
+  if (!check.unprobed_agent_names.empty() && check.awaited_disk_names.empty()) {
+    return fmt::format(
+        "it is unknown whether {} would reach the remaining copies of {}; start or evacuate an "
+        "agent that does not answer, and complete or cancel a migration to one of an earlier "
+        "release",
+        format_names(check.unprobed_agent_names), format_names(check.unsafe_volume_names));
+  }
   return fmt::format(
       "stopping {} would leave {} columns of {} with fewer than two copies in separate failure "
       "domains; {}{}{}",
@@ -106,7 +115,8 @@ CommandTask run_ok_to_stop(ClusterClient& client, const ServerArguments& argumen
                            {"degraded_column_count", check.degraded_column_count},
                            {"unsafe_column_count", check.unsafe_column_count},
                            {"unsafe_volumes", check.unsafe_volume_names},
-                           {"awaited_disks", check.awaited_disk_names}},
+                           {"awaited_disks", check.awaited_disk_names},
+                           {"awaited_agents", check.unprobed_agent_names}},
                           is_safe ? fmt::format("yes: {} columns continue with two copies\n",
                                                 check.degraded_column_count)
                                   : fmt::format("no: {}\n", explain_refusal(*servers)),

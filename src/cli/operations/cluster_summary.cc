@@ -160,6 +160,8 @@ struct SpaceUsage {
     capacity_bytes += disk.status->capacity_bytes;
     used_bytes += disk.status->used_bytes;
     live_bytes += disk.space.live_bytes;
+    open_bytes += disk.space.open_bytes;
+    pending_bytes += disk.space.pending_bytes;
     disks.push_back(&disk);
   }
   uint64_t compute_usable_bytes() const {
@@ -178,7 +180,10 @@ struct SpaceUsage {
             {"free_bytes", capacity_bytes - std::min(used_bytes, capacity_bytes)},
             {"fill_percent", get_fill_percent()},
             {"usable_bytes", usable_bytes},
-            {"reclaimable_bytes", used_bytes - live_bytes},
+            {"raw_live_bytes", live_bytes},
+            {"open_bytes", open_bytes},
+            {"pending_bytes", pending_bytes},
+            {"reclaimable_bytes", used_bytes - live_bytes - open_bytes - pending_bytes},
             {"live_percent", compute_percent(live_bytes, usable_bytes)}};
   }
 
@@ -186,6 +191,8 @@ struct SpaceUsage {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t live_bytes = 0;
+  uint64_t open_bytes = 0;
+  uint64_t pending_bytes = 0;
   std::vector<const DiskReport*> disks;
 };
 
@@ -210,12 +217,14 @@ std::string format_cluster_status(const Json& status, bool is_verbose) {
   const SpaceUsage space{0, get_number("capacity_bytes"), get_number("used_bytes")};
   text += fmt::format(
       "controller: {}\ndisks:      {} up of {}, {} draining, {} lost\n"
-      "volumes:    {}, {} attached, in {}\nspace:      {} of {} used ({:.1f}%)\n",
+      "volumes:    {}, {} attached, in {}\nspace:      {} of {} used ({:.1f}%), "
+      "including {} open and {} pending\n",
       status["controller"].is_null() ? "none" : status["controller"].get<std::string>(),
       get_number("up_disk_count"), get_number("disk_count") - get_number("lost_disk_count"),
       get_number("draining_disk_count"), get_number("lost_disk_count"), get_number("volume_count"),
       get_number("attached_volume_count"), format_count(get_number("column_count"), "column"),
-      format_size(space.used_bytes), format_size(space.capacity_bytes), space.get_fill_percent());
+      format_size(space.used_bytes), format_size(space.capacity_bytes), space.get_fill_percent(),
+      format_size(get_number("open_bytes")), format_size(get_number("pending_bytes")));
   if (const auto names = status.value("slow_disks", std::vector<std::string>()); !names.empty()) {
     text += fmt::format("slow disks: {}\n",
                         format_name_list(names, is_verbose ? SIZE_MAX : kListedNameCountMax - 1));
@@ -232,6 +241,8 @@ Json describe_headroom(const ClusterHealth& cluster) {
   }
   const std::optional<WorstLoss>& loss = cluster.space.worst_loss;
   return {{"live_percent", compute_percent(total.live_bytes, total.compute_usable_bytes())},
+          {"open_bytes", total.open_bytes},
+          {"pending_bytes", total.pending_bytes},
           {"writable_bytes", cluster.space.writable_bytes},
           {"rebuild_headroom_bytes",
            loss ? Json(static_cast<uint64_t>(std::max<int64_t>(loss->headroom_bytes, 0))) : Json()},

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "cli/operations/cluster_summary.h"
 #include "cli/operations/daemon_list.h"
+#include "controller/link_probe.h"
 #include "controller/topology.h"
 #include "metadata/record_store.h"
 #include "runtime/concurrency.h"
@@ -166,6 +167,7 @@ Task<Result<ClusterHealth>> diagnose_cluster(UringRuntime& runtime, EtcdOptions 
   Result<ClusterHealth> cluster =
       co_await get_cluster_health(runtime, metadata, rpc, probe_timeout);
   FIRN_CO_RETURN_IF_ERROR(cluster);
+  FIRN_CO_RETURN_IF_ERROR(co_await probe_links(metadata, rpc, probe_timeout, *cluster));
   const std::set<std::string> silent_members = co_await members.list_silent_members();
   if (!silent_members.empty()) {
     add_problem(

@@ -11,7 +11,7 @@ namespace firn {
 // Whether `etcd` is configured as for a cluster of several hosts.
 bool has_remote_endpoint(const EtcdOptions& etcd);
 
-// Like get_cluster_health(), and also probes each member of `etcd`.
+// Like get_cluster_health() and probe_links(), and also probes each member of `etcd`.
 Task<Result<ClusterHealth>> diagnose_cluster(UringRuntime& runtime, EtcdOptions etcd,
                                              MetadataStore& default_store, RpcClient& rpc,
                                              Duration probe_timeout);

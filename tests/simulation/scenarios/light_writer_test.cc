@@ -100,7 +100,19 @@ TEST_F(LightWriterTest, UnwrittenBlocksOfOpenExtentsAreNotLiveData) {
   attach_volumes(80);
   ASSERT_TRUE(write_blocks(12));
   const DiskSpace space = get_health(scenario_).disks[0].space;
-  expect_known_bug("N362", [&] { EXPECT_LT(space.live_bytes, space.usable_bytes / 20); });
+  EXPECT_LT(space.live_bytes, space.usable_bytes / 20);
+  EXPECT_GT(space.open_bytes, space.usable_bytes / 5);
+}
+
+TEST_F(LightWriterTest, UnwrittenBlocksOfDetachedVolumesAreNotLiveData) {
+  attach_volumes(80);
+  ASSERT_TRUE(write_blocks(12));
+  for (VolumeClient& volume : volumes_) {
+    ASSERT_TRUE(is_success(world_.run(volume.detach_volume())));
+  }
+  const DiskSpace space = get_health(scenario_).disks[0].space;
+  EXPECT_GT(space.live_bytes, 0);
+  EXPECT_LT(space.live_bytes, space.usable_bytes / 20);
 }
 
 TEST_F(LightWriterTest, VolumesWithUnderTwoSlotsEachCanWrite) {

@@ -1,12 +1,17 @@
 // One link is down, while the controller and the commands reach every daemon.
+#include <gmock/gmock.h>
+
+#include "controller/link_probe.h"
 #include "controller/stop_check.h"
 #include "metadata/record_store.h"
 #include "rpc/migration_messages.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
 namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
 
 ClusterOptions make_options(size_t server_count, size_t disks_per_server) {
   ClusterOptions options = Scenario::get_default_options(server_count);
@@ -45,9 +50,30 @@ struct PartitionScenario : Scenario {
   }
 
   bool is_ok_to_stop(const Node& server) {
-    ClusterHealth health = world.run(cluster.get_health()).value();
-    world.run(query_pending_comparisons(cluster.get_client(), cluster.get_rpc(), 1s, health.disks));
+    return is_ok_to_stop(server, world.run(cluster.get_health()).value());
+  }
+
+  // Continues a check that began with `health`.
+  bool is_ok_to_stop(const Node& server, ClusterHealth health) {
+    FIRN_CHECK(world.run(probe_links_of_current_records(cluster.get_client().get_metadata_store(),
+                                                        cluster.get_rpc(), 1s, health)));
     return check_server_stop(health, {server.get_name()}).unsafe_column_count == 0;
+  }
+
+  // As `firn status` reports them.
+  std::vector<std::string> list_problem_codes() {
+    ClusterHealth health = world.run(cluster.get_health()).value();
+    FIRN_CHECK(world.run(
+        probe_links(cluster.get_client().get_metadata_store(), cluster.get_rpc(), 1s, health)));
+    std::vector<std::string> codes;
+    std::ranges::transform(health.problems, std::back_inserter(codes), &ClusterProblem::code);
+    return codes;
+  }
+
+  void start_migration() {
+    const VolumeRecord record = volume.read_record();
+    const OpenIncomingRequest request{record.name, record.attachment.value().id};
+    FIRN_CHECK(world.run(cluster.call(get_agent(1), request)));
   }
 
   void set_draining(const Node& server, bool is_draining) {
@@ -84,8 +110,10 @@ TEST(PartialPartitionTest, StopIsRefusedIfTheRemainingMembersHaveNotCompared) {
   EXPECT_TRUE(scenario.is_ok_to_stop(restarted));
   EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(1)));
   EXPECT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2)));
+  EXPECT_THAT(scenario.list_problem_codes(), ElementsAre("comparison_pending"));
   scenario.world.get_network().heal_partitions();
   scenario.world.run_for(10s);
+  EXPECT_THAT(scenario.list_problem_codes(), IsEmpty());
   EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2)));
 }
 
@@ -113,12 +141,50 @@ TEST(PartialPartitionTest, StopIsRefusedIfADestinationDoesNotReachARemainingMemb
   PartitionScenario scenario(4, 1);
   scenario.block_both_directions(scenario.get_agent(1).get_host(),
                                  scenario.get_server(0).get_host());
-  const VolumeRecord record = scenario.volume.read_record();
-  const OpenIncomingRequest request{record.name, record.attachment.value().id};
-  ASSERT_TRUE(
-      is_success(scenario.world.run(scenario.cluster.call(scenario.get_agent(1), request))));
+  scenario.start_migration();
   scenario.world.run_for(10s);
-  expect_known_bug("N438", [&] { EXPECT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2))); });
+  EXPECT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2)));
+  EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(0)));
+  EXPECT_THAT(scenario.list_problem_codes(), ElementsAre("disk_unreachable"));
+  scenario.world.get_network().heal_partitions();
+  scenario.world.run_for(10s);
+  EXPECT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2)));
+  EXPECT_THAT(scenario.list_problem_codes(), IsEmpty());
+}
+
+// N391. The idle volume has sent no request over that link since.
+TEST(PartialPartitionTest, StopIsRefusedDirectlyAfterTheLinkOfAnAgentFails) {
+  PartitionScenario scenario(4, 1);
+  ASSERT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2)));
+  scenario.block_both_directions(scenario.get_agent(0).get_host(),
+                                 scenario.get_server(0).get_host());
+  EXPECT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2)));
+  EXPECT_THAT(scenario.list_problem_codes(), ElementsAre("disk_unreachable"));
+}
+
+// N415.
+TEST(PartialPartitionTest, StopIsRefusedIfAMigrationStartsDuringTheCheck) {
+  PartitionScenario scenario(4, 1);
+  scenario.block_both_directions(scenario.get_agent(1).get_host(),
+                                 scenario.get_server(0).get_host());
+  const ClusterHealth health = scenario.world.run(scenario.cluster.get_health()).value();
+  ASSERT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2), health));
+  scenario.start_migration();
+  EXPECT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2), health));
+}
+
+// N415.
+TEST(PartialPartitionTest, StopIsRefusedWhileTheOwnerOrTheDestinationDoesNotAnswer) {
+  for (const size_t agent_index : {0, 1}) {
+    PartitionScenario scenario(4, 1);
+    scenario.start_migration();
+    ASSERT_TRUE(scenario.is_ok_to_stop(scenario.get_server(2)));
+    scenario.block_both_directions(scenario.get_agent(agent_index).get_host(),
+                                   scenario.cluster.get_client().get_host());
+    EXPECT_FALSE(scenario.is_ok_to_stop(scenario.get_server(2))) << agent_index;
+    EXPECT_THAT(scenario.list_problem_codes(),
+                ElementsAre(agent_index == 0 ? "agent_unreachable" : "destination_unreachable"));
+  }
 }
 
 TEST(PartialPartitionTest, RepairReplacesATargetThatCannotReachASource) {

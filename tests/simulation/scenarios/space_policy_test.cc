@@ -288,10 +288,7 @@ INSTANTIATE_TEST_SUITE_P(Percentages, WellFilledClusterTest,
 TEST_P(WellFilledClusterTest, IsHealthyAndRebuildsAServerWithoutAPause) {
   ASSERT_NO_FATAL_FAILURE(rebuild_server(100ms));
   EXPECT_TRUE(scenario_.verify_recovery());
-  // Extents whose deletion is in flight count as live data.
-  expect_known_bug(
-      "K61", [&] { EXPECT_EQ(false_report_count_, 0) << "health understated the free space"; },
-      /*is_strict=*/false);
+  EXPECT_EQ(false_report_count_, 0) << "health understated the free space";
 }
 
 // Two volumes have one column each, on three of six disks. No disk can hold both columns.
@@ -380,14 +377,14 @@ class LiveBytesTest : public testing::Test {
     ASSERT_TRUE(overwrite_randomly(world_, scenario_.guest, size_bytes_, 1s));
   }
 
-  // Returns the slots of one replica that count as live data, beyond the size of the volume.
+  // Returns the slots of one replica that count as occupied, beyond the size of the volume.
   double measure_excess_slots() {
-    double live_bytes = 0;
+    double occupied_bytes = 0;
     for (const ClusterHealth health = get_health(scenario_);
          const DiskReport& disk : health.disks) {
-      live_bytes += static_cast<double>(disk.space.live_bytes);
+      occupied_bytes += static_cast<double>(disk.space.get_occupied_bytes());
     }
-    return ((live_bytes / 3) - static_cast<double>(size_bytes_)) / (128 * kKiB);
+    return ((occupied_bytes / 3) - static_cast<double>(size_bytes_)) / (128 * kKiB);
   }
 
   uint64_t size_bytes_ = get_volume_bytes(5, 58, 1);
@@ -405,7 +402,6 @@ TEST_F(LiveBytesTest, OmitOpenExtentsThatPackingFrees) {
   EXPECT_LT(slot_sum / 10, 8);
 }
 
-// A manifest that is in flight during the probes still causes a deviation (K61).
 TEST_F(LiveBytesTest, RarelyDeviateWhileTheMetadataStoreIsSlow) {
   world_.get_metadata_service().get_conditions().latency = {5ms, 5ms};
   TaskScope load;
@@ -416,6 +412,31 @@ TEST_F(LiveBytesTest, RarelyDeviateWhileTheMetadataStoreIsSlow) {
     deviation_count += slot_count < 2 || slot_count > 14 ? 1 : 0;
   }
   EXPECT_LE(deviation_count, 5);
+}
+
+// K61. A slow link delays each manifest, and the deletions that it carries.
+TEST_F(LiveBytesTest, OmitExtentsWhoseDeletionIsPending) {
+  world_.get_network().set_extra_delay(scenario_.get_agent(0).get_host(), {2ms, 2ms});
+  TaskScope load;
+  load.spawn(overwrite_continually(scenario_.cluster, scenario_.guest, 0ms));
+  for (int round = 0; round < 300; ++round) {
+    ASSERT_LE(measure_excess_slots(), 14) << round;
+    world_.run_for(3ms);
+  }
+}
+
+// N504.
+TEST(CapacityTest, WritableBytesCanBeWrittenWhileOneOfThreeServersIsDown) {
+  Scenario scenario(get_full_cluster_options(3), get_volume_bytes(3, 4, 1));
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  VolumeClient runaway(scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes});
+  Guest& guest = scenario.attach_new_volume(runaway);
+  Cluster::cut_power(scenario.get_server(0));
+  const uint64_t writable_bytes = get_health(scenario).space.writable_bytes;
+  ASSERT_FALSE(scenario.world.run(guest.write_sequentially(10s)));
+  const uint64_t written_bytes = scenario.world.run(guest.get_status())->live_bytes;
+  EXPECT_LE(writable_bytes, written_bytes);
+  EXPECT_GE(writable_bytes, written_bytes * 2 / 3);
 }
 
 TEST(CapacityTest, GarbageCausesNoRebalancing) {

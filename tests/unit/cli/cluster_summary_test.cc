@@ -21,6 +21,8 @@ Json make_status() {
                  {"copied_bytes_per_second", 40 * kGiB},
                  {"capacity_bytes", 8000 * kTiB},
                  {"live_percent", 41.5},
+                 {"open_bytes", 100 * kTiB},
+                 {"pending_bytes", 100 * kGiB},
                  {"writable_bytes", 1200 * kTiB},
                  {"rebuild_headroom_bytes", 1000 * kTiB},
                  {"used_bytes", 4000 * kTiB}});

@@ -122,6 +122,38 @@ TEST_F(SpaceUsageTest, CountsTheReplicasOfADeadServer) {
   EXPECT_EQ(cluster_.space.worst_loss->headroom_bytes, std::round(((4 * 850) - (6 * 600)) / 3.0));
 }
 
+TEST_F(SpaceUsageTest, TwoWorkingDomainsOfThreeTakeWritesAndOneDoesNot) {
+  build_cluster(3, 120);
+  cluster_.disks[0].status.reset();
+  cluster_.disks[1].status->usable_bytes = 9000;
+  evaluate_health(cluster_);
+  EXPECT_EQ(cluster_.space.writable_bytes, 900 - 600);
+  cluster_.disks[2].status.reset();
+  evaluate_health(cluster_);
+  EXPECT_EQ(cluster_.space.writable_bytes, 0);
+}
+
+TEST_F(SpaceUsageTest, SeparatesLiveOpenAndPendingBytes) {
+  constexpr uint64_t kSlotBytes = 4 * kBlockBytes;
+  build_cluster(4, 2 * kSlotBytes);
+  VolumeStatus& status = *cluster_.volumes[0].status;
+  status.column_extent_counts.assign(4, 10);
+  status.column_live_bytes.assign(4, 5 * kSlotBytes);
+  cluster_.volumes.emplace_back().record = {
+      .name = "deleted", .id = 10, .lifecycle = VolumeLifecycle::Deleting};
+  DiskReport& disk = cluster_.disks[0];
+  disk.record.extent_blocks = 4;
+  disk.status->column_usages = {{{9, 0}, 11 * kSlotBytes},  // A manifest is in flight.
+                                {{9, 1}, 20 * kSlotBytes},  // The disk is no member any more.
+                                {{10, 0}, 40 * kSlotBytes},
+                                {{11, 0}, 100 * kSlotBytes}};  // The volume has no record.
+  disk.status->used_bytes = 171 * kSlotBytes;
+  evaluate_health(cluster_);
+  EXPECT_EQ(disk.space.live_bytes, (5 + 100) * kSlotBytes);
+  EXPECT_EQ(disk.space.open_bytes, 3 * kSlotBytes);
+  EXPECT_EQ(disk.space.pending_bytes, (1 + 20 + 40) * kSlotBytes);
+}
+
 TEST_F(SpaceUsageTest, ConsidersOnlyLossesThatLeaveThreeDomains) {
   build_cluster(3, 120);
   cluster_.disks[0].status->usable_bytes = 9000;
