@@ -11,6 +11,8 @@ One file per design decision: the problem, the options with their figures, and w
 - [The baseline](baseline.md)
 - [The start of a burst, full-size maps, and cleaning under jitter](bursts-and-large-maps.md)
 - [How full a cluster is](capacity.md)
+- [Live, open and pending bytes](space-reports.md)
+- [Probing links for the health and the stop check](link-probes.md)
 - [When a restarted replica counts as a copy](catch-up-evidence.md)
 - [The cost of lone commits and of checkpoints](checkpoint-cost.md)
 - [When writes outrun the cleaner](cleaner-backpressure.md)
@@ -324,7 +326,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N359: A rolled-back import was `importing` again after a rebuild](bug-N359-rollback-without-label.md)
 - [N360: `firn scrub` ran for minutes after a server lost power](bug-N360-scrub-waits-for-dead-server.md)
 - [N357: Detaches without writes used up the reserve (partly fixed)](bug-N357-detach-takes-reserve-slot.md)
-- [N362: The unwritten part of open extents counts as live data (open)](bug-N362-open-extents-count-as-live.md)
+- [N362: The unwritten part of open extents counts as live data](bug-N362-open-extents-count-as-live.md)
 - [N363: Many lightly writing volumes took every slot of an empty cluster (partly fixed)](bug-N363-light-writers-take-every-slot.md)
 - [N358: Resizes used up the reserve](bug-N358-resize-takes-reserve-slot.md)
 - [N337: A migration's source refused flushes](bug-N337-source-refuses-flushes.md)
@@ -382,7 +384,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N335: One server that could not reach etcd stopped creations, repairs and drains](bug-N335-server-without-etcd.md)
 - [N370: A new volume got the settings of a deleted one](bug-N370-settings-of-deleted-volume.md)
 - [N371: A reservation that was never admitted stopped a project's growth](bug-N371-unadmitted-reservation.md)
-- [K61: Garbage of a busy volume counted as live data (partly fixed)](bug-K61-live-data-overstated.md)
+- [K61: Garbage of a busy volume counted as live data](bug-K61-live-data-overstated.md)
 - [N400: A flatten kept its reservation after the deletion of its snapshot](bug-N400-deleted-snapshot-keeps-reservation.md)
 - [N401: Rollbacks took every slot of full disks](bug-N401-rollbacks-take-reserve.md)
 - [N402: Idle volumes keep garbage on a full file system (open)](bug-N402-idle-garbage-fills-file-system.md)
@@ -400,7 +402,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N435: A barrier survived a downgrade, and delayed flushes after the next upgrade](bug-N435-barrier-after-downgrade.md)
 - [N436: An evacuation took an answered challenge for a dead agent](bug-N436-evacuation-after-answered-challenge.md)
 - [N437: A repeated creation gave up before the first one](bug-N437-repeated-creation-timeout.md)
-- [N438: `ok-to-stop` ignores the links of a migration's destination (open)](bug-N438-stop-with-unreachable-member-of-destination.md)
+- [N438: `ok-to-stop` ignores the links of a migration's destination](bug-N438-stop-with-unreachable-member-of-destination.md)
 - [N377: A drain alternated between two failing targets](bug-N377-drain-alternates-targets.md)
 - [N373: A salvage failed after a rename of its source](bug-N373-renamed-salvage-is-fenced.md)
 - [N387: A move ended with two active members on one server](bug-N387-move-into-shared-domain.md)
@@ -437,6 +439,8 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N470: A destination trusts one sync of a source of 5078e2d before the switchover (narrowed)](bug-N470-barrier-with-earlier-source.md)
 - [N471: A cancelled migration paused its source until etcd returned](bug-N471-cancellation-during-barrier.md)
 - [N472: Two memberships with one version kept a rebuild from completing (partly fixed)](bug-N472-forked-membership-blocks-rebuild.md)
+- [N503: A disk that failed 1% of its reads counted as healthy](bug-N503-disk-with-read-errors.md)
+- [N504: `writable_bytes` was 0 with one of three servers down](bug-N504-no-writable-bytes-with-two-servers.md)
 - [N473: A catch-up without a valid source no longer reported the damage](bug-N473-catch-up-reports-no-damage.md)
 - [N474: A new leader repeated a rebuild that the operator had completed](bug-N474-stale-controller-rebuild-key.md)
 - [N475: A former leader dropped the replicas of the next widening](bug-N475-stale-drop-of-new-replicas.md)

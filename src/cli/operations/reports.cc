@@ -182,6 +182,7 @@ Json describe_disk(const DiskReport& disk) {
       {"copied_bytes", status.copied_bytes},
       {"repaired_block_count", status.repaired_block_count},
       {"damaged_range_count", status.damaged_ranges.size()},
+      {"read_error_count", status.read_error_count},
   };
   if (!disk.status) {
     set_values_to_null(counters);
