@@ -1,5 +1,5 @@
 # Installation and the Debian package. systemd and udev also search below /usr/local.
-foreach(role agent api controller exporter server)
+foreach(role agent api controller exporter holder server)
   install(FILES systemd/firn-${role}.service DESTINATION lib/systemd/system)
   install(FILES systemd/common.conf DESTINATION lib/systemd/system/firn-${role}.service.d)
 endforeach()

@@ -4,6 +4,7 @@
 
 #include "agent/agent_probe.h"
 #include "agent/attachment_manager.h"
+#include "agent/ended_exports.h"
 #include "agent/ownership.h"
 #include "agent/registration.h"
 #include "agent/salvage_import.h"
@@ -34,6 +35,7 @@ Result<void> AgentOptions::check_shard(std::string_view volume_name) const {
 struct Agent::State {
   State(Runtime& runtime, MetadataStore& metadata, AgentOptions agent_options)
       : options(std::move(agent_options)),
+        exports(runtime),
         rpc(runtime, options.credentials),
         disks(runtime, metadata, rpc, options.volume.bulk_backlog_bytes_min),
         scheduler(runtime, options.volume.work_slice, options.volume.simulated_time_factor),
@@ -43,7 +45,9 @@ struct Agent::State {
         snapshots(environment, options, attachments),
         transfers(environment, attachments),
         salvage_reports(runtime),
-        server(runtime, options.credentials) {}
+        server(runtime, options.credentials) {
+    options.exports = &exports;
+  }
 
   template <typename Request>
   void add_handler() {
@@ -217,6 +221,7 @@ struct Agent::State {
   }
 
   AgentOptions options;
+  KeptExports exports;
   RpcClient rpc;
   DiskClient disks;
   WorkScheduler scheduler;
@@ -227,6 +232,7 @@ struct Agent::State {
   TransferService transfers;
   SalvageReports salvage_reports;
   RpcServer server;
+  TaskScope tasks;
 };
 
 Agent::Agent(Runtime& runtime, MetadataStore& metadata, AgentOptions options)
@@ -261,8 +267,18 @@ Task<Result<void>> Agent::start() {
   const AgentOptions& options = state_->options;
   FIRN_CO_RETURN_IF_ERROR(
       state_->server.listen(options.listen_address, options.shard_addresses[options.shard_index]));
+  // QEMU's main loop waits for its vhost-user messages, so they must not wait for the store.
+  if (options.uses_holder) {
+    Task<> following = state_->exports.follow_holder(
+        options.socket_directory, std::bind_front(&AgentOptions::is_in_shard, &options));
+    co_await following;
+  }
   const Result<void> registered = co_await state_->registration.register_agent();
   FIRN_CO_RETURN_IF_ERROR(registered);
+  if (options.uses_holder) {
+    state_->tasks.spawn(close_ended_exports(state_->environment.runtime,
+                                            state_->environment.metadata, state_->exports));
+  }
   const std::vector<VolumeRecord> records = co_await state_->attachments.begin_resume();
   for (const VolumeRecord& record : records) {
     state_->snapshots.resume_attachments(record);
@@ -274,7 +290,11 @@ Task<Result<void>> Agent::stop(Duration timeout) {
   // An outage of the metadata store neither fails the stop nor delays it for long. The time
   // covers the failover from a dead etcd member, and the election of a leader.
   constexpr Duration kMarkTimeout = 8s;
+  constexpr Duration kNbdRequestTimeout = 5s;
   Runtime& runtime = state_->environment.runtime;
+  const TimePoint deadline = runtime.get_time() + timeout;
+  co_await state_->exports.prepare_stop(std::min(kNbdRequestTimeout, timeout / 2));
+  timeout = deadline - runtime.get_time();
   const Result<void> saved =
       co_await run_with_timeout(runtime, timeout, state_->attachments.stop());
   const Result<void> marked = co_await run_with_timeout(

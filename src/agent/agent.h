@@ -12,6 +12,8 @@
 
 namespace firn {
 
+class KeptExports;
+
 struct AgentOptions {
   std::string name;
   RpcCredentials credentials;
@@ -26,6 +28,8 @@ struct AgentOptions {
   VolumeOptions volume;
   // Identifies the host across reboots if its address does not. Otherwise empty.
   std::string machine_id;
+  bool uses_holder = false;        // The one that listens in `socket_directory`, whenever it runs.
+  KeptExports* exports = nullptr;  // Set by the Agent.
 
   bool is_in_shard(std::string_view volume_name) const;
   // Fails with ErrorCode::Unavailable for a volume of another shard. A client sends such a request

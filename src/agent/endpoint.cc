@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "agent/frontend_factory.h"
+#include "frontend/kept_exports.h"
 
 namespace firn {
 namespace {
@@ -28,7 +28,9 @@ Endpoint::Endpoint(Runtime& runtime, const VolumeRecord& volume, const Attachmen
       is_transfer_(attachment.transfer_id != 0),
       gate_(runtime),
       order_(runtime, ClientDirectory(runtime, agent.client_directory), volume, attachment.id),
-      server_(create_frontend_server(runtime, *this, attachment.protocol, volume.id, options_)) {}
+      server_(agent.exports->create_server(
+          *this, {attachment.id, attachment.protocol, volume.name, format_id(volume.id)},
+          options_)) {}
 
 Result<void> Endpoint::listen() {
   if (is_transfer_) {

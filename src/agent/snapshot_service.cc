@@ -6,8 +6,8 @@
 #include <array>
 
 #include "agent/client_connections.h"
-#include "agent/frontend_factory.h"
 #include "base/threshold.h"
+#include "frontend/kept_exports.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -212,8 +212,8 @@ Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
     device->set_connection_observer(
         {add_connection, std::bind_front(&CrossVolumeOrder::remove_connection, clients->get()),
          std::bind_front(&CrossVolumeOrder::expect_reconnection, clients->get())});
-    auto server = create_frontend_server(
-        environment_.runtime, *device, attachment.protocol, volume.id,
+    auto server = options_.exports->create_server(
+        *device, {attachment.id, attachment.protocol, volume.name, format_id(volume.id)},
         NbdExportOptions{reply.socket_path, reply.export_name, attachment.max_connections, "",
                          environment_.options.memory_budget});
     FIRN_RETURN_IF_ERROR(server->listen());

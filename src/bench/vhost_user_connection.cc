@@ -4,6 +4,8 @@
 
 #include "bench/nbd_socket.h"
 
+#include "runtime/uring/unix_socket.h"
+
 namespace firn::bench {
 namespace {
 
@@ -49,16 +51,21 @@ Result<void> VhostUserConnection::send_request(RequestType type, const Payload& 
 
 Result<vhost_user::Message> VhostUserConnection::call_backend(RequestType type, ByteSpan payload) {
   FIRN_RETURN_IF_ERROR(vhost_user::send_message(socket_.get(), type, 0, payload));
-  vhost_user::MessageReceiver receiver;
-  for (Result<bool> is_complete = false; !*is_complete;) {
+  std::array<uint8_t, vhost_user::kMessageBytesMax> bytes{};
+  size_t size = 0;
+  for (Result<size_t> missing_size = sizeof(vhost_user::MessageHeader); *missing_size != 0;) {
     pollfd entry{.fd = socket_.get(), .events = POLLIN};
     if (::poll(&entry, 1, static_cast<int>(timeout_ / 1ms)) == 0) {
       return make_error(ErrorCode::Timeout, "no reply to request {}", std::to_underlying(type));
     }
-    is_complete = receiver.receive_part(socket_.get());
-    FIRN_RETURN_IF_ERROR(is_complete);
+    const Result<ReceivedBytes> received =
+        receive_with_descriptors(socket_.get(), std::span(bytes).subspan(size, *missing_size));
+    FIRN_RETURN_IF_ERROR(received);
+    size += received->size;
+    missing_size = vhost_user::count_missing_bytes(std::span(bytes).first(size));
+    FIRN_RETURN_IF_ERROR(missing_size);
   }
-  vhost_user::Message reply = receiver.take_message();
+  const vhost_user::Message reply = vhost_user::decode_message(bytes);
   if (reply.header.type != type) {
     return make_error(ErrorCode::Corrupt, "request {} got the reply to request {}",
                       std::to_underlying(type), std::to_underlying(reply.header.type));

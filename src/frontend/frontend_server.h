@@ -7,7 +7,8 @@
 
 namespace firn {
 
-// Destroying the server closes all connections and cancels their requests.
+// Destroying the server cancels all requests, and closes the connections unless KeptExports keeps
+// them.
 class FrontendServer {
  public:
   virtual ~FrontendServer() = default;

@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/codec.h"
 #include "frontend/nbd_handshake.h"
 #include "frontend/nbd_transmission.h"
 #include "runtime/close_detector.h"
 #include "runtime/concurrency.h"
+#include "runtime/uring/unix_socket.h"
 
 namespace firn {
 namespace {
@@ -27,15 +29,31 @@ constexpr uint32_t kAdmissionIntervalCountWhileClosing = 160;
 // A client that has received no reply for this long counts as reading none.
 constexpr Duration kReplyStallTimeout = 5s;
 
+// A connection between two processes, which may be of different releases.
+struct SuspendedState {
+  static constexpr uint32_t kVersion = 1;
+
+  uint32_t version = kVersion;
+  std::string client_id;
+  nbd::Session session;
+  Buffer partial_request;
+  FIRN_FIELDS(version, client_id, session.info.size, session.info.flags, session.structured_replies,
+              session.allocation_context, session.dirty_bitmap_context, partial_request)
+  FIRN_ADDED_FIELDS()
+};
+
 struct Connection : ListHook {
   Connection(Runtime& runtime, std::unique_ptr<Stream> base)
       : socket(dynamic_cast<const CloseDetector&>(*base)),
+        base_stream(*base),
         client_id(base->get_peer_process_id()),
         stream(runtime.enable_offload(std::move(base))) {}
 
   const CloseDetector& socket;  // `stream` owns it, and may use it on another thread.
+  Stream& base_stream;          // Likewise.
   std::string client_id;
   std::unique_ptr<Stream> stream;
+  bool is_suspending = false;
   bool has_sent_disconnect = false;
   bool is_closing = false;             // See PeerMonitor::record_disconnect.
   bool has_finished_requests = false;  // Only replies remain to be sent.
@@ -137,16 +155,27 @@ struct NbdServer::State : ConnectionList {
       co_return;
     }
     handshake_permit = Semaphore::Permit();
+    co_await run_transmission(connection, reader, *session);
+  }
 
+  Task<> continue_connection(std::unique_ptr<Stream> stream, SuspendedState state) {
+    Connection connection(runtime, std::move(stream));
+    connection.client_id = state.client_id;
+    StreamReader reader(*connection.stream, nbd::kReceiveBufferBytes);
+    reader.set_unread_bytes(std::move(state.partial_request));
+    co_await run_transmission(connection, reader, state.session);
+  }
+
+  Task<> run_transmission(Connection& connection, StreamReader& reader, nbd::Session session) {
     connections.push_back(connection);
     // Every request has finished or been cancelled before a successor can be admitted.
     TaskScope transmission;
-    transmission.spawn(serve_requests(connection, reader, *session));
+    transmission.spawn(serve_requests(connection, reader, session));
     if (!transmission.empty()) {
       co_await connection.ended.wait();
     }
     transmission.cancel();
-    device.remove_connection(client_id);
+    device.remove_connection(connection.client_id);
     --connection_count;
     connection_ended.notify_all();
     last_request_started.notify_all();
@@ -157,7 +186,18 @@ struct NbdServer::State : ConnectionList {
     nbd::Transmission transmission(runtime, *connection.stream, reader, monitor, device, session,
                                    options.memory_budget);
     const Result<void> received = co_await transmission.receive_requests();
-    if (received) {
+    if (!received && connection.is_suspending && transmission.get_partial_request()) {
+      co_await transmission.finish_requests();
+      const Result<void> sent = co_await connection.stream->wait_until_sent(0);
+      if (sent) {
+        const SuspendedState state{.client_id = connection.client_id,
+                                   .session = session,
+                                   .partial_request = *transmission.get_partial_request()};
+        keep(connection.base_stream.keep_socket_open(), encode_value(state).get_span());
+        connection.is_suspending = false;
+        co_await std::suspend_always();  // The connection keeps its slot.
+      }
+    } else if (received) {
       co_await transmission.finish_requests();
       connection.has_finished_requests = true;
       co_await connection.stream->wait_until_sent(0);
@@ -253,6 +293,7 @@ struct NbdServer::State : ConnectionList {
   std::unique_ptr<Listener> listener;
   Semaphore handshake_permits{kHandshakeCountMax};
   uint32_t connection_count = 0;
+  KeepFunction keep;
   Condition connection_ended;
   TaskScope tasks;
 };
@@ -285,6 +326,41 @@ void NbdServer::announce_size(bool may_disconnect) {
       connection.socket.stop_receiving();
     }
   }
+}
+
+void NbdServer::suspend_connections(KeepFunction keep) {
+  state_->keep = std::move(keep);
+  for (Connection& connection : state_->connections) {
+    if (!connection.is_closing && !connection.socket.has_peer_closed()) {
+      connection.is_suspending = true;
+      connection.stream->suspend_receiving();
+    }
+  }
+}
+
+bool NbdServer::is_suspending() const {
+  return std::ranges::any_of(state_->connections, &Connection::is_suspending);
+}
+
+Result<void> NbdServer::continue_connection(const FileDescriptor& socket, const Buffer& state) {
+  if (const uint32_t version = decode_value<uint32_t>(state.get_span()).value_or(0);
+      version != SuspendedState::kVersion) {
+    return make_error(ErrorCode::UnsupportedVersion, "its state has version={}: expected {}",
+                      version, SuspendedState::kVersion);
+  }
+  Result<SuspendedState> suspended = decode_value<SuspendedState>(state.get_span());
+  FIRN_RETURN_IF_ERROR(suspended);
+  Result<std::unique_ptr<Stream>> stream = state_->listener->adopt_connection(socket.get());
+  FIRN_RETURN_IF_ERROR(stream);
+  FIRN_RETURN_IF_ERROR(state_->device.add_connection(suspended->client_id));
+  // A client that has left has no reply to the requests that it has sent meanwhile.
+  if (has_poll_event(socket, 0)) {
+    state_->device.remove_connection(suspended->client_id);
+    return {};
+  }
+  ++state_->connection_count;
+  state_->tasks.spawn(state_->continue_connection(std::move(*stream), std::move(*suspended)));
+  return {};
 }
 
 uint32_t NbdServer::get_connection_count() const {

@@ -9,6 +9,7 @@
 #include "frontend/frontend_server.h"
 #include "runtime/memory_budget.h"
 #include "runtime/runtime.h"
+#include "runtime/uring/posix.h"
 
 namespace firn {
 
@@ -32,6 +33,15 @@ class NbdServer final : public FrontendServer {
   void announce_size(bool may_disconnect) override;
   // Counts the connections in the transmission phase.
   uint32_t get_connection_count() const override;
+
+  using KeepFunction = std::function<void(int socket, ByteSpan state)>;
+  // Stops receiving on the connections in the transmission phase. Once one has sent the replies to
+  // all its complete requests, `keep` gets what continue_connection() of another process needs.
+  void suspend_connections(KeepFunction keep);
+  // Whether `keep` may still be called.
+  bool is_suspending() const;
+  // Requires listen(). Duplicates `socket`.
+  Result<void> continue_connection(const FileDescriptor& socket, const Buffer& state);
 
  private:
   struct State;

@@ -26,6 +26,9 @@ Result<Request> consume_request_header(Result<Buffer> bytes) {
 Task<Result<void>> Transmission::receive_requests() {
   while (true) {
     Result<Buffer> header = co_await reader_.read(kRequestHeaderBytes);
+    if (!header) {
+      partial_request_ = reader_.get_unread_bytes();
+    }
     const Result<Request> request = consume_request_header(std::move(header));
     FIRN_CO_RETURN_IF_ERROR(request);
     if (request->command == Command::Disconnect) {
@@ -55,6 +58,10 @@ Task<Result<void>> Transmission::receive_requests() {
       Task<Result<Buffer>> receiving =
           valid ? reader_.read(payload_size) : discard_payload(payload_size);
       payload = co_await receiving;
+      if (!payload && valid) {
+        partial_request_ =
+            concatenate_buffers({encode_request(*request), reader_.get_unread_bytes()});
+      }
       FIRN_CO_RETURN_IF_ERROR(payload);
     }
     start_request(*request, std::move(*payload), std::move(*memory));

@@ -55,6 +55,9 @@ class Transmission : private DeviceConnection {
   Task<Result<void>> receive_requests();
   // Returns when the replies to all received requests are queued on the stream.
   Task<> finish_requests() { return requests_.join(); }
+  // If receive_requests() has failed only because the stream returned no more bytes: the received
+  // part of the next request.
+  const std::optional<Buffer>& get_partial_request() const { return partial_request_; }
 
  private:
   struct Usage {
@@ -88,6 +91,7 @@ class Transmission : private DeviceConnection {
   BlockDevice& device_;
   Session session_;
   Usage usage_;
+  std::optional<Buffer> partial_request_;
   MemoryPool payload_memory_;
   uint64_t bytes_since_payload_ = 0;  // Received after the latest valid write.
   uint64_t queued_reply_count_ = 0;   // At least those that are queued or still to come.

@@ -40,9 +40,12 @@ class Stream {
   virtual size_t get_queued_bytes() const = 0;
   // Returns when get_queued_bytes() is at most `queued_bytes_max`, or fails after a send error.
   virtual Task<Result<void>> wait_until_sent(size_t queued_bytes_max) = 0;
-  // The socket, for a protocol that passes descriptors and so uses neither send() nor receive().
-  // Negative if the stream has none.
-  virtual int get_descriptor() const { return -1; }
+  // Makes receive() fail once it has returned the bytes that have already left the socket, so that
+  // another process can receive the others. Sending continues.
+  virtual void suspend_receiving() {}
+  // Returns the socket, or -1 if there is none. The destructor then closes only that descriptor,
+  // and the connection lasts while a copy exists. Any thread may call it.
+  virtual int keep_socket_open() { return -1; }
   // For a Unix socket, a file name that is equal for all connections of the peer's process.
   // Processes that cannot be distinguished have the same one. Empty after a failure.
   virtual std::string get_peer_process_id() const { return "unknown"; }
@@ -56,6 +59,10 @@ class Listener {
  public:
   virtual ~Listener() = default;
   virtual Task<Result<std::unique_ptr<Stream>>> accept() = 0;
+  // Like accept(), for a socket that another process has accepted. Duplicates the descriptor.
+  virtual Result<std::unique_ptr<Stream>> adopt_connection(int /*socket*/) {
+    return make_error(ErrorCode::InvalidArgument, "the listener has no descriptors");
+  }
   // The bound address, with the assigned port if port 0 was requested.
   virtual std::string get_address() const = 0;
 };

@@ -13,6 +13,10 @@ class StreamReader {
   // Returns the next `size` bytes. The result refers to a receive buffer and keeps all of it
   // allocated, so copy bytes that are retained for long.
   Task<Result<Buffer>> read(size_t size);
+  // After a failed read: the bytes that were received and not returned.
+  Buffer get_unread_bytes() const { return buffer_.slice(begin_, end_ - begin_); }
+  // Before the first read: `bytes` precede those of the stream.
+  void set_unread_bytes(Buffer bytes) { taken_bytes_ = std::move(bytes); }
 
  private:
   // Makes room for `size` bytes from begin_.

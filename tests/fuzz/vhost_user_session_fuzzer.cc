@@ -81,7 +81,16 @@ bool run_input(ByteSpan input) {
                       {guest.file.get(), guest.settings[0].kick_event->get(), channel[0].get()});
   }
   ::shutdown(frontend.get(), SHUT_WR);
-  vhost_user::Session session(*runtime, device, std::move(backend), "serial", [] {});
+  holder::DescriptorStore store(*runtime);
+  const holder::Key key{1, 1};
+  store.store_descriptor(key, std::make_shared<FileDescriptor>(std::move(backend)));
+  store.store_descriptor(key.with_descriptor(holder::Key::kState),
+                         vhost_user::MessageJournal::create_file().value());
+  const holder::KeptConnection connection(store, key);
+  const ExportDescription description{.serial = "serial"};
+  vhost_user::Session session(*runtime, description, connection,
+                              vhost_user::MessageJournal::open(connection).value(), {}, [] {});
+  session.set_device(&device);
   const Error reason = runtime->run(session.serve_connection());
   return reason.code == ErrorCode::Closed && device.get_operation_count() > 0;
 }

@@ -20,7 +20,9 @@ def list_volume_names(cluster):
 
 def test_development_cluster_restarts_with_its_data(cluster):
     processes = cluster.list_processes()
-    assert set(processes) == {"etcd0", "controller0", *cluster.server_names, *cluster.agent_names}
+    assert set(processes) == {
+        "etcd0", "controller0", *cluster.server_names, *cluster.holder_names, *cluster.agent_names
+    }
     for name, process in processes.items():
         assert process["running"] is True and name.startswith(process["role"])
         os.kill(process["pid"], 0)

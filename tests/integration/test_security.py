@@ -61,7 +61,7 @@ def test_every_port_refuses_wrong_key_address_version_replay_and_early_request(c
                 ({"key": key, "version": 1}, b"requires version 2")]
     for process in cluster.list_processes().values():
         ports = list_listening_ports(process["pid"])
-        assert ports
+        assert bool(ports) == (process["role"] != "holder")
         for port in ports if process["role"] != "etcd" else []:
             with connect_to_port(port) as connection:
                 session = rpc_frames.Session(connection, cluster_id, key)

@@ -8,7 +8,7 @@ import time
 import pytest
 
 from support.block_io import open_export
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.polling import wait_until
 from support.units import KIB, MIB
 from support.vhost_user import LOG_BYTES, BlockRequest, VhostUserDriver, open_device
@@ -78,6 +78,7 @@ def test_migrated_guest_is_served_unless_logged_pages_were_lost(
                 wait_until(lambda: results or destination.poll_queue(1), "the write completes")
 
         # After a failed migration, the source's memory is whole.
+        source.reads_config = False
         source.connect_device(socket_path)
         assert source.run_request("flush", 0) == 0
 
@@ -126,7 +127,6 @@ def test_migrated_guest_writes_to_no_device_if_a_later_one_has_outdated_pages(
         assert cluster.get_volume_status("volume")["written_bytes"] == 0
 
 
-@mark_known_bug("N3", is_deterministic=True)
 def test_restored_guest_is_not_served_if_its_log_tag_collides(socket_path, log_file):
     with contextlib.closing(VhostUserDriver()) as driver:
         driver.connect_device(socket_path, log_file)

@@ -37,6 +37,7 @@ class DevCluster(CommandLine):
         super().__init__(self.directory / "firn.toml")
         self.server_names = [f"server{index}" for index in range(server_count)]
         self.agent_names = [f"agent{index}" for index in range(agent_count)]
+        self.holder_names = [f"holder{index}" for index in range(agent_count)]
         self.disk_names = [
             f"{server}/disk{index}"
             for server in self.server_names for index in range(disks_per_server)
@@ -83,6 +84,10 @@ class DevCluster(CommandLine):
     def inject_faults(self, fault: str, targets: list[str], *arguments: object) -> None:
         for target in targets:
             self.inject_fault(fault, target, *arguments)
+
+    def kill_holders(self) -> None:
+        """Until the next start(), the end of an agent disconnects its clients."""
+        self.inject_faults("kill", self.holder_names)
 
     def cut_all_power(self) -> None:
         """Freezes all processes first, so that none reacts to the end of another."""

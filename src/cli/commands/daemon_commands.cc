@@ -1,14 +1,29 @@
-// `firn server`, `firn agent` and `firn controller`.
+// `firn server`, `firn agent`, `firn holder` and `firn controller`.
 #include <CLI/CLI.hpp>
 
 #include "cli/commands/command_tree.h"
 #include "cli/commands/config_flags.h"
 #include "cli/daemon/daemons.h"
+#include "cli/daemon/holder_daemon.h"
 
 namespace firn {
 namespace {
 
 using DaemonFunction = Result<void> (*)(const Config&, const DevelopmentOptions&);
+
+void set_daemon_action(CLI::App& command, CommandContext& context,
+                       const std::shared_ptr<ConfigFlags>& flags,
+                       const std::function<Result<void>(const Config&)>& run_daemon) {
+  const std::string role = command.get_name();
+  set_action(command, context, [=, &context]() -> Result<CommandOutput> {
+    const auto overrides = flags->get_overrides();
+    FIRN_RETURN_IF_ERROR(overrides);
+    const auto config = load_config(context.config_path, *overrides);
+    FIRN_RETURN_IF_ERROR(config);
+    FIRN_RETURN_IF_ERROR(run_daemon(*config));
+    return CommandOutput{{{"role", role}, {"stopped", true}}, ""};
+  });
+}
 
 std::shared_ptr<ConfigFlags> add_daemon(CLI::App& app, CommandContext& context,
                                         const std::string& role, const std::string& description,
@@ -24,15 +39,21 @@ std::shared_ptr<ConfigFlags> add_daemon(CLI::App& app, CommandContext& context,
   command.add_option("--dev-fault-address", development->fault_address)->group("");
   command.add_option("--dev-ready-descriptor", development->ready_descriptor)->group("");
 
-  set_action(command, context, [=, &context]() -> Result<CommandOutput> {
-    const auto overrides = flags->get_overrides();
-    FIRN_RETURN_IF_ERROR(overrides);
-    const auto config = load_config(context.config_path, *overrides);
-    FIRN_RETURN_IF_ERROR(config);
-    FIRN_RETURN_IF_ERROR(run_daemon(*config, *development));
-    return CommandOutput{{{"role", role}, {"stopped", true}}, ""};
-  });
+  set_daemon_action(command, context, flags,
+                    [=](const Config& config) { return run_daemon(config, *development); });
   return flags;
+}
+
+void add_holder(CLI::App& app, CommandContext& context) {
+  CLI::App& command =
+      *app.add_subcommand("holder", "Keep guests connected while this host's agent restarts");
+  const auto flags = std::make_shared<ConfigFlags>(command);
+  flags->add_flag("--socket-directory", "agent.socket_directory", "That of the agent");
+  flags->add_flag("--outage-timeout", "holder.outage_timeout", "Then disconnect the guests");
+  const auto ready_descriptor = std::make_shared<int>(-1);
+  command.add_option("--dev-ready-descriptor", *ready_descriptor)->group("");
+  set_daemon_action(command, context, flags,
+                    [=](const Config& config) { return run_holder(config, *ready_descriptor); });
 }
 
 }  // namespace
@@ -50,6 +71,7 @@ void add_daemon_commands(CLI::App& app, CommandContext& context) {
   agent->add_flag("--buffer-directory", "agent.buffer_directory", "For write buffers; on tmpfs");
   agent->add_flag("--socket-directory", "agent.socket_directory", "For NBD sockets");
 
+  add_holder(app, context);
   add_daemon(app, context, "controller", "Run a controller", run_controller);
 }
 

@@ -40,13 +40,17 @@ Path get_directory(const CommandContext& context, const DevArguments& arguments)
 Json describe_processes(const DevLayout& layout) {
   Json list = Json::array();
   for (const DevProcess& process : layout.list_processes()) {
+    // Its host has not run one since its last power loss.
+    if (process.role == Role::Holder && !path_exists(layout.get_pid_path(process))) {
+      continue;
+    }
     const auto running = find_running(layout, process);
     list.push_back({{"name", process.name},
                     {"role", format_role(process.role)},
                     {"pid", running ? Json(running->get_pid()) : Json()},
                     {"running", running.has_value()},
                     {"paused", running && running->is_paused()},
-                    {"address", process.get_service_address()},
+                    {"address", layout.get_address(process)},
                     {"log", layout.get_log_path(process).string()}});
   }
   return list;

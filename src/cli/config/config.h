@@ -47,7 +47,8 @@ struct Config {
   std::string socket_directory = "/run/firn";
   std::string client_directory = "/dev/shm/firn-clients";
   Duration stop_timeout = 30s;
-  uint64_t memory_limit = 0;  // 0 selects the default.
+  Duration outage_timeout = 10min;  // Of the holder.
+  uint64_t memory_limit = 0;        // 0 selects the default.
   // The defaults of these depend on the number of processors.
   std::optional<uint32_t> send_thread_count;
   std::optional<uint32_t> read_thread_count;

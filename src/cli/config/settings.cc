@@ -287,6 +287,7 @@ Settings bind_settings(Config& config, const Path& base_directory) {
   add_section("server", bind_server_settings(config, base_directory));
   add_section("agent", bind_daemon_settings(config.agent));
   add_section("agent", bind_agent_settings(config, base_directory));
+  add_section("holder", {{"outage_timeout", bind_duration(config.outage_timeout, 0s)}});
   add_section("controller", bind_daemon_settings(config.controller));
   add_section("controller", bind_controller_settings(config.control));
   add_section("exporter", {{"listen", bind_daemon_settings(config.exporter).at("listen")},

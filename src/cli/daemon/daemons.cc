@@ -315,7 +315,8 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
                              .socket_directory = config.socket_directory,
                              .client_directory = *client_directory,
                              .volume = volume_options,
-                             .machine_id = machine_id};
+                             .machine_id = machine_id,
+                             .uses_holder = true};
         return std::make_unique<AgentShard>(context, std::move(options), config.stop_timeout);
       });
 }

@@ -177,7 +177,13 @@ Result<void> restart_dev_process(DevLayout& layout, const std::string& name) {
   }
   const DevProcess process = *layout.find_process(name);
   FIRN_RETURN_IF_ERROR(kill_process(layout, process));
-  return start_processes(layout, {process}, std::move(*lock));
+  std::vector<DevProcess> processes{process};
+  // The host boots after a power loss. A holder that was killed alone stays down.
+  if (process.role == Role::Agent &&
+      !path_exists(layout.get_pid_path(layout.get_partner(process)))) {
+    processes.insert(processes.begin(), layout.get_partner(process));
+  }
+  return start_processes(layout, processes, std::move(*lock));
 }
 
 Result<void> stop_dev_cluster(const DevLayout& layout) {
@@ -186,7 +192,7 @@ Result<void> stop_dev_cluster(const DevLayout& layout) {
   if (const auto saved = save_volumes(layout); !saved) {
     fmt::print(stderr, "Not every volume was detached: {}\n", saved.error().message);
   }
-  for (const Role role : {Role::Agent, Role::Controller, Role::Server, Role::Etcd}) {
+  for (const Role role : {Role::Holder, Role::Agent, Role::Controller, Role::Server, Role::Etcd}) {
     FIRN_RETURN_IF_ERROR(stop_processes(layout, role, kStopTimeout));
   }
   if (!owns_port_block(layout)) {

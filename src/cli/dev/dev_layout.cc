@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/dev/process.h"
+#include "frontend/holder/protocol.h"
 
 namespace firn {
 
@@ -34,7 +35,7 @@ std::vector<std::string> get_etcd_command_line(const Path& directory, const DevP
 }  // namespace
 
 const char* format_role(Role role) {
-  constexpr std::array kNames = {"etcd", "controller", "agent", "server"};
+  constexpr std::array kNames = {"etcd", "controller", "holder", "agent", "server"};
   return kNames.at(std::to_underlying(role));
 }
 
@@ -84,12 +85,13 @@ std::vector<DevProcess> DevLayout::list_processes() const {
         const std::string name = fmt::format("disk{}", process.disks.size());
         process.disks.push_back({name, directory / process.name / (name + ".img")});
       }
+      next_port += process.get_port_count();
       processes.push_back(std::move(process));
-      next_port += 1 + thread_count;
     }
   };
   add_processes(Role::Etcd, 1, 1);
   add_processes(Role::Controller, 1, 1);
+  add_processes(Role::Holder, parameters.agent_count, 1);
   add_processes(Role::Agent, parameters.agent_count, parameters.agent_thread_count);
   add_processes(Role::Server, parameters.server_count, parameters.server_thread_count);
   return processes;
@@ -105,9 +107,21 @@ Result<DevProcess> DevLayout::find_process(const std::string& name) const {
                     name);
 }
 
+DevProcess DevLayout::get_partner(const DevProcess& process) const {
+  const std::string index = process.name.substr(std::string_view(format_role(process.role)).size());
+  const Role role = process.role == Role::Agent ? Role::Holder : Role::Agent;
+  return find_process(format_role(role) + index).value();
+}
+
+std::string DevLayout::get_address(const DevProcess& process) const {
+  return process.role == Role::Holder
+             ? holder::get_holder_path(get_socket_directory(get_partner(process)))
+             : process.get_service_address();
+}
+
 uint32_t DevLayout::get_port_count() const {
   const DevProcess last = list_processes().back();
-  return last.first_port + 1 + last.thread_count - parameters.first_port;
+  return last.first_port + last.get_port_count() - parameters.first_port;
 }
 
 std::vector<std::string> DevLayout::get_command_line(const DevProcess& process) const {
@@ -120,6 +134,12 @@ std::vector<std::string> DevLayout::get_command_line(const DevProcess& process) 
   const auto add_option = [&arguments](const char* flag, std::string value) {
     arguments.insert(arguments.end(), {flag, std::move(value)});
   };
+  if (process.role == Role::Holder) {
+    add_option("--config", get_config_path());
+    add_option("--socket-directory", get_socket_directory(get_partner(process)));
+    add_option("--dev-ready-descriptor", std::to_string(kReadyDescriptor));
+    return arguments;
+  }
   add_option("--name", process.name);
   add_option("--config", get_config_path());
   add_option("--listen", process.get_service_address());

@@ -20,7 +20,7 @@ struct DevParameters {
   uint32_t first_port = 0;
 };
 
-enum class Role : uint8_t { Etcd, Controller, Agent, Server };
+enum class Role : uint8_t { Etcd, Controller, Holder, Agent, Server };
 const char* format_role(Role role);
 
 struct DevDisk {
@@ -28,7 +28,8 @@ struct DevDisk {
   Path path;
 };
 
-// The first port serves fault commands (for etcd: peers); the others serve one thread each.
+// The first port serves fault commands (for etcd: peers); the others serve one thread each. A
+// holder has no port.
 struct DevProcess {
   std::string name;
   Role role = Role::Etcd;
@@ -36,6 +37,8 @@ struct DevProcess {
   uint32_t thread_count = 1;
   std::vector<DevDisk> disks;
 
+  uint32_t get_port_count() const { return role == Role::Holder ? 0 : 1 + thread_count; }
+  bool accepts_fault_commands() const { return role != Role::Etcd && role != Role::Holder; }
   std::string get_fault_address() const;
   std::string get_service_address(uint32_t thread_index = 0) const;
 };
@@ -48,10 +51,13 @@ struct DevLayout {
   static Result<DevLayout> load(const Path& directory);
   Result<void> save() const;
 
-  // In start order: etcd, the controller, agents, servers.
+  // In start order: etcd, the controller, holders, agents, servers.
   std::vector<DevProcess> list_processes() const;
   Result<DevProcess> find_process(const std::string& name) const;
+  // Returns the holder of an agent, or the agent of a holder.
+  DevProcess get_partner(const DevProcess& process) const;
   uint32_t get_port_count() const;
+  std::string get_address(const DevProcess& process) const;
   std::vector<std::string> get_command_line(const DevProcess& process) const;
   // Returns the keys of DIR/firn.toml that follow from the ports.
   std::vector<ConfigOverride> get_address_settings() const;

@@ -69,6 +69,10 @@ Result<void> send_faults(const DevLayout& layout, const std::vector<DevProcess>&
                          const InjectFaultRequest& request) {
   FIRN_RETURN_IF_ERROR(check_faults_enabled(layout));
   for (const DevProcess& process : processes) {
+    if (process.role == Role::Holder) {
+      return make_error(ErrorCode::InvalidArgument, "{} uses no network; pause or kill it instead",
+                        process.name);
+    }
     const auto running = get_running(layout, process);
     FIRN_RETURN_IF_ERROR(running);
     if (running->is_paused()) {
@@ -88,7 +92,7 @@ std::vector<DevProcess> list_responsive_daemons(const DevLayout& layout) {
   std::vector<DevProcess> processes = layout.list_processes();
   std::erase_if(processes, [&](const DevProcess& process) {
     const auto running = find_running(layout, process);
-    return process.role == Role::Etcd || !running || running->is_paused();
+    return !process.accepts_fault_commands() || !running || running->is_paused();
   });
   return processes;
 }
@@ -175,6 +179,11 @@ Result<PowerLossSummary> cut_power(const DevLayout& layout, const std::string& n
     FIRN_RETURN_IF_ERROR(check_faults_enabled(layout));
   }
   FIRN_RETURN_IF_ERROR(kill_process(layout, *process));
+  if (process->role == Role::Agent) {
+    const DevProcess holder = layout.get_partner(*process);
+    FIRN_RETURN_IF_ERROR(kill_process(layout, holder));
+    FIRN_RETURN_IF_ERROR(remove_path(layout.get_pid_path(holder)));
+  }
   FIRN_RETURN_IF_ERROR(remove_path(layout.get_saved_buffer_directory(*process)));
   if (owns_port_block(layout)) {
     FIRN_RETURN_IF_ERROR(remove_path(layout.get_buffer_directory(*process)));
@@ -279,7 +288,7 @@ Result<void> heal_faults(const DevLayout& layout) {
     const Path marker_path = layout.get_marker_path(process);
     if (process.role == Role::Etcd && path_exists(marker_path)) {
       FIRN_RETURN_IF_ERROR(resume_process(layout, process.name));
-    } else if (process.role != Role::Etcd && layout.parameters.faults_enabled) {
+    } else if (process.accepts_fault_commands() && layout.parameters.faults_enabled) {
       FIRN_RETURN_IF_ERROR(write_file(marker_path, "", 0644, SyncMode::Unsynced));
     }
   }

@@ -51,7 +51,7 @@ bool is_disk_locked(const DevDisk& disk) {
 // The kernel closes the files of an io_uring some time after its process has exited.
 Result<void> wait_until_released(const DevProcess& process) {
   const TimePoint deadline = get_steady_time() + kExitTimeout;
-  while (!are_ports_free(process.first_port, 1 + process.thread_count) ||
+  while (!are_ports_free(process.first_port, process.get_port_count()) ||
          std::ranges::any_of(process.disks, is_disk_locked)) {
     if (get_steady_time() >= deadline) {
       return make_error(
@@ -211,6 +211,13 @@ Result<void> start_processes(const DevLayout& layout, const std::vector<DevProce
       if (const auto ready = client->runtime->run(wait_for_etcd(*client, *process)); !ready) {
         return make_start_error(layout, description, ready.error());
       }
+    }
+    // Its agent must find it at the first attempt.
+    if (description.role == Role::Holder) {
+      if (const auto line = process->read_ready_line(kStartTimeout); !line) {
+        return make_start_error(layout, description, line.error());
+      }
+      continue;
     }
     started_processes.push_back({description, std::move(*process)});
   }

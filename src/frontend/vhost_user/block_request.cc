@@ -92,20 +92,20 @@ BlockRequest parse_operation(const virtio_blk_outhdr& header, DescriptorChain& c
 }  // namespace
 
 // Without VIRTIO_BLK_F_CONFIG_WCE, VIRTIO_BLK_F_FLUSH means a write-back cache that stays on.
-uint64_t get_block_features(const BlockDevice& device) {
+uint64_t get_block_features(bool is_read_only) {
   const uint64_t features =
       make_feature_mask(VIRTIO_F_VERSION_1) | make_feature_mask(VIRTIO_RING_F_INDIRECT_DESC) |
       make_feature_mask(VIRTIO_RING_F_EVENT_IDX) | make_feature_mask(VIRTIO_BLK_F_SIZE_MAX) |
       make_feature_mask(VIRTIO_BLK_F_SEG_MAX) | make_feature_mask(VIRTIO_BLK_F_BLK_SIZE) |
       make_feature_mask(VIRTIO_BLK_F_FLUSH) | make_feature_mask(VIRTIO_BLK_F_MQ);
-  return features | (device.is_read_only() ? make_feature_mask(VIRTIO_BLK_F_RO)
-                                           : make_feature_mask(VIRTIO_BLK_F_DISCARD) |
-                                                 make_feature_mask(VIRTIO_BLK_F_WRITE_ZEROES));
+  return features | (is_read_only ? make_feature_mask(VIRTIO_BLK_F_RO)
+                                  : make_feature_mask(VIRTIO_BLK_F_DISCARD) |
+                                        make_feature_mask(VIRTIO_BLK_F_WRITE_ZEROES));
 }
 
-virtio_blk_config make_block_config(const BlockDevice& device) {
+virtio_blk_config make_block_config(uint64_t size_bytes) {
   virtio_blk_config config{};
-  config.capacity = device.get_size() / kSectorBytes;
+  config.capacity = size_bytes / kSectorBytes;
   config.size_max = kSegmentBytesMax;
   config.seg_max = kSegmentCountMax;
   config.blk_size = kSectorBytes;

@@ -20,8 +20,8 @@ struct BlockRequest {
   uint8_t* status_byte = nullptr;
 };
 
-uint64_t get_block_features(const BlockDevice& device);
-virtio_blk_config make_block_config(const BlockDevice& device);
+uint64_t get_block_features(bool is_read_only);
+virtio_blk_config make_block_config(uint64_t size_bytes);
 
 // Leaves only the data in `chain`. Fails if the chain has no room for a header or a status.
 Result<BlockRequest> parse_block_request(DescriptorChain& chain, const BlockDevice& device);

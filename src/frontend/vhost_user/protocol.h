@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/codec.h"
 #include "runtime/uring/posix.h"
 
 namespace firn::vhost_user {
@@ -58,6 +59,7 @@ inline constexpr uint32_t kFlagNeedsReply = 8;
 
 // The payload of SetQueueKick, SetQueueCall and SetQueueError has 8 bits for the queue index.
 inline constexpr uint32_t kQueueCountMax = 256;
+inline constexpr uint64_t kQueueHasNoDescriptor = 0x100;
 inline constexpr uint32_t kRegionCountMax = 8;
 inline constexpr uint32_t kConfigBytesMax = 256;
 
@@ -80,6 +82,8 @@ struct QueueAddresses {
   uint64_t used_ring = 0;
   uint64_t available_ring = 0;
   uint64_t used_ring_guest_address = 0;
+  FIRN_FIELDS(queue_index, flags, descriptor_table, used_ring, available_ring,
+              used_ring_guest_address)
 };
 
 struct MemoryRegion {
@@ -88,6 +92,7 @@ struct MemoryRegion {
   uint64_t frontend_address = 0;
   uint64_t file_offset = 0;
   bool operator==(const MemoryRegion&) const = default;
+  FIRN_FIELDS(guest_address, size, frontend_address, file_offset)
 };
 
 // A message may omit the unused regions.
@@ -100,6 +105,7 @@ struct MemoryTable {
 struct LogRange {
   uint64_t size = 0;
   uint64_t file_offset = 0;
+  FIRN_FIELDS(size, file_offset)
 };
 
 // A message has only `size` bytes of the content.
@@ -123,34 +129,23 @@ struct Message {
 
   MessageHeader header;
   std::array<uint8_t, sizeof(ConfigRange)> payload{};
-  std::vector<FileDescriptor> descriptors;
 };
+inline constexpr size_t kMessageBytesMax = sizeof(Message);
 
 template <typename T>
 ByteSpan get_object_bytes(const T& value) {
   return {reinterpret_cast<const uint8_t*>(&value), sizeof(value)};
 }
 
+Buffer encode_message(RequestType type, uint32_t flags, ByteSpan payload);
 // Sends at most one descriptor. Does not block: a peer that leaves the socket full is an error.
 Result<void> send_message(int socket, RequestType type, uint32_t flags, ByteSpan payload,
                           int descriptor = -1);
 
-// Assembles the messages of one socket.
-class MessageReceiver {
- public:
-  // Receives without blocking, and returns whether take_message() has a whole message.
-  Result<bool> receive_part(int socket);
-  Message take_message() {
-    received_size_ = 0;
-    return std::exchange(message_, {});
-  }
-
- private:
-  // Returns 0 if no byte is available.
-  Result<size_t> receive_bytes(int socket, std::span<uint8_t> destination);
-
-  Message message_;
-  size_t received_size_ = 0;
-};
+// Returns how many bytes complete the header of `prefix`, or else its payload. Receive no more than
+// that, because descriptors belong to the bytes that they came with.
+Result<size_t> count_missing_bytes(ByteSpan prefix);
+// `bytes` has at most kMessageBytesMax bytes.
+Message decode_message(ByteSpan bytes);
 
 }  // namespace firn::vhost_user

@@ -56,8 +56,8 @@ Segments split_segments(Segments& segments, size_t size) {
 }  // namespace
 
 void QueueSettings::send_interrupt() const {
-  if (call_event.is_open()) {
-    signal_event(call_event);
+  if (call_event) {
+    signal_event(*call_event);
   }
 }
 

@@ -24,7 +24,7 @@ struct QueueSettings {
   uint32_t size = 0;
   QueueAddresses addresses;
   std::shared_ptr<FileDescriptor> kick_event;  // Set while the queue is started.
-  FileDescriptor call_event;
+  std::shared_ptr<FileDescriptor> call_event;  // May be null.
   bool is_enabled = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include <atomic>
 #include <mutex>
@@ -23,6 +24,12 @@ constexpr Duration kDeviceStartPollInterval = 1ms;
 template <typename T>
 Buffer make_reply(const T& value) {
   return Buffer::copy_from(get_object_bytes(value));
+}
+
+static_assert(kReceivedDescriptorsMax == kRegionCountMax);
+
+bool has_queue_descriptor(const Message& message) {
+  return (message.get_payload<uint64_t>() & kQueueHasNoDescriptor) == 0;
 }
 
 // Returns nothing if the request is not supported.
@@ -58,15 +65,6 @@ std::optional<size_t> get_payload_bytes_min(RequestType type) {
   return std::nullopt;
 }
 
-// Returns a closed descriptor if the message has none.
-FileDescriptor take_descriptor(Message& message) {
-  if (message.descriptors.empty()) {
-    return FileDescriptor();
-  }
-  ::fcntl(message.descriptors.front().get(), F_SETFL, O_NONBLOCK);
-  return std::move(message.descriptors.front());
-}
-
 }  // namespace
 
 struct Session::FrontendState {
@@ -86,21 +84,75 @@ struct Session::FrontendState {
   std::atomic<bool> has_outdated_memory = false;
 };
 
-Session::Session(Runtime& runtime, BlockDevice& device, FileDescriptor socket, std::string serial,
-                 std::function<void()> handle_outdated_memory, const std::string& client_id)
+Session::Session(Runtime& runtime, const ExportDescription& description,
+                 holder::KeptConnection connection, MessageJournal journal, SessionState state,
+                 std::function<void()> handle_outdated_memory)
     : runtime_(runtime),
-      device_(device),
-      socket_(std::make_shared<FileDescriptor>(std::move(socket))),
-      serial_(std::move(serial)),
+      description_(description),
+      connection_(std::move(connection)),
+      journal_(std::move(journal)),
+      state_(std::move(state)),
       handle_outdated_memory_(std::move(handle_outdated_memory)),
-      frontend_(FrontendState::find_or_create(client_id)),
-      memory_(runtime.get_boot_id()) {
-  ++frontend_->unstarted_count;
+      frontend_(FrontendState::find_or_create(state_.client_id)),
+      other_devices_deadline_(runtime.get_time() + kDeviceStartTimeout),
+      memory_(runtime.get_boot_id()),
+      is_restored_(state_.has_started) {
+  if (!state_.has_started) {
+    ++frontend_->unstarted_count;
+  }
+  if (const Result<void> restored = restore_state(); !restored) {
+    end_connection(restored.error());
+  }
 }
 
 Session::~Session() {
-  if (!has_started_) {
+  if (!state_.has_started) {
     --frontend_->unstarted_count;
+  }
+}
+
+Result<void> Session::restore_state() {
+  if (state_.has_outdated_memory) {
+    frontend_->has_outdated_memory = true;
+  }
+  const std::set<DescriptorId> descriptor_ids = state_.list_descriptor_ids();
+  for (const DescriptorId id : descriptor_ids) {
+    if (!connection_.find_descriptor(id)) {
+      return make_error(ErrorCode::NotFound, "the holder has not kept descriptor {}", id);
+    }
+  }
+  connection_.release_descriptors_except(descriptor_ids);
+  FIRN_RETURN_IF_ERROR(map_regions());
+  if (state_.log_file_id != 0) {
+    FIRN_RETURN_IF_ERROR(map_log());
+  }
+  memory_.set_logging((state_.features & kFeatureLogAll) != 0);
+  FIRN_RETURN_IF_ERROR(journal_.finish_step());
+  if (state_.is_blocked) {
+    handle_outdated_memory_();
+  }
+  if (state_.has_started && state_.may_be_paused) {
+    tasks_.spawn(watch_for_paused_guest());
+  }
+  start_processor(/*accepts_disabled_queues=*/false);
+  return {};
+}
+
+void Session::commit_state() {
+  // After the end, the latest step may be unfinished.
+  if (!end_reason_) {
+    FIRN_CHECK(journal_.commit_step(state_, 0, {}).has_value());
+  }
+}
+
+void Session::set_device(BlockDevice* device) {
+  processor_.reset();
+  delayed_start_.cancel();
+  device_ = device;
+  if (device_ != nullptr) {
+    state_.is_admitted = true;
+    commit_state();
+    start_processor(/*accepts_disabled_queues=*/false);
   }
 }
 
@@ -109,55 +161,94 @@ Task<Error> Session::serve_connection() {
   while (!end_reason_) {
     co_await ended_.wait();
   }
+  // The mappings then have the last references to the guest's memory, and free it gradually.
+  processor_.reset();
+  connection_.release_descriptors_except({});
   co_return *end_reason_;
 }
 
 Task<> Session::receive_messages() {
-  MessageReceiver receiver;
+  const SharedDescriptor socket = connection_.get_socket();
   while (!end_reason_) {
-    Task<> readable = runtime_.wait_until_readable(socket_, socket_->get());
+    Task<> readable = runtime_.wait_until_readable(socket, socket->get());
     co_await readable;
-    const Result<bool> is_complete = receiver.receive_part(socket_->get());
-    if (!is_complete) {
-      end_connection(is_complete.error());
-    } else if (*is_complete) {
-      if (const Result<void> answered = answer_message(receiver.take_message()); !answered) {
-        end_connection(answered.error());
-      }
+    Result<bool> has_received = true;
+    do {
+      has_received = receive_part();
+    } while (has_received.value_or(false) && !state_.message_bytes.empty());
+    if (!has_received) {
+      end_connection(has_received.error());
     }
   }
 }
 
-Result<void> Session::answer_message(Message message) {
+Result<bool> Session::receive_part() {
+  std::vector<uint8_t>& bytes = state_.message_bytes;
+  std::array<uint8_t, kMessageBytesMax> part{};
+  Result<size_t> missing_size = count_missing_bytes(bytes);
+  FIRN_RETURN_IF_ERROR(missing_size);
+  Result<ReceivedBytes> peeked = receive_with_descriptors(
+      connection_.get_socket()->get(), std::span(part).first(*missing_size), MSG_PEEK);
+  FIRN_RETURN_IF_ERROR(peeked);
+  if (peeked->size == 0 || end_reason_) {
+    return false;
+  }
+  // Descriptors come with the first byte of a message. A peek that meets none returns those of a
+  // later message, so only the message itself tells whether it has any.
+  if (!bytes.empty()) {
+    peeked->descriptors.clear();
+  } else if (peeked->has_lost_descriptors) {
+    return make_error(
+        ErrorCode::Corrupt,
+        "a message has more than {} descriptors, or the limit of open files is reached",
+        kRegionCountMax);
+  }
+  for (FileDescriptor& descriptor : peeked->descriptors) {
+    state_.message_descriptor_ids.push_back(state_.next_descriptor_id);
+    connection_.store_descriptor(state_.next_descriptor_id++, std::move(descriptor));
+  }
+  std::ranges::copy(std::span(part).first(peeked->size), std::back_inserter(bytes));
+  missing_size = count_missing_bytes(bytes);
+  FIRN_RETURN_IF_ERROR(missing_size);
+  if (*missing_size != 0) {
+    FIRN_RETURN_IF_ERROR(journal_.commit_step(state_, peeked->size, {}));
+    return true;
+  }
+  const Result<Buffer> reply = answer_message(decode_message(std::exchange(bytes, {})));
+  FIRN_RETURN_IF_ERROR(reply);
+  state_.message_descriptor_ids.clear();
+  FIRN_RETURN_IF_ERROR(journal_.commit_step(state_, peeked->size, reply->get_span()));
+  connection_.release_descriptors_except(state_.list_descriptor_ids());
+  delayed_start_.cancel();
+  if (!processor_) {
+    start_processor(/*accepts_disabled_queues=*/false);
+  }
+  return true;
+}
+
+Result<Buffer> Session::answer_message(const Message& message) {
   const MessageHeader& header = message.header;
-  has_received_message_ = true;
+  state_.has_received_message = true;
   if (const std::optional<size_t> size_min = get_payload_bytes_min(header.type);
       !size_min || header.payload_size < *size_min) {
     return make_error(ErrorCode::Corrupt, "unsupported message: request={} payload_size={}",
                       std::to_underlying(header.type), header.payload_size);
   }
   // QEMU waits for this reply after it has started the queues, and before it runs the guest.
-  if (header.type == RequestType::GetStatus && has_outdated_memory_) {
+  if (header.type == RequestType::GetStatus && state_.has_outdated_memory) {
+    state_.is_blocked = true;
     handle_outdated_memory_();
-    return {};
+    return Buffer();
   }
   Result<Reply> reply = handle_message(message);
   FIRN_RETURN_IF_ERROR(reply);
   if (!*reply && (header.flags & kFlagNeedsReply) != 0) {
     *reply = make_reply(uint64_t{0});
   }
-  if (*reply) {
-    FIRN_RETURN_IF_ERROR(
-        send_message(socket_->get(), header.type, kFlagReply, (*reply)->get_span()));
-  }
-  delayed_start_.cancel();
-  if (!processor_) {
-    start_processor(/*accepts_disabled_queues=*/false);
-  }
-  return {};
+  return *reply ? encode_message(header.type, kFlagReply, (*reply)->get_span()) : Buffer();
 }
 
-Result<Session::Reply> Session::handle_message(Message& message) {
+Result<Session::Reply> Session::handle_message(const Message& message) {
   switch (message.header.type) {
     case RequestType::GetFeatures:
       return make_reply(get_offered_features());
@@ -168,24 +259,27 @@ Result<Session::Reply> Session::handle_message(Message& message) {
     case RequestType::GetConfig:
       return read_config(message);
     case RequestType::GetStatus:
-      return make_reply(device_status_);
+      return make_reply(state_.device_status);
     case RequestType::SetStatus:
-      device_status_ = message.get_payload<uint64_t>();
+      state_.device_status = message.get_payload<uint64_t>();
       return Reply();
     case RequestType::SetBackendChannel:
-      backend_channel_ = take_descriptor(message);
+      state_.backend_channel_id = take_descriptor();
       return Reply();
     case RequestType::SetQueueCall: {
-      QueueSettings& queue = queues_[message.get_payload<uint8_t>()];
-      queue.call_event = take_descriptor(message);
+      const auto queue_index = message.get_payload<uint8_t>();
+      const DescriptorId call_id = has_queue_descriptor(message) ? take_descriptor() : 0;
+      get_queue(queue_index).call_id = call_id;
       // The front end may no longer watch the descriptor that got the latest interrupt.
-      if (processor_) {
-        queue.send_interrupt();
+      if (const auto started = started_queues_.find(queue_index);
+          processor_ && started != started_queues_.end()) {
+        started->second.call_event = connection_.find_descriptor(call_id);
+        started->second.send_interrupt();
       }
       return Reply();
     }
     case RequestType::SetOwner:
-      has_owner_ = true;
+      state_.has_owner = true;
       return Reply();
     case RequestType::SetProtocolFeatures:
     case RequestType::SetQueueError:
@@ -197,39 +291,46 @@ Result<Session::Reply> Session::handle_message(Message& message) {
   }
 }
 
-Result<Session::Reply> Session::change_settings(Message& message) {
+Result<Session::Reply> Session::change_settings(const Message& message) {
   switch (message.header.type) {
     case RequestType::SetFeatures:
-      features_ = message.get_payload<uint64_t>() & get_offered_features();
-      memory_.set_logging((features_ & kFeatureLogAll) != 0);
+      state_.features = message.get_payload<uint64_t>() & get_offered_features();
+      memory_.set_logging((state_.features & kFeatureLogAll) != 0);
       return Reply();
-    case RequestType::SetMemoryTable:
-      return set_memory_table(message);
-    case RequestType::SetLogBase:
-      FIRN_RETURN_IF_ERROR(
-          memory_.set_log(take_descriptor(message), message.get_payload<LogRange>()));
-      return make_reply(uint64_t{0});
-    case RequestType::SetQueueKick: {
-      FileDescriptor event = take_descriptor(message);
-      if (!event.is_open()) {
-        return make_error(ErrorCode::Corrupt, "a queue has no kick descriptor");
+    case RequestType::SetMemoryTable: {
+      const auto table = message.get_payload<MemoryTable>();
+      if (table.region_count != state_.message_descriptor_ids.size()) {
+        return make_error(ErrorCode::Corrupt, "a memory table has {} regions and {} descriptors",
+                          table.region_count, state_.message_descriptor_ids.size());
       }
-      queues_[message.get_payload<uint8_t>()].kick_event =
-          std::make_shared<FileDescriptor>(std::move(event));
+      state_.regions.assign(table.regions.begin(), table.regions.begin() + table.region_count);
+      state_.region_file_ids = state_.message_descriptor_ids;
+      FIRN_RETURN_IF_ERROR(map_regions());
       return Reply();
     }
+    case RequestType::SetLogBase:
+      state_.log_range = message.get_payload<LogRange>();
+      state_.log_file_id = take_descriptor();
+      FIRN_RETURN_IF_ERROR(map_log());
+      return make_reply(uint64_t{0});
+    case RequestType::SetQueueKick:
+      if (!has_queue_descriptor(message) || state_.message_descriptor_ids.empty()) {
+        return make_error(ErrorCode::Corrupt, "a queue has no kick descriptor");
+      }
+      get_queue(message.get_payload<uint8_t>()).kick_id = take_descriptor();
+      return Reply();
     default:
       return change_queue(message);
   }
 }
 
-Result<Session::Reply> Session::change_queue(Message& message) {
+Result<Session::Reply> Session::change_queue(const Message& message) {
   const auto [queue_index, value] = message.get_payload<QueueValue>();
   if (queue_index >= kQueueCountMax) {
     return make_error(ErrorCode::Corrupt, "queue_index={} is not below {}", queue_index,
                       kQueueCountMax);
   }
-  QueueSettings& queue = queues_[queue_index];
+  QueueState& queue = get_queue(queue_index);
   switch (message.header.type) {
     case RequestType::SetQueueSize:
       queue.size = value;
@@ -242,8 +343,9 @@ Result<Session::Reply> Session::change_queue(Message& message) {
       return Reply();
     default:
       FIRN_CHECK(message.header.type == RequestType::GetQueueBase);
-      has_stopped_queue_ = true;
-      if (std::exchange(queue.kick_event, nullptr) && memory_.is_ready()) {
+      state_.may_be_paused = false;
+      if (std::exchange(queue.kick_id, 0) != 0 && memory_.is_ready() &&
+          !state_.has_outdated_memory) {
         Virtqueue::clear_log_tag(memory_, queue.addresses);
       }
       // The used index, which QEMU also assumes when a back end dies.
@@ -267,82 +369,129 @@ Result<Session::Reply> Session::read_config(const Message& message) {
                       range.offset, range.size);
   }
   std::array<uint8_t, kConfigBytesMax> content{};
-  const virtio_blk_config config = make_block_config(device_);
+  const virtio_blk_config config = make_block_config(get_size());
   copy_bytes(get_object_bytes(config), content.data());
   copy_bytes(std::span(content).subspan(range.offset, range.size), range.content.data());
-  frontend_size_ = device_.get_size();
+  state_.frontend_size = get_size();
   return make_reply(range).slice(0, ConfigRange::kHeaderBytes + range.size);
 }
 
-Result<Session::Reply> Session::set_memory_table(const Message& message) {
-  const auto table = message.get_payload<MemoryTable>();
-  if (table.region_count != message.descriptors.size()) {
-    return make_error(ErrorCode::Corrupt, "a memory table has {} regions and {} descriptors",
-                      table.region_count, message.descriptors.size());
+Result<void> Session::map_regions() {
+  std::vector<FileDescriptor> files;
+  files.reserve(state_.region_file_ids.size());
+  for (const DescriptorId id : state_.region_file_ids) {
+    files.push_back(duplicate_descriptor(connection_.find_descriptor(id)->get()));
   }
-  FIRN_RETURN_IF_ERROR(
-      memory_.set_regions(std::span(table.regions).first(table.region_count), message.descriptors));
-  return Reply();
+  return memory_.set_regions(state_.regions, files);
+}
+
+Result<void> Session::map_log() {
+  const SharedDescriptor file = connection_.find_descriptor(state_.log_file_id);
+  if (!file) {
+    return make_error(ErrorCode::Corrupt, "the log has no descriptor");
+  }
+  return memory_.set_log(*file, state_.log_range);
+}
+
+DescriptorId Session::take_descriptor() const {
+  if (state_.message_descriptor_ids.empty()) {
+    return 0;
+  }
+  const DescriptorId id = state_.message_descriptor_ids.front();
+  ::fcntl(connection_.find_descriptor(id)->get(), F_SETFL, O_NONBLOCK);
+  return id;
+}
+
+QueueState& Session::get_queue(size_t queue_index) {
+  state_.queues.resize(std::max(state_.queues.size(), queue_index + 1));
+  return state_.queues[queue_index];
+}
+
+uint64_t Session::get_size() const {
+  return device_ != nullptr ? device_->get_size() : description_.size_bytes;
 }
 
 uint64_t Session::get_offered_features() const {
-  return get_block_features(device_) | kFeatureProtocolFeatures | kFeatureLogAll;
+  return get_block_features(description_.is_read_only) | kFeatureProtocolFeatures | kFeatureLogAll;
 }
 
 // QEMU starts all queues and then enables them. Waiting for the last one avoids repeating the
 // pending requests after each message.
 void Session::start_processor(bool accepts_disabled_queues) {
-  std::vector<const QueueSettings*> started_queues;
+  started_queues_.clear();
+  std::vector<const QueueSettings*> queues;
   size_t enabled_count = 0;
-  for (const auto& [queue_index, queue] : queues_) {
-    if (queue.kick_event) {
-      started_queues.push_back(&queue);
-      enabled_count += queue.admits_requests(features_) ? 1 : 0;
+  for (uint32_t index = 0; index < state_.queues.size(); ++index) {
+    if (const QueueState& queue = state_.queues[index]; queue.kick_id != 0) {
+      started_queues_[index] = {queue.size, queue.addresses,
+                                connection_.find_descriptor(queue.kick_id),
+                                connection_.find_descriptor(queue.call_id), queue.is_enabled};
+      queues.push_back(&started_queues_[index]);
+      enabled_count += queues.back()->admits_requests(state_.features) ? 1 : 0;
     }
   }
-  if (enabled_count == 0 || !memory_.is_ready()) {
+  if (end_reason_ || enabled_count == 0 || !memory_.is_ready()) {
     return;
   }
-  if (enabled_count < started_queues.size() && !accepts_disabled_queues) {
+  if (enabled_count < queues.size() && !accepts_disabled_queues) {
     delayed_start_.spawn(start_after_delay(kQueueEnablingTimeout));
-  } else {
-    // A previous connection may have logged pages, and QEMU discards its log without reading it.
-    if (!std::exchange(has_started_, true)) {
-      memory_.mark_all_dirty();
-      has_outdated_memory_ = std::ranges::any_of(started_queues, [&](const QueueSettings* queue) {
-        return Virtqueue::has_foreign_log_tag(memory_, queue->addresses);
+    return;
+  }
+  if (!state_.has_started) {
+    record_first_start();
+  }
+  if (state_.has_outdated_memory || device_ == nullptr) {
+    return;
+  }
+  if (must_wait_for_other_devices()) {
+    delayed_start_.spawn(start_after_delay(kDeviceStartPollInterval));
+    return;
+  }
+  if (std::exchange(state_.waits_for_other_devices, false)) {
+    commit_state();
+  }
+  processor_.emplace(runtime_, *device_, memory_, queues,
+                     QueueProcessor::Options{state_.features, description_.serial,
+                                             std::bind_front(&Session::handle_failure, this)});
+  announce_size();
+}
+
+void Session::record_first_start() {
+  // A previous connection may have logged pages, and QEMU discards its log without reading it.
+  memory_.mark_all_dirty();
+  const bool is_new_frontend = state_.frontend_size.has_value();
+  state_.has_started = true;
+  state_.may_be_paused &= !is_new_frontend;
+  state_.has_outdated_memory = std::ranges::any_of(started_queues_, [&](const auto& entry) {
+    return Virtqueue::has_foreign_log_tag(memory_, entry.second.addresses, is_new_frontend);
+  });
+  if (state_.has_outdated_memory) {
+    frontend_->has_outdated_memory = true;
+    spdlog::error(
+        "vhost-user-blk device {} is not served: the guest's memory may have outdated pages, "
+        "because its migration or save completed while the source was disconnected from its "
+        "agent; restart the guest",
+        description_.serial);
+  }
+  // A new front end continues rings that are in use.
+  state_.waits_for_other_devices =
+      is_new_frontend && std::ranges::any_of(list_ring_progress(), [](RingProgress ring) {
+        return ring.driver_fields[0] != 0;
       });
-      if (!frontend_size_) {
-        tasks_.spawn(watch_for_paused_guest());
-      }
-      if (has_outdated_memory_) {
-        frontend_->has_outdated_memory = true;
-      } else if (frontend_size_ && std::ranges::any_of(list_ring_progress(), [](RingProgress ring) {
-                   return ring.driver_fields[0] != 0;
-                 })) {
-        // A new front end continues rings that are in use.
-        other_devices_deadline_ = runtime_.get_time() + kDeviceStartTimeout;
-      }
-      --frontend_->unstarted_count;
-    }
-    if (must_wait_for_other_devices()) {
-      delayed_start_.spawn(start_after_delay(kDeviceStartPollInterval));
-      return;
-    }
-    other_devices_deadline_.reset();
-    processor_.emplace(runtime_, device_, memory_, started_queues,
-                       QueueProcessor::Options{features_, serial_,
-                                               std::bind_front(&Session::handle_failure, this)});
-    announce_size();
+  other_devices_deadline_ = runtime_.get_time() + kDeviceStartTimeout;
+  --frontend_->unstarted_count;
+  commit_state();
+  if (state_.may_be_paused) {
+    tasks_.spawn(watch_for_paused_guest());
   }
 }
 
 // A write would take the volume from the source of a migration that another device is about to
 // fail.
 bool Session::must_wait_for_other_devices() const {
-  return other_devices_deadline_ &&
-         ((frontend_->unstarted_count != 0 && runtime_.get_time() < *other_devices_deadline_) ||
-          frontend_->has_outdated_memory);
+  return state_.waits_for_other_devices && (((frontend_->unstarted_count != 0 || is_restored_) &&
+                                             runtime_.get_time() < other_devices_deadline_) ||
+                                            frontend_->has_outdated_memory);
 }
 
 Task<> Session::start_after_delay(Duration delay) {
@@ -352,8 +501,8 @@ Task<> Session::start_after_delay(Duration delay) {
 
 std::vector<RingProgress> Session::list_ring_progress() const {
   std::vector<RingProgress> progress;
-  progress.reserve(queues_.size());
-  for (const auto& [queue_index, queue] : queues_) {
+  progress.reserve(state_.queues.size());
+  for (const QueueState& queue : state_.queues) {
     progress.push_back(Virtqueue::load_progress(memory_, queue.size, queue.addresses));
   }
   return progress;
@@ -370,7 +519,9 @@ Task<> Session::watch_for_paused_guest() {
     const auto is_unchanged = [&](auto field) {
       return std::ranges::equal(initial, current, {}, field, field);
     };
-    if (has_stopped_queue_ || !is_unchanged(&RingProgress::driver_fields)) {
+    if (!state_.may_be_paused || !is_unchanged(&RingProgress::driver_fields)) {
+      state_.may_be_paused = false;
+      commit_state();
       co_return;
     }
     // A disconnection during a migration would discard the log.
@@ -385,8 +536,9 @@ Task<> Session::watch_for_paused_guest() {
 // QEMU ignores the notification unless the device is started, so each start repeats it until QEMU
 // has read the size. A failed send means that it has unread notifications, or has exited.
 void Session::announce_size() {
-  if (processor_ && backend_channel_.is_open() && frontend_size_ != device_.get_size()) {
-    std::ignore = send_message(backend_channel_.get(), kConfigChanged, 0, {});
+  const SharedDescriptor channel = connection_.find_descriptor(state_.backend_channel_id);
+  if (processor_ && channel && state_.frontend_size != get_size()) {
+    std::ignore = send_message(channel->get(), kConfigChanged, 0, {});
   }
 }
 
@@ -395,8 +547,8 @@ void Session::handle_failure(const Error& error) {
   if (error.code != ErrorCode::Corrupt) {
     end_connection(error);
   } else if (!std::exchange(has_logged_violation_, true)) {
-    spdlog::warn("vhost-user-blk device {} has stopped until its guest resets it: {}", serial_,
-                 error.message);
+    spdlog::warn("vhost-user-blk device {} has stopped until its guest resets it: {}",
+                 description_.serial, error.message);
   }
 }
 

@@ -130,10 +130,11 @@ void Virtqueue::set_log_tag() {
   store_flags();
 }
 
-bool Virtqueue::has_foreign_log_tag(const GuestMemory& memory, const QueueAddresses& addresses) {
+bool Virtqueue::has_foreign_log_tag(const GuestMemory& memory, const QueueAddresses& addresses,
+                                    bool is_new_frontend) {
   uint8_t* address = find_ring(memory, addresses.used_ring, sizeof(uint16_t));
   const uint16_t tag = address == nullptr ? 0 : load_field(address) & kLogTagMask;
-  return tag != 0 && tag != compute_log_tag(memory, addresses);
+  return tag != 0 && (is_new_frontend || tag != compute_log_tag(memory, addresses));
 }
 
 Result<void> Virtqueue::recover_log_tag(const QueueAddresses& addresses) {

@@ -58,8 +58,10 @@ class Virtqueue {
   // Call it when the front end stops the queue, after which it reads the log.
   static void clear_log_tag(const GuestMemory& memory, const QueueAddresses& addresses);
 
-  // Whether the rings were copied from memory whose log QEMU has discarded.
-  static bool has_foreign_log_tag(const GuestMemory& memory, const QueueAddresses& addresses);
+  // Whether the rings were copied from memory whose log QEMU has discarded. A front end that has
+  // never started them before can have no tag of its own.
+  static bool has_foreign_log_tag(const GuestMemory& memory, const QueueAddresses& addresses,
+                                  bool is_new_frontend = false);
 
   // Returns zeros if the rings are invalid.
   static RingProgress load_progress(const GuestMemory& memory, uint32_t size,

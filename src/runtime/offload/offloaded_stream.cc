@@ -71,6 +71,15 @@ class OffloadedStream final : public Stream, StreamOffloader::Member, StreamHost
     co_return co_await base_->wait_until_sent(queued_bytes_max);
   }
 
+  void suspend_receiving() override {
+    is_receiving_suspended_ = true;
+    if (base_) {
+      base_->suspend_receiving();
+    } else {
+      host_->suspend_receiving();
+    }
+  }
+
  private:
   WorkerLoop* get_worker() const override { return worker_; }
 
@@ -173,6 +182,9 @@ class OffloadedStream final : public Stream, StreamOffloader::Member, StreamHost
     host_.reset();
     base_ = std::move(stream);
     base_->attach(offloader_.get_runtime());
+    if (is_receiving_suspended_) {
+      base_->suspend_receiving();
+    }
     queued_bytes_ = 0;
     unsent.push_back(std::exchange(batch_, {}));
     for (StreamHost::Batch& batch : unsent) {
@@ -189,6 +201,7 @@ class OffloadedStream final : public Stream, StreamOffloader::Member, StreamHost
   std::unique_ptr<Stream> base_;
   std::shared_ptr<StreamHost> host_;
   size_t local_waiter_count_ = 0;  // Of `base_->wait_until_sent`.
+  bool is_receiving_suspended_ = false;
   std::deque<Buffer> received_;
   std::optional<Error> receive_error_;  // Follows `received_`.
   StreamHost::Batch batch_;

@@ -90,6 +90,14 @@ void StreamHost::recall() {
   post_to_worker([this] { is_recalled_ = true; });
 }
 
+void StreamHost::suspend_receiving() {
+  post_to_worker([this] {
+    if (stream_) {
+      stream_->suspend_receiving();
+    }
+  });
+}
+
 void StreamHost::close() {
   listener_ = nullptr;
   post_to_worker([this] {

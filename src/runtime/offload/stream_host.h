@@ -38,6 +38,8 @@ class StreamHost : public std::enable_shared_from_this<StreamHost> {
   void record_consumed_bytes(size_t size);
   // The stream returns after a later receive that finds its send queue empty.
   void recall();
+  // Has no effect if the stream is returning.
+  void suspend_receiving();
   // Destroys the stream. The listener is not called afterwards.
   void close();
 

@@ -35,11 +35,15 @@ Ring::Operation::~Operation() {
   }
   request_->abandoned = true;
   if (policy_ == CancelPolicy::Interrupt) {
-    // If the request is reused meanwhile, its new entry is submitted after this one.
-    io_uring_sqe* entry = ring_.allocate_entry();
-    io_uring_prep_cancel(entry, request_, 0);
-    io_uring_sqe_set_data(entry, nullptr);
+    interrupt();
   }
+}
+
+// If the request is reused meanwhile, its new entry is submitted after this one.
+void Ring::Operation::interrupt() {
+  io_uring_sqe* entry = ring_.allocate_entry();
+  io_uring_prep_cancel(entry, request_, 0);
+  io_uring_sqe_set_data(entry, nullptr);
 }
 
 Result<std::unique_ptr<Ring>> Ring::create(const UringOptions& options) {

@@ -43,6 +43,8 @@ class Ring {
     ~Operation();
 
     io_uring_sqe* get_entry() { return entry_; }
+    // Ends the wait with -ECANCELED, unless the operation completes first.
+    void interrupt();
 
     static bool await_ready() { return false; }
     void await_suspend(std::coroutine_handle<> caller) {

@@ -1,5 +1,6 @@
 #include "runtime/uring/socket_stream.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -7,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <climits>
 #include <deque>
 
@@ -39,10 +41,24 @@ class SocketStream final : public Stream, public CloseDetector {
   }
 
   // The descriptor stays open while operations are in flight; the peer sees the end at once.
-  ~SocketStream() override { shut_down(); }
+  ~SocketStream() override {
+    if (!is_kept_open_) {
+      shut_down();
+    }
+  }
 
   std::string get_peer_process_id() const override { return identify_peer_process(get_socket()); }
-  int get_descriptor() const override { return get_socket(); }
+
+  void suspend_receiving() override {
+    is_receiving_suspended_ = true;
+    if (receive_operation_ != nullptr) {
+      receive_operation_->interrupt();
+    }
+  }
+  int keep_socket_open() override {
+    is_kept_open_ = true;
+    return get_socket();
+  }
 
   bool has_peer_closed() const override {
     pollfd entry{.fd = get_socket(), .events = POLLRDHUP, .revents = 0};
@@ -57,10 +73,13 @@ class SocketStream final : public Stream, public CloseDetector {
     FIRN_CHECK(!destination.empty());
     destination = destination.slice(0, std::min(destination.size(), kReceiveBytesMax));
     int result = -EAGAIN;
-    while ((result == -EAGAIN || result == -EINTR) && (send_error_number_ == 0 || is_local_)) {
+    while ((result == -EAGAIN || result == -EINTR) && (send_error_number_ == 0 || is_local_) &&
+           !is_receiving_suspended_) {
       Ring::Operation operation(*ring_, CancelPolicy::Interrupt, socket_, destination);
       io_uring_prep_recv(operation.get_entry(), get_socket(), destination.data(),
                          destination.size(), 0);
+      receive_operation_ = &operation;
+      const absl::Cleanup clear_operation = [this] { receive_operation_ = nullptr; };
       result = co_await operation;
     }
     if (result > 0) {
@@ -180,6 +199,9 @@ class SocketStream final : public Stream, public CloseDetector {
   std::deque<Buffer> send_queue_;
   size_t queued_bytes_ = 0;
   int send_error_number_ = 0;
+  Ring::Operation* receive_operation_ = nullptr;
+  bool is_receiving_suspended_ = false;
+  std::atomic<bool> is_kept_open_ = false;
   Condition bytes_queued_;
   Condition send_ended_;
   TaskScope tasks_;

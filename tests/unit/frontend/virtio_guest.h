@@ -50,7 +50,7 @@ class VirtioGuest {
                          {index, 0, get_address(&queue.descriptors), get_address(&queue.used_flags),
                           get_address(&queue.available_flags)},
                          std::make_shared<FileDescriptor>(::eventfd(0, EFD_NONBLOCK)),
-                         FileDescriptor(::eventfd(0, EFD_NONBLOCK))};
+                         std::make_shared<FileDescriptor>(::eventfd(0, EFD_NONBLOCK))};
     }
   }
 
@@ -100,7 +100,7 @@ class VirtioGuest {
 
   bool take_interrupt() const {
     eventfd_t count = 0;
-    return ::eventfd_read(settings[0].call_event.get(), &count) == 0;
+    return ::eventfd_read(settings[0].call_event->get(), &count) == 0;
   }
 
   FileDescriptor file{::memfd_create("guest", MFD_CLOEXEC)};
