@@ -44,6 +44,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Disk {{ $labels.disk }} does not answer or has failed.
+      - alert: FirnDiskReadErrors
+        expr: max by (disk) (firn_disk_recent_read_faults) >= 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Disk {{ $labels.disk }} keeps failing reads. Replace it; `firn status` tells whether it is drained.
+      - alert: FirnLinkDown
+        expr: max by (code) (firn_problems{code=~"disk_unreachable|comparison_pending|destination_unreachable"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Problem {{ $labels.code }}: two hosts do not reach each other, so one more fault can stop I/O. Run `firn status`."
       - alert: FirnRedundancyReduced
         expr: max(firn_degraded_columns) > 0
         for: 1h
@@ -51,11 +63,11 @@ groups:
         annotations:
           summary: "{{ $value }} columns have had fewer than three copies for an hour."
       - alert: FirnClusterFilling
-        expr: sum(firn_disk_live_bytes) / sum(firn_disk_usable_bytes) > 0.8
+        expr: sum(firn_disk_live_bytes + firn_disk_open_bytes) / sum(firn_disk_usable_bytes) > 0.8
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Live data fills over 80% of the usable space, so cleaning slows writes. Add disks.
+          summary: Live data and open extents fill over 80% of the usable space, so cleaning slows writes. Add disks.
       - alert: FirnNoRebuildSpace
         expr: min(firn_rebuild_headroom_bytes) < 0
         for: 30m
@@ -63,11 +75,11 @@ groups:
         annotations:
           summary: The largest server or rack could not be rebuilt after its loss, or would leave too little space for cleaning. Add disks; `firn df` names it.
       - alert: FirnDiskFilling
-        expr: max by (disk) (firn_disk_live_bytes / firn_disk_usable_bytes) > 0.9
+        expr: max by (disk) ((firn_disk_live_bytes + firn_disk_open_bytes) / firn_disk_usable_bytes) > 0.9
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Live data fills over 90% of disk {{ $labels.disk }}.
+          summary: Live data and open extents fill over 90% of disk {{ $labels.disk }}.
       - alert: FirnDiskSlow
         expr: >-
           sum by (disk) (rate(firn_disk_request_duration_seconds_sum[5m]))

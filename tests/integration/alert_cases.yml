@@ -12,7 +12,9 @@ tests:
       - {series: 'firn_disk_up{disk="a", disk_id="old"}', values: 0x70}
       - {series: 'firn_disk_up{disk="a", disk_id="new"}', values: 1x70}
       - {series: 'firn_disk_used_bytes{disk="a"}', values: 95x70}
-      - {series: 'firn_disk_live_bytes{disk="a"}', values: 70x70}
+      - {series: 'firn_disk_live_bytes{disk="a"}', values: 60x70}
+      - {series: 'firn_disk_open_bytes{disk="a"}', values: 10x70}
+      - {series: 'firn_disk_recent_read_faults{disk="a"}', values: 2x70}
       - {series: 'firn_disk_usable_bytes{disk="a"}', values: 96x70}
       - {series: firn_rebuild_headroom_bytes, values: 5x70}
       - {series: 'firn_disk_capacity_bytes{disk="a"}', values: 100x70}
@@ -32,7 +34,10 @@ tests:
       - {series: 'firn_problems{code="attachment_lost", severity="degraded"}', values: 1x70}
       - {series: 'firn_problems{code="metadata_member_down", severity="degraded"}', values: 1x70}
       - {series: 'firn_disk_up{disk="a"}', values: 0x70}
-      - {series: 'firn_disk_live_bytes{disk="a"}', values: 92x70}
+      - {series: 'firn_disk_live_bytes{disk="a"}', values: 52x70}
+      - {series: 'firn_disk_open_bytes{disk="a"}', values: 40x70}
+      - {series: 'firn_disk_recent_read_faults{disk="a"}', values: 3x70}
+      - {series: 'firn_problems{code="disk_unreachable", severity="degraded"}', values: 1x70}
       - {series: 'firn_disk_usable_bytes{disk="a"}', values: 96x70}
       - {series: firn_rebuild_headroom_bytes, values: -5x70}
       - {series: 'firn_disk_used_bytes{disk="a"}', values: 95x70}
@@ -44,4 +49,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{labels: "{}", value: 14}]
+        exp_samples: [{labels: "{}", value: 16}]

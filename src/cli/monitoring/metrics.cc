@@ -112,8 +112,18 @@ void add_disk_metrics(MetricSet& metrics, const DiskReport& disk) {
   metrics.add_gauge("disk_used_bytes", "Size of the allocated extents.", labels, status.used_bytes);
   metrics.add_gauge("disk_usable_bytes", "Size outside the reserve.", labels,
                     disk.space.usable_bytes);
-  metrics.add_gauge("disk_live_bytes", "Used bytes that cleaning cannot free.", labels,
-                    disk.space.live_bytes);
+  metrics.add_gauge("disk_live_bytes", "Data of volumes and snapshots, and their block maps.",
+                    labels, disk.space.live_bytes);
+  metrics.add_gauge("disk_open_bytes",
+                    "The rest of partly filled extents, which cleaning cannot free.", labels,
+                    disk.space.open_bytes);
+  metrics.add_gauge("disk_pending_bytes", "Extents whose deletion has not reached the disk yet.",
+                    labels, disk.space.pending_bytes);
+  metrics.add_counter("disk_read_errors_total", "Reads that the device has failed.", labels,
+                      status.read_error_count);
+  metrics.add_gauge("disk_recent_read_faults",
+                    "Failed reads of the last hour, without repetitions.", labels,
+                    status.recent_read_fault_count);
   metrics.add_counter("disk_device_written_bytes_total",
                       "All writes to the device, including metadata.", labels,
                       status.device_written_bytes);
