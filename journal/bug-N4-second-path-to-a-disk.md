@@ -13,8 +13,9 @@ there, and for `disk add` also whether etcd has it as anything but missing. The 
 it covers all threads and processes of a host without etcd. Formatting is serialized per host and inspects again, because two paths to an
 empty device would draw two ids.
 
-**Cost:** A server that starts without etcd waits 2 s longer. A copy cannot take over from a paused original on the same host. Not covered:
-a device that is configured on two hosts, while the starting server cannot reach etcd or the other host. Refusing then would keep every
-server from starting without etcd.
+**Cost:** A server that starts without etcd waits 2 s longer. A copy cannot take over from a paused original on the same host.
 
-**Test:** The first three tests of `tests/regression/test_disk_opening.py`.
+**Remainder:** A device that was configured on two hosts was still opened if the starting server could not reach etcd or the other host.
+The superblock now [names its host](disk-host.md).
+
+**Test:** The first four tests of `tests/regression/test_disk_opening.py`, and `DiskHostTest`.

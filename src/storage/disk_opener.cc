@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "runtime/concurrency.h"
 
 namespace firn::storage {
@@ -23,6 +24,10 @@ struct Candidate {
   Result<void> status;
   OpenObstacle obstacle = OpenObstacle::None;
 };
+
+DiskHost get_own_host(const StorageServerOptions& options) {
+  return {options.server_name, options.host_id};
+}
 
 Task<Result<void>> inspect_candidate(Runtime& runtime, const StorageServerOptions& options,
                                      Candidate& candidate) {
@@ -51,6 +56,7 @@ Task<Result<void>> inspect_candidate(Runtime& runtime, const StorageServerOption
   candidate.superblock = *layout;
   candidate.superblock.cluster_id = options.credentials.cluster_id;
   candidate.superblock.disk_id = std::max<DiskId>(runtime.generate_random(), 1);
+  candidate.superblock.host = get_own_host(options);
   co_return Result<void>();
 }
 
@@ -86,6 +92,22 @@ Task<Result<void>> format_candidate(Runtime& runtime, const StorageServerOptions
   co_return Result<void>();
 }
 
+// The previous host may still have the device open, and be unreachable. It fails the disk when it
+// reads the changed superblock. Until then, its journal must be neither read nor written.
+Task<Result<void>> take_over_candidate(Clock& clock, const StorageServerOptions& options,
+                                       Candidate& candidate) {
+  DiskFile& file = *candidate.file;
+  FIRN_CO_RETURN_IF_ERROR(co_await verify_superblock(file, candidate.superblock));
+  spdlog::info("{} was last opened by server {} on another host; opening it in {:g} s",
+               candidate.options->path, quote_text(candidate.superblock.host->server_name),
+               to_seconds(kTakeoverDelay));
+  candidate.superblock.host = get_own_host(options);
+  candidate.superblock.host->is_taking_over = true;
+  FIRN_CO_RETURN_IF_ERROR(co_await store_superblock(file, candidate.superblock));
+  co_await clock.sleep_for(kTakeoverDelay);
+  co_return co_await verify_superblock(file, candidate.superblock);
+}
+
 // The current journal stays intact until both copies of the superblock name the new one.
 Task<Result<void>> grow_candidate(Candidate& candidate) {
   DiskFile& file = *candidate.file;
@@ -116,6 +138,10 @@ Task<Result<void>> open_candidate(Runtime& runtime, const StorageServerOptions& 
   if (!candidate.superblock.format_complete) {
     FIRN_CO_RETURN_IF_ERROR(co_await format_candidate(runtime, options, candidate));
   }
+  if (candidate.superblock.host && candidate.superblock.host != get_own_host(options)) {
+    FIRN_CO_RETURN_IF_ERROR(co_await take_over_candidate(runtime, options, candidate));
+  }
+  candidate.superblock.host = get_own_host(options);  // Disk::open() stores it.
   FIRN_CO_RETURN_IF_ERROR(co_await grow_candidate(candidate));
   auto disk = std::make_unique<Disk>(runtime, std::move(candidate.file), candidate.superblock,
                                      buffers, options);
@@ -223,7 +249,13 @@ Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
     if (!candidate.superblock.format_complete) {
       co_return co_await check_format();
     }
-    FIRN_CO_RETURN_IF_ERROR(co_await check_id(*candidate.options, candidate.superblock.disk_id));
+    const bool is_own = candidate.superblock.host == get_own_host(options);
+    const Result<void> checked =
+        co_await check_id(*candidate.options, candidate.superblock.disk_id, is_own);
+    if (has_error_code(checked, ErrorCode::Unavailable)) {
+      candidate.obstacle = OpenObstacle::OtherHost;
+    }
+    FIRN_CO_RETURN_IF_ERROR(checked);
     co_return lock_candidate(options, candidate);
   };
   step = claim_candidate;

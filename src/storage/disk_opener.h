@@ -13,7 +13,8 @@ namespace firn::storage {
 enum class OpenObstacle : uint8_t {
   None,
   Stalled,
-  InUse,  // Also by the operations that an earlier process left on a stalled device.
+  InUse,      // Also by the operations that an earlier process left on a stalled device.
+  OtherHost,  // Another host may be using it.
 };
 
 struct OpenedDisk {
@@ -21,14 +22,22 @@ struct OpenedDisk {
   OpenObstacle obstacle = OpenObstacle::None;
 };
 
-// Fails if a formatted disk with this id must not be opened.
-using DiskIdCheck = std::function<Task<Result<void>>(const StorageDiskOptions&, DiskId)>;
+// Fails if a formatted disk must not be opened, with ErrorCode::Unavailable if that may change.
+// `is_own` tells whether the superblock names this server and host.
+using DiskIdCheck =
+    std::function<Task<Result<void>>(const StorageDiskOptions& disk, DiskId disk_id, bool is_own)>;
+
+// A server that has a disk open stops writing within this time after another one has replaced the
+// host in its superblock, unless it is paused or its reads stall. See Disk::run_device_checks().
+inline constexpr Duration kTakeoverDelay = 8s;
+
 // Fails if no empty disk may be formatted.
 using FormatCheck = std::function<Task<Result<void>>()>;
 
 // Returns one element per configured disk. StorageServer::start documents which errors are fatal.
 // Formats nothing if inspecting any disk finds a fatal error. Writes to a disk only after
-// `check_id` has accepted it and its id is locked, because a device can have several paths.
+// `check_id` has accepted it and its id is locked, because a device can have several paths. A disk
+// whose superblock names another host is opened kTakeoverDelay after that name was replaced.
 Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
                                                  const StorageServerOptions& options,
                                                  AlignedBufferPool& buffers, DiskIdCheck check_id,

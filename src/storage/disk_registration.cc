@@ -99,10 +99,16 @@ Task<bool> DiskRegistration::is_controller_running() {
 }
 
 Task<Result<void>> DiskRegistration::attempt_registration() {
+  const Result<std::string> vacant_address = co_await find_vacant_address();
+  FIRN_CO_RETURN_IF_ERROR(vacant_address);
+  co_return co_await store_record(*vacant_address);
+}
+
+Task<Result<std::string>> DiskRegistration::find_vacant_address() {
   const auto stored = co_await find_record<DiskRecord>(metadata_, format_id(record_.id));
   FIRN_CO_RETURN_IF_ERROR(stored);
   if (!*stored || !has_other_address(**stored)) {
-    co_return co_await store_record(record_.address);
+    co_return record_.address;
   }
   had_other_address_ = true;
   const Occupancy occupancy = co_await probe_address(**stored);
@@ -117,7 +123,7 @@ Task<Result<void>> DiskRegistration::attempt_registration() {
                            (*stored)->name, (*stored)->address);
     }
   }
-  co_return co_await store_record((*stored)->address);
+  co_return (*stored)->address;
 }
 
 Task<Result<void>> DiskRegistration::store_record(std::string vacant_address) {

@@ -10,7 +10,7 @@
 
 namespace firn::storage {
 
-// One opened disk. The arguments of the constructor must outlive it.
+// One disk. The arguments of the constructor must outlive it.
 class DiskRegistration {
  public:
   DiskRegistration(Clock& clock, MetadataStore& metadata, RpcClient& rpc, DiskRecord record,
@@ -19,6 +19,9 @@ class DiskRegistration {
   // Waits for the metadata store, and while the disk may be running at another address. Fails with
   // ErrorCode::Conflict if it does run there.
   Task<Result<void>> register_disk();
+  // Returns the registered address that this disk may replace, which may be its own. Fails with
+  // ErrorCode::Conflict if the disk runs there; any other error is temporary. Writes nothing.
+  Task<Result<std::string>> find_vacant_address();
   bool had_other_address() const { return had_other_address_; }
   // Returns ErrorCode::Conflict once a running copy has been registered instead of this disk.
   // Until then, registers the disk again whenever its record is missing.

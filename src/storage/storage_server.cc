@@ -186,14 +186,41 @@ struct StorageServer::State {
         (*known)->name, (*known)->address);
   }
 
-  // A server must also start while the metadata store is unavailable.
-  Task<Result<void>> check_configured_disk(const StorageDiskOptions& /*disk*/, DiskId disk_id) {
-    const Result<void> result =
-        co_await run_with_timeout(runtime, kRunningCheckTimeout, check_not_running(disk_id));
-    co_return has_error_code(result, ErrorCode::Timeout) ? Result<void>() : result;
+  // Fails with ErrorCode::Unavailable until the disk could be registered at this address.
+  Task<Result<void>> check_released(DiskId disk_id) {
+    const DiskRecord record{.id = disk_id,
+                            .name = options.server_name,
+                            .address = options.advertised_address.empty()
+                                           ? options.listen_address
+                                           : options.advertised_address};
+    storage::DiskRegistration& registration =
+        foreign_disks.try_emplace(disk_id, runtime, metadata, rpc_client, record, 0).first->second;
+    const auto vacant_address = co_await run_with_timeout(runtime, kRunningCheckTimeout,
+                                                          registration.find_vacant_address());
+    if (!vacant_address) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "its superblock does not name this host, so it stays closed until etcd "
+                           "shows that no other server uses it: {}",
+                           vacant_address.error().message);
+    }
+    co_return Result<void>();
   }
 
-  Task<Result<void>> check_added_disk(const StorageDiskOptions& disk, DiskId disk_id) {
+  // A server must open its own disks also while the metadata store is unavailable.
+  Task<Result<void>> check_configured_disk(const StorageDiskOptions& /*disk*/, DiskId disk_id,
+                                           bool is_own) {
+    const Result<void> result =
+        co_await run_with_timeout(runtime, kRunningCheckTimeout, check_not_running(disk_id));
+    if (!result && result.error().code != ErrorCode::Timeout) {
+      co_return result;
+    }
+    if (is_own) {
+      co_return Result<void>();
+    }
+    co_return co_await check_released(disk_id);
+  }
+
+  Task<Result<void>> check_added_disk(const StorageDiskOptions& disk, DiskId disk_id, bool is_own) {
     const auto known = co_await find_record<DiskRecord>(metadata, format_id(disk_id));
     FIRN_CO_RETURN_IF_ERROR(known);
     if (services.contains(disk_id) || (*known && (*known)->state != DiskState::Missing)) {
@@ -203,7 +230,7 @@ struct StorageServer::State {
           "to a disk in use, write zeros to its first and last MiB to add it as an empty disk",
           disk.path, format_id(disk_id));
     }
-    co_return co_await check_configured_disk(disk, disk_id);
+    co_return co_await check_configured_disk(disk, disk_id, is_own);
   }
 
   Task<Result<AddDiskRequest::Reply>> open_added_disk(AddDiskRequest request) {
@@ -363,6 +390,7 @@ struct StorageServer::State {
   RpcClient rpc_client;
   DiskClient disk_client;
   storage::PeerClient peers;
+  std::map<DiskId, storage::DiskRegistration> foreign_disks;  // Of check_released().
   std::map<DiskId, std::unique_ptr<DiskService>> services;
   std::vector<std::unique_ptr<DiskService>> displaced_services;  // Requests may be running.
   storage::RelayService relay;
@@ -385,7 +413,8 @@ Task<Result<void>> StorageServer::start() {
                                             std::bind_front(&State::check_extent_blocks, &state));
   FIRN_CO_RETURN_IF_ERROR(disks);
   const auto may_be_usable = [](const storage::OpenedDisk& opened) {
-    return opened.disk || opened.obstacle == OpenObstacle::Stalled;
+    return opened.disk || opened.obstacle == OpenObstacle::Stalled ||
+           opened.obstacle == OpenObstacle::OtherHost;
   };
   if (std::ranges::none_of(*disks, may_be_usable) && !state.has_running_original &&
       !state.options.report_no_disk()) {

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <limits>
 
+#include "base/text.h"
 #include "storage/block_io.h"
 
 namespace firn::storage {
@@ -15,6 +16,7 @@ constexpr uint64_t kDeviceBytesPerColumn = kMiB;
 constexpr uint64_t kColumnCapacityMin = 48;
 constexpr uint64_t kColumnCapacityMax = 16384;
 constexpr uint64_t kSlotCountMin = 4;
+constexpr size_t kHostOffset = 256;  // In the sector of the superblock.
 
 struct GrownSuperblock {
   static constexpr FormatType kFormat{Superblock::kFormat.magic, 2, Superblock::kFormat.name};
@@ -24,13 +26,22 @@ struct GrownSuperblock {
   FIRN_FIELDS(superblock, first_slot_offset)
 };
 
+// Returns one block.
 Buffer encode_superblock(const Superblock& superblock) {
-  return superblock.first_slot_offset
-             ? encode_envelope(GrownSuperblock{superblock, *superblock.first_slot_offset})
-             : encode_envelope(superblock);
+  const Buffer envelope =
+      superblock.first_slot_offset
+          ? encode_envelope(GrownSuperblock{superblock, *superblock.first_slot_offset})
+          : encode_envelope(superblock);
+  Buffer block = pad_to_blocks(envelope.get_span());
+  if (superblock.host) {
+    const Buffer host = encode_envelope(*superblock.host);
+    FIRN_CHECK(kHostOffset + host.size() <= kSectorBytes);
+    std::memcpy(block.data() + kHostOffset, host.data(), host.size());
+  }
+  return block;
 }
 
-Result<Superblock> decode_any_version(ByteSpan bytes) {
+Result<Superblock> decode_layout(ByteSpan bytes) {
   Result<Superblock> superblock = decode_envelope<Superblock>(bytes);
   if (!has_error_code(superblock, ErrorCode::UnsupportedVersion)) {
     return superblock;
@@ -39,6 +50,25 @@ Result<Superblock> decode_any_version(ByteSpan bytes) {
   FIRN_RETURN_IF_ERROR(grown);
   grown->superblock.first_slot_offset = grown->first_slot_offset;
   return grown->superblock;
+}
+
+// A damaged host counts as none, for which a server consults the metadata store.
+Result<Superblock> decode_any_version(ByteSpan bytes) {
+  Result<Superblock> superblock = decode_layout(bytes);
+  FIRN_RETURN_IF_ERROR(superblock);
+  const Result<DiskHost> host =
+      decode_envelope<DiskHost>(bytes.subspan(std::min(kHostOffset, bytes.size())));
+  if (host) {
+    superblock->host = *host;
+  } else if (host.error().code == ErrorCode::UnsupportedVersion) {
+    return forward_error(host);
+  }
+  return superblock;
+}
+
+// The copies differ after an interrupted formatting or growth, or after damage.
+auto get_copy_rank(const Superblock& copy) {
+  return std::tuple(copy.format_complete, copy.slot_count, copy.host.has_value());
 }
 
 bool is_zero(const Buffer& bytes) {
@@ -140,9 +170,7 @@ Task<Result<std::optional<Superblock>>> inspect_disk(DiskFile& file, uint64_t cl
     if (has_error_code(copy, ErrorCode::UnsupportedVersion)) {
       co_return forward_error(copy);
     }
-    // The copies differ after an interrupted formatting or growth.
-    if (copy && (!found || std::tie(copy->format_complete, copy->slot_count) >
-                               std::tie(found->format_complete, found->slot_count))) {
+    if (copy && (!found || get_copy_rank(*copy) > get_copy_rank(*found))) {
       found = *copy;
     } else if (!copy && as_string_view(block.get_span()).starts_with(Superblock::kFormat.magic)) {
       damage = copy.error();
@@ -182,13 +210,17 @@ Task<Result<void>> verify_superblock(DiskFile& file, Superblock expected) {
         break;
       }
       result = make_error(ErrorCode::Corrupt, "its superblock was overwritten");
+      if (copy && copy->host && copy->host != expected.host) {
+        result.error().message += fmt::format(" by server {}, which has another path to the device",
+                                              quote_text(copy->host->server_name));
+      }
     }
   }
   co_return result;
 }
 
 Task<Result<void>> store_superblock(DiskFile& file, Superblock superblock) {
-  const Buffer block = pad_to_blocks(encode_superblock(superblock).get_span());
+  const Buffer block = encode_superblock(superblock);
   for (const uint64_t offset : kSuperblockOffsets) {
     FIRN_CO_RETURN_IF_ERROR(co_await file.write(offset, block));
   }

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 
 #include "base/ids.h"
 #include "format/block.h"
@@ -16,6 +17,19 @@ inline constexpr uint64_t kDeviceCheckOffset = 16 * kKiB;  // One unused block.
 inline constexpr uint64_t kJournalOffset = 64 * kKiB;
 inline constexpr uint32_t kJournalAreaCount = 2;
 inline constexpr uint32_t kJournalMirrorCount = 2;
+
+// The server that may write to a disk without consulting the metadata store. A device can have a
+// path on several hosts, which no lock excludes.
+struct DiskHost {
+  static constexpr FormatType kFormat{"FHST", 1, "disk host"};
+
+  std::string server_name;
+  uint32_t host_id = 0;  // See StorageServerOptions::host_id.
+  // This server waits until the previous one has stopped writing, and has not opened the disk yet.
+  bool is_taking_over = false;
+  FIRN_FIELDS(server_name, host_id, is_taking_over)
+  bool operator==(const DiskHost&) const = default;
+};
 
 // Fits in one sector, so that a power loss cannot tear it.
 struct Superblock {
@@ -32,6 +46,8 @@ struct Superblock {
               column_count_max)
   // Since version 2, which only a disk that has grown uses. Its journal follows its slots.
   std::optional<uint64_t> first_slot_offset;
+  // In an envelope of its own. Empty if a release up to commit 77667fd has last opened the disk.
+  std::optional<DiskHost> host;
   bool operator==(const Superblock&) const = default;
 
   uint64_t get_journal_area_bytes() const { return uint64_t{journal_area_blocks} * kBlockBytes; }

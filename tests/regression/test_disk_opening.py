@@ -88,6 +88,20 @@ def test_second_server_does_not_write_to_a_disk_in_use(start_cluster, stack, has
 
 
 @pytest.mark.root
+def test_other_host_without_etcd_does_not_write_to_a_disk_in_use(start_cluster, stack):
+    cluster = start_small_cluster(start_cluster)
+    device = add_second_path(stack, cluster.get_disk_path("server1/disk0"))
+    sector_count = get_written_sector_count(device)
+    cluster.inject_fault("kill", "server0")
+    # In its own network namespace, a server reaches neither etcd nor the locks of this host.
+    other_host = ["unshare", "--net"]
+    process, log_path = start_server(stack, cluster, "second", "--disk", device, wrapper=other_host)
+    assert wait_for_start(process, log_path)
+    assert get_written_sector_count(device) == sector_count
+    assert "does not name this host" in log_path.read_text()
+
+
+@pytest.mark.root
 @pytest.mark.parametrize("is_formatted", [True, False])
 def test_two_paths_on_different_threads_are_not_both_opened(start_cluster, stack, is_formatted):
     cluster = start_small_cluster(start_cluster, **TWO_THREADS)

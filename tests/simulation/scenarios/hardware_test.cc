@@ -5,6 +5,7 @@
 
 #include "controller/stop_check.h"
 #include "simulation/scenarios/scenario.h"
+#include "storage/disk_opener.h"
 #include "storage/superblock.h"
 
 namespace firn::sim {
@@ -187,7 +188,7 @@ TEST(HardwareTest, SeparatesMembersAfterDisksMovedToOneServer) {
   scenario.cluster.exchange_disks(first, 0, second, 0);
   scenario.cluster.start_node(first);
   scenario.cluster.start_node(second);
-  scenario.world.run_for(5s);
+  scenario.world.run_for(5s + storage::kTakeoverDelay);
   ASSERT_GT(scenario.count_columns_that_share(&DiskRecord::server_name), 0);
   EXPECT_THAT(scenario.list_problem_codes(), Contains("column_shares_domain"));
   EXPECT_FALSE(scenario.is_ok_to_stop("server2"));

@@ -1,0 +1,30 @@
+# Which host may open a disk
+
+**Problem.** Opening a disk starts a new journal segment. If two hosts have a path to one device, the second opening rolls back what the first
+host stores ([N4](bug-N4-second-path-to-a-disk.md)). Locks cover one host. The probe of the registered address needs etcd and a route, and a
+server must start without etcd, so it opened the disk after 2 s without an answer.
+
+| Option | Verdict |
+|---|---|
+| Always wait for etcd | No server restarts during an outage of etcd |
+| SCSI or NVMe reservations | Exact, but absent on files, loop devices and most virtual disks |
+| Name the host in the superblock; another host waits for etcd | Chosen. Own disks need no etcd |
+| Only that | Insufficient: `missing` in etcd does not show that a partitioned host has stopped writing |
+| Also replace the name, and wait until the previous host has noticed | Chosen. A server already reads its superblocks every 5 s, and fails the disk after three mismatches 0.5 s apart. The wait is 8 s |
+| Skip the wait if the registered address denies having the disk | Rejected. That host may be opening the disk, or have it on a thread that could not register. The denial does not tell |
+| Read the superblock every second, and wait 3 s | Not tried. Five times the reads on every disk, to speed up a rare operation |
+
+**Where the name is stored.** A superblock of version 3 would keep commit 77667fd from opening the disk, so a server could not return to it.
+A second envelope in the superblock's sector is replaced atomically with it. That commit ignores it and erases it on opening, which leaves
+the right state: host unknown. A disk of an unknown host waits for etcd, but not for 8 s, because an earlier release would not notice the name.
+
+**Interrupted takeover.** The first write has `is_taking_over` set. Otherwise a restart within the wait would find its own name and open the
+disk at once. After the wait the server reads the superblock again, and gives up if the previous host has opened the disk meanwhile.
+
+**What identifies a host.** The server's name alone fails for a copied configuration file. The machine id alone fails for containers. The id covers
+both and the advertised host, but not the port, which depends on the number of threads. A needless change of it costs one takeover.
+
+**Costs.** A moved disk opens 8 s later, and the other disks of its thread may wait with it. The first start after the upgrade needs etcd.
+
+**Not covered.** A previous host that is paused, or whose reads stall for over 2 s, can write until its next check. One that runs an earlier
+release and is `missing` does not stop. The protocol has no model in `spec/`; `DiskHostTest` runs its cases in the simulator.
