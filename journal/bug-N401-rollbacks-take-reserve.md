@@ -9,7 +9,10 @@
 **Fix:** If the disks are full, the volume has no grant and snapshots retain all its extents, the rollback fails with `no_space`, and the reclaim skips a checkpoint that changes nothing.
 A rollback that frees an extent proceeds, and so does a repetition. Only disks with more columns than their reserve can serve grant nothing.
 
-**Cost:** The refusal comes after the claim of a generation. Like an interrupted rollback, it ends the restorability of saved guests and the base of an incremental import, although the content is unchanged.
+**Remainder:** The claim of the generation also recorded the change of content, so a refused rollback ended the restorability of saved guests and the base of an incremental import.
+The record now changes after the last check and before the first write, if the generation is still the claimed one. A check before the claim would leave a race, and read the tables twice.
+
+**Cost:** A second update of the record per rollback.
 
 **Not changed:** An attach that keeps its directory publishes no manifest. A tester suspected that this keeps deleted extents. After 10 kills of a real agent and 9 simulated power losses during a trim, the space was always freed.
 Publishing one there would lose data: the loaded table can lack the extent that holds the directory.

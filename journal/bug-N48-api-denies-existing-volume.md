@@ -12,6 +12,8 @@ the label of a concurrent change was taken for proof of an old etcd.
 attachment that it would have told has ended. An id that may belong to an undecodable record is an error, and no project
 is deleted then. A refused label is sent again if etcd has later settings.
 
-**Cost.** While any record is undecodable, an unknown id gets 500 instead of 404.
+**Remainder.** While any record was undecodable, an unknown id got 500. The API now asks the disks, and answers 404 if none has a column of that id.
 
-**Test.** `tests/regression/test_name_reuse.py`, the last three tests
+**Cost.** While a record is undecodable, a request for an unknown id queries every disk, and gets 503 if one is silent.
+
+**Test.** `tests/regression/test_name_reuse.py`, the last three tests, and `test_request_outcomes.py`.
