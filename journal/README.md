@@ -22,6 +22,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Counters and manifests at ten years and 8 TiB](counters-and-manifests.md)
 - [Design review](design-review.md)
 - [What a destructive command may rely on](destructive-commands.md)
+- [Which host may open a disk](disk-host.md)
 - [The development cluster: ports, readiness and shutdown](development-cluster.md)
 - [Dead, hung, moved and cloned disks](device-health.md)
 - [Disk metadata: one mirrored journal](disk-metadata.md)
@@ -303,7 +304,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N339: Writes before a cancelled discard nearly doubled a quota](bug-N339-cancelled-discard-overdraft.md)
 - [N353: At the quota, sufficient trims did not release the waiting writes](bug-N353-trims-do-not-release-writes.md)
 - [N354: A repeated clone failed after its parent's settings had changed](bug-N354-repeated-creation-refused.md)
-- [N355: A repeated attach with `migrate_from` failed after the handover (partly fixed)](bug-N355-repeated-migration-attach.md)
+- [N355: A repeated attach with `migrate_from` failed after the handover](bug-N355-repeated-migration-attach.md)
 - [N317: After an agent restart, a snapshot was detached from an idle client](bug-N317-idle-snapshot-client.md)
 - [N318: The end of a migration blocked writes to another volume (partly fixed)](bug-N318-ended-migration-blocks-writes.md)
 - [N364: A probe erased the last client's dependency on an unsaved flush (partly fixed)](bug-N364-probe-erases-flush-dependency.md)
@@ -358,7 +359,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [K21: A file system counted once per sparse disk file](bug-K21-shared-file-system.md)
 - [K22: `recovered_write_time` was earlier than a write that survived](bug-K22-recovered-write-time.md)
 - [K25: Volume data crossed the network unprotected by default](bug-K25-tls-off-by-default.md)
-- [K27: a retired host keeps RPC version 1 enabled (open)](bug-K27-retired-host-keeps-rpc-version-1.md)
+- [K27: a retired host keeps RPC version 1 enabled](bug-K27-retired-host-keeps-rpc-version-1.md)
 - [K32: At a quota, a guest's trims wait behind its own write](bug-K32-trim-behind-write-at-quota.md)
 - [K33: writes stopped after a server died on a well-filled cluster](bug-K33-stall-after-a-server-died.md)
 - [K34: the first burst was not paced (partly fixed)](bug-K34-unpaced-burst.md)
@@ -445,3 +446,4 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N474: A new leader repeated a rebuild that the operator had completed](bug-N474-stale-controller-rebuild-key.md)
 - [N475: A former leader dropped the replicas of the next widening](bug-N475-stale-drop-of-new-replicas.md)
 - [N501: Under libvirt 11.3, a refused restore deleted the saved memory](bug-N501-refused-restore-deletes-image.md)
+- [N505: A failed attach suggested declaring the last copy lost](bug-N505-last-copy-named-as-silent.md)
