@@ -1,5 +1,7 @@
 # N221: A migration failed for outdated pages after another disk had moved
 
+**Later:** [the holder](kept-connections.md) keeps the connection, so what follows applies only to one that it has not kept. No page is then outdated.
+
 **Found by** an independent tester (a model), clients part.
 
 **How it showed.** A guest with two vhost-user-blk disks migrated while only the second was disconnected from its agent. The destination repeated a pending write of the first, which

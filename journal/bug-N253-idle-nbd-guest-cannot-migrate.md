@@ -1,5 +1,7 @@
 # N253: The first migration of an idle NBD guest failed after an agent restart (partly fixed)
 
+**Later:** [the holder](kept-connections.md) keeps the connection, so what follows applies only to one that it has not kept. That covers orderly restarts; a crash still closes NBD connections. Enforced: `test_nbd_guest_without_a_reconnect_delay_sees_no_orderly_restart`.
+
 **Found by:** An independent tester (a model), clients part.
 
 **Symptom:** Under libvirt 9.0, `virsh migrate --live` failed if the guest had sent no request since the restart. The guest continued, and a repetition succeeded.

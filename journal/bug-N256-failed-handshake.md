@@ -1,5 +1,7 @@
 # N256: QEMU crashed after a failed vhost-user handshake (partly fixed)
 
+**Later:** [the holder](kept-connections.md) keeps the connection, so what follows applies only to one that it has not kept. Enforced: `test_guest_survives_the_end_of_an_agent_that_has_answered_nothing`.
+
 **Found by:** A full CI run, in the test of [N250](bug-N250-paused-guest-lost-in-migration.md). A developer (a model) then saw it in 1 of 6 runs.
 
 **Symptom:** After two agent restarts within seconds, QEMU crashed when the test or `firn-libvirt-resume` resumed its guest.

@@ -1,5 +1,7 @@
 # N26: after an agent restart, an idle NBD guest no longer counted as a client
 
+**Later:** [the holder](kept-connections.md) keeps the connection, so what follows applies only to one that it has not kept. It also tells the next agent that a client has left. Enforced: `test_client_that_leaves_during_the_outage_frees_its_memory_and_its_slot`.
+
 **Found by** an independent tester (a model), frontends part.
 
 **How it showed.** QEMU reconnects only at its next request. Until then a second writer was admitted, and `volume detach` needed no `--force`.

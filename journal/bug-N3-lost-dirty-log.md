@@ -1,5 +1,7 @@
 # N3: An agent restart during a migration left outdated pages in the guest (partly fixed)
 
+**Later:** [the holder](kept-connections.md) keeps the connection, so what follows applies only to one that it has not kept. The tag now also blocks every new QEMU, whatever its value. Enforced: the `kill-True` case of the live save, `test_guest_migrates_while_both_agents_restart`, and the test of the colliding tag.
+
 **Found by:** An independent tester (a model), migration part.
 
 **Symptom:** After one restart of the source's agent, a migrated or restored vhost-user-blk guest had the previous content of its read
@@ -36,4 +38,3 @@ also ends while it blocks QEMU, the guest runs until QEMU reconnects. The servic
 disconnection within 50 ms and one `virsh` call. A guest whose migration completes sooner is still lost.
 
 **Test:** `test_vhost_user_live_save.py`, and the first three tests of `tests/regression/test_vhost_user_memory.py`.
-`test_restored_guest_has_the_data_of_a_read_during_its_save[kill-True]` and `test_restored_guest_is_not_served_if_its_log_tag_collides` are expected to fail.

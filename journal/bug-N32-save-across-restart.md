@@ -1,5 +1,7 @@
 # N32: A guest that was saved across an agent restart could not be restored (partly fixed)
 
+**Later:** [the holder](kept-connections.md) keeps the connection, so what follows applies only to one that it has not kept. Enforced: `test_guest_that_is_saved_across_an_outage_is_restored`.
+
 **Found by:** An independent tester (a model), frontends part.
 
 **Symptom:** The agent died, the guest was paused with an open request, the agent returned, and the guest was saved. QEMU rejected the saved

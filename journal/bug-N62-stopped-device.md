@@ -1,5 +1,7 @@
 # N62: An agent restart while the device was stopped hung the disk (partly fixed)
 
+**Later:** [the holder](kept-connections.md) keeps the connection, so what follows applies only to one that it has not kept. Enforced: `test_guest_continues_after_restarts_while_it_is_paused_and_running`.
+
 **Found by:** An independent tester (a model), frontends part.
 
 **Symptom:** After an agent restart while a vhost-user-blk guest was paused, booting or switching over, its disk hung at once or at the next

@@ -15,8 +15,8 @@ class DescriptorStore;
 struct Key;
 }  // namespace holder
 
-// An export that an earlier process has left is *unclaimed* until a server with its id listens. It
-// answers vhost-user messages meanwhile, but no request starts.
+// An export that an earlier process has left is *unclaimed* until a server with its id listens. Its
+// admitted vhost-user connections get replies meanwhile, but no request starts.
 class KeptExports {
  public:
   struct Identity {

@@ -12,8 +12,13 @@ def protocol():
     return "vhost-user-blk"
 
 
-def test_requests_in_flight_survive_restarts(cluster, create_volume, flush_mode, random_source):
+@pytest.mark.parametrize("has_holder", [True, False])
+def test_requests_in_flight_survive_restarts(
+    cluster, create_volume, flush_mode, random_source, has_holder
+):
     """One history continues across all restarts, and ends with a power loss just after one."""
+    if not has_holder:
+        cluster.kill_holders()
     volume = create_volume(cluster, flush_mode=flush_mode, size="32M")
     recorder = volume.start_load()
     recorder.connection.enable_reconnects()
@@ -31,7 +36,7 @@ def test_requests_in_flight_survive_restarts(cluster, create_volume, flush_mode,
                 cluster.terminate_process("agent0")
             cluster.inject_fault("restart", "agent0")
     recorder.wait_for_writes(1)
-    assert recorder.connection.interrupted_request_count > 0
+    assert (recorder.connection.interrupted_request_count == 0) == has_holder
     assert recorder.connection.error_count == 0
     assert volume.check_history_after_power_loss().unclean_recovery_count == 1
 

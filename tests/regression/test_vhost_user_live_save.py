@@ -13,7 +13,7 @@ import pytest
 from integration.guest import SHARED_MEMORY_ARGUMENTS, build_boot_files
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import Qemu, configure_second_host, wait_for_lines
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import MIB
 
@@ -52,14 +52,15 @@ class SteppedQemu(Qemu):
                    "the migration has completed")
 
 
-@pytest.mark.parametrize("agent_fault,must_run", [
-    (None, True), ("restart", True), ("kill", False),
-    pytest.param("kill", True, marks=mark_known_bug("N3", is_deterministic=True)),
+@pytest.mark.parametrize("agent_fault,has_holder", [
+    (None, True), ("restart", True), ("kill", True), ("restart", False), ("kill", False),
 ])
 def test_restored_guest_has_the_data_of_a_read_during_its_save(
-    start_cluster, tmp_path, agent_fault, must_run
+    start_cluster, tmp_path, agent_fault, has_holder
 ):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    if not has_holder:
+        cluster.kill_holders()
     boot_files = build_boot_files(tmp_path, "guest_buffer.sh")
     (tmp_path / "image").write_bytes(b"A" * BUFFER_BYTES + b"B" * BUFFER_BYTES)
     cluster.run_command("volume", "import", tmp_path / "image", "volume")
@@ -92,7 +93,12 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
                 and source.run_command("x-query-virtio-status", path=path)["vhost-started"],
                 "QEMU has reconnected",
             )
-        state += stream.read()
+        with ThreadPoolExecutor() as executor:
+            reading = executor.submit(stream.read)
+            # On a kept connection, the end of the save waits for the agent.
+            if agent_fault == "kill" and not wait([reading], timeout=5).done and has_holder:
+                cluster.inject_fault("restart", "agent0")
+            state += reading.result()
         source.wait_for_migration()
         source.quit()
     cluster.start()
@@ -105,7 +111,7 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
             connection.sendall(state)
             restored.wait_for_migration()
         marker_path = Path(f"{attachment['socket_path']}.outdated")
-        if not must_run:
+        if agent_fault == "kill" and not has_holder:
             # The image lacks pages, so the guest must not run.
             restored.send_command("cont")
             wait_until(marker_path.exists, "QEMU is blocked", 60)
@@ -125,6 +131,7 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
 @pytest.mark.root
 def test_libvirt_guest_stays_on_its_source_if_the_migration_lost_pages(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1)
+    cluster.kill_holders()
     second_command_line = configure_second_host(cluster)
     cluster.run_command("volume", "create", "volume", "--size", "64M")
     disk = cluster.run_command("volume", "libvirt-xml", "volume", "--protocol", "vhost-user-blk")
@@ -154,6 +161,7 @@ def test_libvirt_guest_stays_on_its_source_if_the_migration_lost_pages(start_clu
 @pytest.mark.root
 def test_libvirt_guest_stays_on_its_source_if_a_migration_with_suspend_lost_pages(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1)
+    cluster.kill_holders()
     second_command_line = configure_second_host(cluster)
     cluster.run_command("volume", "create", "volume", "--size", "64M")
     disk = cluster.run_command("volume", "libvirt-xml", "volume", "--protocol", "vhost-user-blk")

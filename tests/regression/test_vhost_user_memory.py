@@ -8,7 +8,6 @@ import time
 import pytest
 
 from support.block_io import open_export
-from support.known_bugs import check_promise
 from support.polling import wait_until
 from support.units import KIB, MIB
 from support.vhost_user import LOG_BYTES, BlockRequest, VhostUserDriver, open_device
@@ -127,7 +126,7 @@ def test_migrated_guest_writes_to_no_device_if_a_later_one_has_outdated_pages(
         assert cluster.get_volume_status("volume")["written_bytes"] == 0
 
 
-def test_restored_guest_is_not_served_if_its_log_tag_collides(socket_path, log_file):
+def test_restored_guest_is_not_served_if_its_log_tag_collides(cluster, socket_path, log_file):
     with contextlib.closing(VhostUserDriver()) as driver:
         driver.connect_device(socket_path, log_file)
         assert driver.run_request("read", 0, bytearray(BLOCK_BYTES)) == 0
@@ -135,9 +134,9 @@ def test_restored_guest_is_not_served_if_its_log_tag_collides(socket_path, log_f
         driver.connect_device(socket_path)
         results = []
         driver.submit_request(BlockRequest("write", 0, 512, bytearray(512), results.append))
-        with contextlib.suppress(TimeoutError):
-            wait_until(lambda: results or driver.poll_queue(1), "the write completes", 30)
-        check_promise(not results, "a guest with outdated pages has written")
+        wait_for_refusal(cluster)
+        driver.poll_queue(1)
+        assert not results and cluster.get_volume_status("volume")["written_bytes"] == 0
 
 
 @pytest.mark.parametrize("remaining_bytes", [0, BLOCK_BYTES - 512])

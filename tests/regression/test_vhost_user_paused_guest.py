@@ -1,4 +1,4 @@
-"""An agent restart while a vhost-user-blk guest is paused."""
+"""An agent restart without a holder, while a vhost-user-blk guest is paused."""
 
 import contextlib
 import re
@@ -76,6 +76,7 @@ class PausableQemu(Qemu):
 @pytest.fixture
 def cluster(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    cluster.kill_holders()
     cluster.run_command("volume", "create", "volume", "--size", "64M")
     return cluster
 

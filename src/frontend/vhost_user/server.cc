@@ -90,6 +90,9 @@ Task<> Server::accept_connections(SharedDescriptor epoll) {
   while (true) {
     Task<> readable = runtime_.wait_until_readable(epoll, epoll->get());
     co_await readable;
+    while (device_ == nullptr) {
+      co_await changed_.wait();
+    }
     for (const TimePoint deadline = runtime_.get_time() + kAdmissionTimeout;
          is_full() && runtime_.get_time() < deadline;) {
       co_await runtime_.wait_until(changed_, deadline);
@@ -164,8 +167,8 @@ Task<Error> Server::run_connection(holder::KeptConnection kept) {
     };
     Session& session = connection.session.emplace(runtime_, description_, kept, std::move(*journal),
                                                   std::move(state), handle_outdated_memory);
-    // A refused front end gets no reply, unless it would have to wait for the volume's recovery.
-    while (!connection.admission.empty()) {
+    // With a reply, a new process could start its guest and write to other volumes.
+    while (!connection.is_admitted && !connection.is_refused) {
       co_await changed_.wait();
     }
     TaskScope marking;
