@@ -54,6 +54,7 @@ A resize or move by a command of 77667fd, and concurrent creations under a contr
 ## Costs
 
 - Sparse volumes count in full, so most quotas must be raised at the upgrade.
+- 200 creations in one project with a quota, by 16 commands at a time, took 7.5 to 8.2 s instead of 3.6 to 3.7 s (three alternating runs on a loaded host), because their checks run in turn.
 - Growth is refused while the charge is unknown: during a rebuild, beside an outdated or undecodable volume record, or without the project's record.
 - The used bytes of a volume whose agent is silent are up to 5 s old instead of 1 s, because they come from the samples of `GarbageMonitor`.
 

@@ -3,6 +3,7 @@
 import pytest
 
 from integration.test_metadata_recovery import replace_etcd
+from integration.test_monitoring import find_free_address, run_exporter, wait_for_metrics
 from integration.test_projects import create_project
 from regression.test_tenant_limits import IMAGE_BYTES, create_image, get_charged_bytes
 from support.api_server import verify_volume, write_volume
@@ -150,6 +151,11 @@ def test_project_above_its_quota_writes_and_discards(small_cluster):
     cluster.run_command("volume", "sync", "data")
     status = cluster.run_command("project", "status", "acme")
     assert (status["charged_bytes"], status["used_bytes"]) == (64 * MIB, 8 * MIB)
+    address = find_free_address()
+    with run_exporter(cluster, address):
+        for name, size_mib in (("quota", 4), ("charged", 64), ("used", 8)):
+            wait_for_metrics(
+                address, f'firn_project_{name}_bytes{{project="acme"}} {size_mib * MIB}')
 
 
 @pytest.mark.parametrize("is_attached", [False, True])

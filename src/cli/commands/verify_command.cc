@@ -29,7 +29,7 @@ struct VerifyArguments {
 
 // Accepts a whole line of `sha256sum`.
 Result<std::string> parse_digest(const std::string& text) {
-  const std::string digest = absl::AsciiStrToLower(text.substr(0, text.find_first_of(" \t\r\n")));
+  std::string digest = absl::AsciiStrToLower(text.substr(0, text.find_first_of(" \t\r\n")));
   if (digest.size() != kDigestDigitCount || !std::ranges::all_of(digest, absl::ascii_isxdigit)) {
     return make_error(ErrorCode::InvalidArgument,
                       "invalid digest {}: pass --sha256 with {} hexadecimal digits, or --waive",

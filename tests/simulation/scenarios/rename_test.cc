@@ -64,6 +64,8 @@ TEST_F(RenameTest, ExchangedNamesAndProjectsAreRestoredAfterARollback) {
   change_name("volume", "temporary");
   change_name("other", "volume");
   change_name("temporary", "other");
+  ASSERT_TRUE(
+      metadata.compare_and_swap("projects/tenant", 0, encode_record(ProjectRecord{"tenant", 1})));
   const auto set_project = [](VolumeRecord& record) {
     record.project = "tenant";
     return Result<void>();
