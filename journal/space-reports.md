@@ -19,6 +19,7 @@ The controller's placement, repair and rebalancing keep their estimate, in which
 | Simulator | Before | After |
 |---|---|---|
 | `WellFilledClusterTest`: draws with a false report, of 24 | 2 | 0 |
+| The same, of 24 further draws at 58% without a delay | not run | 0 |
 | 80 light writers: live share of a disk | 32% | under 5%; the rest is open |
 
 **Costs:** 12 bytes per column in a volume's status, and 20 per replica in the disk probes of a report. The controller's periodic probes do not list columns.

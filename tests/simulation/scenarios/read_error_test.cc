@@ -1,5 +1,6 @@
 // Disks that fail a small fraction of their reads (K20, N503).
 #include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
 
 #include "controller/disk_administration.h"
 #include "simulation/scenarios/full_cluster.h"
@@ -85,6 +86,18 @@ TEST(ReadErrorTest, DiskWithoutAReplacementIsOnlyReported) {
   ASSERT_NO_FATAL_FAILURE(scenario.read_randomly(3min));
   EXPECT_THAT(scenario.list_draining_disks(), IsEmpty());
   EXPECT_THAT(scenario.get_problem_message(), HasSubstr("lack the space or the failure domains"));
+}
+
+TEST(ReadErrorTest, ServerLogsItsErrorsOncePerMinute) {
+  ReadErrorScenario scenario(3);
+  const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);
+  spdlog::default_logger()->sinks() = {sink};
+  spdlog::default_logger()->set_level(spdlog::level::warn);
+  scenario.set_error_probability(0, 0.05);
+  ASSERT_NO_FATAL_FAILURE(scenario.read_randomly(90s));
+  const std::string prefix =
+      fmt::format("disk {} has failed ", format_id(scenario.get_server(0).disk_ids[0]));
+  EXPECT_THAT(sink->last_formatted(), testing::Contains(HasSubstr(prefix)).Times(2));
 }
 
 TEST(ReadErrorTest, FaultOfAllDisksDrainsOnlyOne) {
