@@ -34,9 +34,14 @@ def test_requests_in_flight_survive_restarts(
                 cluster.inject_faults("resume", cluster.server_names)
             elif round_index:
                 cluster.terminate_process("agent0")
+            else:
+                cluster.inject_fault("kill", "agent0")
+            if has_holder:
+                recorder.connection.record_agent_outage()
             cluster.inject_fault("restart", "agent0")
     recorder.wait_for_writes(1)
-    assert (recorder.connection.interrupted_request_count == 0) == has_holder
+    assert recorder.connection.interrupted_request_count > 0
+    assert (recorder.connection.disconnection_count == 0) == has_holder
     assert recorder.connection.error_count == 0
     assert volume.check_history_after_power_loss().unclean_recovery_count == 1
 

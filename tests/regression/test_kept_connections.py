@@ -249,6 +249,12 @@ def test_group_of_the_socket_directory_cannot_use_the_holder(cluster):
     assert stat.S_IMODE(path.stat().st_mode) == 0o600
 
 
+def test_holder_exits_when_its_socket_is_removed(cluster):
+    Path(cluster.list_processes()["holder0"]["address"]).unlink()
+    wait_until(lambda: not cluster.list_processes()["holder0"]["running"], "the holder exits")
+    cluster.inject_fault("restart", "holder0")
+
+
 def test_second_holder_is_refused(cluster):
     assert "in use" in cluster.run_refused_command("holder")
     with open_device(attach_device(cluster)) as driver:

@@ -1,5 +1,6 @@
 #include "cli/daemon/holder_daemon.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -29,6 +30,7 @@ Result<void> run_holder(const Config& config, int ready_descriptor) {
   const std::string path = holder::get_holder_path(config.socket_directory);
   Result<FileDescriptor> listener = listen_on_path(path, SOCK_SEQPACKET, 0600);
   FIRN_RETURN_IF_ERROR(listener);
+  const std::optional<ino_t> socket_inode = find_socket_file(path);
   spdlog::info("holder is ready: socket={} outage_timeout={:g} s", path,
                to_seconds(config.outage_timeout));
   ::sd_notify(0, "READY=1");
@@ -37,7 +39,13 @@ Result<void> run_holder(const Config& config, int ready_descriptor) {
     spdlog::debug("no process waits for the ready notification");
   }
   holder::Holder holder(std::move(*listener), config.outage_timeout);
-  holder.run_until_stopped(stop_event);
+  while (!has_poll_event(stop_event, POLLIN)) {
+    holder.handle_events(stop_event);
+    // No agent could get the connections back, and their clients would wait in vain.
+    if (find_socket_file(path) != socket_inode) {
+      return make_error(ErrorCode::NotFound, "the holder's socket '{}' was removed", path);
+    }
+  }
   ::unlink(path.c_str());
   return {};
 }

@@ -9,6 +9,7 @@
 namespace firn::holder {
 namespace {
 
+constexpr Duration kWaitTimeMax = 2s;
 // After this time a client that reads no reply is disconnected.
 constexpr int kSendTimeoutMs = 2000;
 // Closing the last descriptor of a larger file can free memory for a noticeable time.
@@ -24,21 +25,19 @@ FileDescriptor accept_socket(const FileDescriptor& listener) {
 
 }  // namespace
 
-void Holder::run_until_stopped(const FileDescriptor& stop_event) {
-  while (!has_poll_event(stop_event, POLLIN)) {
-    wait_for_events(stop_event);
-    if (FileDescriptor client = accept_socket(listener_); client.is_open()) {
-      clients_.push_back(std::move(client));
-    }
-    std::erase_if(clients_, [this](const FileDescriptor& client) {
-      const bool has_ended = !serve_client(client);
-      if (has_ended) {
-        begin_outage(client);
-      }
-      return has_ended;
-    });
-    release_expired_exports();
+void Holder::handle_events(const FileDescriptor& stop_event) {
+  wait_for_events(stop_event);
+  if (FileDescriptor client = accept_socket(listener_); client.is_open()) {
+    clients_.push_back(std::move(client));
   }
+  std::erase_if(clients_, [this](const FileDescriptor& client) {
+    const bool has_ended = !serve_client(client);
+    if (has_ended) {
+      begin_outage(client);
+    }
+    return has_ended;
+  });
+  release_expired_exports();
 }
 
 void Holder::wait_for_events(const FileDescriptor& stop_event) {
@@ -59,7 +58,7 @@ void Holder::wait_for_events(const FileDescriptor& stop_event) {
     entries.push_back({client.get(), POLLIN, 0});
   }
   const TimePoint now = get_steady_time();
-  TimePoint deadline = now + 1h;
+  TimePoint deadline = now + kWaitTimeMax;
   for (const auto& [export_id, owner] : owners_) {
     deadline = std::clamp(owner.deadline, now, deadline);
   }

@@ -16,8 +16,8 @@ class Holder {
   Holder(FileDescriptor listener, Duration outage_timeout)
       : listener_(std::move(listener)), outage_timeout_(outage_timeout) {}
 
-  // Returns when `stop_event` is readable.
-  void run_until_stopped(const FileDescriptor& stop_event);
+  // Waits for at most a few seconds, or until `stop_event` is readable.
+  void handle_events(const FileDescriptor& stop_event);
 
  private:
   struct Owner {

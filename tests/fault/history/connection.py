@@ -37,6 +37,7 @@ class RecordingConnection:
         self.acknowledged_write_count = 0
         self.error_count = 0
         self.interrupted_request_count = 0
+        self.disconnection_count = 0
         self.last_reply_time = get_time()
         self._transport = open_transport(uri)
         self._poll_until(lambda: not self._transport.is_connecting(), "the handshake")
@@ -100,14 +101,23 @@ class RecordingConnection:
         """For vhost-user-blk: the requests in flight outlive the agent, as those of a guest do."""
 
         def log_reconnect(open_requests: list[BlockRequest]) -> None:
-            self.interrupted_request_count += len(open_requests)
-            # A repeated flush may close a second epoch, like a sync whose result is unknown.
-            for request in open_requests:
-                if request.kind == "flush":
-                    self._log.append_event("repeated_flush", start_time=get_time())
+            self.disconnection_count += 1
+            self._record_interrupted_requests(open_requests)
 
         assert isinstance(self._transport, VhostUserTransport)
         self._transport.handle_reconnect = log_reconnect
+
+    def record_agent_outage(self) -> None:
+        """For a vhost-user-blk connection that the holder keeps. Call it while the agent is down."""
+        assert isinstance(self._transport, VhostUserTransport)
+        self._record_interrupted_requests(self._transport.list_open_requests())
+
+    def _record_interrupted_requests(self, open_requests: list[BlockRequest]) -> None:
+        self.interrupted_request_count += len(open_requests)
+        # A repeated flush may close a second epoch, like a sync whose result is unknown.
+        for request in open_requests:
+            if request.kind == "flush":
+                self._log.append_event("repeated_flush", start_time=get_time())
 
     def wait_for_replies(self) -> None:
         self._poll_until(lambda: self.in_flight_count == 0, "the replies in flight")

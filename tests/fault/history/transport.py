@@ -118,6 +118,9 @@ class VhostUserTransport:
         assert not fua
         self._driver.submit_request(request)
 
+    def list_open_requests(self) -> list[BlockRequest]:
+        return self._driver.list_open_requests()
+
     def poll_socket(self, timeout_seconds: float) -> None:
         if not self._driver.is_connected():
             time.sleep(timeout_seconds)

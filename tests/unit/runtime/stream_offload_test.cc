@@ -1,10 +1,13 @@
 // Streams that move between real threads, and the assignment of streams to workers.
+#include <poll.h>
+
 #include <algorithm>
 #include <deque>
 #include <thread>
 
 #include "base/random.h"
 #include "runtime/offload/offloaded_stream.h"
+#include "runtime/uring/unix_socket.h"
 #include "runtime/uring/worker_thread.h"
 #include "simulation/sim/world.h"
 #include "unit/runtime/uring_fixture.h"
@@ -42,6 +45,7 @@ class AttachCountingStream final : public Stream {
   Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {
     return base_->wait_until_sent(queued_bytes_max);
   }
+  void suspend_receiving() override { base_->suspend_receiving(); }
   bool try_detach() override { return base_->try_detach(); }
   void attach(Runtime& runtime) override {
     base_->attach(runtime);
@@ -92,6 +96,7 @@ class OffloadedStreamTest : public UringTest {
                             {1, [this] { return start_worker_thread(*runtime, {}); },
                              [this] { return busy_clock.read_busy_time(*runtime); }}};
   StreamPair pair = connect_pair(*runtime, *runtime, get_path("socket"));
+  Stream* server_base = pair.server.get();
 };
 
 TEST_F(OffloadedStreamTest, KeepsTheOrderOfBytesWhileItMoves) {
@@ -110,6 +115,29 @@ TEST_F(OffloadedStreamTest, DeliversReceivedBytesBeforeTheEnd) {
   EXPECT_EQ(receive_text(*pair.server, 4), "last");
   EXPECT_TRUE(
       has_error_code(runtime->run(pair.server->receive(Buffer::allocate(1))), ErrorCode::Closed));
+}
+
+TEST_F(OffloadedStreamTest, SuspensionLeavesTheUnreturnedBytesInTheSocket) {
+  exchange_until_attached(1);
+  const Buffer sent = Buffer::allocate_zeroed(3 * kMiB / 2);
+  pair.client->send(sent);
+  EXPECT_EQ(receive_text(*pair.server, 1).size(), 1);
+  const FileDescriptor socket = duplicate_descriptor(server_base->keep_socket_open());
+  pair.server->suspend_receiving();
+  const Buffer destination = Buffer::allocate(kMiB);
+  size_t size = 1;
+  while (const Result<size_t> part = runtime->run(pair.server->receive(destination))) {
+    size += *part;
+  }
+  pair.server->send(make_text_buffer("reply"));
+  EXPECT_EQ(receive_text(*pair.client, 5), "reply");
+  pair.server.reset();
+  pair.client->send(make_text_buffer("x"));
+  for (bool is_sent = false; !is_sent || has_poll_event(socket, POLLIN); run_for(1ms)) {
+    size += receive_with_descriptors(socket.get(), destination.get_span()).value().size;
+    is_sent = pair.client->get_queued_bytes() == 0;
+  }
+  EXPECT_EQ(size, sent.size() + 1);
 }
 
 TEST_F(OffloadedStreamTest, BoundsTheBytesThatItReceivesAhead) {
