@@ -102,7 +102,7 @@ struct Agent::State {
       GetCheckpointRootRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.source_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    (*attachment)->expect_handover();
+    (*attachment)->get_volume().expect_handover();
     GetCheckpointRootRequest::Reply reply{
         encode_envelope((*attachment)->get_volume().get_committed_root())};
     co_return reply;
@@ -136,11 +136,8 @@ struct Agent::State {
   Task<Result<DurableEpochReply>> handle_request(SyncVolumeRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    // A sync follows the save of a guest whose volume stays attached.
-    (*attachment)->add_barriers_of_absent_clients();
     const Result<void> result = co_await (*attachment)->get_volume().sync(request.sync_id);
     FIRN_CO_RETURN_IF_ERROR(result);
-    (*attachment)->remove_markers_of_saved_flushes();
     co_return get_durable_epoch(**attachment);
   }
 
@@ -149,7 +146,6 @@ struct Agent::State {
     FIRN_CO_RETURN_IF_ERROR(attachment);
     const Result<void> result = co_await (*attachment)->get_volume().wait_for_epoch(request.epoch);
     FIRN_CO_RETURN_IF_ERROR(result);
-    (*attachment)->remove_markers_of_saved_flushes();
     co_return get_durable_epoch(**attachment);
   }
 

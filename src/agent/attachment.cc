@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "agent/client_connections.h"
 #include "agent/lease_wait.h"
 #include "agent/ownership.h"
 
@@ -12,8 +13,10 @@ namespace {
 
 constexpr Duration kShortGracePeriod = 30ms;
 constexpr Duration kMigrationPollInterval = 1s;
-// Indexed by ClosedVolumeFlushes.
-constexpr std::array<std::string_view, 3> kClosedVolumeFlushesNames{"saved", "unsaved", "lost"};
+// Shorter waits for another volume are part of normal operation.
+constexpr Duration kReportedOrderWaitMin = 100ms;
+// Indexed by FlushState.
+constexpr std::array<std::string_view, 3> kFlushStateNames{"saved", "unsaved", "lost"};
 
 }  // namespace
 
@@ -26,8 +29,15 @@ Attachment::Attachment(VolumeEnvironment environment, VolumeRecord record,
       attachment_(*claimed_record_.attachment),
       reply_{.attachment_id = attachment_.id,
              .generation = claimed_record_.generation,
-             .protocol = attachment_.protocol},
+             .protocol = attachment_.protocol,
+             .guest_id = attachment_.guest_id},
       volume_(environment_, claimed_record_, std::move(buffer)) {}
+
+Attachment::~Attachment() {
+  if (order_) {
+    order_->release_volume(volume_);
+  }
+}
 
 Task<Result<void>> Attachment::recover(RecoveryHints hints) {
   if (hints.has_silent_disks) {
@@ -60,9 +70,10 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
 void Attachment::serve(std::unique_ptr<Endpoint> endpoint) {
   endpoint_ = std::move(endpoint);
   endpoint_->apply_settings(claimed_record_);
-  // The destination may have asked an earlier process for that.
-  if (claimed_record_.incoming) {
-    save_flushes_during_migration();
+  order_ = endpoint_->get_order();
+  order_->set_volume(volume_);
+  if (order_->is_sealed()) {
+    seal_for_migration();
   }
   endpoint_->serve_device(volume_);
   reply_.socket_path = endpoint_->get_socket_path();
@@ -85,62 +96,57 @@ Task<Result<void>> Attachment::reload_settings() {
   co_return Result<void>();
 }
 
-void Attachment::save_flushes_during_migration() {
-  has_new_save_request_ = true;
-  if (migration_task_.empty()) {
-    migration_task_.spawn(wait_for_migration_end());
+Task<Result<void>> Attachment::declare_guest(std::string guest_id) {
+  if (guest_id.empty() || !attachment_.guest_id.empty()) {
+    co_return check_same_guest(attachment_, claimed_record_.name, guest_id);
   }
+  FIRN_CO_RETURN_IF_ERROR(order_->join_guest(guest_id));
+  const auto record_guest = [&](VolumeRecord& record) -> Result<void> {
+    if (has_live_attachment(record, attachment_.id)) {
+      record.attachment->guest_id = guest_id;
+    }
+    return {};
+  };
+  const Result<VolumeRecord> updated =
+      co_await update_volume(environment_.metadata, claimed_record_.name, record_guest);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  attachment_.guest_id = reply_.guest_id = guest_id;
+  co_return Result<void>();
 }
 
-Task<> Attachment::wait_for_migration_end() {
-  volume_.set_destination_waits(true);
+void Attachment::seal_for_migration() {
+  order_->set_sealed(true);
+  migration_task_.cancel();
+  migration_task_.spawn(unseal_after_migration());
+}
+
+Task<> Attachment::unseal_after_migration() {
   for (bool has_ended = false; !has_ended;) {
     co_await environment_.runtime.sleep_for(kMigrationPollInterval);
-    has_new_save_request_ = false;
     const Result<VolumeRecord> record =
         co_await firn::get_volume(environment_.metadata, claimed_record_.name);
-    has_ended = record && !record->incoming && !has_new_save_request_;
+    has_ended = record && !record->incoming;
   }
-  volume_.set_destination_waits(false);
-}
-
-void Attachment::expect_handover() {
-  volume_.expect_handover();
-  if (endpoint_ && !std::exchange(has_migration_started_, true)) {
-    endpoint_->get_order().record_migration_start();
+  co_await environment_.runtime.sleep_for(kSealRetentionDuration);
+  // After a renewal, the next generation has the seal.
+  if (volume_.check_health()) {
+    order_->set_sealed(false);
   }
-}
-
-void Attachment::update_closed_volume_flushes(const ClientDirectory& directory) {
-  CrossVolumeOrder order(environment_.runtime, directory, claimed_record_, attachment_.id);
-  if (order.restore_clients()) {
-    final_closed_volume_flushes_ = order.get_closed_volume_flushes();
-  }
-}
-
-Result<void> Attachment::check_handover_order() const {
-  add_barriers();
-  if (get_closed_volume_flushes() != ClosedVolumeFlushes::Saved) {
-    return make_error(
-        ErrorCode::Busy,
-        "volume {} cannot migrate yet: its client has flushed another volume, whose writes are not "
-        "known to be saved",
-        claimed_record_.name);
-  }
-  return {};
 }
 
 VolumeStatus Attachment::get_status() const {
   VolumeStatus status = volume_.get_status();
   status.flush_mode = flush_mode_;
   status.closed_volume_flushes =
-      kClosedVolumeFlushesNames.at(std::to_underlying(get_closed_volume_flushes()));
+      kFlushStateNames.at(std::to_underlying(order_->get_closed_volume_flushes()));
   if (endpoint_) {
     status.connection_count = endpoint_->get_connection_count();
     status.throttled_seconds = to_seconds(endpoint_->get_throttled_time());
-    status.multi_volume_client = endpoint_->get_order().has_multi_volume_client();
-    if (endpoint_->get_order().is_write_waiting()) {
+    status.multi_volume_client = order_->has_multi_volume_client();
+    if (const Duration wait_time = order_->get_write_wait_time();
+        wait_time >= kReportedOrderWaitMin) {
       status.backpressure_reason = get_reason_name(BackpressureReason::OtherVolume);
+      status.backpressure_seconds = to_seconds(wait_time);
     }
   }
   return status;

@@ -20,6 +20,7 @@ class Attachment {
   // `record` carries this attachment and a generation that it has just claimed.
   Attachment(VolumeEnvironment environment, VolumeRecord record,
              std::unique_ptr<WriteBuffer> buffer);
+  ~Attachment();
 
   // Recovers the volume, and waits until earlier writers have stopped.
   Task<Result<void>> recover(RecoveryHints hints);
@@ -27,16 +28,15 @@ class Attachment {
   void serve(std::unique_ptr<Endpoint> endpoint);
   // Applies the settings of the current record. Fails unless that has this attachment's generation.
   Task<Result<void>> reload_settings();
-  // Makes flushes wait for durability until the volume has no incoming attachment. The destination
-  // then need not know when its guest has switched over.
-  void save_flushes_during_migration();
-  // A destination repeats this call while its migration is pending.
-  void expect_handover();
+  // For a repeated attach, which may add a guest to an attachment without one.
+  Task<Result<void>> declare_guest(std::string guest_id);
+  // Makes the flushes of all volumes of the guest wait for durability until the volume has no
+  // incoming attachment. The destination then need not know when its guest has switched over.
+  void seal_for_migration();
   // Returns null if the attachment does not serve.
   std::unique_ptr<Endpoint> take_endpoint() { return std::move(endpoint_); }
   // Disconnects all clients and closes the endpoint.
   void stop_serving() {
-    final_closed_volume_flushes_ = get_closed_volume_flushes();
     endpoint_.reset();
     volume_.stop_closing_epochs();
   }
@@ -63,56 +63,13 @@ class Attachment {
   }
   bool is_serving() const { return endpoint_ != nullptr; }
   VolumeStatus get_status() const;
-  // See CrossVolumeOrder::remove_markers_of_saved_flushes().
-  void remove_markers_of_saved_flushes() {
-    if (endpoint_) {
-      endpoint_->get_order().remove_markers_of_saved_flushes();
-    }
-  }
-  // See CrossVolumeOrder::remove_markers_after_drain().
-  void remove_markers_after_drain() {
-    if (endpoint_) {
-      endpoint_->get_order().remove_markers_after_drain();
-    }
-  }
-  // See CrossVolumeOrder::prepare_agent_stop().
-  void prepare_agent_stop() {
-    if (endpoint_) {
-      endpoint_->get_order().prepare_agent_stop();
-    }
-  }
-  // See CrossVolumeOrder::add_barriers().
-  void add_barriers() const {
-    if (endpoint_) {
-      endpoint_->get_order().add_barriers();
-    }
-  }
-  // See CrossVolumeOrder::extend_barriers().
-  void extend_barriers() const {
-    if (endpoint_) {
-      endpoint_->get_order().extend_barriers();
-    }
-  }
-  // See CrossVolumeOrder::add_barriers_of_absent_clients().
-  void add_barriers_of_absent_clients() {
-    if (endpoint_) {
-      endpoint_->get_order().add_barriers_of_absent_clients();
-    }
-  }
-  // See CrossVolumeOrder::get_closed_volume_flushes(). stop_serving() caches the value.
-  ClosedVolumeFlushes get_closed_volume_flushes() const {
-    return endpoint_ ? endpoint_->get_order().get_closed_volume_flushes()
-                     : final_closed_volume_flushes_;
-  }
-  // Recomputes the cached value from the markers in `directory`.
-  void update_closed_volume_flushes(const ClientDirectory& directory);
-  // Asks the other volumes to save those flushes, and fails unless they are saved.
-  Result<void> check_handover_order() const;
+  // Requires serve(). Outlasts the endpoint.
+  GuestOrder& get_order() const { return *order_; }
   // See Endpoint::count_clients().
   uint32_t count_clients() const { return endpoint_ ? endpoint_->count_clients() : 0; }
 
  private:
-  Task<> wait_for_migration_end();
+  Task<> unseal_after_migration();
 
   VolumeOptions options_;
   VolumeEnvironment environment_;  // Refers to `options_`.
@@ -120,13 +77,11 @@ class Attachment {
   AttachmentRecord attachment_;
   AttachVolumeRequest::Reply reply_;
   Volume volume_;
+  std::shared_ptr<GuestOrder> order_;
   std::unique_ptr<Endpoint> endpoint_;
-  ClosedVolumeFlushes final_closed_volume_flushes_ = ClosedVolumeFlushes::Saved;
   FlushMode flush_mode_ = claimed_record_.flush_mode;
   // The replies to concurrent reads of the record can arrive in any order.
   Semaphore reload_mutex_{1};
-  bool has_new_save_request_ = false;
-  bool has_migration_started_ = claimed_record_.incoming.has_value();
   TaskScope migration_task_;
 };
 

@@ -15,19 +15,9 @@ constexpr Duration kFinalCheckpointTimeout = 10s;
 constexpr Duration kStartTimeout = 5s;
 constexpr Duration kStartPollInterval = 20ms;
 // How long a detach waits until other attachments have saved its clients' flushes.
-constexpr Duration kClosedVolumeTimeout = 2s;
+constexpr Duration kOtherVolumeTimeout = 2s;
 // The same for a forced detach, for which request_clean_detach() may wait only 1 s.
-constexpr Duration kForcedClosedVolumeTimeout = 500ms;
-constexpr Duration kClosedVolumePollInterval = 20ms;
-
-// Returns when `is_pending` is false, or after `timeout`.
-Task<> wait_for_saved_flushes(Clock& clock, const std::function<bool()>& is_pending,
-                              Duration timeout = kClosedVolumeTimeout) {
-  const TimePoint deadline = clock.get_time() + timeout;
-  while (is_pending() && clock.get_time() < deadline) {
-    co_await clock.sleep_for(kClosedVolumePollInterval);
-  }
-}
+constexpr Duration kForcedOtherVolumeTimeout = 500ms;
 
 // A repeated attach must have the options of the first.
 Result<void> check_same_options(const AttachmentRecord& current,
@@ -93,7 +83,8 @@ Result<std::unique_ptr<WriteBuffer>> AttachmentManager::create_buffer(const Volu
 
 std::unique_ptr<Endpoint> AttachmentManager::make_endpoint(const VolumeRecord& record,
                                                            const AttachmentRecord& attachment) {
-  auto endpoint = std::make_unique<Endpoint>(environment_.runtime, record, attachment, options_);
+  auto endpoint = std::make_unique<Endpoint>(environment_.runtime, record, attachment, options_,
+                                             guests_.open_order(record, attachment));
   endpoint->apply_settings(record);
   return endpoint;
 }
@@ -103,6 +94,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeR
   if (!request.export_alias.empty()) {
     FIRN_CO_RETURN_IF_ERROR(validate_name("export", request.export_alias));
   }
+  FIRN_CO_RETURN_IF_ERROR(validate_guest_id(request.guest_id));
   co_await wait_until_listed();
   const bool replaces_own = request.force && request.replaces_own_attachment;
   if (replaces_own) {
@@ -134,7 +126,10 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeR
                          request.name, options_.name);
   }
   FIRN_CO_RETURN_IF_ERROR(check_same_options(slot->attachment->get_record(), request));
-  co_return slot->attachment->get_attach_reply();
+  const std::shared_ptr<Attachment> attachment = slot->attachment;
+  const Result<void> declared = co_await attachment->declare_guest(request.guest_id);
+  FIRN_CO_RETURN_IF_ERROR(declared);
+  co_return attachment->get_attach_reply();
 }
 
 Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
@@ -147,7 +142,6 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
     if (slot->incoming && request.attachment_id == slot->incoming->record.id) {
       const Result<void> disconnected = co_await wait_for_clients(*slot, request);
       FIRN_CO_RETURN_IF_ERROR(disconnected);
-      const std::shared_ptr<const Incoming> incoming = slot->incoming;
       const Result<void> cancelled =
           co_await cancel_incoming(environment_.metadata, request.name, *request.attachment_id);
       FIRN_CO_RETURN_IF_ERROR(cancelled);
@@ -155,12 +149,6 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
       record = co_await reconcile_slot(request.name, *slot);
       FIRN_CO_RETURN_IF_ERROR(record);
       if (!slot->attachment) {
-        permit = {};
-        // Until then, its markers delay the writes of its clients to other volumes.
-        const std::function<bool()> is_releasing = [&] {
-          return incoming && incoming->is_releasing_clients;
-        };
-        co_await wait_for_saved_flushes(runtime, is_releasing);
         co_return Result<void>{};
       }
     }
@@ -170,12 +158,8 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   Attachment& attachment = **found;
   const Result<void> disconnected = co_await wait_for_clients(*slot, request);
   FIRN_CO_RETURN_IF_ERROR(disconnected);
-  if (request.force) {
-    attachment.add_barriers();
-  } else {
-    const Result<void> ordered = co_await wait_for_closed_volumes(*slot, attachment, request);
-    FIRN_CO_RETURN_IF_ERROR(ordered);
-  }
+  const Result<void> prepared = co_await prepare_transfer(*slot, attachment, request);
+  FIRN_CO_RETURN_IF_ERROR(prepared);
 
   attachment.stop_serving();
   Volume& volume = attachment.get_volume();
@@ -183,22 +167,19 @@ Task<Result<void>> AttachmentManager::detach(DetachVolumeRequest request) {
   permit = {};
   const Result<void> drained = co_await volume.drain();
   FIRN_CO_RETURN_IF_ERROR(drained);
-  clients_.remove_early_flush_markers(attachment.get_record().id);
-  const std::function<bool()> is_unsaved = [&] {
-    if (attachment.get_closed_volume_flushes() == ClosedVolumeFlushes::Unsaved) {
-      attachment.update_closed_volume_flushes(clients_);
-    }
-    return attachment.get_closed_volume_flushes() == ClosedVolumeFlushes::Unsaved;
-  };
-  if (request.force) {
-    co_await wait_for_saved_flushes(runtime, is_unsaved, kForcedClosedVolumeTimeout);
+  // A restored guest has a new process and a new attachment, whose writes wait for nothing.
+  GuestOrder& order = attachment.get_order();
+  bool is_restorable = !order.has_running_guest();
+  if (is_restorable) {
+    const Duration timeout = request.force ? kForcedOtherVolumeTimeout : kOtherVolumeTimeout;
+    const FlushState state = co_await order.save_other_volumes(timeout);
+    is_restorable = state == FlushState::Saved;
   }
   permit = co_await slot->mutex.acquire();
   if (slot->attachment != *found) {
     co_return Result<void>{};
   }
   co_await volume.write_final_checkpoint(kFinalCheckpointTimeout);
-  const bool is_restorable = attachment.get_closed_volume_flushes() == ClosedVolumeFlushes::Saved;
   while (true) {
     const Result<void> released = co_await release_volume(environment_.metadata, request.name,
                                                           volume.get_status(), is_restorable);
@@ -249,43 +230,33 @@ Task<Result<void>> AttachmentManager::wait_for_clients(const Slot& slot,
                                          count_connections);
 }
 
-Task<Result<void>> AttachmentManager::wait_for_closed_volumes(const Slot& slot,
-                                                              const Attachment& attachment,
-                                                              DetachVolumeRequest request) const {
-  const Result<void> ordered = attachment.check_handover_order();
-  if (ordered) {
-    co_return ordered;
+Task<Result<void>> AttachmentManager::prepare_transfer(const Slot& slot, Attachment& attachment,
+                                                       DetachVolumeRequest request) const {
+  GuestOrder& order = attachment.get_order();
+  const FlushState initial_state = co_await order.save_other_volumes(0s);
+  if (initial_state == FlushState::Saved ||
+      (request.force && initial_state == FlushState::Unsaved)) {
+    co_return Result<void>{};
   }
   const Result<VolumeRecord> record = co_await get_volume(environment_.metadata, request.name);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (record->incoming && has_live_attachment(*record, attachment.get_record().id)) {
-    // The detach would pass the volume to that attachment, which would admit the guest's writes.
-    if (attachment.get_closed_volume_flushes() != ClosedVolumeFlushes::Lost) {
-      co_return ordered;
+    const FlushState state = co_await order.save_other_volumes(kForcedOtherVolumeTimeout);
+    if (state == FlushState::Unsaved && !request.force) {
+      co_return order.make_order_error(state, "migrate");
     }
-    spdlog::error(
-        "volume {}: cancelling incoming attachment {}, because its guest has lost a flush of "
-        "another volume and must be restarted",
-        request.name, format_id(record->incoming->id));
-    const Result<void> cancelled =
-        co_await cancel_incoming(environment_.metadata, request.name, record->incoming->id);
-    FIRN_CO_RETURN_IF_ERROR(cancelled);
+    if (state == FlushState::Lost) {
+      spdlog::error(
+          "volume {}: cancelling incoming attachment {}, because its guest has lost a flush of "
+          "another volume and must be restarted",
+          request.name, format_id(record->incoming->id));
+      const Result<void> cancelled =
+          co_await cancel_incoming(environment_.metadata, request.name, record->incoming->id);
+      FIRN_CO_RETURN_IF_ERROR(cancelled);
+    }
   }
-  const std::function<bool()> is_unsaved = [&] {
-    return attachment.get_closed_volume_flushes() == ClosedVolumeFlushes::Unsaved;
-  };
-  co_await wait_for_saved_flushes(environment_.runtime, is_unsaved);
   // A client may have connected meanwhile.
   co_return co_await wait_for_clients(slot, request);
-}
-
-Task<> AttachmentManager::wait_for_handover_order(const Attachment& attachment) const {
-  // Each check extends the barriers, so they outlast the wait.
-  const std::function<bool()> is_unsaved = [&] {
-    return attachment.is_serving() && !attachment.check_handover_order() &&
-           attachment.get_closed_volume_flushes() != ClosedVolumeFlushes::Lost;
-  };
-  co_await wait_for_saved_flushes(environment_.runtime, is_unsaved);
 }
 
 Result<std::shared_ptr<Attachment>> AttachmentManager::find_attachment(
@@ -337,7 +308,7 @@ Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
   close_incoming(slot);
   attachment->serve(std::move(endpoint));
   if (stopping_) {
-    attachment->prepare_agent_stop();
+    attachment->get_order().record_agent_stop();
     attachment->stop_serving();
   }
   slot.attachment = attachment;
@@ -357,6 +328,7 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
   AttachmentRecord attachment = make_attachment_record(request.max_connections);
   attachment.export_alias = request.export_alias;
   attachment.protocol = request.protocol;
+  attachment.guest_id = request.guest_id;
   attachment.transfer_id = request.transfer_id;
   auto buffer = create_buffer(record, attachment.id);
   FIRN_CO_RETURN_IF_ERROR(buffer);
@@ -376,13 +348,14 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
         record.name, slot,
         {ErrorCode::Fenced, fmt::format("volume {} was attached again", record.name)});
     if (slot.incoming) {
-      remove_markers_of_saved_source(claim->record, slot.incoming->record.id,
-                                     slot.incoming->source->get_attachment_id());
+      slot.incoming->endpoint->get_order()->apply_incoming_record(claim->record, /*read_time=*/{});
       buffers_.remove_file({record.name, slot.incoming->record.id});
       close_incoming(slot);
     }
-    if (claim->replaced_attachment) {
-      buffers_.remove_file({record.name, claim->replaced_attachment->id});
+    if (const std::optional<AttachmentRecord>& replaced = claim->replaced_attachment;
+        replaced &&
+        (replaced->agent_name == options_.name || buffers_.has_file({record.name, replaced->id}))) {
+      buffers_.remove_file({record.name, replaced->id});
     }
     result = co_await start_attachment(claim->record, std::move(*buffer), slot);
     if (result) {

@@ -17,8 +17,10 @@ class AttachmentManager {
       : environment_(environment),
         rpc_(rpc),
         options_(options),
-        buffers_(environment.runtime, environment.metadata, rpc, options),
-        clients_(environment.runtime, options.client_directory) {}
+        guests_(environment.runtime, environment.metadata, rpc, options),
+        buffers_(environment.runtime, environment.metadata, rpc, options, guests_) {}
+
+  GuestHost& get_guest_host() { return guests_; }
 
   Task<Result<AttachVolumeRequest::Reply>> attach(AttachVolumeRequest request);
   Task<Result<void>> detach(DetachVolumeRequest request);
@@ -52,7 +54,6 @@ class AttachmentManager {
     std::shared_ptr<OwnerClient> source;
     Condition changed;  // A write waits, or the slot no longer has this attachment.
     std::unique_ptr<Endpoint> endpoint;  // Set while the slot has this attachment.
-    bool is_releasing_clients = false;   // release_saved_clients() is running.
     RecoveryHints hints;
     TaskScope preparation;  // Keeps `hints` current.
   };
@@ -87,11 +88,9 @@ class AttachmentManager {
   std::unique_ptr<Endpoint> make_endpoint(const VolumeRecord& record,
                                           const AttachmentRecord& attachment);
   Task<Result<void>> wait_for_clients(const Slot& slot, DetachVolumeRequest request) const;
-  // For a detach without `force`, after which the guest may continue in another process.
-  Task<Result<void>> wait_for_closed_volumes(const Slot& slot, const Attachment& attachment,
-                                             DetachVolumeRequest request) const;
-  // Returns when check_handover_order() succeeds or cannot succeed, or after a timeout.
-  Task<> wait_for_handover_order(const Attachment& attachment) const;
+  // For a detach, which passes the volume and its guest to the incoming attachment, if any.
+  Task<Result<void>> prepare_transfer(const Slot& slot, Attachment& attachment,
+                                      DetachVolumeRequest request) const;
   Task<Result<void>> start_attachment(VolumeRecord record, std::unique_ptr<WriteBuffer> buffer,
                                       Slot& slot);
   Task<Result<void>> claim_and_start(AttachVolumeRequest request, VolumeRecord record, Slot& slot);
@@ -104,16 +103,6 @@ class AttachmentManager {
   static bool is_permanent(const Error& error);
   Result<void> check_buffers_saved() const;
   NamedAttachments list_attachments() const;
-  // Removes the buffer of an attachment that `records` do not assign to this agent. That of an
-  // ended incoming attachment stays until release_saved_clients() removes it.
-  void remove_ended_buffer(const BufferDirectory::File& file,
-                           const std::vector<VolumeRecord>& records);
-  // Removes the EarlyFlush markers of `incoming_id` if `source_id` has ended cleanly.
-  void remove_markers_of_saved_source(const VolumeRecord& record, AttachmentId incoming_id,
-                                      AttachmentId source_id);
-  // Removes the EarlyFlush markers of a closed incoming attachment if its source saves every write
-  // in time.
-  Task<> save_source_flushes(std::shared_ptr<Incoming> incoming);
   // Resumes the attachment of `file` if a rebuild of the metadata restores it.
   Task<> resume_when_restored(BufferDirectory::File file);
   void reconcile_later(const std::string& name, const Slot& slot);
@@ -130,12 +119,9 @@ class AttachmentManager {
   Task<bool> end_generation(std::string name, Slot& slot, Attachment& attachment);
 
   // In attachment_manager_migration.cc.
-  // Opens, closes or cancels the incoming attachment, as `record` requires.
-  Task<Result<void>> reconcile_incoming(VolumeRecord record, Slot& slot);
-  // Removes the markers of an ended incoming attachment once its source has saved every write.
-  // Removes its buffer then, or when the source has ended.
-  Task<> release_saved_clients(std::shared_ptr<Incoming> incoming,
-                               std::vector<std::string> client_ids);
+  // Opens, closes or cancels the incoming attachment, as `record` requires. The read of `record`
+  // began at `read_time`.
+  Task<Result<void>> reconcile_incoming(VolumeRecord record, TimePoint read_time, Slot& slot);
   static void close_incoming(Slot& slot);
   Task<> preload_periodically(Incoming& incoming);
   Task<> probe_periodically(Incoming& incoming);
@@ -144,12 +130,11 @@ class AttachmentManager {
   VolumeEnvironment environment_;
   RpcClient& rpc_;
   const AgentOptions& options_;
+  GuestHost guests_;
   BufferDirectory buffers_;
-  ClientDirectory clients_;
   bool listed_ = false;
   bool stopping_ = false;
   std::map<std::string, Slot> slots_;
-  std::vector<std::shared_ptr<Incoming>> stopped_incomings_;  // Closed by stop().
   TaskScope tasks_;
 };
 

@@ -1,5 +1,4 @@
 // The two sides of a live migration. docs/migration.md describes the protocol.
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "agent/attachment_manager.h"
@@ -21,11 +20,10 @@ constexpr Duration kDrainTimeout = 1s;
 // Without the checkpoint, the destination replays the log.
 constexpr Duration kCheckpointTimeout = 2s;
 constexpr Duration kRetiredPollInterval = 50ms;
-constexpr Duration kBarrierExtensionInterval = 50ms;
 constexpr Duration kPreloadInterval = 2s;
 constexpr Duration kProbeInterval = 1s;
-constexpr Duration kSourceSaveTimeout = 1min;
-constexpr Duration kSourceSavePollInterval = 200ms;
+// The destination repeats its request.
+constexpr Duration kOtherVolumeTimeout = 2s;
 
 // Keeps `endpoint` open until its clients have disconnected.
 Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
@@ -75,18 +73,12 @@ Task<Result<void>> check_migration_pending(MetadataStore& metadata, HandOverRequ
   co_return Result<void>{};
 }
 
-Task<> extend_barriers_periodically(Clock& clock, std::shared_ptr<Attachment> attachment) {
-  while (true) {
-    attachment->extend_barriers();
-    co_await clock.sleep_for(kBarrierExtensionInterval);
-  }
-}
-
 }  // namespace
 
 Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
     OpenIncomingRequest request) {
   FIRN_CO_RETURN_IF_ERROR(validate_max_connections(request.max_connections));
+  FIRN_CO_RETURN_IF_ERROR(validate_guest_id(request.guest_id));
   co_await wait_until_listed();
   const SlotReference slot(*this, request.name);
   const Semaphore::Permit permit = co_await slot->mutex.acquire();
@@ -96,6 +88,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
   FIRN_CO_RETURN_IF_ERROR(check_volume_project(*record, request.required_project));
   if (slot->attachment && is_repetition(request, *record, *slot->attachment) &&
       record->attachment->max_connections == request.max_connections) {
+    FIRN_CO_RETURN_IF_ERROR(check_same_guest(*record->attachment, request.name, request.guest_id));
     co_return slot->attachment->get_attach_reply();
   }
   FIRN_CO_RETURN_IF_ERROR(check_migratable(*record, request.source_id, options_.name));
@@ -108,6 +101,7 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
     const AttachmentRecord source = record->attachment.value_or(AttachmentRecord());
     incoming.export_alias = source.export_alias;
     incoming.protocol = source.protocol;
+    incoming.guest_id = request.guest_id.empty() ? source.guest_id : request.guest_id;
     incoming.source_id = request.source_id;
     incoming.request_id = request.request_id;
     if (const auto buffer = create_buffer(*record, incoming.id)) {
@@ -138,34 +132,26 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::open_incoming(
                          "cancelled; see `firn volume status`",
                          request.name);
   }
+  FIRN_CO_RETURN_IF_ERROR(check_same_guest(slot->incoming->record, request.name, request.guest_id));
   const Endpoint& endpoint = *slot->incoming->endpoint;
   co_return AttachVolumeRequest::Reply{.socket_path = endpoint.get_socket_path(),
                                        .export_name = endpoint.get_export_name(),
                                        .attachment_id = slot->incoming->record.id,
                                        .generation = record->generation,
-                                       .protocol = slot->incoming->record.protocol};
+                                       .protocol = slot->incoming->record.protocol,
+                                       .guest_id = slot->incoming->record.guest_id};
 }
 
-Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Slot& slot) {
+Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, TimePoint read_time,
+                                                         Slot& slot) {
+  if (slot.incoming) {
+    slot.incoming->endpoint->get_order()->apply_incoming_record(record, read_time);
+  }
   if (slot.incoming && !has_incoming_attachment(record, slot.incoming->record.id) &&
       !has_live_attachment(record, slot.incoming->record.id)) {
     spdlog::info("volume {}: incoming attachment {} has ended", record.name,
                  format_id(slot.incoming->record.id));
-    if (!record.has_ended_uncleanly(slot.incoming->source->get_attachment_id())) {
-      slot.incoming->endpoint->get_order().remove_markers_of_closed_clients();
-    }
-    if (auto client_ids = clients_.list_clients(slot.incoming->record.id);
-        client_ids && !client_ids->empty()) {
-      // The endpoint is about to close, and its clients can never reconnect.
-      for (const std::string& client_id : *client_ids) {
-        clients_.remove_marker(client_id, {slot.incoming->volume.id, slot.incoming->record.id,
-                                           MarkerKind::Connection});
-      }
-      slot.incoming->is_releasing_clients = true;
-      tasks_.spawn(release_saved_clients(slot.incoming, std::move(*client_ids)));
-    } else {
-      tasks_.spawn(buffers_.remove_file_if_ended({record.name, slot.incoming->record.id}));
-    }
+    tasks_.spawn(buffers_.remove_file_if_ended({record.name, slot.incoming->record.id}));
     close_incoming(slot);
   }
   if (slot.incoming) {
@@ -196,45 +182,6 @@ Task<Result<void>> AttachmentManager::reconcile_incoming(VolumeRecord record, Sl
   incoming->preparation.spawn(probe_periodically(*incoming));
   tasks_.spawn(follow_source(record.name, incoming));
   co_return Result<void>{};
-}
-
-Task<> AttachmentManager::release_saved_clients(std::shared_ptr<Incoming> incoming,
-                                                std::vector<std::string> client_ids) {
-  Runtime& runtime = environment_.runtime;
-  const absl::Cleanup clear_flag = [&] { incoming->is_releasing_clients = false; };
-  const AttachmentId source_id = incoming->source->get_attachment_id();
-  // After this call, the remaining EarlyFlush markers count as lost flushes.
-  auto remove_buffer = [&, is_removed = false]() mutable {
-    if (!std::exchange(is_removed, true)) {
-      tasks_.spawn(buffers_.remove_file_if_ended({incoming->volume.name, incoming->record.id}));
-    }
-  };
-  TimePoint deadline = runtime.get_time() + kSourceSaveTimeout;
-  for (bool is_saved = false; !is_saved;) {
-    // The first delay also lets the endpoint close, after which no client sees another flush.
-    co_await runtime.sleep_for(kSourceSavePollInterval);
-    if (runtime.get_time() >= deadline) {
-      remove_buffer();
-      co_return;
-    }
-    const Result<void> flushed =
-        co_await run_with_timeout(runtime, kProbeInterval, incoming->source->flush(true));
-    const Result<VolumeRecord> record =
-        co_await get_volume(environment_.metadata, incoming->volume.name);
-    is_saved = flushed || (record && record->find_saved_epoch(source_id) &&
-                           !record->has_ended_uncleanly(source_id));
-    if (record && has_live_attachment(*record, source_id)) {
-      deadline = runtime.get_time() + kSourceSaveTimeout;
-    } else if (!is_saved && (record || has_error_code(record, ErrorCode::NotFound))) {
-      remove_buffer();
-    }
-  }
-  for (const std::string& client_id : client_ids) {
-    for (const MarkerKind kind : {MarkerKind::EarlyFlush, MarkerKind::Connection}) {
-      clients_.remove_marker(client_id, {incoming->volume.id, incoming->record.id, kind});
-    }
-  }
-  remove_buffer();
 }
 
 void AttachmentManager::close_incoming(Slot& slot) {
@@ -342,14 +289,15 @@ Task<Result<Buffer>> AttachmentManager::read_for_destination(ForwardReadRequest 
 Task<Result<void>> AttachmentManager::flush_for_destination(ForwardFlushRequest request) const {
   const auto attachment = find_attachment(request.name, request.source_id);
   FIRN_CO_RETURN_IF_ERROR(attachment);
-  Volume& volume = (*attachment)->get_volume();
-  if (request.must_save) {
-    (*attachment)->save_flushes_during_migration();
+  const FlushScope scope = request.must_save ? request.scope : FlushScope::Volume;
+  if (scope == FlushScope::Seal) {
+    (*attachment)->seal_for_migration();
   }
-  if (request.must_save || volume.get_flush_mode() == FlushMode::Durable) {
-    co_return co_await volume.drain();
+  if (scope != FlushScope::Volume) {
+    const Result<void> saved = co_await (*attachment)->get_order().save_for_destination();
+    FIRN_CO_RETURN_IF_ERROR(saved);
   }
-  co_return co_await volume.wait_for_flush_admission();
+  co_return co_await (*attachment)->get_volume().drain();
 }
 
 Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
@@ -369,12 +317,15 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
   // A source does not pause for a cancelled migration, nor while the metadata store is down.
   const Result<void> pending = co_await check_migration_pending(environment_.metadata, request);
   FIRN_CO_RETURN_IF_ERROR(pending);
-  if (!(*found)->check_handover_order()) {
-    // The barriers may end before a repeated request arrives. A detach must not wait for them.
+  GuestOrder& order = (*found)->get_order();
+  FlushState state = co_await order.save_other_volumes(0s);
+  if (state != FlushState::Saved) {
+    // A detach must not wait for the other volumes.
     permit = {};
-    co_await wait_for_handover_order(**found);
-    TaskScope extension_task;
-    extension_task.spawn(extend_barriers_periodically(runtime, *found));
+    state = co_await order.save_other_volumes(kOtherVolumeTimeout);
+    if (state != FlushState::Saved) {
+      co_return order.make_order_error(state, "migrate");
+    }
     const Result<void> still_pending =
         co_await check_migration_pending(environment_.metadata, request);
     FIRN_CO_RETURN_IF_ERROR(still_pending);
@@ -382,7 +333,6 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
       co_return make_busy_error();
     }
     permit = co_await slot->mutex.acquire();
-    FIRN_CO_RETURN_IF_ERROR((*found)->check_handover_order());
   }
 
   const TimePoint start_time = runtime.get_time();
@@ -394,8 +344,6 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
     co_return make_error(drained.error().code, "attachment {} cannot save its writes: {}",
                          format_id(request.source_id), drained.error().message);
   }
-  // If this process ends after the transfer, a remaining marker would count as a lost flush.
-  (*found)->remove_markers_after_drain();
   co_await volume.write_handover_checkpoint(kCheckpointTimeout);
   // After an unknown outcome the destination may already serve, so the volume stays paused.
   const auto transfer = [&] {

@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration kPermanentErrorRetryInterval = 10s;
 constexpr Duration kRestorationPollInterval = 2s;
-constexpr Duration kUnsavedFlushPollInterval = 20ms;
-constexpr Duration kSourceFlushTimeout = 1s;
 
 }  // namespace
 
@@ -24,6 +22,7 @@ bool AttachmentManager::is_permanent(const Error& error) {
 
 Task<std::vector<VolumeRecord>> AttachmentManager::begin_resume() {
   Runtime& runtime = environment_.runtime;
+  co_await guests_.open_table_at_start();
   auto listing = co_await list_readable_records<VolumeRecord>(environment_.metadata);
   while (!listing) {
     spdlog::warn("cannot list volumes: {}", listing.error().message);
@@ -54,61 +53,12 @@ Task<std::vector<VolumeRecord>> AttachmentManager::begin_resume() {
       tasks_.spawn(resume_until_settled(file.volume_name));
     }
     if (!owned_ids.contains(file.attachment_id)) {
-      remove_ended_buffer(file, listing->records);
+      tasks_.spawn(buffers_.remove_file_if_ended(file));
       tasks_.spawn(resume_when_restored(file));
     }
   }
   listed_ = true;
   co_return std::move(listing->records);
-}
-
-void AttachmentManager::remove_ended_buffer(const BufferDirectory::File& file,
-                                            const std::vector<VolumeRecord>& records) {
-  const auto record = std::ranges::find(records, file.volume_name, &VolumeRecord::name);
-  auto client_ids = clients_.list_clients(file.attachment_id);
-  if (record != records.end() && client_ids && !client_ids->empty()) {
-    const auto buffer = WriteBuffer::open(environment_.runtime, buffers_.get_path(file), record->id,
-                                          file.attachment_id, kVolumeBytesMax);
-    // The clients of an attachment that has never served have seen only the flushes of its source.
-    if (buffer && (*buffer)->get_committed_sequence() == 0 &&
-        (*buffer)->get_content_origin() != file.attachment_id) {
-      const AttachmentId source_id = (*buffer)->get_content_origin();
-      if (has_live_attachment(*record, source_id)) {
-        const auto incoming = std::make_shared<Incoming>();
-        incoming->record.id = file.attachment_id;
-        incoming->volume = *record;
-        incoming->source = std::make_shared<OwnerClient>(environment_.metadata, rpc_, *record);
-        tasks_.spawn(release_saved_clients(incoming, std::move(*client_ids)));
-        return;
-      }
-      remove_markers_of_saved_source(*record, file.attachment_id, source_id);
-    }
-  }
-  tasks_.spawn(buffers_.remove_file_if_ended(file));
-}
-
-void AttachmentManager::remove_markers_of_saved_source(const VolumeRecord& record,
-                                                       AttachmentId incoming_id,
-                                                       AttachmentId source_id) {
-  if (record.find_saved_epoch(source_id) && !record.has_ended_uncleanly(source_id)) {
-    clients_.remove_early_flush_markers(incoming_id);
-  }
-}
-
-// The source's flushes then wait for durability until the migration ends.
-Task<> AttachmentManager::save_source_flushes(std::shared_ptr<Incoming> incoming) {
-  const auto client_ids = clients_.list_clients(incoming->record.id);
-  if (!client_ids || client_ids->empty()) {
-    co_return;
-  }
-  // Not OwnerClient::flush(): after its fallback, an earlier release still acknowledges early.
-  const ForwardFlushRequest request{incoming->volume.name, incoming->source->get_attachment_id(),
-                                    /*must_save=*/true};
-  const auto flushed = co_await run_with_timeout(environment_.runtime, kSourceFlushTimeout,
-                                                 incoming->source->call(request));
-  if (flushed) {
-    clients_.remove_early_flush_markers(incoming->record.id);
-  }
 }
 
 Task<Result<void>> AttachmentManager::stop() {
@@ -117,22 +67,17 @@ Task<Result<void>> AttachmentManager::stop() {
     co_return check_buffers_saved();
   }
   for (auto& [name, slot] : slots_) {
-    if (slot.incoming) {
-      stopped_incomings_.push_back(slot.incoming);
-    }
     close_incoming(slot);
   }
   const NamedAttachments attachments = list_attachments();
   for (const auto& [name, attachment] : attachments) {
-    attachment->prepare_agent_stop();
+    attachment->get_order().record_agent_stop();
     attachment->stop_serving();
   }
   Result<void> outcome;
   for (const auto& [name, attachment] : attachments) {
     const Result<void> drained = co_await attachment->get_volume().drain();
-    if (drained) {
-      clients_.remove_early_flush_markers(attachment->get_record().id);
-    } else {
+    if (!drained) {
       outcome = drained;
     }
   }
@@ -159,35 +104,20 @@ Result<void> AttachmentManager::check_buffers_saved() const {
 }
 
 Task<Result<void>> AttachmentManager::mark_stopped_attachments() {
-  // Their markers would keep the other volumes of their clients from counting as saved.
-  TaskScope source_flushes;
-  for (const std::shared_ptr<Incoming>& incoming : stopped_incomings_) {
-    source_flushes.spawn(save_source_flushes(incoming));
-  }
   const auto attachments = list_attachments();
   const auto mark_stopped = [&](size_t index) -> Task<Result<void>> {
     const auto& [name, attachment] = attachments[index];
     const Result<void> drained = co_await attachment->get_volume().drain();
     FIRN_CO_RETURN_IF_ERROR(drained);
-    // stop() may have timed out on an earlier volume.
-    if (!attachment->is_serving()) {
-      clients_.remove_early_flush_markers(attachment->get_record().id);
-    }
     // After a reboot, a stopped attachment would become restorable or pass the volume on.
-    while (attachment->get_closed_volume_flushes() == ClosedVolumeFlushes::Unsaved) {
-      co_await environment_.runtime.sleep_for(kUnsavedFlushPollInterval);
-      attachment->update_closed_volume_flushes(clients_);
-    }
-    if (attachment->get_closed_volume_flushes() == ClosedVolumeFlushes::Lost) {
+    const bool is_restorable = co_await attachment->get_order().prepare_reboot();
+    if (!is_restorable) {
       co_return Result<void>{};
     }
     co_return co_await mark_attachment_stopped(environment_.metadata, name,
                                                attachment->get_volume().get_status());
   };
-  const Result<void> marked =
-      co_await run_in_parallel(attachments.size(), attachments.size(), mark_stopped);
-  co_await source_flushes.join();
-  co_return marked;
+  co_return co_await run_in_parallel(attachments.size(), attachments.size(), mark_stopped);
 }
 
 AttachmentManager::NamedAttachments AttachmentManager::list_attachments() const {
@@ -253,13 +183,14 @@ Task<Result<VolumeRecord>> AttachmentManager::get_recoverable_volume(std::string
 }
 
 Task<Result<VolumeRecord>> AttachmentManager::reconcile_slot(std::string name, Slot& slot) {
+  const TimePoint read_time = environment_.runtime.get_time();
   Result<VolumeRecord> record = co_await get_recoverable_volume(name);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (slot.attachment && !has_live_attachment(*record, slot.attachment->get_record().id)) {
     remove_attachment(name, slot,
                       {ErrorCode::Fenced, fmt::format("volume {} was attached elsewhere", name)});
   }
-  const Result<void> reconciled = co_await reconcile_incoming(*record, slot);
+  const Result<void> reconciled = co_await reconcile_incoming(*record, read_time, slot);
   FIRN_CO_RETURN_IF_ERROR(reconciled);
   if (slot.attachment || !is_owner(*record)) {
     co_return record;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "agent/client_directory.h"
 #include "agent/ownership.h"
 #include "client/record_confirmation.h"
 #include "format/buffer_file.h"
@@ -55,7 +54,7 @@ bool BufferDirectory::has_file(const File& file) const {
 }
 
 void BufferDirectory::remove_file(const File& file) {
-  ClientDirectory(runtime_, options_.client_directory).remove_attachment(file.attachment_id);
+  guests_.release_slot(file.attachment_id);
   runtime_.remove_shared_memory(get_path(file));
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/agent.h"
+#include "agent/guest_host.h"
 #include "metadata/record_store.h"
 #include "rpc/rpc_client.h"
 
@@ -18,8 +19,8 @@ class BufferDirectory {
   };
 
   BufferDirectory(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
-                  const AgentOptions& options)
-      : runtime_(runtime), metadata_(metadata), rpc_(rpc), options_(options) {}
+                  const AgentOptions& options, GuestHost& guests)
+      : runtime_(runtime), metadata_(metadata), rpc_(rpc), options_(options), guests_(guests) {}
 
   std::string get_path(const File& file) const;
   // Identifies the directory among those of all agents.
@@ -29,7 +30,7 @@ class BufferDirectory {
   Result<std::vector<File>> list_files() const;
   // Also true if the directory cannot be listed.
   bool has_file(const File& file) const;
-  // Also ends the attachment in the ClientDirectory.
+  // Also releases the slot of the attachment, which must be one of this agent.
   void remove_file(const File& file);
   // Removes `file`, which this process no longer uses, if the metadata store proves that its
   // attachment has ended. A missing record is no proof: the store may be wiped, outdated or that of
@@ -51,6 +52,7 @@ class BufferDirectory {
   MetadataStore& metadata_;
   RpcClient& rpc_;
   const AgentOptions& options_;
+  GuestHost& guests_;
 };
 
 }  // namespace firn

@@ -14,7 +14,7 @@ constexpr Duration kForwardedFlushTimeout = 5s;
 }  // namespace
 
 Endpoint::Endpoint(Runtime& runtime, const VolumeRecord& volume, const AttachmentRecord& attachment,
-                   const AgentOptions& agent)
+                   const AgentOptions& agent, std::shared_ptr<GuestOrder> order)
     : runtime_(runtime),
       // With the attachment id in both names, a guest that outlives a lost attachment can
       // never reconnect to a rolled-back volume.
@@ -23,20 +23,24 @@ Endpoint::Endpoint(Runtime& runtime, const VolumeRecord& volume, const Attachmen
                .export_name = fmt::format("{}-{}", volume.name, format_id(attachment.id)),
                .max_connections = attachment.max_connections,
                .export_alias = attachment.export_alias,
-               .memory_budget = agent.volume.memory_budget,
-               .record_disconnect = std::bind_front(&CrossVolumeOrder::record_disconnect, &order_)},
+               .memory_budget = agent.volume.memory_budget},
       is_transfer_(attachment.transfer_id != 0),
       gate_(runtime),
-      order_(runtime, ClientDirectory(runtime, agent.client_directory), volume, attachment.id),
+      order_(std::move(order)),
       server_(agent.exports->create_server(
           *this, {attachment.id, attachment.protocol, volume.name, format_id(volume.id)},
           options_)) {}
+
+Endpoint::~Endpoint() {
+  if (ClientTracker* const clients = order_->get_clients()) {
+    clients->remove_all_connections();
+  }
+}
 
 Result<void> Endpoint::listen() {
   if (is_transfer_) {
     return {};
   }
-  FIRN_RETURN_IF_ERROR(order_.restore_clients());
   return server_->listen();
 }
 
@@ -44,22 +48,19 @@ void Endpoint::announce_size(bool may_disconnect) {
   server_->announce_size(may_disconnect);
 }
 
-Result<void> Endpoint::add_connection(const std::string& client_id) {
-  FIRN_RETURN_IF_ERROR(
-      order_.check_free_slot(client_id, get_connection_count(), options_.max_connections));
-  return order_.add_connection(client_id);
+uint32_t Endpoint::count_clients() {
+  ClientTracker* const clients = order_->get_clients();
+  return get_connection_count() + (clients != nullptr ? clients->count_absent_clients() : 0);
 }
 
 void Endpoint::serve_incoming(std::shared_ptr<OwnerClient> source, Condition& write_arrived) {
   source_ = std::move(source);
-  order_.set_source(source_);
   write_arrived_ = &write_arrived;
 }
 
 void Endpoint::serve_device(Volume& device) {
   source_.reset();
   device_ = &device;
-  order_.set_volume(device);
   announce_size(false);
   set_suspended(false);
 }
@@ -74,7 +75,6 @@ void Endpoint::set_suspended(bool is_suspended) {
 void Endpoint::release_device() {
   size_bytes_ = get_size();
   device_ = nullptr;
-  order_.release_volume();
   while (!started_operations_.empty()) {
     StartedOperation& operation = started_operations_.front();
     operation.unlink();
@@ -88,7 +88,6 @@ void Endpoint::serve_flushes() {
   has_refused_ = !started_operations_.empty() || !started_queries_.empty();
   size_bytes_ = get_size();
   device_ = nullptr;
-  order_.stop();
 }
 
 void Endpoint::apply_settings(const VolumeRecord& record) {
@@ -169,7 +168,33 @@ bool Endpoint::overlaps_earlier_read(const Volume::Operation& operation, uint64_
   });
 }
 
-Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation) {
+void Endpoint::sample_other_volumes(WritePayload& payload, WriteOrder& write_order) {
+  if (!payload.is_mutable()) {
+    write_order.sample = order_->take_sample();
+    return;
+  }
+  if (!order_->has_peers()) {
+    write_order.unsampled_write.emplace(*order_);
+    if (!order_->has_peers()) {
+      return;
+    }
+    write_order.unsampled_write.reset();
+  }
+  write_order.copy_task.spawn(copy_and_sample(payload, write_order));
+}
+
+// A guest can change a page after it has submitted it, and so add a dependency. The permits are
+// granted in arrival order, so the first waiting write always has one.
+Task<> Endpoint::copy_and_sample(WritePayload& payload, WriteOrder& write_order) {
+  write_order.copy_permit = co_await copied_bytes_.acquire(payload.size());
+  Buffer copy = Buffer::allocate(payload.size());
+  payload.copy_to(copy.get_span());
+  payload = std::move(copy);
+  write_order.sample = order_->take_sample();
+}
+
+Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation,
+                                    WriteOrder& write_order) {
   const uint64_t arrival_number = next_arrival_number_;
   const bool modifies_data = cost.has_value();
   // The operation enters both queues on arrival.
@@ -191,14 +216,11 @@ Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operat
   while (overlaps_earlier_read(operation, arrival_number)) {
     co_await pending_read_removed_.wait();
   }
-  do {
-    while (is_blocked()) {
-      co_await device_assigned_.wait();
-    }
-    if (modifies_data) {
-      co_await order_.wait_until_writable();
-    }
-  } while (is_blocked());
+  co_await write_order.copy_task.join();
+  co_await order_->wait_until_writable(write_order.sample);
+  while (is_blocked()) {
+    co_await device_assigned_.wait();
+  }
 }
 
 std::unexpected<Error> Endpoint::refuse_request() {
@@ -237,11 +259,15 @@ Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   const bool is_flush = operation.kind == OperationKind::Flush;
   const RequestGate::Cost cost =
       is_flush ? std::nullopt : RequestGate::Cost(operation.payload.size());
+  WriteOrder write_order;
+  if (!is_flush) {
+    sample_other_volumes(operation.payload, write_order);
+  }
   if (device_ == nullptr || is_blocked() || !is_idle(operation_queue_) ||
-      (!is_flush &&
-       (!order_.may_write() || overlaps_earlier_read(operation, next_arrival_number_))) ||
+      (!is_flush && (!write_order.copy_task.empty() || !write_order.sample.is_saved() ||
+                     overlaps_earlier_read(operation, next_arrival_number_))) ||
       !try_admit(cost)) {
-    co_await wait_for_admission(cost, operation);
+    co_await wait_for_admission(cost, operation, write_order);
   }
   if (is_flush && source_) {
     co_return co_await flush_source();
@@ -260,9 +286,6 @@ Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   const absl::Cleanup end_on_cancellation = end_interruption;
   while (true) {
     started_operations_.push_back(started);
-    if (operation.flush) {
-      order_.prepare_flush();
-    }
     const Result<void> result = co_await device_->submit(operation);
     if (result || !started.is_interrupted) {
       co_return result;
@@ -274,11 +297,11 @@ Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   }
 }
 
-// The flush covers the writes that the source has acknowledged. A handover has saved them all.
+// Returns when the writes that the source has acknowledged are saved, as they are after a handover.
 Task<Result<void>> Endpoint::flush_source() {
   while (const std::shared_ptr<OwnerClient> source = source_) {
     const Result<void> flushed = co_await run_with_timeout(runtime_, kForwardedFlushTimeout,
-                                                           source->flush(!order_.prepare_flush()));
+                                                           source->flush(FlushScope::Volume));
     if (flushed) {
       break;
     }

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "agent/agent.h"
-#include "agent/cross_volume_order.h"
+#include "agent/guest_order.h"
 #include "agent/owner_client.h"
 #include "agent/request_gate.h"
 #include "frontend/nbd_server.h"
@@ -17,7 +17,8 @@ namespace firn {
 class Endpoint final : public BlockDevice {
  public:
   Endpoint(Runtime& runtime, const VolumeRecord& volume, const AttachmentRecord& attachment,
-           const AgentOptions& agent);
+           const AgentOptions& agent, std::shared_ptr<GuestOrder> order);
+  ~Endpoint() override;
 
   // Reads and flushes go to `source`, and writes wait for serve_device(). Notifies `write_arrived`,
   // which must stay valid until then.
@@ -43,19 +44,24 @@ class Endpoint final : public BlockDevice {
   const std::string& get_export_name() const { return options_.export_name; }
   uint32_t get_connection_count() const { return server_->get_connection_count(); }
   // Includes the running clients that have not reconnected since the agent ended their connections.
-  uint32_t count_clients() { return get_connection_count() + order_.count_absent_clients(); }
+  uint32_t count_clients();
   Duration get_throttled_time() const { return gate_.get_throttled_time(); }
-  CrossVolumeOrder& get_order() { return order_; }
+  const std::shared_ptr<GuestOrder>& get_order() const { return order_; }
   // Whether a write waits for serve_device().
   bool needs_ownership() const { return needs_ownership_; }
 
   uint64_t get_size() const override;
-  Result<void> add_connection(const std::string& client_id) override;
+  Task<Result<void>> wait_for_client_admission(std::string client_id) override {
+    return order_->wait_for_client_admission(std::move(client_id));
+  }
+  Result<void> add_connection(const std::string& client_id) override {
+    return order_->add_connection(client_id);
+  }
   void remove_connection(const std::string& client_id) override {
-    order_.remove_connection(client_id);
+    order_->get_clients()->remove_connection(client_id);
   }
   void expect_reconnection(const std::string& client_id) override {
-    order_.expect_reconnection(client_id);
+    order_->get_clients()->expect_reconnection(client_id);
   }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
     return read_in_order(offset, size, kSoleConnectionId);
@@ -89,6 +95,14 @@ class Endpoint final : public BlockDevice {
     uint64_t arrival_number;
   };
 
+  // What a write or zeroing must follow on its guest's other volumes.
+  struct WriteOrder {
+    FlushSample sample;
+    std::optional<GuestOrder::UnsampledWrite> unsampled_write;
+    Semaphore::Permit copy_permit;
+    TaskScope copy_task;  // Sets `sample` when it has copied a mutable payload.
+  };
+
   // The operations that a renewal has interrupted start again before all other requests.
   bool is_blocked() const { return is_suspended_ || !interrupted_operations_.empty(); }
   static bool is_idle(const Semaphore& queue) { return !queue.is_held() && !queue.has_waiters(); }
@@ -100,7 +114,10 @@ class Endpoint final : public BlockDevice {
   // After these two, the caller must start the request without suspending. Operations start in
   // arrival order, and queries pass them.
   Task<> wait_for_query_admission(uint64_t size);
-  Task<> wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation);
+  Task<> wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation,
+                            WriteOrder& write_order);
+  void sample_other_volumes(WritePayload& payload, WriteOrder& write_order);
+  Task<> copy_and_sample(WritePayload& payload, WriteOrder& write_order);
   // Whether a pending read with a lower arrival number overlaps `operation`.
   bool overlaps_earlier_read(const Volume::Operation& operation, uint64_t arrival_number);
   std::unexpected<Error> refuse_request();
@@ -111,7 +128,8 @@ class Endpoint final : public BlockDevice {
   NbdExportOptions options_;
   bool is_transfer_;
   RequestGate gate_;
-  CrossVolumeOrder order_;
+  std::shared_ptr<GuestOrder> order_;
+  Semaphore copied_bytes_{kRequestBytesMax};  // Of the mutable payloads that have a sample.
   Semaphore gate_queue_{1};
   Semaphore operation_queue_{1};
   // Both in arrival order.

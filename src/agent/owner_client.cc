@@ -33,10 +33,10 @@ Task<Result<Buffer>> OwnerClient::read(uint64_t offset, uint64_t size) {
   co_return content;
 }
 
-Task<Result<void>> OwnerClient::flush(bool must_save, bool allows_sync_fallback) {
-  const ForwardFlushRequest request{volume_name_, attachment_id_, must_save};
+Task<Result<void>> OwnerClient::flush(FlushScope scope) {
+  const ForwardFlushRequest request{volume_name_, attachment_id_, /*must_save=*/true, scope};
   const auto reply = co_await call(request);
-  if (allows_sync_fallback && has_error_code(reply, ErrorCode::UnsupportedVersion)) {
+  if (scope != FlushScope::Seal && has_error_code(reply, ErrorCode::UnsupportedVersion)) {
     // An agent of an earlier release saves its writes on request only by closing an epoch.
     const SyncVolumeRequest sync_request{volume_name_, attachment_id_};
     const auto synced = co_await call(sync_request);

@@ -40,9 +40,8 @@ class OwnerClient {
 
   // Reads the volume as the attachment's own client would.
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size);
-  // See ForwardFlushRequest. An agent of an earlier release lacks it. With `allows_sync_fallback`,
-  // that agent syncs once, and still acknowledges later flushes early. Otherwise the call fails.
-  Task<Result<void>> flush(bool must_save, bool allows_sync_fallback = true);
+  // See ForwardFlushRequest. An agent that lacks it syncs instead, except for FlushScope::Seal.
+  Task<Result<void>> flush(FlushScope scope);
 
  private:
   MetadataStore& metadata_;

@@ -181,13 +181,19 @@ Task<Result<AttachVolumeRequest::Reply>> SnapshotService::handle_request(
   co_return reply;
 }
 
-Result<std::unique_ptr<CrossVolumeOrder>> SnapshotService::restore_clients(
-    const VolumeRecord& volume, AttachmentId attachment_id) const {
-  auto clients = std::make_unique<CrossVolumeOrder>(environment_.runtime, get_client_directory(),
-                                                    volume, attachment_id);
-  FIRN_RETURN_IF_ERROR(clients->restore_clients());
-  clients->stop();  // There are no flushes to poll for.
-  return clients;
+Result<std::unique_ptr<ClientTracker>> SnapshotService::restore_clients(
+    AttachmentId attachment_id) const {
+  GuestHost& guests = attachments_.get_guest_host();
+  FIRN_RETURN_IF_ERROR(guests.open_table());
+  GuestTable& table = guests.get_table();
+  const std::optional<GuestSlot> existing = table.find_slot(attachment_id);
+  const Result<GuestSlot> slot =
+      existing ? *existing : table.add_slot({attachment_id}, slot_flags::kReadOnly);
+  FIRN_RETURN_IF_ERROR(slot);
+  const auto remove_member = [slot = *slot](const SlotMember& member, bool /*has_connected*/) {
+    slot.remove_member(member);
+  };
+  return std::make_unique<ClientTracker>(environment_.runtime, table, *slot, remove_member);
 }
 
 // Keeps the existing export, if there is one.
@@ -201,17 +207,18 @@ Result<AttachVolumeRequest::Reply> SnapshotService::serve_snapshot(
       .attachment_id = attachment.id,
       .protocol = attachment.protocol};
   if (!exports_.contains(attachment.id)) {
-    auto clients = restore_clients(volume, attachment.id);
+    auto clients = restore_clients(attachment.id);
     FIRN_RETURN_IF_ERROR(clients);
-    const auto add_connection = [this, attachment](const std::string& client_id) -> Result<void> {
-      const Export& served = exports_.at(attachment.id);
-      FIRN_RETURN_IF_ERROR(served.clients->check_free_slot(
-          client_id, served.server->get_connection_count(), attachment.max_connections));
-      return served.clients->add_connection(client_id);
+    const auto add_connection = [tracker = clients->get(), limit = attachment.max_connections](
+                                    const std::string& client_id) -> Result<void> {
+      FIRN_RETURN_IF_ERROR(tracker->check_free_connection(client_id, limit));
+      FIRN_RETURN_IF_ERROR(tracker->add_client(client_id));
+      tracker->add_connection(client_id);
+      return {};
     };
     device->set_connection_observer(
-        {add_connection, std::bind_front(&CrossVolumeOrder::remove_connection, clients->get()),
-         std::bind_front(&CrossVolumeOrder::expect_reconnection, clients->get())});
+        {add_connection, std::bind_front(&ClientTracker::remove_connection, clients->get()),
+         std::bind_front(&ClientTracker::expect_reconnection, clients->get())});
     auto server = options_.exports->create_server(
         *device, {attachment.id, attachment.protocol, volume.name, format_id(volume.id)},
         NbdExportOptions{reply.socket_path, reply.export_name, attachment.max_connections, "",
@@ -239,10 +246,9 @@ Task<Result<EmptyReply>> SnapshotService::handle_request(DetachSnapshotRequest r
         co_await wait_for_disconnect(environment_.runtime, export_description, count_connections);
     FIRN_CO_RETURN_IF_ERROR(disconnected);
   } else if (!request.force) {
-    const auto client_ids = get_client_directory().list_clients(request.attachment_id);
-    FIRN_CO_RETURN_IF_ERROR(client_ids);
-    if (!std::ranges::all_of(*client_ids,
-                             std::bind_front(&Runtime::has_process_ended, &environment_.runtime))) {
+    const auto clients = restore_clients(request.attachment_id);
+    FIRN_CO_RETURN_IF_ERROR(clients);
+    if ((*clients)->count_absent_clients() > 0) {
       co_return make_error(ErrorCode::Conflict,
                            "the snapshot is not served again yet, but its client still runs; end "
                            "that process, or use --force");
@@ -252,7 +258,7 @@ Task<Result<EmptyReply>> SnapshotService::handle_request(DetachSnapshotRequest r
   const Result<void> removed = co_await remove_snapshot_attachment(
       environment_.metadata, request.volume_name, request.attachment_id);
   FIRN_CO_RETURN_IF_ERROR(removed);
-  get_client_directory().remove_attachment(request.attachment_id);
+  attachments_.get_guest_host().release_slot(request.attachment_id);
   co_return EmptyReply{};
 }
 

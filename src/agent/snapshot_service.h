@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "agent/attachment_manager.h"
-#include "agent/cross_volume_order.h"
+#include "agent/client_tracker.h"
 #include "frontend/frontend_server.h"
 #include "rpc/rpc_server.h"
 #include "volume/snapshot/snapshot_device.h"
@@ -26,7 +26,7 @@ class SnapshotService {
 
  private:
   struct Export {
-    std::unique_ptr<CrossVolumeOrder> clients;  // Only tracks connections.
+    std::unique_ptr<ClientTracker> clients;
     std::unique_ptr<SnapshotDevice> device;
     std::unique_ptr<FrontendServer> server;
   };
@@ -37,12 +37,7 @@ class SnapshotService {
   Task<Result<AttachVolumeRequest::Reply>> handle_request(AttachSnapshotRequest request);
   Task<Result<EmptyReply>> handle_request(DetachSnapshotRequest request);
 
-  // Separate from the markers of volumes, so that a snapshot's connections release no write.
-  ClientDirectory get_client_directory() const {
-    return {environment_.runtime, options_.client_directory + "/snapshots"};
-  }
-  Result<std::unique_ptr<CrossVolumeOrder>> restore_clients(const VolumeRecord& volume,
-                                                            AttachmentId attachment_id) const;
+  Result<std::unique_ptr<ClientTracker>> restore_clients(AttachmentId attachment_id) const;
   Task<Result<VolumeRecord>> get_ready_volume(std::string name);
   Result<AttachVolumeRequest::Reply> serve_snapshot(const VolumeRecord& volume,
                                                     const SnapshotAttachmentRecord& attachment,

@@ -77,6 +77,9 @@ void visit_fields(T& record, Visitor visit) {
     if (Hexadecimal request_id{record.request_id}; !std::is_const_v<T> || record.request_id != 0) {
       visit("request_id", Added{request_id});
     }
+    if (!std::is_const_v<T> || !record.guest_id.empty()) {
+      visit("guest_id", Added{record.guest_id});
+    }
   } else if constexpr (std::is_same_v<Record, ImportRecord>) {
     visit("transfer_id", Hexadecimal{record.transfer_id});
     visit("base_snapshot_id", Hexadecimal{record.base_snapshot_id});

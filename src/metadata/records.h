@@ -42,6 +42,8 @@ struct AttachmentRecord {
   // The attachment from which it migrates or has migrated, or 0. Earlier releases drop this field.
   AttachmentId source_id = 0;
   uint64_t request_id = 0;  // Of the OpenIncomingRequest that opened it, or 0.
+  // If not empty, relates it to the host's attachments with the same id and project.
+  std::string guest_id;
   bool operator==(const AttachmentRecord&) const = default;
 };
 

@@ -38,9 +38,10 @@ struct AttachVolumeRequest {
     AttachmentId recovered_attachment_id = 0;  // The attachment that `recovered_epoch` refers to.
     FrontendProtocol protocol = FrontendProtocol::Nbd;
     uint64_t recovered_write_unix_us = 0;  // See Root::predecessor_write_unix_us.
+    std::string guest_id;
     FIRN_FIELDS(socket_path, export_name, attachment_id, generation, recovery_seconds,
                 recovered_epoch, recovered_attachment_id)
-    FIRN_ADDED_FIELDS(protocol, recovered_write_unix_us)
+    FIRN_ADDED_FIELDS(protocol, recovered_write_unix_us, guest_id)
   };
   std::string name;
   bool force = false;
@@ -54,8 +55,9 @@ struct AttachVolumeRequest {
   std::optional<ProjectIdentity> required_project;  // See check_volume_project().
   // `force` also replaces `replaced_attachment_id` on this agent, instead of returning it.
   bool replaces_own_attachment = false;
+  std::string guest_id;  // See AttachmentRecord.
   FIRN_FIELDS(name, force, max_connections, export_alias, transfer_id, replaced_attachment_id)
-  FIRN_ADDED_FIELDS(volume_id, protocol, required_project, replaces_own_attachment)
+  FIRN_ADDED_FIELDS(volume_id, protocol, required_project, replaces_own_attachment, guest_id)
 };
 
 // Saves every acknowledged write, then ends the attachment. `force` disconnects clients. An
@@ -140,7 +142,7 @@ struct VolumeStatus {
   RequestStatistics reads;
   RequestStatistics writes;
   RequestStatistics flushes;
-  // A client also writes to another volume, so flushes wait for durability in either flush mode.
+  // The guest has another volume, for whose flushes its writes wait.
   bool multi_volume_client = false;
   // Of the last write or zeroing, or else of the attach or of the resume after a crash. 0 if
   // unknown.
@@ -156,7 +158,7 @@ struct VolumeStatus {
   uint64_t recovered_write_unix_us = 0;  // As in the reply to the attach.
   std::optional<FlushMode> flush_mode;   // The one in effect, which may lag behind the record.
   // Whether the clients' flushes of other volumes, which they have closed or lost, are "saved",
-  // "unsaved" or "lost". Includes the last client that has left.
+  // "unsaved" or "lost". Includes the open volumes of a client that has left.
   std::string closed_volume_flushes;
   std::vector<DiskId> unreachable_disk_ids;  // Members that do not answer this agent. Ascending.
   // By column, and empty while `map_counting`: its extents, and the part of them that is live data.

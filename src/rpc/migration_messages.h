@@ -19,8 +19,9 @@ struct OpenIncomingRequest {
   // If nonzero, tells a repetition from a second migration of the source's guest, which is refused
   // once the destination has written.
   uint64_t request_id = 0;
+  std::string guest_id;  // If empty, that of the source.
   FIRN_FIELDS(name, source_id, max_connections)
-  FIRN_ADDED_FIELDS(required_project, is_provisional, request_id)
+  FIRN_ADDED_FIELDS(required_project, is_provisional, request_id, guest_id)
 };
 
 // Returns the OpenIncomingRequest::request_id for a user's `text`, which is 0 only without one.
@@ -41,16 +42,26 @@ struct ForwardReadRequest {
   FIRN_FIELDS(name, source_id, range)
 };
 
-// A flush on the destination of the live attachment `source_id`. With `must_save`, or in durable
-// mode, replies when every write that the source has acknowledged is saved. Closes no epoch.
-// After `must_save`, the source acknowledges no flush early until the migration has ended.
+// Whose flushes a ForwardFlushRequest saves. Release 77667fd treats each like Seal, for one volume.
+enum class FlushScope : uint8_t {
+  Seal,    // Like Guest. Until the migration has ended, none of them acknowledges a flush early.
+  Guest,   // Like Volume, and the flushes of the guest's other volumes.
+  Volume,  // Every write that the source has acknowledged.
+};
+constexpr FlushScope get_last_enumerator(FlushScope /*scope*/) {
+  return FlushScope::Volume;
+}
+
+// Replies when the live attachment `source_id` has saved `scope`. Closes no epoch.
 struct ForwardFlushRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ForwardFlush;
   using Reply = EmptyReply;
   std::string name;
   AttachmentId source_id = 0;
-  bool must_save = false;
+  bool must_save = false;  // If false, the scope is FlushScope::Volume.
+  FlushScope scope = FlushScope::Seal;
   FIRN_FIELDS(name, source_id, must_save)
+  FIRN_ADDED_FIELDS(scope)
 };
 
 // Returns the encoded root of the latest checkpoint of the live attachment `source_id`, which then

@@ -158,6 +158,7 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
     }
     if (buffered.piece.sequence > watermark.sequence) {
       logged_write_unix_us = buffered.piece.sector_count == 0 ? logged_write_unix_us : 0;
+      last_write_ = {.sequence = buffered.piece.sequence, .epoch = buffered.piece.epoch};
       log_->append(std::move(buffered), expired_time);
     }
   }
@@ -245,7 +246,6 @@ Task<Result<void>> Volume::submit(Operation& operation) {
     if (!admission_time) {
       co_return record_refusal(forward_error(admission_time));
     }
-    must_drain |= operation.flush && (flushes_wait_ || destination_waits_);
     // Only reserved space is certain, so any other operation is acknowledged once it is stored.
     must_drain |= !admission_->has_reserved_space(piece);
     // So is a write that the disks may not save within the age limit.
@@ -256,6 +256,10 @@ Task<Result<void>> Volume::submit(Operation& operation) {
                            operation.offset, operation.size);
     }
     operation.is_buffered = true;
+    if (operation.flush && !must_drain && early_flush_handler_ &&
+        last_write_.sequence > log_->get_durable_position().watermark.sequence) {
+      must_drain = !early_flush_handler_(last_write_.epoch);
+    }
   }
   if (must_drain) {
     runtime_.expect_completion(store_.columns.get_typical_latency());
@@ -301,6 +305,7 @@ bool Volume::append_operation(OperationPiece operation, WritePayload payload, Ti
   }
   if (operation.sector_count != 0) {
     last_write_time_ = now;
+    last_write_ = {.sequence = operation.sequence, .epoch = operation.epoch};
   }
   if (!unreadable_ranges_.empty()) {
     subtract_range(unreadable_ranges_,
@@ -329,13 +334,6 @@ Task<Result<void>> Volume::sync(std::optional<uint64_t> sync_id) {
     }
     co_await runtime_.wait_for(log_->get_durable_condition(), Admission::kPollInterval);
   }
-}
-
-Task<Result<void>> Volume::wait_for_flush_admission() {
-  while (check_health() && !admission_->try_admit_flush(runtime_.get_time())) {
-    co_await runtime_.wait_for(log_->get_durable_condition(), Admission::kPollInterval);
-  }
-  co_return check_health();
 }
 
 Task<Result<void>> Volume::wait_for_epoch(uint64_t epoch) {
@@ -427,11 +425,6 @@ void Volume::apply_pause() {
   // A checkpoint now lengthens the pause.
   store_.map.set_rewrites_deferred(is_paused_);
   store_.columns.get_lease_condition().notify_all();
-}
-
-void Volume::set_flushes_wait(bool flushes_wait) {
-  flushes_wait_ = flushes_wait;
-  store_.writer.get_replicator().set_flush_mode(flushes_wait ? FlushMode::Durable : flush_mode_);
 }
 
 Task<> Volume::run_final_checkpoint(bool is_handover) {

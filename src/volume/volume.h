@@ -67,8 +67,6 @@ class Volume final : public BlockDevice {
   // Closes an epoch, ahead of writes that wait for admission, and returns when it is durable.
   // If a recent call with the same `sync_id` has closed one, this is drain().
   Task<Result<void>> sync(std::optional<uint64_t> sync_id);
-  // Returns when a flush could be acknowledged before it is durable. Closes no epoch.
-  Task<Result<void>> wait_for_flush_admission();
   Task<Result<void>> wait_for_epoch(uint64_t epoch);
   // Returns when every acknowledged operation is durable.
   Task<Result<void>> drain();
@@ -86,10 +84,14 @@ class Volume final : public BlockDevice {
   PauseVolumeRequest::Reply pause_temporarily();
   // Makes sync() a drain(), so that the last epoch can be recorded.
   void stop_closing_epochs() { closes_epochs_ = false; }
-  // While it is set, flushes that are admitted wait for durability in either flush mode.
-  void set_flushes_wait(bool flushes_wait);
-  // Likewise, on behalf of the destination of a migration.
-  void set_destination_waits(bool destination_waits) { destination_waits_ = destination_waits; }
+  // Before a flush is acknowledged early, `handler` gets the epoch of the last write that it
+  // covers, unless that write is durable. If it returns false, the flush waits for durability.
+  void set_early_flush_handler(std::function<bool(uint64_t epoch)> handler) {
+    early_flush_handler_ = std::move(handler);
+  }
+  uint64_t get_durable_epoch() const { return log_->get_durable_position().watermark.epoch; }
+  // Sends the open log entry without its usual delay.
+  void request_send() { log_->request_send(); }
   // Whether a BlockDevice request is in progress.
   bool has_requests() const { return !requests_.empty(); }
   // Whether a read or an allocation query is in progress.
@@ -140,8 +142,8 @@ class Volume final : public BlockDevice {
   VolumeReader reader_{store_};
   std::unique_ptr<WriteBuffer> buffer_;
   FlushMode flush_mode_;
-  bool flushes_wait_ = false;
-  bool destination_waits_ = false;
+  std::function<bool(uint64_t epoch)> early_flush_handler_;
+  Watermark last_write_;
   bool is_interrupted_ = false;
   bool closes_epochs_ = true;
   bool is_paused_ = false;

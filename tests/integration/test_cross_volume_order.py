@@ -40,7 +40,7 @@ def test_power_loss_leaves_no_data_without_its_flushed_log(cluster, is_hot_plugg
         log, data = connect("log", "agent0"), connect("data", "agent1")
         for handle in [] if is_hot_plugged else [log, data]:
             handle.pwrite(encode_counter(0), 0)
-        assert cluster.get_volume_status("log")["multi_volume_client"] != is_hot_plugged
+        assert cluster.get_volume_status("log")["multi_volume_client"]
         cluster.inject_fault("partition", "agent0")
         if has_completed(log, log.aio_pwrite(encode_counter(1), 0, flags=nbd.CMD_FLAG_FUA)):
             has_completed(data, data.aio_pwrite(encode_counter(1), 0))
@@ -62,3 +62,45 @@ def test_volumes_of_different_processes_are_independent(cluster):
         handle.pwrite(encode_counter(1), 0)
         for name in ("volume", "other"):
             assert not cluster.get_volume_status(name)["multi_volume_client"]
+
+
+def test_volumes_of_two_nbdfuse_processes_are_one_guest(cluster, tmp_path):
+    with contextlib.ExitStack() as stack:
+        for name in ("log", "data"):
+            uri = cluster.attach_new_volume(name, "1M")["uri"]
+            path = tmp_path / name / "disk"
+            path.parent.mkdir()
+            stack.enter_context(subprocess.Popen(["nbdfuse", "-C", "1", path, uri]))
+            stack.callback(subprocess.run, ["fusermount3", "-uz", path.parent])
+            wait_until(path.exists, "nbdfuse serves the export")
+        assert cluster.get_volume_status("log")["multi_volume_client"]
+
+
+def test_guest_option(cluster):
+    def run_refused_attach(*arguments):
+        return cluster.run_refused_command("volume", "attach", *arguments)
+
+    for name in ("log", "data"):
+        cluster.run_command("volume", "create", name, "--size", "1M")
+    for guest_id in ("", "a/b", "x" * 64):
+        assert "invalid guest name" in run_refused_attach("log", "--guest", guest_id)
+    assert "requires a volume" in run_refused_attach("log@first", "--guest", "database")
+    sources = {
+        name: cluster.run_command("volume", "attach", name, "--guest", "database")
+        for name in ("log", "data")
+    }
+    assert cluster.get_volume_status("log")["multi_volume_client"]
+    assert cluster.run_command("volume", "attach", "log")["uri"] == sources["log"]["uri"]
+    cluster.attach_new_volume("third", "1M")
+    assert not cluster.get_volume_status("third")["multi_volume_client"]
+    cluster.run_command("volume", "attach", "third", "--guest", "database")
+    assert cluster.get_volume_status("third")["multi_volume_client"]
+    assert "guest='database'" in run_refused_attach("log", "--guest", "other")
+
+    incoming = cluster.run_command(
+        "volume", "attach", "log", "--agent", "agent1",
+        "--migrate-from", sources["log"]["attachment_id"],
+    )
+    with open_export(incoming["uri"]) as handle:
+        handle.pwrite(encode_counter(1), 0)
+    assert cluster.get_volume_status("log")["guest"] == "database"

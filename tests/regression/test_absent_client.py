@@ -1,7 +1,6 @@
 """A client whose connection the agent has ended keeps the volume while its process runs."""
 
 import subprocess
-from pathlib import Path
 
 import nbd
 import pytest
@@ -11,7 +10,7 @@ from support.nbd_requests import BLOCK_BYTES, read_block, wait_for_reply
 from support.polling import wait_until
 
 
-@pytest.mark.parametrize("event", ["restart", "upgrade", "resize"])
+@pytest.mark.parametrize("event", ["restart", "resize"])
 def test_idle_client_keeps_its_connection_slot(small_cluster, event):
     cluster = small_cluster
     attachment = cluster.attach_new_volume("data", "1M")
@@ -21,9 +20,6 @@ def test_idle_client_keeps_its_connection_slot(small_cluster, event):
             client.stdin.write(b"write -P 68 0 4k\n")
             client.stdin.flush()
             wait_until(lambda: cluster.get_volume_status("data")["written_bytes"], "qemu-io writes")
-            if event == "upgrade":  # Earlier releases did not write this marker.
-                [path] = Path(attachment["socket_path"]).parents[1].glob("clients/*/*.connection")
-                path.unlink()
             if event == "resize":
                 cluster.run_command("volume", "resize", "data", "--size", "2M", "--reconnect")
             else:

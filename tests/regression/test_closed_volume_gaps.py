@@ -4,9 +4,9 @@ import contextlib
 import subprocess
 from pathlib import Path
 
-from regression.test_lost_flush_order import WAIT_SECONDS, LogAndData
+from regression.test_lost_flush_order import WAIT_SECONDS, LogAndData, wait_for_disconnection
 from support.block_io import open_export, run_tool, shut_down_socket
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.nbd_requests import BLOCK_BYTES, make_block, wait_for_reply
 from support.polling import wait_until
 
@@ -19,12 +19,6 @@ def start_log_migration(cluster):
     return data_attachment, cluster.run_command(
         "volume", "attach", "log", "--agent", "agent1", "--migrate-from", source["attachment_id"]
     )
-
-
-def wait_for_disconnection(attachment):
-    clients = Path(attachment["socket_path"]).parents[1] / "clients"
-    pattern = f"*/*{attachment['attachment_id']}*.connection"
-    wait_until(lambda: not list(clients.glob(pattern)), "the connection has ended")
 
 
 def check_write_completes(uri):
@@ -43,7 +37,6 @@ def test_disconnect_behind_a_waiting_flush_closes_the_volume(start_cluster):
             "volume", "attach", "data", "--agent", "agent2", "--migrate-from", source_id
         )
         shut_down_socket(volumes.log)
-        wait_for_disconnection(volumes.log_attachment)
         log = volumes.connect(volumes.log_attachment["uri"])
         wait_until(lambda: not wait_for_reply(log, log.aio_flush(), WAIT_SECONDS), "a flush waits")
         log.aio_disconnect(0)
@@ -59,7 +52,6 @@ def test_destination_restart_after_a_cancelled_migration_blocks_no_write(small_c
     data_attachment, incoming = start_log_migration(cluster)
     with open_export(incoming["uri"]) as log:
         log.flush()
-    wait_for_disconnection(incoming)
     cluster.terminate_process("agent0")
     cluster.run_command("volume", "detach", "log", "--attachment", incoming["attachment_id"])
     cluster.terminate_process("agent1")
@@ -70,7 +62,6 @@ def test_destination_restart_after_a_cancelled_migration_blocks_no_write(small_c
     check_write_completes(data_attachment["uri"])
 
 
-@mark_known_bug("N384", is_deterministic=False)
 def test_disconnection_after_the_failure_of_the_source_ends_the_wait(small_cluster):
     cluster = small_cluster
     data_attachment, incoming = start_log_migration(cluster)
@@ -78,10 +69,9 @@ def test_disconnection_after_the_failure_of_the_source_ends_the_wait(small_clust
         with open_export(incoming["uri"]) as log:
             log.flush()
             cluster.inject_fault("power-loss", "agent0")
-        wait_for_disconnection(incoming)
         cluster.run_command("volume", "detach", "log", "--attachment", incoming["attachment_id"])
         wait_until(lambda: not Path(incoming["socket_path"]).exists(), "the migration has ended")
-    wait_for_disconnection(data_attachment)
+    wait_for_disconnection(cluster, "data")
     cluster.inject_fault("restart", "agent0")
     cluster.run_command("volume", "attach", "log", "--force")
     check_write_completes(data_attachment["uri"])
@@ -89,11 +79,11 @@ def test_disconnection_after_the_failure_of_the_source_ends_the_wait(small_clust
 
 def test_exited_reader_of_a_destination_prevents_no_orderly_stop(small_cluster):
     cluster = small_cluster
+    cluster.kill_holders()
     data_attachment, incoming = start_log_migration(cluster)
     data_uri = data_attachment["uri"]
     run_tool("qemu-img", "compare", "-f", "raw", "-F", "raw", data_uri, incoming["uri"])
-    for attachment in (data_attachment, incoming):
-        wait_for_disconnection(attachment)
+    wait_for_disconnection(cluster, "data")
     with open_export(data_uri) as guest:
         guest.pread(BLOCK_BYTES, 0)
         cluster.terminate_process("agent1")
@@ -102,19 +92,3 @@ def test_exited_reader_of_a_destination_prevents_no_orderly_stop(small_cluster):
     wait_until(lambda: cluster.get_volume_status("data")["state"] != "attached", "it has ended")
     state = cluster.get_volume_status("data")["state"]
     check_promise(state == "detached", f"data is {state} after an orderly reboot")
-
-
-def test_flush_is_not_early_while_the_agent_of_another_volume_is_stopped(small_cluster):
-    cluster = small_cluster
-    log_uri = cluster.attach_new_volume("log", "1M")["uri"]
-    cluster.run_command("volume", "create", "data", "--size", "1M")
-    data_uri = cluster.run_command("volume", "attach", "data", "--agent", "agent1")["uri"]
-    with open_export(data_uri), open_export(log_uri) as log:
-        log.pwrite(make_block("first"), 0)
-        cluster.terminate_process("agent1")
-        cluster.run_command("volume", "sync", "log")
-        cluster.pause_processes(cluster.server_names)
-        log.aio_pwrite(make_block("record"), 0)
-        is_acknowledged = wait_for_reply(log, log.aio_flush(), WAIT_SECONDS)
-        shut_down_socket(log)
-    check_promise(not is_acknowledged, "a reboot would lose the flush, and make data restorable")

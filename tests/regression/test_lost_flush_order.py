@@ -1,6 +1,7 @@
 """A write waits for its client's flushes of another volume, also if they are lost or unknown."""
 
 import contextlib
+import os
 import resource
 import subprocess
 import time
@@ -10,7 +11,7 @@ import nbd
 import pytest
 
 from support.block_io import duplicate_socket, open_export, run_tool, shut_down_socket
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.nbd_requests import (
     BLOCK_BYTES, flush_into_partition, make_block, read_block, wait_for_reply,
 )
@@ -23,18 +24,20 @@ WAIT_SECONDS = 1.5
 class LogAndData:
     """This process has flushed a record on `log`, which agent0 cannot save. agent1 has `data`."""
 
-    def __init__(self, cluster, stack):
+    def __init__(self, cluster, stack, *attach_options):
         self.cluster = cluster
         self.stack = stack
-        self.log_attachment = cluster.attach_new_volume("log", "1M")
-        self.data_uri = self.attach_volume("data")
+        self.attach_options = attach_options
+        self.log_attachment = self.attach_volume("log", "agent0")
+        self.data_uri = self.attach_volume("data")["uri"]
         self.log = self.connect(self.log_attachment["uri"])
         self.data = self.connect(self.data_uri)
         self.flush_count = flush_into_partition(cluster, "agent0", self.log, "record")
 
-    def attach_volume(self, name):
+    def attach_volume(self, name, agent_name="agent1"):
         self.cluster.run_command("volume", "create", name, "--size", "1M")
-        return self.cluster.run_command("volume", "attach", name, "--agent", "agent1")["uri"]
+        return self.cluster.run_command(
+            "volume", "attach", name, "--agent", agent_name, *self.attach_options)
 
     def connect(self, uri):
         return self.stack.enter_context(open_export(uri))
@@ -42,16 +45,22 @@ class LogAndData:
     def lose_log(self):
         self.cluster.inject_fault("power-loss", "agent0")
         self.cluster.inject_fault("restart", "agent0")
-        clients = Path(self.log_attachment["socket_path"]).parents[1] / "clients"
-        index_path = clients / self.log_attachment["attachment_id"]
-        assert clients.is_dir()
-        wait_until(lambda: not index_path.exists(), "agent0 has ended the attachment")
+        wait_until(
+            lambda: self.cluster.get_volume_status("log")["state"] == "lost",
+            "agent0 has ended the attachment",
+        )
 
 
 @pytest.fixture
 def volumes(small_cluster):
     with contextlib.ExitStack() as stack:
         yield LogAndData(small_cluster, stack)
+
+
+def wait_for_disconnection(cluster, name):
+    wait_until(
+        lambda: cluster.get_volume_status(name)["connection_count"] == 0, "the connection has ended"
+    )
 
 
 def is_write_admitted(handle):
@@ -73,6 +82,7 @@ def test_write_waits_after_a_restart_of_its_agent(volumes):
 
 def test_write_waits_after_the_agent_has_disconnected_a_paused_guest(volumes):
     cluster = volumes.cluster
+    cluster.kill_holders()
     cluster.run_command("volume", "create", "third", "--size", "1M")
     socket_path = cluster.run_command(
         "volume", "attach", "third", "--agent", "agent1", "--protocol", "vhost-user-blk"
@@ -112,15 +122,14 @@ def test_write_waits_after_the_agent_has_closed_for_a_framing_violation(volumes)
 def test_volumes_that_are_opened_after_the_loss_wait_too(volumes):
     volumes.lose_log()
     for name in ("third", "fourth"):
-        assert not is_write_admitted(volumes.connect(volumes.attach_volume(name)))
+        assert not is_write_admitted(volumes.connect(volumes.attach_volume(name)["uri"]))
     assert not is_write_admitted(volumes.data)
 
 
 def test_write_waits_for_a_lost_flush_of_a_volume_that_the_process_has_closed(volumes):
     for handle in (volumes.data, volumes.log):
         shut_down_socket(handle)
-    clients = Path(volumes.log_attachment["socket_path"]).parents[1] / "clients"
-    wait_until(lambda: not list(clients.glob("*/*.connection")), "the connections have ended")
+    wait_for_disconnection(volumes.cluster, "data")
     volumes.lose_log()
     assert not is_write_admitted(volumes.connect(volumes.data_uri))
 
@@ -173,10 +182,8 @@ def test_cancelled_migration_blocks_no_write_of_a_client_that_has_closed_it(star
         "volume", "attach", "log", "--agent", "agent1", "--migrate-from", source["attachment_id"]
     )
     read_block(incoming["uri"])
-    clients = Path(source["socket_path"]).parents[1] / "clients"
-    wait_until(lambda: not list(clients.glob("*/*.connection")), "the connection has ended")
     cluster.run_command("volume", "attach", "log", "--agent", "agent2", "--force")
-    wait_until(lambda: not (clients / incoming["attachment_id"]).exists(), "it is cancelled")
+    wait_until(lambda: not Path(incoming["socket_path"]).exists(), "it is cancelled")
     with open_export(data_uri) as data:
         is_admitted = wait_for_reply(data, data.aio_pwrite(make_block("page"), 0), 20)
         shut_down_socket(data)
@@ -197,11 +204,8 @@ def test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client(start_cluste
     cluster.run_command("volume", "sync", "log")
     with open_export(incoming["uri"]) as log:
         cluster.pause_processes(cluster.server_names)
-        subprocess.Popen(write_command).wait(TIMEOUT_SECONDS)
-        assert wait_for_reply(log, log.aio_flush(), 20)
+        subprocess.Popen(write_command).wait(TIMEOUT_SECONDS)  # With an early flush.
         shut_down_socket(log)
-    clients = Path(source["socket_path"]).parents[1] / "clients"
-    wait_until(lambda: not list(clients.glob("*/*.connection")), "the connection has ended")
     cluster.inject_faults("power-loss", ["agent0", *cluster.server_names])
     cluster.inject_faults("restart", cluster.server_names)
     if is_cancelled:
@@ -215,11 +219,16 @@ def test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client(start_cluste
     check_promise(not is_admitted, "the write is admitted")
 
 
-def test_disconnection_ends_the_wait(volumes):
+def test_only_a_new_attachment_and_process_end_the_wait(volumes):
+    cluster = volumes.cluster
     volumes.lose_log()
     volumes.data.shutdown()
     handle = volumes.connect(volumes.data_uri)
-    assert wait_for_reply(handle, handle.aio_pwrite(make_block("page"), 0))
+    assert not is_write_admitted(handle)
+    shut_down_socket(handle)
+    cluster.run_command("volume", "detach", "data", "--force")
+    uri = cluster.run_command("volume", "attach", "data", "--agent", "agent1")["uri"]
+    run_tool("qemu-io", "-f", "raw", "-c", "write 0 4k", uri)
 
 
 def test_write_waits_while_its_agent_has_no_descriptors(volumes):
@@ -263,9 +272,7 @@ def test_saved_flushes_of_other_agent_threads_block_no_write(start_cluster, thre
         assert wait_for_reply(handle, handle.aio_pwrite(make_block("page"), 0), 30)
 
 
-@pytest.mark.parametrize("is_synced", [
-    True, pytest.param(False, marks=mark_known_bug("N222", is_deterministic=False)),
-])
+@pytest.mark.parametrize("is_synced", [True, False])
 def test_saved_flush_of_a_lost_attachment_blocks_no_write(small_cluster, is_synced):
     cluster = small_cluster
     attachment = cluster.attach_new_volume("log", "1M")
@@ -287,35 +294,39 @@ def test_saved_flush_of_a_lost_attachment_blocks_no_write(small_cluster, is_sync
 
 
 def test_destination_refuses_a_client_that_it_cannot_record(small_cluster):
-    source = small_cluster.attach_new_volume("log", "1M")
-    incoming = small_cluster.run_command(
-        "volume", "attach", "log", "--agent", "agent1", "--migrate-from", source["attachment_id"]
-    )
-    obstacle = Path(source["socket_path"]).parents[1] / "clients" / incoming["attachment_id"]
-    obstacle.touch()
-    with pytest.raises(nbd.Error):
-        read_block(incoming["uri"])
-    obstacle.unlink(missing_ok=True)  # The cleanup of the refused client may have removed it.
+    cluster = small_cluster
+    source = cluster.attach_new_volume("log", "1M")
+    with (Path(source["socket_path"]).parents[1] / "clients/guests").open("r+b", 0) as table:
+        header = table.read(8)
+        os.pwrite(table.fileno(), b"damaged!", 0)
+        cluster.inject_fault("restart", "agent1")
+        incoming = cluster.run_command(
+            "volume", "attach", "log", "--agent", "agent1", "--migrate-from",
+            source["attachment_id"],
+        )
+        with pytest.raises(nbd.Error):
+            read_block(incoming["uri"])
+        os.pwrite(table.fileno(), header, 0)
     assert read_block(incoming["uri"]) == ""
 
 
-@mark_known_bug("K13", is_deterministic=True)
-def test_guest_that_reaches_its_volumes_through_two_processes(volumes):
-    volumes.data.shutdown()
-    run_tool("qemu-io", "-f", "raw", "-c", "write -P 68 0 4k", volumes.data_uri)
-    volumes.cluster.run_command("volume", "sync", "data")
-    volumes.lose_log()
-    recovered_epoch = volumes.cluster.run_command("volume", "attach", "log")["recovered_epoch"]
-    check_promise(
-        recovered_epoch >= volumes.flush_count or read_block(volumes.data_uri) == "",
-        "data has a write without the record that was flushed on log before it",
-    )
+def test_guest_that_reaches_its_volumes_through_two_processes(small_cluster):
+    cluster = small_cluster
+    with contextlib.ExitStack() as stack:
+        volumes = LogAndData(cluster, stack, "--guest", "database")
+        volumes.data.shutdown()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            command = ["qemu-io", "-f", "raw", "-c", "write -P 68 0 4k", volumes.data_uri]
+            subprocess.run(command, timeout=2 * WAIT_SECONDS)
+        cluster.run_command("volume", "sync", "data")
+        volumes.lose_log()
+    recovered_epoch = cluster.run_command("volume", "attach", "log")["recovered_epoch"]
+    assert recovered_epoch < volumes.flush_count
+    cluster.run_command("volume", "detach", "data", "--force")
+    assert read_block(cluster.run_command("volume", "attach", "data")["uri"]) == ""
 
 
-@pytest.mark.parametrize("ending", [
-    "forced_detach", "forced_attach",
-    pytest.param("return_to_source", marks=mark_known_bug("N318", is_deterministic=False)),
-])
+@pytest.mark.parametrize("ending", ["forced_detach", "forced_attach", "return_to_source"])
 def test_end_of_a_migration_with_a_healthy_source_blocks_no_write(start_cluster, ending):
     cluster = start_cluster(server_count=3, disks_per_server=1, disk_size="8G", agent_count=3)
     source = cluster.attach_new_volume("log", "1M")
@@ -350,8 +361,7 @@ def check_detach_forbids_restore(cluster):
 def test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable(volumes):
     shut_down_socket(volumes.log)
     shut_down_socket(volumes.data)
-    clients = Path(volumes.log_attachment["socket_path"]).parents[1] / "clients"
-    wait_until(lambda: not list(clients.glob("*/*.connection")), "the connections have ended")
+    wait_for_disconnection(volumes.cluster, "data")
     check_detach_forbids_restore(volumes.cluster)
 
 
@@ -362,11 +372,39 @@ def test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable(volu
     check_detach_forbids_restore(volumes.cluster)
 
 
-@mark_known_bug("N364", is_deterministic=True)
 def test_guest_that_has_booted_after_a_loss_is_restorable_before_its_first_write(volumes):
+    """The old attachment cannot tell a boot from a restore, so it refuses both."""
+    cluster = volumes.cluster
     volumes.lose_log()
     volumes.data.shutdown()
-    run_tool("qemu-io", "-f", "raw", "-c", "read 0 4k", volumes.data_uri)
-    volumes.cluster.run_command("volume", "detach", "data")
-    restorable = volumes.cluster.get_volume_status("data")["restorable_attachments"]
-    check_promise(restorable, "the new guest has lost no flush, but cannot be restored")
+    command = ["qemu-io", "-f", "raw", "-c", "read 0 4k"]
+    refused = subprocess.run([*command, volumes.data_uri], capture_output=True, text=True)
+    assert refused.returncode != 0 and "detach all of its volumes" in refused.stderr
+    cluster.run_command("volume", "detach", "data")
+    attachment = cluster.run_command("volume", "attach", "data", "--agent", "agent1")
+    run_tool(*command, attachment["uri"])
+    cluster.run_command("volume", "detach", "data")
+    restorable = cluster.get_volume_status("data")["restorable_attachments"]
+    assert [entry["attachment_id"] for entry in restorable] == [attachment["attachment_id"]]
+
+
+def test_waiting_write_stores_no_later_change_of_its_page(volumes):
+    """The change could depend on a flush that is later than the write's sample."""
+    cluster = volumes.cluster
+    cluster.run_command("volume", "create", "third", "--size", "1M")
+    socket_path = cluster.run_command(
+        "volume", "attach", "third", "--agent", "agent1", "--protocol", "vhost-user-blk"
+    )["socket_path"]
+    results = []
+    with open_device(socket_path) as driver:
+        page = bytearray(make_block("submitted"))
+        driver.submit_request(BlockRequest("write", 0, BLOCK_BYTES, page, results.append))
+        wait_until(
+            lambda: cluster.get_volume_status("third")["backpressure_reason"] == "other_volume",
+            "the write waits",
+        )
+        driver.change_last_request(make_block("changed"))
+        cluster.inject_fault("heal")
+        wait_until(lambda: driver.poll_queue(0.1) or results, "the write completes")
+        assert driver.run_request("read", 0, page) == 0
+    assert (results, page) == ([0], make_block("submitted"))

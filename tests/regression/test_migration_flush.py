@@ -23,9 +23,9 @@ def cluster(small_cluster):
     return small_cluster
 
 
-@pytest.mark.parametrize("is_mode_changed", [False, True])
-def test_durable_flush_waits_until_the_source_has_saved(cluster, is_mode_changed):
-    mode = "fast" if is_mode_changed else "durable"
+@pytest.mark.parametrize(
+    ("mode", "is_mode_changed"), [("durable", False), ("fast", True), ("fast", False)])
+def test_flush_waits_until_the_source_has_saved(cluster, mode, is_mode_changed):
     attachment = cluster.attach_new_volume("data", "4M", "--flush-mode", mode)
     incoming = open_destination(cluster, "data", attachment)
     with open_export(attachment["uri"]) as source, open_export(incoming["uri"]) as destination:
@@ -43,16 +43,6 @@ def test_durable_flush_waits_until_the_source_has_saved(cluster, is_mode_changed
     recovered = cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")
     with open_export(recovered["uri"]) as handle:
         assert handle.pread(BLOCK_BYTES, 0) == make_block("new")
-
-
-def test_fast_flush_does_not_wait_for_the_disks(cluster):
-    attachment = cluster.attach_new_volume("data", "4M")
-    incoming = open_destination(cluster, "data", attachment)
-    with open_export(attachment["uri"]) as source, open_export(incoming["uri"]) as destination:
-        cluster.pause_processes(cluster.server_names)
-        source.pwrite(make_block("new"), 0)
-        assert wait_for_reply(destination, destination.aio_flush())
-        cluster.inject_faults("resume", cluster.server_names)
 
 
 def test_source_flushes_wait_if_the_destination_process_writes_to_another_volume(cluster):

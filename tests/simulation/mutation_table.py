@@ -417,6 +417,59 @@ MUTATIONS = (
         ),
     ),
     Mutation(
+        "write_waits_for_other_volumes",
+        "A write waits for the unsaved flushes of its guest's other volumes.",
+        (
+            Substitution(
+                "src/agent/endpoint.cc",
+                "co_await order_->wait_until_writable(write_order.sample);",
+                "",
+            ),
+        ),
+    ),
+    Mutation(
+        "new_process_waits",
+        "A new process waits for the unsaved flushes of the attachment's earlier clients.",
+        (
+            Substitution(
+                "src/agent/guest_order_clients.cc", "if (!has_process(slot_)) {", "if (false) {"
+            ),
+        ),
+    ),
+    Mutation(
+        "destination_seals_source",
+        "An incoming attachment shares a record only after its source is sealed.",
+        (
+            Substitution(
+                "src/agent/guest_order_clients.cc",
+                "slots.insert(slots.end(), {slot_, peer.slot});",
+                "",
+            ),
+        ),
+    ),
+    Mutation(
+        "handover_waits_for_other_volumes",
+        "A handover waits for the unsaved flushes of its guest's other volumes.",
+        (
+            Substitution(
+                MIGRATION,
+                "FlushState state = co_await order.save_other_volumes(0s);",
+                "FlushState state = FlushState::Saved;",
+            ),
+        ),
+    ),
+    Mutation(
+        "restore_needs_other_volumes",
+        "A detach is restorable only if the flushes of its guest's other volumes are saved.",
+        (
+            Substitution(
+                "src/agent/attachment_manager.cc",
+                "is_restorable = state == FlushState::Saved;",
+                "std::ignore = state;",
+            ),
+        ),
+    ),
+    Mutation(
         "import_blocks_attach",
         "Only its own transfer attaches a volume whose import is incomplete.",
         (Substitution(OWNERSHIP, "if (record.is_importing() &&", "if (false &&"),),

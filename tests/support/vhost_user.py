@@ -187,6 +187,11 @@ class VhostUserDriver:
         start = _SLOTS_OFFSET + max(self._requests) * _SLOT_BYTES + _DATA_OFFSET
         os.ftruncate(self._memory_file, start + remaining_bytes)
 
+    def change_last_request(self, data: bytes) -> None:
+        """Overwrites the data of the open request at the highest address."""
+        start = _SLOTS_OFFSET + max(self._requests) * _SLOT_BYTES + _DATA_OFFSET
+        self._memory[start:start + len(data)] = data
+
     def close(self) -> None:
         self._disconnect()
         self._words.release()

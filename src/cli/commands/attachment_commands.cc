@@ -24,6 +24,7 @@ struct AttachmentArguments {
   uint32_t max_connections = 1;
   std::string protocol_name;
   std::string export_alias;
+  std::optional<std::string> guest_id;
   std::string output_format = "text";
   std::string disk_target = "vda";
   std::optional<std::string> attachment_id;
@@ -47,6 +48,14 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
   AttachVolumeRequest request{arguments.name, arguments.force, arguments.max_connections,
                               arguments.export_alias};
   request.protocol = find_protocol(arguments.protocol_name);
+  if (arguments.guest_id) {
+    if (is_snapshot_name(arguments.name)) {
+      co_return make_error(ErrorCode::InvalidArgument,
+                           "--guest requires a volume: a snapshot has no writes to order");
+    }
+    FIRN_CO_RETURN_IF_ERROR(validate_name("guest", *arguments.guest_id));
+    request.guest_id = *arguments.guest_id;
+  }
   if (request.protocol != FrontendProtocol::Nbd &&
       !(arguments.export_alias.empty() && arguments.base_snapshot_name.empty())) {
     co_return make_error(ErrorCode::InvalidArgument,
@@ -73,12 +82,12 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
   }
   const auto source_id = parse_optional_id(arguments.source_id);
   FIRN_CO_RETURN_IF_ERROR(source_id);
-  const OpenIncomingRequest incoming_request{
-      .name = arguments.name,
-      .source_id = source_id->value_or(0),
-      .max_connections = arguments.max_connections,
-      .is_provisional = arguments.is_provisional,
-      .request_id = compute_request_id(arguments.request_id)};
+  const OpenIncomingRequest incoming_request{.name = arguments.name,
+                                             .source_id = source_id->value_or(0),
+                                             .max_connections = arguments.max_connections,
+                                             .is_provisional = arguments.is_provisional,
+                                             .request_id = compute_request_id(arguments.request_id),
+                                             .guest_id = request.guest_id};
   if (!arguments.base_snapshot_name.empty() && !is_snapshot_name(arguments.name)) {
     co_return make_error(ErrorCode::InvalidArgument, "--since requires a snapshot: VOLUME@NAME");
   }
@@ -263,6 +272,8 @@ void add_attachment_commands(CLI::App& volume_group, CommandContext& context) {
       ->check(CLI::Range(1, 65535));
   command->add_option("--since", arguments->base_snapshot_name,
                       "For a snapshot: export the changes since this one as a dirty bitmap");
+  command->add_option("--guest", arguments->guest_id,
+                      "Keep the write order with this host's other volumes that have this id");
   command->add_option("--export-alias", arguments->export_alias, "A second NBD export name")
       ->excludes("--migrate-from");
   command->add_option("--format", arguments->output_format, "Print QEMU arguments or disk XML")

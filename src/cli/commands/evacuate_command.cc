@@ -255,7 +255,8 @@ Task<Result<void>> evacuate_volume(ClusterClient& client, const EvacuateArgument
                               .export_alias = previous.export_alias,
                               .replaced_attachment_id = previous.id,
                               .volume_id = volume.id,
-                              .protocol = previous.protocol};
+                              .protocol = previous.protocol,
+                              .guest_id = previous.guest_id};
   if (!keep_attached) {
     request.transfer_id =
         volume.is_importing() ? volume.import->transfer_id : get_transfer_id(arguments.agent_name);

@@ -110,6 +110,8 @@ Json describe_volume(const VolumeReport& volume, bool has_metadata) {
     }
     const std::optional<AttachmentRecord>& incoming = volume.record.incoming;
     const AttachmentId last_id = volume.record.get_last_attachment_id();
+    document["guest"] =
+        attachment && !attachment->guest_id.empty() ? Json(attachment->guest_id) : Json();
     document["last_attachment_id"] = last_id != 0 ? Json(format_id(last_id)) : Json();
     document["incoming_attachment_id"] = incoming ? Json(format_id(incoming->id)) : Json();
     document["incoming_agent"] = incoming ? Json(incoming->agent_name) : Json();

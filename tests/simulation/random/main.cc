@@ -18,6 +18,8 @@ int main(int argument_count, char** arguments) {
                  "Run the multiples of this seed twice and compare the runs; 0 for none");
   app.add_option("--timeout-seconds", options.timeout_seconds,
                  "Processor time after which a seed counts as a hang; 0 for no limit");
+  app.add_flag("--only-guests", options.runs_only_guests,
+               "Run only the guests with several volumes, for every seed");
   app.add_flag("-v,--verbose", verbosity, "Log with simulated time; twice to log every write");
   CLI11_PARSE(app, argument_count, arguments);
   if (verbosity > 0) {

@@ -14,12 +14,15 @@
 #include <span>
 
 #include "base/result.h"
+#include "simulation/random/guest_run.h"
 #include "simulation/random/random_run.h"
 
 namespace firn::sim {
 namespace {
 
 constexpr size_t kCounterCountMax = 1024;
+// The multiples of this seed also run run_guest_seed(), in a world of its own.
+constexpr uint64_t kGuestSeedInterval = 2;
 
 struct SharedCounter {
   std::array<char, 96> name;
@@ -145,13 +148,21 @@ class SeedRunner {
   RunResult run_with_timer(uint64_t seed) const {
     const itimerval timer{.it_value = {.tv_sec = options_.timeout_seconds}};
     FIRN_CHECK(setitimer(ITIMER_PROF, &timer, nullptr) == 0);
-    return run_seed(seed, options_.log_level);
+    RunResult result = options_.runs_only_guests ? RunResult() : run_seed(seed, options_.log_level);
+    if (options_.runs_only_guests ||
+        (seed % kGuestSeedInterval == 0 && result.violations.empty())) {
+      RunResult guest_result = run_guest_seed(seed, options_.log_level);
+      result.violations = std::move(guest_result.violations);
+      result.counters.merge(guest_result.counters);
+      result.trace_digest ^= guest_result.trace_digest;
+    }
+    return result;
   }
 
   void report_failure(uint64_t seed, const std::string& message) {
     ++progress_.failure_count;
-    fmt::print("FAILED seed={}: {}\n  replay: {} --seed {} --verbose\n", seed, message,
-               options_.program_path, seed);
+    fmt::print("FAILED seed={}: {}\n  replay: {} --seed {}{} --verbose\n", seed, message,
+               options_.program_path, seed, options_.runs_only_guests ? " --only-guests" : "");
     std::fflush(stdout);
   }
 

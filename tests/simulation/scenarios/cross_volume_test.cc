@@ -1,213 +1,9 @@
 // One client process with two volumes in fast mode.
-#include "metadata/record_store.h"
-#include "rpc/migration_messages.h"
-#include "simulation/scenarios/scenario.h"
+#include "agent/guest_table.h"
+#include "simulation/scenarios/cross_volume_fixture.h"
 
 namespace firn::sim {
 namespace {
-
-// A volume whose first sector holds a counter.
-struct CounterVolume {
-  std::string name;
-  AttachVolumeRequest::Reply attachment;
-  std::unique_ptr<NbdConnection> connection;
-};
-
-Task<Result<void>> run_request(NbdConnection& connection, nbd::Request request, Buffer payload) {
-  connection.send_request(request, std::move(payload));
-  const Result<NbdReply> reply = co_await connection.receive_reply();
-  FIRN_CO_RETURN_IF_ERROR(reply);
-  if (reply->status != nbd::Status::Ok) {
-    co_return make_error(ErrorCode::Closed, "{}", reply->error_message);
-  }
-  co_return Result<void>();
-}
-
-Task<Result<void>> write_counter(CounterVolume& volume, uint8_t counter, uint16_t flags = 0) {
-  Buffer payload = Buffer::allocate(kSectorBytes);
-  std::ranges::fill(payload.get_span(), counter);
-  nbd::Request request{.command = nbd::Command::Write, .size = kSectorBytes};
-  request.flags = flags;
-  return run_request(*volume.connection, request, std::move(payload));
-}
-
-Task<Result<void>> flush(CounterVolume& volume) {
-  return run_request(*volume.connection, {.command = nbd::Command::Flush}, {});
-}
-
-class CrossVolumeTest : public testing::Test, protected Scenario {
- protected:
-  using Outcome = std::optional<Result<void>>;
-
-  // With one column per volume, `log_volume` and `data_volume` can stall independently.
-  CrossVolumeTest() : Scenario(get_default_options(12)) {
-    for (CounterVolume* created : {&log_volume, &data_volume}) {
-      const CreateVolumeRequest request{
-          .name = created->name, .size_bytes = kMiB, .stripe_width = 3};
-      FIRN_CHECK(world.run(cluster.call_controller(request)));
-      attach(*created, 0);
-    }
-  }
-
-  void attach(CounterVolume& target, size_t agent_index) {
-    const AttachVolumeRequest request{target.name, true};
-    target.attachment = world.run(cluster.call(get_agent(agent_index), request)).value();
-  }
-
-  void connect(CounterVolume& target, Process& process) {
-    target.connection = world
-                            .run(NbdConnection::connect(process, target.attachment.socket_path,
-                                                        target.attachment.export_name))
-                            .value();
-  }
-
-  VolumeStatus get_status(const CounterVolume& target) {
-    return world.run(cluster.call(get_agent(0), GetVolumeStatusRequest{target.name})).value();
-  }
-
-  void block_log_disks() {
-    for (const VolumeRecord& record : cluster.list_records<VolumeRecord>()) {
-      for (const DiskRecord& disk : cluster.list_records<DiskRecord>()) {
-        if (record.name == log_volume.name &&
-            std::ranges::count(record.columns.at(0).members, disk.id, &ColumnMember::disk_id) > 0) {
-          const auto server =
-              std::ranges::find(cluster.get_nodes(), disk.server_name, &Node::get_name);
-          world.get_network().block_link(get_agent(0).get_host(), server->get_host());
-        }
-      }
-    }
-  }
-
-  // Starts `task`, and lets 200 ms pass. The outcome is empty while the task waits.
-  const Outcome& start(Task<Result<void>> task) {
-    Outcome& outcome = outcomes.emplace_back();
-    tasks.spawn(store_result(std::move(task), outcome, finished));
-    world.run_for(200ms);
-    return outcome;
-  }
-
-  static bool has_succeeded(const Outcome& outcome) { return outcome && *outcome; }
-
-  // Leaves a flush of `log_volume` that is acknowledged and cannot become durable.
-  void flush_log_early() {
-    connect(log_volume, client);
-    block_log_disks();
-    ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1))));
-    ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
-  }
-
-  void write_to_both_volumes() {
-    for (CounterVolume* target : {&log_volume, &data_volume}) {
-      connect(*target, client);
-      ASSERT_TRUE(has_succeeded(start(write_counter(*target, 0))));
-    }
-  }
-
-  void restart_agent() {
-    Cluster::kill_node(get_agent(0));
-    cluster.start_node(get_agent(0));
-    world.run_for(3s);
-  }
-
-  void expect_data_write_waits_for_log(Process& process) {
-    connect(data_volume, process);
-    const Outcome& written = start(write_counter(data_volume, 1));
-    world.run_for(1s);
-    EXPECT_FALSE(written);
-    world.get_network().heal_partitions();
-    world.run_for(5s);
-    EXPECT_TRUE(has_succeeded(written));
-  }
-
-  // The client then has no connection, and its flush of `log_volume` is unsaved or lost.
-  void close_volumes_after_early_flush(bool is_lost) {
-    connect(data_volume, client);
-    flush_log_early();
-    log_volume.connection.reset();
-    if (is_lost) {
-      attach(log_volume, 1);
-      world.get_network().heal_partitions();
-      world.run_for(10s);
-    }
-    data_volume.connection.reset();
-    world.run_for(100ms);
-    EXPECT_EQ(get_status(data_volume).closed_volume_flushes, is_lost ? "lost" : "unsaved");
-  }
-
-  VolumeRecord get_data_record() {
-    const auto records = cluster.list_records<VolumeRecord>();
-    return *std::ranges::find(records, data_volume.name, &VolumeRecord::name);
-  }
-
-  VolumeRecord detach_data() {
-    const DetachVolumeRequest request{data_volume.name, false,
-                                      data_volume.attachment.attachment_id};
-    EXPECT_TRUE(is_success(world.run(cluster.call(get_agent(0), request))));
-    return get_data_record();
-  }
-
-  // Another process opens and closes `data_volume`, like `qemu-img info`.
-  void probe_data() {
-    connect(data_volume, get_agent(0).get_host().add_process("probe"));
-    data_volume.connection.reset();
-    world.run_for(100ms);
-  }
-
-  // The client keeps its connection to the source.
-  void open_data_destination() {
-    source_data_connection = std::move(data_volume.connection);
-    const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
-    data_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
-  }
-
-  // The agent never learns that the client, which keeps running, has closed `log_volume`.
-  void close_log_during_agent_restart() {
-    connect(data_volume, client);
-    flush_log_early();
-    Cluster::kill_node(get_agent(0));
-    log_volume.connection.reset();
-    data_volume.connection.reset();
-    cluster.start_node(get_agent(0));
-    world.run_for(3s);
-  }
-
-  void start_log_flushes() {
-    const auto repeat_flushes = [](Process& process, CounterVolume& target) -> Task<> {
-      while (true) {
-        const Result<void> written = co_await write_counter(target, 1, nbd::kFlagFua);
-        EXPECT_TRUE(is_success(written));
-        co_await process.sleep_for(10ms);
-      }
-    };
-    connect(log_volume, client);
-    tasks.spawn(repeat_flushes(client, log_volume));
-    world.run_for(2s);
-  }
-
-  void reboot_host() {
-    std::ignore = world.run(get_agent(0).agent->stop(10s));
-    Cluster::cut_power(get_agent(0));
-    world.get_network().heal_partitions();
-    cluster.start_node(get_agent(0));
-    world.run_for(30s);
-  }
-
-  uint8_t recover_counter(CounterVolume& target) {
-    attach(target, 1);
-    connect(target, destination_client);
-    target.connection->send_request({.command = nbd::Command::Read, .size = kSectorBytes});
-    return world.run(target.connection->receive_reply()).value().data.data()[0];
-  }
-
-  Process& client = get_agent(0).get_host().add_process("client");
-  Process& destination_client = get_agent(1).get_host().add_process("destination_client");
-  CounterVolume log_volume{"log"};
-  CounterVolume data_volume{"data"};
-  std::unique_ptr<NbdConnection> source_data_connection;
-  std::deque<Outcome> outcomes;
-  Condition finished;
-  TaskScope tasks;
-};
 
 TEST_F(CrossVolumeTest, PowerLossLeavesNoDataWithoutItsFlushedLog) {
   write_to_both_volumes();
@@ -239,27 +35,25 @@ TEST_F(CrossVolumeTest, FirstWriteToSecondVolumeWaitsForEarlyFlushes) {
   connect(data_volume, client);
   const Outcome& written = start(write_counter(data_volume, 1));
   const Outcome& flushed = start(flush(log_volume));
-  EXPECT_FALSE(written || flushed);
+  EXPECT_FALSE(written);
+  EXPECT_TRUE(has_succeeded(flushed));
   EXPECT_EQ(get_status(data_volume).backpressure_reason, "other_volume");
   world.get_network().heal_partitions();
   world.run_for(1s);
   EXPECT_TRUE(has_succeeded(written) && has_succeeded(flushed));
 }
 
-TEST_F(CrossVolumeTest, FlushInAdmissionQueueWaitsIfSecondVolumeArrives) {
+TEST_F(CrossVolumeTest, FlushInAdmissionQueueIsOrderedIfSecondVolumeArrives) {
   flush_log_early();
   world.run_for(3s);
-  const Outcome& flushed = start(flush(log_volume));
-  ASSERT_FALSE(flushed);
+  const Outcome& logged = start(write_counter(log_volume, 2, nbd::kFlagFua));
+  ASSERT_FALSE(logged);
   connect(data_volume, client);
-  start(write_counter(data_volume, 1));
   world.get_network().heal_partitions();
-  for (int index = 0; index < 100'000 && !flushed; ++index) {
-    world.run_for(20us);
-  }
-  ASSERT_TRUE(has_succeeded(flushed));
+  ASSERT_TRUE(world.run_until([&] { return has_succeeded(logged); }, 2s));
   block_log_disks();
-  EXPECT_EQ(get_status(log_volume).durable_epoch, 2);
+  const Outcome& written = start(write_counter(data_volume, 1));
+  EXPECT_EQ(has_succeeded(written), get_status(log_volume).durable_epoch == 2);
 }
 
 TEST_F(CrossVolumeTest, EarlyFlushesOutliveTheirConnection) {
@@ -275,12 +69,11 @@ TEST_F(CrossVolumeTest, EarlyFlushesOutliveTheAgentProcess) {
   expect_data_write_waits_for_log(client);
 }
 
-TEST_F(CrossVolumeTest, FlushesWaitAfterRestartBeforeOtherVolumeReconnects) {
+TEST_F(CrossVolumeTest, FlushAfterRestartIsOrderedBeforeOtherVolumeReconnects) {
   write_to_both_volumes();
   restart_agent();
-  connect(log_volume, client);
-  block_log_disks();
-  EXPECT_FALSE(start(flush(log_volume)));
+  flush_log_early();
+  expect_data_write_waits_for_log(client);
 }
 
 TEST_F(CrossVolumeTest, FlushesAreEarlyAgainAfterUnplug) {
@@ -288,7 +81,7 @@ TEST_F(CrossVolumeTest, FlushesAreEarlyAgainAfterUnplug) {
   data_volume.connection.reset();
   world.run_for(10ms);
   block_log_disks();
-  EXPECT_TRUE(has_succeeded(start(flush(log_volume))));
+  EXPECT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
   expect_data_write_waits_for_log(client);
 }
 
@@ -304,8 +97,10 @@ TEST_F(CrossVolumeTest, WaitingWriteIsNotAdmittedAfterLossOfOtherVolume) {
   EXPECT_FALSE(written);
   tasks.cancel();
   data_volume.connection.reset();
-  connect(data_volume, client);
-  EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
+  EXPECT_FALSE(start(connect_and_write(data_volume, client)));
+  tasks.cancel();
+  reattach(data_volume);
+  EXPECT_TRUE(has_succeeded(start(connect_and_write(data_volume, add_process("other_client")))));
 }
 
 TEST_F(CrossVolumeTest, MigratedClientWaitsForEarlyFlushesOfTheSource) {
@@ -358,7 +153,7 @@ TEST_F(CrossVolumeTest, MigrationDoesNotWaitForTheNextClientOfAClosedVolume) {
   connect(data_volume, client);
   flush_log_early();
   log_volume.connection.reset();
-  connect(log_volume, get_agent(0).get_host().add_process("other_client"));
+  connect(log_volume, add_process("other_client"));
   const auto source_connection = std::move(data_volume.connection);
   const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
   data_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
@@ -413,8 +208,10 @@ TEST_F(CrossVolumeTest, UnsavedFlushOfTheLastClientPreventsARestoreAfterAnAgentR
 TEST_F(CrossVolumeTest, LostFlushOfAnEarlierClientPreventsNoRestore) {
   close_volumes_after_early_flush(/*is_lost=*/true);
   restart_agent();
-  connect(data_volume, get_agent(0).get_host().add_process("other_client"));
-  EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
+  Process& other_client = add_process("other_client");
+  expect_refusal_after_loss(data_volume, other_client);
+  reattach(data_volume);
+  EXPECT_TRUE(has_succeeded(start(connect_and_write(data_volume, other_client))));
   data_volume.connection.reset();
   EXPECT_EQ(detach_data().list_restorable_attachments().size(), 1);
 }
@@ -439,15 +236,14 @@ TEST_F(CrossVolumeTest, ReaderOfTheSourceReleasesNoWriteOfAPendingMigration) {
   const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
   const auto incoming = world.run(cluster.call(get_agent(1), request)).value();
   close_volumes_after_early_flush(/*is_lost=*/false);
-  connect(data_volume, get_agent(0).get_host().add_process("reader"));
-  const auto reader_connection = std::move(data_volume.connection);
-  world.run_for(5s);
+  probe_data();
   data_volume.attachment = incoming;
   expect_data_write_waits_for_log(destination_client);
 }
 
 TEST_F(CrossVolumeTest, NewClientThatHasNotWrittenMigratesAfterALostFlushOfAnEarlierClient) {
   close_volumes_after_early_flush(/*is_lost=*/true);
+  reattach(data_volume);
   connect(data_volume, get_agent(0).get_host().add_process("other_client"));
   const auto source_connection = std::move(data_volume.connection);
   const OpenIncomingRequest request{data_volume.name, data_volume.attachment.attachment_id};
@@ -472,7 +268,7 @@ TEST_F(CrossVolumeTest, RebootThatSavesTheFlushOfTheLastClientPreventsNoRestore)
   EXPECT_EQ(get_data_record().list_restorable_attachments().size(), 1);
 }
 
-TEST_F(CrossVolumeTest, DisconnectBehindAWaitingWriteClosesTheVolume) {
+TEST_F(CrossVolumeTest, DisconnectBehindAWaitingWriteLeavesTheFlushUnsaved) {
   connect(data_volume, client);
   flush_log_early();
   world.run_for(5s);
@@ -480,6 +276,8 @@ TEST_F(CrossVolumeTest, DisconnectBehindAWaitingWriteClosesTheVolume) {
   log_volume.connection->send_request({.command = nbd::Command::Disconnect});
   world.run_for(100ms);
   ASSERT_EQ(get_status(log_volume).connection_count, 1);
+  data_volume.connection.reset();
+  world.run_for(100ms);
   EXPECT_EQ(get_status(data_volume).closed_volume_flushes, "unsaved");
   world.get_network().heal_partitions();
   world.run_for(30s);
@@ -505,7 +303,7 @@ TEST_F(CrossVolumeTest, MigrationWaitsForAVolumeThatWasClosedOnTwoConnections) {
   expect_data_write_waits_for_log(destination_client);
 }
 
-TEST_F(CrossVolumeTest, SourceServesWithoutMetadataAfterACancellationDuringTheBarrier) {
+TEST_F(CrossVolumeTest, SourceServesWithoutMetadataAfterACancellationDuringTheWait) {
   connect(data_volume, client);
   flush_log_early();
   open_data_destination();
@@ -573,7 +371,7 @@ TEST_F(CrossVolumeTest, ContinuousFlushesOfAnOpenVolumeDelayNoMigration) {
   EXPECT_TRUE(has_succeeded(written));
 }
 
-TEST_F(CrossVolumeTest, DisconnectionAfterTheHandoverLeavesNoBarrier) {
+TEST_F(CrossVolumeTest, DisconnectionAfterTheHandoverDelaysNoFlush) {
   connect(data_volume, client);
   open_data_destination();
   connect(data_volume, destination_client);
@@ -587,7 +385,7 @@ TEST_F(CrossVolumeTest, DisconnectionAfterTheHandoverLeavesNoBarrier) {
   EXPECT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
 }
 
-TEST_F(CrossVolumeTest, ContinuousFlushesOfAnOpenVolumeAreEarlyAgainAfterABarrier) {
+TEST_F(CrossVolumeTest, ContinuousFlushesOfAnOpenVolumeStayEarlyAfterAnUnplug) {
   connect(data_volume, client);
   start_log_flushes();
   data_volume.connection.reset();
@@ -619,14 +417,10 @@ TEST_F(CrossVolumeTest, ForcedAttachOnTheDestinationBlocksWritesOnlyAfterALoss) 
     if (is_lost) {
       flush_log_early();
     }
-    const OpenIncomingRequest request{log_volume.name, log_volume.attachment.attachment_id};
-    log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
-    connect(log_volume, destination_client);
-    ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+    open_log_destination();
     log_volume.connection.reset();
     attach(log_volume, 1);
-    connect(data_volume, destination_client);
-    const Outcome& written = start(write_counter(data_volume, 1));
+    const Outcome& written = start(connect_and_write(data_volume, destination_client));
     world.run_for(5s);
     EXPECT_EQ(has_succeeded(written), !is_lost);
     tasks.cancel();
@@ -637,13 +431,9 @@ TEST_F(CrossVolumeTest, ForcedAttachOnTheDestinationBlocksWritesOnlyAfterALoss) 
 TEST_F(CrossVolumeTest, DestinationRestartAfterACancellationWaitsForTheSource) {
   attach(data_volume, 1);
   flush_log_early();
-  const OpenIncomingRequest request{log_volume.name, log_volume.attachment.attachment_id};
-  log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
-  connect(log_volume, destination_client);
-  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
+  open_log_destination();
   log_volume.connection.reset();
-  const DetachVolumeRequest cancel{log_volume.name, false, log_volume.attachment.attachment_id};
-  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), cancel))));
+  cancel_log_migration(/*force=*/false);
   Cluster::kill_node(get_agent(1));
   cluster.start_node(get_agent(1));
   world.run_for(3s);
@@ -656,8 +446,8 @@ TEST_F(CrossVolumeTest, MigrationThatIsCancelledWhileTheSourceRestartsBlocksNoWr
   log_volume.attachment = world.run(cluster.call(get_agent(1), request)).value();
   connect(log_volume, destination_client);
   ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
-  log_volume.connection.reset();
   Cluster::kill_node(get_agent(0));
+  log_volume.connection.reset();
   const DetachVolumeRequest cancel{log_volume.name, false, log_volume.attachment.attachment_id};
   ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), cancel))));
   world.run_for(90s);
@@ -681,8 +471,13 @@ TEST_F(CrossVolumeTest, DestinationThatIsDetachedByForceCountsAsClosed) {
   ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), cancel))));
   const GetVolumeStatusRequest query{data_volume.name};
   EXPECT_EQ(world.run(cluster.call(get_agent(1), query)).value().closed_volume_flushes, "unsaved");
+  const Outcome& written = start(write_counter(data_volume, 1));
+  EXPECT_FALSE(written);
   cluster.start_node(get_agent(0));
   world.run_for(10s);
+  EXPECT_TRUE(has_succeeded(written));
+  data_volume.connection.reset();
+  world.run_for(1s);
   EXPECT_EQ(world.run(cluster.call(get_agent(1), query)).value().closed_volume_flushes, "saved");
 }
 
@@ -708,17 +503,16 @@ TEST_F(CrossVolumeTest, ClientOfACancelledMigrationWritesAtOnceIfTheSourceIsHeal
   EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
 }
 
-TEST_F(CrossVolumeTest, MigratedClientWaitsForWritesThatItFlushedOnTheDestination) {
+TEST_F(CrossVolumeTest, FlushOnTheDestinationWaitsUntilTheSourceHasSaved) {
   connect(log_volume, client);
   block_log_disks();
   ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1))));
-  for (CounterVolume* target : {&log_volume, &data_volume}) {
-    const OpenIncomingRequest request{target->name, target->attachment.attachment_id};
-    target->attachment = world.run(cluster.call(get_agent(1), request)).value();
-  }
-  connect(log_volume, destination_client);
-  ASSERT_TRUE(has_succeeded(start(flush(log_volume))));
-  expect_data_write_waits_for_log(destination_client);
+  open_log_destination();
+  const Outcome& flushed = start(flush(log_volume));
+  EXPECT_FALSE(flushed);
+  world.get_network().heal_partitions();
+  world.run_for(5s);
+  EXPECT_TRUE(has_succeeded(flushed));
 }
 
 TEST_F(CrossVolumeTest, FlushesAreEarlyAgainIfOtherVolumeDoesNotReconnect) {
@@ -727,7 +521,7 @@ TEST_F(CrossVolumeTest, FlushesAreEarlyAgainIfOtherVolumeDoesNotReconnect) {
   connect(log_volume, client);
   world.run_for(30s);
   block_log_disks();
-  EXPECT_TRUE(has_succeeded(start(flush(log_volume))));
+  EXPECT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
   expect_data_write_waits_for_log(client);
 }
 
@@ -763,7 +557,7 @@ TEST_F(CrossVolumeFlushModeTest, LossOfAnUnconfirmedDurableFlushBlocksNoWrite) {
   expect_unconfirmed_flush_blocks_no_write();
 }
 
-TEST_F(CrossVolumeFlushModeTest, DurableFlushesEndTheMarkerOfFastMode) {
+TEST_F(CrossVolumeFlushModeTest, LossOfAnUnconfirmedFlushAfterAChangeToDurableBlocksNoWrite) {
   connect(log_volume, client);
   ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
   set_log_flush_mode(FlushMode::Durable);
@@ -808,13 +602,17 @@ TEST_F(CrossVolumeFlushModeTest, FlushesAreEarlyAndOrderedAfterAChangeToFast) {
   expect_data_write_waits_for_log(client);
 }
 
-TEST_F(CrossVolumeTest, DetachLeavesNoMarker) {
-  connect(log_volume, client);
-  ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
-  const SharedMemoryFileSystem& files = get_agent(0).get_host().get_shared_memory();
-  EXPECT_EQ(files.list_files("/dev/shm/firn-clients/client").size(), 3);
-  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), DetachVolumeRequest{"log", true}))));
-  EXPECT_TRUE(files.list_files("/dev/shm/firn-clients/client").empty());
+TEST_F(CrossVolumeTest, DetachFreesTheSlot) {
+  write_to_both_volumes();
+  for (CounterVolume* target : {&log_volume, &data_volume}) {
+    ASSERT_TRUE(has_succeeded(start(write_counter(*target, 1, nbd::kFlagFua))));
+  }
+  const auto table = GuestTable::open(client, "/dev/shm/firn-clients").value();
+  const size_t slot_count = table->list_slots().size();
+  for (const char* name : {"log", "data"}) {
+    ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), DetachVolumeRequest{name, true}))));
+  }
+  EXPECT_EQ(table->list_slots().size(), slot_count - 2);
 }
 
 }  // namespace
