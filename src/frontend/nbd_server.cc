@@ -54,7 +54,6 @@ struct Connection : ListHook {
   std::string client_id;
   std::unique_ptr<Stream> stream;
   bool is_suspending = false;
-  bool has_sent_disconnect = false;
   bool is_closing = false;             // See PeerMonitor::record_disconnect.
   bool has_finished_requests = false;  // Only replies remain to be sent.
   // Sampled while another client waits for a slot.
@@ -71,8 +70,8 @@ struct ConnectionList {
 
 class ConnectionMonitor final : public nbd::PeerMonitor {
  public:
-  ConnectionMonitor(ConnectionList& list, Connection& connection, const NbdExportOptions& options)
-      : list_(list), connection_(connection), options_(options) {}
+  ConnectionMonitor(ConnectionList& list, Connection& connection)
+      : list_(list), connection_(connection) {}
 
   bool has_peer_closed() override { return connection_.socket.has_peer_closed(); }
 
@@ -97,15 +96,6 @@ class ConnectionMonitor final : public nbd::PeerMonitor {
     }
   }
 
-  void record_disconnect_request() override {
-    connection_.has_sent_disconnect = true;
-    if (std::ranges::all_of(list_.connections, [this](const Connection& other) {
-          return other.has_sent_disconnect || other.client_id != connection_.client_id;
-        })) {
-      options_.record_disconnect(connection_.client_id);
-    }
-  }
-
   void record_disconnect() override {
     connection_.is_closing = true;
     list_.last_request_started.notify_all();
@@ -114,7 +104,6 @@ class ConnectionMonitor final : public nbd::PeerMonitor {
  private:
   ConnectionList& list_;
   Connection& connection_;
-  const NbdExportOptions& options_;
 };
 
 }  // namespace
@@ -182,7 +171,7 @@ struct NbdServer::State : ConnectionList {
   }
 
   Task<> serve_requests(Connection& connection, StreamReader& reader, nbd::Session session) {
-    ConnectionMonitor monitor(*this, connection, options);
+    ConnectionMonitor monitor(*this, connection);
     nbd::Transmission transmission(runtime, *connection.stream, reader, monitor, device, session,
                                    options.memory_budget);
     const Result<void> received = co_await transmission.receive_requests();

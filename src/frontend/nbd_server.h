@@ -20,8 +20,7 @@ struct NbdExportOptions {
   std::string export_alias;  // If not empty, a second name of the export.
   // Bounds the payloads that are received and not yet written.
   std::shared_ptr<MemoryBudget> memory_budget = MemoryBudget::create_unlimited();
-  // Called when a client has closed all its connections, before their last requests finish.
-  std::function<void(const std::string& client_id)> record_disconnect = [](const std::string&) {};
+};
 };
 
 class NbdServer final : public FrontendServer {

@@ -32,7 +32,6 @@ Task<Result<void>> Transmission::receive_requests() {
     const Result<Request> request = consume_request_header(std::move(header));
     FIRN_CO_RETURN_IF_ERROR(request);
     if (request->command == Command::Disconnect) {
-      monitor_.record_disconnect_request();
       monitor_.record_disconnect();
       co_return Result<void>();
     }
@@ -88,7 +87,6 @@ Task<Result<void>> Transmission::receive_remaining_requests(Request first_reques
     request = consume_request_header(std::move(header));
     FIRN_CO_RETURN_IF_ERROR(request);
   }
-  monitor_.record_disconnect_request();
   // Other connections wait for the modifications, so those do not wait for the client to read.
   co_await monitor_.wait_for_closed_predecessors();
   for (auto& [request, payload] : remaining) {

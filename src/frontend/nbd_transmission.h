@@ -28,8 +28,6 @@ class PeerMonitor {
   // Whether a connection that has closed before this one may still start a write, trim or flush.
   virtual bool has_closed_predecessor() = 0;
   virtual Task<> wait_for_closed_predecessors() = 0;
-  // NBD_CMD_DISC was received.
-  virtual void record_disconnect_request() = 0;
   // The writes, trims and flushes before NBD_CMD_DISC have started.
   virtual void record_disconnect() = 0;
 };
