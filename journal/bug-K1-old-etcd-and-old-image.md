@@ -1,4 +1,4 @@
-# K1: an old etcd, an old image and a silent member served old content (partly fixed)
+# K1: an old etcd, an old image and a silent member served old content
 
 Already recorded by the developers (models).
 
@@ -37,12 +37,13 @@ revision every 5 s, and after a fence, a column creation, a change of a disk rec
 **Cost of the second fix.** Per server: a thread with an etcd client, three watches, and one read and one synced file
 write every 5 s, or on average at most every second. While etcd is down, a server starts a second later.
 
-**Not fixed.** No running server may have a later revision: all were down since the copy, or their state directories are
-equally old, or the copy has passed their revision before they start. A running server needs a moment to report, and
-an attach can precede that. Behind a proxy that hides etcd's raft index, the operator must start the rebuild.
+**Third fix.** The copy could pass the saved revision, and an attach could precede the report. Servers now also save a token, and a recovery
+with a silent member [asks them first](store-history.md).
+
+**Limit.** If every running server is as old as etcd, the state equals one after a loss of power, and is served.
 
 **Test.** In `tests/regression/test_old_etcd.py`: `test_restored_snapshot_and_old_image_serve_no_old_content`,
 `test_copied_etcd_and_old_image_serve_no_old_content`, `test_each_use_of_a_copy_is_reported_once` and
 `test_restored_snapshot_and_old_image_export_no_old_snapshot`. The tests of the disks' own checks now disable the saved
 revisions, so that they still meet an undetected rollback.
-`test_undetectable_copy_and_old_image_serve_no_old_content` is expected to fail.
+For the third fix: `StoreHistoryTest`, and the two tests `test_copy_*` in `tests/regression/test_etcd_history.py`.

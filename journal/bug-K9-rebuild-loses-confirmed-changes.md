@@ -1,4 +1,4 @@
-# K9: a rebuild lost a confirmed resize (partly fixed)
+# K9: a rebuild lost a confirmed resize
 
 Already recorded by the developers (models).
 
@@ -19,8 +19,13 @@ are down, so the rebuild waits for them. Its marks are added at the completion. 
 outdated `lost` would destroy data. Exports and failed imports store the label like a detach. A cancelled migration need not, because
 a rebuild ends every migration.
 
-**Not fixed.** An attach, detach or deletion succeeds although fewer than two disks have stored its label, and a rebuild can then miss it.
-Failing instead would not undo the change, and would leave a volume without disks attached for ever.
+**Second fix.** An attach, detach or deletion succeeded although fewer than two disks had stored it. Requiring those disks would leave a volume
+without disks attached for ever. The command now writes the label, or the deletion, to an immutable key, and waits until [any two
+servers](store-history.md) have saved that key. They create it again in an etcd that lacks it. A rebuild completes with at most one silent server,
+so it finds the event. With fewer than two servers the command fails, and says that the change is in effect. The controller copies such a label
+to the disks and deletes the key. The key of a deletion remains until its tombstone is archived.
+
+A rebuild still forgets a flatten that waits for its first slot. The clone keeps its content and its parent.
 
 **Cost.** A resize fails unless two of the up to six disks with the label respond. Five watches and files per server. The copy of the disk records is one key, which etcd's request limit of 1.5 MiB restricts to
 some 6,000 disks (an estimate). An
@@ -31,4 +36,4 @@ attach or detach adds three reads of etcd and one synced write on the disks.
 `test_rebuild_without_a_backup_keeps_a_quota` and `test_rebuild_takes_the_latest_quota_and_defaults_of_any_server`.
 Also the three other tests `test_rebuild_without_a_backup_*`, `test_rebuild_drains_a_lost_disk_that_a_column_names`,
 `test_server_that_missed_the_end_of_a_mark_does_not_restore_it` and `test_rebuild_keeps_the_end_of_a_transfer`.
-`test_rebuild_keeps_a_detach_that_no_label_has` is expected to fail.
+For the second fix: the three tests of a detach or deletion in `tests/regression/test_etcd_history.py`.

@@ -1,4 +1,4 @@
-# N18: A restored backup gives a later project's volumes to an ended token (partly fixed)
+# N18: A restored backup gives a later project's volumes to an ended token
 
 **Found by.** An independent tester (a model), api part.
 
@@ -24,8 +24,10 @@ the tombstones, because its service may write no file.
 **Cost of the second fix.** One watch and one file per server. The token works until the first server has reached the
 older etcd. No disk serves before that, unless etcd started after the servers, which then need a moment.
 
-**Still open.** Before a server starts, an old copy of etcd is equal to the current one of its time, so the API has nothing to
-check. Commit 5078e2d recorded neither tombstones nor the ids of volumes' projects, so nothing tells two of its projects of one name apart.
+**Third fix.** Before a server starts, an old copy of etcd is equal to the current one of its time. So the API now [asks a server](store-history.md) at each
+request with a project's token, and answers 503 if none confirms. That server first restores its tombstones. The operator's tokens need no server.
+
+**Limit.** The server must have seen the deletion. Commit 5078e2d recorded neither tombstones nor the ids of volumes' projects, so nothing tells two of its projects of one name apart.
 
 **Test.** `tests/regression/test_project_isolation.py`, the two tests on a restored backup and the two on an older etcd.
-`test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_starts` is expected to fail.
+`test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_starts` covers the third fix.

@@ -39,6 +39,12 @@ def create_migration_mutation(rule: str, expected_violation: str) -> Check:
     return Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", expected_violation, "migration.pml")
 
 
+def create_history_mutation(rule: str) -> Check:
+    return Check(
+        f"without_{rule}", f"WITHOUT_{rule.upper()}", "recovery_has_saved_write", "history.pml"
+    )
+
+
 TWO_ACTIVE = "INITIAL_ACTIVE_SET=3 FAULT_CANDIDATE_SET=5"
 TWO_COLUMNS = "COLUMN_COUNT=2 INITIAL_ACTIVE_SET=27 CHANGE_COUNT=0"
 TWO_RECOVERIES = "GENERATION_COUNT=3 LAST_WRITING_GENERATION=2"
@@ -49,6 +55,7 @@ DATA_LOSS = "saved_data_survives"
 
 SCENARIOS = [
     Check("migration", "", model="migration.pml"),
+    Check("history", "", model="history.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
     Check("recovery_during_absence_and_rejoin", "WITH_CONTROLLER CHANGE_COUNT=3"),
     Check("recovery_during_rejoin_of_third_member", REJOIN),
@@ -86,6 +93,12 @@ MUTATIONS = [
     create_migration_mutation("pause_until_outcome", "source_has_stopped_answering"),
     create_migration_mutation("resume_update", "source_has_stopped_answering"),
     create_migration_mutation("incoming_end", "destination_has_acknowledged_writes"),
+    create_history_mutation("history_confirmation"),
+    create_history_mutation("confirmation_by_each_member"),
+    create_history_mutation("history_token"),
+    create_history_mutation("restored_check"),
+    create_history_mutation("second_record_read"),
+    create_history_mutation("newer_server"),
     create_mutation("root_copy", f"{REJOIN} {CHECKPOINT} SEQUENTIAL_SCHEDULE", DATA_LOSS),
     create_mutation("joining_listing", REJOIN, DATA_LOSS),
     create_mutation("fence", TWO_COLUMNS, "stale_writer_saves_nothing"),

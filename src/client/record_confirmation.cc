@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/threshold.h"
+#include "client/history_confirmation.h"
 #include "format/envelope.h"
 #include "metadata/outdated_record.h"
 #include "metadata/restore_detection.h"
@@ -21,9 +22,9 @@ constexpr int kAttemptCountMax = 4;
 struct ReplicaCollector {
   Task<Result<void>> query_column(uint32_t index) {
     const ColumnMembership& membership = volume.columns[index];
-    size_t root_count = 0;
     size_t lacking_count = 0;
     size_t silent_count = 0;
+    std::set<DiskId> holder_ids;
     const auto query_member = [&](size_t position) -> Task<Result<void>> {
       const ColumnMember& member = membership.members[position];
       if (member.state != MemberState::Active) {
@@ -46,12 +47,16 @@ struct ReplicaCollector {
           if (!survey.root || root->stamp > survey.root->stamp) {
             survey.root = *root;
           }
-          ++root_count;
+          holder_ids.insert(member.disk_id);
         }
       }
       co_return {};
     };
     co_await run_in_parallel(membership.members.size(), membership.members.size(), query_member);
+    const size_t root_count = holder_ids.size();
+    if (silent_count != 0) {
+      survey.unconfirmed_ids.merge(holder_ids);
+    }
     // A root is committed on one column, and one of its members may be an old image.
     survey.awaits_disks |= root_count < 2 && silent_count != 0;
     survey.has_silent_member |= silent_count != 0;
@@ -92,6 +97,19 @@ Task<Result<ListReplicaRequest::Reply>> query_registered_disk(Clock& clock, Meta
                          "disk {} is lost or not registered", disk_key);
   }
   co_return co_await run_with_timeout(clock, kRequestTimeout, rpc.call((*disk)->address, request));
+}
+
+Task<Result<void>> check_silent_members_dispensable(Clock& clock, MetadataStore& metadata,
+                                                    RpcClient& rpc, VolumeRecord volume,
+                                                    std::set<DiskId> responding_ids) {
+  auto disks = co_await list_readable_records<DiskRecord>(metadata);
+  FIRN_CO_RETURN_IF_ERROR(disks);
+  std::erase_if(disks->records,
+                [&](const DiskRecord& disk) { return !responding_ids.contains(disk.id); });
+  const HistoryQuery query = make_history_query(rpc);
+  FIRN_CO_RETURN_IF_ERROR(co_await check_store_current(clock, metadata, query, disks->records));
+  FIRN_CO_RETURN_IF_ERROR(co_await get_volume(metadata, volume.name));
+  co_return {};
 }
 
 }  // namespace
@@ -140,6 +158,10 @@ Task<Result<VolumeRecord>> get_confirmed_volume(Clock& clock, MetadataStore& met
                            "too few disks of volume '{}' respond to confirm its record; `firn "
                            "status` names the others",
                            name);
+    }
+    if (survey->has_silent_member && policy == SilentDiskPolicy::Refuse) {
+      FIRN_CO_RETURN_IF_ERROR(co_await check_silent_members_dispensable(
+          clock, metadata, rpc, *volume, survey->unconfirmed_ids));
     }
     // Attaches that reach no disk can raise the generation of an old record beyond the disks'.
     const AttachmentId root_attachment_id = survey->root.value_or(Root()).attachment_id;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "format/root.h"
@@ -18,6 +19,7 @@ struct ReplicaSurvey {
   // A column has a silent member and fewer than two that answered, so a later root may exist.
   bool awaits_disks = false;
   bool has_silent_member = false;
+  std::set<DiskId> unconfirmed_ids;   // The members that answered in columns with a silent one.
   bool has_lost_column = false;       // No member has returned a root of this column.
   bool has_confirmed_column = false;  // Two members have returned one.
 };
@@ -31,7 +33,7 @@ Task<Result<ReplicaSurvey>> survey_replicas(MetadataStore& metadata, VolumeRecor
                                             uint32_t column_count, ReplicaQuery query);
 
 enum class SilentDiskPolicy : uint8_t {
-  Refuse,  // Requires two members of each column, or all of them while is_store_restored().
+  Refuse,  // Requires all members of each column, or two and check_store_current().
   Ignore,
 };
 

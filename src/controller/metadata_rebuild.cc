@@ -8,6 +8,7 @@
 #include "controller/placeholder_disk.h"
 #include "controller/tombstone_archive.h"
 #include "controller/unrecorded_clones.h"
+#include "controller/volume_events.h"
 #include "controller/volume_evidence.h"
 #include "metadata/disk_inventory.h"
 #include "metadata/key_creation.h"
@@ -346,7 +347,7 @@ class MetadataRebuilder {
                            "no disk is registered and responds; restart the storage servers with "
                            "the new etcd, so that they register their disks");
     }
-    co_return {};
+    co_return co_await apply_volume_events(metadata_, volumes_);
   }
 
   // A disk that does not answer is left out.
@@ -754,7 +755,9 @@ class MetadataRebuilder {
     const ListReplicaRequest request{target, kLastStamp, kLastStamp};
     const auto reply = co_await call_disk(target.disk_id, request);
     if (!reply) {
-      report_.required_disk_ids.insert(target.disk_id);
+      if (reply.error().code != ErrorCode::UnknownColumn && reply.error().code != ErrorCode::Busy) {
+        report_.required_disk_ids.insert(target.disk_id);
+      }
       co_return make_error(reply.error().code, "disk {}: {}", disks_.at(target.disk_id).name,
                            reply.error().message);
     }

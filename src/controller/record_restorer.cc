@@ -17,7 +17,7 @@ Task<> RecordRestorer::run_restorations() {
   bool is_interrupted = false;  // An earlier leader has left its rebuild incomplete.
   while (true) {
     bool needs_rebuild = std::exchange(is_interrupted, false) || !outdated.get_records().empty();
-    if (!needs_rebuild && has_raft_position_) {
+    if (!needs_rebuild) {
       needs_rebuild = co_await detect_restoration();
     }
     if (needs_rebuild) {
@@ -34,11 +34,20 @@ Task<> RecordRestorer::run_restorations() {
 }
 
 Task<bool> RecordRestorer::detect_restoration() {
-  const Result<void> initialized = co_await initialize_log_offset(context_.metadata);
-  if (has_error_code(initialized, ErrorCode::UnsupportedVersion)) {
-    spdlog::info("a restored snapshot of etcd cannot be detected: {}", initialized.error().message);
-    has_raft_position_ = false;
-    co_return false;
+  if (context_.runtime.get_time() >= next_initialization_time_) {
+    const Result<void> initialized = co_await initialize_log_offset(context_.metadata);
+    if (has_error_code(initialized, ErrorCode::UnsupportedVersion)) {
+      next_initialization_time_ = TimePoint::max();
+    } else if (has_error_code(initialized, ErrorCode::PermissionDenied)) {
+      spdlog::warn("only the storage servers can detect a restored snapshot: {}",
+                   initialized.error().message);
+      next_initialization_time_ = context_.runtime.get_time() + context_.options.audit_interval;
+    }
+  }
+  // Without the position, only the mark of a server can show a restoration.
+  if (context_.runtime.get_time() < next_initialization_time_) {
+    const Result<bool> is_marked = co_await is_store_marked_restored(context_.metadata);
+    co_return is_marked.value_or(false);
   }
   const Result<bool> is_restored = co_await is_store_restored(context_.metadata);
   co_return is_restored.value_or(false);

@@ -21,7 +21,7 @@ class RecordRestorer {
   Task<> rebuild_until_complete();
 
   ClusterContext& context_;
-  bool has_raft_position_ = true;
+  TimePoint next_initialization_time_ = TimePoint::min();  // Of kLogOffsetKey.
   TaskScope tasks_;
 };
 

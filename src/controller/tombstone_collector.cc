@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/tombstone_archive.h"
+#include "controller/volume_events.h"
 #include "metadata/rebuild_state.h"
 
 namespace firn {
@@ -17,6 +18,9 @@ Task<> TombstoneCollector::run_collections() {
     const Result<void> collected = co_await collect_tombstones();
     if (!collected) {
       spdlog::info("keeping the tombstones of deleted volumes: {}", collected.error().message);
+    }
+    if (const Result<void> removed = co_await collect_volume_events(context_); !removed) {
+      spdlog::info("keeping the keys under {}: {}", kVolumeEventPrefix, removed.error().message);
     }
   }
 }

@@ -11,7 +11,7 @@ namespace firn {
 // Once per `audit_interval`, removes the tombstones that are not among the `kept_tombstone_count`
 // newest, existed one interval earlier, and name a volume that no disk has. A disk that neither
 // answers nor is lost prevents all removals. Also deletes a volume whose record exists despite its
-// tombstone.
+// tombstone, and calls collect_volume_events().
 class TombstoneCollector {
  public:
   explicit TombstoneCollector(ClusterContext& context);

@@ -1,5 +1,7 @@
 #include "controller/volume_evidence.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "controller/membership_plan.h"
@@ -184,14 +186,16 @@ Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailabili
         replicas == evidence.replicas.end() ? no_replicas : replicas->second;
     incomplete_count += has_quorum(membership, holder_ids, disks, awaited_ids) ? 0 : 1;
   }
-  // Declaring a working disk lost would not bring such a volume back.
-  if (appears_deleted || evidence.replicas.empty()) {
-    appears_deleted |= awaited_ids.empty();
-    appears_deleted |= std::erase_if(awaited_ids, [&](DiskId id) {
-                         return disks.responding_ids.contains(id);
-                       }) > 0;
+  // These respond without their columns. They work, so the rebuild does not wait for them.
+  std::vector<std::string> lacking_ids;
+  for (const DiskId disk_id : awaited_ids) {
+    if (disks.responding_ids.contains(disk_id)) {
+      lacking_ids.push_back(format_id(disk_id));
+    } else {
+      required_ids.insert(disk_id);
+    }
   }
-  required_ids.merge(awaited_ids);
+  appears_deleted |= evidence.replicas.empty() && (awaited_ids.empty() || !lacking_ids.empty());
   if (appears_deleted) {
     return make_error(ErrorCode::NotFound,
                       "its members are lost or no longer have its columns; if it was deleted, "
@@ -220,9 +224,15 @@ Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailabili
       return make_error(ErrorCode::NotFound, "no responding disk has column {}", index);
     }
   }
-  if (incomplete_count != 0) {
+  if (incomplete_count != 0 && lacking_ids.size() == awaited_ids.size()) {
     return make_error(ErrorCode::Unavailable,
-                      "{} columns have a member that does not respond or lacks the column",
+                      "{} columns have at most one copy, which may be stale, because the working "
+                      "disks {} lack them; if the volume's creation never succeeded, --discard its "
+                      "id; declare such a disk lost only if it was restored from an old image",
+                      incomplete_count, fmt::join(lacking_ids, ", "));
+  }
+  if (incomplete_count != 0) {
+    return make_error(ErrorCode::Unavailable, "{} columns have a member that does not respond",
                       incomplete_count);
   }
   return {};

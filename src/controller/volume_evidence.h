@@ -56,8 +56,8 @@ bool is_column_dropped(const ColumnMembership& membership, const std::set<DiskId
 
 // Likewise for any column, with the latest membership that the disks have.
 bool has_dropped_latest_column(const VolumeEvidence& evidence, const DiskAvailability& disks);
-// Succeeds if no newer membership of any column can have stored data. Otherwise adds the disks that
-// must respond, or be declared lost, to `required_ids`.
+// Succeeds if no newer membership of any column can have stored data. Otherwise adds the silent
+// disks that must respond, or be declared lost, to `required_ids`.
 Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailability& disks,
                             std::set<DiskId>& required_ids);
 

@@ -358,7 +358,8 @@ Task<Result<KeyValue>> EtcdStore::get(std::string key) {
   co_return std::move(response->entries.front());
 }
 
-// A proxy may not forward this request, so its failure does not abandon the endpoint.
+// A proxy may not forward this request, and some releases of etcd require the role root for it. So
+// its failure does not abandon the endpoint.
 Task<Result<RaftPosition>> EtcdStore::get_raft_position() {
   const EtcdOptions& options = state_->options;
   co_await state_->resolve_endpoints();
@@ -378,7 +379,7 @@ Task<Result<RaftPosition>> EtcdStore::get_raft_position() {
     }
   }
   if (!response || response->raft_index <= 0) {
-    co_return make_error(ErrorCode::UnsupportedVersion, "etcd does not report its raft index: {}",
+    co_return make_error(ErrorCode::PermissionDenied, "etcd does not report its raft index: {}",
                          response ? "the status lacks it" : response.error().message);
   }
   co_return RaftPosition{response->raft_index, response->revision};

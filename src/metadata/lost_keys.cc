@@ -57,9 +57,7 @@ Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy) {
   const Result<bool> obsolete = co_await is_obsolete(store, copy);
   FIRN_CO_RETURN_IF_ERROR(obsolete);
   if (!*obsolete) {
-    const std::string key =
-        copy.key.starts_with(kProjectTombstonePrefix) ? copy.key : encode_key_copy(copy).key;
-    FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, key, copy.value));
+    FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, encode_key_copy(copy).key, copy.value));
   }
   co_return !*obsolete;
 }

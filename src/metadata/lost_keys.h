@@ -13,7 +13,7 @@ std::string format_store_version(StoreVersion version);
 // Ignores the rest of `text`.
 std::optional<StoreVersion> parse_store_version(std::string_view text);
 
-// A project, the tombstone of one, or the volume defaults.
+// A project, the tombstone of one, an event of a volume, or the volume defaults.
 struct KeyCopy {
   StoreVersion version;
   std::string key;
@@ -25,8 +25,7 @@ struct KeyCopy {
 KeyValue encode_key_copy(const KeyCopy& copy);
 std::optional<KeyCopy> decode_key_copy(const KeyValue& entry);
 
-// Returns false, and stores nothing, if no rebuild can need `copy`. A tombstone is valid for ever,
-// so it returns to its own key at once.
+// Returns false, and stores nothing, if no rebuild can need `copy`.
 Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy);
 
 // Creates from their latest copies the missing defaults, and each missing project to which a volume

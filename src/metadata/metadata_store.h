@@ -56,7 +56,7 @@ class MetadataStore {
   // return no entries. After ErrorCode::Compacted, list the prefix again.
   virtual Task<Result<KeyValueList>> wait_for_changes(std::string prefix,
                                                       Revision after_revision) = 0;
-  // Fails with ErrorCode::UnsupportedVersion if the store does not report it.
+  // Fails with UnsupportedVersion without a log, and with PermissionDenied if the store hides it.
   virtual Task<Result<RaftPosition>> get_raft_position() {
     co_return make_error(ErrorCode::UnsupportedVersion, "the metadata store has no log position");
   }

@@ -10,9 +10,37 @@ namespace {
 // A bound that every store violates.
 constexpr int64_t kRestoredOffset = INT64_MAX;
 
+bool is_position_unobtainable(const Result<RaftPosition>& position) {
+  return has_error_code(position, ErrorCode::UnsupportedVersion) ||
+         has_error_code(position, ErrorCode::PermissionDenied);
+}
+
+// Returns nothing for a missing or invalid key.
+std::optional<int64_t> parse_log_offset(const KeyValue& entry) {
+  int64_t offset = 0;
+  return absl::SimpleAtoi(entry.value.value_or(""), &offset) ? std::optional(offset) : std::nullopt;
+}
+
+Task<Result<RestoreState>> evaluate_log_offset(MetadataStore& metadata, KeyValue entry) {
+  const std::optional<int64_t> offset_min = parse_log_offset(entry);
+  if (offset_min == kRestoredOffset) {
+    co_return RestoreState::Restored;
+  }
+  const Result<RaftPosition> position = co_await metadata.get_raft_position();
+  if (is_position_unobtainable(position)) {
+    co_return position.error().code == ErrorCode::PermissionDenied ? RestoreState::Unknown
+                                                                   : RestoreState::Intact;
+  }
+  FIRN_CO_RETURN_IF_ERROR(position);
+  // The bound does not apply to a member that has yet to receive it.
+  const bool is_violated = offset_min && position->revision >= entry.revision &&
+                           position->index - position->revision < *offset_min;
+  co_return is_violated ? RestoreState::Restored : RestoreState::Intact;
+}
+
 Task<Result<void>> write_log_offset(MetadataStore& metadata, bool replaces_value) {
   const Result<RaftPosition> position = co_await metadata.get_raft_position();
-  if (!replaces_value || !has_error_code(position, ErrorCode::UnsupportedVersion)) {
+  if (!replaces_value || !is_position_unobtainable(position)) {
     FIRN_CO_RETURN_IF_ERROR(position);
   }
   // Its revision includes every entry up to `position`, which makes the difference a lower bound.
@@ -52,24 +80,21 @@ Task<Result<bool>> is_store_marked_restored(MetadataStore& metadata) {
   co_return entry->value == std::to_string(kRestoredOffset);
 }
 
+Task<Result<RestoreState>> get_restore_state(MetadataStore& metadata) {
+  const Result<KeyValue> entry = co_await metadata.get(kLogOffsetKey);
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  co_return co_await evaluate_log_offset(metadata, *entry);
+}
+
 Task<Result<bool>> is_store_restored(MetadataStore& metadata) {
   const Result<KeyValue> entry = co_await metadata.get(kLogOffsetKey);
   FIRN_CO_RETURN_IF_ERROR(entry);
-  int64_t offset_min = 0;
-  if (!entry->value || !absl::SimpleAtoi(*entry->value, &offset_min)) {
+  if (!parse_log_offset(*entry)) {
     co_return false;
   }
-  if (offset_min == kRestoredOffset) {
-    co_return true;
-  }
-  const Result<RaftPosition> position = co_await metadata.get_raft_position();
-  if (has_error_code(position, ErrorCode::UnsupportedVersion)) {
-    co_return false;
-  }
-  FIRN_CO_RETURN_IF_ERROR(position);
-  // The bound does not apply to a member that has yet to receive it.
-  co_return position->revision >= entry->revision &&
-      position->index - position->revision < offset_min;
+  const Result<RestoreState> state = co_await evaluate_log_offset(metadata, *entry);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return *state == RestoreState::Restored;
 }
 
 Task<Result<void>> initialize_log_offset(MetadataStore& metadata) {

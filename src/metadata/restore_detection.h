@@ -3,7 +3,7 @@
 // An entry of the store's log adds at most one revision, so the log index minus the revision never
 // decreases. A restoration keeps the revision and starts a new log. The store holds a lower bound
 // of that difference, which a restored store violates. A copy of etcd's data directory includes the
-// log. The storage servers detect it by its revision, and call mark_store_restored().
+// log. The storage servers detect that (storage/history_monitor.h).
 #pragma once
 
 #include "metadata/metadata_store.h"
@@ -27,10 +27,18 @@ Task<Result<StoreVersion>> get_store_version(MetadataStore& metadata);
 // Returns the version at which kStoreIdKey was written. Its store_id is 0 without a valid key.
 Task<Result<StoreVersion>> get_store_origin(MetadataStore& metadata);
 
-// True from a restoration until record_log_offset(). False for a store without the key.
+enum class RestoreState : uint8_t {
+  Intact,    // Also for a store that lacks kLogOffsetKey, or that has no log.
+  Restored,  // From a restoration until record_log_offset().
+  // The store refuses to report its log position, and no server has marked it. Only the servers can
+  // expose a restoration: see check_store_current().
+  Unknown,
+};
+
+Task<Result<RestoreState>> get_restore_state(MetadataStore& metadata);
+// True only for RestoreState::Restored, so false does not prove that the store is current.
 Task<Result<bool>> is_store_restored(MetadataStore& metadata);
-// Writes the key if it is missing. Fails with ErrorCode::UnsupportedVersion if the store does not
-// report its log position.
+// Writes the key if it is missing. Fails like MetadataStore::get_raft_position().
 Task<Result<void>> initialize_log_offset(MetadataStore& metadata);
 Task<Result<void>> record_log_offset(MetadataStore& metadata);
 // Makes is_store_restored() true, also for a store that does not report its log position.

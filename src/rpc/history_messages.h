@@ -12,7 +12,7 @@ namespace firn {
 // Fails with ErrorCode::Unavailable if the server cannot read the store, or if the store has
 // another id than `store_id`, as after that mark, or a revision below `revision`.
 struct ConfirmHistoryRequest {
-  static constexpr RpcMethod kMethod = static_cast<RpcMethod>(30);
+  static constexpr RpcMethod kMethod = RpcMethod::ConfirmHistory;
   struct Reply {
     bool is_saved = true;  // The server's state directory has that revision, and the keys.
     FIRN_FIELDS(is_saved)

@@ -6,7 +6,7 @@ from integration.test_metadata_recovery import replace_etcd
 from support.api_server import verify_volume, write_volume
 from support.etcd_gate import WRITE_PATH
 from support.etcd_recovery import begin_recovery, save_etcd_copy, save_etcd_snapshot
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.polling import wait_until
 from support.units import MIB
 
@@ -120,15 +120,18 @@ def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_rebuild(api)
     assert api.send_request(kept, "GET", "/volumes")[0] == 200
 
 
-@mark_known_bug("N18", is_deterministic=True)
 def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_starts(api):
     cluster = api.cluster
     ended, kept = api.create_tenant("deleted"), api.create_tenant("kept")
     copy_directory = save_etcd_copy(cluster)
     cluster.run_command("project", "delete", "deleted")
     begin_recovery(cluster, copy_directory, cluster.server_names)
-    wait_until(lambda: api.send_request(kept, "GET", "/volumes")[0] == 200, "the API reads etcd")
-    check_promise(api.send_request(ended, "GET", "/volumes")[0] != 200, "the token works again")
+    wait_until(lambda: api.send_request(api.administrator, "GET", "/volumes")[0] == 200,
+               "the API reads etcd")
+    assert api.send_request(ended, "GET", "/volumes")[0] == 503
+    cluster.inject_fault("restart", "server0")
+    assert api.send_request(ended, "GET", "/volumes")[0] == 403
+    assert api.send_request(kept, "GET", "/volumes")[0] == 200
 
 
 @pytest.mark.parametrize("is_move", [False, True])

@@ -20,6 +20,11 @@ READ_PATH = b"/kv/range"
 # A listing uses gRPC, which compresses its path and does not encode its key.
 LIST_PATH = b""
 WRITE_PATH = b"/kv/txn"
+STATUS_PATH = b"/maintenance/status"
+# The answer of etcd 3.6.0 to 3.6.11 to a user without the role root.
+_REFUSAL_BODY = b'{"code":7,"message":"etcdserver: permission denied"}'
+_REFUSAL = b"HTTP/1.1 403 Forbidden\r\nContent-Length: %d\r\n\r\n%s" % (
+    len(_REFUSAL_BODY), _REFUSAL_BODY)
 # A process abandons a request to etcd after 2 s, and then continues without it.
 HOLD_SECONDS_MAX = 1.8
 
@@ -57,6 +62,7 @@ class EtcdGate:
         self._cluster = cluster
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.response_delay_seconds = 0.0
+        self.refuses_status = False
         self._lock = threading.Lock()
         self._hold: Optional[Hold] = None
         config = cluster.config_path.read_text()
@@ -138,6 +144,10 @@ class EtcdGate:
             while data := client.recv(65536):
                 # The body may follow the headers in a segment of its own.
                 request = data if data.startswith(b"POST ") else request + data
+                if self.refuses_status and STATUS_PATH in request:
+                    if data.endswith(b"}"):
+                        client.sendall(_REFUSAL)
+                    continue
                 if request.startswith(b"PRI "):
                     hold = self._take_hold(data)
                 else:

@@ -41,8 +41,8 @@ def save_etcd_copy(cluster: DevCluster, name: str = "etcd-copy") -> Path:
         cluster.inject_fault("resume", "etcd0")
 
 
-def disable_saved_revisions(cluster: DevCluster) -> None:
-    """Keeps the servers from detecting an older copy of the current etcd by its revision."""
+def disable_state_files(cluster: DevCluster, file_kind: str) -> None:
+    """Keeps the servers from saving the `revision` or the `history` token of the current etcd."""
     def replace_with_directory(path: Path) -> bool:
         with contextlib.suppress(FileExistsError, IsADirectoryError):
             path.unlink()
@@ -52,14 +52,20 @@ def disable_saved_revisions(cluster: DevCluster) -> None:
     for name in cluster.server_names:
         wait_until(
             lambda: {*map(replace_with_directory, cluster.directory.glob(
-                f"{name}/etcd-*@revision-{'?' * 16}"))} == {True},
-            f"{name} cannot save the revision",
+                f"{name}/etcd-*@{file_kind}-{'?' * 16}"))} == {True},
+            f"{name} cannot save the {file_kind}",
         )
+
+
+def disable_saved_history(cluster: DevCluster) -> None:
+    """Keeps the servers from detecting an older copy of the current etcd."""
+    disable_state_files(cluster, "revision")
+    disable_state_files(cluster, "history")
 
 
 def save_undetectable_etcd_copy(cluster: DevCluster) -> Path:
     """Like save_etcd_copy(), but only the disks can expose this copy."""
-    disable_saved_revisions(cluster)
+    disable_saved_history(cluster)
     return save_etcd_copy(cluster)
 
 

@@ -144,8 +144,9 @@ class ApiService {
       return make_error(ErrorCode::Io, "the API cannot use the cluster: {}",
                         client.error().message);
     }
-    return client->runtime->run(run_with_timeout(
-        *client->runtime, kOperationTimeout, run_api_operation(*client, index_, token, *parsed)));
+    return client->runtime->run(
+        run_with_timeout(*client->runtime, kOperationTimeout,
+                         run_api_operation(*client, index_, token_check_, token, *parsed)));
   }
 
   Result<void> acquire_permit(const std::string& token_name, SteadyTime deadline) {
@@ -184,6 +185,7 @@ class ApiService {
 
   const Config& config_;
   VolumeIndex index_;
+  ProjectTokenCheck token_check_;
   std::mutex mutex_;
   std::condition_variable permit_released_;
   std::map<std::string, RequestCounts> request_counts_;  // By token.

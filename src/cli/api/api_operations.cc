@@ -393,19 +393,6 @@ ApiTask serve_operation(const std::string& operation_id, ApiCall& call) {
   return handlers.at(operation_id)(call);
 }
 
-Task<Result<void>> check_token_project(MetadataStore& metadata, ApiToken token) {
-  const auto project = co_await find_record<ProjectRecord>(metadata, token.project);
-  FIRN_CO_RETURN_IF_ERROR(project);
-  const Result<bool> is_deleted = co_await is_project_deleted(metadata, token.project_id);
-  FIRN_CO_RETURN_IF_ERROR(is_deleted);
-  if (*is_deleted || !*project || (*project)->id != token.project_id) {
-    co_return make_error(ErrorCode::PermissionDenied,
-                         "project '{}' of token '{}' was deleted, or etcd has lost it",
-                         token.project, token.name);
-  }
-  co_return Result<void>();
-}
-
 ApiTask resolve_and_serve(ApiCall& call, const ApiRequest& request) {
   const std::string volume_id = call.get_parameter("volume_id");
   const bool accepts_shared = request.scope == "shared";
@@ -437,13 +424,14 @@ ApiTask resolve_and_serve(ApiCall& call, const ApiRequest& request) {
 
 }  // namespace
 
-Task<Result<Json>> run_api_operation(ClusterClient& client, VolumeIndex& index, ApiToken token,
+Task<Result<Json>> run_api_operation(ClusterClient& client, VolumeIndex& index,
+                                     ProjectTokenCheck& token_check, ApiToken token,
                                      ApiRequest request) {
   if (request.scope == "cluster") {
     FIRN_CO_RETURN_IF_ERROR(check_project_access(token, ""));
   }
   if (!token.project.empty()) {
-    const Result<void> valid = co_await check_token_project(*client.metadata, token);
+    const Result<void> valid = co_await token_check.check_token(client, token);
     FIRN_CO_RETURN_IF_ERROR(valid);
     client.required_project = ProjectIdentity{token.project, token.project_id};
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/api/openapi.h"
+#include "cli/api/project_token_check.h"
 #include "cli/api/tokens.h"
 #include "cli/api/volume_index.h"
 #include "cli/operations/cluster_client.h"
@@ -10,7 +11,8 @@ namespace firn {
 
 // For the token of a project, a volume outside it is indistinguishable from a missing one. The
 // caller has checked that the token permits the request's method.
-Task<Result<Json>> run_api_operation(ClusterClient& client, VolumeIndex& index, ApiToken token,
+Task<Result<Json>> run_api_operation(ClusterClient& client, VolumeIndex& index,
+                                     ProjectTokenCheck& token_check, ApiToken token,
                                      ApiRequest request);
 
 }  // namespace firn

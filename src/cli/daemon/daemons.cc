@@ -275,7 +275,10 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
                                                         &formatted_disk_reports, context.index);
         options.lock_disk_id = std::bind_front(&DiskIdLocks::lock_disk_id, &disk_id_locks);
         options.record_added_disk = std::bind_front(record_added_disk, std::cref(config));
-        options.report_metadata_change = context.request_revision_check;
+        RollbackMonitorLink* const monitor = &context.rollback_monitor;
+        options.report_metadata_change = [monitor] { monitor->request_token_renewal(); };
+        options.confirm_history = std::bind_front(&RollbackMonitorLink::confirm_history, monitor,
+                                                  std::ref(context.event_loop));
         options.report_no_disk = [&] { return ++diskless_shard_count < shard_count; };
         return std::make_unique<ServerShard>(context, std::move(options));
       });

@@ -1,9 +1,8 @@
 #include "cli/daemon/rollback_monitor.h"
 
-#include <absl/time/clock.h>
-#include <spdlog/spdlog.h>
+#include <algorithm>
 
-#include "cli/daemon/saved_revision.h"
+#include "controller/volume_events.h"
 #include "metadata/project_records.h"
 #include "rpc/transient_error.h"
 #include "runtime/concurrency.h"
@@ -13,31 +12,32 @@ namespace {
 
 constexpr Duration kStartTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
-constexpr Duration kIdleCheckInterval = 5s;
-// Limit the requested checks, because every attach in the cluster may request one.
-constexpr Duration kMeanCheckIntervalMin = 1s;
-constexpr int kCheckBurstCount = 32;
-constexpr int kStoreIdRandomBitCount = 20;
+constexpr Duration kPermanentErrorRetryDelay = 1s;
 
 }  // namespace
 
-RollbackMonitor::RollbackMonitor(Runtime& runtime, MetadataStore& metadata, std::string path_prefix)
+RollbackMonitor::RollbackMonitor(Runtime& runtime, MetadataStore& metadata,
+                                 const std::string& server_name, const std::string& path_prefix)
     : runtime_(runtime),
       metadata_(metadata),
-      path_prefix_(std::move(path_prefix)),
-      saved_disks_(runtime, metadata, path_prefix_ + "disks") {
-  saved_keys_.emplace_back(metadata, kProjectTombstonePrefix, path_prefix_ + "deleted-projects");
-  saved_keys_.emplace_back(metadata, ProjectRecord::kPrefix, path_prefix_ + "projects");
-  saved_keys_.emplace_back(metadata, DefaultsRecord::kPrefix, path_prefix_ + "defaults");
+      files_(path_prefix),
+      history_(runtime, metadata, files_, server_name),
+      saved_disks_(runtime, metadata, path_prefix + "disks") {
+  using enum SavedKeys::KeyKind;
+  saved_keys_.emplace_back(metadata, kProjectTombstonePrefix, path_prefix + "deleted-projects",
+                           Immutable);
+  saved_keys_.emplace_back(metadata, kVolumeEventPrefix, path_prefix + "events", Immutable);
+  saved_keys_.emplace_back(metadata, ProjectRecord::kPrefix, path_prefix + "projects", Mutable);
+  saved_keys_.emplace_back(metadata, DefaultsRecord::kPrefix, path_prefix + "defaults", Mutable);
 }
 
 Task<> RollbackMonitor::start_monitoring() {
   const std::string probed_key(DefaultsRecord::kPrefix);
   const auto probed = co_await run_with_timeout(runtime_, kStartTimeout, metadata_.get(probed_key));
   if (probed) {
-    co_await check_revision();
+    co_await history_.check_history();
   }
-  tasks_.spawn(run_revision_checks());
+  tasks_.spawn(history_.run_checks());
   for (SavedKeys& keys : saved_keys_) {
     if (probed) {
       co_await keys.compare_with_store();
@@ -50,35 +50,30 @@ Task<> RollbackMonitor::start_monitoring() {
   tasks_.spawn(follow_keys(saved_disks_));
 }
 
-void RollbackMonitor::request_revision_check() {
-  is_check_requested_ = true;
-  check_requested_.notify_all();
+void RollbackMonitor::start_confirmation(ConfirmHistoryRequest request, ReplyHandler send_reply) {
+  tasks_.spawn(answer_request(std::move(request), std::move(send_reply)));
 }
 
-Task<Result<void>> RollbackMonitor::check_revision() {
-  const auto unix_ms = static_cast<uint64_t>(absl::ToUnixMillis(absl::Now()));
-  const uint64_t unused_store_id = (unix_ms << kStoreIdRandomBitCount) |
-                                   (runtime_.generate_random() >> (64 - kStoreIdRandomBitCount));
-  return check_and_save_revision(metadata_, path_prefix_ + "revision-", unused_store_id);
+Task<> RollbackMonitor::answer_request(ConfirmHistoryRequest request, ReplyHandler send_reply) {
+  Result<ConfirmHistoryRequest::Reply> reply = co_await confirm_history(std::move(request));
+  send_reply(std::move(reply));
 }
 
-Task<> RollbackMonitor::run_revision_checks() {
-  constexpr Duration kBurstDuration = kCheckBurstCount * kMeanCheckIntervalMin;
-  TimePoint permitted_time = runtime_.get_time() - kBurstDuration;
-  for (bool has_failed = false;;) {
-    if (!is_check_requested_) {
-      co_await runtime_.wait_for(check_requested_, kIdleCheckInterval);
-    }
-    is_check_requested_ = false;
-    const Result<void> checked = co_await check_revision();
-    if (!std::exchange(has_failed, !checked) && !checked) {
-      spdlog::warn("cannot check etcd for a rollback: {}", checked.error().message);
-    }
-    is_check_requested_ |= has_error_code(checked, ErrorCode::Unavailable);
-    const TimePoint now = runtime_.get_time();
-    permitted_time = std::max(permitted_time, now - kBurstDuration) + kMeanCheckIntervalMin;
-    co_await runtime_.sleep_for(std::max<Duration>(permitted_time - now, 0s));
+Task<Result<ConfirmHistoryRequest::Reply>> RollbackMonitor::confirm_history(
+    ConfirmHistoryRequest request) {
+  Result<ConfirmHistoryRequest::Reply> reply = co_await history_.confirm_history(request);
+  if (!reply || request.key_prefix.empty()) {
+    co_return reply;
   }
+  const auto keys = std::ranges::find(saved_keys_, request.key_prefix, &SavedKeys::get_prefix);
+  if (keys == saved_keys_.end() || keys->get_kind() != SavedKeys::KeyKind::Immutable) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "the server saves no immutable keys with key_prefix='{}'",
+                         request.key_prefix);
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await keys->compare_with_store());
+  reply->is_saved &= keys->is_saved();
+  co_return reply;
 }
 
 template <typename Saved>
@@ -87,9 +82,9 @@ Task<> RollbackMonitor::follow_keys(Saved& keys) {
     const Result<void> followed = co_await keys.follow_changes();
     if (!followed) {
       // A replacement of etcd ends the watch.
-      request_revision_check();
+      history_.request_check();
       co_await runtime_.sleep_for(is_transient(followed.error()) ? kRetryDelay
-                                                                 : kMeanCheckIntervalMin);
+                                                                 : kPermanentErrorRetryDelay);
     }
   }
 }

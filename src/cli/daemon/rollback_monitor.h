@@ -1,10 +1,12 @@
 // Compares etcd with what a storage server has saved of it, and keeps those files current.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "cli/daemon/saved_disk_inventory.h"
 #include "cli/daemon/saved_keys.h"
+#include "cli/daemon/state_directory_files.h"
 #include "runtime/runtime.h"
 
 namespace firn {
@@ -12,28 +14,31 @@ namespace firn {
 // Blocks its thread for file operations, so it needs one of its own.
 class RollbackMonitor {
  public:
+  using ReplyHandler = std::function<void(Result<ConfirmHistoryRequest::Reply>)>;
+
   // The path of each file starts with `path_prefix`.
-  RollbackMonitor(Runtime& runtime, MetadataStore& metadata, std::string path_prefix);
+  RollbackMonitor(Runtime& runtime, MetadataStore& metadata, const std::string& server_name,
+                  const std::string& path_prefix);
 
   // Returns after the first comparison, or if etcd is silent for a second. Later ones follow in the
   // background.
   Task<> start_monitoring();
-  // Call after an event which shows that etcd has changed.
-  void request_revision_check();
+  HistoryMonitor& get_history() { return history_; }
+  // Answers `request` in the background.
+  void start_confirmation(ConfirmHistoryRequest request, ReplyHandler send_reply);
 
  private:
-  Task<Result<void>> check_revision();
-  Task<> run_revision_checks();
+  Task<Result<ConfirmHistoryRequest::Reply>> confirm_history(ConfirmHistoryRequest request);
+  Task<> answer_request(ConfirmHistoryRequest request, ReplyHandler send_reply);
   template <typename Saved>
   Task<> follow_keys(Saved& keys);
 
   Runtime& runtime_;
   MetadataStore& metadata_;
-  std::string path_prefix_;
+  StateDirectoryFiles files_;
+  HistoryMonitor history_;
   std::vector<SavedKeys> saved_keys_;
   SavedDiskInventory saved_disks_;
-  bool is_check_requested_ = true;
-  Condition check_requested_;
   TaskScope tasks_;
 };
 

@@ -6,11 +6,12 @@
 
 #include "base/units.h"
 #include "controller/metadata_backup.h"
+#include "metadata/key_creation.h"
 
 namespace firn {
 
-SavedKeys::SavedKeys(MetadataStore& metadata, std::string_view prefix, Path path)
-    : metadata_(metadata), prefix_(prefix), path_(std::move(path)) {
+SavedKeys::SavedKeys(MetadataStore& metadata, std::string_view prefix, Path path, KeyKind kind)
+    : metadata_(metadata), prefix_(prefix), path_(std::move(path)), kind_(kind) {
   if (const auto saved = decode_metadata_backup(read_file(path_, kGiB).value_or(""))) {
     for (const KeyValue& entry : saved->content.entries) {
       if (const std::optional<KeyCopy> copy = decode_key_copy(entry)) {
@@ -26,7 +27,7 @@ Task<Result<void>> SavedKeys::compare_with_store() {
   const std::map<std::string, KeyCopy> previous_entries = entries_;
   for (const auto& [key, copy] : previous_entries) {
     if (!std::ranges::binary_search(listing->entries, key, {}, &KeyValue::key)) {
-      const Result<bool> is_needed = co_await report_lost_key(metadata_, copy);
+      const Result<bool> is_needed = co_await restore_key(copy);
       FIRN_CO_RETURN_IF_ERROR(is_needed);
       if (!*is_needed) {
         entries_.erase(key);
@@ -37,7 +38,7 @@ Task<Result<void>> SavedKeys::compare_with_store() {
   FIRN_CO_RETURN_IF_ERROR(version);
   store_id_ = version->store_id;
   apply_changes(*listing);
-  if (entries_ != previous_entries) {
+  if (entries_ != previous_entries || !is_saved_) {
     save_copies();
   }
   co_return {};
@@ -49,6 +50,7 @@ Task<Result<void>> SavedKeys::follow_changes() {
     co_return co_await compare_with_store();
   }
   const Result<KeyValueList> changes = co_await metadata_.wait_for_changes(prefix_, *revision);
+  revision_.reset();
   FIRN_CO_RETURN_IF_ERROR(changes);
   const bool has_new_value = std::ranges::any_of(changes->entries, [this](const KeyValue& entry) {
     return !entries_.contains(entry.key) || entries_.at(entry.key).value != entry.value;
@@ -65,6 +67,15 @@ Task<Result<void>> SavedKeys::follow_changes() {
   co_return {};
 }
 
+// Returns false if no rebuild can need `copy`.
+Task<Result<bool>> SavedKeys::restore_key(KeyCopy copy) {
+  if (kind_ == KeyKind::Mutable) {
+    co_return co_await report_lost_key(metadata_, copy);
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, copy.key, copy.value));
+  co_return true;
+}
+
 void SavedKeys::apply_changes(const KeyValueList& changes) {
   revision_ = changes.revision;
   for (const KeyValue& entry : changes.entries) {
@@ -76,12 +87,14 @@ void SavedKeys::apply_changes(const KeyValueList& changes) {
   }
 }
 
-void SavedKeys::save_copies() const {
+void SavedKeys::save_copies() {
   MetadataBackup saved;
   for (const auto& [key, copy] : entries_) {
     saved.content.entries.push_back(encode_key_copy(copy));
   }
-  if (const auto written = write_file(path_, encode_metadata_backup(saved), 0600); !written) {
+  const Result<void> written = write_file(path_, encode_metadata_backup(saved), 0600);
+  is_saved_ = written.has_value();
+  if (!written) {
     spdlog::warn("cannot save the keys under {}: {}", prefix_, written.error().message);
   }
 }

@@ -157,21 +157,9 @@ class ShardGroup {
       Result<KeyValueList> changes = co_await store.list(prefix);
       while (changes) {
         changes = co_await store.wait_for_changes(prefix, changes->revision);
-        request_revision_check();
+        rollback_monitor_.request_check();
       }
     }
-  }
-
-  void request_revision_check() {
-    const std::scoped_lock lock(mutex_);
-    if (post_revision_check_) {
-      post_revision_check_();
-    }
-  }
-
-  void set_revision_check(std::function<void()> post_check) {
-    const std::scoped_lock lock(mutex_);
-    post_revision_check_ = std::move(post_check);
   }
 
   Result<void> run_rollback_monitor(const std::stop_token& stop_token) {
@@ -183,13 +171,13 @@ class ShardGroup {
     const auto metadata = connect_to_etcd(uring);
     FIRN_RETURN_IF_ERROR(metadata);
     // Several servers may share the state directory.
-    RollbackMonitor monitor(uring, **metadata,
+    RollbackMonitor monitor(uring, **metadata, daemon_.name,
                             fmt::format("{}-{}@", get_state_path("etcd").string(), daemon_.name));
     uring.run(monitor.start_monitoring());
-    set_revision_check([&] { uring.post([&monitor] { monitor.request_revision_check(); }); });
+    rollback_monitor_.connect_monitor(uring, monitor);
     checked.set_value();
     uring.run(wait_for_stop(uring, stop_token));
-    set_revision_check(nullptr);
+    rollback_monitor_.disconnect_monitor();
     return {};
   }
 
@@ -219,8 +207,8 @@ class ShardGroup {
     if (index == 0) {
       version_key_task.spawn(maintain_rpc_version_key(uring, **metadata));
     }
-    const std::unique_ptr<Shard> shard = create_shard_(
-        {index, *runtime, uring, *store, credentials_, [this] { request_revision_check(); }});
+    const std::unique_ptr<Shard> shard =
+        create_shard_({index, *runtime, uring, *store, credentials_, rollback_monitor_});
 
     Condition changed;
     const std::stop_callback wake_shard(stop_token,
@@ -287,8 +275,8 @@ class ShardGroup {
   size_t starting_count_;
   std::string ready_line_;
   Result<void> result_;
-  std::function<void()> post_revision_check_;  // Set while the RollbackMonitor runs.
 
+  RollbackMonitorLink rollback_monitor_;
   std::optional<SharedWatch> disk_watch_;  // Empty with a single shard.
   std::jthread watch_thread_;
   std::promise<void> rollback_checked_;

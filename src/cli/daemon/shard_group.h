@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "cli/config/config.h"
+#include "cli/daemon/rollback_monitor_link.h"
 #include "metadata/metadata_store.h"
 #include "rpc/message.h"
 #include "runtime/runtime.h"
@@ -44,7 +45,7 @@ struct ShardContext {
   UringRuntime& event_loop;  // `runtime` without injected faults.
   MetadataStore& metadata;
   const RpcCredentials& credentials;
-  std::function<void()> request_revision_check;  // See RollbackMonitor. For a storage server.
+  RollbackMonitorLink& rollback_monitor;  // Connected only in a storage server.
 };
 
 using ShardFactory = std::function<std::unique_ptr<Shard>(const ShardContext&)>;

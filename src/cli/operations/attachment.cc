@@ -177,6 +177,18 @@ Task<Result<void>> detach_incoming(ClusterClient& client, std::string name, bool
                                                   : Result<void>();
 }
 
+// Also follows a detach that has changed nothing, because it may repeat one that failed here.
+Task<Result<std::optional<AttachmentRecord>>> publish_detachment(
+    ClusterClient& client, std::string name, std::optional<AttachmentRecord> ended) {
+  Result<void> published = co_await publish_volume_label(client, name);
+  if (!published && ended && ended->lost) {
+    published.error().message +=
+        fmt::format("; attachment {} was lost with its undurable writes", format_id(ended->id));
+  }
+  FIRN_CO_RETURN_IF_ERROR(published);
+  co_return ended;
+}
+
 }  // namespace
 
 bool is_owned_by(const VolumeRecord& volume, const std::string& agent_name) {
@@ -305,9 +317,10 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     }
   }
   if (attachment_id && (!attachment || attachment->id != *attachment_id)) {
-    co_return !has_saved_all_writes(*location->record, *attachment_id)
-        ? std::optional(AttachmentRecord{.id = *attachment_id, .lost = true})
-        : std::nullopt;
+    attachment = !has_saved_all_writes(*location->record, *attachment_id)
+                     ? std::optional(AttachmentRecord{.id = *attachment_id, .lost = true})
+                     : std::nullopt;
+    co_return co_await publish_detachment(client, name, attachment);
   }
   if (attachment && !attachment->lost) {
     const DetachVolumeRequest request{name, force, attachment->id};
@@ -321,8 +334,7 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
       reply = co_await retry_for(*client.runtime, kProbeTimeout, attempt);
     }
     if (reply) {
-      co_await publish_volume_label(client, name);
-      co_return attachment;
+      co_return co_await publish_detachment(client, name, attachment);
     }
     if (!may_be_restarting(reply.error())) {
       co_return forward_error(reply);
@@ -334,7 +346,7 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
       FIRN_CO_RETURN_IF_ERROR(check_clean_end(*record, *attachment));
     }
     if (attachment_id && record->attachment && record->attachment->id != *attachment_id) {
-      co_return attachment;
+      co_return co_await publish_detachment(client, name, attachment);
     }
     if (record->is_attached()) {
       co_return make_error(
@@ -350,10 +362,19 @@ Task<Result<std::optional<AttachmentRecord>>> detach_volume(
     const auto cleared = co_await clear_lost_attachment(client, name, attachment->id);
     FIRN_CO_RETURN_IF_ERROR(cleared);
   }
-  if (location->attachment) {
-    co_await publish_volume_label(client, name);
+  co_return co_await publish_detachment(client, name, attachment);
+}
+
+Task<Result<void>> publish_attachment(ClusterClient& client, AttachVolumeRequest request) {
+  if (!request.volume_id) {
+    const std::string key = get_record_key<VolumeRecord>(request.name);
+    const auto entry =
+        co_await run_with_timeout(*client.runtime, kProbeTimeout, client.metadata->get(key));
+    if (!entry) {
+      co_return Result<void>();
+    }
   }
-  co_return attachment;
+  co_return co_await publish_volume_label(client, request.name);
 }
 
 Task<Result<AttachVolumeRequest::Reply>> attach_snapshot(ClusterClient& client, std::string name,

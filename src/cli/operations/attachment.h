@@ -74,6 +74,11 @@ Task<Result<size_t>> detach_snapshot(ClusterClient& client, std::string name,
 Json describe_attachment(const AttachVolumeRequest::Reply& reply, const std::string& agent_name,
                          bool is_read_only, std::string_view disk_target);
 
+// Calls publish_volume_label() after the agent has answered `request`. Succeeds without it if etcd
+// was down before the request, so that it has no `volume_id`, and still is: the agent has then
+// returned an earlier attachment.
+Task<Result<void>> publish_attachment(ClusterClient& client, AttachVolumeRequest request);
+
 // Sends `request` to `agent_name`, and repeats it while that agent starts.
 template <typename Request>
 Task<Result<AttachVolumeRequest::Reply>> attach_volume(ClusterClient& client,
@@ -84,8 +89,13 @@ Task<Result<AttachVolumeRequest::Reply>> attach_volume(ClusterClient& client,
     reply.error().message +=
         "; check that the agent runs and what `firn status` reports, then repeat the command";
   }
-  if (reply) {
-    co_await publish_volume_label(client, request.name);
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  if constexpr (std::is_same_v<Request, AttachVolumeRequest>) {
+    FIRN_CO_RETURN_IF_ERROR(co_await publish_attachment(client, request));
+  } else {
+    // A rebuild ends every migration, and needs the label only to report that.
+    co_await run_with_timeout(*client.runtime, kProbeTimeout,
+                              publish_volume_label(client, request.name));
   }
   co_return reply;
 }

@@ -10,8 +10,13 @@ namespace firn {
 // later ones.
 Task<Result<void>> store_volume_label(ClusterClient& client, VolumeRecord volume);
 
-// Likewise, for a change that is in effect and must not be reported as failed. Returns once two
-// disks have the label, or after kProbeTimeout. The controller then stores it later.
-Task<> publish_volume_label(ClusterClient& client, std::string name);
+// For an attach, detach or other change that is in effect. On success, a rebuild of the metadata
+// finds the current record of volume `name`: two of its disks have the label, or else two storage
+// servers have saved it. Otherwise fails with ErrorCode::Unavailable, and the servers save it when
+// they run. Succeeds if the volume does not exist.
+Task<Result<void>> publish_volume_label(ClusterClient& client, std::string name);
+
+// Likewise for a volume that has a tombstone. `volume` is its last record.
+Task<Result<void>> publish_volume_deletion(ClusterClient& client, VolumeRecord volume);
 
 }  // namespace firn

@@ -277,12 +277,11 @@ Task<Result<void>> delete_volume(ClusterClient& client, VolumeRecord volume) {
   // Nor does one that a rename, or a move to another project, has preceded.
   const auto remaining = co_await find_volume_by_id(*client.metadata, volume.name, volume.id);
   if (has_error_code(remaining, ErrorCode::NotFound)) {
-    co_return Result<void>();
+    co_return co_await publish_volume_deletion(client, volume);
   }
   FIRN_CO_RETURN_IF_ERROR(remaining);
   if (!*remaining || (*remaining)->is_retired()) {
-    co_await publish_volume_label(client, get_retired_name(volume.id));
-    co_return Result<void>();
+    co_return co_await publish_volume_label(client, get_retired_name(volume.id));
   }
   FIRN_CO_RETURN_IF_ERROR(check_volume_project(**remaining, client.required_project));
   co_return make_error(ErrorCode::Conflict, "volume '{}' was renamed to '{}', and is not deleted",

@@ -1,9 +1,12 @@
 #include "volume/recovery/column_survey.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 #include <numeric>
 
+#include "client/history_confirmation.h"
 #include "volume/recovery/recovery_deadline.h"
 
 namespace firn {
@@ -139,22 +142,65 @@ Task<> refresh_memberships_periodically(VolumeStore& store) {
   }
 }
 
+// Only a silent member may know that the metadata store is older than the column. Succeeds if there
+// is none, or if the servers of the other members rule that out.
+template <typename Answer>
+Task<Result<void>> check_silent_members_dispensable(
+    VolumeStore& store, const std::vector<ColumnAnswers<Answer>>& columns) {
+  DiskClient& disks = store.environment.disks;
+  const auto find_disk = [&](DiskId disk_id) {
+    const auto& records = disks.get_disk_records().get_records();
+    const auto entry = records.find(format_id(disk_id));
+    return entry != records.end() ? entry->second : DiskRecord();
+  };
+  const auto is_lost = [&](DiskId disk_id) { return find_disk(disk_id).state == DiskState::Lost; };
+  std::vector<DiskRecord> responding_disks;
+  for (const ColumnAnswers<Answer>& column : columns) {
+    if (!std::ranges::all_of(column.get_silent_disks(), is_lost)) {
+      for (const auto& [disk_id, answer] : column.answers) {
+        responding_disks.push_back(find_disk(disk_id));
+      }
+    }
+  }
+  if (responding_disks.empty()) {
+    co_return Result<void>();
+  }
+  const HistoryQuery query = [&](const DiskRecord& /*disk*/, ConfirmHistoryRequest request) {
+    return disks.call(std::move(request));
+  };
+  MetadataStore& metadata = store.environment.metadata;
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await check_store_current(store.environment.runtime, metadata, query, responding_disks));
+  if (store.columns.get_role() != ColumnRole::Follower) {
+    co_return Result<void>();  // A writer reads its record when it marks the members absent.
+  }
+  const Generation generation = store.columns.get_generation();
+  FIRN_CO_RETURN_IF_ERROR(co_await store.columns.refresh_memberships());
+  if (store.columns.get_generation() != generation) {
+    co_return make_error(ErrorCode::Unavailable, "the generation has changed meanwhile");
+  }
+  co_return Result<void>();
+}
+
 template <typename Answer>
 Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(
     VolumeStore& store, RecoveryMode mode, Duration salvage_timeout, MemberQuery<Answer> query,
-    AnswerFilter<Answer> filter_answers = {}) {
+    HistoryPolicy history_policy, AnswerFilter<Answer> filter_answers = {}) {
   std::vector<ColumnAnswers<Answer>> columns(store.columns.size());
   std::vector<uint32_t> remaining_columns(columns.size());
   std::iota(remaining_columns.begin(), remaining_columns.end(), 0);
   TaskScope refresher;
   refresher.spawn(refresh_memberships_periodically(store));
+  std::string history_error;
   while (!remaining_columns.empty()) {
+    // Without a confirmation, a follower needs all members too.
+    const RecoveryMode collection_mode = history_error.empty() ? mode : RecoveryMode::Exact;
     std::vector<SilentMembers> silent_members;
     const auto survey_column = [&](size_t position) -> Task<Result<void>> {
       const uint32_t index = remaining_columns[position];
       for (bool complete = false; !complete;) {
-        complete =
-            co_await collect_answers(store, mode, salvage_timeout, index, query, columns[index]);
+        complete = co_await collect_answers(store, collection_mode, salvage_timeout, index, query,
+                                            columns[index]);
       }
       if (filter_answers && mode == RecoveryMode::Exact) {
         filter_answers(columns[index]);
@@ -178,6 +224,16 @@ Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(
       }
     }
     FIRN_CO_RETURN_IF_ERROR(store.columns.check_health());
+    if (history_policy == HistoryPolicy::Confirm) {
+      if (const auto checked = co_await check_silent_members_dispensable(store, columns);
+          !checked) {
+        if (std::exchange(history_error, checked.error().message) != checked.error().message) {
+          spdlog::warn("volume {} waits for its silent members: {}", store.name, history_error);
+        }
+        co_await store.environment.runtime.sleep_for(kIncompleteRetryInterval);
+        continue;
+      }
+    }
     if (silent_members.empty() || mode != RecoveryMode::Exact) {
       break;
     }
@@ -351,12 +407,15 @@ Task<uint64_t> request_repairs(VolumeStore& store,
 
 }  // namespace
 
-Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode) {
+Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode,
+                                         HistoryPolicy history_policy) {
   FIRN_CO_RETURN_IF_ERROR(store.columns.check_health());
   const MemberQuery<FenceRequest::Reply> send_fence = [&](uint32_t index, DiskId disk_id) {
     return store.columns.fence_member(index, disk_id);
   };
-  const auto columns = co_await survey_columns(store, mode, kSalvageTimeout, send_fence);
+  const auto columns = co_await survey_columns(
+      store, mode, kSalvageTimeout, send_fence,
+      mode == RecoveryMode::Salvage ? HistoryPolicy::Assume : history_policy);
   FIRN_CO_RETURN_IF_ERROR(columns);
   const StampedRoot* highest = nullptr;
   for (const auto& column : *columns) {
@@ -445,7 +504,8 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
   const Duration salvage_timeout =
       root.has_quorum ? std::max(kSalvageTimeout, store.environment.options.recovery_timeout / 2)
                       : kSalvageTimeout;
-  auto columns = co_await survey_columns(store, mode, salvage_timeout, list_tail, filter_listings);
+  auto columns = co_await survey_columns(store, mode, salvage_timeout, list_tail,
+                                         HistoryPolicy::Assume, filter_listings);
   Runtime& runtime = store.environment.runtime;
   size_t least_merge_count = SIZE_MAX;
   for (int failed_count = 0; columns && mode != RecoveryMode::Follow;) {
@@ -462,7 +522,8 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
       ++store.recovery_progress;
     }
     co_await runtime.sleep_for(kRepairInterval);
-    columns = co_await survey_columns(store, mode, salvage_timeout, list_tail, filter_listings);
+    columns = co_await survey_columns(store, mode, salvage_timeout, list_tail,
+                                      HistoryPolicy::Assume, filter_listings);
   }
   TimePoint progress_deadline;
   for (uint64_t least_bytes = UINT64_MAX; columns && mode == RecoveryMode::Exact;) {
@@ -476,7 +537,8 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
       break;
     }
     co_await runtime.sleep_for(kRepairInterval);
-    columns = co_await survey_columns(store, mode, salvage_timeout, list_tail, filter_listings);
+    columns = co_await survey_columns(store, mode, salvage_timeout, list_tail,
+                                      HistoryPolicy::Assume, filter_listings);
   }
   FIRN_CO_RETURN_IF_ERROR(columns);
   std::vector<ColumnTail> tails;

@@ -18,6 +18,12 @@ enum class RecoveryMode : uint8_t {
   Follow,
 };
 
+// Whether the servers must confirm the history of the metadata store if a member is silent.
+enum class HistoryPolicy : uint8_t {
+  Confirm,  // A salvage ignores this.
+  Assume,   // For a caller that has read the volume before, and must continue without the store.
+};
+
 struct SurveyedRoot : Root {
   // Whether every column had a quorum. If not, which only a salvage accepts, a later root may
   // exist.
@@ -36,7 +42,8 @@ struct ColumnTail {
 };
 
 // Installs this writer's generation on every column, and returns the highest root.
-Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode);
+Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode,
+                                         HistoryPolicy history_policy = HistoryPolicy::Confirm);
 
 // Returns, per column, the log extents that may hold entries after `root`.
 Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMode mode,

@@ -132,7 +132,8 @@ Task<Result<std::shared_ptr<SnapshotView>>> SnapshotReader::load_view() {
     }
     Result<Root> root;
     const auto find_root = [&]() -> Task<Result<void>> {
-      root = co_await fence_columns(view->store, RecoveryMode::Follow);
+      const HistoryPolicy policy = view_ ? HistoryPolicy::Assume : HistoryPolicy::Confirm;
+      root = co_await fence_columns(view->store, RecoveryMode::Follow, policy);
       co_return root ? Result<void>() : forward_error(root);
     };
     const Result<void> found = co_await run_recovery_step(view->store, find_root());

@@ -139,6 +139,15 @@ Task<> Cluster::run_server(Node& node) {
   for (size_t index = 0; index < node.disks.size(); ++index) {
     options.disks.push_back({.name = fmt::format("disk{}", index), .path = get_disk_path(index)});
   }
+  HistoryMonitor history(node.process, node.process.get_metadata_store(), node.state_files,
+                         node.get_name());
+  TaskScope checks;
+  if (options_.saves_history) {
+    options.report_metadata_change = [&] { history.request_token_renewal(); };
+    options.confirm_history = std::bind_front(&HistoryMonitor::confirm_history, &history);
+    co_await run_with_timeout(node.process, 1s, history.check_history());
+    checks.spawn(history.run_checks());
+  }
   StorageServer server(node.process, node.process.get_metadata_store(), options);
   const Result<void> started = co_await server.start();
   co_await server.wait_for_skipped_disks();

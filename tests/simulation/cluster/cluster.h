@@ -12,6 +12,7 @@
 #include "rpc/rpc_client.h"
 #include "runtime/concurrency.h"
 #include "simulation/checker/report.h"
+#include "simulation/cluster/memory_state_files.h"
 #include "simulation/sim/world.h"
 #include "storage/storage_server.h"
 
@@ -29,6 +30,7 @@ struct ClusterOptions {
       0;  // Each server's disks are this much larger than the previous one's.
   uint64_t file_system_bytes = 0;  // If nonzero, all disks are sparse files in one file system.
   size_t tls_node_interval = 0;    // If nonzero, every Nth node requires TLS.
+  bool saves_history = false;      // Whether the servers detect a rollback of the metadata store.
   // Names, addresses, paths and credentials are filled in for each node.
   StorageServerOptions server;
   ControllerOptions controller;
@@ -54,6 +56,7 @@ struct Node {
   Agent* agent = nullptr;                    // Valid while `is_running`.
   RpcCredentials credentials;  // Its keys are shared with the daemon, and survive a restart.
   std::string rack;            // Of a server, from its next start on.
+  MemoryStateFiles state_files;
 
   Host& get_host() const { return process.get_host(); }
   const std::string& get_name() const { return process.get_name(); }

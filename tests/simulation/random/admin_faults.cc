@@ -20,6 +20,8 @@ struct VolumeInventory {
   std::set<VolumeId> discarded_ids;  // Deleted, or never confirmed as created.
   // Deleted long ago. These are discarded when a rebuild defers them, or after it has succeeded.
   std::set<VolumeId> archived_ids;
+  // Of `discarded_ids`: the last attempt has deferred these as unfinished creations.
+  std::set<VolumeId> unfinished_ids;
 };
 
 VolumeInventory take_inventory(Cluster& cluster) {
@@ -84,7 +86,8 @@ Task<> set_flag_temporarily(Cluster& cluster, DiskId disk_id,
   co_await retry_until_success(cluster, kOperatorTimeout, clear_flag);
 }
 
-// Declares lost the disks that no server has any more, and required ones of the damaged server.
+// Declares lost the disks that no server has any more, and those of the damaged server that the
+// report names.
 Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
                                    RebuildOptions options, VolumeInventory& inventory) {
   Process& client = cluster.get_client();
@@ -93,6 +96,7 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
     options.discarded_ids.erase(volume.id);
     inventory.required_ids.erase(volume.id);
   }
+  options.discarded_ids.merge(std::exchange(inventory.unfinished_ids, {}));
   const auto report =
       co_await rebuild_metadata(client, client.get_metadata_store(), cluster.get_rpc(), options);
   FIRN_CO_RETURN_IF_ERROR(report);
@@ -104,15 +108,22 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
   const std::vector<DiskRecord> disks = cluster.list_records<DiskRecord>();
   for (const DiskRecord& disk : disks) {
     const Node* server = find_server(cluster, disk.id);
-    const bool is_gone = server == nullptr ? disk.server_name == "unknown"
-                                           : damage.is_damaged(*server) &&
-                                                 report->required_disk_ids.contains(disk.id);
+    const bool is_named =
+        report->required_disk_ids.contains(disk.id) ||
+        std::ranges::any_of(report->deferred_volumes, [&](const DeferredVolume& volume) {
+          return volume.reason.contains(format_id(disk.id));
+        });
+    const bool is_gone =
+        server == nullptr ? disk.server_name == "unknown" : damage.is_damaged(*server) && is_named;
     if (is_gone && disk.state != DiskState::Lost) {
       spdlog::info("declaring disk={:x} lost for the rebuild", disk.id);
       FIRN_CO_RETURN_IF_ERROR(co_await declare_disk_lost(client.get_metadata_store(), disk.id));
     }
   }
   for (const DeferredVolume& volume : report->deferred_volumes) {
+    if (inventory.discarded_ids.contains(volume.id) && volume.reason.contains("creation never")) {
+      inventory.unfinished_ids.insert(volume.id);
+    }
     if (auto volume_id = inventory.archived_ids.extract(volume.id)) {
       cluster.get_report().increment_counter("rebuild.archived_volume_deferred");
       inventory.discarded_ids.insert(std::move(volume_id));

@@ -145,6 +145,8 @@ RandomOptions draw_options(World& world, bool has_default_extents) {
   cluster.tls_node_interval = draw_choice(world, {0, 0, 0, 0, 0, 0, 1, 3});
   options.fault_duration = world.draw_delay({2s, draw_choice(world, {8s, 8s, 16s, 30s})});
   draw_geometry(world, options);
+  // Otherwise only the disks can expose a rollback of the metadata store.
+  cluster.saves_history = world.draw_boolean(0.5);
   return options;
 }
 

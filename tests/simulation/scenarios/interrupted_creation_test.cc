@@ -2,7 +2,6 @@
 #include "controller/disk_administration.h"
 #include "controller/metadata_rebuild.h"
 #include "metadata/record_store.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -61,8 +60,9 @@ class InterruptedCreationTest : public testing::Test, protected Scenario {
 
 TEST_F(InterruptedCreationTest, RebuildDoesNotWaitForARespondingMember) {
   const RebuildReport report = run_rebuild();
-  expect_known_bug(
-      "N426", [&] { EXPECT_FALSE(report.required_disk_ids.contains(get_server(1).disk_ids[0])); });
+  EXPECT_TRUE(report.required_disk_ids.empty());
+  ASSERT_EQ(report.deferred_volumes.size(), 1);
+  EXPECT_TRUE(report.deferred_volumes[0].reason.contains("--discard"));
 }
 
 TEST_F(InterruptedCreationTest, DiscardCompletesTheRebuild) {

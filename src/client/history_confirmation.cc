@@ -1,0 +1,134 @@
+#include "client/history_confirmation.h"
+
+#include <algorithm>
+#include <set>
+
+#include "metadata/record_store.h"
+#include "runtime/concurrency.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kRequestTimeout = 3s;
+// Requests beyond the required ones, so that a silent server causes no delay.
+constexpr size_t kSpareRequestCount = 3;
+// The id changes once if a server finds a rollback, or an empty store.
+constexpr int kAttemptCountMax = 3;
+
+// Unlike get_store_version(), returns store_id 0 for a store without an id.
+Task<Result<StoreVersion>> read_store_version(MetadataStore& metadata) {
+  const Result<KeyValueList> listing = co_await metadata.list(kStoreIdKey);
+  FIRN_CO_RETURN_IF_ERROR(listing);
+  const std::string text = listing->entries.empty() ? "" : *listing->entries.front().value;
+  co_return StoreVersion{parse_id(text).value_or(0), listing->revision};
+}
+
+Task<Result<std::vector<DiskRecord>>> query_servers(Clock& clock, const HistoryQuery& query,
+                                                    const HistoryQuorum& quorum,
+                                                    StoreVersion version) {
+  std::vector<DiskRecord> confirmed;
+  std::string cause = "too few servers are registered";
+  Condition replied;
+  const std::function<Task<Result<void>>(size_t)> ask = [&](size_t index) -> Task<Result<void>> {
+    const DiskRecord& disk = quorum.disks[index];
+    const ConfirmHistoryRequest request{disk.id, version.store_id, version.revision,
+                                        quorum.key_prefix};
+    const auto reply = co_await run_with_timeout(clock, kRequestTimeout, query(disk, request));
+    if (reply ? reply->is_saved || !quorum.requires_saving
+              : reply.error().code == ErrorCode::UnsupportedVersion) {
+      confirmed.push_back(disk);
+      replied.notify_all();
+    } else {
+      cause = fmt::format("server '{}': {}", disk.server_name,
+                          reply ? "it cannot write its state directory" : reply.error().message);
+    }
+    co_return {};
+  };
+  std::optional<Result<void>> asked;
+  TaskScope scope;
+  scope.spawn(store_result(
+      run_in_parallel(quorum.disks.size(), quorum.required_count + kSpareRequestCount, ask), asked,
+      replied));
+  while (!asked && confirmed.size() < quorum.required_count) {
+    co_await replied.wait();
+  }
+  if (confirmed.size() < quorum.required_count) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "{} of {} required storage servers have confirmed etcd's history ({})",
+                         confirmed.size(), quorum.required_count, cause);
+  }
+  scope.cancel();
+  co_return confirmed;
+}
+
+}  // namespace
+
+HistoryQuery make_history_query(RpcClient& rpc) {
+  return [&rpc](DiskRecord disk, ConfirmHistoryRequest request) {
+    return rpc.call(std::move(disk.address), std::move(request));
+  };
+}
+
+std::vector<DiskRecord> select_disk_per_server(std::vector<DiskRecord> disks) {
+  std::ranges::stable_partition(disks,
+                                [](const DiskRecord& disk) { return disk.state == DiskState::Up; });
+  std::set<std::string> server_names;
+  std::vector<DiskRecord> selected;
+  for (DiskRecord& disk : disks) {
+    if (disk.state != DiskState::Lost && !disk.address.empty() &&
+        server_names.insert(disk.server_name).second) {
+      selected.push_back(std::move(disk));
+    }
+  }
+  return selected;
+}
+
+HistoryQuorum make_majority_quorum(std::vector<DiskRecord> disks) {
+  HistoryQuorum quorum{.disks = select_disk_per_server(std::move(disks)), .requires_saving = true};
+  quorum.required_count = (quorum.disks.size() / 2) + 1;
+  return quorum;
+}
+
+Task<Result<std::vector<DiskRecord>>> confirm_history(Clock& clock, MetadataStore& metadata,
+                                                      HistoryQuery query, HistoryQuorum quorum) {
+  Result<std::vector<DiskRecord>> confirmed;
+  std::optional<uint64_t> store_id;
+  for (int attempt_index = 0; attempt_index < kAttemptCountMax; ++attempt_index) {
+    const Result<StoreVersion> version = co_await read_store_version(metadata);
+    FIRN_CO_RETURN_IF_ERROR(version);
+    if (std::exchange(store_id, version->store_id) == version->store_id) {
+      break;
+    }
+    confirmed = co_await query_servers(clock, query, quorum, *version);
+    if (confirmed) {
+      break;
+    }
+  }
+  co_return confirmed;
+}
+
+Task<Result<void>> check_store_current(Clock& clock, MetadataStore& metadata, HistoryQuery query,
+                                       std::vector<DiskRecord> responding_disks) {
+  HistoryQuorum members{select_disk_per_server(std::move(responding_disks))};
+  members.required_count = members.disks.size();
+  FIRN_CO_RETURN_IF_ERROR(co_await confirm_history(clock, metadata, query, members));
+  Result<RestoreState> state = co_await get_restore_state(metadata);
+  if (state == RestoreState::Unknown) {
+    auto disks = co_await list_readable_records<DiskRecord>(metadata);
+    FIRN_CO_RETURN_IF_ERROR(disks);
+    const HistoryQuorum majority = make_majority_quorum(std::move(disks->records));
+    if (const auto confirmed = co_await confirm_history(clock, metadata, query, majority);
+        !confirmed) {
+      co_return make_error(ErrorCode::Unavailable, "etcd refuses to report its status, and {}",
+                           confirmed.error().message);
+    }
+    state = co_await get_restore_state(metadata);
+  }
+  FIRN_CO_RETURN_IF_ERROR(state);
+  if (*state == RestoreState::Restored) {
+    co_return make_error(ErrorCode::Unavailable, "etcd was rolled back, and is not rebuilt yet");
+  }
+  co_return {};
+}
+
+}  // namespace firn

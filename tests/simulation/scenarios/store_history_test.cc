@@ -1,0 +1,122 @@
+// The metadata store and one member return to an earlier time, and the only current member is down.
+#include "client/history_confirmation.h"
+#include "metadata/rebuild_state.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+// server0 is the stale member, server1 the old image, and server2 the current member.
+class StoreHistoryTest : public testing::Test, protected Scenario {
+ protected:
+  static ClusterOptions get_options() {
+    ClusterOptions options = get_default_options(3);
+    options.saves_history = true;
+    return options;
+  }
+
+  StoreHistoryTest() : Scenario(get_options()) {}
+
+  void save_data() {
+    ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+    ASSERT_TRUE(verify_and_sync(guest));
+  }
+
+  // Leaves server0 and server1 stopped, and the store with a revision above that of any server.
+  void roll_back_store_and_member() {
+    save_data();
+    world.run_for(2s);
+    const KeyValueList old_content = service.list_values("");
+    const Disk::Image old_image = get_server(1).disks[0]->take_snapshot();
+    Cluster::kill_node(controller);
+    Cluster::kill_node(get_server(0));
+    save_data();
+    world.run_for(2s);
+    volume.allow_ends();
+    Cluster::cut_power(get_agent(0));
+    Cluster::kill_node(get_server(1));
+    Cluster::kill_node(get_server(2));
+    get_server(1).disks[0]->restore_snapshot(old_image);
+    const Revision last_revision = service.get_revision();
+    service.restore_values(old_content);
+    while (service.get_revision() <= last_revision) {
+      const Revision revision = service.get_value("unrelated").revision;
+      ASSERT_TRUE(is_success(service.compare_and_swap("unrelated", revision, "")));
+    }
+  }
+
+  void expect_attach_to_wait_for_current_member() {
+    cluster.start_node(get_server(0));
+    cluster.start_node(get_server(1));
+    world.run_for(5s);
+    EXPECT_FALSE(world.run(volume.attach_volume(get_agent(1), true)));
+    EXPECT_EQ(volume.read_record().columns[0].count_members(MemberState::Active), 3);
+    world.get_network().heal_partitions();
+    cluster.start_node(get_server(2));
+    cluster.start_node(controller);
+    world.run_for(1min);
+    EXPECT_TRUE(verify_recovery());
+  }
+
+  bool is_restored() { return world.run(is_store_restored(store)).value(); }
+
+  bool is_confirmed_by_majority() {
+    const HistoryQuorum quorum = make_majority_quorum(cluster.list_records<DiskRecord>());
+    const HistoryQuery query = make_history_query(cluster.get_rpc());
+    return world.run(confirm_history(cluster.get_client(), store, query, quorum)).has_value();
+  }
+
+  MetadataService& service = world.get_metadata_service();
+  MetadataStore& store = cluster.get_client().get_metadata_store();
+  Node& controller = cluster.get_node(Role::Controller, 0);
+};
+
+TEST_F(StoreHistoryTest, TokenExposesAStoreThatHasPassedTheSavedRevision) {
+  roll_back_store_and_member();
+  expect_attach_to_wait_for_current_member();
+}
+
+TEST_F(StoreHistoryTest, AttachWaitsForAServerThatCannotReadTheStore) {
+  roll_back_store_and_member();
+  world.get_network().block_link(get_server(1).get_host(), service.get_host());
+  expect_attach_to_wait_for_current_member();
+}
+
+TEST_F(StoreHistoryTest, CurrentStoreServesWithASilentMember) {
+  save_data();
+  Cluster::cut_power(get_agent(0));
+  Cluster::kill_node(get_server(2));
+  EXPECT_TRUE(verify_recovery());
+  EXPECT_FALSE(is_restored());
+}
+
+TEST_F(StoreHistoryTest, AllMembersServeWithoutAConfirmation) {
+  save_data();
+  world.get_network().block_link(get_server(1).get_host(), service.get_host());
+  EXPECT_TRUE(verify_recovery());
+}
+
+TEST_F(StoreHistoryTest, RestartsAndUnknownOutcomesReportNoRollback) {
+  service.get_conditions().unknown_outcome_probability = 0.5;
+  for (int index = 0; index < 200; ++index) {
+    Node& server = cluster.draw_node(Role::Server);
+    Cluster::kill_node(server);
+    cluster.start_node(server);
+    world.run_for(world.draw_delay({0ms, index % 2 == 0 ? 10ms : 3s}));
+  }
+  service.get_conditions().unknown_outcome_probability = 0;
+  world.run_for(10s);
+  EXPECT_EQ(service.list_values(std::string(kHistoryTokenPrefix)).entries.size(), 3);
+  EXPECT_FALSE(service.get_value(kLogOffsetKey).value);
+  EXPECT_LT(volume.read_record().generation, 100);
+}
+
+TEST_F(StoreHistoryTest, MajorityNeedsTwoOfThreeServers) {
+  Cluster::kill_node(get_server(0));
+  EXPECT_TRUE(is_confirmed_by_majority());
+  Cluster::kill_node(get_server(1));
+  EXPECT_FALSE(is_confirmed_by_majority());
+}
+
+}  // namespace
+}  // namespace firn::sim
