@@ -44,6 +44,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Map pages on demand, and one memory limit](map-paging.md)
 - [Recovering the metadata without reviving the past](metadata-rebuild.md)
 - [One writer per generation, whatever etcd says](metadata-rollback.md)
+- [The servers confirm etcd's history](store-history.md)
 - [Handing an NBD export from one connection to the next](nbd-connection-handover.md)
 - [Rate limits and fairness at the agent](neighbours.md)
 - [The operator trial](operator-trial.md)
@@ -110,7 +111,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N15: A repeated rollback undoes a later one](bug-N15-repeated-rollback.md)
 - [N16: `declare-lost` trusted a copy that was never compared](bug-N16-declare-lost-trusts-old-image.md)
 - [N17: A token reaches a volume that has moved to another project](bug-N17-token-reaches-moved-volume.md)
-- [N18: A restored backup gives a later project's volumes to an ended token (partly fixed)](bug-N18-restore-revives-token.md)
+- [N18: A restored backup gives a later project's volumes to an ended token](bug-N18-restore-revives-token.md)
 - [N19: A project is deleted while a volume joins it](bug-N19-project-deleted-with-volume.md)
 - [N20: An escaped NUL truncates the path of a request](bug-N20-nul-in-path.md)
 - [N21: One project exhausts etcd, extent slots or label space](bug-N21-uncharged-consumption.md)
@@ -339,7 +340,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N380: A discarded clone kept its parent's space](bug-N380-archived-clone-keeps-space.md)
 - [N381: A cancelled destination hid a lost flush](bug-N381-cancelled-destination-counts-as-open.md)
 - [N386: The garbage of light writers filled a file system](bug-N386-light-writers-fill-file-system.md)
-- [K1: an old etcd, an old image and a silent member served old content (partly fixed)](bug-K1-old-etcd-and-old-image.md)
+- [K1: an old etcd, an old image and a silent member served old content](bug-K1-old-etcd-and-old-image.md)
 - [K2: A saved write had two copies while health was ok](bug-K2-append-lost-by-an-old-image.md)
 - [K3: a forced attach dropped the flushed writes of a live owner](bug-K3-forced-attach-waits.md)
 - [K4: deleting a rolled-back `creating` record destroyed a clone's data](bug-K4-deleting-a-creating-record.md)
@@ -347,7 +348,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [K6: A copied, edited or piped memory file was restored](bug-K6-copied-memory-file.md)
 - [K7: An rbd diff that is damaged, or of another image, applied](bug-K7-rbd-diff-unverifiable.md)
 - [K8: A damaged incremental backup from a pipe destroyed its base](bug-K8-damaged-pipe-destroys-base.md)
-- [K9: a rebuild lost a confirmed resize (partly fixed)](bug-K9-rebuild-loses-confirmed-changes.md)
+- [K9: a rebuild lost a confirmed resize](bug-K9-rebuild-loses-confirmed-changes.md)
 - [K10: settings that were confirmed on an old etcd reverted](bug-K10-settings-revert.md)
 - [K11: `agent evacuate` dropped flushed writes after only the agent's process had died](bug-K11-evacuation-after-agent-crash.md)
 - [K12: Requests of another connection passed a write that waited for space](bug-K12-passed-write.md)
@@ -418,7 +419,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N417: One disk with small extents filled the cluster (narrowed)](bug-N417-mixed-extent-sizes.md)
 - [N418: An unconfirmed flush of a `durable` volume blocked the guest's other volume](bug-N418-unconfirmed-durable-flush.md)
 - [N420: With three servers, one slow link stops writes repeatedly (open)](bug-N420-slow-link-of-three-servers.md)
-- [N426: A rebuild waits for a working disk that a creation never reached (open)](bug-N426-rebuild-after-interrupted-creation.md)
+- [N426: A rebuild waits for a working disk that a creation never reached](bug-N426-rebuild-after-interrupted-creation.md)
 - [N427: A new leader does not continue an incomplete rebuild](bug-N427-rebuild-not-continued-by-new-leader.md)
 - [N413: A refused start after an offline migration took the volume from the running guest](bug-N413-start-after-offline-migration.md)
 - [N414: The first start after an offline migration of a running domain failed](bug-N414-cold-move-fails-once.md)
@@ -446,5 +447,6 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N473: A catch-up without a valid source no longer reported the damage](bug-N473-catch-up-reports-no-damage.md)
 - [N474: A new leader repeated a rebuild that the operator had completed](bug-N474-stale-controller-rebuild-key.md)
 - [N475: A former leader dropped the replicas of the next widening](bug-N475-stale-drop-of-new-replicas.md)
+- [N502: An etcd that refuses `Status` counted as not restored](bug-N502-refused-etcd-status.md)
 - [N501: Under libvirt 11.3, a refused restore deleted the saved memory](bug-N501-refused-restore-deletes-image.md)
 - [N505: A failed attach suggested declaring the last copy lost](bug-N505-last-copy-named-as-silent.md)

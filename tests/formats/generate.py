@@ -157,6 +157,8 @@ class Generator:
             kill_daemons(cluster)
         self.digests["buffered"] = buffered.get_digest()
         next(cluster.get_local_buffer_directory().glob("lost.*")).unlink()
+        # Without servers, this leaves a key under rebuild/events/.
+        cluster.run_refused_command("volume", "detach", "sparse")
 
         etcd_keys, etcd_revision = read_keys(cluster)
         settings = {**SETTINGS, "cluster.id": cluster.read_config()["cluster"]["id"]}

@@ -5,6 +5,7 @@
 #include "rpc/admin_messages.h"
 #include "rpc/compaction_messages.h"
 #include "rpc/control_messages.h"
+#include "rpc/history_messages.h"
 #include "rpc/manifest_messages.h"
 #include "rpc/migration_messages.h"
 #include "rpc/peer_messages.h"
@@ -72,7 +73,8 @@ constexpr auto kMessageTypes = describe_methods<
     ReadVolumeChunkRequest, WriteVolumeChunkRequest, CreateVolumeRequest, DeleteVolumeRequest,
     ChangeSnapshotsRequest, ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest,
     DetachSnapshotRequest, ProbeControllerRequest, InjectFaultRequest, ListMissingRangesRequest,
-    ProbePeerAgentRequest, ListPendingComparisonsRequest, ProbeDiskLinksRequest>();
+    ProbePeerAgentRequest, ListPendingComparisonsRequest, ProbeDiskLinksRequest,
+    ConfirmHistoryRequest>();
 
 }  // namespace
 
