@@ -21,7 +21,6 @@ struct NbdExportOptions {
   // Bounds the payloads that are received and not yet written.
   std::shared_ptr<MemoryBudget> memory_budget = MemoryBudget::create_unlimited();
 };
-};
 
 class NbdServer final : public FrontendServer {
  public:
