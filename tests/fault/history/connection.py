@@ -108,7 +108,7 @@ class RecordingConnection:
         self._transport.handle_reconnect = log_reconnect
 
     def record_agent_outage(self) -> None:
-        """For a vhost-user-blk connection that the holder keeps. Call it while the agent is down."""
+        """For a kept vhost-user-blk connection. Call it while the agent is down."""
         assert isinstance(self._transport, VhostUserTransport)
         self._record_interrupted_requests(self._transport.list_open_requests())
 
