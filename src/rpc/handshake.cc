@@ -155,8 +155,9 @@ Result<void> check_protocol_version(std::string_view peer_role, uint16_t version
   if (version != kRpcProtocolVersion) {
     return make_error(
         ErrorCode::UnsupportedVersion,
-        "the {} uses RPC protocol version {}, but version {} is required; upgrade Firn on the host "
-        "with the lower version as its changelog describes, and restart the process",
+        "the {} uses RPC protocol version {}, and its peer requires version {}; upgrade Firn on "
+        "the "
+        "host with the lower version as its changelog describes, and restart the process",
         peer_role, version, kRpcProtocolVersion);
   }
   return {};
