@@ -97,18 +97,20 @@ def test_guest_survives_the_end_of_an_agent_that_has_answered_nothing(cluster, g
 
 
 def test_guest_that_is_saved_across_an_outage_is_restored(stack, cluster, boot_files, guest):
-    def save_guest():
-        guest.run_command("stop")
-        return guest.save_state(lambda: cluster.inject_fault("restart", "agent0"))
+    def restart_agent():
+        cluster.inject_fault("restart", "agent0")
+        wait_until(lambda: cluster.get_volume_status("volume")["connection_count"], "it serves")
+        time.sleep(1)  # A device that is not stopped completes the request.
 
     cluster.inject_fault("kill", "agent0")
-    time.sleep(1)  # The guest has an open request.
+    time.sleep(2)  # The guest has an open request.
     with ThreadPoolExecutor() as executor:
-        saving = executor.submit(save_guest)
-        # QEMU has not paused the guest on a kept connection, and then needs an agent for that.
-        if not wait([saving], timeout=3).done:
-            cluster.inject_fault("restart", "agent0")
-        state = saving.result()
+        pausing = executor.submit(guest.run_command, "stop")
+        # On a kept connection, the pause needs an agent.
+        if not wait([pausing], timeout=2).done:
+            restart_agent()
+        pausing.result()
+    state = guest.save_state(restart_agent)
     cluster.run_command("volume", "sync", "volume")
     restored = PausableQemu(stack, cluster, boot_files, guest.attachment, is_incoming=True)
     assert restored.load_state(state)
