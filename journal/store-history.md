@@ -58,5 +58,5 @@ With only the server of the old image, it has 1,245,840 states.
 
 A server that cannot write its state directory logs that, and confirms for a recovery what it cannot contradict. Refusing would turn a
 full root file system and one dead disk into an outage. The token follows a change of members by a moment, so a server that dies within
-it is as old as etcd. The controller does not ask before it marks a missing member absent; that takes `missing_timeout`, and every server
-that reaches etcd has checked by then.
+it is as old as etcd. The controller does not ask before it replaces a missing member. That takes `lost_grace_period`, and every server
+that reaches etcd has checked by then. A server that cannot reach etcd for that long counts as not running. A salvage does not ask either.
