@@ -188,7 +188,7 @@ GUEST_MUTATIONS = [
         ("cancellation", "save_after_close"),
         ("cancellation", "save_after_cut"),
         ("cancellation", "repeated_save"),
-        ("cancellation", "cut_before_unseal"),
+        ("cancellation", "seal_lease"),
     )
 ]
 

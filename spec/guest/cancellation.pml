@@ -12,8 +12,8 @@
 #ifndef WITHOUT_REPEATED_SAVE
 #define WITHOUT_REPEATED_SAVE 0
 #endif
-#ifndef WITHOUT_CUT_BEFORE_UNSEAL
-#define WITHOUT_CUT_BEFORE_UNSEAL 0
+#ifndef WITHOUT_SEAL_LEASE
+#define WITHOUT_SEAL_LEASE 0
 #endif
 #define FLUSH_COUNT 2
 
@@ -24,13 +24,16 @@ mtype connection = OPEN;
 byte flushed, stored, seen_flushed; /* Of the source. */
 byte flush_stage, arrived_seen_flushed;
 bool has_seal_flag, is_cancelled, is_source_lost, has_arrived;
+bool is_lease_expired; /* The destination trusts a seal only briefly after it has read etcd. */
 byte seal_stage, seal_target; /* 1: flag set. 2: sampled. 3: confirmed. */
 bool has_other_volume;
 byte save_stage, save_target; /* 1: requested. 2: sampled. 3: confirmed. */
 
 #define IS_SEALED (seal_stage == 3)
+#define HAS_LEASE (IS_SEALED && !is_lease_expired)
 #define OWES_SAVE ((connection == CLOSED && !IS_SEALED && !WITHOUT_SAVE_AFTER_CLOSE) || \
-                   (connection == CUT && !WITHOUT_SAVE_AFTER_CUT))
+                   (connection == CUT && !WITHOUT_SAVE_AFTER_CUT) || \
+                   (connection == OPEN && is_lease_expired))
 
 active proctype run_source() {
 end:
@@ -40,7 +43,7 @@ end:
   :: d_step { !is_source_lost && stored < flushed -> stored++ }
   :: d_step { !is_source_lost -> is_source_lost = true }
   :: d_step { !is_cancelled -> is_cancelled = true } /* In etcd, perhaps without the destination's agent. */
-  :: d_step { has_seal_flag && is_cancelled && (connection != OPEN || WITHOUT_CUT_BEFORE_UNSEAL) -> has_seal_flag = false }
+  :: d_step { has_seal_flag && is_cancelled && (is_lease_expired || WITHOUT_SEAL_LEASE) -> has_seal_flag = false }
   :: d_step { !is_source_lost && seal_stage == 0 && !is_cancelled && connection == OPEN -> has_seal_flag = true; seal_stage = 1 }
   :: d_step { seal_stage == 1 -> seal_target = flushed; seal_stage = 2 }
   :: d_step { seal_stage == 2 && stored >= seal_target && connection == OPEN -> seal_stage = 3 }
@@ -53,9 +56,11 @@ active proctype run_destination() {
 end:
   do
   :: d_step { !has_arrived && flush_stage == 0 -> has_arrived = true; arrived_seen_flushed = seen_flushed }
-  :: d_step { connection == OPEN && has_arrived -> connection = CLOSED }
+  :: d_step { connection == OPEN && has_arrived -> connection = CLOSED; seal_stage = (HAS_LEASE -> 3 : 0) }
+  :: d_step { !is_lease_expired -> is_lease_expired = true }
+  :: d_step { is_lease_expired && !is_cancelled -> is_lease_expired = false }
   :: d_step { connection == OPEN && is_cancelled -> connection = CUT }
-  :: d_step { !has_other_volume && (connection != OPEN || IS_SEALED) -> has_other_volume = true }
+  :: d_step { !has_other_volume && (connection != OPEN || HAS_LEASE) -> has_other_volume = true }
   /* Each write requests its own save, so that request follows the guest's arrival. */
   :: d_step { save_stage == 0 && OWES_SAVE && (has_arrived || connection == CLOSED || WITHOUT_REPEATED_SAVE) -> save_stage = 1 }
   :: d_step { has_arrived && has_other_volume && (!OWES_SAVE || save_stage == 3) ->
