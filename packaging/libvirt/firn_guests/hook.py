@@ -130,7 +130,7 @@ def run_hook(operation: str, xml: bytes) -> None:
             prepare_volume(domain, disk)
         # The call waits in libvirt until the start ends, and so precedes a migration or a save.
         record_attachments_later(domain)
-    elif operation == "started" and domain.disks:
+    elif operation == "started" and (domain.disks or list_domain_owners(domain.uuid)):
         check_start(domain)
         record_attachments_later(domain)  # The first call waits for 30 s at most.
     elif operation == "stopped" and is_active(domain):

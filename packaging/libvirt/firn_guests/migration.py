@@ -210,9 +210,9 @@ def check_start(domain: Domain) -> None:
             )
     if is_migration and int(attributes["flags"], 16) & COPY_STORAGE_FLAGS:
         raise HookError(
-            f"a copy of the storage of domain {domain.name} could overwrite volume "
-            f"{domain.disks[0].volume_name} with its own older data, because both hosts use the "
-            "same volume; migrate without --copy-storage-all and --copy-storage-inc"
+            f"a copy of the storage of domain {domain.name} could overwrite its volumes with their "
+            "own older data, because both hosts use the same volumes; migrate without "
+            "--copy-storage-all and --copy-storage-inc"
         )
     for volume_name, owner in owners.items():
         if is_migration and owner.is_incoming:
