@@ -15,5 +15,6 @@ about a second of the agent's return can still fail in the same way.
 
 **Test:** `test_idle_guest_migrates_after_an_agent_restart` in `tests/regression/test_libvirt_service.py`.
 
-**Open:** `test_idle_guest_migrates_before_the_service_has_reconnected_it` withholds the service's read, and is expected to fail.
-Faster polling would only shorten that interval, so no further fix was tried.
+The holder now keeps the connection across an orderly restart. `test_idle_guest_migrates_before_the_service_has_reconnected_it` withholds the service's read, and enforces that case.
+
+**Open:** Its case with a crash is expected to fail, because the holder keeps no NBD connection then. Faster polling would only shorten the interval.

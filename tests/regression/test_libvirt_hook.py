@@ -14,6 +14,7 @@ import pytest
 from integration.guest import build_boot_files
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import configure_second_host, wait_for_lines
+from support.block_io import open_export
 from support.etcd_gate import READ_PATH, EtcdGate
 from support.polling import wait_until
 from support.vhost_user import open_device
@@ -304,6 +305,7 @@ def test_service_pauses_a_guest_once_for_a_device_that_stays_silent(cluster, hos
 
 @pytest.mark.parametrize("volume_name", ["plugged", "web1.data"])
 def test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart(cluster, host, volume_name):
+    cluster.kill_holders()
     host.run_virsh("undefine", "guest")
     boot_files = build_boot_files(host.directory, "guest_blocks.sh")
     console_path = host.define_domain("guest", boot_files, "", True)
@@ -320,6 +322,32 @@ def test_hot_plugged_vhost_user_disk_reconnects_after_an_agent_restart(cluster, 
     assert cluster.get_volume_status(volume_name)["connection_count"] == 1
     wait_for_lines(console_path, "VERIFIED", 3)
     assert "MISMATCH" not in console_path.read_text()
+
+
+def test_domain_boots_after_it_has_lost_a_flush_of_one_of_its_volumes(cluster, host):
+    cluster.run_command("volume", "create", "data", "--size", "16M")
+    host.run_virsh("undefine", "guest")
+    host.define_empty_domain(
+        "guest", get_disk_xml(cluster, "volume") + get_disk_xml(cluster, "data", "--target", "vdb")
+    )
+    host.run_virsh("start", "guest")
+    guest_ids = {cluster.get_volume_status(name)["guest"] for name in ("volume", "data")}
+    assert guest_ids == {host.run_virsh("domuuid", "guest")}
+    host.run_disk_command("guest", 1, "write -P 1 0 512")
+    cluster.run_command("volume", "sync", "data")
+    cluster.inject_faults("pause", cluster.server_names)
+    host.run_disk_command("guest", 1, "write -f -P 2 0 512")
+    cluster.inject_fault("kill", "agent0")
+    cluster.inject_faults("restart", cluster.server_names)
+    attachment = cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")
+    with open_export(attachment["uri"]) as handle:
+        assert handle.pread(512, 0)[0] == 1
+    cluster.detach_volume("data")
+    host.run_virsh("destroy", "guest")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(lambda: host.try_virsh("start", "guest").returncode == 0, "it starts", 60)
+    host.run_disk_command("guest", 0, "write -P 3 0 512")
+    assert cluster.get_volume_status("volume")["written_bytes"] > 0
 
 
 def test_refused_start_does_not_complete_the_migration_of_another_domain(cluster, host):

@@ -197,11 +197,17 @@ def test_idle_guest_migrates_after_an_agent_restart(cluster, host, second_host, 
     assert second_host.run_virsh("domstate", "guest") == ("paused" if is_paused else "running")
 
 
-@mark_known_bug("N253", False)
-def test_idle_guest_migrates_before_the_service_has_reconnected_it(cluster, host, second_host):
+@pytest.mark.parametrize(
+    "has_crashed", [False, pytest.param(True, marks=mark_known_bug("N253", False))]
+)
+def test_idle_guest_migrates_before_the_service_has_reconnected_it(
+    cluster, host, second_host, has_crashed
+):
     start_empty_guest(host, get_disk_xml(cluster, "volume"))
     # Extends the second until the service's next read over the whole migration.
     host.wrap_program("virsh", 'case "$*" in *qemu-io*) exit 1;; esac')
+    if not has_crashed:
+        cluster.terminate_process("agent0")
     cluster.inject_fault("restart", "agent0")
     result = host.try_migration("guest", second_host)
     running_host = host if result.returncode else second_host
@@ -237,6 +243,7 @@ def test_paused_guest_survives_a_migration_during_which_its_agent_returns_and_en
     def is_copying():
         return "Memory processed" in host.try_virsh("domjobinfo", "guest").stdout
 
+    cluster.kill_holders()
     boot_files = build_boot_files(host.directory, "guest_blocks.sh")
     disk_xml = get_disk_xml(cluster, "volume", *VHOST_USER)
     console_path = host.define_domain("guest", boot_files, disk_xml, True)

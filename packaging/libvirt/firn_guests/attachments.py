@@ -39,7 +39,10 @@ def attach_volume(domain: Domain, disk: Disk, source_id: Optional[str]) -> dict[
         owner = read_owner(volume_name)
         if owner and owner.domain_uuid != domain.uuid:
             raise make_in_use_error(volume_name, owner)
-        # A repeated attach returns the existing attachment, which may have a guest.
+        # A repeated attach returns the existing attachment, which may have another guest. An
+        # incoming attachment has the guest of its source.
+        if not source_id and run_volume_command("status", volume_name)["state"] != "attached":
+            options += ["--guest", domain.uuid]
         attachment = run_volume_command("attach", volume_name, *options)
         check_socket_unused(domain, volume_name, attachment["socket_path"])
         if not source_id and run_volume_command("status", volume_name)["connection_count"]:

@@ -93,7 +93,6 @@ def detach_volumes(domain: Domain) -> None:
 
 
 def prepare_volume(domain: Domain, disk: Disk) -> None:
-    repeat_failed_detach(disk.volume_name)
     release_unplugged_link(disk.volume_name)
     with lock_volume(disk.volume_name):
         owner = read_owner(disk.volume_name)
@@ -126,6 +125,9 @@ def run_hook(operation: str, xml: bytes) -> None:
             raise HookError(domain.restore_error)
     elif operation == "prepare":
         resolve_unnamed_disks(domain)
+        # After a lost flush, the guest can connect only if all earlier attachments have ended.
+        for disk in domain.disks:
+            repeat_failed_detach(disk.volume_name)
         for disk in domain.disks:
             prepare_volume(domain, disk)
         # The call waits in libvirt until the start ends, and so precedes a migration or a save.

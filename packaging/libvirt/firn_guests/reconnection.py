@@ -1,4 +1,8 @@
-"""Repairs what a closed connection leaves behind in QEMU."""
+"""Repairs what a closed connection leaves behind in QEMU.
+
+A crash of the agent closes NBD connections. vhost-user-blk connections close only if the holder is
+down too, or the agent was of a release without one.
+"""
 
 import collections
 import contextlib
