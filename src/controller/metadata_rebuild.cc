@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/threshold.h"
+#include "controller/backup_keys.h"
 #include "controller/label_publisher.h"
 #include "controller/placeholder_disk.h"
 #include "controller/tombstone_archive.h"
@@ -26,7 +27,6 @@ namespace {
 constexpr Threshold kDiskConcurrency(256, 2);
 constexpr Threshold kVolumeConcurrency(16);
 constexpr Threshold kKeyConcurrency(16);
-constexpr std::string_view kRestoredBackupPrefix = "rebuild/restored_backup/";
 constexpr int kConflictCountMax = 8;
 constexpr size_t kNamePrefixLengthMax = 40;
 constexpr GenerationStamp kLastStamp{UINT32_MAX, UINT32_MAX};
@@ -98,28 +98,6 @@ void keep_recorded_settings(VolumeRecord& restored, const VolumeRecord& recorded
   }
 }
 
-bool has_later_column(const KeyValueList& backup, const std::vector<ColumnSummary>& columns) {
-  std::map<VolumeId, std::vector<ColumnMembership>> memberships;
-  for (const KeyValue& entry : backup.entries) {
-    if (entry.key.starts_with(VolumeRecord::kPrefix)) {
-      const auto record = decode_record<VolumeRecord>(*entry.value).value_or(VolumeRecord());
-      memberships[record.id] = record.columns;
-    }
-  }
-  const std::set<VolumeId> archived_ids = decode_archived_ids(backup.entries);
-  return std::ranges::any_of(columns, [&](const ColumnSummary& column) {
-    const ColumnId& id = column.column_id;
-    const std::vector<ColumnMembership>& saved = memberships[id.volume_id];
-    return !has_tombstone(backup, id.volume_id) && !archived_ids.contains(id.volume_id) &&
-           (id.index >= saved.size() || column.state.membership.version > saved[id.index].version);
-  });
-}
-
-StoreVersion get_backup_version(const KeyValueList& backup) {
-  const auto entry = std::ranges::find(backup.entries, kStoreIdKey, &KeyValue::key);
-  return {entry == backup.entries.end() ? 0 : parse_id(*entry->value).value_or(0), backup.revision};
-}
-
 class MetadataRebuilder {
  public:
   MetadataRebuilder(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc,
@@ -128,7 +106,14 @@ class MetadataRebuilder {
 
   Task<Result<RebuildReport>> rebuild() {
     FIRN_CO_RETURN_IF_ERROR(co_await load_disk_inventory());
-    FIRN_CO_RETURN_IF_ERROR(co_await restore_backup_keys());
+    const std::string volume_prefix(VolumeRecord::kPrefix);
+    const Result<KeyValueList> recorded = co_await metadata_.list(volume_prefix);
+    FIRN_CO_RETURN_IF_ERROR(recorded);
+    const bool lacks_backup = !options_.backup && recorded->entries.empty();
+    if (options_.backup) {
+      const BackupKeySource source{options_, inventory_, !recorded->entries.empty()};
+      FIRN_CO_RETURN_IF_ERROR(co_await restore_backup_keys(runtime_, metadata_, rpc_, source));
+    }
     const Result<bool> is_restored = co_await is_store_restored(metadata_);
     FIRN_CO_RETURN_IF_ERROR(is_restored);
     FIRN_CO_RETURN_IF_ERROR(co_await survey_disks());
@@ -143,7 +128,7 @@ class MetadataRebuilder {
       evidence.settle_column_count();
     }
     if (!volumes_.empty()) {
-      if (lacks_backup_) {
+      if (lacks_backup) {
         // A later restore compares its backup with the source of the disks' marks.
         const std::string version =
             format_store_version(inventory_.disks.empty() ? StoreVersion() : inventory_.version);
@@ -218,103 +203,6 @@ class MetadataRebuilder {
     FIRN_CO_RETURN_IF_ERROR(inventory);
     inventory_ = std::move(*inventory);
     co_return co_await register_inventory_disks(metadata_, inventory_);
-  }
-
-  // Volume records are written last, so a store with one has had its other keys restored, or was
-  // never empty, unless a rebuild without a backup has written them.
-  Task<Result<void>> restore_backup_keys() {
-    const std::string prefix(VolumeRecord::kPrefix);
-    const Result<KeyValueList> volumes = co_await metadata_.list(prefix);
-    FIRN_CO_RETURN_IF_ERROR(volumes);
-    lacks_backup_ = !options_.backup && volumes->entries.empty();
-    const Result<KeyValue> mark = co_await metadata_.get(kLacksBackupKey);
-    FIRN_CO_RETURN_IF_ERROR(mark);
-    if (!options_.backup || (!volumes->entries.empty() && !mark->value)) {
-      co_return {};
-    }
-    has_volume_records_ = !volumes->entries.empty();
-    const StoreVersion backup_version = get_backup_version(options_.backup->content);
-    is_inventory_later_ = (!inventory_.disks.empty() && inventory_.version > backup_version) ||
-                          parse_store_version(mark->value.value_or("")) > backup_version;
-    const std::vector<KeyValue>& entries = options_.backup->content.entries;
-    const Step restore = [&](size_t index) { return restore_key(entries[index]); };
-    FIRN_CO_RETURN_IF_ERROR(
-        co_await run_in_parallel(entries.size(), kKeyConcurrency.get(), restore));
-    const std::string restored_key = get_restored_backup_key(*options_.backup);
-    FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, restored_key, "1"));
-    if (mark->value) {
-      const std::optional<std::string> no_value;
-      FIRN_CO_RETURN_IF_ERROR(
-          co_await metadata_.compare_and_swap(mark->key, mark->revision, no_value));
-    }
-    co_return {};
-  }
-
-  Task<Result<void>> restore_key(const KeyValue& entry) {
-    if (entry.key == kRebuildStateKey || entry.key == kLogOffsetKey ||
-        entry.key == kLacksBackupKey || entry.key == kStoreIdKey ||
-        entry.key == kControllerRebuildKey || entry.key.starts_with(kLostKeyPrefix) ||
-        entry.key.starts_with(kRestoredBackupPrefix)) {
-      co_return {};
-    }
-    // Agents and controllers write their own records when they start.
-    for (const std::string_view prefix :
-         {VolumeRecord::kPrefix, AgentRecord::kPrefix, ControllerRecord::kPrefix}) {
-      if (entry.key.starts_with(prefix)) {
-        co_return {};
-      }
-    }
-    if (!entry.key.starts_with(DiskRecord::kPrefix)) {
-      co_return co_await create_key(metadata_, entry.key, *entry.value);
-    }
-    Result<DiskRecord> saved = decode_record<DiskRecord>(*entry.value);
-    FIRN_CO_RETURN_IF_ERROR(saved);
-    const auto latest = inventory_.disks.find(saved->id);
-    if (is_inventory_later_) {
-      saved->draining &= latest != inventory_.disks.end() && latest->second.draining;
-      saved->in_maintenance &= latest != inventory_.disks.end() && latest->second.in_maintenance;
-    }
-    bool may_be_in_use = has_volume_records_ || (latest != inventory_.disks.end() &&
-                                                 latest->second.state != DiskState::Lost);
-    if (saved->state == DiskState::Lost && !may_be_in_use) {
-      const Result<bool> has_joined = co_await has_joined_since_backup(saved->id);
-      FIRN_CO_RETURN_IF_ERROR(has_joined);
-      may_be_in_use = *has_joined;
-    }
-    const RecordMutation<DiskRecord> merge = [&](std::optional<DiskRecord>& record) {
-      // A rebuild without the backup has let the disk register again, and receive columns.
-      if (saved->state == DiskState::Lost && may_be_in_use && record) {
-        record->draining |= record->state != DiskState::Lost;
-        return Result<void>();
-      }
-      if (!record) {
-        record = *saved;
-        record->state = DiskState::Missing;
-      }
-      record->state = saved->state == DiskState::Lost ? DiskState::Lost : record->state;
-      record->draining |= saved->draining;
-      record->in_maintenance |= saved->in_maintenance;
-      return Result<void>();
-    };
-    const auto record = co_await update_record(metadata_, format_id(saved->id), merge);
-    FIRN_CO_RETURN_IF_ERROR(record);
-    co_return {};
-  }
-
-  // Whether the disk responds, and has a column that is later than the backup.
-  Task<Result<bool>> has_joined_since_backup(DiskId disk_id) {
-    const auto disk = co_await find_record<DiskRecord>(metadata_, format_id(disk_id));
-    FIRN_CO_RETURN_IF_ERROR(disk);
-    if (!*disk || (*disk)->state == DiskState::Lost) {
-      co_return false;
-    }
-    disks_[disk_id] = **disk;
-    const ListColumnsRequest request{disk_id};
-    const auto reply = co_await call_disk(disk_id, request);
-    if (!reply) {
-      co_return false;
-    }
-    co_return has_later_column(options_.backup->content, reply->columns);
   }
 
   // Replaces the results of an earlier call.
@@ -830,9 +718,6 @@ class MetadataRebuilder {
   std::map<VolumeId, std::string> outdated_names_;
   std::set<VolumeId> parent_ids_;  // The origins of clones.
   Revision survey_revision_ = 0;   // Of the store, before the survey.
-  bool lacks_backup_ = false;
-  bool has_volume_records_ = false;  // Before the keys of the backup were restored.
-  bool is_inventory_later_ = false;  // Than the backup.
   bool is_survey_conclusive_ = false;
   bool has_unsurveyed_disks_ = false;
   bool has_write_conflict_ = false;
@@ -840,10 +725,6 @@ class MetadataRebuilder {
 };
 
 }  // namespace
-
-std::string get_restored_backup_key(const MetadataBackup& backup) {
-  return fmt::format("{}{}", kRestoredBackupPrefix, backup.content.revision);
-}
 
 Task<Result<RebuildReport>> rebuild_metadata(Runtime& runtime, MetadataStore& metadata,
                                              RpcClient& rpc, RebuildOptions options) {

@@ -1,6 +1,7 @@
 // The metadata store and one member return to an earlier time, and the only current member is down.
 #include "client/history_confirmation.h"
-#include "metadata/rebuild_state.h"
+#include "controller/label_publisher.h"
+#include "controller/volume_events.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -109,6 +110,25 @@ TEST_F(StoreHistoryTest, RestartsAndUnknownOutcomesReportNoRollback) {
   EXPECT_EQ(service.list_values(std::string(kHistoryTokenPrefix)).entries.size(), 3);
   EXPECT_FALSE(service.get_value(kLogOffsetKey).value);
   EXPECT_LT(volume.read_record().generation, 100);
+}
+
+TEST_F(StoreHistoryTest, EventRemainsUntilTwoDisksHaveItsLabel) {
+  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+  const VolumeRecord record = volume.read_record();
+  const KeyValue label = encode_volume_event({record.id, make_volume_label(record, 1)});
+  const KeyValue deletion = encode_volume_event({record.id + 1});
+  ASSERT_TRUE(is_success(service.compare_and_swap(label.key, 0, label.value)));
+  ASSERT_TRUE(is_success(service.compare_and_swap(deletion.key, 0, deletion.value)));
+  const Duration collection_duration = cluster.get_options().controller.audit_interval + 1min;
+  Cluster::kill_node(get_server(1));
+  Cluster::kill_node(get_server(2));
+  world.run_for(collection_duration);
+  EXPECT_TRUE(service.get_value(label.key).value);
+  cluster.start_node(get_server(1));
+  cluster.start_node(get_server(2));
+  world.run_for(collection_duration);
+  EXPECT_FALSE(service.get_value(label.key).value);
+  EXPECT_TRUE(service.get_value(deletion.key).value);
 }
 
 TEST_F(StoreHistoryTest, MajorityNeedsTwoOfThreeServers) {
