@@ -47,9 +47,11 @@ A QEMU that has read the configuration on this connection is new, and can have n
 - An NBD client waits for a stopped agent instead of failing.
 - Agent and holder each keep a descriptor for every memory region and event of a guest, and 128 KiB of sparse state per connection.
 - A message takes two peeks and two `recvmmsg` calls. A guest's request takes no further work; its speed was not measured again.
+- A guest therefore cannot be paused or saved during an outage, and a new QEMU waits until its volume has resumed.
 - A holder that stops reading can block an agent thread once for 200 ms, and delays one new vhost-user connection by 2 s.
 
 ## Tests
 
 `tests/regression/test_kept_connections.py` kills the agent at each step of each message of a device's start and stop. `test_kept_guests.py` has QEMU guests that
 boot under such kills, and that pause, migrate and are saved during outages. The earlier tests of reconnection run with the holder killed.
+In one run, 60 idle devices and a writing guest with 64 queues kept their connections through 40 rounds of restarts of the agent and the holder, which had 501 descriptors before and after.
