@@ -15,32 +15,6 @@ constexpr Duration kWriterIdleTimeout = 1s;
 // Replaces an incomplete import until a rollback is saved. No image can continue it.
 constexpr ImportRecord kRollbackImport{.base_snapshot_id = std::numeric_limits<SnapshotId>::max()};
 
-// Records that the writer of `claimed` replaces the content. This ends the restorability of saved
-// guests and the base of an incremental import, so it must follow every check of `rollback`.
-Task<Result<void>> record_rollback(MetadataStore& metadata, VolumeRecord claimed,
-                                   SnapshotChange rollback) {
-  const auto record_new_content = [&](VolumeRecord& current) -> Result<void> {
-    FIRN_RETURN_IF_ERROR(check_identity(current, claimed.id));
-    FIRN_RETURN_IF_ERROR(check_change(current, rollback));
-    if (current.generation != claimed.generation) {
-      return make_error(ErrorCode::Fenced, "volume '{}' has generation {} instead of {}",
-                        claimed.name, current.generation, claimed.generation);
-    }
-    current.add_ended_attachment(get_rollback_id(rollback), 0).has_saved_writes = true;
-    current.record_content_change();
-    // From here on the content may be that of no import, and none may continue on it.
-    current.import = current.is_importing() ? std::optional(kRollbackImport) : std::nullopt;
-    return {};
-  };
-  const auto updated = co_await update_volume(metadata, claimed.name, record_new_content);
-  if (has_error_code(updated, ErrorCode::NotFound)) {
-    // The repeated request tells a rename from a deletion.
-    co_return make_error(ErrorCode::Unavailable, "{}", updated.error().message);
-  }
-  FIRN_CO_RETURN_IF_ERROR(updated);
-  co_return Result<void>();
-}
-
 }  // namespace
 
 Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, VolumeId volume_id,
@@ -191,10 +165,11 @@ Task<VolumeEnvironment> SnapshotDispatcher::get_volume_environment() {
                               scheduler_};
 }
 
-Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecord record,
-                                                   SnapshotChange change, ClaimMode mode) {
-  const VolumeEnvironment environment = co_await get_volume_environment();
-  const auto claim_generation = [&](VolumeRecord& current) -> Result<void> {
+Task<Result<VolumeRecord>> SnapshotDispatcher::claim_generation(WriterSlot& slot,
+                                                                VolumeRecord record,
+                                                                SnapshotChange change,
+                                                                ClaimMode mode) {
+  const auto claim = [&](VolumeRecord& current) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_identity(current, record.id));
     FIRN_RETURN_IF_ERROR(check_change(current, change));
     if (current.is_attached()) {
@@ -208,12 +183,18 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
       return make_error(ErrorCode::Unavailable, "a salvage of volume '{}' has begun", record.name);
     }
     ++current.generation;
+    if (mode.records_rollback) {
+      current.add_ended_attachment(get_rollback_id(change), 0).has_saved_writes = true;
+      current.record_content_change();
+      // From here on the content may be that of no import, and none may continue on it.
+      current.import = current.is_importing() ? std::optional(kRollbackImport) : std::nullopt;
+    }
     return {};
   };
   Result<VolumeRecord> claimed = co_await get_volume_for_recovery(
       context_.runtime, context_.metadata, context_.rpc, record.name);
   if (claimed) {
-    claimed = co_await update_volume(context_.metadata, record.name, claim_generation);
+    claimed = co_await update_volume(context_.metadata, record.name, claim);
   }
   if (!claimed) {
     // The record may only have moved to its retired name.
@@ -224,11 +205,26 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
   if (const std::shared_ptr<DetachedVolume> previous = std::exchange(slot.writer, nullptr)) {
     previous->fail({ErrorCode::Fenced, fmt::format("volume {} has a newer writer", record.name)});
   }
+  co_return claimed;
+}
+
+Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecord record,
+                                                   SnapshotChange change, ClaimMode mode) {
+  const VolumeEnvironment environment = co_await get_volume_environment();
+  Result<VolumeRecord> claimed = co_await claim_generation(slot, record, change, mode);
+  FIRN_CO_RETURN_IF_ERROR(claimed);
+  if (change.action == SnapshotAction::Rollback) {
+    // A refused rollback must not be recorded. One that is written needs a generation of its own,
+    // because a rebuild of the metadata trusts any label that has the generation of the root.
+    DetachedVolume checker(environment, *claimed);
+    const Result<void> checked = co_await checker.check_rollback(change);
+    FIRN_CO_RETURN_IF_ERROR(checked);
+    mode.records_rollback = true;
+    claimed = co_await claim_generation(slot, record, change, mode);
+    FIRN_CO_RETURN_IF_ERROR(claimed);
+  }
   const auto writer = std::make_shared<DetachedVolume>(environment, *claimed);
-  const DetachedVolume::RollbackRecorder recorder = [&] {
-    return record_rollback(context_.metadata, *claimed, change);
-  };
-  const Result<void> recovered = co_await writer->recover(change, recorder);
+  const Result<void> recovered = co_await writer->recover(change);
   FIRN_CO_RETURN_IF_ERROR(recovered);
   slot.writer = writer;
   co_return Result<void>();

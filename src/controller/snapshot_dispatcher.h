@@ -41,6 +41,8 @@ class SnapshotDispatcher {
   struct ClaimMode {
     bool requires_same_generation = false;
     Generation fenced_salvage_max = kAnyGeneration;
+    // Ends the restorability of saved guests, and the base of an incremental import.
+    bool records_rollback = false;
   };
 
   struct WriterSlot {
@@ -53,6 +55,9 @@ class SnapshotDispatcher {
   Task<Result<SnapshotState>> apply_on_agent(VolumeRecord record, SnapshotChange change);
   Task<Result<SnapshotState>> apply_locally(VolumeRecord record, SnapshotChange change,
                                             ClaimMode mode);
+  // Also ends the writer in `slot`. Returns the record with the new generation.
+  Task<Result<VolumeRecord>> claim_generation(WriterSlot& slot, VolumeRecord record,
+                                              SnapshotChange change, ClaimMode mode);
   Task<Result<void>> open_writer(WriterSlot& slot, VolumeRecord record, SnapshotChange change,
                                  ClaimMode mode);
   Task<Result<void>> record_state(VolumeRecord record, SnapshotState state);

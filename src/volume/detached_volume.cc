@@ -88,24 +88,21 @@ DetachedVolume::DetachedVolume(VolumeEnvironment environment, const VolumeRecord
   store_.map.set_memory_limit(kMapMemoryBytesMax);
 }
 
-Task<Result<void>> DetachedVolume::recover(SnapshotChange first_change,
-                                           RollbackRecorder record_rollback) {
-  return run_recovery_step(store_,
-                           run_recovery(std::move(first_change), std::move(record_rollback)));
+Task<Result<void>> DetachedVolume::recover(SnapshotChange first_change) {
+  return run_recovery_step(store_, run_recovery(std::move(first_change)));
 }
 
-Task<Result<void>> DetachedVolume::run_recovery(SnapshotChange first_change,
-                                                RollbackRecorder record_rollback) {
+Task<Result<void>> DetachedVolume::check_rollback(SnapshotChange rollback) {
+  return run_recovery_step(store_, replace_map(std::move(rollback)));
+}
+
+Task<Result<void>> DetachedVolume::run_recovery(SnapshotChange first_change) {
   RecoveredState state;
   const bool replaces_map = store_.is_retired || first_change.action == SnapshotAction::Rollback;
   if (replaces_map) {
     const std::optional snapshot = store_.is_retired ? std::nullopt : std::optional(first_change);
     const Result<void> replaced = co_await replace_map(snapshot);
     FIRN_CO_RETURN_IF_ERROR(replaced);
-    if (snapshot) {
-      const Result<void> recorded = co_await record_rollback();
-      FIRN_CO_RETURN_IF_ERROR(recorded);
-    }
   } else {
     Result<RecoveredState> recovered = co_await recover_store(store_, RecoveryMode::Exact);
     FIRN_CO_RETURN_IF_ERROR(recovered);

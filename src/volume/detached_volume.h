@@ -28,12 +28,12 @@ class DetachedVolume {
   // `record` carries the generation that this writer owns.
   DetachedVolume(VolumeEnvironment environment, const VolumeRecord& record);
 
-  // Runs when a rollback has passed every check and has written nothing yet. An error cancels it.
-  using RollbackRecorder = std::function<Task<Result<void>>()>;
-
   // Commits a root of this generation. If `first_change` is a rollback, that root has the
   // snapshot's map. The root of a retired volume has only what its clones need.
-  Task<Result<void>> recover(SnapshotChange first_change, RollbackRecorder record_rollback);
+  Task<Result<void>> recover(SnapshotChange first_change);
+  // Fences the columns and fails if recover() would refuse `rollback`, but commits nothing. No
+  // other call may follow.
+  Task<Result<void>> check_rollback(SnapshotChange rollback);
   // See SnapshotManager. A rollback must have been passed to recover(). SnapshotAction::GetState
   // also starts to free space.
   Task<Result<SnapshotState>> apply_change(SnapshotChange change);
@@ -52,7 +52,7 @@ class DetachedVolume {
   }
 
  private:
-  Task<Result<void>> run_recovery(SnapshotChange first_change, RollbackRecorder record_rollback);
+  Task<Result<void>> run_recovery(SnapshotChange first_change);
   // Loads the latest checkpoint with the map of `snapshot`, or with none, and ignores the log.
   Task<Result<void>> replace_map(std::optional<SnapshotChange> snapshot);
   bool is_checkpoint_due();
