@@ -20,11 +20,12 @@ the right state: host unknown. A disk of an unknown host waits for etcd, but not
 
 **Interrupted takeover.** The first write has `is_taking_over` set. Otherwise a restart within the wait would find its own name and open the
 disk at once. After the wait the server reads the superblock again, and gives up if the previous host has opened the disk meanwhile.
+A starting server also reads it again after its wait for etcd and for its other disks. Without that, a whole takeover fitted into the wait, and both hosts wrote (N682).
 
 **What identifies a host.** The server's name alone fails for a copied configuration file. The machine id alone fails for containers. The id covers
 both and the advertised host, but not the port, which depends on the number of threads. A needless change of it costs one takeover.
 
 **Costs.** A moved disk opens 8 s later, and the other disks of its thread may wait with it. The first start after the upgrade needs etcd.
 
-**Not covered.** A previous host that is paused, or whose reads stall for over 2 s, can write until its next check. One that runs an earlier
+**Not covered.** A previous host that is paused, or whose reads stall for over 2 s, can write until its next check. So can one that needs over 8 s to recover the disk. One that runs an earlier
 release and is `missing` does not stop. The protocol has no model in `spec/`; `DiskHostTest` runs its cases in the simulator.

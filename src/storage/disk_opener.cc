@@ -97,7 +97,6 @@ Task<Result<void>> format_candidate(Runtime& runtime, const StorageServerOptions
 Task<Result<void>> take_over_candidate(Clock& clock, const StorageServerOptions& options,
                                        Candidate& candidate) {
   DiskFile& file = *candidate.file;
-  FIRN_CO_RETURN_IF_ERROR(co_await verify_superblock(file, candidate.superblock));
   spdlog::info("{} was last opened by server {} on another host; opening it in {:g} s",
                candidate.options->path, quote_text(candidate.superblock.host->server_name),
                to_seconds(kTakeoverDelay));
@@ -137,6 +136,9 @@ Task<Result<void>> open_candidate(Runtime& runtime, const StorageServerOptions& 
                                   AlignedBufferPool& buffers, Candidate& candidate) {
   if (!candidate.superblock.format_complete) {
     FIRN_CO_RETURN_IF_ERROR(co_await format_candidate(runtime, options, candidate));
+  } else {
+    // Another host may have taken the disk over while this one waited for etcd or its other disks.
+    FIRN_CO_RETURN_IF_ERROR(co_await verify_superblock(*candidate.file, candidate.superblock));
   }
   if (candidate.superblock.host && candidate.superblock.host != get_own_host(options)) {
     FIRN_CO_RETURN_IF_ERROR(co_await take_over_candidate(runtime, options, candidate));

@@ -121,6 +121,24 @@ TEST_F(DiskHostTest, TakeoverEndsIfThePreviousHostOpensTheDiskAgain) {
   EXPECT_EQ(count_writes(1), kSuperblockOffsets.size());
 }
 
+TEST_F(DiskHostTest, StartingHostDoesNotOpenADiskThatWasTakenOverSinceItsInspection) {
+  set_store_available(false);  // The start waits for it between the inspection and the opening.
+  const auto started = start_request(create_server(0));
+  world.run_for(1s);
+  ASSERT_FALSE(started->has_value());
+  servers[0].process.pause();
+  set_store_available(true);
+  start_with_disk(1);
+  world.run_for(kMoveTimeout);
+  ASSERT_TRUE(is_served(1));
+  copy_superblocks(1, 0);
+  const uint64_t write_count = count_writes(0);
+  set_store_available(false);
+  servers[0].process.resume();
+  world.run_for(1min);
+  EXPECT_EQ(count_writes(0), write_count);
+}
+
 TEST_F(DiskHostTest, DiskOfAnEarlierReleaseGainsItsHostAcrossPowerLosses) {
   servers[0].process.kill();
   const Buffer old_block = pad_to_blocks(encode_envelope(read_superblock(0)).get_span());
