@@ -268,6 +268,8 @@ Task<Result<void>> delete_volume(ClusterClient& client, VolumeRecord volume) {
   if (has_error_code(labeled, ErrorCode::Fenced)) {
     co_return make_error(ErrorCode::Unavailable, "{}", labeled.error().message);
   }
+  // Afterwards, a missing volume counts as deleted by this command.
+  FIRN_CO_RETURN_IF_ERROR(co_await check_volume_exists(*client.metadata, volume));
   const DeleteVolumeRequest request{volume.name, volume.id, client.required_project};
   const auto reply = co_await call_controller(client, request);
   // A repeated request finds no volume if the reply to the first one was lost.
