@@ -1,6 +1,8 @@
 #include "frontend/nbd_server.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include "base/codec.h"
 #include "frontend/nbd_handshake.h"
@@ -41,6 +43,22 @@ struct SuspendedState {
               session.allocation_context, session.dirty_bitmap_context, partial_request)
   FIRN_ADDED_FIELDS()
 };
+
+// Whether the unread bytes of `socket` end with NBD_CMD_DISC. Consumes none of them.
+bool has_queued_disconnect(const FileDescriptor& socket) {
+  int queued_size = 0;
+  if (::ioctl(socket.get(), FIONREAD, &queued_size) != 0 ||
+      std::cmp_less(queued_size, nbd::kRequestHeaderBytes)) {
+    return false;
+  }
+  std::vector<uint8_t> bytes(queued_size);
+  if (::recv(socket.get(), bytes.data(), bytes.size(), MSG_PEEK | MSG_DONTWAIT) != queued_size) {
+    return false;
+  }
+  const Result<nbd::Request> request =
+      nbd::decode_request(std::span(bytes).last(nbd::kRequestHeaderBytes));
+  return request && request->command == nbd::Command::Disconnect;
+}
 
 struct Connection : ListHook {
   Connection(Runtime& runtime, std::unique_ptr<Stream> base)
@@ -342,8 +360,8 @@ Result<void> NbdServer::continue_connection(const FileDescriptor& socket, const 
   Result<std::unique_ptr<Stream>> stream = state_->listener->adopt_connection(socket.get());
   FIRN_RETURN_IF_ERROR(stream);
   FIRN_RETURN_IF_ERROR(state_->device.add_connection(suspended->client_id));
-  // A client that has left has no reply to the requests that it has sent meanwhile.
-  if (has_poll_event(socket, 0)) {
+  // A close without NBD_CMD_DISC cancels the requests that the client has sent meanwhile.
+  if (has_poll_event(socket, 0) && !has_queued_disconnect(socket)) {
     state_->device.remove_connection(suspended->client_id);
     return {};
   }

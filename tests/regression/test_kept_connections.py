@@ -295,6 +295,33 @@ def test_nbd_request_continues_after_a_restart_in_its_middle(cluster, sent_size)
         assert is_equal
 
 
+@pytest.mark.parametrize("sends_disconnect", [True, False])
+def test_nbd_writes_of_a_client_that_closes_during_the_outage_finish_only_after_disc(
+        cluster, sends_disconnect):
+    def encode_header(command, offset=0, size=0):
+        return struct.pack(">IHHQQI", 0x25609513, 0, command, offset, offset, size)
+
+    cluster.run_command("volume", "create", "volume", "--size", "1M")
+    uri = cluster.run_command("volume", "attach", "volume", "--max-connections", 2)["uri"]
+    with open_export(uri) as other_handle:
+        handle = nbd.NBD()
+        handle.connect_uri(uri)
+        cluster.terminate_process("agent0")
+        with socket.socket(fileno=os.dup(handle.aio_get_fd())) as connection:
+            for offset in (0, 512):
+                connection.sendall(encode_header(1, offset, 512) + b"A" * 512)
+            if sends_disconnect:
+                connection.sendall(encode_header(2))
+            connection.shutdown(socket.SHUT_RDWR)
+        # This write is issued after the close, so it must take effect last.
+        cookie = other_handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"B" * 512)), 0)
+        cluster.inject_fault("restart", "agent0")
+        while not other_handle.aio_command_completed(cookie):
+            other_handle.poll(-1)
+        expected_tail = b"A" * 512 if sends_disconnect else bytes(512)
+        assert other_handle.pread(1024, 0) == b"B" * 512 + expected_tail
+
+
 def test_nbd_load_continues_through_orderly_restarts(cluster):
     source = random.Random(1)
     expected = bytearray(16 * MIB)
