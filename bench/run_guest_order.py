@@ -3,23 +3,32 @@
 
 import json
 import os
+import shutil
 import tempfile
-import threading
 import time
 from argparse import ArgumentParser
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+from typing import Optional
 
 import nbd
 
+from targets.applications import Pgbench, repeat_commit
+from targets.mounts import Mounter
 from targets.processes import run_command
 
 BLOCK = b"x" * 8192
 BLOCK_COUNT = 4096
-CHECKPOINT_PAGE_COUNT = 64
+SYSTEM_INTERVAL = 100  # The commits between two flushes of the system disk.
+SERVER_COUNT = 3
 
 Step = Callable[[int], None]
+
+
+def print_result(name: str, rate: float) -> None:
+    print(json.dumps({"name": name, "per_second": round(rate)}), flush=True)
 
 
 def write_block(handle: nbd.NBD, index: int) -> None:
@@ -31,87 +40,99 @@ def commit_block(handle: nbd.NBD, index: int) -> None:
     handle.flush()
 
 
-def measure_rate(step: Step, background_step: Step | None, seconds: float) -> int:
-    """Repeats both steps, each in a thread, and returns the rate of `step`."""
-    deadline = time.monotonic() + seconds
-
-    def repeat_step(function: Step) -> int:
-        count = 0
-        while time.monotonic() < deadline:
-            function(count)
-            count += 1
-        return count
-
-    thread = threading.Thread(target=repeat_step, args=[background_step])
-    if background_step:
-        thread.start()
-    rate = round(repeat_step(step) / seconds)
-    if background_step:
-        thread.join()
+def measure_rate(step: Step, background_step: Optional[Step], seconds: float) -> float:
+    with ThreadPoolExecutor(1) as executor:
+        background = background_step and executor.submit(repeat_commit, background_step, seconds)
+        rate = len(repeat_commit(step, seconds)) / seconds
+        if background:
+            background.result()
     return rate
 
 
-def list_workloads(log: nbd.NBD, other: nbd.NBD) -> dict[str, tuple[Step, Step | None]]:
-    def commit_log(index: int) -> None:
-        commit_block(log, index)
-
-    def commit_with_system_disk(index: int) -> None:
-        commit_block(log, index)
-        if index % 100 == 0:
-            commit_block(other, index)
-
-    def commit_both(index: int) -> None:
-        commit_block(log, index)
-        commit_block(other, index)
-
-    def write_checkpoint(index: int) -> None:
-        """Like a database, writes a batch of pages and flushes it, ten times per second."""
-        for page_index in range(CHECKPOINT_PAGE_COUNT):
-            other.aio_pwrite(BLOCK, (index + page_index) % BLOCK_COUNT * len(BLOCK), lambda _: 1)
-        while other.aio_in_flight():
-            other.poll(-1)
-        other.flush()
-        time.sleep(0.1)
+def measure_commits(uris: list[str], seconds: float) -> None:
+    log, other = nbd.NBD(), nbd.NBD()
+    log.connect_uri(uris[0])
+    other.connect_uri(uris[1])
 
     def write_other(index: int) -> None:
         write_block(other, index)
 
-    return {
-        "commits_on_one_volume": (commit_log, None),
-        "commits_with_a_system_disk": (commit_with_system_disk, None),
-        "commits_beside_checkpoints": (commit_log, write_checkpoint),
-        "commits_on_both_volumes": (commit_both, None),
-        "writes_on_one_volume": (write_other, None),
-        "writes_beside_commits": (write_other, commit_log),
-    }
+    def make_commit(work_seconds: float, other_interval: int = 0) -> Step:
+        def commit(index: int) -> None:
+            commit_block(log, index)
+            if other_interval and index % other_interval == 0:
+                commit_block(other, index)
+            time.sleep(work_seconds)
+
+        return commit
+
+    measure_rate(make_commit(0), None, 1)  # Warms up.
+    print_result("writes", measure_rate(write_other, None, seconds))
+    for work_ms in (1, 0):
+        workloads = {
+            "commits": (make_commit(work_ms / 1000), None),
+            "commits with a system disk": (make_commit(work_ms / 1000, SYSTEM_INTERVAL), None),
+            "commits on both volumes": (make_commit(work_ms / 1000, 1), None),
+            "writes beside commits": (write_other, make_commit(work_ms / 1000)),
+        }
+        for name, steps in workloads.items():
+            time.sleep(1)  # The previous workload's writes are saved.
+            print_result(f"{name}, {work_ms} ms apart", measure_rate(*steps, seconds))
+    log.shutdown()
+    other.shutdown()
+
+
+def measure_postgres(uris: list[str], directory: Path, seconds: float) -> None:
+    """Each volume has an nbdfuse process, and those count as one guest."""
+    with ExitStack() as stack:
+        mount_directories = []
+        for index, uri in enumerate(uris):
+            mounter = Mounter(directory / f"volume{index}", directory)
+            mounter.directory.mkdir()
+            mounter.create_file_system(uri)
+            device = stack.enter_context(mounter.attach_device(uri))
+            mount_directories.append(stack.enter_context(mounter.mount_device(device)))
+        database_directory, wal_directory = mount_directories
+        pgbench = Pgbench()
+        pgbench.prepare_directory(database_directory)
+        # Checkpoints then write to the data volume throughout the run.
+        (database_directory / "data/postgresql.auto.conf").write_text("max_wal_size = 64MB\n")
+        for name in ("pgbench on one volume", "pgbench with WAL and data apart"):
+            if "apart" in name:
+                wal_path = database_directory / "data/pg_wal"
+                run_command(["mv", wal_path, wal_directory])
+                wal_path.symlink_to(wal_directory / "pg_wal")
+            run_command(["sync", "--file-system", *mount_directories])
+            commits = pgbench.run_commits(database_directory, seconds)
+            print_result(name, len(commits.latencies_seconds) / commits.elapsed_seconds)
 
 
 def main() -> None:
     parser = ArgumentParser(description=__doc__)
     parser.add_argument("--firn", type=Path, default=Path("build/release/firn"))
     parser.add_argument("--delay-ms", type=int, default=5, help="Added to every disk operation")
-    parser.add_argument("--seconds", type=float, default=3, help="Of each workload")
+    parser.add_argument("--seconds", type=float, default=3, help="Of each NBD workload")
+    parser.add_argument("--pgbench-seconds", type=float, default=10, help="Needs root; 0 skips it")
     arguments = parser.parse_args()
     with ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "firn"
-        os.environ["FIRN_CONFIG"] = str(directory / "firn.toml")
-        run_command([arguments.firn, "dev", "up", "--dir", directory, "--servers=3",
-                     "--disks-per-server=1", "--disk-size=16G"])
+        directory = Path(tempfile.mkdtemp())
+        stack.callback(shutil.rmtree, directory)
+        directory.chmod(0o755)
+        os.environ["FIRN_CONFIG"] = str(directory / "firn/firn.toml")
+        run_command([arguments.firn, "dev", "up", "--dir", directory / "firn",
+                     f"--servers={SERVER_COUNT}", "--disks-per-server=1", "--disk-size=64G"])
         stack.callback(run_command, [arguments.firn, "dev", "down"])
-        handles = [nbd.NBD(), nbd.NBD()]
-        for name, handle in zip(("log", "other"), handles):
-            run_command([arguments.firn, "volume", "create", name, "--size=64M"])
+        uris = []
+        for name in ("first", "second"):
+            run_command([arguments.firn, "volume", "create", name, "--size=2G"])
             attachment = run_command([arguments.firn, "--json", "volume", "attach", name])
-            handle.connect_uri(json.loads(attachment)["uri"])
-            stack.callback(handle.shutdown)
-        for index in range(3):
+            uris.append(json.loads(attachment)["uri"])
+        for index in range(SERVER_COUNT):
             run_command([arguments.firn, "dev", "fault", "slow", f"server{index}/disk0",
                          f"--delay-ms={arguments.delay_ms}"])
-        workloads = list_workloads(*handles)
-        measure_rate(*workloads["commits_on_both_volumes"], 1)  # Warms up.
-        for name, steps in workloads.items():
-            rate = measure_rate(*steps, arguments.seconds)
-            print(json.dumps({"name": name, "per_second": rate}), flush=True)
+        measure_commits(uris, arguments.seconds)
+        if arguments.pgbench_seconds:
+            measure_postgres(uris, directory, arguments.pgbench_seconds)
 
 
 if __name__ == "__main__":

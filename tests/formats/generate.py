@@ -75,8 +75,8 @@ class Generator:
         self.cluster.run_command("volume", "create", name, "--size", size_bytes, *options)
         return VolumeModel(name, size_bytes)
 
-    def attach_volume(self, volume: VolumeModel) -> str:
-        return self.cluster.run_command("volume", "attach", volume.name)["uri"]
+    def attach_volume(self, volume: VolumeModel, *options: str) -> str:
+        return self.cluster.run_command("volume", "attach", volume.name, *options)["uri"]
 
     def save_epoch(self, volume: VolumeModel) -> None:
         with open_export(self.attach_volume(volume)) as handle:
@@ -147,7 +147,7 @@ class Generator:
         cluster.run_command("metadata", "backup", self.backup_directory / "metadata")
 
         digest_without_buffer = buffered.get_digest()
-        with open_export(self.attach_volume(buffered)) as handle:
+        with open_export(self.attach_volume(buffered, "--guest", "database")) as handle:
             # The agent acknowledges writes until its lease of 2 s ends.
             cluster.pause_processes(["controller0", *cluster.server_names])
             watchdog = threading.Timer(10, kill_daemons, [cluster])  # Fails a write that waits.

@@ -223,6 +223,12 @@ def test_repeated_changes_have_no_second_effect(api):
     attachment = call_twice(
         "POST", f"{successor_path}/attachments", {"agent": "agent0", "protocol": "vhost-user-blk"})
     assert attachment["uri"].startswith("vhost-user-blk:")
+    attach = ("POST", f"{successor_path}/attachments")
+    options = {"agent": "agent0", "protocol": "vhost-user-blk"}
+    assert api.get_refusal(token, *attach, options | {"guest": ""})[0] == 400
+    call_twice(*attach, options | {"guest": "database"})
+    assert api.host.run_command("volume", "status", "repeated")["guest"] == "database"
+    assert api.get_refusal(token, *attach, options | {"guest": "other"}) == (409, "conflict")
     call_twice("DELETE", f"{successor_path}/attachments/{attachment['attachment_id']}")
     api.call_operation(token, "DELETE", successor_path)
     api.call_operation(token, *creation)

@@ -352,6 +352,19 @@ def test_end_of_a_migration_with_a_healthy_source_blocks_no_write(start_cluster,
     check_promise(is_admitted, "the write waits")
 
 
+def test_new_process_waits_for_the_unsaved_flushes_of_the_previous_one(volumes):
+    """Like a guest that is saved and restored while `data` stays attached."""
+    cluster = volumes.cluster
+    for handle in (volumes.log, volumes.data):
+        shut_down_socket(handle)
+    command = ["qemu-io", "-f", "raw", "-c", "write 0 4k", volumes.data_uri]
+    refused = subprocess.run(command, capture_output=True, text=True)
+    assert refused.returncode != 0 and "not known to be saved" in refused.stderr
+    cluster.inject_fault("heal")
+    cluster.run_command("volume", "sync", "log")
+    run_tool(*command)
+
+
 def check_detach_forbids_restore(cluster):
     cluster.run_command("volume", "detach", "data")
     restorable = cluster.get_volume_status("data")["restorable_attachments"]

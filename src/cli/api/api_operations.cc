@@ -271,6 +271,9 @@ ApiTask serve_attach_volume(ApiCall& call) {
     co_return make_error(ErrorCode::Conflict,
                          "migrate_from must be the volume's attachment, and excludes replaces");
   }
+  if (call.body.contains("guest")) {
+    FIRN_CO_RETURN_IF_ERROR(validate_name("guest", call.body.value("guest", "")));
+  }
   const AttachVolumeRequest request{.name = call.volume.name,
                                     .force = *replaced_id != 0,
                                     .max_connections = call.body.value("max_connections", 1U),
@@ -278,13 +281,15 @@ ApiTask serve_attach_volume(ApiCall& call) {
                                     .volume_id = call.volume.id,
                                     .protocol = find_protocol(call.body.value("protocol", "")),
                                     .required_project = call.client.required_project,
-                                    .replaces_own_attachment = true};
+                                    .replaces_own_attachment = true,
+                                    .guest_id = call.body.value("guest", "")};
   const OpenIncomingRequest incoming_request{
       .name = request.name,
       .source_id = *source_id,
       .max_connections = request.max_connections,
       .required_project = request.required_project,
-      .request_id = compute_request_id(get_member<std::string>(call.body, "request_id"))};
+      .request_id = compute_request_id(get_member<std::string>(call.body, "request_id")),
+      .guest_id = request.guest_id};
   auto task = *source_id != 0 ? attach_volume(call.client, agent_name, incoming_request)
                               : attach_volume(call.client, agent_name, request);
   const auto reply = co_await task;

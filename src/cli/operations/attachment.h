@@ -97,6 +97,12 @@ Task<Result<AttachVolumeRequest::Reply>> attach_volume(ClusterClient& client,
     co_await run_with_timeout(*client.runtime, kProbeTimeout,
                               publish_volume_label(client, request.name));
   }
+  if (!request.guest_id.empty() && reply->guest_id != request.guest_id) {
+    co_return make_error(ErrorCode::UnsupportedVersion,
+                         "volume {} is attached, but agent '{}' runs a release that ignores its "
+                         "guest; upgrade that agent, and repeat the command",
+                         request.name, agent_name);
+  }
   co_return reply;
 }
 

@@ -25,6 +25,7 @@ void MultiVolumeGuest::set_connection(size_t volume_index,
 
 void MultiVolumeGuest::set_paused(bool is_paused) {
   is_paused_ = is_paused;
+  only_volume_index_.reset();
   resumed_.notify_all();
 }
 
@@ -36,7 +37,7 @@ Task<> MultiVolumeGuest::run_requests(size_t volume_index) {
       co_await resumed_.wait();
     }
     co_await cluster_.get_client().sleep_for(world.draw_delay(volume.request_interval));
-    if (is_paused_) {
+    if (is_paused_ || only_volume_index_.value_or(volume_index) != volume_index) {
       continue;
     }
     const bool flushes = world.draw_boolean(volume.flush_probability);

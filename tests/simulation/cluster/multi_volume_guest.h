@@ -24,6 +24,8 @@ class MultiVolumeGuest {
     return volumes_[volume_index].connection != nullptr;
   }
   void set_paused(bool is_paused);
+  // Until the next set_paused(), the other volumes get no new request.
+  void use_only_volume(size_t volume_index) { only_volume_index_ = volume_index; }
   bool has_pending_request(size_t volume_index) const {
     return volumes_[volume_index].has_pending_request;
   }
@@ -50,6 +52,7 @@ class MultiVolumeGuest {
   Cluster& cluster_;
   WriteCounts flushed_counts_{};
   bool is_paused_ = true;
+  std::optional<size_t> only_volume_index_;
   Condition resumed_;
   std::array<VolumeState, kVolumeCount> volumes_;
 };

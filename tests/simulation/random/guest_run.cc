@@ -74,7 +74,7 @@ class GuestLifetime {
       FIRN_CHECK(world_.run(cluster_.call_controller(request)));
       // The first call after a host's failure can find a reset connection.
       FIRN_CHECK(attach_disk(disk, *host_, false) || attach_disk(disk, *host_, false));
-      disk.is_plugged = disk.index == 0 || world_.draw_boolean(0.7);
+      disk.is_plugged = world_.draw_boolean(std::array{1.0, 0.8, 0.4}.at(disk.index));
     }
     if (!connect_plugged_disks()) {
       report_.add_violation("liveness: {} cannot boot", name_);
@@ -176,17 +176,22 @@ class GuestLifetime {
     }
   }
 
-  // Leaves flushes unsaved just before the guest continues elsewhere. The other volumes may be idle
-  // meanwhile, so that no write waits for those flushes.
-  void stall_briefly() {
-    if (world_.draw_boolean(0.6)) {
-      GuestDisk& disk = draw_disk();
+  // Leaves flushes unsaved just before the guest continues elsewhere. The other volumes are idle
+  // meanwhile, because a write that waited for those flushes would prevent the pause.
+  // Returns the stalled disk, or null.
+  const GuestDisk* stall_briefly() {
+    if (world_.draw_boolean(0.7)) {
+      GuestDisk& disk = world_.draw_boolean(0.5) ? disks_[1] : draw_disk();
       stall_disk(disk);
-      world_.run_for(world_.draw_delay({0ms, 150ms}));
-      if (disk.is_plugged && world_.draw_boolean(0.5)) {
+      guest_.use_only_volume(disk.index);
+      const uint32_t write_count = guest_.get_write_count(disk.index);
+      world_.run_until([&] { return guest_.get_write_count(disk.index) > write_count; }, 500ms);
+      if (disk.is_plugged && world_.draw_boolean(0.7)) {
         toggle_disk(disk);
       }
+      return &disk;
     }
+    return nullptr;
   }
 
   bool restart_agent() {
@@ -231,7 +236,7 @@ class GuestLifetime {
   }
 
   bool save_and_restore() {
-    stall_briefly();
+    const GuestDisk* const stalled_disk = stall_briefly();
     if (!pause_guest()) {
       return true;
     }
@@ -253,7 +258,10 @@ class GuestLifetime {
     }
     record_step("restore");
     guest_.set_paused(false);
-    return true;
+    // Only the handshake on another volume orders the writes to one that the old process lacked.
+    return std::ranges::all_of(disks_, [&](GuestDisk& disk) {
+      return disk.is_plugged || &disk == lost_disk_ || &disk == stalled_disk || toggle_disk(disk);
+    });
   }
 
   bool is_restorable(const GuestDisk& disk) const {
@@ -281,6 +289,9 @@ class GuestLifetime {
   }
 
   bool migrate_guest() {
+    if (world_.draw_boolean(0.5)) {
+      stall_briefly();
+    }
     Node& destination = get_other_host();
     std::array<GuestDisk, kVolumeCount> targets = disks_;
     Connections connections;
