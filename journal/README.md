@@ -72,6 +72,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [What a write costs the servers, and what a disk delivers](server-cost.md)
 - [A server's memory grew under overwrites](server-memory-growth.md)
 - [One guest, several volumes](several-volumes.md)
+- [Write order across a guest's volumes, with early flushes](guest-order.md)
 - [The simulator's checker and faults](simulator-design.md)
 - [Exemptions of the simulator's checks](simulator-exemptions.md)
 - [What the simulator found](simulator-findings.md)
@@ -290,7 +291,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N302: An agent restart counted as a write, and a saved guest was refused](bug-N302-restart-counted-as-write.md)
 - [N303: After a hot plug or unplug, a domain could not start with an unused volume](bug-N303-start-after-hot-plug.md)
 - [N304: A guest stayed paused after a failed save](bug-N304-failed-save.md)
-- [N222: A write waited for a saved flush of a lost attachment (partly fixed)](bug-N222-saved-flush-of-lost-attachment.md)
+- [N222: A write waited for a saved flush of a lost attachment](bug-N222-saved-flush-of-lost-attachment.md)
 - [N223: The API turned a failed detach into a success](bug-N223-api-repeats-failed-detach.md)
 - [N240: Long scrubs were repeated, and extended the scrub interval](bug-N240-long-scrubs.md)
 - [N241: A recovery that made progress timed out, and a slow salvage dropped the log tail](bug-N241-slow-recovery.md)
@@ -309,14 +310,14 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N354: A repeated clone failed after its parent's settings had changed](bug-N354-repeated-creation-refused.md)
 - [N355: A repeated attach with `migrate_from` failed after the handover](bug-N355-repeated-migration-attach.md)
 - [N317: After an agent restart, a snapshot was detached from an idle client](bug-N317-idle-snapshot-client.md)
-- [N318: The end of a migration blocked writes to another volume (partly fixed)](bug-N318-ended-migration-blocks-writes.md)
-- [N364: A probe erased the last client's dependency on an unsaved flush (partly fixed)](bug-N364-probe-erases-flush-dependency.md)
+- [N318: The end of a migration blocked writes to another volume](bug-N318-ended-migration-blocks-writes.md)
+- [N364: A probe erased the last client's dependency on an unsaved flush](bug-N364-probe-erases-flush-dependency.md)
 - [N365: An orderly reboot made a saved guest restorable although its flush was lost](bug-N365-reboot-with-unsaved-flush.md)
 - [N366: A migration that was cancelled while the source's agent restarted blocked writes](bug-N366-cancelled-migration-with-restarting-source.md)
 - [N367: A volume that was closed behind a waiting request counted as open](bug-N367-disconnect-behind-waiting-request.md)
 - [N382: Two more disconnections behind a waiting request count as open](bug-N382-disconnect-behind-waiting-flush.md)
 - [N383: A restart of the destination's agent after a cancelled migration blocks writes](bug-N383-destination-restart-after-cancellation.md)
-- [N384: Closing every connection after a migration's source failed does not end the wait (open)](bug-N384-disconnection-after-source-failure.md)
+- [N384: Closing every connection after a migration's source failed does not end the wait](bug-N384-disconnection-after-source-failure.md)
 - [N385: An exited reader of a migration's destination makes another volume count as unsaved](bug-N385-exited-reader-of-destination.md)
 - [N324: A few fast disks beside slow ones lower the write rate (open)](bug-N324-fast-disks-beside-slow-ones.md)
 - [K78: No sanitizer ran vhost-user-blk (partly fixed)](bug-K78-gaps-of-ci.md)
@@ -353,7 +354,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [K10: settings that were confirmed on an old etcd reverted](bug-K10-settings-revert.md)
 - [K11: `agent evacuate` dropped flushed writes after only the agent's process had died](bug-K11-evacuation-after-agent-crash.md)
 - [K12: Requests of another connection passed a write that waited for space](bug-K12-passed-write.md)
-- [K13: a guest that reaches two `fast` volumes through two processes (open)](bug-K13-guest-with-two-processes.md)
+- [K13: a guest that reaches two `fast` volumes through two processes](bug-K13-guest-with-two-processes.md)
 - [K14: a clone's read of intact data failed on an old etcd](bug-K14-clone-reports-data-loss.md)
 - [K15: a creation took the name of an unreachable volume (partly fixed)](bug-K15-creation-takes-a-name.md)
 - [K16: Zeros from a shrunk memory file replaced saved data](bug-K16-shrunk-memory.md)
@@ -402,7 +403,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N431: A restart of a destination broke the order of volumes that migrated from 5078e2d](bug-N431-destination-stop-with-earlier-source.md)
 - [N432: A forced detach made a volume restorable despite an unsaved flush](bug-N432-forced-detach-without-barrier.md)
 - [N433: An agent that was stopped during a resume left no barrier](bug-N433-stop-during-resume-without-barrier.md)
-- [N434: A stopped agent's barrier outlasts the use of its volume (open)](bug-N434-barrier-of-stopped-agent.md)
+- [N434: A stopped agent's barrier outlasts the use of its volume](bug-N434-barrier-of-stopped-agent.md)
 - [N435: A barrier survived a downgrade, and delayed flushes after the next upgrade](bug-N435-barrier-after-downgrade.md)
 - [N436: An evacuation took an answered challenge for a dead agent](bug-N436-evacuation-after-answered-challenge.md)
 - [N437: A repeated creation gave up before the first one](bug-N437-repeated-creation-timeout.md)
@@ -440,7 +441,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N450: Concurrent `maintenance enter` commands approved two of three servers](bug-N450-concurrent-maintenance-enter.md)
 - [N451: `firn scrub` exited with 0 for a column without members](bug-N451-scrub-of-memberless-column.md)
 - [N452: A resuming volume with a lost column cannot be detached (open)](bug-N452-resuming-volume-with-lost-column.md)
-- [N470: A destination trusts one sync of a source of 5078e2d before the switchover (narrowed)](bug-N470-barrier-with-earlier-source.md)
+- [N470: A destination trusts one sync of a source of 5078e2d before the switchover](bug-N470-barrier-with-earlier-source.md)
 - [N471: A cancelled migration paused its source until etcd returned](bug-N471-cancellation-during-barrier.md)
 - [N472: Two memberships with one version kept a rebuild from completing (partly fixed)](bug-N472-forked-membership-blocks-rebuild.md)
 - [N503: A disk that failed 1% of its reads counted as healthy](bug-N503-disk-with-read-errors.md)

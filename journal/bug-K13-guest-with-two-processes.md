@@ -1,4 +1,4 @@
-# K13: a guest that reaches two `fast` volumes through two processes (open)
+# K13: a guest that reaches two `fast` volumes through two processes
 
 **Found by** the developers (models), who had already recorded it.
 
@@ -40,3 +40,9 @@ processes by cgroup or session would cover some guests.
 
 An independent reviewer (a model) read the later attempt. Its results support discarding those two identities, but the prototype was not kept, so
 they were not repeated. The second design remains untried.
+
+## Final fix
+
+The [redesign](guest-order.md) replaced the markers and their tests. `volume attach --guest ID` relates the volumes, and those of `nbd-client` and `nbdfuse` are related by default. Volumes on several hosts, or behind other undeclared processes, remain a limit.
+
+**Test:** `test_guest_that_reaches_its_volumes_through_two_processes` and `test_volumes_of_two_nbdfuse_processes_are_one_guest`.

@@ -1,4 +1,4 @@
-# N222: A write waited for a saved flush of a lost attachment (partly fixed)
+# N222: A write waited for a saved flush of a lost attachment
 
 **Found by** an independent tester (a model), core part.
 
@@ -14,3 +14,9 @@ clear the marker, because only the lost buffer had the last acknowledged epoch. 
 **Cost.** The first flush after such a command creates the marker again.
 
 **Test.** `tests/regression/test_lost_flush_order.py::test_saved_flush_of_a_lost_attachment_blocks_no_write`. The case without `sync` is expected to fail.
+
+## Final fix
+
+The [redesign](guest-order.md) replaced the markers and their tests. A slot has the flushed and the durable epoch, so a saved flush blocks nothing.
+
+**Test:** `test_saved_flush_of_a_lost_attachment_blocks_no_write` and `GuestOrderTest.FlushThatTheRecoveryFindsIsNotLost`.

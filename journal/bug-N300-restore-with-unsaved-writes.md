@@ -52,3 +52,9 @@ not restorable; and a stop takes 8 s longer, after which a reboot shows the unwr
 **Test:** `test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable` and `test_flush_is_not_early_while_the_agent_of_another_volume_is_stopped`. In `CrossVolumeTest`: `MigrationWaitsForAVolumeThatWasClosedDuringAnAgentRestart`, `VolumeThatWasClosedDuringAnAgentRestartCountsAsUnsaved`,
 `SyncFindsTheUnsavedFlushOfAClientThatHasNotReconnected` and `RebootThatLosesTheFlushOfAConnectedClientPreventsARestore`. The `ContinuousFlushes` scenarios, `DisconnectionAfterTheHandoverLeavesNoBarrier` and
 `RebootThatSavesTheFlushOfAConnectedClientPreventsNoRestore` cover healthy guests.
+
+## Final fix
+
+The [redesign](guest-order.md) replaced the markers and their tests. A new process waits in its handshake for the flushes of the attachment's earlier clients, so the order no longer depends on the hook.
+
+**Test:** `test_new_process_waits_for_the_unsaved_flushes_of_the_previous_one`.

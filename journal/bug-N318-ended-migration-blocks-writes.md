@@ -1,4 +1,4 @@
-# N318: The end of a migration blocked writes to another volume (partly fixed)
+# N318: The end of a migration blocked writes to another volume
 
 **Found by:** Two independent testers (models): of the clients part, and of the fix of N220.
 
@@ -18,3 +18,9 @@ must not need etcd. A file that names the destination's source would tell them a
 
 **Test:** `test_end_of_a_migration_with_a_healthy_source_blocks_no_write`. Its case `return_to_source` is expected to fail.
 `CrossVolumeTest.ForcedAttachOnTheDestinationBlocksWritesOnlyAfterALoss` covers the destination's own agent.
+
+## Final fix
+
+The [redesign](guest-order.md) replaced the markers and their tests. The source is sealed when the process opens its second volume, so a process that has closed the destination owes nothing.
+
+**Test:** `test_end_of_a_migration_with_a_healthy_source_blocks_no_write[return_to_source]`.

@@ -1,4 +1,4 @@
-# N364: A probe erased the last client's dependency on an unsaved flush (partly fixed)
+# N364: A probe erased the last client's dependency on an unsaved flush
 
 **Found by:** An independent tester (a model), review of the fixes of N220, N300 and N318.
 
@@ -18,3 +18,9 @@ an earlier migration of that attachment: the destination's request has no id by 
 
 **Still open:** The cost above. To the agent, a guest that has only read is the same as a probe, so a fix needs a request by which the hook reports a boot.
 `test_guest_that_has_booted_after_a_loss_is_restorable_before_its_first_write` is expected to fail.
+
+## Final fix
+
+The [redesign](guest-order.md) replaced the markers and their tests. An attachment whose guest has lost a flush refuses a new process, and names the remedy. A guest that boots on a new attachment is restorable at once.
+
+**Test:** `test_guest_that_has_booted_after_a_loss_is_restorable_before_its_first_write`.

@@ -1,4 +1,4 @@
-# N384: Closing every connection after a migration's source failed does not end the wait (open)
+# N384: Closing every connection after a migration's source failed does not end the wait
 
 **Found by:** An independent tester (a model), review of the fixes of N364 to N367.
 
@@ -14,3 +14,9 @@ The fix of N366 completes that of N220. Both stay, because the older bug broke t
 **Cost:** None.
 
 **Test:** `test_disconnection_after_the_failure_of_the_source_ends_the_wait`, an expected failure.
+
+## Final fix
+
+The [redesign](guest-order.md) replaced the markers and their tests. A sealed source has no unsaved flush, so its failure blocks no write.
+
+**Test:** `test_disconnection_after_the_failure_of_the_source_ends_the_wait` and `GuestOrderTest.FailureOfASealedSourceBlocksNoWrite`.

@@ -10,4 +10,4 @@
 
 **Cost:** While the flushes cannot be saved, a destination with a waiting write notices a cancellation from another host up to 2 s later.
 
-**Test:** `regression/test_order_barriers.py::test_handover_completes_with_a_slow_etcd_and_continuous_flushes`.
+**Test:** `regression/test_unwritten_volume_order.py::test_handover_completes_with_a_slow_etcd_and_continuous_flushes`.

@@ -10,4 +10,4 @@
 
 **Cost:** That wait. If a healthy volume needs longer, the attachment is not restorable.
 
-**Test:** `regression/test_order_barriers.py::test_forced_detach_with_an_unsaved_flush_is_not_restorable`; `test_forced_detach_with_continuous_saved_flushes_is_restorable` covers a healthy guest.
+**Test:** `regression/test_unwritten_volume_order.py::test_forced_detach_with_an_unsaved_flush_is_not_restorable`; `test_forced_detach_with_continuous_saved_flushes_is_restorable` covers a healthy guest.

@@ -11,3 +11,5 @@
 **Cost:** That of the barrier of [N300](bug-N300-restore-with-unsaved-writes.md).
 
 **Test:** `regression/test_order_barriers.py::test_agent_that_stops_during_a_resume_leaves_a_barrier`.
+
+The [redesign](guest-order.md) removed the barrier and that test. `test_unwritten_volume_order.py` checks the stops, and `MarkerConversionTest` a leftover marker.

@@ -11,3 +11,5 @@
 **Cost:** One more directory listing per flush while a barrier exists. If the process opens the same attachment again, the old barrier counts until it closes that.
 
 **Test:** `regression/test_order_barriers.py::test_barrier_that_an_earlier_release_has_left_delays_no_flush`.
+
+The [redesign](guest-order.md) removed the barrier and that test. `test_unwritten_volume_order.py` checks the stops, and `MarkerConversionTest` a leftover marker.

@@ -1,4 +1,4 @@
-# N470: A destination trusts one sync of a source of 5078e2d before the switchover (narrowed)
+# N470: A destination trusts one sync of a source of 5078e2d before the switchover
 
 **Found by:** An independent tester (a model), review of the fixes of N430 to N435.
 
@@ -16,3 +16,9 @@ If no sync released the marker, that first write would wait until the guest writ
 **Cost:** With such a source, a barrier lasts until the process writes to another volume, or the migration ends. Meanwhile the barrier's volume counts as unsaved and cannot be handed over, and the destination repeats its request every 20 ms.
 
 **Test:** `EarlierSourceTest.BarrierKeepsTheEarlyFlushMarkerUntilAWrite`. `EarlierSourceTest.WriteToAnotherVolumeKeepsTheEarlyFlushMarkerUntilTheHandover` is an expected failure for the third trigger.
+
+## Final fix
+
+The [redesign](guest-order.md) replaced the markers and their tests. The destination refuses the second volume unless the source can be sealed, or the volume is `durable`.
+
+**Test:** `EarlierSourceTest.SecondVolumeIsRefusedInFastMode`.

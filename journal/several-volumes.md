@@ -1,5 +1,7 @@
 # One guest, several volumes
 
+[A later design](guest-order.md) has replaced this one.
+
 ## Problem
 
 In `fast` mode each volume recovers to its own prefix. A database flushes its log on one volume and then writes its data on
