@@ -216,6 +216,7 @@ def test_service_resumes_a_guest_whose_disks_have_changed_since_its_start(cluste
     wait_until(get_read_count, "the firmware reads the boot sector")
     cluster.detach_volume("volume")
     read_count = get_read_count()
+    cluster.kill_holders()
     cluster.terminate_process("agent0")
     host.run_virsh("reset", "guest")
     wait_until(lambda: "I/O error" in host.run_virsh("domstate", "--reason", "guest"), "it pauses")
