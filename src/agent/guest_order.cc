@@ -78,7 +78,7 @@ Result<void> GuestOrder::open_slot() {
   }
   slot_.set_identity(identity_);
   slot_.set_flags(slot_flags::kIncoming, is_incoming_);
-  slot_.set_flags(slot_flags::kUnsampledWrites, false);
+  slot_.set_flags(slot_flags::kUnsampledWrites | slot_flags::kUnpublished, false);
   // A rebuild of the metadata can restore an attachment.
   slot_.change_state(SlotState::Ended, SlotState::Live);
   if (!guest_id_.empty()) {
@@ -189,8 +189,8 @@ bool GuestOrder::forbids_early_flush() {
   if (slot_.get_state() != SlotState::Live || is_sealed()) {
     return true;
   }
-  constexpr uint64_t kFlags =
-      slot_flags::kSealed | slot_flags::kSealedForReboot | slot_flags::kUnsampledWrites;
+  constexpr uint64_t kFlags = slot_flags::kSealed | slot_flags::kSealedForReboot |
+                              slot_flags::kUnsampledWrites | slot_flags::kUnpublished;
   for (const Peer& peer : waiter_->get_peers()) {
     if (peer.slot.has_any_flag(kFlags) && peer.slot.get_state() == SlotState::Live) {
       if (seal_resolution_task_.empty()) {

@@ -45,6 +45,10 @@ inline constexpr uint64_t kSourceLost = 1U << 7U;  // No further save will compl
 inline constexpr uint64_t kHasGroup = 1U << 8U;
 inline constexpr uint64_t kReadOnly = 1U << 9U;   // Of a snapshot. It is related to no other slot.
 inline constexpr uint64_t kReleased = 1U << 10U;  // Its agent writes it no more, so it is reusable.
+// Converted from the markers of another agent, which may still run an earlier release and publish
+// nothing. Until that agent opens the slot, peers flush durably, and each of their writes needs a
+// save.
+inline constexpr uint64_t kUnpublished = 1U << 11U;
 }  // namespace slot_flags
 
 // The largest value of a field, which also stands for "no limit".

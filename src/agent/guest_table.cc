@@ -47,11 +47,12 @@ bool Peer::has_unsaved_epoch() const {
 }
 
 bool Peer::needs_new_saves(TimePoint now) const {
-  if (process_id.empty() || has_member_left() || !slot.has_any_flag(slot_flags::kIncoming) ||
+  if (process_id.empty() || has_member_left() ||
+      !slot.has_any_flag(slot_flags::kIncoming | slot_flags::kUnpublished) ||
       slot.get_value(SlotField::CompletedSaveCount) == kSlotValueMax) {
     return false;
   }
-  return slot.get_state() == SlotState::Ended ||
+  return slot.get_state() == SlotState::Ended || slot.has_any_flag(slot_flags::kUnpublished) ||
          (slot.has_any_flag(slot_flags::kSourceSealed) && !slot.is_source_sealed(now));
 }
 

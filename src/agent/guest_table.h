@@ -36,7 +36,8 @@ struct Peer {
   bool has_member_left() const { return epoch_max != kSlotValueMax; }
   bool has_unsaved_epoch() const;
   // Whether the process has an incoming attachment whose migration may have been cancelled. Its
-  // guest may run on the source or here, so each of its writes needs a new save.
+  // guest may run on the source or here, so each of its writes needs a new save. Likewise with
+  // slot_flags::kUnpublished.
   bool needs_new_saves(TimePoint now) const;
   bool has_unsaved_flushes(TimePoint now) const;
 };

@@ -141,6 +141,8 @@ Result<void> convert_markers(Runtime& runtime, GuestTable& table, const AgentOpt
           remove_files(runtime, set.paths);
         }
         remove_files(runtime, markers.index_paths);
+      } else if (const std::optional<GuestSlot> slot = table.find_slot(attachment_id)) {
+        slot->set_flags(slot_flags::kUnpublished, true);
       }
     }
   }

@@ -255,7 +255,7 @@ TEST_F(GuestOrderTest, ReferenceToAFreedSlotChangesNoSuccessor) {
 }
 
 // The agent is killed, and its table is replaced by the marker files of an earlier release.
-class MarkerConversionTest : public CrossVolumeTest {
+class MarkerConversionTest : public GuestOrderTest {
  protected:
   void create_file(const std::string& path) {
     ASSERT_TRUE(is_success(client.open_shared_memory("/dev/shm/firn-clients/" + path, 1)));
@@ -277,7 +277,38 @@ class MarkerConversionTest : public CrossVolumeTest {
     restart_agent();
     EXPECT_TRUE(client.get_host_ipc().list_directories("/dev/shm/firn-clients").value().empty());
   }
+
+  // As with an agent of an earlier release, the table learns no epoch of `log`.
+  void upgrade_only_data_agent() {
+    attach(log_volume, 1);
+    add_marker(log_volume, "connection");
+    add_marker(data_volume, "connection");
+    Cluster::kill_node(get_agent(0));
+    client.remove_shared_memory("/dev/shm/firn-clients/guests");
+    restart_agent();
+    connect(data_volume, client);
+    connect(log_volume, destination_client);
+  }
 };
+
+TEST_F(MarkerConversionTest, EachWriteWaitsForTheVolumeOfAnAgentThatIsNotUpgraded) {
+  upgrade_only_data_agent();
+  ASSERT_TRUE(is_success(world.run(write_counter(data_volume, 1))));
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role == Role::Server) {
+      world.get_network().block_link(get_agent(1).get_host(), node.get_host());
+    }
+  }
+  ASSERT_TRUE(has_succeeded(start(write_counter(log_volume, 1, nbd::kFlagFua))));
+  expect_connected_write_waits_for_log();
+}
+
+TEST_F(MarkerConversionTest, FlushIsDurableBesideTheVolumeOfAnAgentThatIsNotUpgraded) {
+  upgrade_only_data_agent();
+  ASSERT_TRUE(is_success(world.run(write_counter(data_volume, 1, nbd::kFlagFua))));
+  const VolumeStatus status = get_status(data_volume);
+  EXPECT_EQ(status.durable_epoch, status.acknowledged_epoch);
+}
 
 TEST_F(MarkerConversionTest, EarlyFlushMarkerDelaysWritesUntilItsVolumeHasSaved) {
   flush_log_early();
@@ -309,6 +340,13 @@ TEST_F(MarkerConversionTest, LostFlushMarkerPreventsARestore) {
   upgrade_agent();
   expect_refusal_after_loss(data_volume, add_process("other_client"));
   EXPECT_TRUE(detach_data().list_restorable_attachments().empty());
+}
+
+TEST_F(MarkerConversionTest, WriterMarkerKeepsTheExportForItsProcess) {
+  add_marker(data_volume, "writer");
+  upgrade_agent();
+  EXPECT_FALSE(world.run(open_connection(data_volume, add_process("other_client"))));
+  EXPECT_TRUE(has_succeeded(start(connect_and_write(data_volume, client))));
 }
 
 TEST_F(MarkerConversionTest, ConnectionMarkerKeepsTheExportForItsProcess) {
