@@ -39,20 +39,21 @@ the record. `spec/history.pml` shows that each of these is necessary: the token,
 restored mark, and a second read of the record. The first version of the model let all three servers write tokens, and was stopped at 3.3 GB.
 With only the server of the old image, it has 1,245,840 states.
 
-`confirm_history()` takes any quorum of servers, so one request serves four users:
+`confirm_history()` takes any quorum of servers, so one request serves five users:
 
 | User | Servers | Also |
 |---|---|---|
 | A recovery, a snapshot reader or `get_confirmed_volume()` with a silent member | Those of the responding members | |
 | The same, if etcd refuses `Status` ([N502](bug-N502-refused-etcd-status.md)) | A majority | Each must have saved the revision |
 | A project's token | One | It restores the projects' tombstones |
+| The growth of a project with a quota (N680) | One | Between the reads of the project's record and of the restored mark |
 | An attach, detach or deletion that the disks have not stored | Two | They save the event |
 
 ## Costs
 
 - With a silent member, a recovery waits for a responding member whose server cannot reach etcd, or has a hung state directory.
 - Per server: a second read per check, one watch, and a write to etcd per renewal, on average at most one per second.
-- Each request with a project's token adds a read of etcd in the API, and four reads and at most one synced file on one server.
+- Each request with a project's token adds a read of etcd in the API, and four reads and at most one synced file on one server. Each growth of a project with a quota adds the same, and a listing of the disks.
 
 ## Limits
 
@@ -60,3 +61,7 @@ A server that cannot write its state directory logs that, and confirms for a rec
 full root file system and one dead disk into an outage. The token follows a change of members by a moment, so a server that dies within
 it is as old as etcd. The controller does not ask before it replaces a missing member. That takes `lost_grace_period`, and every server
 that reaches etcd has checked by then. A server that cannot reach etcd for that long counts as not running. A salvage does not ask either.
+
+The quota's guard is in the metadata layer, which has no RPC. So each update that can add to a project passes it a `ProjectGrowthStore`.
+A confirmation before the update would miss a read that etcd's client repeats on the old copy. A project without a quota in the copy grows
+unconfirmed, and the one server may know less than another. Asking all would delay each growth by 3 s while one is silent.

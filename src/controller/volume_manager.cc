@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/threshold.h"
+#include "client/project_growth_store.h"
 #include "controller/deletion_check.h"
 #include "controller/label_publisher.h"
 #include "controller/placeholder_disk.h"
@@ -218,7 +219,8 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
     }
     return {};
   };
-  auto record = co_await update_record<VolumeRecord>(context_.metadata, request.name, mutate);
+  ProjectGrowthStore store(context_.runtime, context_.metadata, context_.rpc);
+  auto record = co_await update_record<VolumeRecord>(store, request.name, mutate);
   if (!record || (*record)->id != placed_id) {
     unused_volume_ids_.erase(placed_id);
   }

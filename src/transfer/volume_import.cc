@@ -1,6 +1,7 @@
 #include "transfer/volume_import.h"
 
 #include "base/checksum.h"
+#include "client/project_growth_store.h"
 #include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
 #include "runtime/concurrency.h"
@@ -137,7 +138,9 @@ class Import {
       }
       return {};
     };
-    co_return co_await update_volume(metadata_, options_.volume_name, begin);
+    const TransferEnvironment& environment = transfer_.get_environment();
+    ProjectGrowthStore store(environment.runtime, metadata_, environment.rpc);
+    co_return co_await update_volume(store, options_.volume_name, begin);
   }
 
   // All requests are disjoint and idempotent, so their order and their repetitions do not matter.

@@ -7,6 +7,7 @@
 #include "cli/operations/projects.h"
 #include "cli/operations/snapshots.h"
 #include "cli/operations/volume_label.h"
+#include "client/project_growth_store.h"
 #include "controller/volume_manager.h"
 #include "controller/volume_rename.h"
 #include "controller/volume_size.h"
@@ -226,7 +227,8 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
     return apply_volume_change(change, record);
   };
   FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
-  const auto record = co_await update_volume(*client.metadata, volume.name, apply_change);
+  ProjectGrowthStore store(*client.runtime, *client.metadata, *client.rpc);
+  const auto record = co_await update_volume(store, volume.name, apply_change);
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::string setting = "the setting";
   const Result<void> reloaded = co_await reload_attachment(client, *record, setting, false);
@@ -239,8 +241,9 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
 Task<Result<VolumeRecord>> change_volume_size(ClusterClient& client, VolumeRecord volume,
                                               uint64_t size_bytes, bool disconnect_clients) {
   FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
-  const auto record = co_await resize_volume(*client.metadata, volume.name, size_bytes, volume.id,
-                                             client.required_project);
+  ProjectGrowthStore store(*client.runtime, *client.metadata, *client.rpc);
+  const auto record =
+      co_await resize_volume(store, volume.name, size_bytes, volume.id, client.required_project);
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::string setting = fmt::format("size_bytes={}", size_bytes);
   const Result<void> reloaded =
