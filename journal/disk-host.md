@@ -27,5 +27,10 @@ both and the advertised host, but not the port, which depends on the number of t
 
 **Costs.** A moved disk opens 8 s later, and the other disks of its thread may wait with it. The first start after the upgrade needs etcd.
 
-**Not covered.** A previous host that is paused, or whose reads stall for over 2 s, can write until its next check. So can one that needs over 8 s to recover the disk. One that runs an earlier
-release and is `missing` does not stop. The protocol has no model in `spec/`; `DiskHostTest` runs its cases in the simulator.
+**A lease for writes.** The periodic check alone let a previous host write if it was paused, or needed over 8 s to recover the disk. Now a read of the
+superblock that names no other host permits writes for 7 s from its start (`HostGuardedFile`). The periodic check renews that lease, so a healthy write
+only reads the clock. Without a lease, a write first reads the superblock. The first readable copy decides: concurrent writes of two hosts can leave
+one name in each copy, and the periodic check accepts either.
+
+**Not covered.** A write that takes over 1 s from the check of its lease to the device (N684); only a reservation could stop it. A previous host that runs an earlier
+release and is `missing` does not stop. [`spec/disk_host.pml`](../spec/README.md#disk-host) models the protocol, and `DiskHostTest` runs its cases in the simulator.

@@ -14,7 +14,7 @@ from pathlib import Path
 
 SPEC_DIRECTORY = Path(__file__).resolve().parent
 MEMORY_LIMIT_MIB = 4096
-SEARCH_DEPTH_MAX = 1000
+SEARCH_DEPTH_MAX = 100_000
 INCOMPLETE_SEARCH_MESSAGES = ("Search not completed", "max search depth too small", "out of memory")
 
 
@@ -56,6 +56,7 @@ DATA_LOSS = "saved_data_survives"
 SCENARIOS = [
     Check("migration", "", model="migration.pml"),
     Check("history", "", model="history.pml"),
+    Check("disk_host", "", model="disk_host.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
     Check("recovery_during_absence_and_rejoin", "WITH_CONTROLLER CHANGE_COUNT=3"),
     Check("recovery_during_rejoin_of_third_member", REJOIN),
@@ -86,6 +87,14 @@ MUTATIONS = [
             ("migration_block", "guest_runs_on_one_host"),
             ("incoming_check", "guest_runs_on_one_host"),
             ("wait_for_resume", "guest_runs_on_one_host"),
+        )
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "only_current_journal_is_written",
+              "disk_host.pml")
+        for rule in (
+            "takeover_delay", "takeover_flag", "write_lease", "first_copy_rule",
+            "write_latency_bound",
         )
     ),
     create_migration_mutation("handover_pause", "source_has_stopped_answering"),

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "runtime/concurrency.h"
+#include "storage/host_guarded_file.h"
 
 namespace firn::storage {
 namespace {
@@ -19,6 +20,7 @@ struct Candidate {
   const StorageDiskOptions* options = nullptr;
   std::unique_ptr<MonitoredFile> file;
   const MonitoredFile* monitored_file = nullptr;  // Null until the file is open.
+  HostGuardedFile* guarded_file = nullptr;        // The base of `file`.
   Superblock superblock;  // `format_complete` is false for a disk that is to be formatted.
   std::unique_ptr<Disk> disk;
   Result<void> status;
@@ -43,7 +45,10 @@ Task<Result<void>> inspect_candidate(Runtime& runtime, const StorageServerOption
     candidate.obstacle = OpenObstacle::InUse;
   }
   FIRN_CO_RETURN_IF_ERROR(file);
-  candidate.file = std::make_unique<MonitoredFile>(runtime, std::move(*file));
+  auto guarded_file =
+      std::make_unique<HostGuardedFile>(runtime, std::move(*file), get_own_host(options));
+  candidate.guarded_file = guarded_file.get();
+  candidate.file = std::make_unique<MonitoredFile>(runtime, std::move(guarded_file));
   candidate.monitored_file = candidate.file.get();
   const auto superblock = co_await inspect_disk(*candidate.file, options.credentials.cluster_id);
   FIRN_CO_RETURN_IF_ERROR(superblock);
@@ -144,6 +149,7 @@ Task<Result<void>> open_candidate(Runtime& runtime, const StorageServerOptions& 
     FIRN_CO_RETURN_IF_ERROR(co_await take_over_candidate(runtime, options, candidate));
   }
   candidate.superblock.host = get_own_host(options);  // Disk::open() stores it.
+  candidate.guarded_file->require_lease();
   FIRN_CO_RETURN_IF_ERROR(co_await grow_candidate(candidate));
   auto disk = std::make_unique<Disk>(runtime, std::move(candidate.file), candidate.superblock,
                                      buffers, options);

@@ -28,7 +28,7 @@ using DiskIdCheck =
     std::function<Task<Result<void>>(const StorageDiskOptions& disk, DiskId disk_id, bool is_own)>;
 
 // A server that has a disk open stops writing within this time after another one has replaced the
-// host in its superblock, unless it is paused or its reads stall. See Disk::run_device_checks().
+// host in its superblock. See HostGuardedFile and Disk::run_device_checks().
 inline constexpr Duration kTakeoverDelay = 8s;
 
 // Fails if no empty disk may be formatted.

@@ -139,6 +139,70 @@ TEST_F(DiskHostTest, StartingHostDoesNotOpenADiskThatWasTakenOverSinceItsInspect
   EXPECT_EQ(count_writes(0), write_count);
 }
 
+TEST_F(DiskHostTest, PausedHostDoesNotWriteAfterATakeover) {
+  servers[0].process.pause();
+  start_with_disk(1);
+  world.run_for(kMoveTimeout);
+  ASSERT_TRUE(is_served(1));
+  copy_superblocks(1, 0);
+  const uint64_t write_count = count_writes(0);
+  servers[0].process.resume();
+  std::ignore = call(0, ProbeDiskRequest{servers[0].disk_id});  // May only reconnect.
+  EXPECT_FALSE(is_success(append(0, TestRecord{.extent_counter = 2})));
+  world.run_for(1min);
+  EXPECT_EQ(count_writes(0), write_count);
+}
+
+TEST_F(DiskHostTest, PausedHostWritesAgainWithoutATakeover) {
+  servers[0].process.pause();
+  world.run_for(kMoveTimeout);
+  servers[0].disk.corrupt_byte(kSuperblockOffsets[0]);
+  servers[0].process.resume();
+  ASSERT_TRUE(is_served(0));
+  EXPECT_TRUE(is_success(append(0, TestRecord{.extent_counter = 2})));
+}
+
+TEST_F(DiskHostTest, HostWithASlowRecoveryDoesNotWriteAfterATakeover) {
+  servers[0].process.kill();
+  start_with_disk(1);
+  world.run_for(kMoveTimeout);
+  ASSERT_TRUE(is_served(1));
+  set_store_available(false);
+  const uint64_t write_count = count_writes(0);
+  const uint64_t read_count = servers[0].disk.get_counters().read_count;
+  servers[0].disk.get_conditions().latency = {4s, 4s};
+  start_request(create_server(0));
+  // The inspection reads both copies, and the opening one. The fourth read is of the journal.
+  while (servers[0].disk.get_counters().read_count < read_count + 4) {
+    world.run_for(10ms);
+  }
+  copy_superblocks(1, 0);
+  world.run_for(5min);
+  EXPECT_EQ(count_writes(0), write_count);
+}
+
+TEST_F(DiskHostTest, SecondCopyOfTheSuperblockDoesNotPermitWrites) {
+  servers[0].process.pause();
+  start_with_disk(1);
+  world.run_for(kMoveTimeout);
+  ASSERT_TRUE(is_served(1));
+  const uint64_t offset = kSuperblockOffsets[0];
+  servers[0].disk.write_bytes(offset, servers[1].disk.read_bytes(offset, kBlockBytes).get_span());
+  const uint64_t write_count = count_writes(0);
+  servers[0].process.resume();
+  world.run_for(1min);
+  EXPECT_EQ(count_writes(0), write_count);
+}
+
+TEST_F(DiskHostTest, HealthyWritesAddNoReadsOfTheSuperblock) {
+  const auto count_reads = [&] { return servers[0].disk.get_counters().read_count; };
+  const uint64_t read_count = count_reads();
+  const uint64_t write_count = count_writes(0);
+  world.run_for(52s);
+  ASSERT_GE(count_writes(0), write_count + 10);
+  EXPECT_EQ(count_reads(), read_count + 10);  // One per periodic check.
+}
+
 TEST_F(DiskHostTest, DiskOfAnEarlierReleaseGainsItsHostAcrossPowerLosses) {
   servers[0].process.kill();
   const Buffer old_block = pad_to_blocks(encode_envelope(read_superblock(0)).get_span());
