@@ -64,6 +64,7 @@ struct Disk {
 
   DiskId id = 0;
   DiskHealth health;
+  CreditAccount credit{kAssumedDiskBytes};
   std::string address;  // Empty while the disk has no record.
   uint64_t address_version = 0;
   bool lost = false;
@@ -257,9 +258,9 @@ struct DiskClient::State {
     if (is_append && outcome == Outcome::Completed) {
       disk.health.previous_append_latency =
           std::exchange(disk.health.last_append_latency, now - request.disk_entry.send_time);
-      record.record_synced_append(request.disk_entry, lane.get_target_latency(), now);
-      request.server_record->record_synced_append(request.server_entry, lane.get_target_latency(),
-                                                  now);
+      const Duration target_latency = lane.get_target_latency(disk.health.device_latency);
+      record.record_synced_append(request.disk_entry, target_latency, now);
+      request.server_record->record_synced_append(request.server_entry, target_latency, now);
     } else if (is_append && outcome == Outcome::Refused) {
       record.record_refused_append(request.disk_entry, now);
     }
@@ -387,6 +388,8 @@ struct DiskClient::State {
   LaneSelector lanes;
   std::array<LaneStatistics, 2> statistics;  // By RpcLane.
   RedirectBudget redirect_budget;
+  CreditAccount link_credit{kAssumedLinkBytes};
+  uint64_t credit_holder_id = 0;                     // Until its first use.
   std::multimap<double, Condition*> window_waiters;  // By recent rate.
   RecordCache<DiskRecord> records;
   TimePoint load_deadline;
@@ -428,6 +431,21 @@ RedirectBudget& DiskClient::get_redirect_budget() {
   return state_->redirect_budget;
 }
 
+CreditAccount& DiskClient::get_disk_credit(DiskId disk_id) {
+  return state_->get_disk(disk_id).credit;
+}
+
+CreditAccount& DiskClient::get_link_credit() {
+  return state_->link_credit;
+}
+
+uint64_t DiskClient::get_credit_holder_id() {
+  while (state_->credit_holder_id == 0) {
+    state_->credit_holder_id = state_->runtime.generate_random();
+  }
+  return state_->credit_holder_id;
+}
+
 void DiskClient::claim_window(DiskId disk_id, RpcLane lane, double rate, Duration duration) {
   const TimePoint now = state_->runtime.get_time();
   state_->get_disk(disk_id).health.records[std::to_underlying(lane)].claim_window(rate, now,
@@ -460,9 +478,10 @@ Task<EncodedReply> DiskClient::call_encoded(DiskId disk_id, RpcMethod method, Bu
   co_return std::move(*slot.reply);
 }
 
-void DiskClient::set_space_state(DiskId disk_id, SpaceState space_state) {
+void DiskClient::apply_status(DiskId disk_id, const ReplicaStatus& status) {
   Disk& disk = state_->get_disk(disk_id);
-  disk.health.space_state = space_state;
+  disk.health.space_state = status.space_state;
+  disk.health.device_latency = status.device_latency_us * 1us;
   state_->start_probing(disk);
 }
 

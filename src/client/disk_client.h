@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/block_read.h"
+#include "client/credit_account.h"
 #include "client/flow_record.h"
 #include "client/lane_selector.h"
 #include "metadata/record_cache.h"
@@ -27,6 +28,7 @@ struct DiskHealth {
   uint64_t outstanding_bytes = 0;                    // Appended records plus requested blocks.
   Duration last_append_latency{};                    // 0 until an append has been synced.
   Duration previous_append_latency{};                // Of the append before that one.
+  Duration device_latency{};                         // From the latest reply.
   // From the latest reply. A background probe refreshes it while it is Full.
   SpaceState space_state = SpaceState::Normal;
   // Of the appends, reads and heartbeats. A cancelled request counts until its reply arrives.
@@ -94,7 +96,7 @@ class DiskClient {
     auto fields = decode_value<typename Request::Reply>(reply->fields.get_span());
     FIRN_CO_RETURN_IF_ERROR(fields);
     if constexpr (requires { fields->status.space_state; }) {
-      set_space_state(disk_id, fields->status.space_state);
+      apply_status(disk_id, fields->status);
     }
     Message<typename Request::Reply> message{std::move(*fields), std::move(reply->payload)};
     co_return message;
@@ -119,6 +121,11 @@ class DiskClient {
   // Likewise.
   const VolumeTraffic& get_traffic(VolumeId volume_id);
   const LaneStatistics& get_statistics(RpcLane lane) const;
+  // These two references stay valid for the lifetime of this client.
+  CreditAccount& get_disk_credit(DiskId disk_id);
+  CreditAccount& get_link_credit();
+  // See CreditGrant.
+  uint64_t get_credit_holder_id();
   // See FlowRecord::claim_window.
   void claim_window(DiskId disk_id, RpcLane lane, double rate, Duration duration);
   RedirectBudget& get_redirect_budget();
@@ -144,7 +151,7 @@ class DiskClient {
   }
   Task<Result<Message<Buffer>>> call_encoded(DiskId disk_id, RpcMethod method, Buffer body,
                                              BufferChain payload, RequestOrigin origin);
-  void set_space_state(DiskId disk_id, SpaceState space_state);
+  void apply_status(DiskId disk_id, const ReplicaStatus& status);
 
   struct State;
   std::unique_ptr<State> state_;

@@ -40,6 +40,9 @@ void FlowRecord::begin_request(Request& request, uint64_t append_bytes, TimePoin
   request.send_time = now;
   request.append_bytes = append_bytes;
   request.queued_bytes = append_bytes_;
+  if (requests_.empty()) {
+    busy_start_time_ = now;
+  }
   requests_.push_back(request);
   oldest_send_time_ = requests_.front().send_time;
 }
@@ -53,6 +56,9 @@ void FlowRecord::end_request(Request& request, TimePoint now) {
     progress_time_ = now;
   }
   request.unlink();
+  if (requests_.empty()) {
+    busy_time_ += now - busy_start_time_;
+  }
   oldest_send_time_ = requests_.empty() ? TimePoint::max() : requests_.front().send_time;
   append_bytes_ -= request.append_bytes;
 }
@@ -149,8 +155,9 @@ void LaneStatistics::record_reply(Duration latency, bool is_append, bool is_from
                kStallTimeoutMax);
 }
 
-Duration LaneStatistics::get_target_latency() const {
-  return kTargetQueueTime + (kBaseLatencyFactor * std::ranges::min(base_latencies_));
+Duration LaneStatistics::get_target_latency(Duration device_latency) const {
+  return kTargetQueueTime +
+         (kBaseLatencyFactor * std::max(std::ranges::min(base_latencies_), device_latency));
 }
 
 Duration LaneStatistics::get_slow_latency() const {

@@ -29,6 +29,10 @@ class FlowRecord {
   Duration get_silence(TimePoint now) const {
     return now - std::min(std::max(oldest_send_time_, progress_time_), now);
   }
+  // The total time for which any request has been in flight.
+  Duration get_busy_time(TimePoint now) const {
+    return busy_time_ + (requests_.empty() ? 0ns : now - busy_start_time_);
+  }
   // The longest time that a request in flight, or one of about the last second, has waited.
   Duration get_longest_wait(TimePoint now) const;
   // The latency that the appends of four consecutive round trips had at least. It is 0 once the
@@ -54,6 +58,8 @@ class FlowRecord {
   IntrusiveList<Request> requests_;  // Oldest first.
   TimePoint oldest_send_time_ = TimePoint::max();
   TimePoint progress_time_ = TimePoint::min();  // When the oldest request last ended.
+  TimePoint busy_start_time_;
+  Duration busy_time_{};  // Until `busy_start_time_`.
   uint64_t append_bytes_ = 0;
   // A fast disk multiplies it with its first reply, and a slow one gets no long queue.
   uint64_t window_bytes_ = 4 * kMiB;
@@ -74,8 +80,8 @@ class LaneStatistics {
   // `is_from_slow_disk` keeps a disk that is always slow from delaying the detection of stalls.
   void record_reply(Duration latency, bool is_append, bool is_from_slow_disk, TimePoint now);
 
-  // The latency to which windows limit the queues.
-  Duration get_target_latency() const;
+  // The latency to which windows limit the queue of a disk. See ReplicaStatus for the argument.
+  Duration get_target_latency(Duration device_latency = 0ns) const;
   // A disk that is silent for this long has stalled.
   Duration get_stall_timeout() const { return stall_timeout_; }
   // A disk or server with a persistent latency above this is slow.

@@ -164,6 +164,10 @@ struct VolumeStatus {
   // By column, and empty while `map_counting`: its extents, and the part of them that is live data.
   std::vector<uint32_t> column_extent_counts;
   std::vector<uint64_t> column_live_bytes;
+  // Operations that were acknowledged only once they were stored, for lack of credit or reserved
+  // space, and whether there was one in the last few seconds.
+  uint64_t late_acknowledgement_count = 0;
+  bool acknowledges_late = false;
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
@@ -174,7 +178,8 @@ struct VolumeStatus {
   FIRN_ADDED_FIELDS(multi_volume_client, last_write_unix_us, column_garbage_bytes,
                     backpressure_seconds, snapshot_bytes, slow_disk_ids, used_bytes,
                     recovered_write_unix_us, flush_mode, closed_volume_flushes,
-                    unreachable_disk_ids, column_extent_counts, column_live_bytes)
+                    unreachable_disk_ids, column_extent_counts, column_live_bytes,
+                    late_acknowledgement_count, acknowledges_late)
 };
 
 // Like the following agent requests, fails with ErrorCode::NotFound if the agent does not have the

@@ -78,6 +78,19 @@ struct SpaceGrant {
   FIRN_FIELDS(reserved_bytes, shared_bytes, backing_bytes, first_allowed_use)
 };
 
+// The bytes that all volumes of one agent thread may have acknowledged and not yet stored on one
+// disk. The thread identifies itself by the random `credit_holder_id` of its requests, which is 0
+// from a caller that acknowledges no writes.
+struct CreditGrant {
+  // A later reply replaces the grant. The disk counts a holder for this long after its request.
+  static constexpr Duration kLifetime = 30s;
+
+  uint64_t bytes = 0;
+  uint32_t holder_count = 1;  // Each has an equal grant.
+  FIRN_FIELDS(bytes, holder_count)
+  FIRN_ADDED_FIELDS()
+};
+
 // The field `status` of every reply to a request with a ReplicaTarget.
 struct ReplicaStatus {
   // If set, the request was rejected without effect and the other reply fields are empty.
@@ -93,8 +106,12 @@ struct ReplicaStatus {
   uint64_t incarnation = 0;  // See DiskStatus.
   // How often other members have listed this replica in that incarnation, as they do at a restart.
   uint32_t listing_count = 0;
+  std::optional<CreditGrant> credit_grant;  // Empty from an earlier release.
+  // The least time that a recent write or sync of the device took: a delay that no queue causes.
+  uint32_t device_latency_us = 0;
   FIRN_FIELDS(newer_state, space_state, space_grant)
-  FIRN_ADDED_FIELDS(is_incomplete, free_fraction, incarnation, listing_count)
+  FIRN_ADDED_FIELDS(is_incomplete, free_fraction, incarnation, listing_count, credit_grant,
+                    device_latency_us)
 };
 
 struct ReplicaReply {
@@ -181,9 +198,10 @@ struct HeartbeatRequest {
   static constexpr RpcMethod kMethod = RpcMethod::Heartbeat;
   using Reply = ReplicaReply;
   ReplicaTarget target;
-  uint32_t awaited_bytes = 0;  // The space for which a write of the sender waits.
+  uint32_t awaited_bytes = 0;     // The space for which a write of the sender waits.
+  uint64_t credit_holder_id = 0;  // See CreditGrant.
   FIRN_FIELDS(target)
-  FIRN_ADDED_FIELDS(awaited_bytes)
+  FIRN_ADDED_FIELDS(awaited_bytes, credit_holder_id)
 };
 
 struct StampedRoot {
@@ -219,8 +237,9 @@ struct FenceRequest {
   std::optional<uint64_t> writer_id;  // Empty for a caller that only reads.
   // For a salvage: a restarted disk also answers before it has compared the column.
   bool accepts_uncompared = false;
+  uint64_t credit_holder_id = 0;  // See CreditGrant.
   FIRN_FIELDS(target)
-  FIRN_ADDED_FIELDS(writer_id, accepts_uncompared)
+  FIRN_ADDED_FIELDS(writer_id, accepts_uncompared, credit_holder_id)
 };
 
 struct ListedRecord {
@@ -275,8 +294,11 @@ struct AppendRequest {
   ExtentKind kind = ExtentKind::Log;
   uint32_t first_block = 0;
   uint32_t header_bytes = 0;
-  uint32_t checksum = 0;  // Of the payload. A mismatch fails with ErrorCode::Corrupt.
+  uint32_t checksum = 0;          // Of the payload. A mismatch fails with ErrorCode::Corrupt.
+  uint64_t credit_holder_id = 0;  // See CreditGrant.
+  bool is_credited = false;       // An acknowledged write is undurable until this record is stored.
   FIRN_FIELDS(target, extent_id, nonce, kind, first_block, header_bytes, checksum)
+  FIRN_ADDED_FIELDS(credit_holder_id, is_credited)
 };
 
 // The reply's payload is the raw blocks, which the caller verifies. Served in every generation and

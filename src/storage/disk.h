@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "storage/aligned_buffer_pool.h"
+#include "storage/credit_ledger.h"
 #include "storage/damage_list.h"
 #include "storage/disk_scheduler.h"
 #include "storage/journal_replay.h"
@@ -51,10 +52,11 @@ class Disk {
   // Fails with ErrorCode::Io while the device is stalled.
   Result<void> check_progress() const { return file_->check_progress(); }
   SpaceState get_space_state() const;
-  // Sets the space fields of `status`. `column` may be null.
+  // Sets the fields on space, credit and latency of `status`. `column` may be null.
   void describe_space(Column* column, ReplicaStatus& status);
   DiskStatus get_status() const;
   DiskCounters& get_counters() { return counters_; }
+  CreditLedger& get_credits() { return credits_; }
   const ColumnMap& get_columns() const { return columns_; }
   // Fails with ErrorCode::UnknownColumn.
   Result<std::shared_ptr<Column>> find_column(ColumnId column_id) const;
@@ -98,7 +100,7 @@ class Disk {
   Task<Result<void>> append(Column& column, const AppendRequest& request, Buffer payload,
                             RecordForm form);
   Task<Result<void>> write_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
-                                  IoClass io_class, bool durable = false);
+                                  IoClass io_class, bool durable = false, bool is_credited = false);
   // `blocks` is nonempty, aligned, and ends within the slot.
   Task<Result<void>> read_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
                                  IoClass io_class);
@@ -154,6 +156,7 @@ class Disk {
   Duration discard_delay_;
   uint64_t incarnation_;
   DiskCounters counters_;
+  CreditLedger credits_;
   SlotAllocator slots_;
   IntrusiveList<Extent> open_extents_;
   ColumnMap columns_;

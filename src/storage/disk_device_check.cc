@@ -57,7 +57,10 @@ Task<> Disk::run_device_checks() {
     co_await runtime_.sleep_for(kCheckInterval);
     Result<void> result = co_await check_reads(runtime_, *file_, superblock_);
     if (result && get_health() && file_->get_time_since_write() >= kUnwrittenDurationMin) {
+      // So a disk that becomes slow, or recovers, without appends adjusts its credit too.
+      MeteredAppend measurement(runtime_, credits_.get_meter());
       result = co_await check_writes(*file_);
+      measurement.complete(kBlockBytes);
     }
     if (!result && result.error().code != ErrorCode::NoSpace) {
       journal_.fail(result.error());

@@ -113,6 +113,7 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
                          payload.size(), request.header_bytes, request.first_block,
                          superblock_.extent_blocks);
   }
+  credits_.renew_holder(request.credit_holder_id, runtime_.get_time());
   const BlockRange range{request.first_block, request.first_block + block_count};
   const SpaceUse use = get_space_use(request.kind, payload.size() > request.header_bytes);
   Buffer blocks = form == RecordForm::Framed ? payload : buffers_.allocate_blocks(block_count);
@@ -147,8 +148,12 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   const bool durable = journal_.is_durable(journal_.get_last_sequence()) &&
                        pending_append_count_ <= kDurableWriteCountMax.get() &&
                        blocks.size() <= scheduler_.get_piece_bytes(io_class);
-  Result<void> result =
-      co_await write_blocks(extent, range.begin, std::move(blocks), io_class, durable);
+  std::optional<MeteredAppend> measurement;
+  if (request.kind == ExtentKind::Log) {
+    measurement.emplace(runtime_, credits_.get_meter());
+  }
+  Result<void> result = co_await write_blocks(extent, range.begin, std::move(blocks), io_class,
+                                              durable, request.is_credited);
   // The sync must also cover all earlier appends of the extent.
   while (extent.written_end != range.begin) {
     co_await extent.write_end.wait();
@@ -165,6 +170,9 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   if (!durable || extent.stored_blocks.get_prefix_end() < range.begin) {
     FIRN_CO_RETURN_IF_ERROR(co_await journal_.sync());
   }
+  if (measurement) {
+    measurement->complete(uint64_t{block_count} * kBlockBytes);
+  }
   extent.stored_blocks.add(range);
   extent.has_unrecorded_blocks = true;
   counters_.appended_bytes += uint64_t{block_count} * kBlockBytes;
@@ -172,10 +180,10 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
 }
 
 Task<Result<void>> Disk::write_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
-                                      IoClass io_class, bool durable) {
+                                      IoClass io_class, bool durable, bool is_credited) {
   FIRN_CO_RETURN_IF_ERROR(get_health());
   const uint64_t offset = get_block_offset(extent, first_block);
-  const IoSource source{extent.column_id.volume_id, io_class};
+  const IoSource source{extent.column_id.volume_id, io_class, is_credited};
   Task<Result<void>> write = durable ? scheduler_.write_durably(source, offset, std::move(blocks))
                                      : scheduler_.write(source, offset, std::move(blocks));
   const Result<void> result = co_await write;

@@ -16,6 +16,10 @@ constexpr uint64_t kBypassWindowDivisor = 4;
 // A device is shared for this long after two users followed each other within this time.
 constexpr Duration kSharingInterval = 10s;
 constexpr uint64_t kExclusiveWindowFactor = 16;
+// Longer than the queues that the writers' windows aim at, so that fairness is the rule.
+constexpr Duration kCreditedWaitMax = 200ms;
+// After this many credited operations, another one starts, so that no volume starves.
+constexpr uint64_t kPrioritizedCountMax = 7;
 constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 48;
 
 }  // namespace
@@ -92,13 +96,35 @@ Task<Result<void>> DiskScheduler::transfer_piece(Transfer transfer, IoSource sou
   co_return co_await task;
 }
 
+bool DiskScheduler::has_overdue_operation() const {
+  return !credited_queue_.empty() &&
+         clock_.get_time() - credited_queue_.front().queue_time >= kCreditedWaitMax;
+}
+
+DiskScheduler::Operation& DiskScheduler::select_next_operation() {
+  if (!has_overdue_operation()) {
+    return *queue_.begin();
+  }
+  if (prioritized_count_ >= kPrioritizedCountMax) {
+    for (Operation& operation : queue_) {
+      if (!operation.ListHook::is_linked()) {
+        return operation;
+      }
+    }
+  }
+  return credited_queue_.front();
+}
+
 void DiskScheduler::start_queued_operations() {
   const uint64_t window_bytes = window_bytes_ * (has_short_window() ? 1 : kExclusiveWindowFactor);
-  while (!queue_.empty() &&
-         (dequeued_cost_ == 0 || dequeued_cost_ + queue_.begin()->cost <= window_bytes)) {
-    Operation& operation = *queue_.begin();
-    operation.unlink();
-    virtual_time_ = operation.start_tag;
+  while (!queue_.empty()) {
+    Operation& operation = select_next_operation();
+    if (dequeued_cost_ != 0 && dequeued_cost_ + operation.cost > window_bytes) {
+      break;
+    }
+    prioritized_count_ = operation.ListHook::is_linked() ? prioritized_count_ + 1 : 0;
+    virtual_time_ = queue_.begin()->start_tag;
+    operation.leave_queues();
     dequeued_cost_ += operation.cost;
     operation.window_cost = &dequeued_cost_;
     operation.started.notify_all();
@@ -113,9 +139,23 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
       start_tag(std::max(scheduler.virtual_time_, flow.finish_tag)) {
   const bool is_foreground = source.io_class == IoClass::Foreground;
   flow.outstanding_cost += cost;
+  // An append is stored only after the earlier ones of its extent, so those inherit its priority.
+  const auto prioritize_flow = [&] {
+    if (!source.is_credited) {
+      return;
+    }
+    for (Operation& operation : scheduler.queue_) {
+      if (operation.key == key && !operation.ListHook::is_linked()) {
+        operation.queue_time = scheduler.last_use_time_;
+        scheduler.credited_queue_.push_back(operation);
+      }
+    }
+  };
   // These have a window of their own, so that they cannot starve the queue.
   if (is_foreground && flow.outstanding_cost <= scheduler.window_bytes_ / kBypassWindowDivisor &&
-      scheduler.bypassing_cost_ + cost <= scheduler.window_bytes_) {
+      scheduler.bypassing_cost_ + cost <= scheduler.window_bytes_ &&
+      (scheduler.bypassing_cost_ == 0 || !scheduler.has_overdue_operation())) {
+    prioritize_flow();
     scheduler.bypassing_cost_ += cost;
     window_cost = &scheduler.bypassing_cost_;
     scheduler.light_load_until_ = scheduler.last_use_time_ + kSharingInterval;
@@ -126,11 +166,17 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
   }
   flow.finish_tag = start_tag + cost * (is_foreground ? 1 : kBackgroundCostFactor);
   scheduler.queue_.insert(*this);
+  prioritize_flow();
   scheduler.start_queued_operations();
 }
 
+void DiskScheduler::Operation::leave_queues() {
+  QueueHook::unlink();
+  ListHook::unlink();
+}
+
 DiskScheduler::Operation::~Operation() {
-  unlink();
+  leave_queues();
   if (window_cost != nullptr) {
     *window_cost -= cost;
   }

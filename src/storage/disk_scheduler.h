@@ -20,6 +20,8 @@ enum class IoClass : uint8_t {
 struct IoSource {
   VolumeId volume_id = 0;
   IoClass io_class = IoClass::Foreground;
+  // See AppendRequest. After a long wait, such an operation precedes those of all other volumes.
+  bool is_credited = false;
 };
 
 // Must outlive its operations, which may be cancelled. They are unordered, as those of DiskFile.
@@ -48,11 +50,12 @@ class DiskScheduler {
   };
 
   // Holds a position in the queue, and then a part of a window.
-  struct Operation : QueueHook {
+  struct Operation : QueueHook, ListHook {
     Operation(DiskScheduler& owner, IoSource source, uint64_t size);
     Operation(const Operation&) = delete;
     Operation& operator=(const Operation&) = delete;
     ~Operation();
+    void leave_queues();
     bool operator<(const Operation& other) const { return start_tag < other.start_tag; }
 
     DiskScheduler& scheduler;
@@ -60,6 +63,7 @@ class DiskScheduler {
     Flow& flow;
     uint64_t cost;
     uint64_t start_tag;
+    TimePoint queue_time;
     uint64_t* window_cost = nullptr;  // Null while queued.
     Condition started;
   };
@@ -68,6 +72,8 @@ class DiskScheduler {
   void record_user(IoSource source);
   bool is_shared() const;
   bool has_short_window() const;
+  bool has_overdue_operation() const;
+  Operation& select_next_operation();
   void start_queued_operations();
   Task<Result<void>> transfer_pieces(Transfer transfer, IoSource source, uint64_t offset,
                                      Buffer bytes);
@@ -81,7 +87,9 @@ class DiskScheduler {
   boost::intrusive::multiset<Operation, boost::intrusive::base_hook<QueueHook>,
                              boost::intrusive::constant_time_size<false>>
       queue_;
-  uint64_t virtual_time_ = 0;  // The start tag of the last operation that left the queue.
+  IntrusiveList<Operation> credited_queue_;  // The credited ones of `queue_`, oldest first.
+  uint64_t virtual_time_ = 0;       // The least start tag when an operation last left the queue.
+  uint64_t prioritized_count_ = 0;  // The credited operations that have started in a row.
   uint64_t dequeued_cost_ = 0;
   uint64_t bypassing_cost_ = 0;
   VolumeId last_user_ = 0;  // 0 stands for repair.

@@ -51,6 +51,9 @@ class DiskService {
     const RequestQueue::Reservation reservation(control_queue_, 0);
     const Result<std::shared_ptr<Column>> column = admit_request(request);
     FIRN_CO_RETURN_IF_ERROR(column);
+    if constexpr (requires { request.credit_holder_id; }) {
+      disk_->get_credits().renew_holder(request.credit_holder_id, clock_.get_time());
+    }
     typename Request::Reply reply;
     if (*column && (*column)->rejects_state(request.target.state)) {
       reply.status.newer_state = (*column)->state;

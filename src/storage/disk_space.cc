@@ -172,6 +172,9 @@ uint64_t Disk::get_granted_bytes(const Column& column) const {
 }
 
 void Disk::describe_space(Column* column, ReplicaStatus& status) {
+  const Duration device_latency = std::min(file_->get_least_write_latency(), kStallTimeout);
+  status.credit_grant = credits_.get_grant(device_latency, runtime_.get_time());
+  status.device_latency_us = device_latency / 1us;
   refresh_backing_space();
   status.space_state = get_space_state();
   if (column == nullptr || column->dropped) {

@@ -1,6 +1,11 @@
 #include "storage/monitored_file.h"
 
 namespace firn::storage {
+namespace {
+
+constexpr Duration kLatencyPeriod = 500ms;
+
+}  // namespace
 
 void MonitoredFile::begin_operation(Operation& operation) {
   operation.start_time = clock_.get_time();
@@ -10,7 +15,14 @@ void MonitoredFile::begin_operation(Operation& operation) {
 Task<Result<void>> MonitoredFile::track_operation(Task<Result<void>> task) {
   Operation operation;
   begin_operation(operation);
-  co_return co_await task;
+  Result<void> result = co_await task;
+  const TimePoint now = clock_.get_time();
+  if (now >= period_end_time_) {
+    period_end_time_ = now + kLatencyPeriod;
+    least_latencies_ = {Duration::max(), least_latencies_[0]};
+  }
+  least_latencies_[0] = std::min(least_latencies_[0], now - operation.start_time);
+  co_return result;
 }
 
 Result<void> MonitoredFile::check_progress() const {

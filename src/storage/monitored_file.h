@@ -2,6 +2,8 @@
 // written to it.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <memory>
 
 #include "runtime/runtime.h"
@@ -25,6 +27,8 @@ class MonitoredFile final : public DiskFile {
   uint64_t get_written_bytes() const { return written_bytes_; }
   const ReadErrorHistory& get_read_errors() const { return read_errors_; }
   Duration get_time_since_write() const { return clock_.get_time() - last_write_time_; }
+  // Of the writes, syncs and discards in the last two periods that had any. 0 until the second.
+  Duration get_least_write_latency() const { return std::ranges::min(least_latencies_); }
   // Whether a write() has started since the last sync() did.
   bool has_unsynced_writes() const { return has_unsynced_writes_; }
 
@@ -53,6 +57,8 @@ class MonitoredFile final : public DiskFile {
   uint64_t written_bytes_ = 0;           // Includes failed writes.
   TimePoint last_write_time_ = clock_.get_time();
   bool has_unsynced_writes_ = false;
+  std::array<Duration, 2> least_latencies_{};  // Of the current period and the previous one.
+  TimePoint period_end_time_ = TimePoint::min();
   ReadErrorHistory read_errors_;
 };
 

@@ -24,7 +24,7 @@ Admission::Admission(Access store, LogWriter& log, WriteBuffer& buffer, Maintena
                      VolumeMemory& memory)
     : store_(store), log_(log), buffer_(buffer), maintenance_(maintenance), memory_(memory) {}
 
-Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
+Task<Result<Admission::Decision>> Admission::admit(OperationPiece operation) {
   Runtime& runtime = store_.environment.runtime;
   Waiter waiter;
   waiters_.push_back(waiter);
@@ -43,19 +43,27 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
     }
     FIRN_CO_RETURN_IF_ERROR(store_.columns.check_health());
     const TimePoint now = runtime.get_time();
-    const std::optional<Obstacle> obstacle = find_obstacle(operation, now);
+    std::optional<Obstacle> obstacle = find_obstacle(operation, now);
+    // A short entry would lower the throughput for which the pacer and the credit are waiting.
+    const bool needs_send =
+        obstacle ? obstacle->retry_delay == kPollInterval : !log_.has_entry_in_flight();
+    const CreditOutcome credit =
+        obstacle ? CreditOutcome::Denied : credit_.acquire(operation.get_payload_bytes(), now);
+    if (credit == CreditOutcome::Pending) {
+      obstacle = {get_root_cause(BackpressureReason::UndurableLimit, now)};
+    }
     if (!obstacle) {
       pacer_.add_write(operation.get_payload_bytes());
       work_.add_cost(estimate_cost(operation));
-      co_return now;
+      co_return Decision{now, credit == CreditOutcome::Granted,
+                         space_.has_reserved_space(operation)};
     }
     waiter.wait_start_time = std::min(waiter.wait_start_time, now);
     waiter.reason = obstacle->reason;
     if (obstacle->reason == BackpressureReason::ClusterFull) {
-      space_requester_.request_space(log_.estimate_required_space(operation.get_payload_bytes()),
-                                     now);
+      space_.request_space(operation, now);
     }
-    if (obstacle->retry_delay == kPollInterval) {
+    if (needs_send) {
       log_.request_send();
     }
     co_await runtime.wait_for(log_.get_durable_condition(), obstacle->retry_delay);
@@ -71,11 +79,6 @@ Task<Result<TimePoint>> Admission::admit(OperationPiece operation) {
 
 bool Admission::try_admit_flush(TimePoint now) {
   return !find_obstacle({.kind = OperationKind::Flush}, now);
-}
-
-bool Admission::has_reserved_space(const OperationPiece& operation) {
-  return log_.estimate_required_space(operation.get_payload_bytes()) <=
-         get_reserved_bytes(operation);
 }
 
 std::optional<BackpressureReason> Admission::get_backpressure_reason(TimePoint now) const {
@@ -118,11 +121,10 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
   }
   // The age limit has a margin for the time between this check and the client's receipt.
   if (const std::optional<TimePoint> oldest_time = log_.get_oldest_undurable_time();
-      oldest_time &&
-      (now - *oldest_time >= options.undurable_age_max * 19 / 20 ||
-       log_.get_undurable_bytes() + payload_bytes > log_.get_undurable_bytes_max(now) ||
-       buffer_.get_committed_sequence() - buffer_.get_durable_sequence() >=
-           options.undurable_operations_max)) {
+      oldest_time && (now - *oldest_time >= options.undurable_age_max * 19 / 20 ||
+                      log_.get_undurable_bytes() + payload_bytes > options.undurable_bytes_max ||
+                      buffer_.get_committed_sequence() - buffer_.get_durable_sequence() >=
+                          options.undurable_operations_max)) {
     return get_root_cause(BackpressureReason::UndurableLimit, now);
   }
   if (operation.kind == OperationKind::Write && !memory_.admit_write(payload_bytes, now)) {
@@ -131,33 +133,8 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
   if (maintenance_.is_tail_full()) {
     return BackpressureReason::CheckpointBacklog;
   }
-  return check_space(operation, now);
-}
-
-std::optional<BackpressureReason> Admission::check_space(const OperationPiece& operation,
-                                                         TimePoint now) {
-  const bool is_write = operation.kind == OperationKind::Write;
-  const bool is_full = store_.columns.is_full();
-  if (is_write && is_full && !is_overwrite(operation)) {
-    return BackpressureReason::ClusterFull;
-  }
-  // Up to one extent keeps the log pipelined without any grant. A write beyond the reserved space
-  // waits for the whole backlog, so with a larger grant it waits here, for a part of it.
-  const uint64_t reserved_bytes = get_reserved_bytes(operation);
-  const uint64_t shared_bytes = is_full ? 0 : store_.columns.get_space_offer().shared_bytes;
-  const uint64_t required_bytes = log_.estimate_required_space(operation.get_payload_bytes());
-  const uint64_t slot_bytes = store_.extents.get_slot_bytes();
-  if (required_bytes <= (is_write ? std::max(reserved_bytes, std::min(shared_bytes, slot_bytes))
-                                  : reserved_bytes + slot_bytes)) {
-    return std::nullopt;
-  }
-  if (log_.get_oldest_undurable_time()) {
-    return get_root_cause(BackpressureReason::ReserveLimit, now);
-  }
-  if (is_write && required_bytes > reserved_bytes + shared_bytes) {
-    return BackpressureReason::ClusterFull;
-  }
-  return std::nullopt;
+  const std::optional<BackpressureReason> reason = space_.check_space(operation);
+  return reason ? std::optional(get_root_cause(*reason, now)) : std::nullopt;
 }
 
 std::optional<Admission::Obstacle> Admission::check_pace(TimePoint now) {
@@ -174,26 +151,6 @@ std::optional<Admission::Obstacle> Admission::check_pace(TimePoint now) {
 
 BackpressureReason Admission::get_root_cause(BackpressureReason limit, TimePoint now) const {
   return store_.columns.is_log_blocked(now) ? BackpressureReason::ClusterFull : limit;
-}
-
-// A write that adds data would keep its part of the reserve of a full disk for good.
-uint64_t Admission::get_reserved_bytes(const OperationPiece& operation) {
-  const ColumnSet::SpaceOffer& offer = store_.columns.get_space_offer();
-  const bool may_use_full_columns =
-      offer.overwrite_reserved_bytes > offer.reserved_bytes &&
-      (operation.kind != OperationKind::Write || is_overwrite(operation));
-  return may_use_full_columns ? offer.overwrite_reserved_bytes : offer.reserved_bytes;
-}
-
-bool Admission::is_overwrite(const OperationPiece& operation) {
-  uint64_t replaced_sector_count = 0;
-  if (store_.map.access_range(operation.sector, operation.sector_count)) {
-    store_.map.visit_range(operation.sector, operation.sector_count, [&](const MappedRange& range) {
-      const Extent& extent = store_.extents.get(range.location.extent_index);
-      replaced_sector_count += store_.extents.is_movable(extent) ? range.sector_count : 0;
-    });
-  }
-  return replaced_sector_count == operation.sector_count;
 }
 
 }  // namespace firn

@@ -1,12 +1,13 @@
-// Decides when an operation of a volume may be acknowledged. All backpressure acts here.
+// Decides when an operation of a volume enters its log. All backpressure acts here.
 #pragma once
 
 #include <optional>
 
 #include "rpc/backpressure_reason.h"
-#include "volume/columns/space_requester.h"
 #include "volume/common/write_pacer.h"
+#include "volume/log/write_credit.h"
 #include "volume/maintenance.h"
+#include "volume/space_admission.h"
 #include "volume/volume_memory.h"
 
 namespace firn {
@@ -31,19 +32,25 @@ class Admission {
     const RecordWriter& writer;
   };
 
+  // An operation is acknowledged before it is stored only if both conditions hold.
+  struct Decision {
+    TimePoint time;
+    bool has_credit = false;          // The disks are expected to store it within the age limit.
+    bool has_reserved_space = false;  // Only reserved space is certain.
+  };
+
   // Free space on disks and in the buffer's file system appears without a notification.
   static constexpr Duration kPollInterval = 20ms;
 
   Admission(Access store, LogWriter& log, WriteBuffer& buffer, Maintenance& maintenance,
             VolumeMemory& memory);
 
-  // Returns the time at which `operation` was admitted and its buffer space reserved. The caller
-  // must append it without suspending. Fails when the volume does.
-  Task<Result<TimePoint>> admit(OperationPiece operation);
-  // Like admit() for a flush, but ahead of the waiting operations.
+  // Returns when `operation` is admitted and its buffer space reserved. The caller must append it,
+  // or call cancel_admission(), without suspending. Fails when the volume does.
+  Task<Result<Decision>> admit(OperationPiece operation);
+  void cancel_admission() { credit_.release_unused(); }
+  // Like admit() for a flush, but ahead of the waiting operations, and without credit.
   bool try_admit_flush(TimePoint now);
-  // Whether the disks have reserved space for `operation` and the undurable ones before it.
-  bool has_reserved_space(const OperationPiece& operation);
 
   void set_paused(bool paused) { paused_ = paused; }
   bool is_paused() const { return paused_; }
@@ -65,13 +72,9 @@ class Admission {
   // Reserves the operation's buffer space if there is no obstacle.
   std::optional<Obstacle> find_obstacle(const OperationPiece& operation, TimePoint now);
   std::optional<BackpressureReason> check_limits(const OperationPiece& operation, TimePoint now);
-  std::optional<BackpressureReason> check_space(const OperationPiece& operation, TimePoint now);
   std::optional<Obstacle> check_pace(TimePoint now);
   // A limit on the undurable data is only a symptom while the log waits for space.
   BackpressureReason get_root_cause(BackpressureReason limit, TimePoint now) const;
-  uint64_t get_reserved_bytes(const OperationPiece& operation);
-  // Whether the write turns as much stored data into garbage as it adds.
-  bool is_overwrite(const OperationPiece& operation);
 
   Access store_;
   LogWriter& log_;
@@ -81,7 +84,8 @@ class Admission {
   IntrusiveList<Waiter> waiters_;  // In arrival order.
   WorkQueue work_{*store_.environment.work_group, WorkClass::Write};
   WritePacer pacer_;
-  SpaceRequester space_requester_{store_.columns};
+  SpaceAdmission space_{store_.columns, store_.extents, store_.map, log_};
+  WriteCredit credit_{store_.environment, store_.columns, log_};
   bool paused_ = false;
 };
 

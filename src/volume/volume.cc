@@ -159,7 +159,7 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
     if (buffered.piece.sequence > watermark.sequence) {
       logged_write_unix_us = buffered.piece.sector_count == 0 ? logged_write_unix_us : 0;
       last_write_ = {.sequence = buffered.piece.sequence, .epoch = buffered.piece.epoch};
-      log_->append(std::move(buffered), expired_time);
+      log_->append(std::move(buffered), expired_time, /*has_credit=*/true);
     }
   }
   if (initial_write_unix_us_ == 0) {
@@ -242,20 +242,22 @@ Task<Result<void>> Volume::submit(Operation& operation) {
                                .sector_count = static_cast<uint32_t>(operation.size / kSectorBytes),
                                .kind = operation.kind,
                                .ends_epoch = operation.flush};
-    const Result<TimePoint> admission_time = co_await admission_->admit(piece);
-    if (!admission_time) {
-      co_return record_refusal(forward_error(admission_time));
+    const Result<Admission::Decision> decision = co_await admission_->admit(piece);
+    if (!decision) {
+      co_return record_refusal(forward_error(decision));
     }
-    // Only reserved space is certain, so any other operation is acknowledged once it is stored.
-    must_drain |= !admission_->has_reserved_space(piece);
-    // So is a write that the disks may not save within the age limit.
-    must_drain |= piece.get_payload_bytes() > log_->get_undurable_bytes_max(*admission_time);
-    if (!append_operation(piece, std::exchange(operation.payload, {}), *admission_time,
+    if (!append_operation(piece, std::exchange(operation.payload, {}), *decision,
                           operation.connection_id)) {
+      admission_->cancel_admission();
       co_return make_error(ErrorCode::Closed, "the connection has failed: offset={} size={}",
                            operation.offset, operation.size);
     }
     operation.is_buffered = true;
+    if (!must_drain && !(decision->has_credit && decision->has_reserved_space)) {
+      must_drain = true;
+      late_acknowledgements_.record_operation(log_->get_appended_position().watermark.sequence,
+                                              decision->time);
+    }
     if (operation.flush && !must_drain && early_flush_handler_ &&
         last_write_.sequence > log_->get_durable_position().watermark.sequence) {
       must_drain = !early_flush_handler_(last_write_.epoch);
@@ -287,8 +289,8 @@ bool Volume::has_queries() {
   return std::ranges::any_of(requests_, &ActiveRequest::is_query);
 }
 
-bool Volume::append_operation(OperationPiece operation, WritePayload payload, TimePoint now,
-                              ConnectionId connection_id) {
+bool Volume::append_operation(OperationPiece operation, WritePayload payload,
+                              const Admission::Decision& decision, ConnectionId connection_id) {
   const Watermark& previous = log_->get_appended_position().watermark;
   operation.sequence = previous.sequence + 1;
   operation.epoch = previous.epoch + 1;
@@ -301,10 +303,10 @@ bool Volume::append_operation(OperationPiece operation, WritePayload payload, Ti
     return false;
   }
   for (BufferedPiece& buffered : pieces) {
-    log_->append(std::move(buffered), now);
+    log_->append(std::move(buffered), decision.time, decision.has_credit);
   }
   if (operation.sector_count != 0) {
-    last_write_time_ = now;
+    last_write_time_ = decision.time;
     last_write_ = {.sequence = operation.sequence, .epoch = operation.epoch};
   }
   if (!unreadable_ranges_.empty()) {
@@ -325,7 +327,7 @@ Task<Result<void>> Volume::sync(std::optional<uint64_t> sync_id) {
     }
     const TimePoint now = runtime_.get_time();
     if (admission_->try_admit_flush(now)) {
-      append_operation({.kind = OperationKind::Flush, .ends_epoch = true}, {}, now);
+      append_operation({.kind = OperationKind::Flush, .ends_epoch = true}, {}, {.time = now});
       if (sync_id) {
         recent_sync_ids_.push_front(*sync_id);
         recent_sync_ids_.resize(std::min(recent_sync_ids_.size(), kRecentSyncCountMax));
@@ -510,7 +512,7 @@ VolumeStatus Volume::get_status() const {
       .acknowledged_epoch = log_->get_appended_position().watermark.epoch,
       .durable_epoch = log_->get_durable_position().watermark.epoch,
       .undurable_bytes = log_->get_undurable_bytes(),
-      .durability_lag_seconds = to_seconds(log_->get_durability_lag(now)),
+      .durability_lag_seconds = to_seconds(log_->get_acknowledged_lag(now)),
       .live_bytes = store_.map.get_live_bytes(),
       .stored_bytes = store_.extents.get_stored_bytes(),
       .unreadable_ranges = unreadable_ranges_,
@@ -542,6 +544,9 @@ VolumeStatus Volume::get_status() const {
   } else if ((!requests_.empty() || log_->get_oldest_undurable_time()) &&
              monitor_->get_lease_outage_duration(now) >= kReportedLeaseOutageMin) {
     status.backpressure_reason = get_reason_name(BackpressureReason::LeaseExpired);
+  } else if (late_acknowledgements_.is_waiting(log_->get_durable_position().watermark.sequence)) {
+    status.backpressure_reason = get_reason_name(BackpressureReason::UndurableLimit);
+    status.backpressure_seconds = to_seconds(log_->get_durability_lag(now));
   }
   for (uint32_t index = 0; index < store_.columns.size(); ++index) {
     const auto& write_set = store_.columns.get_write_set(index);
@@ -551,6 +556,9 @@ VolumeStatus Volume::get_status() const {
     status.whole_column_count +=
         write_set.size() >= 3 && std::ranges::none_of(write_set, is_silent) ? 1 : 0;
   }
+  status.late_acknowledgement_count = late_acknowledgements_.get_count();
+  status.acknowledges_late =
+      late_acknowledgements_.is_recent(log_->get_durable_position().watermark.sequence, now);
   status.unreachable_disk_ids = list_unreachable_disks(store_, now);
   status.snapshot_bytes = store_.extents.get_retained_space().charged_bytes;
   if (!status.map_counting) {

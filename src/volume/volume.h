@@ -9,6 +9,7 @@
 #include "rpc/control_messages.h"
 #include "volume/admission.h"
 #include "volume/columns/column_monitor.h"
+#include "volume/log/late_acknowledgements.h"
 #include "volume/log/volume_reader.h"
 #include "volume/maintenance.h"
 #include "volume/snapshot/snapshot_manager.h"
@@ -128,7 +129,8 @@ class Volume final : public BlockDevice {
   Task<Result<void>> run_operation(Operation operation);
   Result<void> record_refusal(Result<void> result);
   // Returns false, and has no effect, if the connection may not commit.
-  bool append_operation(OperationPiece operation, WritePayload payload, TimePoint now,
+  bool append_operation(OperationPiece operation, WritePayload payload,
+                        const Admission::Decision& decision,
                         ConnectionId connection_id = kSoleConnectionId);
   void apply_pause();
   Task<> run_temporary_pause();
@@ -156,6 +158,7 @@ class Volume final : public BlockDevice {
   RequestStatistics reads_;
   RequestStatistics writes_;
   RequestStatistics flushes_;
+  LateAcknowledgements late_acknowledgements_;
   uint64_t zeroed_bytes_ = 0;
   std::vector<ByteRange> unreadable_ranges_;
   std::deque<uint64_t> recent_sync_ids_;

@@ -158,8 +158,9 @@ void add_attachment_metrics(MetricSet& metrics, const Labels& labels, const Volu
   metrics.add_histogram("volume_save_duration_seconds",
                         "Time from the acknowledgement of an operation until it is saved.", labels,
                         summarize_lag(status));
-  metrics.add_gauge("volume_durability_lag_seconds", "Age of the oldest undurable operation.",
-                    labels, status.durability_lag_seconds);
+  metrics.add_gauge("volume_durability_lag_seconds",
+                    "Age of the oldest acknowledged, undurable operation.", labels,
+                    status.durability_lag_seconds);
   metrics.add_gauge("volume_undurable_bytes", "Acknowledged and not yet saved.", labels,
                     status.undurable_bytes);
   metrics.add_gauge("volume_memory_bytes", "Agent memory of the block map and the write buffer.",
@@ -167,6 +168,9 @@ void add_attachment_metrics(MetricSet& metrics, const Labels& labels, const Volu
   metrics.add_counter("volume_appended_bytes_total",
                       "Written to one replica, with cleaning and checkpoints.", labels,
                       status.appended_bytes);
+  metrics.add_counter("volume_late_acknowledgements_total",
+                      "Operations that waited until they were stored, for lack of credit or space.",
+                      labels, status.late_acknowledgement_count);
   metrics.add_counter("volume_redirects_total", "Records sent again to another column.", labels,
                       status.redirect_count);
   metrics.add_counter("volume_hedged_reads_total", "Reads sent to a further replica.", labels,

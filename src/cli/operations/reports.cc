@@ -68,6 +68,8 @@ Json describe_status(const VolumeStatus& status, uint64_t used_bytes) {
       {"used_bytes", used_bytes},
       {"stored_bytes", status.stored_bytes},
       {"backpressure_reason", status.backpressure_reason},
+      {"acknowledges_late", status.acknowledges_late},
+      {"late_acknowledgement_count", status.late_acknowledgement_count},
       {"throttled_seconds", status.throttled_seconds},
       {"connection_count", status.connection_count},
       {"multi_volume_client", status.multi_volume_client},

@@ -122,6 +122,15 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
   if (can_store_log && !has_free_space && unusable_start_time_) {
     start_restore_if_due(*unusable_start_time_, now);
   }
+  if (now >= next_restore_time_) {
+    std::vector<uint32_t> working_columns = usable_columns;
+    working_columns.insert(working_columns.end(), stalled_columns.begin(), stalled_columns.end());
+    if (auto slow_members = bottlenecks_.find_slow_members(working_columns, now);
+        !slow_members.empty()) {
+      next_restore_time_ = TimePoint::max();
+      tasks_.spawn(exclude_slow_members(std::move(slow_members)));
+    }
+  }
   if (can_store_log) {
     outage_start_time_.reset();
   } else if (!outage_start_time_) {
@@ -339,6 +348,18 @@ Task<> ColumnMonitor::restore_columns(TimePoint now) {
     co_await columns_.refresh_memberships();
   }
   next_restore_time_ = environment_.runtime.get_time() + retry_interval;
+}
+
+// The controller lets such a member rejoin after a delay that doubles each time.
+Task<> ColumnMonitor::exclude_slow_members(std::vector<SilentMembers> slow_members) {
+  co_await remove_unsafe_absences(environment_.runtime, columns_, slow_members);
+  if (!slow_members.empty()) {
+    spdlog::warn("volume id {}: server {} is far slower than its peers; marking its members absent",
+                 format_id(columns_.get_column_id(0).volume_id),
+                 get_server_name(slow_members.front().disk_ids.front()));
+    co_await columns_.mark_absent(std::move(slow_members));
+  }
+  next_restore_time_ = environment_.runtime.get_time();
 }
 
 }  // namespace firn

@@ -1,10 +1,12 @@
 // Keeps a writer's columns usable: renews the lease, probes columns that have failed, and marks
-// silent members absent when no column with free space is left.
+// silent members absent when no column with free space is left, and members that are far slower
+// than their peers.
 #pragma once
 
 #include <optional>
 #include <set>
 
+#include "volume/columns/bottleneck_detector.h"
 #include "volume/columns/column_set.h"
 
 namespace firn {
@@ -33,9 +35,11 @@ class ColumnMonitor {
   std::set<DiskId> find_failed_disks(TimePoint now) const;
   void start_restore_if_due(TimePoint start_time, TimePoint now);
   Task<> restore_columns(TimePoint now);
+  Task<> exclude_slow_members(std::vector<SilentMembers> slow_members);
 
   VolumeEnvironment environment_;
   ColumnSet& columns_;
+  BottleneckDetector bottlenecks_{columns_};
   uint32_t heartbeat_column_ = 0;
   size_t probe_position_ = 0;
   TimePoint next_heartbeat_time_ = TimePoint::min();

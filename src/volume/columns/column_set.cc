@@ -449,7 +449,8 @@ void ColumnSet::set_membership(uint32_t index, const ColumnMembership& membershi
   const std::vector<Replica> previous_write_set = std::exchange(column.write_set, {});
   for (const ColumnMember& member : membership.members) {
     if (member.is_in_write_set()) {
-      column.write_set.push_back({member.disk_id, &environment_.disks.get_health(member.disk_id)});
+      column.write_set.push_back({member.disk_id, &environment_.disks.get_health(member.disk_id),
+                                  &environment_.disks.get_disk_credit(member.disk_id)});
     }
   }
   for (const Replica& previous : previous_write_set) {
@@ -524,6 +525,7 @@ void ColumnSet::record_error(uint32_t index, DiskId disk_id, const Error& error)
 
 Result<void> ColumnSet::record_reply(uint32_t index, DiskId disk_id, const ReplicaStatus& status) {
   if (Replica* replica = find_replica(index, disk_id)) {
+    replica->credit->set_grant(status.credit_grant, environment_.runtime.get_time());
     // Only the share of the reserve is specific to a column, and some columns get few replies.
     const bool has_disk_changed = replica->free_fraction != status.free_fraction;
     for (uint32_t other_index = 0; other_index < size() && has_disk_changed; ++other_index) {

@@ -46,6 +46,7 @@ class ColumnSet {
   struct Replica {
     DiskId disk_id = 0;
     const DiskHealth* health = nullptr;
+    CreditAccount* credit = nullptr;
     std::optional<ErrorCode> last_error;  // Until a request succeeds after `retry_time`.
     TimePoint retry_time = TimePoint::min();
     SpaceGrant space_grant;   // From the latest reply.
@@ -96,6 +97,10 @@ class ColumnSet {
     request.target = {disk_id, get_column_id(index), {generation_, get_membership(index)}};
     if constexpr (requires { request.accepts_uncompared; }) {
       request.accepts_uncompared = accepts_uncompared_members_;
+    }
+    if constexpr (requires { request.credit_holder_id; }) {
+      request.credit_holder_id =
+          role_ == ColumnRole::Writer ? environment_.disks.get_credit_holder_id() : 0;
     }
     auto reply =
         co_await environment_.disks.call_with_payload(std::move(request), std::move(payload));

@@ -17,6 +17,9 @@ constexpr int kRelayTimeoutsPerDeadline = 3;
 // The interval doubles with each failed retry, so that one late payload has little effect.
 constexpr Duration kLinkRetryIntervalMin = 50ms;
 constexpr Duration kLinkRetryIntervalMax = 5s;
+// A relay whose payload has not arrived after this time is avoided for kSlowRelayDuration.
+constexpr Duration kSlowRelayDelay = 100ms;
+constexpr Duration kSlowRelayDuration = 10s;
 
 }  // namespace
 
@@ -28,8 +31,12 @@ Task<Result<void>> Replicator::append(uint32_t column_index, AppendRequest reque
   const uint64_t record_bytes = get_total_size(payload);
   outstanding_bytes_ += record_bytes;
   const absl::Cleanup subtract_bytes = [&] { outstanding_bytes_ -= record_bytes; };
-  Transfer transfer{column_index, columns_.get_membership(column_index).version, request, payload,
-                    select_relay(column_index)};
+  Transfer transfer{column_index,
+                    columns_.get_membership(column_index).version,
+                    request,
+                    payload,
+                    select_relay(column_index),
+                    environment_.runtime.get_time()};
   // A plain append would overtake a predecessor whose payload is still at the relay.
   if (!transfer.relay_id && !has_unfinished_predecessor(request)) {
     co_return co_await columns_.call_write_set(column_index, request, payload);
@@ -45,7 +52,8 @@ Task<Result<void>> Replicator::append(uint32_t column_index, AppendRequest reque
   co_return result;
 }
 
-// Members take turns, except those that recently failed to reach another member.
+// Members take turns, except those that recently failed to reach another member, and if possible
+// those that recently kept the others waiting for a payload.
 std::optional<DiskId> Replicator::select_relay(uint32_t column_index) {
   const VolumeOptions& options = environment_.options;
   const uint64_t backlog_bytes_min = flush_mode_ == FlushMode::Durable
@@ -59,6 +67,16 @@ std::optional<DiskId> Replicator::select_relay(uint32_t column_index) {
     return std::nullopt;
   }
   const TimePoint now = environment_.runtime.get_time();
+  // If the agent's own link is the limit, every relay gets its payloads late.
+  const auto is_only_slow_member = [&](DiskId relay_id) {
+    return !slow_relay_end_times_.empty() &&
+           std::ranges::all_of(write_set, [&](const ColumnSet::Replica& member) {
+             const auto slow = slow_relay_end_times_.find(member.disk_id);
+             const bool is_slow = slow != slow_relay_end_times_.end() && now < slow->second;
+             return is_slow == (member.disk_id == relay_id);
+           });
+  };
+  std::optional<DiskId> slow_relay_id;
   for (size_t count = 0; count < write_set.size(); ++count) {
     const DiskId relay_id =
         write_set[next_relay_indexes_[column_index]++ % write_set.size()].disk_id;
@@ -67,10 +85,13 @@ std::optional<DiskId> Replicator::select_relay(uint32_t column_index) {
       return link != failed_links_.end() && now < link->second.retry_time;
     };
     if (std::ranges::none_of(write_set, is_link_broken)) {
-      return relay_id;
+      if (!is_only_slow_member(relay_id)) {
+        return relay_id;
+      }
+      slow_relay_id = relay_id;
     }
   }
-  return std::nullopt;
+  return slow_relay_id;
 }
 
 bool Replicator::has_unfinished_predecessor(const AppendRequest& request) const {
@@ -113,6 +134,11 @@ Task<Result<void>> Replicator::append_to_member(Transfer& transfer, DiskId disk_
     if (columns_.get_membership(transfer.column_index).version != transfer.membership_version) {
       co_return make_error(ErrorCode::Conflict, "column {} changed during a relayed append",
                            transfer.column_index);
+    }
+    if (const TimePoint now = environment_.runtime.get_time();
+        reply->progress == AppendProgress::PayloadMissing && transfer.relay_id &&
+        !transfer.relay_reply_time && now - transfer.start_time >= kSlowRelayDelay) {
+      slow_relay_end_times_[*transfer.relay_id] = now + kSlowRelayDuration;
     }
     request.relay.forwards_payload = false;
     sends_payload =

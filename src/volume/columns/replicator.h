@@ -35,6 +35,7 @@ class Replicator {
     const AppendRequest& request;
     const BufferChain& payload;
     std::optional<DiskId> relay_id;  // If empty, every member gets the payload from the writer.
+    TimePoint start_time;
     std::optional<TimePoint> relay_reply_time;
     Result<void> failure;  // The first error of any member.
   };
@@ -55,6 +56,7 @@ class Replicator {
   FlushMode flush_mode_ = FlushMode::Fast;
   std::vector<uint32_t> next_relay_indexes_;                      // By column.
   std::map<std::pair<DiskId, DiskId>, FailedLink> failed_links_;  // By relay and follower.
+  std::map<DiskId, TimePoint> slow_relay_end_times_;
   // The extent and first block of each unfinished append that uses RelayAppend.
   std::set<std::pair<ExtentId, uint32_t>> unfinished_positions_;
   uint64_t outstanding_bytes_ = 0;

@@ -15,6 +15,9 @@ inline constexpr Duration kLeaseDuration = 2s;
 // Covers a clock rate difference of up to 10% between two hosts.
 inline constexpr Duration kLeaseMargin = 200ms;
 
+// The default and the maximum of VolumeOptions::undurable_age_max.
+inline constexpr Duration kUndurableAgeMax = 2s;
+
 // A writer whose extent or checkpoint counter has this value stores nothing more in its generation.
 // The values above it are a margin for appends that had already selected their column.
 inline constexpr uint32_t kStampCounterMax = std::numeric_limits<uint32_t>::max() - 255;
@@ -52,9 +55,7 @@ enum class ReplicationMode : uint8_t {
 struct VolumeOptions {
   // Bounds on acknowledged, undurable data. `undurable_bytes_max` is at least the largest write.
   uint64_t undurable_bytes_max = 256'000'000;
-  // The bound until the disks have shown that they save more within the age limit.
-  uint64_t initial_undurable_bytes_max = 8'000'000;
-  Duration undurable_age_max = 2s;
+  Duration undurable_age_max = kUndurableAgeMax;
   uint64_t undurable_operations_max = 131'072;
   // The write buffer's allocation unit: a multiple of 4096, at least 8192.
   uint64_t buffer_segment_bytes = 1 * kMiB;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "base/checksum.h"
@@ -15,6 +16,20 @@ constexpr uint64_t kOpenColdExtentCount = 4;
 constexpr Duration kColumnPollIntervalMin = 200us;
 constexpr Duration kColumnPollIntervalMax = 20ms;
 constexpr Duration kRedirectPollInterval = 5ms;
+constexpr Duration kCopyDelayMax = 500ms;
+// A closed window may mean that the other column has the same slow member.
+constexpr Duration kClosedWindowWaitMin = 1s;
+// Credited entries pass the windows, and could keep them closed for good. While an entry without
+// credit has waited this long for one, the thread's volumes get no further credit.
+constexpr Duration kUncreditedWaitMax = 500ms;
+constexpr uint64_t kBlockingCreditBytes = kTiB;
+// Longer than it usually takes to mark a failed member absent.
+constexpr Duration kStalledColumnDelay = 250ms;
+// A volume that appends fewer bytes per second cannot store the credit of an idle disk in time.
+constexpr double kStarvedRateMax = 3e6;
+// The fractions of the age limit after which its entries, and those of any other, pass the windows.
+constexpr double kStarvedAgeFraction = 0.2;
+constexpr double kUrgentAgeFraction = 0.55;
 // After this many deadlines, a record is redirected even without a budget or a stall: servers may
 // keep dropping its relayed payload.
 constexpr int kCopyDeadlineCountMax = 8;
@@ -29,6 +44,21 @@ constexpr double kPriceFactorMax = 1.15;
 constexpr double kPriceFreeFractionOffset = 0.01;
 // One for the map, one for cold records, and one that has just been filled.
 constexpr size_t kPackedOpenExtentCountMax = 3;
+
+// Whether other volumes of the thread have requests outstanding at the disks of `columns`.
+bool has_competitor(DiskClient& disks, const ColumnSet& columns) {
+  std::map<DiskId, uint64_t> disk_bytes;
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    for (const ColumnSet::Replica& replica : columns.get_write_set(index)) {
+      disk_bytes[replica.disk_id] = replica.health->outstanding_bytes;
+    }
+  }
+  uint64_t total_bytes = 0;
+  for (const auto& [disk_id, bytes] : disk_bytes) {
+    total_bytes += bytes;
+  }
+  return total_bytes > disks.get_traffic(columns.get_column_id(0).volume_id).outstanding_bytes;
+}
 
 // Whether a full column can still store three copies of a record in an open extent.
 bool lacks_only_slots(const ColumnSet& columns, uint32_t column_index) {
@@ -62,7 +92,11 @@ Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
     if (attempts.destinations.empty()) {
       column_index = co_await wait_for_column(record, position, attempts);
     } else {
-      co_await environment_.runtime.wait_for(attempts.finished, columns_.get_deadline());
+      // At the onset of an overload every column looks stalled in turn, and more copies add load.
+      const auto count = std::ssize(attempts.destinations);
+      const Duration deadline = columns_.get_deadline();
+      const Duration delay = std::max(deadline, std::min(deadline * count * count, kCopyDelayMax));
+      co_await environment_.runtime.wait_for(attempts.finished, delay);
       if (!attempts.first_stored) {
         column_index = co_await wait_for_redirect(record, position, attempts);
       }
@@ -90,7 +124,8 @@ Task<std::optional<uint32_t>> RecordWriter::wait_for_redirect(const OutgoingReco
     if (time_until_stall <= 0ns || is_overdue) {
       columns_.report_unusable_column();
       const std::optional<Selection> selection = select_column(record, position, attempts);
-      if (selection && selection->window == WindowState::Closed && !is_overdue) {
+      if (selection && selection->window == WindowState::Closed &&
+          (!is_overdue || runtime.get_time() - start_time < kClosedWindowWaitMin)) {
         // The watermark waits for this record, so it precedes all first copies.
         co_await environment_.disks.wait_for_window(-1, kRedirectPollInterval);
         continue;
@@ -165,6 +200,50 @@ uint32_t RecordWriter::get_free_bytes(const OutgoingRecord& record, uint64_t pos
                                    ? get_free_blocks(selection->column_index, get_stream(record))
                                    : extents_.get_extent_blocks();
   return free_blocks * kBlockDataBytes / kSectorBytes * kSectorBytes;
+}
+
+// An equal share of the windows may be too little for the credit that a volume took while it was
+// alone.
+bool RecordWriter::is_log_urgent(TimePoint now) const {
+  if (!credited_backlog_time_) {
+    return false;
+  }
+  const double age_fraction = to_seconds(now - *credited_backlog_time_) /
+                              to_seconds(environment_.options.undurable_age_max);
+  const bool is_starved = append_rate_.get_rate(now) < kStarvedRateMax;
+  return age_fraction >= (is_starved ? kStarvedAgeFraction : kUrgentAgeFraction) &&
+         has_competitor(environment_.disks, columns_);
+}
+
+// All disks look stalled at the onset of an overload, and while they serve the credited appends of
+// other agents. An entry that waited for their replies would lose that time. If only some members
+// have stalled, it first waits for their absence.
+std::optional<uint32_t> RecordWriter::select_stalled_column(const OutgoingRecord& record,
+                                                            uint64_t position, TimePoint now) {
+  if (record.kind != ExtentKind::Log || !credited_backlog_time_ || !columns_.check_health() ||
+      columns_.is_generation_exhausted()) {
+    return std::nullopt;
+  }
+  const bool is_overdue = now - *credited_backlog_time_ >= kStalledColumnDelay &&
+                          has_competitor(environment_.disks, columns_);
+  const auto is_stalled = [&](const ColumnSet::Replica& replica) {
+    return columns_.is_stalled(*replica.health, now);
+  };
+  const auto accepts_appends = [](const ColumnSet::Replica& replica) {
+    return replica.is_operational() && !replica.last_error;
+  };
+  for (uint32_t step = 0; step < columns_.size(); ++step) {
+    const uint32_t index = layout_.get_column(position, step);
+    const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(index);
+    if (write_set.size() >= 2 && std::ranges::all_of(write_set, accepts_appends) &&
+        columns_.get_free_fraction(index) > 0 &&
+        (is_overdue ? get_window_state(index, now) != WindowState::AtCapacity
+                    : get_window_state(index, now) == WindowState::Open &&
+                          std::ranges::all_of(write_set, is_stalled))) {
+      return index;
+    }
+  }
+  return std::nullopt;
 }
 
 RecordWriter::WindowState RecordWriter::get_window_state(uint32_t column_index,
@@ -301,19 +380,38 @@ bool RecordWriter::can_extend(const OpenExtent& open, Destination destination,
 // Records wait in order, and only the first one polls.
 Task<uint32_t> RecordWriter::wait_for_column(const OutgoingRecord& record, uint64_t position,
                                              const Attempts& attempts) {
+  const TimePoint start_time = environment_.runtime.get_time();
   const Semaphore::Permit permit =
       co_await column_queues_[std::to_underlying(record.kind)].acquire();
+  CreditAccount& link_credit = environment_.disks.get_link_credit();
+  uint64_t blocking_bytes = 0;
+  const absl::Cleanup unblock_credit = [&] { link_credit.release(blocking_bytes); };
   bool has_reported = false;
   for (Duration interval = kColumnPollIntervalMin;;
        interval = std::min(interval * 5 / 4, kColumnPollIntervalMax)) {
     const std::optional<Selection> selection = select_column(record, position, attempts);
-    if (selection && selection->window == WindowState::Open) {
+    // The credits bound the urgent bytes, and the disks serve them before those that fill the
+    // window.
+    const bool ignores_window =
+        record.kind == ExtentKind::Log && is_log_urgent(environment_.runtime.get_time());
+    if (selection &&
+        selection->window <= (ignores_window ? WindowState::Closed : WindowState::Open)) {
       co_return selection->column_index;
     }
     if (!selection && !std::exchange(has_reported, true)) {
       columns_.report_unusable_column();
     }
     const TimePoint now = environment_.runtime.get_time();
+    const bool is_starved = selection && record.kind == ExtentKind::Log &&
+                            !credited_backlog_time_ && now - start_time >= kUncreditedWaitMax &&
+                            has_competitor(environment_.disks, columns_);
+    link_credit.release(blocking_bytes);
+    blocking_bytes = is_starved ? kBlockingCreditBytes : 0;
+    link_credit.acquire(blocking_bytes);
+    if (const auto index =
+            selection ? std::nullopt : select_stalled_column(record, position, now)) {
+      co_return *index;
+    }
     const double rate = append_rate_.get_rate(now);
     if (selection && selection->window == WindowState::Closed) {
       for (const ColumnSet::Replica& replica : columns_.get_write_set(selection->column_index)) {
@@ -449,8 +547,14 @@ Task<> RecordWriter::append_copy(const OutgoingRecord& record, uint32_t column_i
   request.extent_id = extents_.get(extent_index).id;
   request.nonce = extents_.get(extent_index).nonce;
   request.first_block = blocks.first_block;
+  std::optional<MeteredAppend> measurement;
   if (record.kind == ExtentKind::Log) {
     extents_.extend_entry_end_index(extent_index, record.entry_index + 1);
+    request.is_credited = credited_backlog_time_.has_value();
+    measurement.emplace(environment_.runtime, environment_.disks.get_link_credit().get_meter());
+    for (const ColumnSet::Replica& replica : columns_.get_write_set(column_index)) {
+      measurement->add_meter(replica.credit->get_meter());
+    }
   }
   attempts.destinations.push_back(destination);
 
@@ -468,6 +572,9 @@ Task<> RecordWriter::append_copy(const OutgoingRecord& record, uint32_t column_i
     extents_.abandon(extent_index);
     attempts.destinations.erase(std::ranges::find(attempts.destinations, destination));
   } else {
+    if (measurement) {
+      measurement->complete(uint64_t{block_count} * kBlockBytes);
+    }
     columns_.record_append_latency(environment_.runtime.get_time() - send_time);
     extents_.extend_stored_blocks(extent_index, request.first_block + block_count);
     if (!attempts.first_stored) {

@@ -51,6 +51,9 @@ class RecordWriter {
   Task<StoredRecord> write_record(OutgoingRecord record);
   // Stores `bytes`, at most get_payload_bytes_max(), as a record without a header.
   Task<StoredRecord> write_bytes(ExtentKind kind, Buffer bytes, ColdTier tier = ColdTier::Young);
+  // The append time of the oldest undurable operation, while an acknowledged one is undurable. Log
+  // entries then have priority over those of other volumes, once they have waited long.
+  void set_credited_backlog_time(std::optional<TimePoint> time) { credited_backlog_time_ = time; }
   // The time that this thread spends on checksumming and sending a record of `size` bytes.
   static Duration estimate_cost(uint32_t size) { return 10us + (size * 3 / 4 * 1ns); }
 
@@ -117,6 +120,9 @@ class RecordWriter {
   Duration get_time_until_stall(const Attempts& attempts) const;
   Task<std::optional<uint32_t>> wait_for_redirect(const OutgoingRecord& record, uint64_t position,
                                                   Attempts& attempts);
+  bool is_log_urgent(TimePoint now) const;
+  std::optional<uint32_t> select_stalled_column(const OutgoingRecord& record, uint64_t position,
+                                                TimePoint now);
   WindowState get_window_state(uint32_t column_index, TimePoint now) const;
   bool should_avoid_for_latency(uint32_t column_index, TimePoint now);
   double get_space_price(uint32_t column_index) const;
@@ -152,6 +158,7 @@ class RecordWriter {
   Layout layout_;
   ColumnBalance balance_;
   DecayingRate append_rate_{250ms};
+  std::optional<TimePoint> credited_backlog_time_;
   uint32_t payload_bytes_max_;
   std::vector<std::array<std::optional<OpenExtent>, kStreamCount>> open_extents_;  // By column.
   std::vector<uint32_t> normal_append_counts_;  // By column: those in flight in RpcLane::Normal.

@@ -1,6 +1,7 @@
 #include "volume/log/drain_meter.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 namespace firn {
@@ -15,10 +16,10 @@ constexpr double kDrainRateMin = 2e6;
 constexpr Duration kTargetTime = 200ms;
 // Volumes behind one queue see the same delay, at which only equal rates meet all their targets.
 constexpr double kTargetExtraBytes = 4e6;
+// Below this rate the extra bytes shrink, so that the backlog stays within the credit.
+constexpr double kFullExtraBytesRateMin = 10e6;
 // An excess backlog shrinks gradually, so that no write takes much longer than the others.
 constexpr double kRateFractionMin = 0.8;
-// Caches and queues absorb a few bytes faster than the disks store many.
-constexpr double kExtrapolationFactorMax = 8;
 
 }  // namespace
 
@@ -35,21 +36,11 @@ void DrainMeter::record_stored_entry(const Reading& start, uint64_t payload_byte
   event_time_ = now;
   reading_.drain_time += has_backlog ? interval : std::min(interval, kIntervalMax);
   reading_.stored_bytes += payload_bytes;
-  stored_byte_rate_.add_amount(payload_bytes, now);
-  busy_time_rate_.add_amount(interval / 1ns, now);
   if (const std::optional<double> rate = measure_rate(start);
       rate || now - recent_rate_time_ > kRecentRateLifetime) {
     recent_rate_ = rate;
     recent_rate_time_ = now;
   }
-}
-
-uint64_t DrainMeter::estimate_storable_bytes(Duration time, TimePoint now, bool is_draining) const {
-  const TimePoint estimate_time = is_draining ? event_time_ : now;
-  const double byte_rate = stored_byte_rate_.get_rate(estimate_time);
-  const double busy_fraction = busy_time_rate_.get_rate(estimate_time) / (1s / 1ns);
-  return static_cast<uint64_t>(to_seconds(time) * byte_rate /
-                               std::max(busy_fraction, 1 / kExtrapolationFactorMax));
 }
 
 std::optional<double> DrainMeter::measure_rate(const Reading& start) const {
@@ -64,7 +55,9 @@ std::optional<double> DrainMeter::measure_rate(const Reading& start) const {
 double DrainMeter::get_write_rate_limit(const Reading& start, uint64_t backlog_bytes) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
   const double drain_rate = measure_rate(start).value_or(recent_rate_.value_or(kUnlimited));
-  const double target_bytes = (drain_rate * to_seconds(kTargetTime)) + kTargetExtraBytes;
+  const double extra_bytes =
+      kTargetExtraBytes * std::sqrt(std::min(drain_rate / kFullExtraBytesRateMin, 1.0));
+  const double target_bytes = (drain_rate * to_seconds(kTargetTime)) + extra_bytes;
   const double fill = static_cast<double>(backlog_bytes) / target_bytes;
   return 2 * fill <= 1 ? kUnlimited : drain_rate * std::max(1 / fill, kRateFractionMin);
 }

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "base/units.h"
-#include "volume/common/decaying_rate.h"
 
 namespace firn {
 
@@ -27,8 +26,6 @@ class DrainMeter {
 
   // In bytes per second, or infinite.
   double get_write_rate_limit(const Reading& start, uint64_t backlog_bytes) const;
-  // The bytes that the recent entries show to be storable within `time`. A stall does not lower it.
-  uint64_t estimate_storable_bytes(Duration time, TimePoint now, bool is_draining) const;
 
  private:
   std::optional<double> measure_rate(const Reading& start) const;
@@ -38,9 +35,6 @@ class DrainMeter {
   // The latest measurement. Without it, an overloaded log that has emptied would fill at once.
   std::optional<double> recent_rate_;
   TimePoint recent_rate_time_;
-  // Of the stored bytes, and of the nanoseconds with an entry in flight.
-  DecayingRate stored_byte_rate_{1s};
-  DecayingRate busy_time_rate_{1s};
 };
 
 }  // namespace firn

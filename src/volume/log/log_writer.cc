@@ -17,6 +17,9 @@ constexpr Duration kPacedEntryDelayMax = 20ms;
 // entry delays, and so share sends and wake-ups (journal/work-scheduler.md).
 constexpr double kLightWriteRateMax = 4e6;
 constexpr int kLightEntryPeriodFactor = 4;
+// An entry of this size has only the usual delay. It may start a burst, whose credit grows once it
+// is stored.
+constexpr uint64_t kBurstEntryBytes = 256 * kKiB;
 
 // Replay costs time per piece as well as per byte.
 uint64_t get_replay_cost(const OperationPiece& piece) {
@@ -46,7 +49,7 @@ LogWriter::LogWriter(Access store, WriteBuffer& buffer, LogPosition durable_posi
   tasks_.spawn(run_entry_timer());
 }
 
-void LogWriter::append(BufferedPiece buffered, TimePoint acknowledgement_time) {
+void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_credit) {
   const size_t payload_bytes = buffered.payload.size();
   const auto estimate_entry_bytes = [&] {
     return kEnvelopeHeaderBytes + sizeof(EntryHeader) + open_payload_bytes_ + payload_bytes +
@@ -61,27 +64,40 @@ void LogWriter::append(BufferedPiece buffered, TimePoint acknowledgement_time) {
     const uint64_t free_bytes = store_.writer.get_free_log_bytes(appended_.entry_index);
     open_extent_bytes_ = estimate_entry_bytes() <= free_bytes ? free_bytes : UINT64_MAX;
     const std::chrono::duration<double> fill_time(kPacedEntryBytes / get_write_rate_limit());
-    open_entry_deadline_ =
-        acknowledgement_time +
-        std::max(store_.environment.options.entry_delay,
-                 std::min(std::chrono::ceil<Duration>(fill_time), kPacedEntryDelayMax));
+    open_entry_deadline_ = append_time + std::max(store_.environment.options.entry_delay,
+                                                  std::min(std::chrono::ceil<Duration>(fill_time),
+                                                           kPacedEntryDelayMax));
     if (const Duration period = kLightEntryPeriodFactor * store_.environment.options.entry_delay;
-        period > 0ns && current_write_rate_.get_rate(acknowledgement_time) < kLightWriteRateMax) {
+        period > 0ns && current_write_rate_.get_rate(append_time) < kLightWriteRateMax) {
       open_entry_deadline_ = get_next_tick(open_entry_deadline_, period);
     }
     open_entry_changed_.notify_all();
   }
   open_payload_bytes_ += payload_bytes;
+  if (has_credit) {
+    if (credited_bytes_ == 0) {
+      store_.writer.set_credited_backlog_time(pieces_.empty() ? append_time
+                                                              : pieces_.front().append_time);
+    }
+    credited_bytes_ = estimate_log_bytes(payload_bytes);
+  }
   undurable_bytes_ += payload_bytes;
-  last_append_time_ = acknowledgement_time;
+  last_append_time_ = append_time;
   if (buffered.piece.ends_operation && buffered.piece.sector_count != 0) {
-    last_write_time_ = acknowledgement_time;
+    last_write_time_ = append_time;
   }
   advance_position(appended_, buffered.piece);
-  pieces_.push_back({std::move(buffered), acknowledgement_time, appended_.entry_index});
+  pieces_.push_back({std::move(buffered), append_time, has_credit, appended_.entry_index});
   if (open_payload_bytes_ >= entry_bytes_max_ ||
       open_piece_count_ >= entry_bytes_max_ / kPayloadBytesPerPiece) {
     send_open_entry();
+  } else if (open_payload_bytes_ >= kBurstEntryBytes) {
+    const TimePoint deadline = pieces_[pieces_.size() - open_piece_count_].append_time +
+                               store_.environment.options.entry_delay;
+    if (deadline < open_entry_deadline_) {
+      open_entry_deadline_ = deadline;
+      open_entry_changed_.notify_all();
+    }
   }
 }
 
@@ -102,7 +118,12 @@ uint64_t LogWriter::estimate_required_space(uint64_t payload_bytes) const {
 }
 
 std::optional<TimePoint> LogWriter::get_oldest_undurable_time() const {
-  return pieces_.empty() ? std::nullopt : std::optional(pieces_.front().acknowledgement_time);
+  return pieces_.empty() ? std::nullopt : std::optional(pieces_.front().append_time);
+}
+
+Duration LogWriter::get_acknowledged_lag(TimePoint now) const {
+  const auto oldest = std::ranges::find(pieces_, true, &PendingPiece::has_credit);
+  return oldest == pieces_.end() ? 0ns : now - oldest->append_time;
 }
 
 bool LogWriter::is_idle() const {
@@ -115,14 +136,6 @@ double LogWriter::get_write_rate_limit() const {
                                                ? entries_[located_entry_count_].send_reading
                                                : drain_meter_.get_reading(),
                                            undurable_bytes_);
-}
-
-uint64_t LogWriter::get_undurable_bytes_max(TimePoint now) const {
-  const VolumeOptions& options = store_.environment.options;
-  const uint64_t storable_bytes = drain_meter_.estimate_storable_bytes(
-      options.undurable_age_max / 2, now, located_entry_count_ < entries_.size());
-  return std::min(options.undurable_bytes_max,
-                  std::max(options.initial_undurable_bytes_max, storable_bytes));
 }
 
 // Indexing on demand costs a workload without reads nothing.
@@ -224,7 +237,10 @@ void LogWriter::advance_watermark() {
       pending.location = location;
       location.offset += pending.buffered.payload.size();
       if (pending.buffered.piece.ends_operation) {
-        lag_histogram_.record_lag(now - pending.acknowledgement_time);
+        latest_lag_ = now - pending.append_time;
+        if (pending.has_credit) {
+          lag_histogram_.record_lag(latest_lag_);
+        }
         apply_first_operation();
       }
     }
@@ -236,6 +252,8 @@ void LogWriter::advance_watermark() {
     --located_entry_count_;
   }
   if (durable_.watermark.sequence != previous_sequence) {
+    store_.writer.set_credited_backlog_time(credited_bytes_ > 0 ? get_oldest_undurable_time()
+                                                                : std::nullopt);
     durable_advanced_.notify_all();
   }
 }
@@ -251,6 +269,8 @@ void LogWriter::apply_first_operation() {
       --indexed_piece_count_;
     }
     undurable_bytes_ -= pending.buffered.payload.size();
+    credited_bytes_ -=
+        std::min(credited_bytes_, pending.buffered.payload.size() + sizeof(OperationPiece));
     advance_position(durable_, piece);
     pieces_.pop_front();
   }

@@ -46,8 +46,9 @@ class LogWriter {
   // The next operation follows `durable_position`.
   LogWriter(Access store, WriteBuffer& buffer, LogPosition durable_position);
 
-  // Takes the pieces of whole operations in order. Never blocks.
-  void append(BufferedPiece buffered, TimePoint acknowledgement_time);
+  // Takes the pieces of whole operations in order. Never blocks. An operation without credit is not
+  // acknowledged before it is durable.
+  void append(BufferedPiece buffered, TimePoint append_time, bool has_credit);
   // Sends the open entry after the operations that are ready now have been added to it.
   void request_send();
 
@@ -63,14 +64,25 @@ class LogWriter {
   // Like get_durable_position(), but covering every appended operation.
   const LogPosition& get_appended_position() const { return appended_; }
   uint64_t get_undurable_bytes() const { return undurable_bytes_; }
+  // The size of the undurable operations in their entries, with one more of `payload_bytes`.
+  uint64_t estimate_log_bytes(uint64_t payload_bytes) const {
+    return undurable_bytes_ + payload_bytes + ((pieces_.size() + 1) * sizeof(OperationPiece));
+  }
+  // Likewise for the undurable operations up to the last one with credit.
+  uint64_t get_credited_bytes() const { return credited_bytes_; }
   // An upper bound of the disk space that the undurable operations need after appending one more
   // with `payload_bytes`.
   uint64_t estimate_required_space(uint64_t payload_bytes) const;
+  bool has_entry_in_flight() const { return located_entry_count_ < entries_.size(); }
   // Empty if every operation is durable.
   std::optional<TimePoint> get_oldest_undurable_time() const;
   Duration get_durability_lag(TimePoint now) const {
     return now - get_oldest_undurable_time().value_or(now);
   }
+  // Like get_durability_lag(), but only of the operations with credit.
+  Duration get_acknowledged_lag(TimePoint now) const;
+  // From the append of the latest durable operation until it became durable.
+  Duration get_latest_lag() const { return latest_lag_; }
   TimePoint get_last_append_time() const { return last_append_time_; }
   // Whether operations arrive so often that background work would delay them.
   bool is_busy() const { return store_.environment.runtime.get_time() - last_append_time_ < 5ms; }
@@ -81,8 +93,7 @@ class LogWriter {
   double get_current_write_rate(TimePoint now) const { return current_write_rate_.get_rate(now); }
   // In payload bytes per second: the rate that keeps the undurable data short. May be infinite.
   double get_write_rate_limit() const;
-  // The undurable bytes that the disks can be expected to save well within the age limit.
-  uint64_t get_undurable_bytes_max(TimePoint now) const;
+  // Of the operations with credit.
   const LagHistogram& get_lag_histogram() const { return lag_histogram_; }
   // Notified when the durable position advances.
   Condition& get_durable_condition() { return durable_advanced_; }
@@ -92,7 +103,8 @@ class LogWriter {
  private:
   struct PendingPiece {
     BufferedPiece buffered;
-    TimePoint acknowledgement_time;
+    TimePoint append_time;
+    bool has_credit = false;
     uint64_t entry_index = 0;
     Location location;  // Set when its entry and all earlier ones are stored.
   };
@@ -117,6 +129,8 @@ class LogWriter {
   LogPosition durable_;
   LogPosition appended_;
   uint64_t undurable_bytes_ = 0;
+  uint64_t credited_bytes_ = 0;
+  Duration latest_lag_{};
   TimePoint last_append_time_;
   TimePoint creation_time_ = last_append_time_;
   TimePoint last_write_time_ = TimePoint::min();

@@ -260,9 +260,15 @@ void AttachmentHistory::check_loss_bounds() {
     const Record& record = records_[index];
     if (record.acknowledged_time && record.sector_count != 0) {
       lost_bytes += record.tag == 0 ? 0 : record.sector_count * kSectorBytes;
-      oldest_time = oldest_time.value_or(*record.acknowledged_time);
+      oldest_time = std::min(oldest_time.value_or(Duration::max()), *record.acknowledged_time);
       age = record.sent_time - *oldest_time;
     }
+  }
+  if (failure_time_ && recovered_count_ &&
+      report_.evaluate_check("P3_age", *failure_time_ - oldest_time.value_or(*failure_time_) >
+                                           limits_.undurable_age_max)) {
+    report_.add_violation("P3: attachment={:x} lost a write that was {:g} s old on working disks",
+                          id_, to_seconds(*failure_time_ - *oldest_time));
   }
   if (lost_bytes > limits_.undurable_bytes_max || age > limits_.undurable_age_max) {
     report_.add_violation(

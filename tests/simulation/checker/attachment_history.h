@@ -67,6 +67,9 @@ class AttachmentHistory {
   void record_acknowledged_epoch(size_t applied_count, uint64_t epoch);
   void record_durable_epoch(uint64_t epoch);
   uint64_t get_durable_epoch() const { return durable_epoch_; }
+  // The agent's host has just failed, and the disks have kept working since the attach. So no lost
+  // operation may have been acknowledged longer ago than the age limit.
+  void record_host_failure_with_working_disks() { failure_time_ = report_.get_time(); }
   void record_successor_start();
   // For the destination and the source of a handover that was undone. What was saved stays saved.
   void record_revocation();
@@ -121,6 +124,7 @@ class AttachmentHistory {
   uint64_t durable_epoch_ = 0;
   std::optional<size_t> first_refused_index_;
   std::optional<size_t> recovered_count_;
+  std::optional<Duration> failure_time_;  // Only with working disks.
   std::optional<Duration> successor_start_time_;
   std::optional<Duration> first_write_time_;  // Of the acknowledgement, which follows a handover.
 };

@@ -12,6 +12,7 @@
 #include "simulation/random/random_options.h"
 #include "simulation/random/rebalancing_check.h"
 #include "simulation/random/replica_invariant.h"
+#include "simulation/random/slow_disk_seed.h"
 #include "simulation/random/snapshot_workload.h"
 #include "simulation/sim/simulated_log.h"
 
@@ -26,6 +27,7 @@ constexpr Duration kWatchDelayMax = 5s;
 constexpr Duration kConvergenceCheckDuration = 4s;
 constexpr uint64_t kFirstDefaultExtentSeed = 1'000'000'000'000;
 constexpr uint64_t kSnapshotSeedInterval = 3;
+constexpr uint64_t kSlowDiskSeedInterval = 20;
 
 class RandomRun {
  public:
@@ -357,9 +359,7 @@ class RandomRun {
   TaskScope tasks_;
 };
 
-}  // namespace
-
-RunResult run_seed(uint64_t seed, spdlog::level::level_enum log_level) {
+RunResult run_faults(uint64_t seed, spdlog::level::level_enum log_level) {
   World world(seed);
   const SimulatedLog log(world, log_level);
   RandomOptions options = draw_options(world, seed >= kFirstDefaultExtentSeed);
@@ -377,6 +377,16 @@ RunResult run_seed(uint64_t seed, spdlog::level::level_enum log_level) {
   report.increment_counter("simulation.events", world.get_event_count());
   report.increment_counter("simulation.milliseconds", world.get_elapsed_time() / 1ms);
   return {report.get_violations(), report.get_counters(), world.get_trace_digest()};
+}
+
+}  // namespace
+
+RunResult run_seed(uint64_t seed, spdlog::level::level_enum log_level) {
+  RunResult result = run_faults(seed, log_level);
+  if (result.violations.empty() && seed % kSlowDiskSeedInterval == 0) {
+    run_slow_disk_seed(seed, log_level, result);
+  }
+  return result;
 }
 
 }  // namespace firn::sim

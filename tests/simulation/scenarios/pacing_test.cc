@@ -234,7 +234,7 @@ TEST(MixedDiskLatencyTest, FastDisksDoNotLowerTheWriteRate) {
   const uint64_t uniform_bytes = measure_written_bytes(6);
   const uint64_t mixed_bytes = measure_written_bytes(4);
   ASSERT_GT(mixed_bytes, 0);
-  expect_known_bug("N324", [&] { EXPECT_GE(mixed_bytes, uniform_bytes / 2); }, /*is_strict=*/false);
+  EXPECT_GE(mixed_bytes, uniform_bytes / 2);
 }
 
 TEST(SlowLinkTest, OneServerOfThreeKeepsNoWriteUnsavedBeyondTheAgeLimit) {
@@ -249,8 +249,59 @@ TEST(SlowLinkTest, OneServerOfThreeKeepsNoWriteUnsavedBeyondTheAgeLimit) {
   scenario.world.get_network().set_receive_rate(scenario.get_server(0).get_host(), 3'750'000);
   scenario.world.run_for(30s);
   const double lag_max = get_status(scenario.world, scenario.guest).durability_lag_max_seconds;
-  expect_known_bug("N420", [&] { EXPECT_LT(lag_max, 2); }, /*is_strict=*/false);
+  EXPECT_LT(lag_max, 2);
 }
+
+class BottleneckTest : public testing::TestWithParam<ReplicationMode> {
+ protected:
+  static ClusterOptions get_cluster_options() {
+    ClusterOptions options = get_options(3);
+    options.volume.replication = GetParam();
+    return options;
+  }
+  void set_receive_rate(size_t server_index, uint64_t bytes_per_second) {
+    scenario_.world.get_network().set_receive_rate(scenario_.get_server(server_index).get_host(),
+                                                   bytes_per_second);
+  }
+  // Offers 10 MB/s, and returns the achieved rate.
+  double measure_write_rate(Duration duration) {
+    const uint64_t initial_bytes = get_status(scenario_.world, scenario_.guest).written_bytes;
+    TaskScope writer;
+    writer.spawn(submit_writes(scenario_.cluster, scenario_.guest, {1e7, 16, 64}));
+    scenario_.world.run_for(duration);
+    const uint64_t bytes = get_status(scenario_.world, scenario_.guest).written_bytes;
+    return static_cast<double>(bytes - initial_bytes) / to_seconds(duration);
+  }
+
+  Scenario scenario_{get_cluster_options(), kVolumeBytes};
+};
+
+TEST_P(BottleneckTest, IsMarkedAbsentWithABackoffAndReturnsWhenItIsFast) {
+  measure_write_rate(1s);
+  set_receive_rate(0, 2'000'000);
+  measure_write_rate(30s);
+  const uint32_t version = scenario_.volume.read_record().columns.front().version;
+  EXPECT_GE(measure_write_rate(30s), 6e6);
+  EXPECT_LE(scenario_.volume.read_record().columns.front().version, version + 8);
+  EXPECT_LT(get_status(scenario_.world, scenario_.guest).durability_lag_max_seconds, 2);
+  set_receive_rate(0, 0);
+  EXPECT_TRUE(scenario_.wait_until_repaired());
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, BottleneckTest,
+                         testing::Values(ReplicationMode::FanOut, ReplicationMode::Relay));
+
+class SimilarPeersTest : public BottleneckTest {};
+
+TEST_P(SimilarPeersTest, AMemberStaysIfItIsOnlySlightlySlowerThanItsPeers) {
+  for (size_t index = 0; index < 3; ++index) {
+    set_receive_rate(index, index == 0 ? 3'000'000 : 5'000'000);
+  }
+  EXPECT_LT(measure_write_rate(20s), 4e6);
+  EXPECT_EQ(scenario_.volume.read_record().columns.front().version, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, SimilarPeersTest, testing::Values(ReplicationMode::FanOut));
 
 class SlowBurstTest : public testing::Test {
  protected:
@@ -272,8 +323,7 @@ TEST_F(SlowBurstTest, IsPacedFromItsStart) {
   ASSERT_TRUE(is_success(scenario_.world.run(scenario_.guest.sync_volume())));
   EXPECT_LT(to_seconds(scenario_.guest.take_latency_max()), 2);
   const double lag_max = get_status(scenario_.world, scenario_.guest).durability_lag_max_seconds;
-  EXPECT_LT(lag_max, 4);
-  expect_known_bug("K52", [&] { EXPECT_LT(lag_max, 2); }, /*is_strict=*/false);
+  EXPECT_LT(lag_max, 2);
 }
 
 TEST_F(SlowBurstTest, ALargeWriteIsSavedWithinTheAgeLimitOfItsAcknowledgement) {

@@ -60,6 +60,12 @@ struct RelayScenario : Scenario {
 
 TEST(RelayTest, AgentSendsOneCopyAndMembersShareTheForwarding) {
   RelayScenario scenario(get_options(3));
+  // Members take turns by entry, and those of the first burst differ in size while its credit
+  // grows.
+  for (int count = 0; count < 72; ++count) {
+    scenario.submit_records(1);
+    ASSERT_TRUE(is_success(scenario.wait_until_saved()));
+  }
   const double record_bytes = scenario.get_status().appended_bytes;
   EXPECT_EQ(scenario.get_status().relayed_bytes, record_bytes);
   EXPECT_NEAR(scenario.get_sent_bytes(scenario.get_agent(0)) / record_bytes, 1, 0.05);

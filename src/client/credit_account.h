@@ -1,0 +1,40 @@
+// The credit of one agent thread at one disk, or at its own link: the bytes that its volumes may
+// together have acknowledged and not yet stored there.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "client/throughput_meter.h"
+#include "rpc/storage_messages.h"
+
+namespace firn {
+
+// What the link of a thread is assumed to carry within kCreditHorizon, in payload bytes.
+inline constexpr uint64_t kAssumedLinkBytes = 12 * kMiB;
+
+class CreditAccount {
+ public:
+  explicit CreditAccount(uint64_t assumed_bytes) : assumed_bytes_(assumed_bytes) {}
+
+  // An empty `grant` is from a server that grants no credit, and leaves the meter as the limit.
+  void set_grant(const std::optional<CreditGrant>& grant, TimePoint now);
+  uint32_t get_holder_count() const { return std::max(grant_.holder_count, 1U); }
+  // Of this thread's log entries. It includes the network, which the disk's grant does not.
+  ThroughputMeter& get_meter() { return meter_; }
+
+  // The bytes that a volume may add to its `held_bytes`. A part of the unused credit always remains
+  // for volumes that hold less.
+  uint64_t get_available_bytes(uint64_t held_bytes, TimePoint now) const;
+  void acquire(uint64_t bytes) { used_bytes_ += bytes; }
+  void release(uint64_t bytes) { used_bytes_ -= bytes; }
+
+ private:
+  uint64_t assumed_bytes_;
+  CreditGrant grant_{.bytes = UINT64_MAX};
+  TimePoint grant_expiry_time_ = TimePoint::max();
+  ThroughputMeter meter_;
+  uint64_t used_bytes_ = 0;  // May exceed a limit that has fallen.
+};
+
+}  // namespace firn

@@ -1,0 +1,73 @@
+// Estimates how many bytes a disk or a link can store in time, from the appends that it has stored.
+// journal/credits.md derives the rules.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+#include <limits>
+
+#include "base/units.h"
+#include "runtime/clock.h"
+
+namespace firn {
+
+// The time within which all credited bytes are expected to be stored. The rest of the age limit of
+// 2 s covers the latency of an append, and errors of the estimate.
+inline constexpr Duration kCreditHorizon = 800ms;
+// What a disk is assumed to store within kCreditHorizon unless it has shown otherwise. It covers
+// the first round trip of a burst.
+inline constexpr uint64_t kAssumedDiskBytes = 2 * kMiB;
+
+class ThroughputMeter {
+ public:
+  // Each call is followed by one of cancel_append() and complete_append().
+  void begin_append(TimePoint now);
+  // For an append that has failed or was cancelled.
+  void cancel_append(TimePoint now);
+  void complete_append(uint64_t bytes, Duration latency, TimePoint now);
+
+  // The bytes that can be stored within kCreditHorizon. The estimate falls while appends are
+  // outstanding and none completes. Without recent appends it returns to `assumed_bytes`, or to the
+  // lower amount that slow appends have shown.
+  uint64_t estimate_storable_bytes(uint64_t assumed_bytes, TimePoint now) const;
+
+ private:
+  // Sums with exponentially decaying weights.
+  struct Totals {
+    double stored_bytes = 0;
+    double busy_seconds = 0;
+
+    double get_storable_bytes() const;
+  };
+
+  Totals get_totals(TimePoint now) const;
+  void update_totals(TimePoint now);
+
+  Totals totals_;
+  TimePoint update_time_;
+  uint32_t outstanding_count_ = 0;
+  double assumed_bytes_max_ = std::numeric_limits<double>::infinity();
+  TimePoint timely_append_time_ = TimePoint::min();
+  bool has_excessive_latency_ = false;
+};
+
+// One outstanding append in several meters. Destroying it before complete() cancels the append.
+class MeteredAppend {
+ public:
+  MeteredAppend(const Clock& clock, ThroughputMeter& meter);
+  MeteredAppend(const MeteredAppend&) = delete;
+  MeteredAppend& operator=(const MeteredAppend&) = delete;
+  ~MeteredAppend();
+
+  // Call it before the first suspension.
+  void add_meter(ThroughputMeter& meter);
+  void complete(uint64_t bytes);
+
+ private:
+  const Clock& clock_;
+  TimePoint start_time_;
+  absl::InlinedVector<ThroughputMeter*, 5> meters_;
+};
+
+}  // namespace firn

@@ -1,0 +1,134 @@
+#include "volume/log/write_credit.h"
+
+#include <algorithm>
+
+namespace firn {
+namespace {
+
+// While credit is plentiful, a volume takes this much at once, so that most writes only compare two
+// numbers.
+constexpr uint64_t kBatchBytes = 256 * kKiB;
+constexpr uint64_t kBatchShareDivisor = 16;
+// An attempt that fails visits every column.
+constexpr Duration kRetryInterval = 1ms;
+constexpr Duration kUnqueuedLagMax = 50ms;
+
+}  // namespace
+
+WriteCredit::WriteCredit(VolumeEnvironment environment, const ColumnSet& columns, LogWriter& log)
+    : environment_(environment), columns_(columns), log_(log), held_column_bytes_(columns.size()) {
+  tasks_.spawn(run_releases());
+}
+
+CreditOutcome WriteCredit::acquire(uint64_t payload_bytes, TimePoint now) {
+  const bool has_credited_backlog = log_.get_credited_bytes() > 0;
+  if (!try_cover(get_charge(log_.estimate_log_bytes(payload_bytes)), now)) {
+    return has_credited_backlog ? CreditOutcome::Pending : CreditOutcome::Denied;
+  }
+  // The operation will be durable no sooner than its predecessors. Those without credit have no
+  // priority, so they must be on disks without a queue.
+  const Duration age = log_.get_durability_lag(now);
+  const bool is_lagging =
+      has_credited_backlog
+          ? std::min(age, log_.get_latest_lag()) >= environment_.options.undurable_age_max / 2
+          : log_.get_oldest_undurable_time() &&
+                std::max(age, log_.get_latest_lag()) >= kUnqueuedLagMax;
+  if (is_lagging) {
+    release_unused();
+    return CreditOutcome::Pending;
+  }
+  return CreditOutcome::Granted;
+}
+
+bool WriteCredit::try_cover(uint64_t required_bytes, TimePoint now) {
+  const uint64_t durable_sequence = log_.get_durable_position().watermark.sequence;
+  if (required_bytes <= held_bytes_) {
+    return true;
+  }
+  if (now < failed_attempt_.retry_time && durable_sequence == failed_attempt_.durable_sequence &&
+      required_bytes >= failed_attempt_.required_bytes) {
+    return false;
+  }
+  acquire_up_to(required_bytes, now);
+  if (held_bytes_ < required_bytes) {
+    failed_attempt_ = {durable_sequence, required_bytes, now + kRetryInterval};
+    release_unused();
+    return false;
+  }
+  return true;
+}
+
+// Credit is measured for the default age limit, and a lower limit allows proportionally less data.
+uint64_t WriteCredit::get_charge(uint64_t log_bytes) const {
+  return log_bytes * (kUndurableAgeMax / 1ms) / (environment_.options.undurable_age_max / 1ms);
+}
+
+// Entries go to the columns of the best grade. While no column is usable, the credit from before
+// the outage bridges it.
+void WriteCredit::acquire_up_to(uint64_t required_bytes, TimePoint now) {
+  using enum ColumnGrade;
+  for (const ColumnGrade grade : {Whole, TwoCopies, Full, Unusable}) {
+    bool has_grade = false;
+    for (uint32_t empty_count = 0; held_bytes_ < required_bytes && empty_count < columns_.size();) {
+      const uint32_t index = next_column_index_;
+      next_column_index_ = (index + 1) % columns_.size();
+      const bool is_eligible = columns_.get_grade(index, now) == grade;
+      has_grade |= is_eligible;
+      const bool has_acquired =
+          is_eligible && acquire_from_column(index, required_bytes - held_bytes_, now);
+      empty_count = has_acquired ? 0 : empty_count + 1;
+    }
+    if (has_grade) {
+      return;
+    }
+  }
+}
+
+bool WriteCredit::acquire_from_column(uint32_t column_index, uint64_t missing_bytes,
+                                      TimePoint now) {
+  Holding holding{column_index, 0, {&environment_.disks.get_link_credit()}};
+  uint64_t available_bytes = holding.accounts.front()->get_available_bytes(held_bytes_, now);
+  for (const ColumnSet::Replica& replica : columns_.get_write_set(column_index)) {
+    holding.accounts.push_back(replica.credit);
+    available_bytes = std::min(available_bytes, replica.credit->get_available_bytes(
+                                                    held_column_bytes_[column_index], now));
+  }
+  holding.bytes = std::min(
+      available_bytes,
+      std::max(missing_bytes, std::min(kBatchBytes, available_bytes / kBatchShareDivisor)));
+  if (holding.bytes == 0) {
+    return false;
+  }
+  for (CreditAccount* account : holding.accounts) {
+    account->acquire(holding.bytes);
+  }
+  held_bytes_ += holding.bytes;
+  held_column_bytes_[column_index] += holding.bytes;
+  holdings_.push_back(std::move(holding));
+  return true;
+}
+
+void WriteCredit::release_beyond(uint64_t kept_bytes) {
+  while (held_bytes_ > kept_bytes) {
+    Holding& holding = holdings_.front();
+    const uint64_t bytes = std::min(holding.bytes, held_bytes_ - kept_bytes);
+    for (CreditAccount* account : holding.accounts) {
+      account->release(bytes);
+    }
+    held_bytes_ -= bytes;
+    held_column_bytes_[holding.column_index] -= bytes;
+    holding.bytes -= bytes;
+    if (holding.bytes == 0) {
+      holdings_.pop_front();
+    }
+  }
+}
+
+Task<> WriteCredit::run_releases() {
+  while (true) {
+    co_await log_.get_durable_condition().wait();
+    release_unused();
+  }
+}
+
+}  // namespace firn

@@ -1,0 +1,37 @@
+// Decides whether the disks have space for an operation, from their grants.
+#pragma once
+
+#include <optional>
+
+#include "rpc/backpressure_reason.h"
+#include "volume/columns/space_requester.h"
+#include "volume/log/log_writer.h"
+
+namespace firn {
+
+class SpaceAdmission {
+ public:
+  SpaceAdmission(ColumnSet& columns, const ExtentTable& extents, BlockMap& map,
+                 const LogWriter& log)
+      : columns_(columns), extents_(extents), map_(map), log_(log) {}
+
+  // Returns ClusterFull or ReserveLimit if `operation` must wait.
+  std::optional<BackpressureReason> check_space(const OperationPiece& operation);
+  // Whether the disks have reserved space for `operation` and the undurable ones before it.
+  bool has_reserved_space(const OperationPiece& operation);
+  // Tells the disks that `operation` waits for space.
+  void request_space(const OperationPiece& operation, TimePoint now);
+
+ private:
+  uint64_t get_reserved_bytes(const OperationPiece& operation);
+  // Whether the write turns as much stored data into garbage as it adds.
+  bool is_overwrite(const OperationPiece& operation);
+
+  ColumnSet& columns_;
+  const ExtentTable& extents_;
+  BlockMap& map_;
+  const LogWriter& log_;
+  SpaceRequester requester_{columns_};
+};
+
+}  // namespace firn

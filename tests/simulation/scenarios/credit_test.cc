@@ -1,0 +1,98 @@
+// Early acknowledgement only of what the disks can store within the age limit.
+#include <gmock/gmock.h>
+
+#include "simulation/cluster/slow_disk_run.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+void expect_age_limit_holds(const SlowDiskOptions& options) {
+  World world;
+  const SimulatedLog log(world, spdlog::level::off);
+  SlowDiskRun run(world, options);
+  EXPECT_TRUE(is_success(world.run(run.run())));
+  EXPECT_THAT(run.get_report().get_violations(), testing::IsEmpty());
+}
+
+TEST(AgeLimitTest, HoldsForAHundredVolumesOfOneAgent) {
+  expect_age_limit_holds({.volume_count = 100, .disk = {.write_bytes_per_second = 10'000'000}});
+}
+
+TEST(AgeLimitTest, HoldsForTenAgents) {
+  expect_age_limit_holds({.agent_count = 10,
+                          .volume_count = 10,
+                          .disk = {.write_bytes_per_second = 6'000'000},
+                          .idle_duration = 5s});
+}
+
+TEST(AgeLimitTest, HoldsForAVolumeThatStartsJustBeforeManyOthers) {
+  expect_age_limit_holds(
+      {.volume_count = 30, .disk = {.write_bytes_per_second = 6'000'000}, .start_interval = 10ms});
+}
+
+TEST(AgeLimitTest, HoldsOnDisksWithAHighLatency) {
+  expect_age_limit_holds({.server_count = 4,
+                          .disk = {.latency = {400ms, 440ms}},
+                          .idle_duration = 13s,
+                          .load_duration = 12s});
+}
+
+VolumeStatus get_status(Scenario& scenario) {
+  return scenario.world.run(scenario.guest.get_status()).value();
+}
+
+void set_disk_latency(Scenario& scenario, DelayRange latency) {
+  for (size_t index = 0; index < 3; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency = latency;
+  }
+}
+
+TEST(LateAcknowledgementTest, IsPipelinedAndReportedAndEndsWithItsCause) {
+  constexpr uint32_t kWriteCount = 32;
+  Scenario scenario({.server_count = 3});
+  set_disk_latency(scenario, {400ms, 400ms});
+  scenario.world.run_for(15s);
+  for (uint32_t index = 0; index < kWriteCount; ++index) {
+    scenario.guest.submit_request({nbd::Command::Write, index * 8, 16});
+    scenario.guest.submit_request({nbd::Command::Read, index * 8, 8});
+  }
+  scenario.world.run_for(300ms);
+  EXPECT_EQ(scenario.guest.get_pending_count(), kWriteCount);
+  EXPECT_TRUE(get_status(scenario).acknowledges_late);
+  EXPECT_EQ(get_status(scenario).backpressure_reason, "undurable_limit");
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(2s))));
+  EXPECT_EQ(get_status(scenario).undurable_bytes, 0);
+  EXPECT_EQ(get_status(scenario).late_acknowledgement_count, kWriteCount);
+
+  set_disk_latency(scenario, DiskConditions().latency);
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  const uint64_t late_count = get_status(scenario).late_acknowledgement_count;
+  EXPECT_LE(late_count, kWriteCount + 2);
+  scenario.world.run_for(6s);
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
+  EXPECT_EQ(get_status(scenario).late_acknowledgement_count, late_count);
+  EXPECT_FALSE(get_status(scenario).acknowledges_late);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(LateAcknowledgementTest, DoesNotAffectABurstOnHealthyDisksBesideIdleVolumes) {
+  Scenario scenario({.server_count = 6, .disk_bytes = 256 * kGiB});
+  std::deque<VolumeClient> idle_volumes;
+  for (int index = 0; index < 30; ++index) {
+    const CreateVolumeRequest request{.name = fmt::format("idle{}", index), .size_bytes = kMiB};
+    scenario.attach_new_volume(idle_volumes.emplace_back(scenario.cluster, request));
+  }
+  scenario.world.run_for(70s);
+  scenario.guest.take_latency_max();
+  for (uint32_t index = 0; index < 1000; ++index) {
+    scenario.guest.submit_request({nbd::Command::Write, index % 64 * 72, 72});
+    scenario.world.run_for(33us);
+  }
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
+  EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 0.001);
+  EXPECT_EQ(get_status(scenario).late_acknowledgement_count, 0);
+}
+
+}  // namespace
+}  // namespace firn::sim
