@@ -32,6 +32,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [The control plane at 3,000 volumes and 2,000 disks](fleet-control-plane.md)
 - [Faults, overload and scaling on separate machines](fleet-overload.md)
 - [One window and one progress record per disk and server](flow-control.md)
+- [Credits: acknowledge early only what the disks can store in time](credits.md)
 - [Frame authentication and spliced memory](frame-authentication.md)
 - [Fuzzing past checksums](fuzzing.md)
 - [The write path, from the baseline to the sender threads](hot-path.md)
@@ -95,7 +96,7 @@ One file per design decision: the problem, the options with their figures, and w
 ## Bugs
 
 One file per bug: who found it, its cause, the fix or what was tried, the cost and the test. The README lists the [open ones](../README.md#known-issues).
-What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of N357 under K43. What remains of K78 concerns only CI.
+What remains of K34 is listed there as K63, of K53 as K9 and K36, and of N357 under K43. What remains of K78 concerns only CI.
 
 - [N1: A clone of a running volume made that volume unreadable](bug-N1-retained-bytes.md)
 - [N2: a migration's destination confirmed a flush that saved nothing](bug-N2-flush-on-destination.md)
@@ -320,7 +321,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N383: A restart of the destination's agent after a cancelled migration blocks writes](bug-N383-destination-restart-after-cancellation.md)
 - [N384: Closing every connection after a migration's source failed does not end the wait](bug-N384-disconnection-after-source-failure.md)
 - [N385: An exited reader of a migration's destination makes another volume count as unsaved](bug-N385-exited-reader-of-destination.md)
-- [N324: A few fast disks beside slow ones lower the write rate (open)](bug-N324-fast-disks-beside-slow-ones.md)
+- [N324: A few fast disks beside slow ones lower the write rate](bug-N324-fast-disks-beside-slow-ones.md)
 - [K78: No sanitizer ran vhost-user-blk (partly fixed)](bug-K78-gaps-of-ci.md)
 - [N330: On slow disks, a healthy member was marked absent repeatedly](bug-N330-slow-member-absent-repeatedly.md)
 - [N336: A write of a closed connection overwrote a later, confirmed one](bug-N336-order-of-closes.md)
@@ -370,7 +371,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [K34: the first burst was not paced (partly fixed)](bug-K34-unpaced-burst.md)
 - [K35: Stalled clients delay a neighbour's large write (open)](bug-K35-stalled-clients.md)
 - [K38: A hung file system blocked its server thread](bug-K38-hung-file-system.md)
-- [K52: Slow disks left writes unsaved for over 2 s (open)](bug-K52-lag-on-slow-disks.md)
+- [K52: Slow disks left writes unsaved for over 2 s](bug-K52-lag-on-slow-disks.md)
 - [K39: an empty etcd disconnected a guest](bug-K39-empty-etcd-fences-writer.md)
 - [K40: Unread replies took ten times their limit](bug-K40-unread-replies.md)
 - [N290: The page lists of a sweep exceed the memory limit (open)](bug-N290-sweep-page-lists.md)
@@ -421,7 +422,7 @@ What remains of K34 is listed there as K52 and K63, of K53 as K9 and K36, and of
 - [N422: A salvage dropped a readable log while its copies were being combined](bug-N422-salvage-outruns-repair.md)
 - [N417: One disk with small extents filled the cluster (narrowed)](bug-N417-mixed-extent-sizes.md)
 - [N418: An unconfirmed flush of a `durable` volume blocked the guest's other volume](bug-N418-unconfirmed-durable-flush.md)
-- [N420: With three servers, one slow link stops writes repeatedly (open)](bug-N420-slow-link-of-three-servers.md)
+- [N420: With three servers, one slow link stops writes repeatedly](bug-N420-slow-link-of-three-servers.md)
 - [N426: A rebuild waits for a working disk that a creation never reached](bug-N426-rebuild-after-interrupted-creation.md)
 - [N427: A new leader does not continue an incomplete rebuild](bug-N427-rebuild-not-continued-by-new-leader.md)
 - [N413: A refused start after an offline migration took the volume from the running guest](bug-N413-start-after-offline-migration.md)

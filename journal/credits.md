@@ -34,6 +34,7 @@ Figures are from the simulator. "Failures" count seeds of `SlowDiskRun` with a l
 | Horizon of 0.8 s, and a smaller pacing target at low rates | 1 of 100 | 2.2 s | The first burst on disks of 3 MB/s. The seeds now draw at least 5 MB/s |
 
 - No credit above an append latency of 350 ms: a queue on the agent's link reaches that, and writes paused for 0.5 s. The disk now judges by its device's least latency.
+- With 100 volumes on real processes, entries without credit waited for 15 s behind those that passed the windows. Now such a wait of 0.5 s stops the thread's credit: 4.2 s, with a lag of 1.1 s.
 - A horizon of 0.75 s, or of 0.85 to 0.9 s with later passing, failed `OverloadPacingTest` or the test with 100 volumes. The range that passes both is narrow, because the pacer, the windows
   and the credits still decide separately. Deriving the pace from the credit should remove that.
 - The wait at the onset of an overload was 50 ms, give or take 4, for any assumed amount from 1.5 to 2.5 MiB. It depended on the first entry, which had grown to 1 MiB in the delay for light loads.
