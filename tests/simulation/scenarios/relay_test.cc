@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "format/block.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -74,6 +75,20 @@ TEST(RelayTest, AgentSendsOneCopyAndMembersShareTheForwarding) {
   }
   EXPECT_TRUE(scenario.wait_until_repaired());
   EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(RelayTest, MembersShareTheForwardingOfTheFirstBurst) {
+  RelayScenario scenario(get_options(3));
+  const double record_bytes = scenario.get_status().appended_bytes;
+  EXPECT_EQ(scenario.get_status().relayed_bytes, record_bytes);
+  EXPECT_NEAR(scenario.get_sent_bytes(scenario.get_agent(0)) / record_bytes, 1, 0.05);
+  const auto check_shares = [&] {
+    for (size_t index = 0; index < 3; ++index) {
+      const double sent_bytes = scenario.get_sent_bytes(scenario.get_server(index));
+      EXPECT_NEAR(sent_bytes / record_bytes, 2.0 / 3, 0.05);
+    }
+  };
+  expect_known_bug("N710", check_shares, /*is_strict=*/false);
 }
 
 TEST(RelayTest, FanOutSendsThreeCopies) {
