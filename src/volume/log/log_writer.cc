@@ -238,9 +238,7 @@ void LogWriter::advance_watermark() {
       location.offset += pending.buffered.payload.size();
       if (pending.buffered.piece.ends_operation) {
         latest_lag_ = now - pending.append_time;
-        if (pending.has_credit) {
-          lag_histogram_.record_lag(latest_lag_);
-        }
+        lag_histogram_.record_lag(pending.has_credit ? latest_lag_ : 0ns);
         apply_first_operation();
       }
     }
