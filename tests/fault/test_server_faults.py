@@ -5,6 +5,7 @@ import time
 import pytest
 
 from fault.history.checker import UNDURABLE_BYTES_MAX
+from fault.history.session import Request
 from fault.history.workload import Workload
 from support.block_io import open_export, verify_pattern, write_pattern
 from support.dev_cluster import FREQUENT_MAINTENANCE
@@ -189,7 +190,8 @@ def test_power_loss_at_limit_loses_bounded_data(
         cluster.inject_fault("stall", cluster.disk_names[0], "--seconds", 300)
     else:
         # The stalls begin one by one. An undurable write would reach the age limit meanwhile.
-        with recorder.suspend_requests():
+        # A large first write would exceed the credit, so that none is acknowledged and lost.
+        with recorder.suspend_requests(next_request=Request("write", 0, 1)):
             wait_until(lambda: recorder.connection.in_flight_count == 0, "no request is in flight")
             recorder.sync_volume()
             cluster.inject_faults("stall", cluster.disk_names, "--seconds", 300)

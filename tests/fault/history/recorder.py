@@ -42,11 +42,12 @@ class SessionRecorder:
         self._log = SessionLog(directory / f"{get_time():.3f}-{secrets.token_hex(2)}.jsonl")
         self._log.append_event("session", start_time=get_time(), durable_flush=durable_flush)
         self._is_suspended = False
+        self._next_request: Optional[Request] = None
         self._stop_event = threading.Event()
         self._executor = ThreadPoolExecutor(3)
         self._futures: list[Future] = []
         self._commands: set[Command] = set()
-        self._sync_lock = threading.Lock()
+        self._sync_lock = threading.RLock()
         # Protects the next two. A sync that overlaps an agent restart may close a second epoch.
         self._restart_lock = threading.Lock()
         self._is_syncing = False
@@ -116,12 +117,13 @@ class SessionRecorder:
         ]
 
     @contextlib.contextmanager
-    def suspend_requests(self) -> Iterator[None]:
-        """Issues no request inside the block. Those in flight continue."""
+    def suspend_requests(self, next_request: Optional[Request] = None) -> Iterator[None]:
+        """Starts no request or periodic sync inside the block, and `next_request` after it."""
         self._is_suspended = True
         try:
             yield
         finally:
+            self._next_request = next_request
             self._is_suspended = False
 
     def is_running(self) -> bool:
@@ -241,6 +243,9 @@ class SessionRecorder:
             next_issue_time = max(next_issue_time, now - burst_seconds)
             if self._is_suspended or workload.is_idle(now - start_time):
                 connection.poll_socket(_POLL_SECONDS)
+            elif self._next_request:
+                connection.issue_request(self._next_request)
+                self._next_request = None
             elif connection.in_flight_count < workload.queue_depth and next_issue_time <= now:
                 connection.issue_request(generator.generate_request())
                 next_issue_time += 1 / workload.requests_per_second
@@ -272,6 +277,8 @@ class SessionRecorder:
     def _issue_syncs(self, interval_seconds: float) -> None:
         while not self._stop_event.wait(interval_seconds):
             try:
-                self.sync_volume()
+                with self._sync_lock:
+                    if not self._is_suspended:
+                        self.sync_volume()
             except CommandError:
                 continue  # Logged as a sync without a result.
