@@ -150,6 +150,10 @@ Task<> Cluster::run_server(Node& node) {
   }
   StorageServer server(node.process, node.process.get_metadata_store(), options);
   const Result<void> started = co_await server.start();
+  if (started) {  // The open disks already serve while the server waits for the others.
+    std::ranges::transform(server.get_disk_ids(), node.disk_ids, node.disk_ids.begin(),
+                           [](DiskId id, DiskId known_id) { return id != 0 ? id : known_id; });
+  }
   co_await server.wait_for_skipped_disks();
   node.start_result = started;
   if (!*node.start_result) {
