@@ -28,6 +28,11 @@ std::vector<SilentMembers> BottleneckDetector::find_slow_members(
   std::vector<uint32_t> column_indexes = usable_columns;
   std::erase_if(column_indexes,
                 [&](uint32_t index) { return columns_.get_write_set(index).size() < 3; });
+  if (columns_.is_log_overdue(now)) {
+    if (auto members = find_slow_joining_members(column_indexes, now); !members.empty()) {
+      return members;
+    }
+  }
   const LaneRecords* server = find_suspected_server(column_indexes, now);
   if (server == nullptr) {
     measurement_.reset();
@@ -79,6 +84,28 @@ const LaneRecords* BottleneckDetector::find_suspected_server(
     server = records;
   }
   return server;
+}
+
+// The credit of the backlog came from the other members, and the joining one is not a copy yet.
+std::vector<SilentMembers> BottleneckDetector::find_slow_joining_members(
+    const std::vector<uint32_t>& column_indexes, TimePoint now) const {
+  std::vector<SilentMembers> slow_members;
+  for (const uint32_t index : column_indexes) {
+    const DiskId disk_id = std::ranges::max_element(
+                               columns_.get_write_set(index), {},
+                               [&](const ColumnSet::Replica& replica) {
+                                 return now - std::min(replica.health->get_oldest_send_time(), now);
+                               })
+                               ->disk_id;
+    ColumnMembership membership = columns_.get_membership(index);
+    const SilentMembers member{index, membership.version, {disk_id}};
+    if (membership.find_member(disk_id)->state != MemberState::Joining ||
+        !membership.mark_absent(disk_id)) {
+      return {};
+    }
+    slow_members.push_back(member);
+  }
+  return slow_members;
 }
 
 bool BottleneckDetector::has_confirmed_suspicion(const std::vector<uint32_t>& column_indexes,

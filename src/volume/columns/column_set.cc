@@ -227,6 +227,11 @@ void ColumnSet::report_blocked_log() {
   log_blocked_end_time_ = environment_.runtime.get_time() + get_deadline() + kBlockedLogMargin;
 }
 
+void ColumnSet::report_overdue_log() {
+  log_overdue_end_time_ = environment_.runtime.get_time() + kBlockedLogMargin;
+  health_changed_.notify_all();
+}
+
 std::string ColumnSet::describe_silent_disks() const {
   const TimePoint now = environment_.runtime.get_time();
   std::set<std::string> descriptions;

@@ -200,6 +200,9 @@ class ColumnSet {
   // Whether a log entry has recently waited because can_open_extent() was false.
   bool is_log_blocked(TimePoint now) const { return now < log_blocked_end_time_; }
   void report_blocked_log();
+  // Whether an entry has recently waited although its acknowledged writes were old.
+  bool is_log_overdue(TimePoint now) const { return now < log_overdue_end_time_; }
+  void report_overdue_log();
   std::string describe_silent_disks() const;
 
   // Returns the successor of an extent or checkpoint counter of this generation.
@@ -295,6 +298,7 @@ class ColumnSet {
   mutable double columns_per_disk_ = 0;            // The mean, or 0 until it is computed again.
   mutable std::optional<SpaceOffer> space_offer_;  // Reset when a grant changes.
   TimePoint log_blocked_end_time_ = TimePoint::min();
+  TimePoint log_overdue_end_time_ = TimePoint::min();
   TypicalLatency append_latency_;
   uint32_t highest_stamp_counter_ = 0;
   bool has_added_columns_ = false;

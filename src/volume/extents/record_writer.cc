@@ -23,6 +23,8 @@ constexpr Duration kClosedWindowWaitMin = 1s;
 // credit has waited this long for one, the thread's volumes get no further credit.
 constexpr Duration kUncreditedWaitMax = 500ms;
 constexpr uint64_t kBlockingCreditBytes = kTiB;
+// See ColumnSet::is_log_overdue().
+constexpr Duration kOverdueLogAge = 600ms;
 // Longer than it usually takes to mark a failed member absent.
 constexpr Duration kStalledColumnDelay = 250ms;
 // A volume that appends fewer bytes per second cannot store the credit of an idle disk in time.
@@ -118,6 +120,9 @@ Task<std::optional<uint32_t>> RecordWriter::wait_for_redirect(const OutgoingReco
   const TimePoint start_time = runtime.get_time();
   while (!attempts.first_stored && !attempts.destinations.empty()) {
     const Duration deadline = columns_.get_deadline();
+    if (credited_backlog_time_ && runtime.get_time() - *credited_backlog_time_ >= kOverdueLogAge) {
+      columns_.report_overdue_log();
+    }
     const Duration time_until_stall = get_time_until_stall(attempts);
     const bool is_overdue =
         runtime.get_time() - start_time >= (kCopyDeadlineCountMax - 1) * deadline;
@@ -402,6 +407,9 @@ Task<uint32_t> RecordWriter::wait_for_column(const OutgoingRecord& record, uint6
       columns_.report_unusable_column();
     }
     const TimePoint now = environment_.runtime.get_time();
+    if (credited_backlog_time_ && now - *credited_backlog_time_ >= kOverdueLogAge) {
+      columns_.report_overdue_log();
+    }
     const bool is_starved = selection && record.kind == ExtentKind::Log &&
                             !credited_backlog_time_ && now - start_time >= kUncreditedWaitMax &&
                             has_competitor(environment_.disks, columns_);

@@ -303,6 +303,20 @@ TEST_P(SimilarPeersTest, AMemberStaysIfItIsOnlySlightlySlowerThanItsPeers) {
 
 INSTANTIATE_TEST_SUITE_P(Modes, SimilarPeersTest, testing::Values(ReplicationMode::FanOut));
 
+TEST(SlowRejoinTest, ASlowDiskDoesNotDelayWritesThatWereAcknowledgedWithoutIt) {
+  Scenario scenario(get_options(3), kVolumeBytes);
+  for (size_t index = 0; index < 3; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().write_bytes_per_second =
+        index == 0 ? 3'000'000 : 60'000'000;
+  }
+  TaskScope writer;
+  writer.spawn(submit_writes(scenario.cluster, scenario.guest, {1e8, 16, 128}));
+  scenario.world.run_for(8s);
+  EXPECT_GT(scenario.volume.read_record().columns.front().version, 3);
+  const VolumeStatus status = get_status(scenario.world, scenario.guest);
+  EXPECT_LT(std::max(status.durability_lag_max_seconds, status.durability_lag_seconds), 2);
+}
+
 class SlowBurstTest : public testing::Test {
  protected:
   void SetUp() override {
