@@ -307,10 +307,10 @@ TEST(SlowRejoinTest, ASlowDiskDoesNotDelayWritesThatWereAcknowledgedWithoutIt) {
   Scenario scenario(get_options(3), kVolumeBytes);
   for (size_t index = 0; index < 3; ++index) {
     scenario.get_server(index).disks[0]->get_conditions().write_bytes_per_second =
-        index == 0 ? 3'000'000 : 60'000'000;
+        index == 0 ? 6'000'000 : 100'000'000;
   }
   TaskScope writer;
-  writer.spawn(submit_writes(scenario.cluster, scenario.guest, {1e8, 16, 128}));
+  writer.spawn(submit_writes(scenario.cluster, scenario.guest, {2e8, 16, 128}));
   scenario.world.run_for(8s);
   EXPECT_GT(scenario.volume.read_record().columns.front().version, 3);
   const VolumeStatus status = get_status(scenario.world, scenario.guest);
