@@ -1,3 +1,21 @@
+if(CMAKE_UNITY_BUILD)
+  include(${CMAKE_CURRENT_LIST_DIR}/firn_unity.cmake)
+endif()
+
+# Makes `target` parse the headers that its sources share only once.
+function(firn_share_headers target)
+  if(CMAKE_UNITY_BUILD)
+    firn_assign_unity_groups(${target})
+  elseif(target STREQUAL firn_base)
+    target_precompile_headers(firn_base PRIVATE
+      <algorithm> <chrono> <coroutine> <deque> <expected> <functional> <map> <memory> <optional>
+      <set> <span> <string> <vector> <absl/container/btree_map.h> <absl/container/flat_hash_map.h>
+      <absl/container/inlined_vector.h> <fmt/format.h> <spdlog/spdlog.h>)
+  else()
+    target_precompile_headers(${target} REUSE_FROM firn_base)
+  endif()
+endfunction()
+
 # Defines the static library firn_<name> from the sources below the current directory.
 # The remaining arguments are its public dependencies.
 function(firn_add_library name)
@@ -6,6 +24,7 @@ function(firn_add_library name)
   add_library(firn_${name} STATIC ${sources})
   target_include_directories(firn_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(firn_${name} PUBLIC ${ARGN})
+  firn_share_headers(firn_${name})
 endfunction()
 
 # Defines the GoogleTest executable <name>_test from the sources below the current directory.
@@ -17,6 +36,7 @@ function(firn_add_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock
                         GTest::gtest_main)
+  firn_share_headers(${name}_test)
   if(NOT test_SHARDS)
     add_test(NAME ${name}_test COMMAND ${name}_test)
     return()

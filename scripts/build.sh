@@ -9,5 +9,9 @@ available_kib=$(awk '$1 == "MemAvailable:" { print $2 }' /proc/meminfo)
 job_count=$((available_kib / kib_per_job))
 job_count=$((job_count < 1 ? 1 : job_count < $(nproc) ? job_count : $(nproc)))
 
+# Concurrent runs must not write the same build directory.
+mkdir -p build
+exec 9>build/release.lock
+flock 9
 cmake --preset release --log-level=WARNING >/dev/null
 cmake --build --preset release --parallel "$job_count" --target "${@:-all}"

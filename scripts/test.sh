@@ -8,8 +8,10 @@ scripts/install-dependencies.sh --tests
 scripts/build.sh
 
 core_count=$(nproc)
-ctest --test-dir build/release --output-on-failure --parallel "$core_count"
+exit_status=0
+ctest --test-dir build/release --output-on-failure --parallel "$core_count" || exit_status=$?
 
 # Each worker runs a whole cluster, most of them on tmpfs, and waits for much of its time.
-exec /usr/bin/python3 -m pytest tests/fault tests/integration tests/regression \
-  --numprocesses $(((core_count + 1) / 2)) --dist loadgroup "$@"
+/usr/bin/python3 -m pytest tests/fault tests/integration tests/regression \
+  --numprocesses $(((core_count + 1) / 2)) --dist loadgroup "$@" || exit_status=$?
+exit "$exit_status"
