@@ -1,1 +1,1 @@
-firn_add_library(transfer firn_rpc firn_metadata firn_format)
+firn_add_library(transfer firn_client)
