@@ -501,3 +501,70 @@ The same reviewer then read the differences up to 5c7be21.
 Each further new test has a check that can fail. The expected failures of N470 and N472 are strict. That of N470 checks a marker beside a mock source, not the order of the data.
 
 After that review, the `agent.recovery_timeout` of `test_resuming_volume_with_a_lost_column_can_be_detached` was raised to 3 s, for the reason that the reviewer gave. The test had not failed, and its check is unchanged.
+
+## Changes after 77667fd
+
+An independent model that wrote none of these changes read the differences of `tests/`, `spec/`, `.ci/`, `scripts/` and `.clang-tidy` from 77667fd to dcf10eb,
+so the verdicts are model-labelled. It ran the reproducers below and the relay tests. `spec/` only gained checks and search depth, and every mutation of the simulator still applies.
+
+### Limits, timing, workloads and seeds
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| `AgentSendsOneCopyAndMembersShareTheForwarding` | 72 single records follow its burst before the measurement | With [credits](credits.md), the burst alone gave shares of 0.74 and 0.58, against 0.67 ± 0.05 | **Weaker.** The workload was changed to pass, and the cause was not traced. The reviewer restored the burst as `MembersShareTheForwardingOfTheFirstBurst`, whose shares are the expected failure N710 |
+| `OverloadPacingTest` | Nothing, but the credits' constants were chosen with its draws in view | K63 | **Not accepted as evidence for its limits**, as before. Its author saw 3 to 4 of 24 other draws fail, and 4 before the change |
+| The new seeds on slow disks, `SimilarPeersTest` | They were narrowed after failures: disks of at least 5 MB/s, 13 s of idle time before a latency of 150 ms or more is used, and no relay | Lags of 2.1 to 6 s, and a member that was marked absent | **They show the 2 s bound only within that range.** The README lists the rest as N600 |
+| `test_power_loss_at_limit_loses_bounded_data` with eight stalled disks | One write of 512 bytes precedes the load, and no periodic sync starts during the stalls' setup | A large first write gets no credit, so nothing was acknowledged and lost | Accepted. The setup no longer produced the loss that it requires, and the checks are unchanged. The credit now stops the writes before the byte limit, which only the case of one stalled disk asserts |
+| `SeparatesMembersAfterDisksMovedToOneServer` | Its setup waits 8 s longer | N4: a disk that has moved to another host opens after `kTakeoverDelay` | Accepted. The wait grew by exactly that constant, and no check changed |
+| `test_restored_guest_has_the_data_of_a_read_during_its_save` | The expected failure of N3 is enforced, but its agent returns after 5 s | On a kept connection, a save waits for the agent | Accepted. The guest must run with correct data. Without a holder, both earlier cases are unchanged |
+| `test_requests_in_flight_survive_restarts` | It runs with and without a holder, and counts disconnections | Kept connections | Stricter. An open flush may close a second epoch, as it could after a reconnection. The new parameter changes the test's name, and so its seed |
+| `test_snapshots_of_a_small_tenant_do_not_keep_the_disks_full`, `test_quota_limits_the_volumes_and_labels_of_a_project`, `test_volume_keeps_its_charge_while_its_agent_is_down` | Larger quotas | Their volumes' sizes must fit | Accepted. The checks are unchanged or exact |
+| `LiveBytesTest`, `alert_cases.yml` | They add live and open bytes | Those were one figure | As strict. The sums and limits are unchanged |
+| The simulator's seeds | One more draw: half of them run the servers' history check. Even seeds also run a guest with several volumes | New mechanisms | Accepted. The draw shifts every schedule, so `simulate_space_bound` and `simulate_joined_maintenance` may no longer reach their cases. Neither checks that it does |
+| The simulated operator | It follows the reason of a deferral: it declares a damaged server's disk lost, or discards an unconfirmed creation | N426 | Accepted. It gives up nothing that a check requires |
+| The simulator's cluster | It knows a server's open disks while that server waits for others | Those disks already serve | As strict |
+| Process tests | Twelve files keep a real disk. The others run on tmpfs, with more workers | The duration of CI | Accepted, with a cost: tmpfs syncs at once, so those tests meet fewer slow writes |
+| `.ci/run` | Concurrent stages, and unity builds for the sanitizers and clang-tidy | The duration of CI | Accepted. A first version dropped `bugprone-suspicious-include`, which was restored. Both clang-tidy presets contain every source. The fuzzers' 15 s now share the cores with another stage |
+
+### Deleted mechanisms
+
+| Removed tests | Their promise | Replacement | Verdict |
+|---|---|---|---|
+| `QuotaSharesTest`, `ChargeLimitTest`, `test_quota_room.py`, `test_quota_operations.py`, 11 tests of `test_tenant_limits.py`, `RollbackWithoutRoomInTheQuotaSucceedsOnlyIfItAddsNoData` | A quota holds under races, and without a controller or an agent. Nothing waits below it | `test_provisioned_quota.py`, `ProjectQuotaTest`, `RandomProjectQuotaTest` | Accepted. The promise is now about provisioned size, and is checked exactly. The two tests of N79 are enforced, but hold trivially |
+| Counts of marker files in `EarlierSourceTest` and `DetachLeavesNoMarker` | An earlier release's source keeps the order. Nothing leaks | Refusals of a second volume in `fast` mode, `DetachFreesTheSlot` | Accepted |
+| Checks in `CrossVolumeTest` and `test_closed_volume_gaps.py` that a flush waits | No write survives without an earlier flush | The dependent write must wait, or the guest must not be restorable | Accepted. They check the promise instead of the mechanism |
+| `test_fast_flush_does_not_wait_for_the_disks`, `test_disconnection_ends_the_wait`, `test_forced_detach_with_continuous_saved_flushes_is_restorable` | A forwarded flush is early. A reconnection ends a loss. A forced detach can be restorable | The first two now require the opposite, and the third detaches after the client has left | Accepted. The design withdraws all three for safety. So `test_forced_detach_with_an_unsaved_flush_is_not_restorable` now passes with a saved flush too |
+| The case `upgrade` of `test_idle_client_keeps_its_connection_slot`, `test_barrier_that_an_earlier_release_has_left_delays_no_flush` | An earlier release's markers keep their meaning | `MarkerConversionTest` | Accepted. A lone `writer` marker had lost its test, and got one at the reviewer's request |
+| `RpcVersionTrackerTest`, four tests of `Version1Test`, three of `test_old_etcd.py`, `WaitsUntilEveryAgentIsUpgraded` | Daemons of 0.1.0 can join during an upgrade, and only then | `Version1Test`, `RpcVersionKeyTest`, `test_rpc_version.py` | Accepted. K27 withdraws the first half, and the second is still checked |
+
+### Expected failures
+
+Those of K1, K27, K52, K61, N18, N222, N318, N324, N355, N362, N384, N420, N426, N434 and N438 are enforced, with checks that are at least as strict. These changed more:
+
+| Bug | What changed | Verdict |
+|---|---|---|
+| K6 | Enforced. A valid copy of a memory file must keep its modification time to be restored | Accepted. The fix refuses what it cannot prove |
+| K7 | The attach is refused, not the import | Accepted. Damaged data still reaches no client |
+| K9 | The test required a detach to succeed without any server. Now two servers save it, or it is refused | Accepted. Both outcomes have a test |
+| K13 | The two processes declare their guest | Accepted. Undeclared processes remain a documented limit |
+| N257, N413 | Tests with real libvirt replace a mock, and a demand that the second QEMU never starts | Accepted. They check that the guest runs on one host, and that the volume stays |
+| N364 | The old attachment refuses the new guest, which is restorable on a new one | Accepted |
+| N32, N62, N256, N253 | **Still expected failures** without a holder, or for N253 after a crash of the agent | The enforced tests cover only kept connections |
+
+Tests that restart an agent and do not call `kill_holders` now keep their vhost-user connections, so fewer of them exercise QEMU's reconnection.
+Those that need a closed connection now call it, and keep their checks.
+`FlushInAdmissionQueueIsOrderedIfSecondVolumeArrives` passes without a waiting write if the flush is already saved.
+
+### Reproducers
+
+The 189 reproducers of the losses, wrong answers and earlier bugs ran once, on tmpfs, with the build that introduced the credits (0f90153). 180 held, and none showed its bug.
+That of K52 with 100 volumes has little margin: its longest pause was 4.7 s against a limit of 5 s, and 7.0 s in a run of an unfinished version on a loaded host.
+The lag stayed below 1.5 s in both. The other nine cannot finish their setup any more, and are obsolete by design:
+
+| Bug | Premise that is gone | Replacement | The reviewer's variant |
+|---|---|---|---|
+| N22, N75 (three), N90 (one of two) | Daemons of 0.1.0 run beside this release (K27) | `test_rpc_version.py`, `Version1Test`, `test_rolling_upgrade.py` | That of N90 holds with daemons of 77667fd |
+| N21 (one of three) | 16 volumes of 1 MiB fit a quota of 1 MiB | `test_changes_of_a_project_are_paced_after_a_burst` | It holds with a quota of 1 GiB. The other two now create one volume, and also hold with 600 MiB |
+| N25 (one of two) | The destination admits a second volume while the source cannot save its flushes | `test_destination_refuses_a_client_that_it_cannot_record`, `MigratedClientWaitsForEarlyFlushesOfTheSource` | It holds if it accepts the refusal |
+| N32 | QEMU answers `stop` while the agent is down | `test_guest_that_is_saved_across_an_outage_is_restored` | It holds if the agent returns during `stop` |
+| K7 | A supplied rbd diff can be attached at once | `test_supplied_diffs_are_unusable_until_the_digest_matches`, `test_rbd_import_continues_only_the_same_image` | None. The refused attach is the fix |
