@@ -21,7 +21,7 @@ The client recorded every request and reply, checked every read, and matched eac
 | Bursts of 1 to 100 volumes on 1 to 8 agents; some or all disks at 1 to 50 MB/s or 100 to 400 ms | Draft; `5f32032`; fix | 452,305; 288,176; 393,748 | 58; 32; 9 power losses of all agents and servers |
 | Soak, NBD, 300 s | `5f32032` | 1,444,379 | 112 |
 | Soak, vhost-user-blk, 200 s | `5f32032` | 228,661 | 84 |
-| Soak of 18 guests with 42 volumes, with an upgrade, 150 s | `5f32032` | 63,105 | 64 |
+| Soak of 18 guests with 42 volumes, with an upgrade, 150 s | `5f32032` | 63,105 | 65 |
 | Soak, NBD, three servers, 135 s | Fix | 935,062 | 32 |
 
 The last soak ended at a check of the epoch count, which was 6 above the expected one. The checker omits the last flushes of all connections but the first.
