@@ -17,6 +17,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [The cost of lone commits and of checkpoints](checkpoint-cost.md)
 - [When writes outrun the cleaner](cleaner-backpressure.md)
 - [What cleaning costs the servers](cleaning-cost.md)
+- [Halving the duration of CI](ci-duration.md)
 - [Cleaning: who copies, which extents, and at what pace](cleaning.md)
 - [How many copysets](copyset-count.md)
 - [Counters and manifests at ten years and 8 TiB](counters-and-manifests.md)

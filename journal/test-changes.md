@@ -513,7 +513,7 @@ so the verdicts are model-labelled. It ran the reproducers below and the relay t
 |---|---|---|---|
 | `AgentSendsOneCopyAndMembersShareTheForwarding` | 72 single records follow its burst before the measurement | With [credits](credits.md), the burst alone gave shares of 0.74 and 0.58, against 0.67 ± 0.05 | **Weaker.** The workload was changed to pass, and the cause was not traced. The reviewer restored the burst as `MembersShareTheForwardingOfTheFirstBurst`, whose shares are the expected failure N710 |
 | `OverloadPacingTest` | Nothing, but the credits' constants were chosen with its draws in view | K63 | **Not accepted as evidence for its limits**, as before. Its author saw 3 to 4 of 24 other draws fail, and 4 before the change |
-| The new seeds on slow disks, `SimilarPeersTest` | They were narrowed after failures: disks of at least 5 MB/s, 13 s of idle time before a latency of 150 ms or more is used, and no relay | Lags of 2.1 to 6 s, and a member that was marked absent | **They show the 2 s bound only within that range.** The README lists the rest as N600 |
+| The new seeds on slow disks, `SimilarPeersTest` | They were narrowed after failures: disks of at least 5 MB/s, 13 s of idle time before a latency of 150 ms or more is used, and no relay | Lags of 2.1 to 6 s, and a member that was marked absent | **They show the 2 s bound only within that range.** The README lists the rest as N700 |
 | `test_power_loss_at_limit_loses_bounded_data` with eight stalled disks | One write of 512 bytes precedes the load, and no periodic sync starts during the stalls' setup | A large first write gets no credit, so nothing was acknowledged and lost | Accepted. The setup no longer produced the loss that it requires, and the checks are unchanged. The credit now stops the writes before the byte limit, which only the case of one stalled disk asserts |
 | `SeparatesMembersAfterDisksMovedToOneServer` | Its setup waits 8 s longer | N4: a disk that has moved to another host opens after `kTakeoverDelay` | Accepted. The wait grew by exactly that constant, and no check changed |
 | `test_restored_guest_has_the_data_of_a_read_during_its_save` | The expected failure of N3 is enforced, but its agent returns after 5 s | On a kept connection, a save waits for the agent | Accepted. The guest must run with correct data. Without a holder, both earlier cases are unchanged |
