@@ -223,6 +223,9 @@ class RandomRun {
       if (snapshots_) {
         const auto list = co_await list_snapshots(cluster_, volume.get_volume().name, true);
         FIRN_CO_RETURN_IF_ERROR(list);
+        if (!list->usages.empty()) {  // A sweep has an open extent of its own in each column.
+          used_bytes_max += 3 * column_count * extent_bytes;
+        }
         for (const SnapshotUsage& usage : list->usages) {
           used_bytes_max += 3 * ((padding_factor + 1) * usage.used_bytes + extent_bytes);
         }
