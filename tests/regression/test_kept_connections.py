@@ -219,7 +219,8 @@ def test_holder_disconnects_after_the_outage_timeout(start_cluster):
         check_round_trip(driver)
         cluster.inject_fault("kill", "agent0")
         wait_for_disconnection(driver)
-        assert count_log_lines(cluster, "holder0", "holder.outage_timeout") == 1
+        assert wait_until(lambda: count_log_lines(cluster, "holder0", "holder.outage_timeout"),
+                          "the holder's logging thread has written the cause") == 1
         cluster.inject_fault("restart", "agent0")
         cluster.run_command("volume", "sync", "volume")
         driver.connect_device(socket_path)
