@@ -153,6 +153,7 @@ GUEST_SCENARIOS = [
         ("identity", "_with_group", "GROUP LOSS"),
         ("identity", "_with_mutable_payloads", "MUTABLE_PAYLOAD"),
         ("cancellation", "", ""),
+        ("cancellation", "_with_group", "GROUP"),
     )
 ]
 
@@ -198,6 +199,9 @@ GUEST_MUTATIONS = [
         ("cancellation", "save_after_cut"),
         ("cancellation", "repeated_save"),
         ("cancellation", "seal_lease"),
+        ("cancellation", "group_save", "GROUP"),
+        ("cancellation", "group_after_exit", "GROUP"),
+        ("cancellation", "group_end", "GROUP", "later_guest_is_independent"),
     )
 ]
 

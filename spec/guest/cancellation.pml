@@ -15,6 +15,15 @@
 #ifndef WITHOUT_SEAL_LEASE
 #define WITHOUT_SEAL_LEASE 0
 #endif
+#ifndef WITHOUT_GROUP_SAVE
+#define WITHOUT_GROUP_SAVE 0
+#endif
+#ifndef WITHOUT_GROUP_AFTER_EXIT
+#define WITHOUT_GROUP_AFTER_EXIT 0
+#endif
+#ifndef WITHOUT_GROUP_END
+#define WITHOUT_GROUP_END 0
+#endif
 #define FLUSH_COUNT 2
 
 /* The destination's connection to the incoming attachment. Its process closes it only after the
@@ -28,12 +37,22 @@ bool is_lease_expired; /* The destination trusts a seal only briefly after it ha
 byte seal_stage, seal_target; /* 1: flag set. 2: sampled. 3: confirmed. */
 bool has_other_volume;
 byte save_stage, save_target; /* 1: requested. 2: sampled. 3: confirmed. */
+/* With GROUP, a second process of the guest writes, and the first can exit after the cut. */
+bool has_first_exited, has_second_exited;
+bool has_group = true; /* Of the incoming attachment's slot. */
 
 #define IS_SEALED (seal_stage == 3)
 #define HAS_LEASE (IS_SEALED && !is_lease_expired)
-#define OWES_SAVE ((connection == CLOSED && !IS_SEALED && !WITHOUT_SAVE_AFTER_CLOSE) || \
-                   (connection == CUT && !WITHOUT_SAVE_AFTER_CUT) || \
-                   (connection == OPEN && is_lease_expired))
+#define FIRST_OWES_SAVE ((connection == CLOSED && !IS_SEALED && !WITHOUT_SAVE_AFTER_CLOSE) || \
+                         (connection == CUT && !WITHOUT_SAVE_AFTER_CUT) || \
+                         (connection == OPEN && is_lease_expired))
+#ifdef GROUP
+#define OWES_SAVE (FIRST_OWES_SAVE && has_group && !WITHOUT_GROUP_SAVE)
+#else
+#define OWES_SAVE FIRST_OWES_SAVE
+#endif
+#define IS_GROUP_UNNEEDED (has_first_exited && !WITHOUT_GROUP_END && \
+                           (has_second_exited || (WITHOUT_GROUP_AFTER_EXIT && has_other_volume)))
 
 active proctype run_source() {
 end:
@@ -63,7 +82,15 @@ end:
   :: d_step { !has_other_volume && (connection != OPEN || HAS_LEASE) -> has_other_volume = true }
   /* Each write requests its own save, so that request follows the guest's arrival. */
   :: d_step { save_stage == 0 && OWES_SAVE && (has_arrived || connection == CLOSED || WITHOUT_REPEATED_SAVE) -> save_stage = 1 }
-  :: d_step { has_arrived && has_other_volume && (!OWES_SAVE || save_stage == 3) ->
+#ifdef GROUP
+  :: d_step { connection == CUT && !has_first_exited -> has_first_exited = true }
+  :: d_step { !has_second_exited -> has_second_exited = true }
+  :: d_step { has_group && IS_GROUP_UNNEEDED -> has_group = false }
+  /* The admission of a later guest's process collects ended slots before that process joins. */
+  :: d_step { has_first_exited && has_second_exited -> has_group = has_group && !IS_GROUP_UNNEEDED;
+       CHECK(later_guest_is_independent, !OWES_SAVE) }
+#endif
+  :: d_step { has_arrived && has_other_volume && !has_second_exited && (!OWES_SAVE || save_stage == 3) ->
        CHECK(dependency_is_saved, arrived_seen_flushed <= stored) }
   od
 }

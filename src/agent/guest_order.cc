@@ -124,13 +124,17 @@ void GuestOrder::end_replaced_slots() const {
 void GuestOrder::set_volume(Volume& volume) {
   publication_task_.cancel();
   volume_ = &volume;
-  if (std::exchange(is_incoming_, false)) {
+  const bool was_incoming = std::exchange(is_incoming_, false);
+  if (was_incoming) {
     // The source has saved everything.
     slot_.raise_value(SlotField::CompletedSaveCount, kSlotValueMax);
   }
   slot_.set_flags(slot_flags::kIncoming | slot_flags::kSourceSealed | slot_flags::kStopped |
                       slot_flags::kSealedForReboot,
                   false);
+  if (was_incoming && waiter_) {
+    host_.get_table().announce_change({}, slot_.get_group());
+  }
   volume.set_early_flush_handler(std::bind_front(&GuestOrder::publish_flush, this));
   publication_task_.spawn(publish_durable_epochs());
 }

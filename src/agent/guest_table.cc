@@ -34,6 +34,18 @@ bool may_be_peers(const SlotSnapshot& first, const SlotSnapshot& second) {
          !second.slot.has_any_flag(slot_flags::kReadOnly);
 }
 
+// Whether every process of the slot's group needs the saves that the slot's members need from a
+// migration's source. If the source is on this host, the group has the source's own slots instead.
+bool shares_saves_with_group(const SlotSnapshot& snapshot,
+                             const std::vector<SlotSnapshot>& snapshots) {
+  const auto is_source = [&](const SlotSnapshot& other) {
+    return other.attachment_id == snapshot.source_id && other.slot != snapshot.slot &&
+           other.group == snapshot.group;
+  };
+  return !snapshot.group.empty() && snapshot.slot.has_any_flag(slot_flags::kIncoming) &&
+         std::ranges::none_of(snapshots, is_source);
+}
+
 }  // namespace
 
 const SlotMember* SlotSnapshot::find_member(const std::string& process_id) const {
@@ -179,21 +191,40 @@ void GuestTable::collect_ended_slots() const {
         return !other.has_ended && may_be_peers(ended, other) && is_related(other);
       });
     };
+    const bool shares_saves = shares_saves_with_group(ended, snapshots);
     bool is_needed = false;
+    bool is_group_needed = false;
     for (const SlotMember& member : ended.members) {
       const auto has_dependent_member = [&](const SlotSnapshot& other) {
         const SlotMember* const own = other.find_member(member.process_id);
         return own != nullptr && depends_on_member(*own, ended, member);
       };
+      const auto has_other_group_process = [&](const SlotSnapshot& other) {
+        return other.group == ended.group &&
+               std::ranges::any_of(other.members, [&](const SlotMember& own) {
+                 return own.process_id != member.process_id &&
+                        depends_on_member(own, ended, member);
+               });
+      };
       if (!make_peer(ended, member).has_unsaved_flushes(runtime_.get_time())) {
         continue;
       }
-      if (has_live_peer(has_dependent_member) ||
-          !(member.has_reattached || has_exited(member.process_id))) {
+      if (!(member.has_reattached || has_exited(member.process_id)) ||
+          (shares_saves && has_live_peer(has_other_group_process))) {
+        is_needed = true;
+        is_group_needed = shares_saves;
+      } else if (has_live_peer(has_dependent_member)) {
         is_needed = true;
       } else {
         remove_member(ended.slot, member);
       }
+    }
+    // A process's admission calls this before it joins, so a later guest with this id needs no
+    // save.
+    if (!is_group_needed && !ended.group.empty() &&
+        ended.slot.has_any_flag(slot_flags::kIncoming)) {
+      ended.slot.set_flags(slot_flags::kHasGroup, false);
+      announce_change({}, ended.group);
     }
     if (!is_needed && !ended.group.empty() && Peer{ended.slot}.has_unsaved_epoch()) {
       is_needed =
@@ -235,6 +266,9 @@ void GuestTable::remove_member(const GuestSlot& slot, const SlotMember& member) 
   slot.remove_member(member);
   slot.increment_value(SlotField::PeersVersion);
   announce_change(member.process_id);
+  if (slot.has_any_flag(slot_flags::kIncoming)) {
+    announce_change({}, slot.get_group());
+  }
 }
 
 void GuestTable::announce_change(const std::string& process_id, const std::string& group) const {
@@ -245,6 +279,10 @@ void GuestTable::announce_change(const std::string& process_id, const std::strin
     if (process_id.empty() ? snapshot.group == group
                            : snapshot.find_member(process_id) != nullptr) {
       snapshot.slot.increment_value(SlotField::PeersVersion);
+      // See shares_saves_with_group().
+      if (!process_id.empty() && snapshot.slot.has_any_flag(slot_flags::kIncoming)) {
+        announce_change({}, snapshot.group);
+      }
     }
   }
 }
@@ -257,14 +295,19 @@ std::vector<Peer> GuestTable::list_peers(const GuestSlot& slot) const {
     if (own == snapshots.end() || !may_be_peers(*own, other)) {
       continue;
     }
-    if (!own->group.empty() && other.group == own->group) {
+    const bool has_same_group = !own->group.empty() && other.group == own->group;
+    if (has_same_group) {
       peers.push_back({other.slot});
     }
+    const bool shares_saves = has_same_group && shares_saves_with_group(other, snapshots);
     for (const SlotMember& own_member : own->members) {
-      if (const SlotMember* const member = other.find_member(own_member.process_id);
-          member != nullptr && depends_on_member(own_member, other, *member)) {
-        peers.push_back(make_peer(other, *member));
-        peers.back().has_own_member_left = own_member.has_left();
+      for (const SlotMember& member : other.members) {
+        if ((shares_saves || member.process_id == own_member.process_id) &&
+            depends_on_member(own_member, other, member)) {
+          peers.push_back(make_peer(other, member));
+          peers.back().process_id = own_member.process_id;
+          peers.back().has_own_member_left = own_member.has_left();
+        }
       }
     }
   }

@@ -223,12 +223,137 @@ TEST_F(GuestOrderTest, DestinationThatMissesACancellationStopsTrustingTheSeal) {
   EXPECT_TRUE(has_succeeded(written));
 }
 
+// On the destination, `destination_client` has the incoming attachment of `log`, and
+// `second_client` writes to `data`.
+class DeclaredGuestMigrationTest : public GuestOrderTest {
+ protected:
+  DeclaredGuestMigrationTest() {
+    declare_guest();
+    attach(data_volume, 1);
+    connect(log_volume, client);
+    open_log_destination();
+  }
+
+  void cancel_and_flush_source() {
+    cancel_log_migration(/*force=*/true);
+    world.run_for(10s);
+    ASSERT_TRUE(is_source_flush_early());
+  }
+
+  void end_process(Process& process, CounterVolume& target) {
+    target.connection.reset();
+    process.get_host().record_process_exit(process.get_name());
+    world.run_for(1s);
+  }
+
+  // A new attachment makes the destination's agent collect ended slots.
+  void collect_ended_slots() {
+    CounterVolume other{"other"};
+    const CreateVolumeRequest request{.name = other.name, .size_bytes = kMiB};
+    ASSERT_TRUE(is_success(world.run(cluster.call_controller(request))));
+    attach(other, 1);
+  }
+
+  void expect_later_guest_ignores_source() {
+    ASSERT_TRUE(is_source_flush_early());
+    connect(data_volume, get_agent(1).get_host().add_process("later_client"));
+    EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
+  }
+
+  Process& second_client = get_agent(1).get_host().add_process("second_client");
+};
+
+TEST_F(DeclaredGuestMigrationTest, SecondProcessWaitsForTheSourceAfterACancellation) {
+  connect(data_volume, second_client);
+  cancel_and_flush_source();
+  expect_connected_write_waits_for_log();
+}
+
+TEST_F(DeclaredGuestMigrationTest, SecondProcessWaitsIfTheDestinationMissesTheCancellation) {
+  connect(data_volume, second_client);
+  get_agent(1).process.pause();
+  MetadataStore& store = cluster.get_client().get_metadata_store();
+  ASSERT_TRUE(is_success(
+      world.run(cancel_incoming(store, log_volume.name, log_volume.attachment.attachment_id))));
+  world.run_for(10s);
+  ASSERT_TRUE(is_source_flush_early());
+  world.get_metadata_service().set_available(false);
+  get_agent(1).process.resume();
+  const Outcome& written = start(write_counter(data_volume, 1));
+  world.run_for(1s);
+  EXPECT_FALSE(written);
+  world.get_metadata_service().set_available(true);
+  world.get_network().heal_partitions();
+  world.run_for(10s);
+  EXPECT_TRUE(has_succeeded(written));
+}
+
+TEST_F(DeclaredGuestMigrationTest, ProcessThatConnectsAfterTheCancellationWaitsBeyondTheFirstExit) {
+  cancel_log_migration(/*force=*/true);
+  world.run_for(10s);
+  connect(data_volume, second_client);
+  end_process(destination_client, log_volume);
+  collect_ended_slots();
+  ASSERT_TRUE(is_source_flush_early());
+  expect_connected_write_waits_for_log();
+}
+
+TEST_F(DeclaredGuestMigrationTest, LaterGuestIsIndependentOfAGuestWithTwoProcesses) {
+  connect(data_volume, second_client);
+  cancel_log_migration(/*force=*/true);
+  world.run_for(10s);
+  end_process(destination_client, log_volume);
+  end_process(second_client, data_volume);
+  expect_later_guest_ignores_source();
+}
+
+TEST_F(DeclaredGuestMigrationTest, LaterGuestIsIndependentOfAGuestWithOneProcess) {
+  connect(data_volume, destination_client);
+  cancel_log_migration(/*force=*/true);
+  world.run_for(10s);
+  log_volume.connection.reset();
+  end_process(destination_client, data_volume);
+  expect_later_guest_ignores_source();
+}
+
+TEST_F(DeclaredGuestMigrationTest, SecondProcessWaitsAfterARestartOfTheDestination) {
+  connect(data_volume, second_client);
+  cancel_log_migration(/*force=*/true);
+  end_process(destination_client, log_volume);
+  Cluster::kill_node(get_agent(1));
+  cluster.start_node(get_agent(1));
+  world.run_for(10s);
+  ASSERT_TRUE(is_source_flush_early());
+  expect_data_write_waits_for_log(second_client);
+}
+
 TEST_F(GuestOrderTest, FailureOfASealedSourceBlocksNoWrite) {
   seal_log();
   source_log.connection.reset();
   Cluster::cut_power(get_agent(0));
   attach(log_volume, 1);
   EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
+}
+
+TEST_F(GuestOrderTest, IncomingSlotSharesNoSavesWithTheGroupOfALocalSource) {
+  const auto table = GuestTable::open(client, "/dev/shm/other").value();
+  const auto add_group_slot = [&](const SlotIdentity& identity, uint64_t flags,
+                                  const std::string& process_id) {
+    const GuestSlot slot = table->add_slot(identity, flags).value();
+    table->join_group(slot, "guest");
+    EXPECT_TRUE(table->join_process(slot, process_id));
+    return slot;
+  };
+  const GuestSlot data_slot = add_group_slot({1, 1, 1}, 0, "source");
+  table->end_slot(add_group_slot({3, 2, 2}, slot_flags::kIncoming, "destination"));
+  const auto needs_new_saves = [&] {
+    return std::ranges::any_of(table->list_peers(data_slot), [&](const Peer& peer) {
+      return peer.needs_new_saves(client.get_time());
+    });
+  };
+  EXPECT_TRUE(needs_new_saves());
+  add_group_slot({2, 2, 2}, 0, "source");
+  EXPECT_FALSE(needs_new_saves());
 }
 
 TEST_F(GuestOrderTest, DamagedTableRefusesConnections) {
