@@ -457,3 +457,4 @@ What remains of K34 is listed there as K63, of K53 as K9 and K36, and of N357 un
 - [N501: Under libvirt 11.3, a refused restore deleted the saved memory](bug-N501-refused-restore-deletes-image.md)
 - [N505: A failed attach suggested declaring the last copy lost](bug-N505-last-copy-named-as-silent.md)
 - [N720: A source accepted writes again after its handover](bug-N720-source-resumes-after-handover.md)
+- [N692: A guest of several processes after a cancelled migration](bug-N692-group-after-cancellation.md)
