@@ -568,3 +568,14 @@ The lag stayed below 1.5 s in both. The other nine cannot finish their setup any
 | N25 (one of two) | The destination admits a second volume while the source cannot save its flushes | `test_destination_refuses_a_client_that_it_cannot_record`, `MigratedClientWaitsForEarlyFlushesOfTheSource` | It holds if it accepts the refusal |
 | N32 | QEMU answers `stop` while the agent is down | `test_guest_that_is_saved_across_an_outage_is_restored` | It holds if the agent returns during `stop` |
 | K7 | A supplied rbd diff can be attached at once | `test_supplied_diffs_are_unusable_until_the_digest_matches`, `test_rbd_import_continues_only_the_same_image` | None. The refused attach is the fix |
+
+### Changes after dcf10eb
+
+An independent model that wrote none of these changes read them and the code that they test. It ran nothing.
+
+| Test | What changed | Why | Verdict |
+|---|---|---|---|
+| The simulator's `check_space` | A volume with snapshots may use one more extent per column | Seed 2928 used 14 slots against a bound of 13.8 | Accepted: the bound was wrong. A sweep appends to the `ColdTier::Old` stream, which has its own open extent in each column and which the bound omitted. The allowance also applies if no sweep has run, because the status does not report sweeps. The bound without snapshots, which found N374, is unchanged |
+| `test_holder_disconnects_after_the_outage_timeout` | It waits for the holder's log line | The logger is asynchronous | As strict. The count must still be 1, and `count_log_lines` has no other caller |
+| `simulate_resumed_source` | New | N720 | Accepted. It does not check that seed 308 still reaches its case |
+| `DeclaredGuestMigrationTest`, `cancellation.pml` with `GROUP` | New. No existing test or scenario changed | N692 | Accepted, but **the model is stronger than the code**. It keeps the dependency until the second process exits. After the first process has exited, the code keeps it only while another is a member of one of the group's slots |
