@@ -7,7 +7,8 @@ disks, so it resumed and accepted writes, against P5.
 
 **Cause:** A volume invalidates its write buffer when it refuses a write. After a handover the endpoint refuses instead, and the buffer was removed only after another read of etcd.
 
-**Fix:** The source removes its write buffer as soon as the handover is recorded. All of its writes are saved by then.
+**Fix:** The source invalidates its write buffer as soon as the handover is recorded. All of its writes are saved by then. Removing the file instead
+would leak its guest slot after a crash.
 
 **Cost:** After such a loss of etcd the attachment is `lost`, although no write is.
 

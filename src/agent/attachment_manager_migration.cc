@@ -365,7 +365,7 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
   spdlog::info("volume {}: handed over to attachment {} after {:.3f} s", request.name,
                format_id(request.incoming_id), to_seconds(runtime.get_time() - start_time));
   // The endpoint now refuses writes, so not even a rebuilt record may resume the attachment (P5).
-  runtime.remove_shared_memory(buffers_.get_path({request.name, request.source_id}));
+  volume.forbid_resume();
   if (std::unique_ptr<Endpoint> endpoint = (*found)->take_endpoint()) {
     tasks_.spawn(retire_endpoint(runtime, *found, std::move(endpoint)));
   }

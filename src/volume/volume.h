@@ -103,6 +103,8 @@ class Volume final : public BlockDevice {
   void fail(Error error) { store_.columns.fail(std::move(error)); }
   // Like fail(), but a failed operation does not count as refused, so the attachment can resume.
   void interrupt_operations(Error error);
+  // Makes the attachment `lost` at the next start of its agent.
+  void forbid_resume() { buffer_->invalidate_file(); }
   const Result<void>& check_health() const { return store_.columns.check_health(); }
   Task<> wait_for_failure();
   // Returns when the volume has failed, or a counter of its generation calls for a new one.
