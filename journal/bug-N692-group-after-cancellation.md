@@ -27,3 +27,6 @@ Two more check that a later guest is independent, and one restarts the destinati
 
 - A process with that guest id that connects before the dependency has ended counts as part of the guest. Each of its writes asks the source to save, until the source's attachment ends.
 - A process that first connects after all others of its guest have exited counts as a later guest, and does not wait.
+
+An independent review (by a model) noted that the model keeps the dependency longer than the code, until the second process exits. The volumes of a project that a host maps with
+`nbd-client` are a group too, so they can wait for the source of an unrelated one.

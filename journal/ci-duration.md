@@ -31,3 +31,8 @@ and fuzzers began only after them. All figures are from a Zen 3 VM, and those of
 | ccache | Nothing on a cold cache | Yes, for repeated runs |
 
 The stages are not pinned to cores. The process tests use theirs in bursts, so the other stages run at idle priority on all of them.
+
+## Result
+
+The first complete run, from a cold cache and beside other load, ended its `test` stage after 935 s and its instrumented builds after 1,052 s. clang-tidy had waited for those
+builds, whose last steps leave most cores idle, so it now follows the seeds instead.
