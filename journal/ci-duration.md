@@ -35,4 +35,5 @@ The stages are not pinned to cores. The process tests use theirs in bursts, so t
 ## Result
 
 The first complete run, from a cold cache and beside other load, ended its `test` stage after 935 s and its instrumented builds after 1,052 s. clang-tidy had waited for those
-builds, whose last steps leave most cores idle, so it now follows the seeds instead.
+builds, whose last steps leave most cores idle, and ended after 1,478 s; it now follows the seeds instead. The two sanitizers' simulations ran
+one after the other and ended later still, so they now start together.
