@@ -18,8 +18,9 @@ from support.polling import TIMEOUT_SECONDS, wait_until
 
 QEMU_USER, QEMU_GROUP = "nobody", "nogroup"
 _HOOK_PATH = REPOSITORY_DIRECTORY / "packaging/libvirt/firn_libvirt.py"
-# Parallel test processes must not probe the same ports. These lie above the ephemeral range.
-_FIRST_MIGRATION_PORT = 61000 + 32 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
+# Parallel test processes must not probe the same ports. These lie below the ephemeral range
+# and below the blocks of development clusters, which start at 10240.
+_FIRST_MIGRATION_PORT = 3072 + 32 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
 _QEMU_CONFIG = f"""
 user = "{QEMU_USER}"
 group = "{QEMU_GROUP}"
