@@ -37,3 +37,6 @@ The stages are not pinned to cores. The process tests use theirs in bursts, so t
 The first complete run, from a cold cache and beside other load, ended its `test` stage after 935 s and its instrumented builds after 1,052 s. clang-tidy had waited for those
 builds, whose last steps leave most cores idle, and ended after 1,478 s; it now follows the seeds instead. The two sanitizers' simulations ran
 one after the other and ended later still, so they now start together.
+
+With 16 workers, a development cluster drew the port block that held another worker's libvirt migration ports, and that migration failed. Those ports now lie below all blocks.
+Since credits, `test_full_volume_recovers_and_is_emptied_by_discard[400]` takes 640 s instead of 210 s, because each of its writes waits for disks of 400 ms. It bounds the `test` stage.

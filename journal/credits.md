@@ -44,3 +44,13 @@ Figures are from the simulator. "Failures" count seeds of `SlowDiskRun` with a l
 - A burst from idle has 2 MiB per disk for its first round trip, divided by the agent threads, and 12 MiB per thread. A volume had 8 MB.
 - A stall of all disks under a sustained load is hidden for about 0.5 s instead of up to 2 s.
 - Disks that take over 250 ms per operation make every write wait.
+
+## The main job
+
+Three alternating runs of 8 s on a quiet Zen 3 VM, with 69% live data, TLS, relay and vhost-user-blk. They show no cost of this and the other fixes since `77667fd`.
+
+| Writes/s | `77667fd` | With credits |
+|---|---|---|
+| 30,000 offered | 25,100 to 26,200 | 26,200 to 26,900 |
+| The same while a server pauses and another dies | 21,700 to 24,000 | 22,700 to 24,200 |
+| Saturated | 25,100 to 27,500 | 26,600 to 27,500 |
