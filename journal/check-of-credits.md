@@ -32,7 +32,7 @@ With that workload the excess reached 8 on `77667fd` with four connections, and 
 | Id | Finding | State |
 |---|---|---|
 | N700 | The first burst on idle disks of 1 MB/s lost writes that were 3.1 s old. At 3 MB/s the lag was 1.9 to 2.1 s | Open, in the known issues |
-| N701 | With three servers and one disk of 5 to 10 MB/s, lost writes were up to 4.8 s old, and writes waited as long. `77667fd` has it too. [The cause](bug-N420-slow-link-of-three-servers.md) is the slow member's rejoin | Partly fixed: the lag was 2.5 to 2.65 s in 3 of 9 bursts. In the known issues |
+| N701 | With three servers and one disk of 5 to 10 MB/s, lost writes were up to 4.8 s old, and writes waited as long. `77667fd` has it too. [The cause](bugs/N420-slow-link-of-three-servers.md) is the slow member's rejoin | Partly fixed: the lag was 2.5 to 2.65 s in 3 of 9 bursts. In the known issues |
 | N702 | 3 s after all disks had slowed to 150 to 400 ms per operation, a burst had a lag of up to 3.0 s. After 15 s, at 200 and 400 ms, it had none | A case of N700: an idle disk is measured every 5 s |
 | N703 | With 8 volumes, 60% reads, and disks that had taken 150 ms for 6 s, the lag was 2.46 s. After 12 s it was at most 1.54 s in four runs | Open; seen once, and perhaps the same as N702 |
 

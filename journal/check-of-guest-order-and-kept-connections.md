@@ -37,4 +37,4 @@ stalled disks and then a loss. Its volumes are recovered and compared. With seve
 |---|---|---|
 | N690 | A guest has volumes on two agents of a host, and only one is upgraded from 77667fd. Both acknowledged flushes early, and neither waited for the other | Fixed for the attachments that the guest has open at the upgrade: flushes are durable, and each write asks the other agent to save, which took 7 to 8 ms. `MarkerConversionTest` has both directions |
 | N691 | An NBD client sent writes and `DISC` to a stopped agent's kept socket, and closed it. The next agent dropped them | Fixed. A connection that closed without `DISC` is still dropped, because its write could otherwise take a volume from a migration's source. `test_kept_connections.py` has both |
-| N692 | A guest of several processes resumes on the destination of a cancelled migration. Only the process that had the incoming attachment open waits for the source's flushes | [Fixed](bug-N692-group-after-cancellation.md) |
+| N692 | A guest of several processes resumes on the destination of a cancelled migration. Only the process that had the incoming attachment open waits for the source's flushes | [Fixed](bugs/N692-group-after-cancellation.md) |

@@ -1,7 +1,7 @@
 # What the correctness fixes cost in speed
 
-Two fixes touch the path of every write: [payloads are copied](bug-N7-spliced-pages.md) into sockets, and
-[TLS is on by default](bug-K25-tls-off-by-default.md). Nothing was tuned afterwards.
+Two fixes touch the path of every write: [payloads are copied](bugs/N7-spliced-pages.md) into sockets, and
+[TLS is on by default](bugs/K25-tls-off-by-default.md). Nothing was tuned afterwards.
 
 ## Method
 

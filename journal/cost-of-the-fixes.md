@@ -9,9 +9,9 @@ This extends [an earlier comparison](cost-of-fixes.md) to the standard workloads
   The earlier comparison, on 16 disks with a volume of 2 GiB, reached only 25,400 with TLS and relay. It was not repeated.
 - **With TLS and fan-out, a volume misses 30,000 writes/s**, at 20,700 to 23,500. The latencies of seconds in those rows are the client's queue.
 - **Fan-out regressed without TLS too.** 1 MiB writes lost 9% of their rate, their p99 lag rose from 10 to 200 ms, and they now reach the undurable limit.
-  At 30,000 writes/s, the lag rose from 7 to 31 ms. The [copy into sockets](bug-N7-spliced-pages.md) is the probable cause; it was not measured alone.
+  At 30,000 writes/s, the lag rose from 7 to 31 ms. The [copy into sockets](bugs/N7-spliced-pages.md) is the probable cause; it was not measured alone.
 - A stalled disk grew the agent by at most 5.4 MB. Jitter cost at most 15% of a rate.
-- A failover takes 5.1 s, against 2.8 s at bb25e8a. Of the difference, 2 s are the [wait for a restarting owner](bug-N215-forced-attach-fences-restarting-owner.md).
+- A failover takes 5.1 s, against 2.8 s at bb25e8a. Of the difference, 2 s are the [wait for a restarting owner](bugs/N215-forced-attach-fences-restarting-owner.md).
 
 ## Method
 

@@ -1,7 +1,7 @@
 # Credits: acknowledge early only what the disks can store in time
 
 Each volume could start with 8 MB of undurable data, whatever its disks could do, and nothing bounded the sum. With 100 volumes bursting, a host failure
-lost flushes that were 7.3 s old ([K52](bug-K52-lag-on-slow-disks.md)). The age limit only stopped *new* acknowledgements.
+lost flushes that were 7.3 s old ([K52](bugs/K52-lag-on-slow-disks.md)). The age limit only stopped *new* acknowledgements.
 
 ## Design
 

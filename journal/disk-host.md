@@ -1,7 +1,7 @@
 # Which host may open a disk
 
 **Problem.** Opening a disk starts a new journal segment. If two hosts have a path to one device, the second opening rolls back what the first
-host stores ([N4](bug-N4-second-path-to-a-disk.md)). Locks cover one host. The probe of the registered address needs etcd and a route, and a
+host stores ([N4](bugs/N4-second-path-to-a-disk.md)). Locks cover one host. The probe of the registered address needs etcd and a route, and a
 server must start without etcd, so it opened the disk after 2 s without an answer.
 
 | Option | Verdict |

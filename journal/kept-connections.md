@@ -1,7 +1,7 @@
 # Connections that survive an agent restart
 
-**Problem.** Every restart closed QEMU's connection, and QEMU 7.2's reconnection caused [N3](bug-N3-lost-dirty-log.md), [N32](bug-N32-save-across-restart.md),
-[N62](bug-N62-stopped-device.md), [N256](bug-N256-failed-handshake.md) and [N253](bug-N253-idle-nbd-guest-cannot-migrate.md). Each workaround left a remainder,
+**Problem.** Every restart closed QEMU's connection, and QEMU 7.2's reconnection caused [N3](bugs/N3-lost-dirty-log.md), [N32](bugs/N32-save-across-restart.md),
+[N62](bugs/N62-stopped-device.md), [N256](bugs/N256-failed-handshake.md) and [N253](bugs/N253-idle-nbd-guest-cannot-migrate.md). Each workaround left a remainder,
 because the agent cannot act while it is down. Now a second process keeps the descriptors, and that code of QEMU does not run.
 
 ## Who keeps the descriptors

@@ -1,8 +1,8 @@
 # Probing links for the health and the stop check
 
 **Problem:** `firn status` and `ok-to-stop` saw the cluster from the command's host. A stop is safe only if the agents reach the remaining members, and those have compared with each other.
-Each earlier fix added one passive sample, and each left a remainder: [N333](bug-N333-stop-with-pending-comparison.md), [N391](bug-N391-stop-with-unreachable-member.md),
-[N415](bug-N415-approved-stop-halts-volume.md), [N438](bug-N438-stop-with-unreachable-member-of-destination.md). An agent that did not answer had no unreachable members, so it counted as connected.
+Each earlier fix added one passive sample, and each left a remainder: [N333](bugs/N333-stop-with-pending-comparison.md), [N391](bugs/N391-stop-with-unreachable-member.md),
+[N415](bugs/N415-approved-stop-halts-volume.md), [N438](bugs/N438-stop-with-unreachable-member-of-destination.md). An agent that did not answer had no unreachable members, so it counted as connected.
 
 | Option | Verdict |
 |---|---|

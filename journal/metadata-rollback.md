@@ -113,5 +113,5 @@ refusing creations while any disk is silent would stop them for most of the time
 is the empty one that was asked for, and the rebuild keeps both.
 
 Both arguments assume that etcd holds the same bytes in both histories. That is true of a copy of its data directory, but not of
-`etcdctl snapshot restore`, which [is detected](bug-K1-old-etcd-and-old-image.md). They also assume that no running server has seen a later
+`etcdctl snapshot restore`, which [is detected](bugs/K1-old-etcd-and-old-image.md). They also assume that no running server has seen a later
 revision of etcd, which the servers now save.

@@ -32,7 +32,7 @@ cluster, and `used_bytes` remains for billing. The second needs a limit on the n
 
 The guard is in `update_record`, through which every creation and change of a volume record passes, and looks only at the two versions of the record. So a caller
 cannot forget it; the rebuild alone is exempt. Rewriting the project's record in the same transaction also closes what remained of
-[N19](bug-N19-project-deleted-with-volume.md) (a move that was killed before its undo) and [N21](bug-N21-uncharged-consumption.md) (concurrent requests passed the counts).
+[N19](bugs/N19-project-deleted-with-volume.md) (a move that was killed before its undo) and [N21](bugs/N21-uncharged-consumption.md) (concurrent requests passed the counts).
 N concurrent creations would need up to N²/2 listings, so the controller runs those of one project in turn.
 
 A deleted parent is charged while a chain of `origin` fields leads to it, not until its record is gone. Otherwise a creation right after the deletion of the

@@ -1,7 +1,7 @@
 # Live, open and pending bytes
 
-**Problem:** The reports called every used byte live that no volume reported as garbage. That included the unwritten part of open extents ([N362](bug-N362-open-extents-count-as-live.md)),
-and extents that a volume had deleted but its disks still had ([K61](bug-K61-live-data-overstated.md)). The difference of two samples from different instants was also wrong by whatever changed between them.
+**Problem:** The reports called every used byte live that no volume reported as garbage. That included the unwritten part of open extents ([N362](bugs/N362-open-extents-count-as-live.md)),
+and extents that a volume had deleted but its disks still had ([K61](bugs/K61-live-data-overstated.md)). The difference of two samples from different instants was also wrong by whatever changed between them.
 
 | Option | Verdict |
 |---|---|

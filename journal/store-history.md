@@ -2,14 +2,14 @@
 
 ## Problem
 
-A stale member and an old image agree with an equally old etcd, and form a quorum ([K1](bug-K1-old-etcd-and-old-image.md)). Each
+A stale member and an old image agree with an equally old etcd, and form a quorum ([K1](bugs/K1-old-etcd-and-old-image.md)). Each
 server saved etcd's revision and reported a lower one, in the background. That left two cases in which a running server knew better:
 
 - The old etcd had passed the saved revision, through the controller's lease or another user, before the server looked.
 - The attach preceded the report, or the server could not reach etcd at all.
 
-The API had the same problem with a deleted project ([N18](bug-N18-restore-revives-token.md)), and an event that missed the
-volume's disks had no copy outside etcd ([K9](bug-K9-rebuild-loses-confirmed-changes.md)).
+The API had the same problem with a deleted project ([N18](bugs/N18-restore-revives-token.md)), and an event that missed the
+volume's disks had no copy outside etcd ([K9](bugs/K9-rebuild-loses-confirmed-changes.md)).
 
 ## What identifies a history
 
@@ -44,7 +44,7 @@ With only the server of the old image, it has 1,245,840 states.
 | User | Servers | Also |
 |---|---|---|
 | A recovery, a snapshot reader or `get_confirmed_volume()` with a silent member | Those of the responding members | |
-| The same, if etcd refuses `Status` ([N502](bug-N502-refused-etcd-status.md)) | A majority | Each must have saved the revision |
+| The same, if etcd refuses `Status` ([N502](bugs/N502-refused-etcd-status.md)) | A majority | Each must have saved the revision |
 | A project's token | One | It restores the projects' tombstones |
 | The growth of a project with a quota (N680) | One | Between the reads of the project's record and of the restored mark |
 | An attach, detach or deletion that the disks have not stored | Two | They save the event |

@@ -250,7 +250,7 @@ The review is model-labelled. A verdict comes from reading unless it names a run
 |---|---|---|---|
 | `WellFilledClusterTest`, health | `no_rebuild_space` at 56% with a delay between rounds was a failure, and became part of the expected failure K61. The setup may take 400 rounds instead of 80 | The restored workload without a delay shows K61, and both share the check | Not accepted, and restored by the reviewer: at 56% with a delay, any problem fails the test again. None of 24 draws had one. The 400 rounds stay; they bound only the setup, and every round is checked |
 | `OverloadPacingTest`, limited disks | The volumes of one agent may differ by 40% instead of 20% before the test fails. The lag has one limit of 1.9 s, without that of 1.5 s after convergence | The original workload and limits are back, as the expected failure K63 | Not accepted for the shares, and restored as the reviewer proposed: more than 20% between the volumes of one agent fails the test again. The six committed draws pass. The lag was a sample of the same maximum, so little is lost there |
-| `ABurstOverLinksWithJitterDelaysNoWrite`, now `JitterDelaysOnlyTheStartOfABurst` | A write may take 50 ms in the first 200 ms. The limit of 1 ms applies afterwards | [K34](bug-K34-unpaced-burst.md): a burst is paced until the disks have shown their rate | A relaxed limit, accepted as the recorded cost of a required fix. The measured wait is 17 ms, so 50 ms is loose. Only a second burst must be free of delays |
+| `ABurstOverLinksWithJitterDelaysNoWrite`, now `JitterDelaysOnlyTheStartOfABurst` | A write may take 50 ms in the first 200 ms. The limit of 1 ms applies afterwards | [K34](bugs/K34-unpaced-burst.md): a burst is paced until the disks have shown their rate | A relaxed limit, accepted as the recorded cost of a required fix. The measured wait is 17 ms, so 50 ms is loose. Only a second burst must be free of delays |
 | `ReserveLimitTest` | It writes 48 MiB first, with larger socket buffers | K34: the undurable limit starts at 8 MB | A changed workload, accepted: the limits are unchanged, and are reached only after a measured rate. The process tests of P3 still do not assert that they reach 256 MB, which K34 makes less likely |
 | `require_complete_replicas` in random runs | The simulated operator ends every maintenance before the audit | N107: an added disk inherits its server's maintenance, which the fault does not end | Accepted; the audit is unchanged. It ends all marks, not only inherited ones, so a mark that wrongly returns is no longer noticed here |
 
@@ -346,7 +346,7 @@ The writes of the second generation still span extents, and the next test keeps 
 ## The libvirt service
 
 `test_service_resumes_a_guest_whose_disks_have_changed_since_its_start` took a higher read count for a resumed guest. The service now
-reads itself ([N253](bug-N253-idle-nbd-guest-cannot-migrate.md)), so the test also waits until the domain runs.
+reads itself ([N253](bugs/N253-idle-nbd-guest-cannot-migrate.md)), so the test also waits until the domain runs.
 
 `LibvirtHost.try_virsh` ignores SIGPIPE, which once ended `virsh migrate` after the migration had completed. Every other failure still gives an exit status.
 
@@ -357,7 +357,7 @@ model-labelled. It ran nothing. No limit, timeout, workload or seed of an existi
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| The jitter fault | The first 4 MiB of delayed bytes do not count as queued | [N193](bug-N193-jitter-fault-limits-tls.md) | Accepted, with a reservation. Delays and order are unchanged, and a power loss can drop more bytes. But a sender under jitter meets backpressure later, and the 4 MiB are Linux's maximum, which a new connection does not have. No real link confirmed the model |
+| The jitter fault | The first 4 MiB of delayed bytes do not count as queued | [N193](bugs/N193-jitter-fault-limits-tls.md) | Accepted, with a reservation. Delays and order are unchanged, and a power loss can drop more bytes. But a sender under jitter meets backpressure later, and the 4 MiB are Linux's maximum, which a new connection does not have. No real link confirmed the model |
 | `OverwritesContinueDuringARepair`, now `OversizedCopies` | Its seeds 68 and 72 must pass, with four more | N161 | Stricter |
 | The expected failures of K21, K38, N75, N129, K9's maintenance mark and K54's rename | They must pass. K9 and K54 have new ones for their remainders | Fixes | Stricter |
 | `test_restore_keeps_a_lost_disk_that_is_in_use_again` | The servers' saved disk records are removed before each loss of etcd | K9: its setup needs a rebuild that forgets lost marks | Accepted. No assertion changed, and two new tests keep those records in the second loss |
@@ -389,11 +389,11 @@ and `simulator-exemptions.md` are unchanged.
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `test_stored_formats.py` | The file is unchanged, but `only_current_version` now selects `version-3` | [N302](bug-N302-restart-counted-as-write.md) added that fixture | **Weaker for `version-2`**, which has 4 cases instead of 13. Its content, write buffer and metadata recovery are still checked. The nine refusals of a newer version, with their `df`, `volume list` and `disk drain --cancel`, no longer use it. Selecting `FIXTURE_PATHS[1:]` would restore them. `version-1` keeps its 4 cases |
-| The simulated operator | After the faults have stopped, it ends every maintenance each 30 s while requests are pending | [N271](bug-N271-simulated-maintenance-never-ends.md) | Accepted. A fault holds its mark for at most 8 s, and no check or timeout changed. A request that wrongly waits for a joined maintenance now passes too |
+| `test_stored_formats.py` | The file is unchanged, but `only_current_version` now selects `version-3` | [N302](bugs/N302-restart-counted-as-write.md) added that fixture | **Weaker for `version-2`**, which has 4 cases instead of 13. Its content, write buffer and metadata recovery are still checked. The nine refusals of a newer version, with their `df`, `volume list` and `disk drain --cancel`, no longer use it. Selecting `FIXTURE_PATHS[1:]` would restore them. `version-1` keeps its 4 cases |
+| The simulated operator | After the faults have stopped, it ends every maintenance each 30 s while requests are pending | [N271](bugs/N271-simulated-maintenance-never-ends.md) | Accepted. A fault holds its mark for at most 8 s, and no check or timeout changed. A request that wrongly waits for a joined maintenance now passes too |
 | `P6_answer`, `Guest` | The exemption `agent_clock_jump` and its unit test are removed | K17 | Stricter. Another unit test still checks the counters |
-| `P4_read` | `migration_destination` ends with the first acknowledged write | [K68, K81](bug-K68-K81-wide-exemptions.md) | Stricter |
-| `wait_until_acknowledgements_stop` | It polls the status during its 3 s, and rejects four reasons | [K73](bug-K73-limit-not-asserted.md) | Stricter. Each round can take 0.2 s and one status call longer, within an unchanged stall of 25 s. The new assertion also passes without a sample, and with a backlog as the reason |
+| `P4_read` | `migration_destination` ends with the first acknowledged write | [K68, K81](bugs/K68-K81-wide-exemptions.md) | Stricter |
+| `wait_until_acknowledgements_stop` | It polls the status during its 3 s, and rejects four reasons | [K73](bugs/K73-limit-not-asserted.md) | Stricter. Each round can take 0.2 s and one status call longer, within an unchanged stall of 25 s. The new assertion also passes without a sample, and with a backlog as the reason |
 | `ReserveLimitTest`, `SmallDetachedVolumesTest` | A recovery is checked, and the loop must run | K73, and the previous review | Stricter |
 | `test_idle_clone_knows_a_move_just_before_the_outage` | It must pass | N65 | Stricter |
 | `test_attached_snapshot_follows_a_sweep_without_etcd`, `test_older_etcd_keeps_a_lost_disk_that_is_in_use_again` | One more case each | N65, N119 | The earlier cases are unchanged |
@@ -425,7 +425,7 @@ and the CI failure and the probe below are as the change's author reported them.
 |---|---|---|---|
 | `test_guest_that_is_saved_across_an_agent_restart_is_restored` | `kill_agent_with_open_request` tries up to five kills and waits 10 s for an open request after each, instead of one kill and 120 s | The setup timed out once in CI. A probe found no open request after 1 of 1,162 kills, and the guest continued after the agent's restart | Accepted. The setup was wrong: after a kill between a completion and its interrupt, only the next agent can send that interrupt. An open request is still required, the guest must continue before each retry, and the later checks are unchanged. Five misses fail the case of N32 too. An interrupt that a live agent loses just before the kill looks the same, and is now retried as well |
 | `test_stored_formats.py` | `only_current_version` selects `FIXTURE_PATHS[1:]` | The previous review | Stricter. Its name no longer matches its selection |
-| `.ci/run` | `test_attachments_of_volumes_and_snapshots` also runs under the sanitizers | [K78](bug-K78-gaps-of-ci.md) | Stricter |
+| `.ci/run` | `test_attachments_of_volumes_and_snapshots` also runs under the sanitizers | [K78](bugs/K78-gaps-of-ci.md) | Stricter |
 
 The three new simulation tests and `test_service_queues_no_resume_behind_a_migration` each have a check that can fail. The expected failure of N257 is strict.
 
@@ -445,7 +445,7 @@ One test's timing changed. No limit, workload or seed changed.
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable` | No expected failure. Before the detach, it waits until both agents have noticed the closes | [N300](bug-N300-restore-with-unsaved-writes.md) is partly fixed | Accepted. Its check is unchanged, and could not fail the test before. The wait excludes a real defect: a detach before the other volume's agent has noticed the close. That remains the expected failure of `test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable`. A paused or slow agent has the same effect, and no test |
+| `test_guest_with_an_unsaved_flush_of_a_closed_volume_is_not_restorable` | No expected failure. Before the detach, it waits until both agents have noticed the closes | [N300](bugs/N300-restore-with-unsaved-writes.md) is partly fixed | Accepted. Its check is unchanged, and could not fail the test before. The wait excludes a real defect: a detach before the other volume's agent has noticed the close. That remains the expected failure of `test_guest_that_has_closed_the_volume_of_a_dead_agent_is_not_restorable`. A paused or slow agent has the same effect, and no test |
 | `test_exit_of_the_source_does_not_release_a_write_that_follows_a_lost_flush`, `test_end_of_a_migration_keeps_the_lost_flush_of_a_closed_client` | No expected failure | N220 is fixed | Stricter |
 | `test_recovery_combines_the_valid_blocks_of_damaged_replicas` | No expected failure, `assert` replaces `check_promise`, and a second case salvages the volume | N261 is fixed | Stricter. The first case keeps its steps and checks |
 | The simulator's `Socket` | It numbers closes, at the first end of stream, reset or `stop_receiving` | N336 added `get_close_number` | As strict. These are the events of `has_peer_closed`, and no delay or random number changed. Its order is exact, unlike that of Linux, so only a process test shows N375 |
@@ -472,8 +472,8 @@ An independent reviewer (a model) read the differences of `tests/` from 573beef 
 | `run_agent` | It passes a valid ready descriptor | The agent closed one of its own descriptors | As strict. The fixture was wrong |
 | `has_local_port` | It reads `/proc/net/tcp` by line | The previous review | As strict |
 | `SalvageKeepsTheWholeLogTail`, `run_libvirt`, `EtcdGate` | A shared body, and options that are off by default | New tests | No check changed |
-| The simulator's `Network` | A host can have a receive rate | [N420](bug-N420-slow-link-of-three-servers.md) | As strict. Without one, no delay or random number changes |
-| `OverloadPacingTest` | Nothing, but two fixes were written so that it keeps its random draws | Earlier versions of the fixes of [N417](bug-N417-mixed-extent-sizes.md) and [N427](bug-N427-rebuild-not-continued-by-new-leader.md) shifted the draws. One workload each then had a longest write of 220 and 119 ms, against the limit of 100 ms | **Not accepted as evidence for that limit.** The test is as strict as before, and both entries disclose the failures. But keeping the draws that pass has the effect of choosing a seed, and the delay was not fixed. The limit holds for the six committed draws with limited disks, not for all that the test can generate. The README's K63 covers both figures. The choice also left larger extents accepted in N417 |
+| The simulator's `Network` | A host can have a receive rate | [N420](bugs/N420-slow-link-of-three-servers.md) | As strict. Without one, no delay or random number changes |
+| `OverloadPacingTest` | Nothing, but two fixes were written so that it keeps its random draws | Earlier versions of the fixes of [N417](bugs/N417-mixed-extent-sizes.md) and [N427](bugs/N427-rebuild-not-continued-by-new-leader.md) shifted the draws. One workload each then had a longest write of 220 and 119 ms, against the limit of 100 ms | **Not accepted as evidence for that limit.** The test is as strict as before, and both entries disclose the failures. But keeping the draws that pass has the effect of choosing a seed, and the delay was not fixed. The limit holds for the six committed draws with limited disks, not for all that the test can generate. The README's K63 covers both figures. The choice also left larger extents accepted in N417 |
 
 Each new test has a check that can fail, and each new expected failure checks its bug's symptom outside its setup. That of N417 checks the placement, not the wasted space.
 A loaded host can fail these by chance:
@@ -494,7 +494,7 @@ The same reviewer then read the differences up to 5c7be21.
 
 | Test | What changed | Why | Verdict |
 |---|---|---|---|
-| `test_hot_plugged_readonly_volume_migrates` | It passed, and is now a strict expected failure | That part of the fix of [N419](bug-N419-readonly-plugged-volume.md) caused N460, N461 and N463, and was undone | **Weaker**, and accepted: the regressions were worse, the checks remain, and the README lists the bug. Any failure of the migration satisfies the mark |
+| `test_hot_plugged_readonly_volume_migrates` | It passed, and is now a strict expected failure | That part of the fix of [N419](bugs/N419-readonly-plugged-volume.md) caused N460, N461 and N463, and was undone | **Weaker**, and accepted: the regressions were worse, the checks remain, and the README lists the bug. Any failure of the migration satisfies the mark |
 | `IsRepeatedAfterARollbackThatPrecedesItsLabel` | No expected failure, a shared setup, and a further write and recovery | N273 is fixed | Stricter |
 | `StopOfTheDestinationKeepsTheEarlyFlushMarker` | A shared setup, whose source refuses a handover as busy | New tests | As strict. Its check is unchanged |
 

@@ -1,2 +1,2 @@
 add_executable(firn_synthetic_map main.cc)
-target_link_libraries(firn_synthetic_map PRIVATE firn_cli)
+target_link_libraries(firn_synthetic_map PRIVATE firn_operations)

@@ -4,7 +4,7 @@
 
 #include "agent/ownership.h"
 #include "base/random.h"
-#include "cli/operations/cluster_client.h"
+#include "operations/cluster_client.h"
 #include "volume/checkpoint/checkpointer.h"
 #include "volume/columns/column_monitor.h"
 #include "volume/recovery/recovery.h"

@@ -9,7 +9,7 @@
 
 #include "base/version.h"
 #include "bench/bench_command.h"
-#include "cli/commands/command_tree.h"
+#include "cli/command_tree.h"
 
 // Options of jemalloc. By default, it returns free pages to the kernel inside malloc() and free(),
 // which blocks an event loop for milliseconds. journal/neighbours.md

@@ -1,4 +1,4 @@
-// Drains a disk that keeps failing reads. journal/bug-N503-disk-with-read-errors.md has the
+// Drains a disk that keeps failing reads. journal/bugs/N503-disk-with-read-errors.md has the
 // reasons.
 #pragma once
 

@@ -14,8 +14,8 @@ foreach(source ${fuzzer_sources})
 endforeach()
 
 # Linking firn_cli and firn_bench instead would double the build time of the fuzzers.
-set(parser_sources bench/nbd_uri.cc cli/config/config.cc cli/config/settings.cc
-                   cli/support/files.cc)
+set(parser_sources bench/nbd_uri.cc config/config.cc config/settings.cc
+                   support/files.cc)
 list(TRANSFORM parser_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 target_sources(user_text_fuzzer PRIVATE ${parser_sources})
 target_link_libraries(user_text_fuzzer PRIVATE tomlplusplus::tomlplusplus)

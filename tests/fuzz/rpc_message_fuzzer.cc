@@ -1,5 +1,5 @@
 // Every RPC request and reply. Input: one byte that selects the type, and the encoded fields.
-#include "cli/daemon/fault_service.h"
+#include "daemon/fault_service.h"
 #include "fuzz/support/fuzzer.h"
 #include "fuzz/support/inputs.h"
 #include "rpc/admin_messages.h"

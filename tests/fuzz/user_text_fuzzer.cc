@@ -1,7 +1,7 @@
 // The parsers of configuration files, names, command-line values and NBD URIs. Input: the text.
 #include "base/quantities.h"
 #include "bench/nbd_uri.h"
-#include "cli/config/config.h"
+#include "config/config.h"
 #include "fuzz/support/fuzzer.h"
 #include "metadata/records.h"
 

@@ -1,5 +1,5 @@
 // Finds a server that answers, but limits a volume to a fraction of what the other members of its
-// columns could store. journal/bug-N420-slow-link-of-three-servers.md has the reasons.
+// columns could store. journal/bugs/N420-slow-link-of-three-servers.md has the reasons.
 #pragma once
 
 #include <map>

@@ -10,7 +10,7 @@ add_test(NAME simulate_quick COMMAND firn_simulate --seeds 100 --jobs 2)
 # A volume that stays above its space bound without victims (journal/cleaner-backpressure.md).
 add_test(NAME simulate_space_bound COMMAND firn_simulate --seed 1090335066)
 add_test(NAME simulate_default_extents COMMAND firn_simulate --seed 1000000000000 --seeds 60 --jobs 2)
-# New disks that have joined a maintenance (journal/bug-N271-simulated-maintenance-never-ends.md).
+# New disks that have joined a maintenance (journal/bugs/N271-simulated-maintenance-never-ends.md).
 add_test(NAME simulate_joined_maintenance COMMAND firn_simulate --seed 2270003502)
-# A source that resumes after its handover (journal/bug-N720-source-resumes-after-handover.md).
+# A source that resumes after its handover (journal/bugs/N720-source-resumes-after-handover.md).
 add_test(NAME simulate_resumed_source COMMAND firn_simulate --seed 308)

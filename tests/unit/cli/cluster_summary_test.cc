@@ -1,4 +1,4 @@
-#include "cli/operations/cluster_summary.h"
+#include "operations/cluster_summary.h"
 
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>

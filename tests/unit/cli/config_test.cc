@@ -1,4 +1,4 @@
-#include "cli/config/config.h"
+#include "config/config.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>

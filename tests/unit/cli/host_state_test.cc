@@ -7,11 +7,11 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "cli/config/cluster_key.h"
-#include "cli/config/cluster_setup.h"
-#include "cli/dev/port_block.h"
-#include "cli/dev/process.h"
-#include "cli/support/machine_id.h"
+#include "config/cluster_key.h"
+#include "config/cluster_setup.h"
+#include "dev/port_block.h"
+#include "dev/process.h"
+#include "support/machine_id.h"
 
 namespace firn {
 namespace {

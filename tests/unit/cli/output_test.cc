@@ -1,4 +1,4 @@
-#include "cli/support/output.h"
+#include "support/output.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "cli/daemon/rpc_version_key.h"
+#include "daemon/rpc_version_key.h"
 
 #include <gtest/gtest.h>
 

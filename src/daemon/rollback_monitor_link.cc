@@ -1,0 +1,92 @@
+#include "daemon/rollback_monitor_link.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "daemon/rollback_monitor.h"
+
+namespace firn {
+namespace {
+
+// Bounds the requests that wait for a monitor which a hung file system blocks.
+constexpr Duration kConfirmationTimeout = 10s;
+
+struct PendingConfirmation {
+  std::mutex mutex;
+  UringRuntime* caller = nullptr;  // Null after the caller has stopped waiting. Requires `mutex`.
+  // Only the caller's thread uses the following members.
+  std::optional<Result<ConfirmHistoryRequest::Reply>>* reply = nullptr;
+  Condition* replied = nullptr;
+};
+
+void send_reply(const std::shared_ptr<PendingConfirmation>& pending,
+                Result<ConfirmHistoryRequest::Reply> reply) {
+  const std::scoped_lock lock(pending->mutex);
+  if (pending->caller != nullptr) {
+    pending->caller->post([pending, reply = std::move(reply)] {
+      if (pending->reply != nullptr) {
+        *pending->reply = reply;
+        pending->replied->notify_all();
+      }
+    });
+  }
+}
+
+}  // namespace
+
+void RollbackMonitorLink::connect_monitor(UringRuntime& runtime, RollbackMonitor& monitor) {
+  const std::scoped_lock lock(mutex_);
+  runtime_ = &runtime;
+  monitor_ = &monitor;
+}
+
+void RollbackMonitorLink::disconnect_monitor() {
+  const std::scoped_lock lock(mutex_);
+  runtime_ = nullptr;
+  monitor_ = nullptr;
+}
+
+void RollbackMonitorLink::request_check() {
+  post_to_monitor([](RollbackMonitor& monitor) { monitor.get_history().request_check(); });
+}
+
+void RollbackMonitorLink::request_token_renewal() {
+  post_to_monitor([](RollbackMonitor& monitor) { monitor.get_history().request_token_renewal(); });
+}
+
+Task<Result<ConfirmHistoryRequest::Reply>> RollbackMonitorLink::confirm_history(
+    UringRuntime& caller, ConfirmHistoryRequest request) {
+  std::optional<Result<ConfirmHistoryRequest::Reply>> reply;
+  Condition replied;
+  const auto pending = std::make_shared<PendingConfirmation>();
+  pending->caller = &caller;
+  pending->reply = &reply;
+  pending->replied = &replied;
+  const absl::Cleanup stop_waiting = [&] {
+    const std::scoped_lock lock(pending->mutex);
+    pending->caller = nullptr;
+    pending->reply = nullptr;
+  };
+  const bool is_posted = post_to_monitor([pending, request](RollbackMonitor& monitor) {
+    monitor.start_confirmation(request, std::bind_front(send_reply, pending));
+  });
+  if (is_posted) {
+    co_await caller.wait_for(replied, kConfirmationTimeout);
+  }
+  if (!reply) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "the server waits for etcd or for its state directory");
+  }
+  co_return *reply;
+}
+
+bool RollbackMonitorLink::post_to_monitor(
+    std::move_only_function<void(RollbackMonitor&)> function) {
+  const std::scoped_lock lock(mutex_);
+  if (monitor_ != nullptr) {
+    runtime_->post(
+        [monitor = monitor_, function = std::move(function)]() mutable { function(*monitor); });
+  }
+  return monitor_ != nullptr;
+}
+
+}  // namespace firn

@@ -1,0 +1,102 @@
+#include "daemon/saved_keys.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "controller/metadata_backup.h"
+#include "metadata/key_creation.h"
+
+namespace firn {
+
+SavedKeys::SavedKeys(MetadataStore& metadata, std::string_view prefix, Path path, KeyKind kind)
+    : metadata_(metadata), prefix_(prefix), path_(std::move(path)), kind_(kind) {
+  if (const auto saved = decode_metadata_backup(read_file(path_, kGiB).value_or(""))) {
+    for (const KeyValue& entry : saved->content.entries) {
+      if (const std::optional<KeyCopy> copy = decode_key_copy(entry)) {
+        entries_[copy->key] = *copy;
+      }
+    }
+  }
+}
+
+Task<Result<void>> SavedKeys::compare_with_store() {
+  const Result<KeyValueList> listing = co_await metadata_.list(prefix_);
+  FIRN_CO_RETURN_IF_ERROR(listing);
+  const std::map<std::string, KeyCopy> previous_entries = entries_;
+  for (const auto& [key, copy] : previous_entries) {
+    if (!std::ranges::binary_search(listing->entries, key, {}, &KeyValue::key)) {
+      const Result<bool> is_needed = co_await restore_key(copy);
+      FIRN_CO_RETURN_IF_ERROR(is_needed);
+      if (!*is_needed) {
+        entries_.erase(key);
+      }
+    }
+  }
+  const Result<StoreVersion> version = co_await get_store_version(metadata_);
+  FIRN_CO_RETURN_IF_ERROR(version);
+  store_id_ = version->store_id;
+  apply_changes(*listing);
+  if (entries_ != previous_entries || !is_saved_) {
+    save_copies();
+  }
+  co_return {};
+}
+
+Task<Result<void>> SavedKeys::follow_changes() {
+  const std::optional<Revision> revision = std::exchange(revision_, std::nullopt);
+  if (!revision) {
+    co_return co_await compare_with_store();
+  }
+  const Result<KeyValueList> changes = co_await metadata_.wait_for_changes(prefix_, *revision);
+  revision_.reset();
+  FIRN_CO_RETURN_IF_ERROR(changes);
+  const bool has_new_value = std::ranges::any_of(changes->entries, [this](const KeyValue& entry) {
+    return !entries_.contains(entry.key) || entries_.at(entry.key).value != entry.value;
+  });
+  if (has_new_value) {
+    // A server that detects a rollback replaces the id without ending the watch.
+    const Result<StoreVersion> version = co_await get_store_version(metadata_);
+    store_id_ = version ? version->store_id : store_id_;
+  }
+  apply_changes(*changes);
+  if (has_new_value) {
+    save_copies();
+  }
+  co_return {};
+}
+
+// Returns false if no rebuild can need `copy`.
+Task<Result<bool>> SavedKeys::restore_key(KeyCopy copy) {
+  if (kind_ == KeyKind::Mutable) {
+    co_return co_await report_lost_key(metadata_, copy);
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, copy.key, copy.value));
+  co_return true;
+}
+
+void SavedKeys::apply_changes(const KeyValueList& changes) {
+  revision_ = changes.revision;
+  for (const KeyValue& entry : changes.entries) {
+    if (entry.value) {
+      entries_[entry.key] = {{store_id_, entry.revision}, entry.key, *entry.value};
+    } else {
+      entries_.erase(entry.key);
+    }
+  }
+}
+
+void SavedKeys::save_copies() {
+  MetadataBackup saved;
+  for (const auto& [key, copy] : entries_) {
+    saved.content.entries.push_back(encode_key_copy(copy));
+  }
+  const Result<void> written = write_file(path_, encode_metadata_backup(saved), 0600);
+  is_saved_ = written.has_value();
+  if (!written) {
+    spdlog::warn("cannot save the keys under {}: {}", prefix_, written.error().message);
+  }
+}
+
+}  // namespace firn

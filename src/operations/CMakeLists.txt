@@ -1,0 +1,1 @@
+firn_add_library(operations firn_config firn_agent)

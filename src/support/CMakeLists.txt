@@ -1,0 +1,1 @@
+firn_add_library(support firn_transfer)
