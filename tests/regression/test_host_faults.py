@@ -17,6 +17,7 @@ from support.block_io import open_export, run_tool, write_pattern
 from support.command_line import get_binary_path
 from support.known_bugs import check_promise
 from support.polling import wait_until
+from support.signals import stop_processes
 from support.units import MIB
 
 
@@ -158,7 +159,7 @@ def test_hung_fuse_file_system_stops_only_its_own_disk(stack, plain_cluster, tmp
     wait_until(pid_path.exists, "nbdfuse serves the file")
     stack.callback(run_tool, "umount", "--lazy", disk_path.parent)
     plain_cluster.run_command("disk", "add", "server0", disk_path)
-    process.send_signal(signal.SIGSTOP)
+    stop_processes(process.pid)
     try:
         check_only_one_disk_is_missing(plain_cluster, "server0/hung")
     finally:

@@ -12,6 +12,7 @@ from support.block_io import open_export, shut_down_socket
 from support.known_bugs import check_promise
 from support.nbd_requests import make_block, wait_for_reply
 from support.polling import wait_until
+from support.signals import stop_processes
 
 
 def attach_volumes(cluster):
@@ -72,7 +73,7 @@ def test_forced_detach_with_an_unsaved_flush_is_not_restorable(small_cluster):
     with open_export(data_attachment["uri"]), open_export(log_attachment["uri"]) as log:
         process_id = cluster.list_processes()["agent0"]["pid"]
         log.pwrite(make_block("record"), 0, nbd.CMD_FLAG_FUA)
-        os.kill(process_id, signal.SIGSTOP)
+        stop_processes(process_id)
         cluster.run_command("volume", "detach", "data", "--force")
         os.kill(process_id, signal.SIGCONT)
     assert not cluster.get_volume_status("data")["restorable_attachments"]

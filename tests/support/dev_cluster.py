@@ -10,6 +10,7 @@ from typing import Any, Optional
 
 from support.command_line import CommandError, CommandLine
 from support.polling import wait_until
+from support.signals import stop_processes
 from support.units import KIB
 
 # Checkpoints and cleaning run continuously on a small volume. Records are relayed as between
@@ -98,8 +99,7 @@ class DevCluster(CommandLine):
     def pause_processes(self, names: list[str]) -> None:
         """Like `dev fault pause`, but within microseconds of each other."""
         processes = self.list_processes()
-        for name in names:
-            os.kill(processes[name]["pid"], signal.SIGSTOP)
+        stop_processes(*(processes[name]["pid"] for name in names))
 
     def terminate_process(self, name: str) -> None:
         os.kill(self.list_processes()[name]["pid"], signal.SIGTERM)
