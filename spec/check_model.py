@@ -154,6 +154,7 @@ GUEST_SCENARIOS = [
         ("identity", "_with_mutable_payloads", "MUTABLE_PAYLOAD"),
         ("cancellation", "", ""),
         ("cancellation", "_with_group", "GROUP"),
+        ("cancellation", "_with_earlier_source", "GROUP EARLIER_SOURCE"),
     )
 ]
 
@@ -201,6 +202,10 @@ GUEST_MUTATIONS = [
         ("cancellation", "seal_lease"),
         ("cancellation", "group_save", "GROUP"),
         ("cancellation", "group_after_exit", "GROUP"),
+        ("cancellation", "group_until_detach", "GROUP"),
+        ("cancellation", "save_after_partial_seal", "EARLIER_SOURCE"),
+        ("cancellation", "save_of_source_host", "EARLIER_SOURCE"),
+        ("cancellation", "restorable_end"),
         ("cancellation", "group_end", "GROUP", "later_guest_is_independent"),
     )
 ]
