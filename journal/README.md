@@ -92,6 +92,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Growing a volume](volume-resize.md)
 - [Widening volumes and growing disks](widening.md)
 - [One scheduler per thread, and one memory budget](work-scheduler.md)
+- [Zero blocks in writes](zero-blocks.md)
 - [What the correctness fixes cost in speed](cost-of-fixes.md)
 - [3e4a602 against 5078e2d: peak rate, a stalled disk, jitter and recovery](cost-of-the-fixes.md)
 

@@ -6,27 +6,101 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
+#include <utility>
 
 #include "base/checksum.h"
 
 namespace firn {
+namespace {
 
-ByteSpan WritePayload::get_next_bytes() {
-  while (current_.empty()) {
-    current_ = later_segments_.front();
-    later_segments_ = later_segments_.subspan(1);
+// memcmp() may read a byte again after a mismatch, so its result is unreliable if `bytes` change.
+bool is_zero(ByteSpan bytes) {
+  constexpr size_t kLineBytes = 64;
+  for (; bytes.size() >= kLineBytes; bytes = bytes.subspan(kLineBytes)) {
+    uint64_t bits = 0;
+#pragma GCC unroll 8
+    for (size_t offset = 0; offset < kLineBytes; offset += sizeof(uint64_t)) {
+      uint64_t word = 0;
+      std::memcpy(&word, &bytes[offset], sizeof(word));
+      bits |= word;
+    }
+    if (bits != 0) {
+      return false;
+    }
   }
-  return current_;
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
+
+}  // namespace
+
+ByteSpan WritePayload::Cursor::get_next_bytes() {
+  while (current.empty()) {
+    current = later_segments.front();
+    later_segments = later_segments.subspan(1);
+  }
+  return current;
+}
+
+ByteSpan WritePayload::Cursor::consume_bytes(size_t size_max) {
+  const size_t size = std::min(get_next_bytes().size(), size_max);
+  return std::exchange(current, current.subspan(size)).first(size);
+}
+
+void WritePayload::Cursor::skip_bytes(size_t size) {
+  while (size != 0) {
+    size -= consume_bytes(size).size();
+  }
+}
+
+bool WritePayload::Cursor::consume_block() {
+  bool is_zero_block = true;
+  for (size_t size = kZeroBlockBytes; size != 0;) {
+    const ByteSpan bytes = consume_bytes(size);
+    is_zero_block = is_zero_block && is_zero(bytes);
+    size -= bytes.size();
+  }
+  return is_zero_block;
+}
+
+void WritePayload::skip_bytes(size_t size) {
+  FIRN_CHECK(size <= size_);
+  size_ -= size;
+  cursor_.skip_bytes(size);
+}
+
+WritePayload::Run WritePayload::find_next_run(uint64_t volume_offset) const {
+  Run run{.data_bytes = std::min<size_t>(-volume_offset % kZeroBlockBytes, size_)};
+  Cursor cursor = cursor_;
+  cursor.skip_bytes(run.data_bytes);
+  while (run.data_bytes + run.zero_bytes + kZeroBlockBytes <= size_) {
+    if (cursor.consume_block()) {
+      run.zero_bytes += kZeroBlockBytes;
+    } else if (run.zero_bytes == 0) {
+      run.data_bytes += kZeroBlockBytes;
+    } else {
+      break;
+    }
+  }
+  return run.zero_bytes != 0 ? run : Run{.data_bytes = size_};
+}
+
+bool WritePayload::has_only_zero_blocks(uint64_t volume_offset) const {
+  bool is_zero_range = volume_offset % kZeroBlockBytes == 0 && size_ % kZeroBlockBytes == 0;
+  Cursor cursor = cursor_;
+  for (size_t offset = 0; is_zero_range && offset < size_; offset += kZeroBlockBytes) {
+    is_zero_range = cursor.consume_block();
+  }
+  return is_zero_range;
 }
 
 void WritePayload::copy_to(std::span<uint8_t> destination) {
   FIRN_CHECK(destination.size() <= size_);
   size_ -= destination.size();
   while (!destination.empty()) {
-    const size_t size = std::min(get_next_bytes().size(), destination.size());
-    copy_bytes(current_.first(size), destination.data());
-    current_ = current_.subspan(size);
-    destination = destination.subspan(size);
+    const ByteSpan bytes = cursor_.consume_bytes(destination.size());
+    copy_bytes(bytes, destination.data());
+    destination = destination.subspan(bytes.size());
   }
 }
 
@@ -43,7 +117,7 @@ uint32_t WritePayload::copy_with_checksum(std::span<uint8_t> destination) {
     while (!destination.empty()) {
       const std::span chunk(storage.data(), std::min(kChunkBytes, destination.size()));
       copy_to(chunk);
-      const ByteSpan next_bytes = size_ > 0 ? get_next_bytes() : chunk;
+      const ByteSpan next_bytes = size_ > 0 ? cursor_.get_next_bytes() : chunk;
       for (size_t line = 0; line < chunk.size(); line += kLineBytes) {
         __builtin_prefetch(&next_bytes[std::min(line, next_bytes.size() - 1)]);
 #pragma GCC unroll 4

@@ -24,7 +24,8 @@ Admission::Admission(Access store, LogWriter& log, WriteBuffer& buffer, Maintena
                      VolumeMemory& memory)
     : store_(store), log_(log), buffer_(buffer), maintenance_(maintenance), memory_(memory) {}
 
-Task<Result<Admission::Decision>> Admission::admit(OperationPiece operation) {
+Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
+                                                   const WritePayload& payload) {
   Runtime& runtime = store_.environment.runtime;
   Waiter waiter;
   waiters_.push_back(waiter);
@@ -42,6 +43,9 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece operation) {
       co_await work_.wait_for_slice();
     }
     FIRN_CO_RETURN_IF_ERROR(store_.columns.check_health());
+    if (!waiter.reason) {
+      convert_zero_write(operation, payload);
+    }
     const TimePoint now = runtime.get_time();
     std::optional<Obstacle> obstacle = find_obstacle(operation, now);
     // A short entry would lower the throughput for which the pacer and the credit are waiting.
@@ -74,6 +78,15 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece operation) {
           runtime, kOverwriteLookupTimeout,
           store_.pager.load_range(operation.sector, operation.sector_count));
     }
+  }
+}
+
+void Admission::convert_zero_write(OperationPiece& operation, const WritePayload& payload) {
+  constexpr uint64_t kExaminedBytesPerNanosecond = 10;
+  if (operation.kind == OperationKind::Write &&
+      payload.has_only_zero_blocks(operation.sector * kSectorBytes)) {
+    operation.kind = OperationKind::Zero;
+    work_.add_cost(Duration(payload.size() / kExaminedBytesPerNanosecond));
   }
 }
 

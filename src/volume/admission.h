@@ -46,8 +46,9 @@ class Admission {
             VolumeMemory& memory);
 
   // Returns when `operation` is admitted and its buffer space reserved. The caller must append it,
-  // or call cancel_admission(), without suspending. Fails when the volume does.
-  Task<Result<Decision>> admit(OperationPiece operation);
+  // or call cancel_admission(), without suspending. Fails when the volume does. A write whose
+  // `payload` has only zero blocks is changed to a zeroing, so that it needs no space or credit.
+  Task<Result<Decision>> admit(OperationPiece& operation, const WritePayload& payload);
   void cancel_admission() { credit_.release_unused(); }
   // Like admit() for a flush, but ahead of the waiting operations, and without credit.
   bool try_admit_flush(TimePoint now);
@@ -69,6 +70,7 @@ class Admission {
     TimePoint wait_start_time = TimePoint::max();
   };
 
+  void convert_zero_write(OperationPiece& operation, const WritePayload& payload);
   // Reserves the operation's buffer space if there is no obstacle.
   std::optional<Obstacle> find_obstacle(const OperationPiece& operation, TimePoint now);
   std::optional<BackpressureReason> check_limits(const OperationPiece& operation, TimePoint now);

@@ -238,11 +238,12 @@ Task<Result<void>> Volume::submit(Operation& operation) {
                            operation.payload.size());
   bool must_drain = operation.is_buffered || (operation.flush && flush_mode_ == FlushMode::Durable);
   if (!operation.is_buffered) {
-    const OperationPiece piece{.sector = operation.offset / kSectorBytes,
-                               .sector_count = static_cast<uint32_t>(operation.size / kSectorBytes),
-                               .kind = operation.kind,
-                               .ends_epoch = operation.flush};
-    const Result<Admission::Decision> decision = co_await admission_->admit(piece);
+    OperationPiece piece{.sector = operation.offset / kSectorBytes,
+                         .sector_count = static_cast<uint32_t>(operation.size / kSectorBytes),
+                         .kind = operation.kind,
+                         .ends_epoch = operation.flush};
+    const Result<Admission::Decision> decision =
+        co_await admission_->admit(piece, operation.payload);
     if (!decision) {
       co_return record_refusal(forward_error(decision));
     }
@@ -295,6 +296,7 @@ bool Volume::append_operation(OperationPiece operation, WritePayload payload,
   operation.sequence = previous.sequence + 1;
   operation.epoch = previous.epoch + 1;
   operation.ends_operation = true;
+  const uint64_t payload_bytes = payload.size();
   BufferedPieces pieces = buffer_->append(
       operation, std::move(payload), store_.writer.get_payload_bytes_max(), [connection_id] {
         return connection_id == kSoleConnectionId || connection_id->may_commit();
@@ -313,8 +315,8 @@ bool Volume::append_operation(OperationPiece operation, WritePayload payload,
     subtract_range(unreadable_ranges_,
                    {operation.sector * kSectorBytes, operation.sector_count * kSectorBytes});
   }
-  written_bytes_ += operation.get_payload_bytes();
-  zeroed_bytes_ += operation.sector_count * kSectorBytes - operation.get_payload_bytes();
+  written_bytes_ += payload_bytes;
+  zeroed_bytes_ += operation.sector_count * kSectorBytes - payload_bytes;
   return true;
 }
 

@@ -162,7 +162,7 @@ def test_waiting_writes_end_with_a_connection_that_is_at_its_limit(cluster):
         with contextlib.suppress(TimeoutError):
             connection.settimeout(3)
             while True:
-                connection.sendall(encode_request(WRITE, 0, payload=bytes(MIB)))
+                connection.sendall(encode_request(WRITE, 0, payload=b"W" * MIB))
         with pytest.raises(nbd.Error):
             connect_socket(uri)
         written_bytes = cluster.get_volume_status("volume")["written_bytes"]

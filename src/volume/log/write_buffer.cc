@@ -196,32 +196,35 @@ BufferedPieces WriteBuffer::append(const OperationPiece& operation, WritePayload
                                    uint32_t piece_bytes_max, absl::FunctionRef<bool()> may_commit) {
   FIRN_CHECK(operation.sequence == committed_sequence_ + 1);
   BufferedPieces pieces;
+  if (operation.kind != OperationKind::Write) {
+    append_piece(operation, payload, pieces);
+  }
   uint64_t sector = operation.sector;
-  do {
-    if (get_piece_capacity() == 0) {
-      open_next_segment();
+  const auto append_part = [&](OperationKind kind, size_t size) {
+    OperationPiece piece = operation;
+    piece.kind = kind;
+    piece.sector = sector;
+    piece.sector_count = size / kSectorBytes;
+    piece.ends_operation = size == payload.size();
+    piece.ends_epoch &= piece.ends_operation;
+    append_piece(piece, payload, pieces);
+    sector += piece.sector_count;
+  };
+  while (operation.kind == OperationKind::Write && payload.size() > 0) {
+    // A run is not examined again, even if the payload changes. So its zero blocks save more than
+    // the two headers that they add, and the reservation suffices.
+    WritePayload::Run run = payload.find_next_run(sector * kSectorBytes);
+    while (run.data_bytes > 0) {
+      const size_t size =
+          std::min<uint64_t>({run.data_bytes, piece_bytes_max, prepare_piece_capacity()});
+      append_part(OperationKind::Write, size);
+      run.data_bytes -= size;
     }
-    const size_t size = std::min<uint64_t>({payload.size(), piece_bytes_max, get_piece_capacity()});
-    BufferRecordHeader header{operation, static_cast<uint32_t>(pieces.size())};
-    if (operation.kind == OperationKind::Write) {
-      header.piece.sector = sector;
-      header.piece.sector_count = size / kSectorBytes;
-      header.piece.ends_operation = size == payload.size();
-      header.piece.ends_epoch &= header.piece.ends_operation;
+    if (run.zero_bytes > 0) {
+      append_part(OperationKind::Zero, run.zero_bytes);
+      payload.skip_bytes(run.zero_bytes);
     }
-    uint8_t* const record = current_segment_.data() + segment_offset_;
-    Buffer stored = current_segment_.slice(segment_offset_ + kBufferRecordHeaderBytes, size);
-    header.payload_checksum = payload.copy_with_checksum(stored.get_span());
-    segment_offset_ += kBufferRecordHeaderBytes + size;
-    // A scan must stop after this record, and not continue into payload of an earlier use.
-    if (segment_offset_ < current_segment_.size()) {
-      std::memset(stored.data() + size, 0, kBufferRecordHeaderBytes);
-    }
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    encode_buffer_record_header(header, header_.attachment_id, record);
-    pieces.push_back({header.piece, std::move(stored), header.payload_checksum});
-    sector += size / kSectorBytes;
-  } while (payload.size() > 0);
+  }
   if (!may_commit()) {
     erase_uncommitted_pieces(pieces);
     return {};
@@ -235,6 +238,24 @@ BufferedPieces WriteBuffer::append(const OperationPiece& operation, WritePayload
     store_word(BufferFileHeader::kFlushOnlySequenceOffset, flush_only_sequence_);
   }
   return pieces;
+}
+
+void WriteBuffer::append_piece(const OperationPiece& piece, WritePayload& payload,
+                               BufferedPieces& pieces) {
+  prepare_piece_capacity();
+  const size_t size = piece.get_payload_bytes();
+  BufferRecordHeader header{piece, static_cast<uint32_t>(pieces.size())};
+  uint8_t* const record = current_segment_.data() + segment_offset_;
+  Buffer stored = current_segment_.slice(segment_offset_ + kBufferRecordHeaderBytes, size);
+  header.payload_checksum = payload.copy_with_checksum(stored.get_span());
+  segment_offset_ += kBufferRecordHeaderBytes + size;
+  // A scan must stop after this record, and not continue into payload of an earlier use.
+  if (segment_offset_ < current_segment_.size()) {
+    std::memset(stored.data() + size, 0, kBufferRecordHeaderBytes);
+  }
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  encode_buffer_record_header(header, header_.attachment_id, record);
+  pieces.push_back({piece, std::move(stored), header.payload_checksum});
 }
 
 // In the order of open(). The next record replaces the first of them in the current segment.
@@ -325,12 +346,15 @@ bool WriteBuffer::allocate_segment() {
   return true;
 }
 
-void WriteBuffer::open_next_segment() {
-  FIRN_CHECK(!mapping_->free_segments.empty());
-  const uint32_t index = mapping_->free_segments.back();
-  mapping_->free_segments.pop_back();
-  current_segment_ = mapping_->reference_segment(index);
-  segment_offset_ = 0;
+uint64_t WriteBuffer::prepare_piece_capacity() {
+  if (get_piece_capacity() == 0) {
+    FIRN_CHECK(!mapping_->free_segments.empty());
+    const uint32_t index = mapping_->free_segments.back();
+    mapping_->free_segments.pop_back();
+    current_segment_ = mapping_->reference_segment(index);
+    segment_offset_ = 0;
+  }
+  return get_piece_capacity();
 }
 
 void WriteBuffer::store_mark(size_t offset, uint64_t sequence) {

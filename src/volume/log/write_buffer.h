@@ -60,8 +60,9 @@ class WriteBuffer {
   // Returns false if there is no room for the next append.
   bool reserve(uint64_t payload_bytes, uint32_t piece_bytes_max);
   // Stores the whole `operation` as pieces of at most `piece_bytes_max`, then sets the commit mark.
-  // Requires a successful reserve(). If `may_commit` returns false after the copy, the operation is
-  // erased and the result is empty.
+  // The zero blocks of a write become pieces of OperationKind::Zero. Requires a successful
+  // reserve(). If `may_commit` returns false after the copy, the operation is erased and the result
+  // is empty.
   BufferedPieces append(
       const OperationPiece& operation, WritePayload payload, uint32_t piece_bytes_max,
       absl::FunctionRef<bool()> may_commit = [] { return true; });
@@ -87,7 +88,10 @@ class WriteBuffer {
   }
   // Makes the next unallocated segment free.
   bool allocate_segment();
-  void open_next_segment();
+  // Opens the next segment if the current one is full, and returns get_piece_capacity().
+  uint64_t prepare_piece_capacity();
+  // Consumes the payload bytes of `piece`, which must fit prepare_piece_capacity().
+  void append_piece(const OperationPiece& piece, WritePayload& payload, BufferedPieces& pieces);
   void erase_uncommitted_pieces(const BufferedPieces& pieces);
   void store_mark(size_t offset, uint64_t sequence);
   uint64_t load_word(size_t offset) const;

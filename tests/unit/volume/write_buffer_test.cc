@@ -213,5 +213,49 @@ TEST_F(WriteBufferTest, IgnoresOperationWithoutCommitMark) {
   EXPECT_EQ(buffer_->take_recovered_pieces().size(), 1);
 }
 
+// Each reservation is exact, because no other segment is free.
+TEST_F(WriteBufferTest, RecoversWritesWithZeroBlocksAndDoesNotStoreThose) {
+  constexpr size_t kBlockSectors = WritePayload::kZeroBlockBytes / kSectorBytes;
+  for (uint64_t sequence = 1; sequence <= 1000; ++sequence) {
+    const uint64_t first_sector = random_.generate_below(2 * kBlockSectors);
+    std::vector<uint8_t> bytes((1 + random_.generate_below(80)) * kSectorBytes);
+    for (uint64_t count = random_.generate_below(8); count > 0; --count) {
+      bytes[random_.generate_below(bytes.size())] = 1;
+    }
+    size_t expected_stored_bytes = bytes.size();
+    for (size_t offset = (-first_sector % kBlockSectors) * kSectorBytes;
+         offset + WritePayload::kZeroBlockBytes <= bytes.size();
+         offset += WritePayload::kZeroBlockBytes) {
+      const ByteSpan block = ByteSpan(bytes).subspan(offset, WritePayload::kZeroBlockBytes);
+      expected_stored_bytes -= std::ranges::count(block, 1) == 0 ? block.size() : 0;
+    }
+    std::vector<ByteSpan> segments;
+    for (ByteSpan rest = bytes; !rest.empty(); rest = rest.subspan(segments.back().size())) {
+      segments.push_back(rest.first(std::min(rest.size(), random_.generate_below(6000))));
+    }
+    release_free_segments();
+    ASSERT_TRUE(buffer_->reserve(bytes.size(), kPieceBytesMax));
+    buffer_->append({sequence, 1, first_sector, static_cast<uint32_t>(bytes.size() / kSectorBytes),
+                     OperationKind::Write, true, true},
+                    {segments, bytes.size()}, kPieceBytesMax);
+    ASSERT_TRUE(reopen());
+
+    std::vector<uint8_t> recovered_bytes;
+    size_t stored_bytes = 0;
+    for (const auto& [piece, payload, checksum] : buffer_->take_recovered_pieces()) {
+      const size_t offset = recovered_bytes.size();
+      ASSERT_EQ(piece.sector, first_sector + (offset / kSectorBytes));
+      recovered_bytes.resize(offset + (piece.sector_count * kSectorBytes));
+      std::ranges::copy(payload.get_span(), &recovered_bytes[offset]);
+      stored_bytes += payload.size();
+      ASSERT_EQ(piece.ends_operation, recovered_bytes.size() == bytes.size());
+      ASSERT_EQ(piece.ends_epoch, piece.ends_operation);
+    }
+    ASSERT_EQ(recovered_bytes, bytes);
+    ASSERT_EQ(stored_bytes, expected_stored_bytes);
+    buffer_->set_durable_sequence(sequence);
+  }
+}
+
 }  // namespace
 }  // namespace firn
