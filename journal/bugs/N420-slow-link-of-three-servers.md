@@ -26,7 +26,7 @@ The rule helps at 8 Mbit/s, where it also restores the write rate, but not in th
 
 **N701, found by an independent tester (a model):** The credit that two fast members had granted had to pass through the slow one once it rejoined, and lost writes were 4.8 s old.
 A joining member that has the oldest request of every column is now dropped when the credited backlog is 0.6 s old. With one disk at 10 MB/s, the lag was then 1.2 s with two agents and 1.9 s with eight, in one run each.
-`SlowRejoinTest` covers it. Under sustained overload this can repeatedly interrupt a copy. One of 12 seeds of `SlowLinkTest` still reached 2.4 s, and 2.6 s was seen before this change. The tester then measured 2.5 to 2.65 s in 3 of 8 runs, so N701 stays open.
+`SlowRejoinTest` covers it. Under sustained overload this can repeatedly interrupt a copy. One of 12 seeds of `SlowLinkTest` still reached 2.4 s, and 2.6 s was seen before this change. The tester then measured 2.5 to 2.65 s in 3 of 8 runs. [N701](N701-slow-member-rejoins.md) has the later fix.
 
 **Cost:** New data has two copies while the member is absent. With several agents, the peers must be idle for proportionally longer, so the member may stay; writes are then slow, but within the age limit.
 

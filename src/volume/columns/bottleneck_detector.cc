@@ -1,6 +1,7 @@
 #include "volume/columns/bottleneck_detector.h"
 
 #include <algorithm>
+#include <set>
 
 namespace firn {
 namespace {
@@ -90,20 +91,23 @@ const LaneRecords* BottleneckDetector::find_suspected_server(
 std::vector<SilentMembers> BottleneckDetector::find_slow_joining_members(
     const std::vector<uint32_t>& column_indexes, TimePoint now) const {
   std::vector<SilentMembers> slow_members;
+  std::set<const LaneRecords*> awaited_servers;
   for (const uint32_t index : column_indexes) {
-    const DiskId disk_id = std::ranges::max_element(
-                               columns_.get_write_set(index), {},
-                               [&](const ColumnSet::Replica& replica) {
-                                 return now - std::min(replica.health->get_oldest_send_time(), now);
-                               })
-                               ->disk_id;
+    const ColumnSet::Replica& awaited = *std::ranges::max_element(
+        columns_.get_write_set(index), {}, [&](const ColumnSet::Replica& replica) {
+          return now - std::min(replica.health->get_oldest_send_time(), now);
+        });
+    awaited_servers.insert(awaited.health->server_records);
     ColumnMembership membership = columns_.get_membership(index);
-    const SilentMembers member{index, membership.version, {disk_id}};
-    if (membership.find_member(disk_id)->state != MemberState::Joining ||
-        !membership.mark_absent(disk_id)) {
-      return {};
+    const SilentMembers member{index, membership.version, {awaited.disk_id}};
+    if (membership.find_member(awaited.disk_id)->state == MemberState::Joining &&
+        membership.mark_absent(awaited.disk_id)) {
+      slow_members.push_back(member);
     }
-    slow_members.push_back(member);
+  }
+  // The copies to a server's joining members also delay the appends to its active ones.
+  if (slow_members.size() < column_indexes.size() && awaited_servers.size() > 1) {
+    return {};
   }
   return slow_members;
 }

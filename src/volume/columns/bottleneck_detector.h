@@ -29,7 +29,7 @@ class BottleneckDetector {
   // Returns null unless every column has exactly one very slow member, all on the same server.
   const LaneRecords* find_suspected_server(const std::vector<uint32_t>& column_indexes,
                                            TimePoint now) const;
-  // Returns nothing unless every column waits for a joining member.
+  // Returns nothing unless every column waits for a joining member, or all wait for one server.
   std::vector<SilentMembers> find_slow_joining_members(const std::vector<uint32_t>& column_indexes,
                                                        TimePoint now) const;
   bool has_confirmed_suspicion(const std::vector<uint32_t>& column_indexes, TimePoint now) const;

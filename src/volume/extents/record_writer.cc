@@ -62,6 +62,25 @@ bool has_competitor(DiskClient& disks, const ColumnSet& columns) {
   return total_bytes > disks.get_traffic(columns.get_column_id(0).volume_id).outstanding_bytes;
 }
 
+// Whether another agent thread has lately used a disk of `columns`.
+bool has_other_credit_holder(const ColumnSet& columns) {
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    for (const ColumnSet::Replica& replica : columns.get_write_set(index)) {
+      if (replica.credit->get_holder_count() > 1) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+// Whether a request to a member of the column has lately waited for longer than the deadline.
+bool has_queued_member(const ColumnSet& columns, uint32_t column_index, TimePoint now) {
+  return std::ranges::any_of(columns.get_write_set(column_index), [&](const auto& replica) {
+    return replica.health->get_longest_wait(now) >= columns.get_deadline();
+  });
+}
+
 // Whether a full column can still store three copies of a record in an open extent.
 bool lacks_only_slots(const ColumnSet& columns, uint32_t column_index) {
   const SpaceGrant grant = columns.get_space_grant(column_index);
@@ -129,7 +148,11 @@ Task<std::optional<uint32_t>> RecordWriter::wait_for_redirect(const OutgoingReco
     if (time_until_stall <= 0ns || is_overdue) {
       columns_.report_unusable_column();
       const std::optional<Selection> selection = select_column(record, position, attempts);
-      if (selection && selection->window == WindowState::Closed &&
+      // A copy that makes progress would only be followed by another one in such a queue.
+      const bool has_queue =
+          selection && time_until_stall > 0ns &&
+          has_queued_member(columns_, selection->column_index, runtime.get_time());
+      if (selection && (selection->window == WindowState::Closed || has_queue) &&
           (!is_overdue || runtime.get_time() - start_time < kClosedWindowWaitMin)) {
         // The watermark waits for this record, so it precedes all first copies.
         co_await environment_.disks.wait_for_window(-1, kRedirectPollInterval);
@@ -217,7 +240,7 @@ bool RecordWriter::is_log_urgent(TimePoint now) const {
                               to_seconds(environment_.options.undurable_age_max);
   const bool is_starved = append_rate_.get_rate(now) < kStarvedRateMax;
   return age_fraction >= (is_starved ? kStarvedAgeFraction : kUrgentAgeFraction) &&
-         has_competitor(environment_.disks, columns_);
+         (has_competitor(environment_.disks, columns_) || has_other_credit_holder(columns_));
 }
 
 // All disks look stalled at the onset of an overload, and while they serve the credited appends of
@@ -382,18 +405,23 @@ bool RecordWriter::can_extend(const OpenExtent& open, Destination destination,
          extents_.get(open.index).appended_blocks + block_count <= extents_.get_extent_blocks();
 }
 
-// Records wait in order, and only the first one polls.
+// Records wait in order, and only the first one polls. A log entry whose copies have failed
+// precedes the later entries, because the watermark waits for it.
 Task<uint32_t> RecordWriter::wait_for_column(const OutgoingRecord& record, uint64_t position,
                                              const Attempts& attempts) {
   const TimePoint start_time = environment_.runtime.get_time();
-  const Semaphore::Permit permit =
-      co_await column_queues_[std::to_underlying(record.kind)].acquire();
+  RecordQueue::Entry queue_entry(column_queues_[std::to_underlying(record.kind)],
+                                 record.kind == ExtentKind::Log ? record.entry_index : 0);
   CreditAccount& link_credit = environment_.disks.get_link_credit();
   uint64_t blocking_bytes = 0;
   const absl::Cleanup unblock_credit = [&] { link_credit.release(blocking_bytes); };
   bool has_reported = false;
   for (Duration interval = kColumnPollIntervalMin;;
        interval = std::min(interval * 5 / 4, kColumnPollIntervalMax)) {
+    while (!queue_entry.is_first()) {
+      link_credit.release(std::exchange(blocking_bytes, 0));
+      co_await queue_entry.get_first_condition().wait();
+    }
     const std::optional<Selection> selection = select_column(record, position, attempts);
     // The credits bound the urgent bytes, and the disks serve them before those that fill the
     // window.

@@ -12,6 +12,7 @@
 #include "volume/columns/replicator.h"
 #include "volume/common/decaying_rate.h"
 #include "volume/extents/extent_table.h"
+#include "volume/extents/record_queue.h"
 
 namespace firn {
 
@@ -167,7 +168,7 @@ class RecordWriter {
   std::array<uint64_t, 2> cold_block_counts_{};
   uint64_t map_block_count_ = 0;
   // By kind, so that a record without space does not delay the checkpoint that frees it.
-  std::array<Semaphore, 3> column_queues_{Semaphore(1), Semaphore(1), Semaphore(1)};
+  std::array<RecordQueue, 3> column_queues_;
   bool is_packing_ = false;
   uint64_t appended_bytes_ = 0;
   uint64_t redirect_count_ = 0;

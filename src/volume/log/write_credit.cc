@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "volume/columns/returning_members.h"
+
 namespace firn {
 namespace {
 
@@ -92,6 +94,13 @@ bool WriteCredit::acquire_from_column(uint32_t column_index, uint64_t missing_by
     holding.accounts.push_back(replica.credit);
     available_bytes = std::min(available_bytes, replica.credit->get_available_bytes(
                                                     held_column_bytes_[column_index], now));
+  }
+  // Such a member must store whatever is undurable when it rejoins.
+  for (CreditAccount* account :
+       list_returning_accounts(environment_.disks, columns_, column_index, now)) {
+    holding.accounts.push_back(account);
+    available_bytes = std::min(available_bytes,
+                               account->get_available_bytes(held_column_bytes_[column_index], now));
   }
   holding.bytes = std::min(
       available_bytes,
