@@ -24,6 +24,7 @@ class RollbackMonitor {
   // background.
   Task<> start_monitoring();
   HistoryMonitor& get_history() { return history_; }
+  StateFiles& get_files() { return files_; }
   // Answers `request` in the background.
   void start_confirmation(ConfirmHistoryRequest request, ReplyHandler send_reply);
 

@@ -8,18 +8,19 @@ namespace firn {
 namespace {
 
 // Bounds the requests that wait for a monitor which a hung file system blocks.
-constexpr Duration kConfirmationTimeout = 10s;
+constexpr Duration kCallTimeout = 10s;
 
-struct PendingConfirmation {
+template <typename Reply>
+struct PendingCall {
   std::mutex mutex;
   UringRuntime* caller = nullptr;  // Null after the caller has stopped waiting. Requires `mutex`.
   // Only the caller's thread uses the following members.
-  std::optional<Result<ConfirmHistoryRequest::Reply>>* reply = nullptr;
+  std::optional<Result<Reply>>* reply = nullptr;
   Condition* replied = nullptr;
 };
 
-void send_reply(const std::shared_ptr<PendingConfirmation>& pending,
-                Result<ConfirmHistoryRequest::Reply> reply) {
+template <typename Reply>
+void send_reply(const std::shared_ptr<PendingCall<Reply>>& pending, Result<Reply> reply) {
   const std::scoped_lock lock(pending->mutex);
   if (pending->caller != nullptr) {
     pending->caller->post([pending, reply = std::move(reply)] {
@@ -53,11 +54,12 @@ void RollbackMonitorLink::request_token_renewal() {
   post_to_monitor([](RollbackMonitor& monitor) { monitor.get_history().request_token_renewal(); });
 }
 
-Task<Result<ConfirmHistoryRequest::Reply>> RollbackMonitorLink::confirm_history(
-    UringRuntime& caller, ConfirmHistoryRequest request) {
-  std::optional<Result<ConfirmHistoryRequest::Reply>> reply;
+template <typename Reply>
+Task<Result<Reply>> RollbackMonitorLink::call_monitor(UringRuntime& caller,
+                                                      MonitorCall<Reply> call) {
+  std::optional<Result<Reply>> reply;
   Condition replied;
-  const auto pending = std::make_shared<PendingConfirmation>();
+  const auto pending = std::make_shared<PendingCall<Reply>>();
   pending->caller = &caller;
   pending->reply = &reply;
   pending->replied = &replied;
@@ -66,17 +68,41 @@ Task<Result<ConfirmHistoryRequest::Reply>> RollbackMonitorLink::confirm_history(
     pending->caller = nullptr;
     pending->reply = nullptr;
   };
-  const bool is_posted = post_to_monitor([pending, request](RollbackMonitor& monitor) {
-    monitor.start_confirmation(request, std::bind_front(send_reply, pending));
+  const bool is_posted = post_to_monitor([pending, call](RollbackMonitor& monitor) {
+    call(monitor, std::bind_front(send_reply<Reply>, pending));
   });
   if (is_posted) {
-    co_await caller.wait_for(replied, kConfirmationTimeout);
+    co_await caller.wait_for(replied, kCallTimeout);
   }
   if (!reply) {
     co_return make_error(ErrorCode::Unavailable,
                          "the server waits for etcd or for its state directory");
   }
   co_return *reply;
+}
+
+Task<Result<ConfirmHistoryRequest::Reply>> RollbackMonitorLink::confirm_history(
+    UringRuntime& caller, ConfirmHistoryRequest request) {
+  return call_monitor<ConfirmHistoryRequest::Reply>(
+      caller, [request = std::move(request)](RollbackMonitor& monitor, const auto& send_result) {
+        monitor.start_confirmation(request, send_result);
+      });
+}
+
+Task<Result<std::string>> RollbackMonitorLink::read_state_file(UringRuntime& caller,
+                                                               std::string name) {
+  return call_monitor<std::string>(
+      caller, [name = std::move(name)](RollbackMonitor& monitor, const auto& send_result) {
+        send_result(monitor.get_files().read_file(name));
+      });
+}
+
+Task<Result<void>> RollbackMonitorLink::write_state_file(UringRuntime& caller, std::string name,
+                                                         std::string content) {
+  return call_monitor<void>(caller, [name = std::move(name), content = std::move(content)](
+                                        RollbackMonitor& monitor, const auto& send_result) {
+    send_result(monitor.get_files().write_file(name, content));
+  });
 }
 
 bool RollbackMonitorLink::post_to_monitor(

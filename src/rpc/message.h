@@ -45,6 +45,7 @@ enum class RpcMethod : uint16_t {
   ListLabels,
   AddDisk,
   ListPendingComparisons,
+  ProveReplica,
   // Storage server, for other storage servers.
   ListReplica = 48,
   ForwardPayload,

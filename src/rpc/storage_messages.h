@@ -436,6 +436,13 @@ struct ListColumnsRequest {
   FIRN_ADDED_FIELDS(refreshes_manifests)
 };
 
+// A member that has answered a ProveReplicaRequest.
+struct ProvenReplica {
+  DiskId disk_id = 0;
+  uint64_t incarnation = 0;
+  FIRN_FIELDS(disk_id, incarnation)
+};
+
 // Sent to a joining member. It installs the state on two active members (one if only one is
 // active), lists them, and copies what it lacks of the union: extents, root and manifest. Replies
 // when all of it is synced; the sender may then promote it, conditional on the same version.
@@ -445,8 +452,11 @@ struct CopyColumnRequest {
   ReplicaTarget target;
   // The sources are as full as the target will be, so the column may extend into their reserve.
   bool may_use_reserve = false;
+  // If set, only this member is listed. The copy fails if that has another incarnation, and with
+  // ErrorCode::Corrupt if no member has a valid copy of one of its blocks.
+  std::optional<ProvenReplica> survivor;
   FIRN_FIELDS(target)
-  FIRN_ADDED_FIELDS(may_use_reserve)
+  FIRN_ADDED_FIELDS(may_use_reserve, survivor)
 };
 
 // Verifies every block that the manifest requires and repairs from the other members. Replies when

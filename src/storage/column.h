@@ -63,6 +63,8 @@ struct CatchUp {
   bool accepts_requests = false;     // It has fetched as much as its space allows from a member.
   bool lacks_blocks = false;         // A member has listed blocks that are not fetched yet.
   bool is_recorded = false;          // The metadata store had no newer membership.
+  bool is_current = false;           // The metadata store had this membership.
+  bool has_complete_copy = false;    // It has fetched every block that a complete member listed.
 
   bool is_incomplete() const { return lacks_blocks || compared_ids.empty(); }
 };
@@ -123,6 +125,9 @@ struct Column {
   // Since the disk was opened, the replica was created with its volume, or completed from all other
   // active members of one membership. One of them would have known a newer membership with data.
   bool compared = false;
+  // Since then, it was completed from one complete member of the membership in the metadata store.
+  // Either flag lets it be the only source of a copy; see ProveReplicaRequest.
+  bool is_proven = false;
   std::shared_ptr<CatchUp> catch_up;
   uint32_t listing_count = 0;                      // See ReplicaStatus.
   std::map<ExtentId, uint32_t> repairing_extents;  // The highest reported block count.

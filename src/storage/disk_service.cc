@@ -15,6 +15,7 @@ namespace {
 // fault in new memory.
 constexpr Threshold kListedExtentsInMemoryMax(2);
 constexpr Threshold kReplicaPageBytes(2 * kMiB, 64);  // Of extents; the manifest is additional.
+constexpr Duration kSavedStatesRetryInterval = 1s;
 
 bool is_joining(const ReplicaTarget& target) {
   const ColumnMember* member = target.state.membership.find_member(target.disk_id);
@@ -48,10 +49,36 @@ DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClien
   start_catch_up();
 }
 
+void DiskService::set_saved_states(std::unique_ptr<SavedColumnStates> saved_states) {
+  saved_states_ = std::move(saved_states);
+  install_saved_states();
+}
+
 void DiskService::start_catch_up() {
   for (const auto& [column_id, column] : disk_->get_columns()) {
-    column->compared = false;
-    repairer_.start_catch_up(column);
+    repairer_.restart_catch_up(column);
+  }
+}
+
+// A comparison that has preceded such a state may have used an obsolete membership.
+void DiskService::install_saved_states() {
+  for (const auto& [column_id, state] : saved_states_->take_loaded_states()) {
+    if (const Result<ColumnPointer> column = disk_->find_column(column_id)) {
+      disk_->install_state(**column, state);
+      repairer_.restart_catch_up(*column);
+    }
+  }
+}
+
+Task<> DiskService::reload_saved_states() {
+  while (true) {
+    const Result<void> loaded = co_await saved_states_->load_states();
+    install_saved_states();
+    if (loaded) {
+      has_saved_states_ = true;
+      co_return;
+    }
+    co_await clock_.sleep_for(kSavedStatesRetryInterval);
   }
 }
 
@@ -83,6 +110,10 @@ Result<DiskService::ColumnPointer> DiskService::admit_target(const ReplicaTarget
 }
 
 Result<DiskService::ColumnPointer> DiskService::admit_request(const ListReplicaRequest& request) {
+  return admit_target(request.target, CatchUpPolicy::Serve);
+}
+
+Result<DiskService::ColumnPointer> DiskService::admit_request(const ProveReplicaRequest& request) {
   return admit_target(request.target, CatchUpPolicy::Serve);
 }
 
@@ -331,7 +362,8 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, CopyColu
                          "disk {} is not a joining member of column {} in version {}",
                          format_id(disk_->get_id()), format_column_id(column->id), version);
   }
-  Result<void> result = co_await repairer_.copy_column(*column, version, request.may_use_reserve);
+  Result<void> result =
+      co_await repairer_.copy_column(*column, version, request.may_use_reserve, request.survivor);
   if (column->state.membership.version != version) {
     reply.status.newer_state = column->state;
     result = {};
@@ -343,6 +375,22 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column,
                                                   ScrubColumnRequest& /*request*/,
                                                   ReplicaReply& /*reply*/) {
   co_return co_await repairer_.scrub_column(*column);
+}
+
+DiskService::Outcome DiskService::execute_request(ColumnPointer column,
+                                                  ProveReplicaRequest& request,
+                                                  ReplicaReply& /*reply*/) {
+  if (!has_saved_states_ || !(column->compared || column->is_proven)) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "disk {} may be an old image: it has restarted, and not been compared "
+                         "with a complete member of column {} since",
+                         format_id(disk_->get_id()), format_column_id(column->id));
+  }
+  if (request.target.state.membership.count_members(MemberState::Joining) > 0) {
+    const Result<void> saved = co_await saved_states_->save_state(column->id, request.target.state);
+    FIRN_CO_RETURN_IF_ERROR(saved);
+  }
+  co_return co_await commit_column(*column);
 }
 
 }  // namespace firn::storage

@@ -11,7 +11,9 @@
 #include "rpc/compaction_messages.h"
 #include "rpc/reachability_messages.h"
 #include "rpc/read_batch_messages.h"
+#include "rpc/survivor_messages.h"
 #include "storage/repairer.h"
+#include "storage/saved_column_states.h"
 
 namespace firn::storage {
 
@@ -24,6 +26,11 @@ class DiskService {
 
   // Discards the results of earlier comparisons.
   void start_catch_up();
+  // Call before the first request. Installs the states that `saved_states` has loaded.
+  void set_saved_states(std::unique_ptr<SavedColumnStates> saved_states);
+  // Call after the disk's registration. Repeats until it has read both copies of the saved states.
+  // The disk proves no replica before that.
+  Task<> reload_saved_states();
   void fail_disk(const Error& cause) { disk_->fail(cause); }
   const Disk& get_disk() const { return *disk_; }
   void describe_space(ColumnId column_id, ReplicaStatus& status) {
@@ -81,6 +88,7 @@ class DiskService {
     return admit_target(request.target, CatchUpPolicy::Reject);
   }
   Result<ColumnPointer> admit_request(const ListReplicaRequest& request);
+  Result<ColumnPointer> admit_request(const ProveReplicaRequest& request);
   Result<ColumnPointer> admit_request(const CreateColumnRequest& request);
   // Returns null for an unknown column.
   Result<ColumnPointer> admit_request(const DropColumnRequest& request);
@@ -102,11 +110,15 @@ class DiskService {
   Outcome execute_request(ColumnPointer column, DropColumnRequest& request, ReplicaReply& reply);
   Outcome execute_request(ColumnPointer column, CopyColumnRequest& request, ReplicaReply& reply);
   Outcome execute_request(ColumnPointer column, ScrubColumnRequest& request, ReplicaReply& reply);
+  Outcome execute_request(ColumnPointer column, ProveReplicaRequest& request, ReplicaReply& reply);
+  void install_saved_states();
   // Returns when all earlier mutations are durable. Fails if the column was dropped meanwhile.
   Outcome commit_column(const Column& column);
 
-  const Clock& clock_;
+  Clock& clock_;
   std::unique_ptr<Disk> disk_;
+  std::unique_ptr<SavedColumnStates> saved_states_;
+  bool has_saved_states_ = false;  // See reload_saved_states().
   PeerClient& peers_;
   std::function<void()> report_metadata_change_;
   uint64_t drop_count_ = 0;  // Including requests for unknown columns.

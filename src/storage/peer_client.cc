@@ -12,6 +12,8 @@ constexpr Duration kBusyRetryInterval = 20ms;
 Result<void> add_page(ListReplicaRequest::Reply& page, uint32_t extent_blocks,
                       PeerListing& listing) {
   listing.is_incomplete |= page.status.is_incomplete;
+  const uint64_t incarnation = page.status.incarnation;
+  listing.incarnation = listing.incarnation.value_or(incarnation) == incarnation ? incarnation : 0;
   listing.root = std::move(page.root);
   listing.writer = page.writer;
   if (page.manifest) {

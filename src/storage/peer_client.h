@@ -24,6 +24,7 @@ struct PeerListing {
   std::vector<ListedReplicaExtent> extents;
   bool is_incomplete = false;  // See ReplicaStatus.
   std::optional<WriterBinding> writer;
+  std::optional<uint64_t> incarnation;  // 0 if the disk has restarted between two pages.
 };
 
 struct PeerListings {

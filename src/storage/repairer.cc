@@ -84,6 +84,11 @@ bool lacks_required_blocks(const Column& column, ExtentId extent_id) {
   return !blocks.empty();
 }
 
+void update_proof(Column& column, const CatchUp& catch_up) {
+  column.is_proven |=
+      column.find_catch_up() == &catch_up && catch_up.is_current && catch_up.has_complete_copy;
+}
+
 }  // namespace
 
 Repairer::Repairer(Runtime& runtime, Disk& disk, PeerClient& peers,
@@ -187,6 +192,26 @@ Task<Result<std::vector<PeerListing>>> Repairer::list_active_members(Column& col
                        format_column_id(column.id));
 }
 
+Task<Result<std::vector<PeerListing>>> Repairer::list_survivor(Column& column,
+                                                               ProvenReplica survivor) {
+  const std::vector<DiskId> disk_ids(1, survivor.disk_id);
+  Result<PeerListings> answers = co_await list_members(column, disk_ids, 1);
+  FIRN_CO_RETURN_IF_ERROR(answers);
+  if (const PeerListing& listing = answers->listings.front();
+      listing.incarnation != survivor.incarnation || listing.is_incomplete) {
+    co_return make_error(
+        ErrorCode::Conflict,
+        "disk {} has restarted or lacks blocks, and is no proven copy of column {}",
+        format_id(survivor.disk_id), format_column_id(column.id));
+  }
+  co_return std::move(answers->listings);
+}
+
+void Repairer::restart_catch_up(const std::shared_ptr<Column>& column) {
+  column->compared = column->is_proven = false;
+  start_catch_up(column);
+}
+
 void Repairer::start_catch_up(const std::shared_ptr<Column>& column) {
   column->catch_up = std::make_shared<CatchUp>(CatchUp{column->state.membership});
   tasks_.spawn(run_catch_up(column, column->catch_up));
@@ -216,8 +241,7 @@ Task<> Repairer::repeat_catch_up_if_incomplete(std::shared_ptr<Column> column,
   if (is_incomplete()) {
     spdlog::warn("disk {} lacks required blocks of column {}; comparing it with the other members",
                  format_id(disk_.get_id()), format_column_id(column->id));
-    column->compared = false;
-    start_catch_up(column);
+    restart_catch_up(column);
   }
 }
 
@@ -308,6 +332,8 @@ Task<> Repairer::install_recorded_state(Column& column, CatchUp& catch_up, Durat
     install_state(column, *recorded);
   }
   catch_up.is_recorded |= is_valid || has_error_code(recorded, ErrorCode::NotFound);
+  catch_up.is_current |= is_valid && recorded->membership == catch_up.membership;
+  update_proof(column, catch_up);
 }
 
 Task<Result<void>> Repairer::compare_with_members(Column& column, CatchUp& catch_up,
@@ -347,6 +373,8 @@ Task<Result<void>> Repairer::compare_with_members(Column& column, CatchUp& catch
                            format_column_id(column.id));
     }
   }
+  catch_up.has_complete_copy |= missing.empty() && answers->count_complete_listings() > 0;
+  update_proof(column, catch_up);
   const bool has_listed_all = listed_ids.size() == disk_ids.size();
   if (has_listed_all && !missing.empty()) {
     const Result<void> added = co_await add_commonly_damaged_blocks(column, std::move(missing));
@@ -399,35 +427,53 @@ Task<Result<void>> Repairer::add_commonly_damaged_blocks(Column& column,
   co_return Result<void>();
 }
 
-Task<Result<void>> Repairer::fetch_from_all_members(Column& column, BlockFetcher& fetcher,
-                                                    std::vector<MissingBlocks>& missing) {
-  const auto add_member_sources = [&] {
-    const std::vector<DiskId> members = get_other_members(column, false);
-    for (MissingBlocks& extent : missing) {
-      std::erase_if(extent.sources,
-                    [&](DiskId source) { return std::ranges::count(members, source) == 0; });
-      for (const DiskId member : members) {
-        if (std::ranges::count(extent.sources, member) == 0) {
-          extent.sources.push_back(member);
-        }
+void Repairer::add_member_sources(const Column& column, std::vector<MissingBlocks>& missing) const {
+  const std::vector<DiskId> members = get_other_members(column, false);
+  for (MissingBlocks& extent : missing) {
+    std::erase_if(extent.sources,
+                  [&](DiskId source) { return std::ranges::count(members, source) == 0; });
+    for (const DiskId member : members) {
+      if (std::ranges::count(extent.sources, member) == 0) {
+        extent.sources.push_back(member);
       }
     }
-  };
-  add_member_sources();
+  }
+}
+
+Task<Result<void>> Repairer::fetch_from_all_members(Column& column, BlockFetcher& fetcher,
+                                                    std::vector<MissingBlocks>& missing) {
+  add_member_sources(column, missing);
   FIRN_CO_RETURN_IF_ERROR(co_await fetcher.fetch_extents(missing));
   if (missing.empty()) {
     co_return Result<void>();
   }
   // The sources may have deleted the extents, and the membership may have changed.
   FIRN_CO_RETURN_IF_ERROR(co_await list_active_members(column, kCopySourceCount));
-  add_member_sources();
+  add_member_sources(column, missing);
   FIRN_CO_RETURN_IF_ERROR(co_await fetcher.fetch_extents(missing));
   co_return check_sources_answered(missing);
 }
 
-Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool may_use_reserve) {
+Task<Result<void>> Repairer::fetch_all_blocks(Column& column, BlockFetcher& fetcher,
+                                              std::vector<MissingBlocks>& missing) {
+  add_member_sources(column, missing);
+  FIRN_CO_RETURN_IF_ERROR(co_await fetcher.fetch_extents(missing));
+  if (!missing.empty()) {
+    co_return make_error(ErrorCode::Corrupt,
+                         "no working member of column {} has returned a valid copy of {} blocks "
+                         "of extent {}",
+                         format_column_id(column.id), missing.front().blocks.get_block_count(),
+                         format_extent_id(missing.front().identity.id));
+  }
+  co_return Result<void>();
+}
+
+Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool may_use_reserve,
+                                         std::optional<ProvenReplica> survivor) {
   const Semaphore::Permit lock = co_await column.copy_lock.acquire();
-  const auto listings = co_await list_active_members(column, kCopySourceCount);
+  auto listing_task =
+      survivor ? list_survivor(column, *survivor) : list_active_members(column, kCopySourceCount);
+  const auto listings = co_await std::move(listing_task);
   FIRN_CO_RETURN_IF_ERROR(listings);
   if (column.state.membership.version != version) {
     co_return Result<void>();
@@ -445,7 +491,11 @@ Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool 
   if (may_use_reserve) {
     fetcher.allow_reserve();
   }
-  FIRN_CO_RETURN_IF_ERROR(co_await fetch_from_all_members(column, fetcher, missing));
+  if (survivor) {
+    FIRN_CO_RETURN_IF_ERROR(co_await fetch_all_blocks(column, fetcher, missing));
+  } else {
+    FIRN_CO_RETURN_IF_ERROR(co_await fetch_from_all_members(column, fetcher, missing));
+  }
   for (MissingBlocks& lost : missing) {
     if (column.is_extent_deleted(lost.identity.id)) {
       continue;

@@ -13,9 +13,9 @@ class Repairer {
  public:
   Repairer(Runtime& runtime, Disk& disk, PeerClient& peers, const StorageServerOptions& options);
 
-  // Starts the restart comparison under the column's membership. If that membership needs none, it
-  // only verifies that it is not obsolete.
-  void start_catch_up(const std::shared_ptr<Column>& column);
+  // Discards the results of earlier comparisons, and starts the restart comparison under the
+  // column's membership. If that membership needs none, it only verifies that it is not obsolete.
+  void restart_catch_up(const std::shared_ptr<Column>& column);
   // Starts a new comparison if the column needs one and its membership has changed.
   void update_catch_up(const std::shared_ptr<Column>& column);
   // Repeats a finished catch-up if the manifest requires blocks of `extents` that the replica
@@ -27,13 +27,16 @@ class Repairer {
   Result<void> start_extent_repair(const std::shared_ptr<Column>& column,
                                    const ManifestExtent& extent);
   // See CopyColumnRequest. Returns early if the column gets a membership version above `version`.
-  Task<Result<void>> copy_column(Column& column, uint32_t version, bool may_use_reserve = false);
+  Task<Result<void>> copy_column(Column& column, uint32_t version, bool may_use_reserve,
+                                 std::optional<ProvenReplica> survivor);
   // See ScrubColumnRequest.
   Task<Result<void>> scrub_column(Column& column);
   // See ListColumnsRequest::refreshes_manifests. A writer repeats a manifest only until it ends.
   void start_manifest_refresh();
 
  private:
+  void start_catch_up(const std::shared_ptr<Column>& column);
+  Task<Result<std::vector<PeerListing>>> list_survivor(Column& column, ProvenReplica survivor);
   Task<> run_manifest_refresh();
   Task<> run_catch_up(std::shared_ptr<Column> column, std::shared_ptr<CatchUp> catch_up);
   // Compares with those of `disk_ids` that answer, and records the progress in `catch_up`.
@@ -65,6 +68,10 @@ class Repairer {
   // not answer.
   Task<Result<void>> fetch_from_all_members(Column& column, BlockFetcher& fetcher,
                                             std::vector<MissingBlocks>& missing);
+  // Fails with ErrorCode::Corrupt unless it fetches every block, from whichever member has it.
+  Task<Result<void>> fetch_all_blocks(Column& column, BlockFetcher& fetcher,
+                                      std::vector<MissingBlocks>& missing);
+  void add_member_sources(const Column& column, std::vector<MissingBlocks>& missing) const;
   // Records `lost` as damage, and counts its blocks that all `listings` have as stored. They may
   // have been saved, so recovery must find them corrupt here, and not absent.
   Result<void> add_corrupt_blocks(Column& column, MissingBlocks lost,

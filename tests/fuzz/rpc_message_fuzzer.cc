@@ -13,6 +13,7 @@
 #include "rpc/read_batch_messages.h"
 #include "rpc/relay_messages.h"
 #include "rpc/snapshot_messages.h"
+#include "rpc/survivor_messages.h"
 #include "rpc/transfer_messages.h"
 #include "rpc/version_message.h"
 
@@ -74,7 +75,7 @@ constexpr auto kMessageTypes = describe_methods<
     ChangeSnapshotsRequest, ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest,
     DetachSnapshotRequest, ProbeControllerRequest, InjectFaultRequest, ListMissingRangesRequest,
     ProbePeerAgentRequest, ListPendingComparisonsRequest, ProbeDiskLinksRequest,
-    ConfirmHistoryRequest>();
+    ConfirmHistoryRequest, ProveReplicaRequest>();
 
 }  // namespace
 
