@@ -43,13 +43,14 @@ constexpr SpaceState get_last_enumerator(SpaceState /*tag*/) {
   return SpaceState::Full;
 }
 
-// What a new extent is for. As a disk fills, it refuses these in ascending order.
+// What space is allocated for. As a disk fills, it refuses these in ascending order.
 enum class SpaceUse : uint8_t {
   Repair,       // Never uses the reserve.
   Data,         // A log entry with a payload.
   Reclamation,  // A log entry without a payload, or cleaned or rewritten data.
   Checkpoint,
   None,
+  CatchUp,  // Blocks that a member has missed or lost. Never sent.
 };
 constexpr SpaceUse get_last_enumerator(SpaceUse /*tag*/) {
   return SpaceUse::None;
@@ -61,6 +62,46 @@ constexpr SpaceUse get_space_use(ExtentKind kind, bool has_payload) {
   }
   return kind == ExtentKind::Log && has_payload ? SpaceUse::Data : SpaceUse::Reclamation;
 }
+
+// The uses of a writer's records.
+inline constexpr size_t kReservableUseCount = 3;
+constexpr bool is_reservable(SpaceUse use) {
+  return use >= SpaceUse::Data && use <= SpaceUse::Checkpoint;
+}
+constexpr size_t get_use_index(SpaceUse use) {
+  return std::to_underlying(use) - std::to_underlying(SpaceUse::Data);
+}
+
+// Replaces a column's reservation for `use`. The disk holds it until it is allocated, or until it
+// has been unused for 2 s.
+struct SpaceRequest {
+  SpaceUse use = SpaceUse::Data;
+  uint32_t size_bytes = 0;
+  FIRN_FIELDS(use, size_bytes)
+  FIRN_ADDED_FIELDS()
+};
+
+// What one column may allocate on one disk now, including its grant and its reservations.
+struct ColumnSpace {
+  // A disk that states this also withdraws SpaceGrant::reserved_bytes from a writer that is silent.
+  static constexpr Duration kGrantLifetime = 8s;
+
+  uint32_t unit_bytes = 0;  // An extent takes a multiple of it.
+  uint32_t data_bytes = 0;
+  uint32_t reclamation_bytes = 0;
+  uint32_t checkpoint_bytes = 0;
+  FIRN_FIELDS(unit_bytes, data_bytes, reclamation_bytes, checkpoint_bytes)
+  FIRN_ADDED_FIELDS()
+
+  uint32_t& get_available_bytes(SpaceUse use) {
+    return use == SpaceUse::Data          ? data_bytes
+           : use == SpaceUse::Reclamation ? reclamation_bytes
+                                          : checkpoint_bytes;
+  }
+  uint32_t get_available_bytes(SpaceUse use) const {
+    return ColumnSpace(*this).get_available_bytes(use);
+  }
+};
 
 // The space on one disk that the writer of one column may count on.
 struct SpaceGrant {
@@ -109,9 +150,11 @@ struct ReplicaStatus {
   std::optional<CreditGrant> credit_grant;  // Empty from an earlier release.
   // The least time that a recent write or sync of the device took: a delay that no queue causes.
   uint32_t device_latency_us = 0;
+  std::optional<ColumnSpace> column_space;  // Empty from commit 77667fd, whose unit is a slot.
+  bool has_refused_reservation = false;     // See HeartbeatRequest::space_request.
   FIRN_FIELDS(newer_state, space_state, space_grant)
   FIRN_ADDED_FIELDS(is_incomplete, free_fraction, incarnation, listing_count, credit_grant,
-                    device_latency_us)
+                    device_latency_us, column_space, has_refused_reservation)
 };
 
 struct ReplicaReply {
@@ -200,8 +243,9 @@ struct HeartbeatRequest {
   ReplicaTarget target;
   uint32_t awaited_bytes = 0;     // The space for which a write of the sender waits.
   uint64_t credit_holder_id = 0;  // See CreditGrant.
+  std::optional<SpaceRequest> space_request;
   FIRN_FIELDS(target)
-  FIRN_ADDED_FIELDS(awaited_bytes, credit_holder_id)
+  FIRN_ADDED_FIELDS(awaited_bytes, credit_holder_id, space_request)
 };
 
 struct StampedRoot {
