@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from targets.firn_cluster import FirnCluster
+from targets.firn_cluster import FirnCluster, format_setting_options
 from targets.processes import Json, run_command, wait_until
 from targets.workloads import MIB
 
@@ -76,7 +76,7 @@ def measure_cluster(arguments: argparse.Namespace, directory: Path, disk_count: 
     run_command([arguments.firn, "dev", "up", "--dir", directory, "--agents=1", "--no-faults",
                  f"--servers={disk_count // DISKS_PER_SERVER}", "--disk-size=1G",
                  f"--disks-per-server={DISKS_PER_SERVER}",
-                 *(f"--set={setting}" for setting in SETTINGS)])
+                 *format_setting_options(SETTINGS)])
     try:
         names = [f"volume{index}" for index in range(disk_count * COLUMNS_PER_DISK // STRIPE_WIDTH)]
         with ThreadPoolExecutor(4) as pool:

@@ -16,7 +16,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from targets.firn_cluster import FirnCluster
+from targets.firn_cluster import FirnCluster, format_setting_options
 from targets.processes import run_command, wait_until
 from targets.workloads import MIB
 
@@ -137,7 +137,7 @@ def main() -> None:
             run_command([arguments.firn, "dev", "up", "--dir", directory, "--no-faults",
                          f"--servers={arguments.servers}", f"--disk-size={arguments.disk_size}",
                          f"--disks-per-server={arguments.disks_per_server}",
-                         "--set=server.threads=1"])
+                         *format_setting_options(["server.threads=1"])])
             for template, seconds in time_commands(cluster, directory, arguments).items():
                 print(f"| `{template}` | {statistics.median(seconds):.2f} | {min(seconds):.2f} to "
                       f"{max(seconds):.2f} |")

@@ -15,7 +15,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from targets.firn_cluster import FirnCluster
+from targets.firn_cluster import FirnCluster, format_setting_options
 from targets.processes import ProcessGroupMeter, run_command, wait_until
 
 CREATION_THREAD_COUNT = 64
@@ -27,7 +27,8 @@ REPEAT_COUNT = 3
 
 def create_cluster(cluster: FirnCluster, directory: Path, arguments: argparse.Namespace) -> None:
     run_command([arguments.firn, "dev", "up", "--dir", directory, "--no-faults",
-                 f"--servers={arguments.servers}", "--disk-size=64G", "--set=server.threads=2",
+                 f"--servers={arguments.servers}", "--disk-size=64G",
+                 *format_setting_options(["server.threads=2"]),
                  f"--disks-per-server={arguments.disks_per_server}"], TIMEOUT_SECONDS)
 
     def create_volume(index: int) -> None:

@@ -16,6 +16,7 @@ from typing import Optional
 import nbd
 
 from targets.applications import Pgbench, repeat_commit
+from targets.firn_cluster import format_setting_options
 from targets.mounts import Mounter
 from targets.processes import run_command
 
@@ -120,7 +121,8 @@ def main() -> None:
         directory.chmod(0o755)
         os.environ["FIRN_CONFIG"] = str(directory / "firn/firn.toml")
         run_command([arguments.firn, "dev", "up", "--dir", directory / "firn",
-                     f"--servers={SERVER_COUNT}", "--disks-per-server=1", "--disk-size=64G"])
+                     f"--servers={SERVER_COUNT}", "--disks-per-server=1", "--disk-size=64G",
+                     *format_setting_options()])
         stack.callback(run_command, [arguments.firn, "dev", "down"])
         uris = []
         for name in ("first", "second"):

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import nbd
 
-from targets.firn_cluster import VOLUME_NAME, FirnCluster
+from targets.firn_cluster import VOLUME_NAME, FirnCluster, format_setting_options
 from targets.processes import BenchmarkError, Json, run_command, wait_until
 from targets.session import create_data_directory
 from targets.workloads import GIB, KIB
@@ -81,7 +81,7 @@ def main() -> None:
         stack.callback(cluster.run_firn, "dev", "down")
         run_command([firn_path, "dev", "up", "--dir", directory, "--agents=2", "--servers=16",
                      "--disks-per-server=8", "--disk-size=256G", "--no-faults",
-                     *(f"--set={setting}" for setting in SETTINGS)])
+                     *format_setting_options(SETTINGS)])
         cluster.run_firn("volume", "create", VOLUME_NAME, f"--size={cluster.volume_bytes}")
         run_command([arguments.build_directory / "firn_synthetic_map", VOLUME_NAME,
                      f"--config={directory / 'firn.toml'}", "--fragment-sectors=37"])

@@ -16,7 +16,8 @@ from typing import TypeVar
 
 import nbd
 
-from targets.firn_cluster import AGED_FRAGMENT_SECTORS, FULL_VOLUME_SIZE, FirnCluster
+from targets.firn_cluster import (AGED_FRAGMENT_SECTORS, FULL_VOLUME_SIZE, FirnCluster,
+                                  format_setting_options)
 from targets.processes import BenchmarkError, Json, run_command, wait_until
 from targets.session import create_data_directory, log_progress
 from targets.workloads import GIB, KIB, MIB, NO_CLEANING_SETTINGS
@@ -62,7 +63,7 @@ class RecoveryBenchmark:
         stack.callback(self._cluster.run_firn, "dev", "down")
         run_command([self._firn_path, "dev", "up", "--dir", self._directory, "--servers=16",
                      "--disks-per-server=8", "--disk-size=256G", "--no-faults",
-                     *(f"--set={setting}" for setting in settings)])
+                     *format_setting_options(settings)])
         self._run_for_volumes(self._create_volume, thread_count=8)
         self._run_for_volumes(self._attach_volume)
 

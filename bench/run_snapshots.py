@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
-from targets.firn_cluster import KEEP_ALLOCATION_SETTING, FirnCluster
+from targets.firn_cluster import KEEP_ALLOCATION_SETTING, FirnCluster, format_setting_options
 from targets.preallocation import preallocate_files
 from targets.processes import BenchmarkError, Json, run_command, wait_until
 from targets.session import create_data_directory
@@ -40,7 +40,7 @@ class SnapshotBenchmark:
         stack.callback(self._cluster.run_firn, "dev", "down")
         run_command([arguments.build_directory / "firn", "dev", "up", "--dir", self._directory,
                      "--servers=16", "--disks-per-server=8", "--disk-size=256G", "--no-faults",
-                     *(f"--set={setting}" for setting in settings)])
+                     *format_setting_options(settings)])
 
     def measure_large(self) -> None:
         """Commands on a full, aged 500 GB volume, detached and under the load of T1."""

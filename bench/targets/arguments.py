@@ -10,10 +10,12 @@ from pathlib import Path
 from targets import ceph_cluster
 from targets.faults import FAULT_SECONDS
 from targets.processes import read_stat_fields
-from targets.workloads import DEFAULT_VOLUME_GIB, GIB, MIB, WORKLOADS, Storage, select_workloads
+from targets.workloads import (DEFAULT_VOLUME_GIB, GIB, MIB, WORKLOADS, Frontend, Storage,
+                               select_workloads)
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[2] / "build"
-PEER_PROGRAMS = {"nbdkit": ("nbdkit",), "ceph": (*ceph_cluster.PROGRAMS, "fio")}
+PEER_PROGRAMS = {"null": ("nbdkit", "qemu-storage-daemon"),
+                 "ceph": (*ceph_cluster.PROGRAMS, "fio")}
 # A fault starts after a third of the run, and must end before the run does.
 FAULT_DURATION_SECONDS_MIN = 2 * FAULT_SECONDS
 
@@ -34,6 +36,10 @@ def parse_names(text: str) -> list[str]:
 
 def parse_pids(text: str) -> list[int]:
     return [int(name) for name in parse_names(text)]
+
+
+def parse_frontends(text: str) -> list[Frontend]:
+    return list(dict.fromkeys(map(Frontend, text.split(","))))
 
 
 def parse_path(text: str) -> Path:
@@ -93,7 +99,10 @@ def create_parser() -> argparse.ArgumentParser:
     add("--list", action="store_true", help="print the workloads and their clusters, and exit")
     add("--targets", type=parse_names, default="all",
         help="targets, workloads or clusters, such as T1,t2-server-kill,untuned,full")
-    add("--peers", type=parse_names, default="nbdkit,ceph", help="or none")
+    add("--cluster", choices=dict.fromkeys(workload.setup.name for workload in WORKLOADS),
+        help="restricts --targets, which then also takes short names, such as zipf,rebuild")
+    add("--frontends", type=parse_frontends, default="vhost,nbd", help="each runs every workload")
+    add("--peers", type=parse_names, default="null,ceph", help="or none")
     add("--peer-duration", type=parse_positive_number, help="replaces --duration for the peers")
     add("--rebuild-duration", type=parse_positive_number, default=30,
         help="seconds that are added to --duration in a run with a rebuild")
@@ -107,7 +116,8 @@ def create_parser() -> argparse.ArgumentParser:
     add = parser.add_argument_group("a running external peer, whose volume is overwritten"
                                     ).add_argument
     add("--external-name", default="external", help="in the tables")
-    add("--external-fio-arguments", help="engine and volume, as one shell-quoted string")
+    add("--external-fio-arguments", help="engine and volume, as one shell-quoted string; "
+        "{index} stands for the volume's index, from 0")
     add("--external-pids", type=parse_pids, default="", help="servers whose CPU time counts")
     add("--external-storage", choices=[storage.value for storage in Storage], default="memory",
         help="selects the workloads that it joins")
@@ -121,10 +131,12 @@ def validate_arguments(arguments: argparse.Namespace) -> None:
     if any(workload.fault for workload in arguments.workloads):
         validate_fault_duration(arguments.duration)
     if unknown_peers := set(arguments.peers) - set(PEER_PROGRAMS):
-        raise ValueError(f"unknown --peers {sorted(unknown_peers)}: expected nbdkit, ceph or none")
-    if arguments.external_name in ("firn", *PEER_PROGRAMS):
+        raise ValueError(f"unknown --peers {sorted(unknown_peers)}: expected null, ceph or none")
+    if arguments.external_name.startswith(("firn", *PEER_PROGRAMS)):
         raise ValueError(f"--external-name={arguments.external_name} is that of another system")
     validate_common_arguments(arguments)
+    if not any(workload.compares_fio_peers for workload in arguments.workloads):
+        arguments.peers = [peer for peer in arguments.peers if peer != "ceph"]
     for peer in arguments.peers:
         validate_programs(PEER_PROGRAMS[peer], f"or omit {peer} from --peers")
     for pid in arguments.external_pids:
@@ -142,7 +154,7 @@ def parse_arguments() -> argparse.Namespace:
         print("\n".join(f"{workload.name:28}{workload.setup.name}" for workload in WORKLOADS))
         parser.exit()
     try:
-        arguments.workloads = select_workloads(arguments.targets)
+        arguments.workloads = select_workloads(arguments.targets, arguments.cluster)
         validate_arguments(arguments)
     except ValueError as error:
         parser.error(str(error))

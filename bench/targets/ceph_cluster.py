@@ -1,4 +1,4 @@
-"""A Ceph cluster on loopback: six file-backed OSDs, three replicas and one RBD image."""
+"""A Ceph cluster on loopback: six file-backed OSDs, three replicas and RBD images."""
 
 import json
 import socket
@@ -42,15 +42,16 @@ class CephCluster:
     def __init__(self, directory: Path, log_directory: Path, stack: ExitStack) -> None:
         self.config_path = directory / "ceph.conf"
         self.osd_pids: list[int] = []
+        self._image_names: list[str] = []
         self._directory = directory
         self._log_directory = log_directory
         self._stack = stack
         self._cluster_id = str(uuid.uuid4())
         self._monitor_address = f"[v2:127.0.0.1:{find_free_port()}]"
 
-    def start_cluster(self, volume_bytes: int, storage: Storage) -> None:
+    def start_cluster(self, volume_bytes: int, volume_count: int, storage: Storage) -> None:
         (self._directory / "mgr").mkdir(parents=True)
-        osd_bytes = compute_ceph_bytes(volume_bytes) // OSD_COUNT
+        osd_bytes = compute_ceph_bytes(volume_count * volume_bytes) // OSD_COUNT
         self._write_config(osd_bytes)
         self._start_monitor()
         self._start_daemon("mgr", "a")
@@ -66,12 +67,17 @@ class CephCluster:
         # Scrubbing and balancing would compete with the measurement.
         for command in ("osd set noscrub", "osd set nodeep-scrub", "balancer off"):
             self._run_program("ceph", *command.split())
-        self._run_program("rbd", "create", f"--size={volume_bytes // MIB}M",
-                          "--image-feature=layering", f"{POOL_NAME}/{IMAGE_NAME}")
+        self._image_names = [f"{IMAGE_NAME}{index or ''}" for index in range(volume_count)]
+        for name in self._image_names:
+            self._run_program("rbd", "create", f"--size={volume_bytes // MIB}M",
+                              "--image-feature=layering", f"{POOL_NAME}/{name}")
 
     def build_fio_command(self) -> list[str]:
-        return ["env", f"CEPH_CONF={self.config_path}", "fio", "--name=ceph", "--ioengine=rbd",
-                "--clientname=admin", f"--pool={POOL_NAME}", f"--rbdname={IMAGE_NAME}"]
+        return ["env", f"CEPH_CONF={self.config_path}", "fio"]
+
+    def list_fio_jobs(self) -> list[list[str]]:
+        return [["--ioengine=rbd", "--clientname=admin", f"--pool={POOL_NAME}", f"--rbdname={name}"]
+                for name in self._image_names]
 
     def start_nbd_export(self) -> str:
         """Returns the URI. Without a cache, a write completes when all replicas have stored it."""
@@ -154,8 +160,8 @@ class CephCluster:
 
 @contextmanager
 def run_ceph_cluster(directory: Path, volume_bytes: int, storage: Storage,
-                     log_directory: Path) -> Iterator[CephCluster]:
+                     log_directory: Path, volume_count: int = 1) -> Iterator[CephCluster]:
     with ExitStack() as stack:
         cluster = CephCluster(directory, log_directory, stack)
-        cluster.start_cluster(volume_bytes, storage)
+        cluster.start_cluster(volume_bytes, volume_count, storage)
         yield cluster

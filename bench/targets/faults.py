@@ -3,17 +3,15 @@
 import math
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
-from targets.firn_cluster import FirnCluster
+from targets.firn_cluster import FirnCluster, map_concurrently
 from targets.workloads import Fault
 
 FAULT_SECONDS = 2
 JITTER_MS = 20
 # Two thirds of the mean write of the open loop.
 THROTTLE_BYTES_PER_WRITE = 25_000
-CONCURRENT_COMMAND_COUNT = 8
 
 
 def compute_throttle_megabytes_per_second(open_loop_rate: float) -> int:
@@ -38,8 +36,7 @@ class FaultInjector:
             self._start_jitter()
         elif self._fault is Fault.THROTTLE:
             disk_names = [disk["name"] for disk in self._cluster.run_firn("disk", "list")]
-            with ThreadPoolExecutor(CONCURRENT_COMMAND_COUNT) as executor:
-                list(executor.map(self._throttle_disk, disk_names))
+            map_concurrently(self._throttle_disk, disk_names)
         try:
             yield
         finally:
@@ -69,8 +66,7 @@ class FaultInjector:
             self._start_jitter()
         else:
             disk_count = 2 if self._fault is Fault.COLUMN_STALL else 1
-            with ThreadPoolExecutor() as executor:
-                list(executor.map(self._stall_disk, self._disk_names[:disk_count]))
+            map_concurrently(self._stall_disk, self._disk_names[:disk_count])
         try:
             time.sleep(FAULT_SECONDS)
         finally:

@@ -7,10 +7,10 @@ from dataclasses import dataclass, replace
 from targets.faults import FaultInjector
 from targets.firn_cluster import FirnCluster
 from targets.firn_summary import summarize_firn_run
-from targets.nbd_load import BenchProcess, LoadGenerator, fill_export
+from targets.nbd_load import BenchProcess, LoadGenerator, fill_export, run_bench
 from targets.processes import BenchmarkError, Json, ProcessGroupMeter, read_steal_seconds
 from targets.sampling import collect_samples
-from targets.workloads import Fault, Load, Workload
+from targets.workloads import Fault, Frontend, Load, Workload
 
 STATUS_KEYS = ("undurable_bytes", "durability_lag_seconds", "live_bytes", "stored_bytes",
                "written_bytes", "appended_bytes", "cleaned_bytes", "checkpoint_count",
@@ -22,6 +22,28 @@ REBUILD_SAMPLE_INTERVAL_SECONDS = 0.5
 # The open loop sends every request however late, so a run in which writes stall needs a limit.
 TIMEOUT_DURATION_FACTOR = 3
 TIMEOUT_MARGIN_SECONDS = 20
+# A new attachment has no connections to the disks, and no memory in its write buffer.
+WARM_UP_SECONDS = 1
+
+
+def compute_timeout_seconds(duration_seconds: float) -> float:
+    return TIMEOUT_DURATION_FACTOR * duration_seconds + TIMEOUT_MARGIN_SECONDS
+
+
+def read_status(cluster: FirnCluster, volume_index: int = 0) -> Json:
+    status = cluster.get_volume_status(volume_index)
+    if status["state"] != "attached" or status["status_error"]:
+        raise BenchmarkError(f"volume state={status['state']}: {status['status_error']}")
+    return {key: status[key] for key in STATUS_KEYS}
+
+
+def start_rebuild(stack: ExitStack, cluster: FirnCluster, injector: FaultInjector) -> Json:
+    """Returns the keys that summarize_rebuild() needs. They are complete when `stack` closes."""
+    start_time = time.time()
+    injector.declare_server_lost()
+    samples = stack.enter_context(collect_samples(
+        lambda: {"is_redundant": cluster.is_redundant()}, REBUILD_SAMPLE_INTERVAL_SECONDS))
+    return {"rebuild_start_unix_seconds": start_time, "rebuild_samples": samples}
 
 
 @dataclass
@@ -30,7 +52,6 @@ class FirnSystem:
     generator: LoadGenerator
     sample_interval_seconds: float
     rebuild_seconds: float = 0  # Added to the duration of a run with a rebuild.
-    name: str = "firn"
     is_filled: bool = False
     overwrite_count: int = 0  # By aging alone; the measured runs add to it.
 
@@ -41,24 +62,24 @@ class FirnSystem:
             self.is_filled = True
         if (missing_count := workload.overwrite_count - self.overwrite_count) > 0:
             load = Load(pattern=workload.setup.overwrite_pattern)
-            with BenchProcess([*self.generator.build_command(self.cluster.uri, load),
-                               f"--bytes={missing_count * self.cluster.volume_bytes}"]) as bench:
-                bench.wait_for_report()
+            run_bench([*self.generator.build_command(self.cluster.uri, load),
+                       f"--bytes={missing_count * self.cluster.volume_bytes}"])
             self.overwrite_count = workload.overwrite_count
         self.cluster.sync_volume()
 
-    def supports_workload(self, workload: Workload) -> bool:
-        return True
-
-    def measure_workload(self, workload: Workload) -> Json:
+    def measure_workload(self, workload: Workload, frontend: Frontend = Frontend.NBD) -> Json:
         if workload.uses_empty_volume:
-            self.cluster.replace_volume()
+            self.cluster.replace_volume(frontend)
             self.is_filled, self.overwrite_count = False, 0
         else:
             self.age_volume(workload)
+            if self.cluster.select_frontend(frontend):
+                run_bench([*self.generator.build_command(self.cluster.uri, workload.load),
+                           f"--duration={WARM_UP_SECONDS}"])
         if workload.load.discard_percent:
             self.is_filled = False
         self.cluster.set_flush_mode(workload.flush_mode)
+        time.sleep(workload.idle_seconds)
         injector = FaultInjector(self.cluster, workload.fault, self.generator.open_loop_rate)
         with injector.manage_run():
             run = self._record_run(workload, injector)
@@ -87,8 +108,7 @@ class FirnSystem:
             self.rebuild_seconds if workload.fault is Fault.SERVER_LOSS else 0)
 
     def _compute_timeout_seconds(self, workload: Workload) -> float:
-        return (TIMEOUT_DURATION_FACTOR * self._compute_duration_seconds(workload)
-                + TIMEOUT_MARGIN_SECONDS)
+        return compute_timeout_seconds(self._compute_duration_seconds(workload))
 
     def _build_command(self, workload: Workload, load: Load) -> list[str]:
         generator = replace(self.generator,
@@ -105,7 +125,8 @@ class FirnSystem:
 
     def _record_run(self, workload: Workload, injector: FaultInjector) -> Json:
         pids = {role: self.cluster.list_pids(role) for role in ("agent", "server")}
-        run: Json = {"status_before": self._get_status(), "sync_samples": [], "verified_bytes": 0}
+        run: Json = {"status_before": read_status(self.cluster), "sync_samples": [],
+                     "verified_bytes": 0}
         start_allocated_bytes = self.cluster.measure_allocated_bytes()
         run["device_bytes_before"] = self.cluster.get_device_written_bytes()
         timeout_seconds = self._compute_timeout_seconds(workload)
@@ -132,18 +153,14 @@ class FirnSystem:
                 run["fault_unix_seconds"] = injector.inject_timed_fault(
                     self.generator.duration_seconds / 3)
                 if workload.fault is Fault.SERVER_LOSS:
-                    run["rebuild_start_unix_seconds"] = time.time()
-                    injector.declare_server_lost()
-                    run["rebuild_samples"] = sampler_stack.enter_context(collect_samples(
-                        lambda: {"is_redundant": self.cluster.is_redundant()},
-                        REBUILD_SAMPLE_INTERVAL_SECONDS))
+                    run |= start_rebuild(sampler_stack, self.cluster, injector)
                 run["is_aborted"] = not benches["report"].wait_for_window_end(
                     start_time + timeout_seconds - time.monotonic())
                 run["elapsed_seconds"] = time.monotonic() - start_time
                 run["steal_seconds"] = read_steal_seconds() - start_steal_seconds
                 run["cpu_seconds"] = {role: meter.measure_cpu_seconds()
                                       for role, meter in meters.items()}
-                run["status_after"] = self._get_status()
+                run["status_after"] = read_status(self.cluster)
                 run["device_bytes_after"] = self.cluster.get_device_written_bytes()
             injector.end_jitter()
             if not run["is_aborted"]:
@@ -152,24 +169,18 @@ class FirnSystem:
         run["disk_growth_bytes"] = self.cluster.measure_allocated_bytes() - start_allocated_bytes
         return run
 
-    def _get_status(self) -> Json:
-        status = self.cluster.get_volume_status()
-        if status["state"] != "attached" or status["status_error"]:
-            raise BenchmarkError(f"volume state={status['state']}: {status['status_error']}")
-        return {key: status[key] for key in STATUS_KEYS}
-
     def _take_sample(self, meters: dict[str, ProcessGroupMeter]) -> Json:
-        sample = self._get_status()
+        sample = read_status(self.cluster)
         for role, meter in meters.items():
             meter.update_sample()
             sample[f"{role}_resident_bytes"] = meter.resident_bytes
         return sample
 
     def _measure_idle_space_ratio(self) -> float:
-        status = self._get_status()
+        status = read_status(self.cluster)
         while True:
             time.sleep(IDLE_SETTLE_SECONDS)
             previous_bytes = status["stored_bytes"]
-            status = self._get_status()
+            status = read_status(self.cluster)
             if status["stored_bytes"] >= previous_bytes:
                 return float(status["stored_bytes"] / status["live_bytes"])

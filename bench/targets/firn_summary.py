@@ -15,15 +15,8 @@ from targets.workloads import Fault, Load, Workload
 def summarize_firn_run(run: Json, workload: Workload) -> Json:
     summary = (summarize_aborted_run(run, workload.load) if run["is_aborted"]
                else summarize_report(run["report"], workload.load))
-    elapsed_seconds = summary["elapsed_seconds"]
     samples = run["samples"]
-    summary |= {
-        "cores": sum(run["cpu_seconds"].values()) / elapsed_seconds,
-        "agent_cores": run["cpu_seconds"]["agent"] / elapsed_seconds,
-        "server_cores": run["cpu_seconds"]["server"] / elapsed_seconds,
-        "steal_cores": run["steal_seconds"] / elapsed_seconds,
-        "verified_megabytes": run["verified_bytes"] / 1e6,
-        "disk_growth_megabytes": run["disk_growth_bytes"] / 1e6,
+    summary |= summarize_resources(run, summary["elapsed_seconds"]) | {
         "agent_megabytes": max(sample["agent_resident_bytes"] for sample in samples) / 1e6,
         "server_megabytes": max(sample["server_resident_bytes"] for sample in samples) / 1e6,
     }
@@ -44,6 +37,17 @@ def summarize_firn_run(run: Json, workload: Workload) -> Json:
         summary |= {f"fault_{key}": value
                     for key, value in summarize_fault_window(run, workload.load).items()}
     return summary
+
+
+def summarize_resources(run: Json, elapsed_seconds: float) -> Json:
+    return {
+        "cores": sum(run["cpu_seconds"].values()) / elapsed_seconds,
+        "agent_cores": run["cpu_seconds"]["agent"] / elapsed_seconds,
+        "server_cores": run["cpu_seconds"]["server"] / elapsed_seconds,
+        "steal_cores": run["steal_seconds"] / elapsed_seconds,
+        "verified_megabytes": run["verified_bytes"] / 1e6,
+        "disk_growth_megabytes": run["disk_growth_bytes"] / 1e6,
+    }
 
 
 def summarize_aborted_run(run: Json, load: Load) -> Json:

@@ -8,6 +8,7 @@ import threading
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import mean, median
 from tempfile import TemporaryFile
 
 from targets.processes import BenchmarkError, Json, format_command
@@ -32,7 +33,8 @@ class LoadGenerator:
             f"--depth={load.depth}", f"--flush-interval={load.flush_interval}"]
         if load.is_open_loop:
             # open_loop_rate counts only the writes.
-            command.append(f"--rate={self.open_loop_rate / (1 - load.read_percent / 100)}")
+            rate = load.requests_per_second or self.open_loop_rate / (1 - load.read_percent / 100)
+            command.append(f"--rate={rate}")
         if self.busy_poll:
             command.append("--busy-poll")
         return command
@@ -42,9 +44,9 @@ class LoadGenerator:
 
     def verify_export(self, uri: str, size_bytes: int) -> int:
         """Returns the checked bytes. Detects corrupt and misplaced sectors, but not stale ones."""
-        with BenchProcess([*self.build_command(uri, SEQUENTIAL_READS), f"--bytes={size_bytes}",
-                           "--verify", "--expect-filled"]) as bench:
-            return int(bench.wait_for_report()["verification"]["checked_bytes"])
+        report = run_bench([*self.build_command(uri, SEQUENTIAL_READS), f"--bytes={size_bytes}",
+                            "--verify", "--expect-filled"])
+        return int(report["verification"]["checked_bytes"])
 
 
 class BenchProcess:
@@ -69,8 +71,9 @@ class BenchProcess:
     def wait_for_window_start(self) -> None:
         self._wait_for_message("load started")
 
-    def wait_for_window_end(self, timeout_seconds: float = threading.TIMEOUT_MAX) -> bool:
-        """Returns False, and kills the process, if the window does not end within the timeout."""
+    def wait_for_window_end(self, timeout_seconds: float = threading.TIMEOUT_MAX,
+                            message: str = "load finished") -> bool:
+        """Returns False, and kills the process, unless it prints `message` within the timeout."""
         timed_out = threading.Event()
 
         def abort_process() -> None:
@@ -80,7 +83,7 @@ class BenchProcess:
         timer = threading.Timer(timeout_seconds, abort_process)
         timer.start()
         try:
-            self._wait_for_message("load finished")
+            self._wait_for_message(message)
         except BenchmarkError:
             if not timed_out.is_set():
                 raise
@@ -116,16 +119,22 @@ class BenchProcess:
                               f"{self._process.wait()}: {''.join(self._messages).strip()}")
 
 
-def fill_export(firn_path: Path, uri: str) -> None:
-    with BenchProcess([str(firn_path), "--json", "bench", uri, "--fill"]) as bench:
-        bench.wait_for_report()
+def run_bench(command: list[str]) -> Json:
+    with BenchProcess(command) as bench:
+        return bench.wait_for_report()
+
+
+def fill_export(firn_path: Path, uri: str, *options: str) -> None:
+    run_bench([str(firn_path), "--json", "bench", uri, "--fill", *options])
 
 
 def get_primary_metrics(load: Load) -> tuple[str, str]:
     """Returns the report keys that hold the rate and the latency of `load`."""
     if load.is_read:
         return "read", "read"
-    return "write", "write_flush" if load.flush_interval else "write"
+    # At a low rate, the wait for the later writes of a flush interval would hide all other latency.
+    is_slow_interval = load.requests_per_second and load.flush_interval > 1
+    return "write", "write_flush" if load.flush_interval and not is_slow_interval else "write"
 
 
 def summarize_report(report: Json, load: Load) -> Json:
@@ -136,6 +145,7 @@ def summarize_report(report: Json, load: Load) -> Json:
         "elapsed_seconds": report["elapsed_seconds"],
         "requests_per_second": total[rate_key]["per_second"],
         "megabytes_per_second": total[rate_key]["bytes_per_second"] / 1e6,
+        "p50_ms": latency["p50"] / 1000,
         "p99.9_ms": latency["p99.9"] / 1000,
         "max_ms": latency["max"] / 1000,
         "client_cores": report["cpu_cores"],
@@ -147,6 +157,21 @@ def summarize_report(report: Json, load: Load) -> Json:
     if load.discard_percent:
         summary |= summarize_secondary_metric(report, "discard")
     return summary
+
+
+def combine_summaries(summaries: list[Json]) -> Json:
+    """Of concurrent clients: adds rates and cores, and takes the worst of the other figures."""
+    def combine_values(key: str) -> float:
+        values = [summary[key] for summary in summaries if key in summary]
+        if key.endswith(("per_second", "cores")):
+            return float(sum(values))
+        return float(median(values) if key == "p50_ms" else max(values))
+
+    combined = {key: combine_values(key) for key in set().union(*summaries)}
+    if len(summaries) > 1:
+        rates = [summary["requests_per_second"] for summary in summaries]
+        combined["least_share"] = min(rates) / mean(rates)
+    return combined
 
 
 def summarize_secondary_metric(report: Json, metric: str) -> Json:

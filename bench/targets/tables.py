@@ -13,7 +13,8 @@ TABLES: dict[str, list[Column]] = {
     "Throughput and latency (medians unless marked)": [
         ("requests/s", "requests_per_second", median), ("lowest", "requests_per_second", min),
         ("highest", "requests_per_second", max), ("Firn / peer", "firn_ratio", median),
-        ("MB/s", "megabytes_per_second", median), ("p99.9 ms", "p99.9_ms", median),
+        ("least share", "least_share", min), ("MB/s", "megabytes_per_second", median),
+        ("p50 ms", "p50_ms", median), ("p99.9 ms", "p99.9_ms", median),
         ("worst p99.9", "p99.9_ms", max), ("worst max ms", "max_ms", max),
         ("cores", "cores", median), ("agent cores", "agent_cores", median),
         ("per core", "requests_per_core", median), ("client cores", "client_cores", median),
@@ -51,18 +52,22 @@ contains the peer's client library."""
 
 
 def group_summaries(runs: list[Json], firn_name: str = "firn") -> Summaries:
-    """Adds the derived figures. A peer's run is compared with Firn's run of the same repeat."""
+    """Adds the derived figures. A peer's run is compared with Firn's run of the same repeat.
+
+    The "reference" of a run names that system, if it is not `firn_name`.
+    """
     runs = [run for run in runs if "summary" in run]
-    firn_rates = {(run["workload"], run["repeat"]): run["summary"]["requests_per_second"]
-                  for run in runs if run["system"] == firn_name}
+    firn_rates = {(run["workload"], run["repeat"], run["system"]):
+                  run["summary"]["requests_per_second"] for run in runs}
     summaries: Summaries = defaultdict(list)
     for run in sorted(runs, key=lambda run: str(run["workload"])):
         summary = dict(run["summary"])
         rate = summary["requests_per_second"]
         if summary.get("cores"):
             summary["requests_per_core"] = rate / summary["cores"]
-        firn_rate = firn_rates.get((run["workload"], run["repeat"]))
-        if firn_rate and rate and run["system"] != firn_name:
+        reference = run.get("reference", firn_name)
+        firn_rate = firn_rates.get((run["workload"], run["repeat"], reference))
+        if firn_rate and rate and run["system"] != reference:
             summary["firn_ratio"] = firn_rate / rate
         summaries[run["workload"], run["system"]].append(summary)
     return summaries

@@ -17,6 +17,15 @@ class Storage(Enum):
     DISK = "disk"
 
 
+class Frontend(Enum):
+    VHOST = "vhost"
+    NBD = "nbd"
+
+    @property
+    def protocol(self) -> str:
+        return "vhost-user-blk" if self is Frontend.VHOST else "nbd"
+
+
 class Fault(Enum):
     DISK_STALL = "disk-stall"
     COLUMN_STALL = "column-stall"
@@ -47,7 +56,7 @@ class Sizes:
 
 @dataclass(frozen=True)
 class Setup:
-    """A Firn cluster and its volume, which is filled and then overwritten at random."""
+    """A Firn cluster and its volumes, which are filled and then overwritten at random."""
 
     name: str
     server_count: int = 16
@@ -62,6 +71,10 @@ class Setup:
     has_synthetic_map: bool = False
     # At DEFAULT_VOLUME_GIB. If None, the disks have ample space for the volume.
     sizes: Sizes | None = None
+    volume_count: int = 1
+    agent_count: int = 1
+    # If set, the volumes have this size, and the loads access only `sizes.volume_bytes` of each.
+    provisioned_size: str = ""
 
     @property
     def disk_count(self) -> int:
@@ -84,6 +97,7 @@ class Load:
     depth: int = 32  # Per connection.
     is_open_loop: bool = False
     flush_interval: int = 0
+    requests_per_second: float = 0  # Of an open loop that does not use --rate.
 
     @property
     def is_read(self) -> bool:
@@ -108,12 +122,24 @@ class Workload:
     overwrite_count: int = 2  # Of the whole volume, before the first run.
     fault: Fault | None = None
     concurrent_reads: Load | None = None
-    compares_nbdkit: bool = False
+    idle_seconds: float = 0  # Before each run.
+    volume_indexes: range = range(1)  # Each of these volumes receives `load`.
     compares_fio_peers: bool = False
     compares_raw_disk: bool = False
-    # Replaces the volume with an empty one, and stops after writing its size once.
+    # A sole volume is replaced with an empty one, and the load stops after writing its size once.
+    # Several volumes are not filled.
     uses_empty_volume: bool = False
     measures_idle_space: bool = False
+
+    def adapt_to_frontend(self, frontend: Frontend) -> "Workload":
+        """A vhost-user-blk device has one client, and `firn bench` uses one of its queues."""
+        if frontend is Frontend.NBD:
+            return self
+        load = replace(self.load, connection_count=1,
+                       depth=self.load.connection_count * self.load.depth)
+        if self.concurrent_reads:
+            load = replace(load, read_percent=MIXED_PEAK.read_percent)
+        return replace(self, load=load, concurrent_reads=None)
 
 
 # Synthetic fragments have no data, so they must not be cleaned.
@@ -121,17 +147,22 @@ NO_CLEANING_SETTINGS = ("agent.busy_space_ratio=100", "agent.idle_space_ratio=10
 # Otherwise Firn cleans during the runs of its peers, and starts its own with less garbage.
 NO_IDLE_CLEANING_SETTINGS = ("agent.idle_space_ratio=2",)
 
-# Real hosts relay under load, but the default never relays on loopback.
-RELAY_SETTINGS = ("agent.replication=relay",)
-
-WIDE = Setup("wide", settings=RELAY_SETTINGS, sizes=Sizes(8 * GIB, 16 * GIB, 576 * MIB))
+WIDE = Setup("wide", sizes=Sizes(8 * GIB, 16 * GIB, 576 * MIB))
 SMALL = replace(WIDE, name="small", sizes=Sizes(8 * GIB, 576 * MIB, 576 * MIB))
 TIGHT = replace(WIDE, name="tight").add_settings(["agent.busy_space_ratio=1.25"])
-FULL = Setup("full", server_count=12, disks_per_server=1, settings=RELAY_SETTINGS,
+FULL = Setup("full", server_count=12, disks_per_server=1,
              sizes=Sizes(6 * GIB, 7 * GIB, 7 * GIB, idle_volume_bytes=(6860 * MIB, 6860 * MIB)))
 MAIN_SETUPS = (WIDE, SMALL, TIGHT, FULL)
+FLEET = Setup("fleet", server_count=24, volume_count=600, agent_count=4, provisioned_size="500GB",
+              sizes=Sizes(256 * MIB, 256 * GIB, 256 * MIB))
+CROWDED = Setup("crowded", server_count=6, disks_per_server=1, volume_count=100,
+                sizes=Sizes(32 * MIB, 6 * GIB, 6 * GIB))
+VOLUMES_32 = Setup("volumes32", server_count=6, disks_per_server=1, volume_count=32,
+                   settings=NO_IDLE_CLEANING_SETTINGS, sizes=Sizes(128 * MIB, 64 * GIB, 6 * GIB))
+VOLUMES_100 = replace(VOLUMES_32, name="volumes100", volume_count=100,
+                      sizes=Sizes(32 * MIB, 64 * GIB, 6 * GIB))
 
-WIDE_FAN_OUT = Setup("wide-fan-out", settings=NO_IDLE_CLEANING_SETTINGS)
+WIDE_EXTRA = Setup("wide-extra", settings=NO_IDLE_CLEANING_SETTINGS)
 WIDE_IDLE = Setup("wide-idle")
 WIDE_LARGE_MAP = Setup("wide-large-map", settings=NO_CLEANING_SETTINGS, disk_bytes_min=256 * GIB,
                        has_synthetic_map=True)
@@ -155,16 +186,31 @@ SEQUENTIAL_READS = replace(SEQUENTIAL_WRITES, read_percent=100)
 UNALIGNED_WRITES = replace(SATURATION, alignment=512,
                            sizes=tuple(512 * count for count in (3, 7, 33, 127, 257)))
 
+SLOW_REQUESTS = Load(alignment=16 * KIB, read_percent=30, is_open_loop=True, flush_interval=1,
+                     requests_per_second=60)
+LIGHT_COMMITS = replace(SLOW_REQUESTS, sizes=(16 * KIB,), read_percent=0, requests_per_second=20)
+
+FLEET_BUSY = Workload("t12-fleet-busy", FLEET,
+                      replace(ZIPF_PEAK, alignment=16 * KIB, requests_per_second=1200),
+                      volume_indexes=range(16))
+FLEET_WORKLOADS = (
+    FLEET_BUSY,
+    replace(FLEET_BUSY, name="t12-fleet-idle", idle_seconds=65),
+    Workload("t12-fleet-light", FLEET, LIGHT_COMMITS, uses_empty_volume=True,
+             volume_indexes=range(600 - 128, 600)),
+    replace(FLEET_BUSY, name="t11-fleet-overload", load=replace(SATURATION, alignment=16 * KIB)),
+    replace(FLEET_BUSY, name="t13-fleet-rebuild", fault=Fault.SERVER_LOSS))
+
 FAULT_SETUPS = {
     Fault.DISK_STALL: WIDE_WITH_FAULTS,
     Fault.COLUMN_STALL: WIDE_WITH_FAULTS,
-    Fault.SERVER_PAUSE: WIDE_FAN_OUT,
-    Fault.SERVER_KILL: WIDE_FAN_OUT,
+    Fault.SERVER_PAUSE: WIDE_EXTRA,
+    Fault.SERVER_KILL: WIDE_EXTRA,
 }
 
 
 def make_comparison(name: str, load: Load, setup: Setup = SIX_DISKS) -> Workload:
-    return Workload(name, setup, load, compares_nbdkit=True, compares_fio_peers=True)
+    return Workload(name, setup, load, compares_fio_peers=True)
 
 
 def make_main_workloads(setup: Setup) -> list[Workload]:
@@ -172,6 +218,7 @@ def make_main_workloads(setup: Setup) -> list[Workload]:
         Workload(f"t1-{setup.name}-zipf", setup, ZIPF_PEAK),
         Workload(f"t1-{setup.name}-uniform", setup, PEAK),
         Workload(f"t1-{setup.name}-mixed", setup, MIXED_PEAK),
+        Workload(f"t1-{setup.name}-idle", setup, ZIPF_PEAK, idle_seconds=120),
         Workload(f"t4-{setup.name}-saturated", setup, replace(SATURATION, pattern="zipf")),
         Workload(f"t2-{setup.name}-pause", setup, ZIPF_PEAK, fault=Fault.SERVER_PAUSE),
         # The last workload of its cluster, because the server does not return.
@@ -180,9 +227,15 @@ def make_main_workloads(setup: Setup) -> list[Workload]:
 
 WORKLOADS = (
     *(workload for setup in MAIN_SETUPS for workload in make_main_workloads(setup)),
-    Workload("t1-uniform", WIDE_FAN_OUT, PEAK, compares_nbdkit=True),
-    Workload("t1-zipf", WIDE_FAN_OUT, ZIPF_PEAK, compares_nbdkit=True),
-    Workload("t1-large-map", WIDE_LARGE_MAP, PEAK, compares_nbdkit=True, uses_empty_volume=True),
+    *FLEET_WORKLOADS,
+    Workload("t7-crowded", CROWDED, SLOW_REQUESTS, overwrite_count=1, volume_indexes=range(100)),
+    *(Workload(f"t12-{setup.name}-{flush_mode}", setup, load, flush_mode, overwrite_count=0,
+               volume_indexes=range(setup.volume_count), compares_fio_peers=True)
+      for setup, load, flush_mode in (
+          (VOLUMES_32, replace(PEAK, requests_per_second=300), "fast"),
+          (VOLUMES_32, replace(PEAK, requests_per_second=300, flush_interval=1), "durable"),
+          (VOLUMES_100, SLOW_REQUESTS, "fast"), (VOLUMES_100, SLOW_REQUESTS, "durable"))),
+    Workload("t1-large-map", WIDE_LARGE_MAP, PEAK, uses_empty_volume=True),
     Workload("t2-wrapper-baseline", WIDE_WITH_FAULTS, PEAK),
     *(Workload(f"t2-{fault.value}", setup, PEAK, fault=fault)
       for fault, setup in FAULT_SETUPS.items()),
@@ -203,40 +256,43 @@ WORKLOADS = (
              fault=Fault.JITTER),
     make_comparison("t6-depth-1", SINGLE_READS),
     make_comparison("t6-depth-32", READS),
-    Workload("t6-peak-depth-1", WIDE_FAN_OUT, PEAK, concurrent_reads=SINGLE_READS),
-    Workload("t6-peak-depth-32", WIDE_FAN_OUT, PEAK, concurrent_reads=READS),
+    Workload("t6-peak-depth-1", WIDE_EXTRA, PEAK, concurrent_reads=SINGLE_READS),
+    Workload("t6-peak-depth-32", WIDE_EXTRA, PEAK, concurrent_reads=READS),
     *(Workload(f"t6-{fault.value}", setup, PEAK, fault=fault, concurrent_reads=SINGLE_READS)
       for fault, setup in FAULT_SETUPS.items()),
-    Workload("untuned-backup-scan", WIDE_FAN_OUT, PEAK,
+    Workload("untuned-backup-scan", WIDE_EXTRA, PEAK,
              concurrent_reads=replace(SEQUENTIAL_READS, depth=8)),
-    Workload("t7-uniform", WIDE_FAN_OUT, SATURATION, overwrite_count=3),
+    Workload("t7-uniform", WIDE_EXTRA, SATURATION, overwrite_count=3),
     Workload("t7-idle", WIDE_IDLE, SATURATION, overwrite_count=3, measures_idle_space=True),
     # The last workload of its cluster, because it deletes the aged volume.
-    Workload("t7-fresh", WIDE_FAN_OUT, SATURATION, uses_empty_volume=True),
+    Workload("t7-fresh", WIDE_EXTRA, SATURATION, uses_empty_volume=True),
     Workload("t7-zipf", WIDE_ZIPF, replace(SATURATION, pattern="zipf"), overwrite_count=3),
-    Workload("t9-write-4k", SIX_DISKS, Load(sizes=(4 * KIB,)), compares_nbdkit=True),
-    Workload("t9-write-512", SIX_DISKS, Load(sizes=(512,)), compares_nbdkit=True),
+    Workload("t9-write-4k", SIX_DISKS, Load(sizes=(4 * KIB,))),
+    Workload("t9-write-512", SIX_DISKS, Load(sizes=(512,))),
     make_comparison("t9-sequential-write", SEQUENTIAL_WRITES),
     make_comparison("t9-sequential-read", SEQUENTIAL_READS),
     make_comparison("untuned-unaligned-write", UNALIGNED_WRITES),
     make_comparison("untuned-unaligned-read",
                     replace(UNALIGNED_WRITES, read_percent=100, flush_interval=0)),
     make_comparison("untuned-mixed", replace(SATURATION, read_percent=70)),
-    Workload("untuned-connections", SIX_DISKS, replace(SATURATION, connection_count=4, depth=8),
-             compares_nbdkit=True),
-    Workload("untuned-discard", SIX_DISKS, replace(SATURATION, discard_percent=20),
-             compares_nbdkit=True),
+    Workload("untuned-connections", SIX_DISKS, replace(SATURATION, connection_count=4, depth=8)),
+    Workload("untuned-discard", SIX_DISKS, replace(SATURATION, discard_percent=20)),
 )
 
 
-def select_workloads(selectors: list[str]) -> list[Workload]:
-    """Each selector is a target, such as "T4", or the name of a workload or of a cluster."""
+def select_workloads(selectors: list[str], setup_name: str | None = None) -> list[Workload]:
+    """Each selector is a target, such as "T4", or the name of a workload or of a cluster.
+
+    With `setup_name`, only that cluster's workloads match, also by the last part of their name.
+    """
+    candidates = [workload for workload in WORKLOADS if setup_name in (None, workload.setup.name)]
     selected: set[Workload] = set()
-    for selector in selectors:
-        matches = {workload for workload in WORKLOADS
-                   if selector.lower() in ("all", workload.name, workload.name.split("-")[0],
-                                           workload.setup.name)}
+    for selector in map(str.lower, selectors):
+        matches = {workload for workload in candidates
+                   if selector in ("all", workload.name, workload.name.split("-")[0],
+                                   workload.setup.name)
+                   or (setup_name and workload.name.endswith(f"-{selector}"))}
         if not matches:
             raise ValueError(f"unknown target or workload {selector!r}; see --list")
         selected |= matches
-    return [workload for workload in WORKLOADS if workload in selected]
+    return [workload for workload in candidates if workload in selected]

@@ -11,10 +11,11 @@ import pytest
 import run_targets
 from targets.applications import MaildirDelivery, SqliteCommits
 from targets.compact_summary import COLUMNS, DETAILS, format_compact_summary
-from targets.firn_cluster import compute_sizes
+from targets.firn_cluster import compute_sizes, format_setting_options
 from targets.firn_summary import (summarize_aborted_run, summarize_device_writes,
                                   summarize_fault_window, summarize_rebuild, summarize_space)
-from targets.nbd_load import BenchProcess, LoadGenerator
+from targets.many_volumes import add_statuses
+from targets.nbd_load import BenchProcess, LoadGenerator, combine_summaries
 from targets.preallocation import preallocate_files
 from targets.processes import BenchmarkError, ProcessGroupMeter
 from targets.sampling import collect_samples, compute_percentile
@@ -40,11 +41,33 @@ def make_run(system, repeat, rate):
 
 
 def test_selects_targets_and_single_workloads():
-    names = [workload.name for workload in select_workloads(["t4-disk", "T1", "t1-zipf"])]
+    names = [workload.name for workload in select_workloads(["t4-disk", "T1", "t1-wide-zipf"])]
     assert names == [*(f"t1-{cluster}-{load}" for cluster in ("wide", "small", "tight", "full")
-                       for load in ("zipf", "uniform", "mixed")),
-                     "t1-uniform", "t1-zipf", "t1-large-map", "t4-disk"]
+                       for load in ("zipf", "uniform", "mixed", "idle")),
+                     "t1-large-map", "t4-disk"]
     assert len({workload.name for workload in select_workloads(["all"])}) == len(WORKLOADS)
+
+
+def test_cluster_restricts_the_selection_and_allows_short_names():
+    names = [workload.name for workload in select_workloads(["zipf", "T2"], "full")]
+    assert names == ["t1-full-zipf", "t2-full-pause", "t2-full-rebuild"]
+    with pytest.raises(ValueError, match="unknown target"):
+        select_workloads(["zipf"], "fleet")
+
+
+def test_clusters_have_production_settings_unless_overridden():
+    assert format_setting_options(["cluster.tls=false"]) == [
+        "--set=cluster.tls=false", "--set=agent.replication=relay"]
+    assert "--set=cluster.tls=true" in format_setting_options()
+
+
+def test_many_clients_add_their_rates_and_report_the_worst_latency():
+    summary = combine_summaries([{"requests_per_second": 10, "p99.9_ms": 7},
+                                 {"requests_per_second": 30, "p99.9_ms": 1}])
+    assert summary == {"requests_per_second": 40, "p99.9_ms": 7, "least_share": 0.5}
+    assert add_statuses([{"written_bytes": 1, "durability_lag_buckets": [(100, 1), (200, 2)]},
+                         {"written_bytes": 2, "durability_lag_buckets": [(100, 4)]}]) == {
+        "written_bytes": 3, "durability_lag_buckets": [(100, 5), (200, 2)]}
 
 
 def test_fault_window_covers_only_what_overlaps_the_fault():
@@ -128,11 +151,12 @@ def test_device_amplification_is_per_replica_and_omits_a_killed_server():
 
 def test_compact_summary_of_one_cluster_is_short_and_shows_failures():
     summary = {key: 12_345.6 for _, key, _ in COLUMNS} | {key: 1 for _, key, _ in DETAILS[-3:]}
-    runs = [{"workload": workload.name} | result for workload in select_workloads(["full"])
+    runs = [{"workload": workload.name, "system": "firn-nbd"} | result
+            for workload in select_workloads(["full"])
             for result in ({"summary": summary}, {"summary": summary}, {"error": 900 * "x" + "y"})]
     text = format_compact_summary(runs)
     assert len(text) < 2000
-    assert text.count("ABORTED=2") == text.count("FAILED=1") == text.count("xy\n") == 6
+    assert text.count("ABORTED=2") == text.count("FAILED=1") == text.count("xy\n") == 7
 
 
 def test_ratio_compares_runs_of_the_same_repeat_and_failures_are_listed():
