@@ -196,7 +196,7 @@ Task<> Endpoint::copy_and_sample(WritePayload& payload, WriteOrder& write_order)
 Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation,
                                     WriteOrder& write_order) {
   const uint64_t arrival_number = next_arrival_number_;
-  const bool modifies_data = cost.has_value();
+  const bool modifies_data = operation.kind != OperationKind::Flush;
   // The operation enters both queues on arrival.
   TaskScope gate_task;
   gate_task.spawn(pass_gate(cost));
@@ -257,8 +257,10 @@ Task<Result<Buffer>> Endpoint::read_in_order(uint64_t offset, uint64_t size,
 
 Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   const bool is_flush = operation.kind == OperationKind::Flush;
+  // Every flush is logged, so each write or zeroing pays for only one.
+  const bool is_free = std::exchange(has_unflushed_write_, !is_flush) && is_flush;
   const RequestGate::Cost cost =
-      is_flush ? std::nullopt : RequestGate::Cost(operation.payload.size());
+      is_free ? std::nullopt : RequestGate::Cost(operation.payload.size());
   WriteOrder write_order;
   if (!is_flush) {
     sample_other_volumes(operation.payload, write_order);

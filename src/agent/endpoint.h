@@ -145,6 +145,7 @@ class Endpoint final : public BlockDevice {
   Volume* device_ = nullptr;
   Condition* write_arrived_ = nullptr;
   Condition device_assigned_;
+  bool has_unflushed_write_ = false;
   bool needs_ownership_ = false;
   bool is_suspended_ = false;
   bool has_refused_ = false;

@@ -10,7 +10,7 @@ namespace firn {
 
 class RequestGate {
  public:
-  // The bytes that a request transfers. Empty for a flush, which no rate limit counts.
+  // The bytes that a request transfers. Empty for a request that no rate limit counts.
   using Cost = std::optional<uint64_t>;
 
   explicit RequestGate(Clock& clock) : clock_(clock) {}

@@ -53,7 +53,9 @@ RankedRow describe_volume(const VolumeReport& volume, const VolumeStatus& earlie
   const RequestStatistics writes = status.writes.subtract(earlier.writes);
   const RequestStatistics flushes = status.flushes.subtract(earlier.flushes);
   const RequestStatistics lags = summarize_lag(status).subtract(summarize_lag(earlier));
-  const std::array ranks{static_cast<double>(reads.completed_count + writes.completed_count),
+  const uint64_t request_count =
+      reads.completed_count + std::max(writes.completed_count, flushes.completed_count);
+  const std::array ranks{static_cast<double>(request_count),
                          std::max(rank_latency(reads, writes), rank_latency(flushes, flushes)),
                          std::max(lags.get_mean_seconds(), status.durability_lag_seconds)};
   return {ranks[std::to_underlying(order)],
@@ -61,6 +63,7 @@ RankedRow describe_volume(const VolumeReport& volume, const VolumeStatus& earlie
            {"agent", volume.record.attachment->agent_name},
            {"read_iops", compute_rate(reads.completed_count, interval)},
            {"write_iops", compute_rate(writes.completed_count, interval)},
+           {"flush_iops", compute_rate(flushes.completed_count, interval)},
            {"read_rate_bytes", compute_rate(reads.completed_bytes, interval)},
            {"write_rate_bytes", compute_rate(writes.completed_bytes, interval)},
            {"read_ms", kMillisecondsPerSecond * reads.get_mean_seconds()},
@@ -125,7 +128,8 @@ std::string format_fitted_table(Json rows, std::vector<std::string> keys,
 }  // namespace
 
 std::string format_activity(const Json& activity, size_t width) {
-  std::vector<std::string> optional_keys{"agent", "flush_ms", "read_ms", "lag_p99_ms", "write_ms"};
+  std::vector<std::string> optional_keys{"agent",      "flush_ms",   "read_ms",
+                                         "flush_iops", "lag_p99_ms", "write_ms"};
   if (std::ranges::all_of(activity["volumes"], [](const Json& row) {
         return row["backpressure"].get_ref<const std::string&>().empty();
       })) {
@@ -138,8 +142,8 @@ std::string format_activity(const Json& activity, size_t width) {
       format_size(activity["write_rate_bytes"]),
       format_fitted_table(
           activity["volumes"],
-          {"volume", "agent", "read_iops", "write_iops", "read_rate_bytes", "write_rate_bytes",
-           "read_ms", "write_ms", "flush_ms", "lag_p99_ms", "backpressure"},
+          {"volume", "agent", "read_iops", "write_iops", "flush_iops", "read_rate_bytes",
+           "write_rate_bytes", "read_ms", "write_ms", "flush_ms", "lag_p99_ms", "backpressure"},
           optional_keys, width),
       format_fitted_table(
           activity["disks"],

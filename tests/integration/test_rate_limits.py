@@ -41,6 +41,15 @@ def test_limits_apply_change_while_attached_and_survive_restart(cluster):
         assert time.monotonic() - start_time >= 1
 
 
+def test_flushes_without_a_write_count_as_requests(cluster):
+    attachment = cluster.attach_new_volume("volume", "64M", "--iops-limit", 100)
+    with open_export(attachment["uri"]) as handle:
+        start_time = time.monotonic()
+        for _ in range(111):
+            handle.flush()
+        assert time.monotonic() - start_time >= 1
+
+
 def test_options_change_only_what_they_name(cluster):
     cluster.run_command("volume", "create", "volume", "--size", "1G", "--flush-mode", "durable",
                         "--iops-limit", 500, "--iops-burst", 3000, "--burst-seconds", 60)
