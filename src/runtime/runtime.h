@@ -112,6 +112,8 @@ class SharedMemory {
   virtual Task<> prefault(uint64_t offset, uint64_t size) = 0;
   // Returns the memory of a range to the host.
   virtual void deallocate(uint64_t offset, uint64_t size) = 0;
+  // What all files of the file system can still allocate together.
+  virtual uint64_t get_available_bytes() const = 0;
 };
 
 class Runtime : public Clock {

@@ -26,6 +26,8 @@ constexpr Duration kRetryInterval = 10s;
 constexpr Duration kBufferedDuration = 64ms;
 // And this much beyond its undurable bytes, which outlasts a prefault.
 constexpr uint64_t kBufferLeadBytesMax = 8 * kMiB;
+// With less room in its file system, a buffer keeps no spare segments. Fits the largest write.
+constexpr uint64_t kAvailableBytesMin = 40 * kMiB;
 // More than a map grows between two updates. An idle volume with less than this is not polled.
 constexpr uint64_t kMapHeadroomBytes = 4 * kMiB;
 // Replaced data that still counts as live is limited to this fraction of the allowed garbage.
@@ -110,6 +112,9 @@ void VolumeMemory::request_buffer_growth(uint64_t payload_bytes, TimePoint now) 
 }
 
 uint64_t VolumeMemory::get_buffer_target() const {
+  if (is_file_system_low_) {
+    return required_buffer_bytes_;
+  }
   return std::max(std::min(recent_bytes_, store_.environment.options.undurable_bytes_max / 2),
                   required_buffer_bytes_ + std::min(required_buffer_bytes_, kBufferLeadBytesMax));
 }
@@ -134,6 +139,7 @@ void VolumeMemory::update_buffer_allowance() {
 
 bool VolumeMemory::is_buffer_release_due() const {
   return buffer_.get_allocated_bytes() > buffer_allowance_bytes_ ||
+         (is_file_system_low_ && buffer_.get_allocated_bytes() > retained_buffer_bytes_) ||
          store_.environment.runtime.get_time() - log_.get_last_append_time() >=
              kBufferRetentionFactor * store_.environment.options.idle_delay;
 }
@@ -166,6 +172,8 @@ Task<> VolumeMemory::run_updates() {
   Runtime& runtime = store_.environment.runtime;
   const VolumeOptions& options = store_.environment.options;
   while (true) {
+    is_file_system_low_ = buffer_.get_available_bytes() < kAvailableBytesMin;
+    retained_buffer_bytes_ = required_buffer_bytes_ + options.buffer_segment_bytes;
     update_map_allowance();
     update_buffer_allowance();
     if (is_buffer_release_due()) {

@@ -53,6 +53,8 @@ class VolumeMemory {
   MemoryBudget::Account buffer_account_;
   uint64_t required_buffer_bytes_ = 0;  // The most since the last periodic update.
   uint64_t buffer_allowance_bytes_ = 0;
+  bool is_file_system_low_ = false;
+  uint64_t retained_buffer_bytes_ = 0;  // While `is_file_system_low_`.
   TimePoint next_request_time_;
   std::optional<MemoryBudget::Overdraft> overdraft_;
   TimePoint overdraft_use_time_;

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -57,6 +58,14 @@ class MappedFile final : public SharedMemory {
 
   void deallocate(uint64_t offset, uint64_t size) override {
     change_allocation(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
+  }
+
+  // A tmpfs without a size limit reports no blocks.
+  uint64_t get_available_bytes() const override {
+    struct statvfs status{};
+    return ::fstatvfs(file_.get(), &status) == 0 && status.f_blocks != 0
+               ? status.f_bavail * status.f_frsize
+               : UINT64_MAX;
   }
 
  private:

@@ -79,6 +79,10 @@ std::weak_ptr<WriteBuffer::Mapping> WriteBuffer::get_mapping() const {
   return mapping_->self;
 }
 
+uint64_t WriteBuffer::get_available_bytes() const {
+  return mapping_->memory->get_available_bytes();
+}
+
 Result<std::unique_ptr<WriteBuffer>> WriteBuffer::create(Runtime& runtime, const std::string& path,
                                                          VolumeId volume_id,
                                                          AttachmentId attachment_id,

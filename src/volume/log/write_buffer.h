@@ -52,6 +52,8 @@ class WriteBuffer {
   uint64_t get_allocated_bytes() const {
     return (header_.segment_count - unallocated_segments_.size()) * header_.segment_bytes;
   }
+  // See SharedMemory.
+  uint64_t get_available_bytes() const;
   // Returns the pieces that open() found after the durable sequence, in order.
   std::vector<BufferedPiece> take_recovered_pieces() {
     return std::exchange(recovered_pieces_, {});

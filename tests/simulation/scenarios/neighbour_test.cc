@@ -186,5 +186,24 @@ TEST(NeighbourTest, WritesAboveTheMemoryShareTakeTurnsInTheWriteBuffers) {
   }
 }
 
+TEST(NeighbourTest, LightWriterReturnsItsBufferToAFullFileSystem) {
+  ClusterOptions options = Scenario::get_default_options(4);
+  options.disk_bytes = 8 * kGiB;
+  Scenario scenario(options, 16 * kMiB);
+  VolumeClient other_volume(scenario.cluster, {.name = "other", .size_bytes = 16 * kMiB});
+  Guest& other_guest = scenario.attach_new_volume(other_volume);
+  scenario.get_agent(0).get_host().get_shared_memory().set_capacity(28 * kMiB);
+  scenario.guest.submit_request({nbd::Command::Write, 0, 16 * kSectorsPerMiB});
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(10s))));
+
+  other_guest.submit_request({nbd::Command::Write, 0, 16 * kSectorsPerMiB});
+  for (int step = 0; step < 4; ++step) {
+    scenario.guest.submit_request({nbd::Command::Write, 0, 32});
+    scenario.world.run_for(500ms);
+  }
+  EXPECT_EQ(other_guest.get_pending_count(), 0);
+  EXPECT_EQ(scenario.guest.get_pending_count(), 0);
+}
+
 }  // namespace
 }  // namespace firn::sim

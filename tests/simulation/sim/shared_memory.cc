@@ -84,6 +84,12 @@ class SharedMemoryFileSystem::Mapping : public SharedMemory {
     }
   }
 
+  uint64_t get_available_bytes() const override {
+    const SharedMemoryFileSystem& file_system = file_->file_system;
+    return file_system.capacity_bytes_ -
+           std::min(file_system.capacity_bytes_, file_system.allocated_bytes_);
+  }
+
  private:
   Process& process_;
   std::shared_ptr<File> file_;
