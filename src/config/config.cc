@@ -14,6 +14,7 @@
 
 #include "base/ids.h"
 #include "base/text.h"
+#include "config/cgroup_limit.h"
 #include "config/settings.h"
 
 namespace firn {
@@ -329,9 +330,15 @@ uint32_t get_agent_thread_count(const Config& config) {
 uint64_t get_agent_memory_limit(const Config& config) {
   // The guests need the rest.
   constexpr uint64_t kHostMemoryDivisor = 8;
-  return config.memory_limit != 0
-             ? config.memory_limit
-             : sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE) / kHostMemoryDivisor;
+  // A cgroup also charges what lies outside the limit, and what the allocator has not returned.
+  constexpr uint64_t kCgroupMemoryDivisor = 4;
+  if (config.memory_limit != 0) {
+    return config.memory_limit;
+  }
+  const uint64_t host_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const uint64_t cgroup_bytes =
+      read_cgroup_memory_limit(read_file("/proc/self/cgroup").value_or(""));
+  return std::min(host_bytes / kHostMemoryDivisor, cgroup_bytes / kCgroupMemoryDivisor);
 }
 
 UringOptions get_server_loop_options(const Config& config) {
