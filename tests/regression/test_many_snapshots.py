@@ -86,7 +86,6 @@ def test_deletion_frees_space_beside_many_snapshots(start_cluster, is_full):
     check_promise(is_freed(), "the deletion has freed nothing")
 
 
-@mark_known_bug("N290", is_deterministic=False)
 def test_sweep_stays_within_the_memory_limit(start_cluster):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1,
                             settings={"agent.memory_limit": "8M"})
@@ -102,4 +101,4 @@ def test_sweep_stays_within_the_memory_limit(start_cluster):
 
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: get_added_bytes() > 8 * MIB, "the sweep has loaded the directories", 5)
-    check_promise(get_added_bytes() <= 8 * MIB, f"the sweep has added {get_added_bytes()} bytes")
+    assert get_added_bytes() <= 8 * MIB

@@ -55,27 +55,34 @@ Task<std::vector<DirectoryExtent>> list_extents(
   co_return rows;
 }
 
-Task<StoredBlob> write_blob(AppendAccess store, Buffer bytes, bool is_retained, WorkQueue& work) {
+// Returns the ranges that hold `bytes` in order, and adds their records to `records`.
+Task<std::vector<StoredRange>> write_parts(AppendAccess store, Buffer bytes, bool is_retained,
+                                           std::vector<ChunkLocation>& records, WorkQueue& work) {
   const size_t record_bytes = get_map_record_bytes_max(store.writer);
+  std::vector<StoredRange> parts(divide_rounding_up(bytes.size(), record_bytes));
+  const auto write_part = [&](size_t part_index) -> Task<Result<void>> {
+    const size_t offset = part_index * record_bytes;
+    const Buffer part = bytes.slice(offset, std::min(record_bytes, bytes.size() - offset));
+    co_await work.wait_for_slice();
+    work.add_cost(RecordWriter::estimate_cost(part.size()));
+    const StoredRecord stored = co_await store.writer.write_bytes(ExtentKind::Map, part);
+    if (is_retained) {
+      store.extents.add_retained_bytes(stored.location.extent_index, part.size());
+    } else {
+      store.extents.add_live_bytes(stored.location.extent_index, part.size());
+    }
+    records.push_back({stored.location, static_cast<uint32_t>(part.size())});
+    parts[part_index] = store.extents.get_range(stored.location, part.size());
+    co_return Result<void>{};
+  };
+  co_await run_in_parallel(parts.size(), kDirectoryRecordsInFlightMax, write_part);
+  co_return parts;
+}
+
+Task<StoredBlob> write_blob(AppendAccess store, Buffer bytes, bool is_retained, WorkQueue& work) {
   for (StoredBlob blob;; ++blob.depth) {
     DirectoryIndex index;
-    index.parts.resize(divide_rounding_up(bytes.size(), record_bytes));
-    const auto write_part = [&](size_t part_index) -> Task<Result<void>> {
-      const size_t offset = part_index * record_bytes;
-      const Buffer part = bytes.slice(offset, std::min(record_bytes, bytes.size() - offset));
-      co_await work.wait_for_slice();
-      work.add_cost(RecordWriter::estimate_cost(part.size()));
-      const StoredRecord stored = co_await store.writer.write_bytes(ExtentKind::Map, part);
-      if (is_retained) {
-        store.extents.add_retained_bytes(stored.location.extent_index, part.size());
-      } else {
-        store.extents.add_live_bytes(stored.location.extent_index, part.size());
-      }
-      blob.records.push_back({stored.location, static_cast<uint32_t>(part.size())});
-      index.parts[part_index] = store.extents.get_range(stored.location, part.size());
-      co_return Result<void>{};
-    };
-    co_await run_in_parallel(index.parts.size(), kDirectoryRecordsInFlightMax, write_part);
+    index.parts = co_await write_parts(store, bytes, is_retained, blob.records, work);
     if (index.parts.size() == 1) {
       blob.top = index.parts[0];
       co_return blob;
@@ -197,6 +204,55 @@ Task<StoredBlob> write_retained_moves(AppendAccess store, const MoveList& list, 
   co_await encode_rows<uint32_t>(list.victim_indexes, output, checksum, work);
   write_envelope_header(MoveList::kFormat, bytes.get_span(), checksum);
   co_return co_await write_blob(store, bytes, /*is_retained=*/true, work);
+}
+
+Task<> RetainedDirectoryWriter::append_chunks(std::span<const DirectoryChunk> chunks) {
+  if (chunks.empty()) {
+    co_return;
+  }
+  const Buffer list =
+      Buffer::allocate(sizeof(uint32_t) + (chunks.size() * get_encoded_size(DirectoryChunk{})));
+  uint8_t* output = list.data();
+  uint32_t list_checksum = 0;
+  co_await encode_rows<DirectoryChunk>(chunks, output, list_checksum, work_);
+  const Buffer rows = list.slice(sizeof(uint32_t));
+  chunk_count_ += chunks.size();
+  checksum_ = extend_checksum(checksum_, rows.get_span());
+  const std::vector<StoredRange> parts =
+      co_await write_parts(store_, rows, /*is_retained=*/true, records_, work_);
+  parts_.insert(parts_.end(), parts.begin(), parts.end());
+}
+
+// One record holds the head, which precedes the chunks, and the tail.
+Task<StoredBlob> RetainedDirectoryWriter::finish_directory(uint64_t live_bytes) {
+  constexpr uint32_t kCountBytes = 2 * sizeof(uint32_t);  // Of the extents and of the chunks.
+  constexpr uint32_t kHeadBytes = kEnvelopeHeaderBytes + kCountBytes;
+  const Buffer frame = encode_envelope(Directory{.live_bytes = live_bytes});
+  encode_into(chunk_count_, frame.data() + kHeadBytes - sizeof(uint32_t));
+  const size_t row_bytes = chunk_count_ * get_encoded_size(DirectoryChunk{});
+  const uint32_t head_checksum =
+      compute_checksum(frame.get_span().subspan(kEnvelopeHeaderBytes, kCountBytes));
+  // Only its header is written and read.
+  const Buffer envelope = Buffer::allocate(frame.size() + row_bytes);
+  write_envelope_header(Directory::kFormat, envelope.get_span(),
+                        extend_checksum(combine_checksums(head_checksum, checksum_, row_bytes),
+                                        frame.get_span().subspan(kHeadBytes)));
+  copy_bytes(envelope.get_span().first(kEnvelopeHeaderBytes), frame.data());
+
+  DirectoryIndex index;
+  index.parts = co_await write_parts(store_, frame, /*is_retained=*/true, records_, work_);
+  FIRN_CHECK(index.parts.size() == 1);
+  StoredRange tail = index.parts[0];
+  tail.offset += kHeadBytes;
+  tail.size -= kHeadBytes;
+  index.parts[0].size = kHeadBytes;
+  index.parts.insert(index.parts.end(), parts_.begin(), parts_.end());
+  index.parts.push_back(tail);
+  StoredBlob blob =
+      co_await write_blob(store_, encode_envelope(index), /*is_retained=*/true, work_);
+  ++blob.depth;
+  blob.records.insert(blob.records.end(), records_.begin(), records_.end());
+  co_return blob;
 }
 
 }  // namespace firn

@@ -31,4 +31,22 @@ Task<StoredBlob> write_retained_directory(AppendAccess store, const Directory& d
                                           WorkQueue& work);
 Task<StoredBlob> write_retained_moves(AppendAccess store, const MoveList& list, WorkQueue& work);
 
+// Like write_retained_directory() for a directory without extents and catalog, but stores its
+// chunks as they are appended.
+class RetainedDirectoryWriter {
+ public:
+  RetainedDirectoryWriter(AppendAccess store, WorkQueue& work) : store_(store), work_(work) {}
+
+  Task<> append_chunks(std::span<const DirectoryChunk> chunks);
+  Task<StoredBlob> finish_directory(uint64_t live_bytes);
+
+ private:
+  AppendAccess store_;
+  WorkQueue& work_;
+  uint32_t chunk_count_ = 0;
+  uint32_t checksum_ = 0;  // Of the encoded chunks, which `parts_` hold.
+  std::vector<StoredRange> parts_;
+  std::vector<ChunkLocation> records_;
+};
+
 }  // namespace firn

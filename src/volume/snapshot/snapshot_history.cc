@@ -10,7 +10,11 @@ namespace {
 
 constexpr Threshold kBatchPageCountMax(64);
 constexpr Threshold kBatchBytesMax(512 * kKiB);
-constexpr uint32_t kPageCountMax = kVolumeBytesMax / kSectorBytes / kPageSectors;
+// A range may take this much with any share of the budget.
+constexpr Threshold kRangeBytesMin(1 * kMiB, 128);
+// Allows for the directories and pages that are being read, and for what the allocator holds.
+constexpr uint64_t kMemoryChargeFactor = 3;
+constexpr Duration kRowCost = 5ns;
 constexpr Duration kPageCost = 50ns;
 constexpr Duration kChunkCost = 2us;
 constexpr Duration kFragmentCost = 15ns;
@@ -26,6 +30,11 @@ std::span<const ChunkLocation> get_added_chunks(std::span<const MapHistory::Vers
   const bool extends =
       previous.size() <= image.size() && std::ranges::equal(previous, image.first(previous.size()));
   return extends ? image.subspan(previous.size()) : image;
+}
+
+// Allows for the spare capacity of a vector of versions, and for the allocation of the image.
+uint64_t estimate_memory_bytes(const MapHistory::Version& version) {
+  return (2 * sizeof(version)) + (version.image.size() * sizeof(ChunkLocation));
 }
 
 }  // namespace
@@ -55,18 +64,35 @@ std::vector<Fragment> compare_fragments(std::span<const Fragment> before,
 }
 
 Task<Result<void>> MapHistory::add_maps(std::vector<StoredBlob> blobs) {
-  for (size_t first_index = 0; first_index < blobs.size();) {
+  blobs_ = std::move(blobs);
+  return load_range(0);
+}
+
+std::span<MapHistory::Version> MapHistory::get_versions(uint32_t page_index) {
+  FIRN_CHECK(page_index >= first_page_index_ && page_index < end_page_index_);
+  const size_t index = page_index - first_page_index_;
+  return index < pages_.size() ? pages_[index] : std::span<Version>();
+}
+
+Task<Result<void>> MapHistory::load_range(uint32_t first_page_index) {
+  first_page_index_ = first_page_index;
+  end_page_index_ = kPageCountMax;
+  pages_.clear();
+  last_page_indexes_.clear();
+  live_bytes_.clear();
+  version_bytes_ = 0;
+  for (size_t first_index = 0; first_index < blobs_.size();) {
     std::vector<Result<Directory>> batch;
-    for (uint64_t size = 0; first_index + batch.size() < blobs.size() &&
+    for (uint64_t size = 0; first_index + batch.size() < blobs_.size() &&
                             batch.size() < kBatchPageCountMax.get() &&
                             size < kBatchBytesMax.get();) {
-      for (const ChunkLocation& record : blobs[first_index + batch.size()].records) {
+      for (const ChunkLocation& record : blobs_[first_index + batch.size()].records) {
         size += record.size;
       }
       batch.emplace_back();
     }
     const auto read_map = [&](size_t index) -> Task<Result<void>> {
-      batch[index] = co_await read_stored<Directory>(store_, blobs[first_index + index]);
+      batch[index] = co_await read_stored<Directory>(store_, blobs_[first_index + index]);
       co_return Result<void>{};
     };
     co_await run_in_parallel(batch.size(), batch.size(), read_map);
@@ -83,18 +109,25 @@ Task<Result<void>> MapHistory::add_maps(std::vector<StoredBlob> blobs) {
 Task<Result<void>> MapHistory::add_map(const Directory& directory) {
   const uint32_t map_index = live_bytes_.size();
   std::span<const DirectoryChunk> rows = directory.chunks;
-  if (!rows.empty() && rows.back().page_index < kPageCountMax) {
-    pages_.resize(std::max<size_t>(pages_.size(), rows.back().page_index + 1));
+  if (!std::ranges::is_sorted(rows, {}, &DirectoryChunk::page_index) ||
+      (!rows.empty() && rows.back().page_index >= kPageCountMax)) {
+    co_return make_error(ErrorCode::Corrupt, "the pages of a snapshot are out of order or range");
+  }
+  work_.add_cost(std::ssize(rows) * kRowCost);
+  rows = {std::ranges::lower_bound(rows, first_page_index_, {}, &DirectoryChunk::page_index),
+          std::ranges::lower_bound(rows, end_page_index_, {}, &DirectoryChunk::page_index)};
+  if (!rows.empty()) {
+    pages_.resize(std::max<size_t>(pages_.size(), rows.back().page_index - first_page_index_ + 1));
   }
   // Only the pages of this map and of the previous one can differ.
   const std::vector<uint32_t> previous_indexes = std::exchange(last_page_indexes_, {});
   auto previous = previous_indexes.begin();
-  for (uint32_t page_index = 0;; ++page_index) {
+  for (uint32_t page_index = first_page_index_;; ++page_index) {
     previous += previous != previous_indexes.end() && *previous < page_index ? 1 : 0;
     page_index = std::min(
         previous != previous_indexes.end() ? *previous : kPageCountMax,
         !rows.empty() && rows[0].page_index >= page_index ? rows[0].page_index : kPageCountMax);
-    if (page_index >= pages_.size()) {
+    if (page_index >= first_page_index_ + pages_.size()) {
       break;
     }
     PageImage image;
@@ -106,38 +139,55 @@ Task<Result<void>> MapHistory::add_map(const Directory& directory) {
     if (!image.empty()) {
       last_page_indexes_.push_back(page_index);
     }
-    std::vector<Version>& versions = pages_[page_index];
+    std::vector<Version>& versions = pages_[page_index - first_page_index_];
     if (versions.empty() && !image.empty() && map_index > 0) {
-      versions.emplace_back();
+      version_bytes_ += estimate_memory_bytes(versions.emplace_back());
     }
     if (versions.empty() ? !image.empty() : versions.back().image != image) {
-      // The factor allows for the spare capacity of the vector.
-      version_bytes_ += (3 * sizeof(Version) / 2) + (image.capacity() * sizeof(ChunkLocation));
+      image.shrink_to_fit();
       versions.push_back({map_index, std::move(image)});
+      version_bytes_ += estimate_memory_bytes(versions.back());
     }
     if (work_.add_cost(kPageCost)) {
       co_await work_.wait_for_slice();
     }
   }
-  const uint64_t used_bytes = version_bytes_ + (pages_.capacity() * sizeof(std::vector<Version>));
-  account_.update(used_bytes, used_bytes);
   if (!rows.empty()) {
-    co_return make_error(ErrorCode::Corrupt,
-                         "page {} of a snapshot is out of order or has an invalid location",
+    co_return make_error(ErrorCode::Corrupt, "page {} of a snapshot has an invalid location",
                          rows[0].page_index);
   }
   live_bytes_.push_back(directory.live_bytes);
+  shrink_range();
   co_return Result<void>{};
+}
+
+void MapHistory::shrink_range() {
+  const auto get_used_bytes = [this] {
+    return version_bytes_ + (pages_.size() * sizeof(std::vector<Version>));
+  };
+  const uint64_t charged_bytes = kMemoryChargeFactor * get_used_bytes();
+  const uint64_t limit_bytes = std::max(
+      kRangeBytesMin.get(), account_.update(charged_bytes, charged_bytes) / kMemoryChargeFactor);
+  // Empty pages at the start belong to the range, so that a range always has a page with versions.
+  const size_t count_min =
+      std::ranges::find_if_not(pages_, &std::vector<Version>::empty) - pages_.begin() + 1;
+  while (blobs_.size() > 2 && pages_.size() > count_min && get_used_bytes() > limit_bytes) {
+    for (const Version& version : pages_.back()) {
+      version_bytes_ -= estimate_memory_bytes(version);
+    }
+    pages_.pop_back();
+    end_page_index_ = first_page_index_ + pages_.size();
+  }
 }
 
 Task<Directory> MapHistory::build_directory(uint32_t map_index) const {
   Directory directory{.live_bytes = live_bytes_[map_index]};
-  for (uint32_t page_index = 0; page_index < pages_.size(); ++page_index) {
-    const std::vector<Version>& versions = pages_[page_index];
+  for (uint32_t index = 0; index < pages_.size(); ++index) {
+    const std::vector<Version>& versions = pages_[index];
     const auto next = std::ranges::upper_bound(versions, map_index, {}, &Version::first_map_index);
     if (next != versions.begin()) {
       for (const ChunkLocation& chunk : std::prev(next)->image) {
-        directory.chunks.push_back({page_index, chunk});
+        directory.chunks.push_back({first_page_index_ + index, chunk});
       }
     }
     if (work_.add_cost(kPageCost)) {
@@ -192,9 +242,24 @@ Task<Result<void>> MapHistory::scan_pages(ScanOptions options, PageVisitor visit
 }
 
 Task<Result<void>> MapHistory::scan_stored_pages(ScanOptions options, StoredPageVisitor visit) {
+  for (; options.first_page_index < std::min(options.end_page_index, kPageCountMax);
+       options.first_page_index = end_page_index_) {
+    if (options.first_page_index < first_page_index_ ||
+        options.first_page_index >= end_page_index_) {
+      const Result<void> loaded = co_await load_range(options.first_page_index);
+      FIRN_CO_RETURN_IF_ERROR(loaded);
+    }
+    const Result<void> scanned = co_await scan_range(options, visit);
+    FIRN_CO_RETURN_IF_ERROR(scanned);
+  }
+  co_return Result<void>{};
+}
+
+Task<Result<void>> MapHistory::scan_range(ScanOptions options, const StoredPageVisitor& visit) {
   const uint32_t current_count = options.include_current_map ? store_.map.get_page_count() : 0;
   const uint32_t end_index =
-      std::min(options.end_page_index, std::max<uint32_t>(pages_.size(), current_count));
+      std::min({options.end_page_index, end_page_index_,
+                std::max<uint32_t>(first_page_index_ + pages_.size(), current_count)});
   for (uint32_t page_index = options.first_page_index; page_index < end_index;) {
     std::vector<uint32_t> batch;
     for (uint64_t size = 0; page_index < end_index && batch.size() < kBatchPageCountMax.get() &&

@@ -1,6 +1,7 @@
 // Several stored maps of one volume, arranged by page, so that a scan reads each chunk once.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <span>
 #include <vector>
@@ -47,19 +48,25 @@ class MapHistory {
   using StoredPageVisitor =
       std::function<Task<Result<void>>(uint32_t page_index, std::span<StoredVersion> versions)>;
 
-  // The page lists count towards the memory budget of `store`, and cannot be evicted.
+  // Holds the versions of one range of pages, which for more than two maps fits its share of the
+  // memory budget of `store`. A scan reads all directories again for each further range, so only
+  // one may run at a time then.
   MapHistory(ReadAccess store, WorkQueue& work)
       : store_(store), work_(work), account_(*store.environment.options.memory_budget) {}
 
-  // Reads stored directories as the next maps. The caller keeps their extents from being deleted.
+  // Reads the first range of stored directories. Call it once. The caller keeps their extents from
+  // being deleted.
   Task<Result<void>> add_maps(std::vector<StoredBlob> blobs);
+  Task<Result<void>> load_range(uint32_t first_page_index);
+  uint32_t get_first_page_index() const { return first_page_index_; }
+  uint32_t get_end_page_index() const { return end_page_index_; }
+  bool is_last_range() const { return end_page_index_ == kPageCountMax; }
   // After a failure of add_maps(), the index of the map that caused it.
   size_t get_map_count() const { return live_bytes_.size(); }
-  // Empty if no map has the page. Otherwise the first version is that of map 0.
-  std::span<Version> get_versions(uint32_t page_index) {
-    return page_index < pages_.size() ? pages_[page_index] : std::span<Version>();
-  }
-  // Returns the chunks of one map.
+  // Empty if no map has the page. Otherwise the first version is that of map 0. The page must lie
+  // in the loaded range, as that of a visitor does.
+  std::span<Version> get_versions(uint32_t page_index);
+  // Returns the chunks of one map in the loaded range.
   Task<Directory> build_directory(uint32_t map_index) const;
 
   // Visits the pages in ascending order. Fails if one is unreadable or invalid.
@@ -70,13 +77,21 @@ class MapHistory {
   Result<void> validate_fragments(uint32_t page_index, std::span<const Fragment> fragments);
 
  private:
+  static constexpr uint32_t kPageCountMax = kVolumeBytesMax / kSectorBytes / kPageSectors;
+
   Task<Result<void>> add_map(const Directory& directory);
+  // Drops the last pages until the others fit the share of the budget.
+  void shrink_range();
+  Task<Result<void>> scan_range(ScanOptions options, const StoredPageVisitor& visit);
   Task<Result<void>> scan_batch(std::vector<uint32_t> page_indexes, ScanOptions options,
                                 const StoredPageVisitor& visit);
 
   ReadAccess store_;
   WorkQueue& work_;
-  std::vector<std::vector<Version>> pages_;
+  std::vector<StoredBlob> blobs_;
+  uint32_t first_page_index_ = 0;
+  uint32_t end_page_index_ = kPageCountMax;
+  std::deque<std::vector<Version>> pages_;   // From `first_page_index_` on.
   std::vector<uint32_t> last_page_indexes_;  // Those of the last map, ascending.
   std::vector<uint64_t> live_bytes_;         // By map.
   // By extent index. Far smaller than the extent table, in which each lookup is a cache miss.

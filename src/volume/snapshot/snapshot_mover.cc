@@ -17,8 +17,8 @@ constexpr Duration kMoveCost = 80ns;
 constexpr Duration kFragmentCost = 10ns;
 constexpr Duration kChangeCost = 500ns;
 
-// Gives every version that refers to a victim a new image, as a delta on the previous one if that
-// is smaller.
+// Gives every version in the loaded range that refers to a victim a new image, as a delta on the
+// previous one if that is smaller.
 class HistoryTranslator {
  public:
   HistoryTranslator(CopyAccess store, MapHistory& history, size_t map_count, const MoveTable& moves,
@@ -36,7 +36,8 @@ class HistoryTranslator {
                                                  std::span<std::vector<Fragment>> versions) {
       return translate_page(page_index, versions);
     };
-    const MapHistory::ScanOptions options;
+    const MapHistory::ScanOptions options{.first_page_index = history_.get_first_page_index(),
+                                          .end_page_index = history_.get_end_page_index()};
     const Result<void> scanned = co_await history_.scan_pages(options, visit);
     FIRN_CO_RETURN_IF_ERROR(scanned);
     co_await writer_.finish();
@@ -108,6 +109,31 @@ class HistoryTranslator {
   std::deque<Rewrite> rewrites_;  // By page and version.
   PageWriter writer_;
 };
+
+// Rewrites every directory, because a range is stored before later ones show whether it changes.
+Task<Result<std::vector<SnapshotEntry>>> translate_in_ranges(CopyAccess store, MapHistory& history,
+                                                             std::vector<SnapshotEntry> snapshots,
+                                                             const MoveTable& moves,
+                                                             WorkQueue& work) {
+  std::vector<RetainedDirectoryWriter> writers(snapshots.size(), {store, work});
+  while (true) {
+    HistoryTranslator translator(store, history, snapshots.size(), moves, work);
+    const Result<void> translated = co_await translator.translate_pages();
+    FIRN_CO_RETURN_IF_ERROR(translated);
+    for (uint32_t index = 0; index < snapshots.size(); ++index) {
+      const Directory directory = co_await history.build_directory(index);
+      co_await writers[index].append_chunks(directory.chunks);
+      if (history.is_last_range()) {
+        snapshots[index].directory = co_await writers[index].finish_directory(directory.live_bytes);
+      }
+    }
+    if (history.is_last_range()) {
+      co_return snapshots;
+    }
+    const Result<void> loaded = co_await history.load_range(history.get_end_page_index());
+    FIRN_CO_RETURN_IF_ERROR(loaded);
+  }
+}
 
 }  // namespace
 
@@ -186,6 +212,9 @@ Task<Result<std::vector<SnapshotEntry>>> translate_snapshots(CopyAccess store,
   MapHistory history(store, work);
   const Result<void> loaded = co_await load_snapshot_maps(history, snapshots);
   FIRN_CO_RETURN_IF_ERROR(loaded);
+  if (!history.is_last_range()) {
+    co_return co_await translate_in_ranges(store, history, std::move(snapshots), moves, work);
+  }
   HistoryTranslator translator(store, history, snapshots.size(), moves, work);
   const Result<void> translated = co_await translator.translate_pages();
   FIRN_CO_RETURN_IF_ERROR(translated);
