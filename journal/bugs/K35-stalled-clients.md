@@ -1,4 +1,4 @@
-# K35: Stalled clients delay a neighbour's large write (open)
+# K35: Stalled clients delay a neighbour's large write
 
 **Found by:** Already recorded by the developers (models).
 
@@ -7,11 +7,13 @@ for 29 s.
 
 **Cause:** Requests above their volume's share take turns at one overdraft, and a stalled claim expires only after 10 s.
 
-**Fix:** None. A stalled request really holds its memory, so passing it sooner exceeds the limit sooner. A shorter expiry for incomplete
-payloads would leave unread replies and rate-limited writes, which hold a claim in the same way. A fix needs requests that are received and
-answered in parts. Letting a claim pass stalled ones of twice its size, instead of more than four times, would satisfy the test, but not a request of their size.
+**Fix:** A payload above its share is received in parts of 256 KiB, into memory that is untouched until then. A claim without a part for 0.1 s is suspended: it counts only as the bytes
+that have arrived, and takes a new turn when the client continues. Suspended claims hold 32 MiB outside the overdraft. The neighbour's write now takes 0.14 s.
+Passing stalled claims sooner at their full size would only have exceeded the limit sooner, and disconnecting the client would turn a paused guest into a failed one.
 
-**Cost:** None.
+**What remains:** Memory that a stalled request really holds. Unread replies, and payloads beyond those 32 MiB, still delay large requests for up to 10 s, and then exceed the limit.
 
-**Test:** `test_clients_that_stall_within_a_write_do_not_block_another_volume` in `tests/regression/test_nbd_closed_connections.py` is
-expected to fail.
+**Cost:** One more copy of a payload that needs the overdraft.
+
+**Test:** `test_clients_that_stall_within_a_write_do_not_block_another_volume` in `tests/regression/test_nbd_closed_connections.py`, and
+`MemoryPoolTest.StalledPayloadCountsAsItsReceivedBytesAndWaitsToResume`.

@@ -53,7 +53,10 @@ Task<Result<void>> Transmission::receive_requests() {
       co_return co_await receive_remaining_requests(*request);
     }
     Result<Buffer> payload;
-    if (payload_size != 0) {
+    if (MemoryBudget::Overdraft* const overdraft = memory->get_overdraft()) {
+      payload = co_await receive_payload_in_parts(*request, *overdraft);
+      FIRN_CO_RETURN_IF_ERROR(payload);
+    } else if (payload_size != 0) {
       Task<Result<Buffer>> receiving =
           valid ? reader_.read(payload_size) : discard_payload(payload_size);
       payload = co_await receiving;
@@ -68,6 +71,31 @@ Task<Result<void>> Transmission::receive_requests() {
     if (const size_t size = stream_.get_queued_bytes(); size != 0 && size % kReplyBatchBytes == 0) {
       co_await clock_.yield();
     }
+  }
+}
+
+// The pages of `payload` take memory only when they are written, so other volumes can use the rest
+// of the overdraft while the client stalls.
+Task<Result<Buffer>> Transmission::receive_payload_in_parts(Request request,
+                                                            MemoryBudget::Overdraft& overdraft) {
+  Buffer payload = Buffer::allocate(request.size);
+  for (size_t size = 0;;) {
+    while (!overdraft.try_continue(size, size == payload.size(), clock_.get_time()) &&
+           !monitor_.has_peer_closed()) {
+      co_await clock_.sleep_for(MemoryBudget::kPollInterval);
+    }
+    if (size == payload.size()) {
+      co_return payload;
+    }
+    const Result<Buffer> part =
+        co_await reader_.read(std::min(payload.size() - size, kReceiveBufferBytes));
+    if (!part) {
+      partial_request_ = concatenate_buffers(
+          {encode_request(request), payload.slice(0, size), reader_.get_unread_bytes()});
+      co_return part;
+    }
+    copy_bytes(part->get_span(), payload.data() + size);
+    size += part->size();
   }
 }
 

@@ -72,6 +72,8 @@ class Transmission : private DeviceConnection {
   // Returns nothing if the peer closes first.
   Task<std::optional<MemoryPool::Reservation>> wait_for_turn_or_close(Request request,
                                                                       uint64_t memory_bytes);
+  Task<Result<Buffer>> receive_payload_in_parts(Request request,
+                                                MemoryBudget::Overdraft& overdraft);
   Task<Result<void>> receive_remaining_requests(Request first_request);
   // Returns an empty buffer.
   Task<Result<Buffer>> discard_payload(uint64_t size);

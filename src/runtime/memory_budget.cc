@@ -48,28 +48,68 @@ MemoryBudget::Overdraft::~Overdraft() {
 }
 
 bool MemoryBudget::Overdraft::try_cover(uint64_t bytes, TimePoint now) {
-  constexpr Duration kStallTime = 100ms;
-  constexpr uint64_t kSizeClassFactor = 4;
   const std::scoped_lock lock(budget_->mutex_);
   const bool grows = std::min(bytes, kOverdraftBytes) > claim_->bytes;
   if (!grows && claim_->grant_time != TimePoint::max()) {
     return true;
   }
   bytes = std::clamp(bytes, claim_->bytes, kOverdraftBytes);
-  const std::ranges::subrange others(claims_.begin(), grows ? claims_.end() : claim_);
-  const bool has_stall = std::ranges::any_of(
-      others, [&](const Claim& other) { return other.grant_time <= now - kStallTime; });
-  uint64_t total_bytes = bytes;
-  for (const Claim& other : others) {
-    const bool is_passed = (has_stall && other.bytes > kSizeClassFactor * bytes) ||
-                           other.grant_time <= now - kClaimLifetime;
-    total_bytes += is_passed || &other == &*claim_ ? 0 : other.bytes;
-  }
-  if (total_bytes > kOverdraftBytes) {
+  if (!has_room(bytes, /*is_last=*/grows, now)) {
     return false;
   }
   *claim_ = {bytes, now};
   return true;
+}
+
+bool MemoryBudget::Overdraft::try_continue(uint64_t received_bytes, bool is_complete,
+                                           TimePoint now) {
+  const std::scoped_lock lock(budget_->mutex_);
+  claim_->received_bytes = received_bytes;
+  if (claim_->state == ClaimState::Suspended) {
+    claim_->state = ClaimState::Resuming;
+    claims_.splice(claims_.end(), claims_, claim_);
+  }
+  if (claim_->state == ClaimState::Resuming) {
+    if (!has_room(claim_->bytes, /*is_last=*/false, now)) {
+      return false;
+    }
+    claim_->state = ClaimState::Normal;
+    claim_->grant_time = now;
+  }
+  claim_->progress_time = is_complete ? TimePoint::max() : now;
+  return true;
+}
+
+bool MemoryBudget::Overdraft::has_room(uint64_t bytes, bool is_last, TimePoint now) {
+  constexpr Duration kStallTime = 100ms;
+  constexpr uint64_t kSizeClassFactor = 4;
+  const bool has_stall =
+      std::any_of(claims_.begin(), is_last ? claims_.end() : claim_,
+                  [&](const Claim& other) { return other.grant_time <= now - kStallTime; });
+  uint64_t total_bytes = bytes;
+  uint64_t suspended_bytes = 0;
+  bool is_earlier = true;
+  for (Claim& other : claims_) {
+    if (&other == &*claim_) {
+      is_earlier = is_last;
+      continue;
+    }
+    if (other.progress_time <= now - kStallTime) {
+      other.progress_time = TimePoint::max();
+      other.state = ClaimState::Suspended;
+    }
+    if (other.grant_time <= now - kClaimLifetime ||
+        (has_stall && other.bytes > kSizeClassFactor * bytes)) {
+      continue;
+    }
+    if (is_earlier && other.state != ClaimState::Suspended) {
+      total_bytes += other.bytes;
+    } else if (other.state != ClaimState::Normal) {
+      suspended_bytes += other.received_bytes;
+    }
+  }
+  return total_bytes + std::max(suspended_bytes, kSuspendedBytesMax) <=
+         kOverdraftBytes + kSuspendedBytesMax;
 }
 
 bool MemoryBudget::Overdraft::is_contended() const {

@@ -22,14 +22,22 @@ class MemoryBudget {
     uint64_t held_bytes = 0;  // The larger of its use and its allowance.
   };
 
+  enum class ClaimState : uint8_t { Normal, Suspended, Resuming };
+
   struct Claim {
     uint64_t bytes = 0;
     TimePoint grant_time = TimePoint::max();
+    // Of a request that is arriving in parts.
+    uint64_t received_bytes = 0;
+    TimePoint progress_time = TimePoint::max();
+    ClaimState state = ClaimState::Normal;
   };
 
  public:
   // Per OverdraftKind, beyond the limit. The size of the largest request.
   static constexpr uint64_t kOverdraftBytes = 32 * kMiB;
+  // What suspended claims may have received before that counts towards kOverdraftBytes.
+  static constexpr uint64_t kSuspendedBytesMax = 32 * kMiB;
   // A client decides when its claim ends, so a stalled one must not hold back the others for good.
   static constexpr Duration kClaimLifetime = 10s;
   // Another thread's release is not notified, so a consumer that waits for memory polls.
@@ -64,12 +72,19 @@ class MemoryBudget {
     ~Overdraft();
 
     // Returns whether the claim is granted and covers `bytes`. Enlarges it if it would be
-    // granted as the last claim. A granted claim stays granted.
+    // granted as the last claim. A granted claim stays granted, unless it is suspended.
     bool try_cover(uint64_t bytes, TimePoint now);
+    // For a granted claim whose request arrives in parts: call it before each part, and with
+    // `is_complete` after the last one, until it returns true. A claim without such a call for
+    // 0.1 s is suspended, and counts only as `received_bytes` until it has waited for another turn.
+    bool try_continue(uint64_t received_bytes, bool is_complete, TimePoint now);
     // Whether the claims of this kind exceed kOverdraftBytes together.
     bool is_contended() const;
 
    private:
+    // Requires the budget's mutex. `is_last` checks the claim as if it were the last one.
+    bool has_room(uint64_t bytes, bool is_last, TimePoint now);
+
     std::shared_ptr<MemoryBudget> budget_;
     std::list<Claim>& claims_;
     std::list<Claim>::iterator claim_;

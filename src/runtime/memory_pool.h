@@ -29,6 +29,8 @@ class MemoryPool {
     Reservation& operator=(Reservation&& other) noexcept;
     ~Reservation();
 
+    // Null if the reservation is within the pool's share.
+    MemoryBudget::Overdraft* get_overdraft() const { return overdraft_.get(); }
     // Returns uninitialized bytes whose last reference ends the reservation.
     Buffer allocate_buffer(size_t size) &&;
 

@@ -187,7 +187,6 @@ def test_unread_replies_take_little_memory(cluster):
         assert cluster.get_resident_bytes("agent0", "RssAnon") - initial_bytes < 16 * MIB
 
 
-@mark_known_bug("K35", is_deterministic=False)
 def test_clients_that_stall_within_a_write_do_not_block_another_volume(start_cluster):
     cluster = start_cluster(
         server_count=3, disks_per_server=1, agent_count=1, settings={"agent.memory_limit": "32M"}
@@ -201,4 +200,4 @@ def test_clients_that_stall_within_a_write_do_not_block_another_volume(start_clu
                 connection.sendall(encode_request(WRITE, 0, 32 * MIB, bytes(16 * MIB)))
         handle = stack.enter_context(open_export(uris[0]))
         cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(8 * MIB)), 0)
-        check_promise(wait_for_reply(handle, cookie, 5), "a write of 8 MiB has waited for 5 s")
+        assert wait_for_reply(handle, cookie, 5), "a write of 8 MiB has waited for 5 s"

@@ -97,5 +97,28 @@ TEST_F(MemoryPoolTest, StalledOverdraftDelaysNoSmallRequestAndLargeOnesForALimit
   EXPECT_TRUE(large.try_cover(32 * kMiB, now + MemoryBudget::kClaimLifetime));
 }
 
+TEST_F(MemoryPoolTest, StalledPayloadCountsAsItsReceivedBytesAndWaitsToResume) {
+  const auto budget = std::make_shared<MemoryBudget>(0);
+  TimePoint now(1s);
+  std::list<MemoryBudget::Overdraft> claims;
+  for (int index = 0; index < 3; ++index) {
+    auto& claim = claims.emplace_back(budget, OverdraftKind::ReceivedPayload, 32 * kMiB);
+    EXPECT_EQ(claim.try_cover(32 * kMiB, now), index == 0);
+    now += 100ms;
+    ASSERT_TRUE(claim.try_cover(32 * kMiB, now));
+    ASSERT_TRUE(claim.try_continue(16 * kMiB, false, now));
+  }
+  now += 100ms;
+  EXPECT_FALSE(MemoryBudget::Overdraft(budget, OverdraftKind::ReceivedPayload, 17 * kMiB)
+                   .try_cover(17 * kMiB, now));
+  auto& active = claims.emplace_back(budget, OverdraftKind::ReceivedPayload, 16 * kMiB);
+  EXPECT_TRUE(active.try_cover(16 * kMiB, now));
+  EXPECT_TRUE(active.try_continue(16 * kMiB, true, now));
+  now += 1s;
+  EXPECT_FALSE(claims.front().try_continue(16 * kMiB, false, now));
+  claims.pop_back();
+  EXPECT_TRUE(claims.front().try_continue(16 * kMiB, false, now));
+}
+
 }  // namespace
 }  // namespace firn
