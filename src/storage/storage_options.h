@@ -11,6 +11,7 @@
 #include "base/units.h"
 #include "rpc/history_messages.h"
 #include "runtime/task.h"
+#include "storage/state_file_access.h"
 
 namespace firn {
 
@@ -57,6 +58,7 @@ struct StorageServerOptions {
   std::function<void()> report_metadata_change = [] {};
   // If empty, the server has seen no history, and confirms any.
   std::function<Task<Result<ConfirmHistoryRequest::Reply>>(ConfirmHistoryRequest)> confirm_history;
+  StateFileAccess state_files;
   // Whether open_disks() waits for a hung file system. Otherwise its disk counts as stalled.
   bool waits_for_file_system = false;
   uint32_t extent_blocks = 2048;  // Applies when a disk is formatted.
