@@ -45,6 +45,11 @@ def create_history_mutation(rule: str) -> Check:
     )
 
 
+def create_survivor_mutation(rule: str, definitions: str, expected_violation: str) -> Check:
+    definitions += f" WITHOUT_{rule.upper()}"
+    return Check(f"without_{rule}", definitions, expected_violation, "survivor.pml")
+
+
 TWO_ACTIVE = "INITIAL_ACTIVE_SET=3 FAULT_CANDIDATE_SET=5"
 TWO_COLUMNS = "COLUMN_COUNT=2 INITIAL_ACTIVE_SET=27 CHANGE_COUNT=0"
 TWO_RECOVERIES = "GENERATION_COUNT=3 LAST_WRITING_GENERATION=2"
@@ -52,10 +57,18 @@ NO_RECOVERY = "GENERATION_COUNT=1"
 REJOIN = f"WITH_CONTROLLER {TWO_ACTIVE} CHANGE_COUNT=3"
 CHECKPOINT = "WITH_CHECKPOINT ENTRY_COUNT=2"
 DATA_LOSS = "saved_data_survives"
+SURVIVOR_TWICE = f"{NO_RECOVERY} CHANGE_COUNT=4"
+SURVIVOR_RECOVERY = "INITIAL_ACTIVE_SET=3 CHANGE_COUNT=2"
+SURVIVOR_OLD_ETCD = f"{NO_RECOVERY} CHANGE_COUNT=3 WITH_OLD_ETCD"
+SURVIVOR_REJOIN = f"{SURVIVOR_TWICE} INITIAL_ACTIVE_SET=3 WITH_JOINER_REMOVAL"
 
 SCENARIOS = [
     Check("migration", "", model="migration.pml"),
     Check("history", "", model="history.pml"),
+    Check("survivor_twice", SURVIVOR_TWICE, model="survivor.pml"),
+    Check("survivor_with_recovery", SURVIVOR_RECOVERY, model="survivor.pml"),
+    Check("survivor_with_old_etcd", SURVIVOR_OLD_ETCD, model="survivor.pml"),
+    Check("survivor_with_repeated_join", SURVIVOR_REJOIN, model="survivor.pml"),
     Check("disk_host", "", model="disk_host.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
     Check("recovery_during_absence_and_rejoin", "WITH_CONTROLLER CHANGE_COUNT=3"),
@@ -108,6 +121,17 @@ MUTATIONS = [
     create_history_mutation("restored_check"),
     create_history_mutation("second_record_read"),
     create_history_mutation("newer_server"),
+    create_survivor_mutation("survivor_proof", SURVIVOR_RECOVERY, DATA_LOSS),
+    create_survivor_mutation("recorded_comparison", SURVIVOR_TWICE, DATA_LOSS),
+    create_survivor_mutation("survivor_incarnation", SURVIVOR_RECOVERY, DATA_LOSS),
+    create_survivor_mutation("survivor_version", SURVIVOR_REJOIN, DATA_LOSS),
+    create_survivor_mutation("survivor_block_check", SURVIVOR_RECOVERY, DATA_LOSS),
+    create_survivor_mutation("survivor_history", SURVIVOR_OLD_ETCD, DATA_LOSS),
+    create_survivor_mutation("survivor_majority", SURVIVOR_OLD_ETCD, DATA_LOSS),
+    create_survivor_mutation("recovery_after_copy", SURVIVOR_RECOVERY, DATA_LOSS),
+    create_survivor_mutation(
+        "saved_survivor_state", SURVIVOR_RECOVERY, "stale_writer_saves_nothing"
+    ),
     create_mutation("root_copy", f"{REJOIN} {CHECKPOINT} SEQUENTIAL_SCHEDULE", DATA_LOSS),
     create_mutation("joining_listing", REJOIN, DATA_LOSS),
     create_mutation("fence", TWO_COLUMNS, "stale_writer_saves_nothing"),
