@@ -13,20 +13,26 @@ and a close without a valid seal. No field or message changes.
 | End of the dependency | Verdict |
 |---|---|
 | The first process exits | Unsafe: it can exit because its connection was cut, while the guest continues in the others. The model's `without_group_after_exit` |
-| The attachments that existed at the cut are detached | Misses a volume that is attached later, and slows or blocks a later single-process guest on one of those attachments |
-| The first process has exited, and no other is a member of the group's live slots | Chosen. `collect_ended_slots()` then removes the slot from the group. An admission calls it before the process joins, so a later guest is independent |
+| The attachments that existed at the cut are detached | Misses a volume that is attached later |
+| The first process has exited, and no other is a member of the group's live slots | Chosen at first. But a process that first connected after all others had exited counted as a later guest, and did not wait. The model hid that, because it kept the dependency longer than the code |
+| The first process has exited, and the group has no live slot | Chosen. An attachment calls `collect_ended_slots()` before it adds its slot, so a later guest is independent once the earlier one's volumes are detached |
 
 If the source is on the same host, the group already has its slots, and nothing is shared. Otherwise the source's own process would ask itself for a save before each write.
 
+A detach of the source ends the dependency only if it is restorable. Another one may have left flushes of the guest's other volumes unsaved.
+
+## A source of 77667fd
+
+That release accepts `ForwardFlushRequest`, but ignores its scope and saves one volume. Its reply lacks `supports_scope`, so the destination marks the seal as partial.
+A write to a volume that is not migrating then calls `save_source_host()`: it syncs every volume of the source's host, and requires `closed_volume_flushes` to be `saved`.
+A migrating volume needs none of that, because its own handover saves those flushes.
+
 ## Tests
 
-`spec/guest/cancellation.pml` with `GROUP` has 16,644 states and three mutations. Three tests of `DeclaredGuestMigrationTest` failed before the fix.
-Two more check that a later guest is independent, and one restarts the destination's agent.
+`spec/guest/cancellation.pml` models both parts. `DeclaredGuestMigrationTest` covers the processes of a guest, and `EarlierSourceTest` a mock of the earlier source.
 
 ## Costs
 
-- A process with that guest id that connects before the dependency has ended counts as part of the guest. Each of its writes asks the source to save, until the source's attachment ends.
-- A process that first connects after all others of its guest have exited counts as a later guest, and does not wait.
-
-An independent review (by a model) noted that the model keeps the dependency longer than the code, until the second process exits. The volumes of a project that a host maps with
-`nbd-client` are a group too, so they can wait for the source of an unrelated one.
+- A later guest that reuses the id and the attachments counts as part of the first. Each of its writes asks the source to save, until the source's attachment ends.
+- The volumes of a project that a host maps with `nbd-client` are a group too, so they can wait for the source of an unrelated one.
+- Beside a source of 77667fd, each write to a volume that is not migrating lists the records in etcd and syncs that host's volumes.

@@ -121,10 +121,10 @@ struct Agent::State {
     co_return reply;
   }
 
-  Task<Result<EmptyReply>> handle_request(ForwardFlushRequest request) const {
+  Task<Result<ForwardFlushRequest::Reply>> handle_request(ForwardFlushRequest request) const {
     const Result<void> result = co_await attachments.flush_for_destination(std::move(request));
     FIRN_CO_RETURN_IF_ERROR(result);
-    co_return EmptyReply{};
+    co_return ForwardFlushRequest::Reply{.supports_scope = true};
   }
 
   Task<Result<VolumeStatus>> handle_request(GetVolumeStatusRequest request) const {

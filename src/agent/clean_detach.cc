@@ -21,10 +21,6 @@ Task<Duration> wait_until_saved(Clock& clock, OwnerClient& owner, PauseVolumeReq
   std::optional<uint64_t> durable_sequence;
   for (TimePoint deadline = clock.get_time() + restart_timeout;;) {
     const auto reply = co_await run_with_timeout(clock, kAnswerTimeout, owner.call(request));
-    if (has_error_code(reply, ErrorCode::UnsupportedVersion)) {
-      // An agent of an earlier release saves its writes only in the detach.
-      co_return kProgressTimeout;
-    }
     if (reply && reply->fields.is_saved) {
       co_return kAnswerTimeout;
     }

@@ -130,9 +130,14 @@ void GuestOrder::set_volume(Volume& volume) {
     slot_.raise_value(SlotField::CompletedSaveCount, kSlotValueMax);
   }
   slot_.set_flags(slot_flags::kIncoming | slot_flags::kSourceSealed | slot_flags::kStopped |
-                      slot_flags::kSealedForReboot,
+                      slot_flags::kSealedForReboot | slot_flags::kPartialSeal,
                   false);
   if (was_incoming && waiter_) {
+    for (const Peer& peer : waiter_->get_peers()) {
+      if (peer.slot.has_any_flag(slot_flags::kIncoming)) {
+        handover_peers_.push_back(peer.slot);
+      }
+    }
     host_.get_table().announce_change({}, slot_.get_group());
   }
   volume.set_early_flush_handler(std::bind_front(&GuestOrder::publish_flush, this));
@@ -157,7 +162,14 @@ FlushSample GuestOrder::take_sample() {
   FlushSample sample;
   if (waiter_) {
     for (const Peer& peer : waiter_->get_peers()) {
-      sample.add_peer(peer, runtime_.get_time());
+      const TimePoint now = runtime_.get_time();
+      if (is_incoming_ || std::ranges::count(handover_peers_, peer.slot) > 0) {
+        Peer migrating_peer = peer;
+        migrating_peer.accepts_partial_seal = true;
+        sample.add_peer(migrating_peer, now);
+      } else {
+        sample.add_peer(peer, now);
+      }
     }
   }
   return sample;

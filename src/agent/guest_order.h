@@ -113,6 +113,7 @@ class GuestOrder {
   uint32_t max_connections_;
   bool is_incoming_;
   bool is_migration_source_;
+  std::vector<GuestSlot> handover_peers_;  // The peers that were incoming at the handover.
   GuestSlot slot_;
   // Both are set with `slot_`.
   std::optional<ClientTracker> clients_;

@@ -124,8 +124,7 @@ Task<Result<void>> GuestOrder::seal_sources(TimePoint deadline) {
       if (sealed) {
         break;
       }
-      if (runtime_.get_time() + kSealRetryInterval >= deadline ||
-          sealed.error().code == ErrorCode::UnsupportedVersion) {
+      if (runtime_.get_time() + kSealRetryInterval >= deadline) {
         co_return make_error(ErrorCode::Unavailable,
                              "the client's guest has several volumes, and the source of migrating "
                              "volume {} has not saved its flushes: {}",
@@ -141,7 +140,8 @@ void GuestOrder::handle_leave(SlotMember member, bool has_connected) {
   if (has_connected) {
     member.final_epoch = slot_.get_value(SlotField::FlushedEpoch);
     // Its guest may have switched over, after early flushes on the source.
-    if (slot_.has_any_flag(slot_flags::kIncoming) && !slot_.is_source_sealed(runtime_.get_time())) {
+    if (slot_.has_any_flag(slot_flags::kIncoming) &&
+        !slot_.is_source_guest_sealed(runtime_.get_time())) {
       member.final_save_count = slot_.increment_value(SlotField::RequestedSaveCount);
     }
   } else if (!member.has_left()) {

@@ -49,6 +49,8 @@ inline constexpr uint64_t kReleased = 1U << 10U;  // Its agent writes it no more
 // nothing. Until that agent opens the slot, peers flush durably, and each of their writes needs a
 // save.
 inline constexpr uint64_t kUnpublished = 1U << 11U;
+// The source has release 77667fd, whose seal covers none of its guest's other volumes.
+inline constexpr uint64_t kPartialSeal = 1U << 12U;
 }  // namespace slot_flags
 
 // The largest value of a field, which also stands for "no limit".
@@ -111,6 +113,9 @@ class GuestSlot {
   bool is_source_sealed(TimePoint now) const {
     return has_any_flag(slot_flags::kSourceSealed) &&
            now.time_since_epoch() / 1ms < static_cast<int64_t>(get_value(SlotField::SealExpiryMs));
+  }
+  bool is_source_guest_sealed(TimePoint now) const {
+    return is_source_sealed(now) && !has_any_flag(slot_flags::kPartialSeal);
   }
   // Meaningful only if get_state() afterwards is not SlotState::Free.
   AttachmentId get_attachment_id() const { return layout_->attachment_id; }

@@ -64,8 +64,10 @@ bool Peer::needs_new_saves(TimePoint now) const {
       slot.get_value(SlotField::CompletedSaveCount) == kSlotValueMax) {
     return false;
   }
+  const bool has_valid_seal =
+      accepts_partial_seal ? slot.is_source_sealed(now) : slot.is_source_guest_sealed(now);
   return slot.get_state() == SlotState::Ended || slot.has_any_flag(slot_flags::kUnpublished) ||
-         (slot.has_any_flag(slot_flags::kSourceSealed) && !slot.is_source_sealed(now));
+         (slot.has_any_flag(slot_flags::kSourceSealed) && !has_valid_seal);
 }
 
 bool Peer::has_unsaved_flushes(TimePoint now) const {
@@ -199,18 +201,19 @@ void GuestTable::collect_ended_slots() const {
         const SlotMember* const own = other.find_member(member.process_id);
         return own != nullptr && depends_on_member(*own, ended, member);
       };
-      const auto has_other_group_process = [&](const SlotSnapshot& other) {
+      // Also without members: a further process of the guest can connect at any time.
+      const auto is_dependent_in_group = [&](const SlotSnapshot& other) {
+        const auto is_dependent = [&](const SlotMember& own) {
+          return own.process_id != member.process_id && depends_on_member(own, ended, member);
+        };
         return other.group == ended.group &&
-               std::ranges::any_of(other.members, [&](const SlotMember& own) {
-                 return own.process_id != member.process_id &&
-                        depends_on_member(own, ended, member);
-               });
+               (!member.has_reattached || std::ranges::any_of(other.members, is_dependent));
       };
       if (!make_peer(ended, member).has_unsaved_flushes(runtime_.get_time())) {
         continue;
       }
       if (!(member.has_reattached || has_exited(member.process_id)) ||
-          (shares_saves && has_live_peer(has_other_group_process))) {
+          (shares_saves && has_live_peer(is_dependent_in_group))) {
         is_needed = true;
         is_group_needed = shares_saves;
       } else if (has_live_peer(has_dependent_member)) {
@@ -219,7 +222,7 @@ void GuestTable::collect_ended_slots() const {
         remove_member(ended.slot, member);
       }
     }
-    // A process's admission calls this before it joins, so a later guest with this id needs no
+    // An attachment calls this before it adds its slot, so a later guest with this id needs no
     // save.
     if (!is_group_needed && !ended.group.empty() &&
         ended.slot.has_any_flag(slot_flags::kIncoming)) {

@@ -32,12 +32,14 @@ struct Peer {
   uint64_t epoch_max = kSlotValueMax;
   uint64_t save_count = 0;
   bool has_own_member_left = false;
+  // The own slot's handover saves what slot_flags::kPartialSeal omits.
+  bool accepts_partial_seal = false;
 
   bool has_member_left() const { return epoch_max != kSlotValueMax; }
   bool has_unsaved_epoch() const;
   // Whether the process has an incoming attachment whose migration may have been cancelled. Its
   // guest may run on the source or here, so each of its writes needs a new save. Likewise with
-  // slot_flags::kUnpublished.
+  // slot_flags::kUnpublished and slot_flags::kPartialSeal.
   bool needs_new_saves(TimePoint now) const;
   bool has_unsaved_flushes(TimePoint now) const;
 };

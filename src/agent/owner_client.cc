@@ -33,16 +33,15 @@ Task<Result<Buffer>> OwnerClient::read(uint64_t offset, uint64_t size) {
   co_return content;
 }
 
-Task<Result<void>> OwnerClient::flush(FlushScope scope) {
+Task<Result<ForwardFlushRequest::Reply>> OwnerClient::forward_flush(FlushScope scope) {
   const ForwardFlushRequest request{volume_name_, attachment_id_, /*must_save=*/true, scope};
   const auto reply = co_await call(request);
-  if (scope != FlushScope::Seal && has_error_code(reply, ErrorCode::UnsupportedVersion)) {
-    // An agent of an earlier release saves its writes on request only by closing an epoch.
-    const SyncVolumeRequest sync_request{volume_name_, attachment_id_};
-    const auto synced = co_await call(sync_request);
-    FIRN_CO_RETURN_IF_ERROR(synced);
-    co_return Result<void>{};
-  }
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  co_return reply->fields;
+}
+
+Task<Result<void>> OwnerClient::flush(FlushScope scope) {
+  const auto reply = co_await forward_flush(scope);
   FIRN_CO_RETURN_IF_ERROR(reply);
   co_return Result<void>{};
 }

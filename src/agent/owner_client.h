@@ -40,7 +40,8 @@ class OwnerClient {
 
   // Reads the volume as the attachment's own client would.
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size);
-  // See ForwardFlushRequest. An agent that lacks it syncs instead, except for FlushScope::Seal.
+  Task<Result<ForwardFlushRequest::Reply>> forward_flush(FlushScope scope);
+  // Likewise, without the reply.
   Task<Result<void>> flush(FlushScope scope);
 
  private:

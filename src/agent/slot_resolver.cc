@@ -2,12 +2,26 @@
 
 #include "agent/owner_client.h"
 #include "agent/ownership.h"
+#include "agent/source_host.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kResolutionTimeout = 3s;
+
+// Whether the end of the source proves the flushes for which the slot needs saves to be saved.
+bool has_source_saved_flushes(const VolumeRecord& record, const SlotIdentity& identity) {
+  const auto source =
+      std::ranges::find(record.ended_attachments, identity.source_id, &EndedAttachment::id);
+  if (source == record.ended_attachments.end() || !source->has_ended_cleanly()) {
+    return false;
+  }
+  const bool has_owned_volume = has_live_attachment(record, identity.attachment_id) ||
+                                record.find_saved_epoch(identity.attachment_id);
+  // A detach that is not restorable may have left flushes of the guest's other volumes unsaved.
+  return has_owned_volume || source->has_current_content;
+}
 
 }  // namespace
 
@@ -27,10 +41,9 @@ void SlotResolver::apply_record(const GuestSlot& slot, const VolumeRecord& recor
   const bool is_incoming = slot.has_any_flag(slot_flags::kIncoming);
   const bool is_source_live = has_live_attachment(record, identity.source_id);
   if (!is_source_live) {
-    const bool is_clean = record.find_saved_epoch(identity.source_id) &&
-                          !record.has_ended_uncleanly(identity.source_id);
     // A valid seal has lasted until the end of the source.
-    if (is_clean || slot.is_source_sealed(clock_.get_time())) {
+    if (has_source_saved_flushes(record, identity) ||
+        slot.is_source_guest_sealed(clock_.get_time())) {
       slot.raise_value(SlotField::CompletedSaveCount, kSlotValueMax);
     } else {
       slot.set_flags(slot_flags::kSourceLost, true);
@@ -75,19 +88,25 @@ Task<Result<void>> SlotResolver::complete_save(FlushDependency dependency) const
   if (!dependency.needs_save()) {
     co_return Result<void>();
   }
-  if (has_incoming_attachment(*record, identity.attachment_id) &&
-      identity.source_id == identity.attachment_id) {
-    // Converted from a marker, and not reopened yet.
-    co_return co_await seal_source(slot);
-  }
-  if (!has_live_attachment(*record, identity.source_id)) {
+  const bool is_own_source = identity.source_id == identity.attachment_id;
+  // Converted from a marker, and not reopened yet.
+  const bool is_converted =
+      is_own_source && has_incoming_attachment(*record, identity.attachment_id);
+  if (is_converted) {
+    const Result<void> sealed = co_await seal_source(slot);
+    FIRN_CO_RETURN_IF_ERROR(sealed);
+  } else if (!has_live_attachment(*record, identity.source_id)) {
     co_return Result<void>();
   }
   const uint64_t save_count = slot.get_value(SlotField::RequestedSaveCount);
+  const FlushScope scope = is_own_source && !is_converted ? FlushScope::Volume : FlushScope::Guest;
   OwnerClient source(metadata_, rpc_, *record);
-  const Result<void> saved = co_await source.flush(
-      identity.source_id == identity.attachment_id ? FlushScope::Volume : FlushScope::Guest);
-  FIRN_CO_RETURN_IF_ERROR(saved);
+  const auto reply = co_await source.forward_flush(scope);
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  if (scope == FlushScope::Guest && !reply->supports_scope) {
+    const Result<void> saved = co_await save_source_host(metadata_, rpc_, *record);
+    FIRN_CO_RETURN_IF_ERROR(saved);
+  }
   slot.raise_value(SlotField::CompletedSaveCount, save_count);
   co_return Result<void>();
 }
@@ -99,19 +118,13 @@ Task<Result<void>> SlotResolver::seal_source(GuestSlot slot) const {
   if (has_incoming_attachment(*record, incoming_id)) {
     const uint64_t save_count = slot.get_value(SlotField::RequestedSaveCount);
     OwnerClient source(metadata_, rpc_, *record);
-    Result<void> sealed = co_await source.flush(FlushScope::Seal);
-    if (has_error_code(sealed, ErrorCode::UnsupportedVersion)) {
-      if (record->flush_mode != FlushMode::Durable) {
-        co_return make_error(ErrorCode::UnsupportedVersion,
-                             "agent {0} has a release that migrates a guest with several volumes "
-                             "only in durable mode; upgrade it, or run `firn volume set {1} "
-                             "--flush-mode durable`",
-                             record->attachment->agent_name, record->name);
-      }
-      sealed = co_await source.flush(FlushScope::Volume);
+    const auto reply = co_await source.forward_flush(FlushScope::Seal);
+    FIRN_CO_RETURN_IF_ERROR(reply);
+    if (reply->supports_scope) {
+      slot.raise_value(SlotField::CompletedSaveCount, save_count);
+    } else {
+      slot.set_flags(slot_flags::kPartialSeal, true);
     }
-    FIRN_CO_RETURN_IF_ERROR(sealed);
-    slot.raise_value(SlotField::CompletedSaveCount, save_count);
     slot.set_flags(slot_flags::kSourceSealed, true);
   }
   co_return Result<void>();

@@ -25,7 +25,7 @@ class SlotResolver {
   // Gives up after a timeout.
   Task<Result<void>> resolve_dependency(FlushDependency dependency) const;
   // For an incoming slot: sets slot_flags::kSourceSealed once the source has saved its guest's
-  // flushes, and acknowledges no more of them early.
+  // flushes, and acknowledges no more of them early. See also slot_flags::kPartialSeal.
   Task<Result<void>> seal_source(GuestSlot slot) const;
 
  private:

@@ -55,7 +55,11 @@ constexpr FlushScope get_last_enumerator(FlushScope /*scope*/) {
 // Replies when the live attachment `source_id` has saved `scope`. Closes no epoch.
 struct ForwardFlushRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ForwardFlush;
-  using Reply = EmptyReply;
+  struct Reply {
+    bool supports_scope = false;  // Release 77667fd does not.
+    FIRN_FIELDS()
+    FIRN_ADDED_FIELDS(supports_scope)
+  };
   std::string name;
   AttachmentId source_id = 0;
   bool must_save = false;  // If false, the scope is FlushScope::Volume.

@@ -204,6 +204,38 @@ TEST_F(GuestOrderTest, GuestThatResumesAfterACancellationWaitsForTheSource) {
   expect_connected_write_waits_for_log();
 }
 
+// The guest flushes `log` on the source, migrates with `data`, and writes to a third volume.
+TEST_F(GuestOrderTest, DetachOfASourceThatHasLostAFlushAdmitsNoWriteAfterACancellation) {
+  CounterVolume third_volume{"third"};
+  const CreateVolumeRequest creation{.name = third_volume.name, .size_bytes = kMiB};
+  ASSERT_TRUE(is_success(world.run(cluster.call_controller(creation))));
+  attach(third_volume, 1);
+  const DetachVolumeRequest detach{data_volume.name, false, data_volume.attachment.attachment_id};
+  connect(data_volume, client);
+  flush_log_early();
+  open_data_destination();
+  connect(data_volume, destination_client);
+  log_volume.connection.reset();
+  source_data_connection.reset();
+  lose_log();
+  // It cancels the migration.
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), detach))));
+  world.run_for(1s);
+  const Outcome& written = start(connect_and_write(third_volume, destination_client));
+  world.run_for(10s);
+  EXPECT_FALSE(has_succeeded(written));
+}
+
+TEST_F(GuestOrderTest, RestorableDetachOfTheSourceEndsTheWaitAfterACancellation) {
+  const DetachVolumeRequest detach{log_volume.name, false, log_volume.attachment.attachment_id};
+  seal_log();
+  cancel_log_migration(/*force=*/true);
+  source_log.connection.reset();
+  world.run_for(10s);
+  ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), detach))));
+  EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
+}
+
 TEST_F(GuestOrderTest, DestinationThatMissesACancellationStopsTrustingTheSeal) {
   seal_log();
   get_agent(1).process.pause();
@@ -256,6 +288,9 @@ class DeclaredGuestMigrationTest : public GuestOrderTest {
 
   void expect_later_guest_ignores_source() {
     ASSERT_TRUE(is_source_flush_early());
+    const DetachVolumeRequest request{data_volume.name, false};
+    ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(1), request))));
+    attach(data_volume, 1);
     connect(data_volume, get_agent(1).get_host().add_process("later_client"));
     EXPECT_TRUE(has_succeeded(start(write_counter(data_volume, 1))));
   }
@@ -296,6 +331,15 @@ TEST_F(DeclaredGuestMigrationTest, ProcessThatConnectsAfterTheCancellationWaitsB
   collect_ended_slots();
   ASSERT_TRUE(is_source_flush_early());
   expect_connected_write_waits_for_log();
+}
+
+TEST_F(DeclaredGuestMigrationTest, ProcessThatConnectsAfterAllOthersHaveExitedWaits) {
+  cancel_log_migration(/*force=*/true);
+  world.run_for(10s);
+  end_process(destination_client, log_volume);
+  collect_ended_slots();
+  ASSERT_TRUE(is_source_flush_early());
+  expect_data_write_waits_for_log(second_client);
 }
 
 TEST_F(DeclaredGuestMigrationTest, LaterGuestIsIndependentOfAGuestWithTwoProcesses) {
