@@ -9,8 +9,8 @@
 #include <csignal>
 #include <thread>
 
-#include "base/text.h"
 #include "api/api_operations.h"
+#include "base/text.h"
 #include "config/cluster_key.h"
 #include "support/daemon_process.h"
 

@@ -6,9 +6,9 @@
 #include <memory>
 #include <string>
 
+#include "api/connection_table.h"
 #include "base/result.h"
 #include "base/units.h"
-#include "api/connection_table.h"
 
 struct MHD_Daemon;
 

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <string>
 
-#include "operations/cluster_client.h"
 #include "metadata/record_store.h"
+#include "operations/cluster_client.h"
 
 namespace firn {
 

@@ -4,9 +4,9 @@
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "metadata/volume_identity.h"
 #include "operations/daemon_query.h"
 #include "operations/snapshots.h"
-#include "metadata/volume_identity.h"
 #include "volume/snapshot/snapshot_reader.h"
 
 namespace firn {

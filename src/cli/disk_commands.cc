@@ -6,12 +6,12 @@
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "controller/disk_administration.h"
+#include "controller/stop_check.h"
 #include "operations/cluster_summary.h"
 #include "operations/disk_changes.h"
 #include "operations/disk_selection.h"
 #include "operations/reports.h"
-#include "controller/disk_administration.h"
-#include "controller/stop_check.h"
 
 namespace firn {
 namespace {

@@ -7,13 +7,13 @@
 #include "base/version.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "controller/scrub_request.h"
 #include "operations/cluster_summary.h"
 #include "operations/daemon_query.h"
 #include "operations/disk_selection.h"
 #include "operations/reports.h"
-#include "support/progress_printer.h"
-#include "controller/scrub_request.h"
 #include "rpc/handshake.h"
+#include "support/progress_printer.h"
 
 namespace firn {
 namespace {

@@ -5,10 +5,10 @@
 
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
-#include "operations/cluster_summary.h"
 #include "controller/metadata_rebuild.h"
 #include "controller/volume_evidence.h"
 #include "metadata/rebuild_state.h"
+#include "operations/cluster_summary.h"
 
 namespace firn {
 namespace {

@@ -6,11 +6,11 @@
 #include "base/version.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "metadata/volume_identity.h"
 #include "operations/attachment.h"
 #include "operations/daemon_query.h"
 #include "operations/reports.h"
 #include "operations/volume_label.h"
-#include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {

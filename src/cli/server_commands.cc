@@ -6,15 +6,15 @@
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
-#include "operations/cluster_summary.h"
-#include "operations/disk_selection.h"
-#include "operations/reports.h"
-#include "support/progress_printer.h"
 #include "controller/disk_administration.h"
 #include "controller/disk_loss.h"
 #include "controller/link_probe.h"
 #include "controller/stop_check.h"
 #include "metadata/record_store.h"
+#include "operations/cluster_summary.h"
+#include "operations/disk_selection.h"
+#include "operations/reports.h"
+#include "support/progress_printer.h"
 
 namespace firn {
 namespace {

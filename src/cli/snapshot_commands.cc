@@ -5,11 +5,11 @@
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
 #include "cli/setting_options.h"
+#include "controller/snapshot_metadata.h"
+#include "metadata/volume_identity.h"
 #include "operations/reports.h"
 #include "operations/snapshots.h"
 #include "operations/volumes.h"
-#include "controller/snapshot_metadata.h"
-#include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {

@@ -7,10 +7,10 @@
 #include "base/text.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "metadata/unverified_import.h"
 #include "operations/daemon_query.h"
 #include "operations/transfers.h"
 #include "operations/volume_label.h"
-#include "metadata/unverified_import.h"
 #include "transfer/volume_verification.h"
 
 namespace firn {

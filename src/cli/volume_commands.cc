@@ -7,12 +7,12 @@
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
 #include "cli/setting_options.h"
+#include "controller/copysets.h"
+#include "format/root.h"
 #include "operations/attachment.h"
 #include "operations/reports.h"
 #include "operations/snapshots.h"
 #include "operations/volumes.h"
-#include "controller/copysets.h"
-#include "format/root.h"
 
 namespace firn {
 namespace {

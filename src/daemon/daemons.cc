@@ -18,13 +18,13 @@
 #include "base/checksum.h"
 #include "base/quantities.h"
 #include "config/host_check.h"
+#include "controller/controller.h"
 #include "daemon/added_disks.h"
 #include "daemon/disk_id_locks.h"
 #include "operations/cluster_client.h"
 #include "operations/diagnosis.h"
-#include "support/machine_id.h"
-#include "controller/controller.h"
 #include "storage/storage_server.h"
+#include "support/machine_id.h"
 
 namespace firn {
 namespace {

@@ -7,9 +7,9 @@
 #include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
+#include "frontend/holder/holder.h"
 #include "support/daemon_process.h"
 #include "support/files.h"
-#include "frontend/holder/holder.h"
 
 namespace firn {
 

@@ -1,9 +1,9 @@
 // A storage server's file with the DiskInventory of the cluster.
 #pragma once
 
-#include "support/files.h"
 #include "metadata/disk_inventory.h"
 #include "runtime/clock.h"
+#include "support/files.h"
 
 namespace firn {
 

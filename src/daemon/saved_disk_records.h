@@ -2,8 +2,8 @@
 // peers with which it must compare its columns.
 #pragma once
 
-#include "support/files.h"
 #include "metadata/shared_watch.h"
+#include "support/files.h"
 
 namespace firn {
 

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "support/files.h"
 #include "metadata/lost_keys.h"
+#include "support/files.h"
 
 namespace firn {
 

@@ -16,11 +16,11 @@
 #include "daemon/rollback_monitor.h"
 #include "daemon/rpc_version_key.h"
 #include "daemon/saved_disk_records.h"
-#include "support/daemon_process.h"
 #include "metadata/records.h"
 #include "metadata/shared_watch.h"
 #include "runtime/fault/fault_runtime.h"
 #include "runtime/uring/uring_runtime.h"
+#include "support/daemon_process.h"
 
 namespace firn {
 namespace {

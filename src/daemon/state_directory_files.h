@@ -1,8 +1,8 @@
 // The files of one storage server in its state directory.
 #pragma once
 
-#include "support/files.h"
 #include "storage/history_monitor.h"
+#include "support/files.h"
 
 namespace firn {
 

@@ -1,8 +1,8 @@
 // What volumes and disks did between two reports of the cluster: the content of `firn top`.
 #pragma once
 
-#include "support/output.h"
 #include "controller/cluster_health.h"
+#include "support/output.h"
 
 namespace firn {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "agent/ownership.h"
+#include "client/record_confirmation.h"
 #include "operations/reports.h"
 #include "operations/snapshots.h"
 #include "support/guest_config.h"
-#include "client/record_confirmation.h"
 
 namespace firn {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "operations/cluster_client.h"
 #include "operations/volume_label.h"
-#include "support/output.h"
 #include "rpc/control_messages.h"
+#include "support/output.h"
 
 namespace firn {
 

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "support/output.h"
 #include "controller/cluster_health.h"
+#include "support/output.h"
 
 namespace firn {
 

@@ -5,11 +5,11 @@
 #include <algorithm>
 
 #include "base/address.h"
-#include "operations/cluster_summary.h"
-#include "operations/daemon_list.h"
 #include "controller/link_probe.h"
 #include "controller/topology.h"
 #include "metadata/record_store.h"
+#include "operations/cluster_summary.h"
+#include "operations/daemon_list.h"
 #include "runtime/concurrency.h"
 
 namespace firn {

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <map>
 
-#include "operations/reports.h"
-#include "support/progress_printer.h"
 #include "controller/disk_administration.h"
 #include "controller/stop_check.h"
 #include "metadata/record_cache.h"
+#include "operations/reports.h"
+#include "support/progress_printer.h"
 
 namespace firn {
 namespace {

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "operations/cluster_client.h"
 #include "controller/cluster_health.h"
 #include "controller/disk_loss.h"
+#include "operations/cluster_client.h"
 #include "rpc/admin_messages.h"
 
 namespace firn {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "operations/daemon_query.h"
 #include "controller/cluster_health.h"
 #include "controller/snapshot_metadata.h"
 #include "metadata/project_records.h"
+#include "operations/daemon_query.h"
 
 namespace firn {
 namespace {

@@ -3,9 +3,9 @@
 
 #include <string>
 
+#include "metadata/provisioning_records.h"
 #include "operations/cluster_client.h"
 #include "support/output.h"
-#include "metadata/provisioning_records.h"
 
 namespace firn {
 

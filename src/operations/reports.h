@@ -3,9 +3,9 @@
 
 #include <string>
 
+#include "controller/cluster_health.h"
 #include "operations/cluster_client.h"
 #include "support/output.h"
-#include "controller/cluster_health.h"
 
 namespace firn {
 

@@ -6,11 +6,11 @@
 #include <chrono>
 
 #include "base/text.h"
+#include "controller/snapshot_metadata.h"
+#include "metadata/volume_identity.h"
 #include "operations/attachment.h"
 #include "operations/daemon_query.h"
 #include "operations/volume_label.h"
-#include "controller/snapshot_metadata.h"
-#include "metadata/volume_identity.h"
 
 namespace firn {
 namespace {

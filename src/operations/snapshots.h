@@ -5,8 +5,8 @@
 #include <string_view>
 
 #include "operations/cluster_client.h"
-#include "support/output.h"
 #include "rpc/snapshot_messages.h"
+#include "support/output.h"
 
 namespace firn {
 

@@ -1,7 +1,7 @@
 #include "operations/transfers.h"
 
-#include "support/interruption.h"
 #include "client/record_confirmation.h"
+#include "support/interruption.h"
 
 namespace firn {
 

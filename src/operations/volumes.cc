@@ -3,16 +3,16 @@
 #include <algorithm>
 
 #include "agent/ownership.h"
-#include "operations/attachment.h"
-#include "operations/projects.h"
-#include "operations/snapshots.h"
-#include "operations/volume_label.h"
 #include "client/project_growth_store.h"
 #include "controller/volume_manager.h"
 #include "controller/volume_rename.h"
 #include "controller/volume_size.h"
 #include "metadata/outdated_record.h"
 #include "metadata/volume_identity.h"
+#include "operations/attachment.h"
+#include "operations/projects.h"
+#include "operations/snapshots.h"
+#include "operations/volume_label.h"
 
 namespace firn {
 namespace {

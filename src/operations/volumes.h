@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
+#include "metadata/provisioning_records.h"
 #include "operations/cluster_client.h"
 #include "operations/volume_change.h"
-#include "metadata/provisioning_records.h"
 #include "rpc/snapshot_messages.h"
 
 namespace firn {
