@@ -287,6 +287,10 @@ Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
                                                        Slot& slot) {
   slot.buffer_mapping = buffer->get_mapping();
   const auto attachment = std::make_shared<Attachment>(environment_, record, std::move(buffer));
+  if (slot.renewal.attachment_id == record.attachment->id) {
+    // A later resume must not use the state again, because it is outdated by then.
+    attachment->get_volume().get_sweep_state() = std::exchange(slot.renewal.sweep_state, {});
+  }
   slot.starting = true;
   RecoveryHints hints;
   if (slot.incoming) {

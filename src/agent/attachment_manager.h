@@ -57,10 +57,11 @@ class AttachmentManager {
     RecoveryHints hints;
     TaskScope preparation;  // Keeps `hints` current.
   };
-  // The suspended endpoint of an attachment between two generations.
+  // An attachment between two generations. `endpoint` is null if its clients were disconnected.
   struct Renewal {
     AttachmentId attachment_id = 0;
     std::unique_ptr<Endpoint> endpoint;
+    SweepState sweep_state;
   };
   struct Slot {
     Semaphore mutex{1};  // Held while the attachment starts or ends.

@@ -98,8 +98,10 @@ Task<bool> AttachmentManager::end_generation(std::string name, Slot& slot, Attac
     if (volume.is_generation_exhausted() || keeps_clients) {
       spdlog::info("volume {}: renewing generation {}: keeps_clients={}", name, record->generation,
                    keeps_clients);
+      slot.renewal = {.attachment_id = attachment.get_record().id,
+                      .sweep_state = volume.get_sweep_state()};
       if (keeps_clients) {
-        slot.renewal = {attachment.get_record().id, attachment.take_endpoint()};
+        slot.renewal.endpoint = attachment.take_endpoint();
         slot.renewal.endpoint->release_device();
       }
       slot.attachment.reset();

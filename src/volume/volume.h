@@ -113,6 +113,9 @@ class Volume final : public BlockDevice {
   uint32_t get_column_count() const { return store_.columns.size(); }
   bool is_generation_exhausted() const { return store_.columns.is_generation_exhausted(); }
 
+  // May be assigned before recover().
+  SweepState& get_sweep_state() { return store_.sweep_state; }
+
   // Adopts the flush mode and a larger size. Fails unless `record` has this writer's generation.
   // A checkpoint in the background makes the size take effect.
   Result<void> apply_settings(const VolumeRecord& record);

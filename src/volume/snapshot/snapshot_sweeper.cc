@@ -8,7 +8,6 @@
 #include "volume/checkpoint/checkpoint_writer.h"
 #include "volume/cleaning/space_policy.h"
 #include "volume/snapshot/snapshot_mover.h"
-#include "volume/snapshot/sweep_progress.h"
 
 namespace firn {
 namespace {
@@ -55,22 +54,22 @@ void SnapshotSweeper::start() {
 
 void SnapshotSweeper::request_sweep() {
   store_.catalog.sweep_due = true;
-  ++request_count_;
+  ++state_.request_count;
   error_.clear();
   work_added_.notify_all();
 }
 
 void SnapshotSweeper::report_new_snapshot() {
-  ++new_snapshot_count_;
+  ++state_.new_snapshot_count;
   work_added_.notify_all();
 }
 
 bool SnapshotSweeper::has_work() const {
   const SnapshotCatalog& catalog = store_.catalog;
-  return running_ || catalog.sweep_due || catalog.flatten_requested || catalog.moves ||
-         get_excess_bytes() >
-             irreducible_excess_bytes_ + std::max(irreducible_excess_bytes_ / kExcessGrowthDivisor,
-                                                  2 * store_.extents.get_slot_bytes());
+  return state_.running_sweep || catalog.sweep_due || catalog.flatten_requested || catalog.moves ||
+         get_excess_bytes() > state_.irreducible_excess_bytes +
+                                  std::max(state_.irreducible_excess_bytes / kExcessGrowthDivisor,
+                                           2 * store_.extents.get_slot_bytes());
 }
 
 uint64_t SnapshotSweeper::get_excess_bytes() const {
@@ -83,10 +82,13 @@ Task<> SnapshotSweeper::run_sweeps() {
   Runtime& runtime = store_.environment.runtime;
   for (Duration retry_interval = kRetryIntervalMin;;) {
     if (has_work()) {
-      running_ = true;
+      if (!state_.running_sweep) {
+        state_.running_sweep = {SweepProgress(store_.extents.get_slot_bytes()),
+                                state_.request_count, state_.new_snapshot_count};
+      }
       const uint64_t garbage_bytes = get_retained_garbage_bytes(store_);
       const Result<void> result = co_await sweep();
-      running_ = false;
+      state_.running_sweep.reset();
       error_ = result ? "" : result.error().message;
       // On full disks, each sweep may free only a little before it runs out of space.
       if (result || get_retained_garbage_bytes(store_) < garbage_bytes) {
@@ -122,15 +124,13 @@ Task<Result<void>> SnapshotSweeper::sweep() {
     const Result<void> applied = co_await apply_moves(*moves);
     FIRN_CO_RETURN_IF_ERROR(applied);
   }
-  const uint64_t request_count = request_count_;
-  SweepProgress progress(extents.get_slot_bytes());
-  uint64_t previous_request_count = request_count_;
-  uint64_t previous_snapshot_count = new_snapshot_count_;
+  const uint64_t request_count = state_.request_count;
+  auto& [progress, previous_request_count, previous_snapshot_count] = *state_.running_sweep;
   bool was_flat = false;
   Result<void> outcome;
   while (true) {
-    const uint64_t snapshot_count = new_snapshot_count_;
-    const uint64_t reference_scan_request_count = request_count_;
+    const uint64_t snapshot_count = state_.new_snapshot_count;
+    const uint64_t reference_scan_request_count = state_.request_count;
     const bool is_flattening = store_.catalog.flatten_requested;
     const auto references = co_await run_reference_scan();
     if (extents.get_dead_bytes() > 0 &&
@@ -143,13 +143,13 @@ Task<Result<void>> SnapshotSweeper::sweep() {
     if (is_flattening && !has_inherited_references(extents, *references)) {
       // A snapshot that was taken during the reference scan may hold what the reference scan
       // missed.
-      if (std::exchange(was_flat, true) || snapshot_count == new_snapshot_count_) {
+      if (std::exchange(was_flat, true) || snapshot_count == state_.new_snapshot_count) {
         store_.catalog.flatten_requested = false;
       }
       continue;
     }
-    if (is_flattening || previous_snapshot_count != new_snapshot_count_ ||
-        previous_request_count != request_count_) {
+    if (is_flattening || previous_snapshot_count != state_.new_snapshot_count ||
+        previous_request_count != state_.request_count) {
       progress.reset_baseline();
     }
     if (!is_flattening) {
@@ -175,9 +175,9 @@ Task<Result<void>> SnapshotSweeper::sweep() {
       co_return outcome;
     }
   }
-  irreducible_excess_bytes_ =
-      previous_snapshot_count == new_snapshot_count_ ? get_excess_bytes() : 0;
-  if (std::exchange(store_.catalog.sweep_due, request_count != request_count_)) {
+  state_.irreducible_excess_bytes =
+      previous_snapshot_count == state_.new_snapshot_count ? get_excess_bytes() : 0;
+  if (std::exchange(store_.catalog.sweep_due, request_count != state_.request_count)) {
     co_await checkpointer_.write_checkpoint();
   }
   co_await checkpointer_.wait_for_manifests();

@@ -46,10 +46,7 @@ class SnapshotSweeper {
   Checkpointer& checkpointer_;
   Semaphore& catalog_mutex_;
   WorkQueue work_;
-  uint64_t request_count_ = 0;
-  uint64_t new_snapshot_count_ = 0;
-  uint64_t irreducible_excess_bytes_ = 0;  // What the latest sweep left.
-  bool running_ = false;
+  SweepState& state_ = store_.sweep_state;
   std::string error_;
   Condition work_added_;
   TaskScope task_;

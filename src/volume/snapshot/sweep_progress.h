@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <limits>
+#include <optional>
 
 namespace firn {
 
@@ -39,6 +40,22 @@ class SweepProgress {
   uint64_t lowest_garbage_bytes_ = std::numeric_limits<uint64_t>::max();
   uint32_t stalled_pass_count_ = 0;
   uint32_t doubling_count_ = 0;
+};
+
+// What a sweeper knows beyond the catalog. A renewal passes it to the next generation, which would
+// otherwise repeat the passes that have freed nothing.
+struct SweepState {
+  struct Sweep {
+    SweepProgress progress;
+    // The counts below at the start of the previous reference scan.
+    uint64_t previous_request_count = 0;
+    uint64_t previous_snapshot_count = 0;
+  };
+
+  uint64_t request_count = 0;
+  uint64_t new_snapshot_count = 0;
+  uint64_t irreducible_excess_bytes = 0;  // What the latest sweep left.
+  std::optional<Sweep> running_sweep;
 };
 
 }  // namespace firn

@@ -1,6 +1,7 @@
 // The durable side of a volume in one generation: columns, extents and the block map.
 #pragma once
 
+#include "volume/snapshot/sweep_progress.h"
 #include "volume/store/store_access.h"
 
 namespace firn {
@@ -55,6 +56,7 @@ struct VolumeStore {
   CloneAncestors ancestors;
   MapPager pager;
   SnapshotCatalog catalog;  // The next checkpoint stores it.
+  SweepState sweep_state;
   // Grows while recovery lists or rewrites a long log tail, but not for repeated requests.
   uint64_t recovery_progress = 0;
 };

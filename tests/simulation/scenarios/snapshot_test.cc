@@ -371,7 +371,8 @@ TEST(SweepMemoryTest, SmallShareSplitsTheSweepIntoMorePasses) {
 // Each record of 1 KiB occupies a block, so the maps that a pass rewrites fill several extents.
 class PaddedSweepTest : public SnapshotTest {
  protected:
-  PaddedSweepTest() : SnapshotTest(get_padded_options()) {}
+  explicit PaddedSweepTest(const ClusterOptions& options = get_padded_options())
+      : SnapshotTest(options) {}
 
   static ClusterOptions get_padded_options() {
     ClusterOptions options = get_options(kGiB);
@@ -381,9 +382,11 @@ class PaddedSweepTest : public SnapshotTest {
     options.volume.map_change_bytes_max = kKiB;
     return options;
   }
+
+  void verify_sweep_ends();
 };
 
-TEST_F(PaddedSweepTest, PassesGrowUntilOnlyPaddingRemainsAndThenStop) {
+void PaddedSweepTest::verify_sweep_ends() {
   constexpr uint32_t kWrittenSlotCount = 64;
   for (uint32_t slot = 0; slot < kWrittenSlotCount; ++slot) {
     write_slot(scenario_.guest, slot);
@@ -403,6 +406,29 @@ TEST_F(PaddedSweepTest, PassesGrowUntilOnlyPaddingRemainsAndThenStop) {
   world_.run_for(1min);
   EXPECT_EQ(world_.run(scenario_.guest.get_status())->checkpoint_count, status.checkpoint_count);
   verify_snapshots();
+}
+
+TEST_F(PaddedSweepTest, PassesGrowUntilOnlyPaddingRemainsAndThenStop) {
+  verify_sweep_ends();
+}
+
+// The passes that free nothing open more extents than one generation has before its renewal.
+class RenewedSweepTest : public PaddedSweepTest {
+ protected:
+  RenewedSweepTest() : PaddedSweepTest(get_short_generation_options()) {}
+
+  static ClusterOptions get_short_generation_options() {
+    ClusterOptions options = get_padded_options();
+    options.volume.renewal_stamp_counter = options.volume.first_stamp_counter + 20;
+    return options;
+  }
+};
+
+TEST_F(RenewedSweepTest, EndsAlthoughItSpansSeveralGenerations) {
+  verify_sweep_ends();
+  const Generation generation = volume_.read_record().generation;
+  world_.run_for(1min);
+  EXPECT_EQ(volume_.read_record().generation, generation);
 }
 
 TEST_F(SnapshotTest, LateRollbackRequestDoesNotDestroyNewerWrites) {
