@@ -23,7 +23,7 @@ under faults, and compared the two. The clusters were real processes on one load
 | N681 | Reading the fix of N401 | After a rollback and a loss of etcd, an incremental backup applied to the wrong base. 77667fd refuses it | [Fixed](bugs/N401-rollbacks-take-reserve.md) |
 | N682 | Reading the fix of N4 | A starting server opened a disk that another host had taken over since its inspection | [Fixed](disk-host.md) |
 | N680 | The record | etcd starts from an old copy of its data directory. A resize or move that commits before a server has marked it can exceed the quota: 40 of 32 MiB, in 1 of 6 such rollbacks under constant requests, and 48 MiB with a copy that no server can recognize | [Fixed](store-history.md), except for a copy that the asked server cannot recognize |
-| N683 | The record | After a rebuild, open extents count as live data: 552 MiB instead of 194 MiB. `writable_bytes` is unchanged | Open, and stated in the manual. Neither a label, a root nor a disk's status has the written bytes, so only a recovery of each volume could tell |
+| N683 | The record | After a rebuild, open extents count as live data: 552 MiB instead of 194 MiB. `writable_bytes` is unchanged | Fixed: such extents are `unknown_bytes`, and `live_percent` is stated as an upper bound. Neither a label, a root nor a disk's status has the written bytes, so only a recovery of each volume could tell |
 
 On a saturated loopback of 60 Mbit/s, 1 of 3 reports had `disk_unreachable`; at 400 Mbit/s none of 5 had. That follows from its limit of 2 s.
 

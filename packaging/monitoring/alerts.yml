@@ -63,7 +63,7 @@ groups:
         annotations:
           summary: "{{ $value }} columns have had fewer than three copies for an hour."
       - alert: FirnClusterFilling
-        expr: sum(firn_disk_live_bytes + firn_disk_open_bytes) / sum(firn_disk_usable_bytes) > 0.8
+        expr: sum(firn_disk_live_bytes + firn_disk_open_bytes + firn_disk_unknown_bytes) / sum(firn_disk_usable_bytes) > 0.8
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -75,7 +75,7 @@ groups:
         annotations:
           summary: The largest server or rack could not be rebuilt after its loss, or would leave too little space for cleaning. Add disks; `firn df` names it.
       - alert: FirnDiskFilling
-        expr: max by (disk) ((firn_disk_live_bytes + firn_disk_open_bytes) / firn_disk_usable_bytes) > 0.9
+        expr: max by (disk) ((firn_disk_live_bytes + firn_disk_open_bytes + firn_disk_unknown_bytes) / firn_disk_usable_bytes) > 0.9
         for: 10m
         labels: {severity: warning}
         annotations:

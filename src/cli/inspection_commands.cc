@@ -44,10 +44,10 @@ CommandTask run_df(ClusterClient& client, const InspectionArguments& arguments) 
   CommandOutput output{totals, format_fields(totals)};
   if (!arguments.group_key.empty()) {
     output.json["groups"] = groups;
-    output.text +=
-        "\n" + format_table(groups, {"name", "disk_count", "capacity_bytes", "used_bytes",
-                                     "free_bytes", "fill_percent", "reclaimable_bytes",
-                                     "open_bytes", "pending_bytes", "live_percent"});
+    output.text += "\n" + format_table(groups, {"name", "disk_count", "capacity_bytes",
+                                                "used_bytes", "free_bytes", "fill_percent",
+                                                "reclaimable_bytes", "open_bytes", "pending_bytes",
+                                                "unknown_bytes", "live_percent"});
   }
   co_return output;
 }

@@ -16,6 +16,10 @@ struct VolumeAccount {
 
 using VolumeAccounts = std::unordered_map<VolumeId, VolumeAccount>;
 
+DiskSpace make_unknown_space(uint64_t size_bytes) {
+  return {.live_bytes = size_bytes, .unknown_bytes = size_bytes};
+}
+
 // A volume and its disks answer at different times, and extents are deleted in between. So the
 // sizes come from the volume alone, and the disk's `usage` only bounds them.
 DiskSpace compute_replica_space(const VolumeAccount& volume, const DiskRecord& disk,
@@ -26,7 +30,7 @@ DiskSpace compute_replica_space(const VolumeAccount& volume, const DiskRecord& d
     return {.pending_bytes = usage.used_bytes};
   }
   if (record.is_outdated || index >= record.columns.size()) {
-    return {.live_bytes = usage.used_bytes};
+    return make_unknown_space(usage.used_bytes);
   }
   const ColumnMember* member = record.columns[index].find_member(disk.id);
   if (member == nullptr) {
@@ -36,8 +40,10 @@ DiskSpace compute_replica_space(const VolumeAccount& volume, const DiskRecord& d
   const std::optional<VolumeStatus>& status = volume.report->status;
   if (!status ||
       index >= std::min(status->column_extent_counts.size(), status->column_live_bytes.size())) {
-    return {.live_bytes = subtract_saturating(usage.used_bytes,
-                                              member->is_in_write_set() ? garbage_bytes : 0)};
+    const uint64_t occupied_bytes =
+        subtract_saturating(usage.used_bytes, member->is_in_write_set() ? garbage_bytes : 0);
+    return has_current_sizes(record) ? DiskSpace{.live_bytes = occupied_bytes}
+                                     : make_unknown_space(occupied_bytes);
   }
   const uint64_t slot_bytes = uint64_t{disk.extent_blocks} * kBlockBytes;
   const uint64_t allocated_bytes = status->column_extent_counts[index] * slot_bytes;
@@ -71,19 +77,23 @@ DiskSpace sum_replica_spaces(const VolumeAccounts& volumes, const DiskReport& di
     const auto volume = volumes.find(usage.column_id.volume_id);
     if (volume == volumes.end()) {
       total.live_bytes += usage.used_bytes;
+      total.unknown_bytes += usage.used_bytes;
       continue;
     }
     const DiskSpace space = compute_replica_space(volume->second, disk.record, usage);
-    const uint64_t unwritten_bytes = estimate_detached_open_bytes(volume->second, space.live_bytes);
+    const uint64_t unwritten_bytes =
+        estimate_detached_open_bytes(volume->second, space.live_bytes - space.unknown_bytes);
     total.live_bytes += space.live_bytes - unwritten_bytes;
     total.open_bytes += space.open_bytes + unwritten_bytes;
     total.pending_bytes += space.pending_bytes;
+    total.unknown_bytes += space.unknown_bytes;
   }
   DiskSpace space =
       compute_disk_space(*disk.status, disk.status->used_bytes - total.get_occupied_bytes());
   space.live_bytes = total.live_bytes;
   space.open_bytes = total.open_bytes;
   space.pending_bytes = total.pending_bytes;
+  space.unknown_bytes = total.unknown_bytes;
   return space;
 }
 
@@ -119,6 +129,7 @@ void compute_disk_spaces(ClusterHealth& cluster) {
       disk.space = {};
     } else if (disk.status->column_usages.empty()) {  // As from a server of an earlier release.
       disk.space = compute_disk_space(*disk.status, garbage[disk.record.id]);
+      disk.space.unknown_bytes = disk.space.live_bytes;
     } else {
       disk.space = sum_replica_spaces(volumes, disk);
     }

@@ -6,7 +6,7 @@
 
 namespace firn {
 
-// Sets DiskReport::space of every disk. What no volume accounts for counts as live data.
+// Sets DiskReport::space of every disk. What no volume accounts for is unknown.
 void compute_disk_spaces(ClusterHealth& cluster);
 
 }  // namespace firn

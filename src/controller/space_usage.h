@@ -64,6 +64,8 @@ struct DiskSpace {
   bool is_full = false;     // The occupied bytes have reached get_live_bytes_max().
   uint64_t open_bytes = 0;  // Holds no live data, but only further writes of its volume can use it.
   uint64_t pending_bytes = 0;  // Extents and replicas whose deletion has not reached the disk yet.
+  // The part of `live_bytes` that is only assumed to be live, and may be open or garbage.
+  uint64_t unknown_bytes = 0;
 
   // What neither cleaning nor waiting frees.
   uint64_t get_occupied_bytes() const { return live_bytes + open_bytes; }

@@ -113,7 +113,9 @@ void add_disk_metrics(MetricSet& metrics, const DiskReport& disk) {
   metrics.add_gauge("disk_usable_bytes", "Size outside the reserve.", labels,
                     disk.space.usable_bytes);
   metrics.add_gauge("disk_live_bytes", "Data of volumes and snapshots, and their block maps.",
-                    labels, disk.space.live_bytes);
+                    labels, disk.space.live_bytes - disk.space.unknown_bytes);
+  metrics.add_gauge("disk_unknown_bytes", "Extents of volumes that state no current sizes.", labels,
+                    disk.space.unknown_bytes);
   metrics.add_gauge("disk_open_bytes",
                     "The rest of partly filled extents, which cleaning cannot free.", labels,
                     disk.space.open_bytes);

@@ -147,7 +147,8 @@ double compute_percent(uint64_t part_bytes, uint64_t total_bytes) {
 std::string format_headroom(const Json& status) {
   const Json& headroom = status["rebuild_headroom_bytes"];
   return fmt::format(
-      "live data:  {:.1f}% of the usable space; {} writable{}\n",
+      "live data:  {}{:.1f}% of the usable space; {} writable{}\n",
+      status["unknown_bytes"].get<uint64_t>() == 0 ? "" : "up to ",
       status["live_percent"].get<double>(), format_size(status["writable_bytes"].get<uint64_t>()),
       headroom.is_null()
           ? ""
@@ -162,6 +163,7 @@ struct SpaceUsage {
     live_bytes += disk.space.live_bytes;
     open_bytes += disk.space.open_bytes;
     pending_bytes += disk.space.pending_bytes;
+    unknown_bytes += disk.space.unknown_bytes;
     disks.push_back(&disk);
   }
   uint64_t compute_usable_bytes() const {
@@ -180,9 +182,10 @@ struct SpaceUsage {
             {"free_bytes", capacity_bytes - std::min(used_bytes, capacity_bytes)},
             {"fill_percent", get_fill_percent()},
             {"usable_bytes", usable_bytes},
-            {"raw_live_bytes", live_bytes},
+            {"raw_live_bytes", live_bytes - unknown_bytes},
             {"open_bytes", open_bytes},
             {"pending_bytes", pending_bytes},
+            {"unknown_bytes", unknown_bytes},
             {"reclaimable_bytes", used_bytes - live_bytes - open_bytes - pending_bytes},
             {"live_percent", compute_percent(live_bytes, usable_bytes)}};
   }
@@ -193,6 +196,7 @@ struct SpaceUsage {
   uint64_t live_bytes = 0;
   uint64_t open_bytes = 0;
   uint64_t pending_bytes = 0;
+  uint64_t unknown_bytes = 0;  // Part of `live_bytes`.
   std::vector<const DiskReport*> disks;
 };
 
@@ -243,6 +247,7 @@ Json describe_headroom(const ClusterHealth& cluster) {
   return {{"live_percent", compute_percent(total.live_bytes, total.compute_usable_bytes())},
           {"open_bytes", total.open_bytes},
           {"pending_bytes", total.pending_bytes},
+          {"unknown_bytes", total.unknown_bytes},
           {"writable_bytes", cluster.space.writable_bytes},
           {"rebuild_headroom_bytes",
            loss ? Json(static_cast<uint64_t>(std::max<int64_t>(loss->headroom_bytes, 0))) : Json()},

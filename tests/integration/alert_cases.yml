@@ -14,6 +14,7 @@ tests:
       - {series: 'firn_disk_used_bytes{disk="a"}', values: 95x70}
       - {series: 'firn_disk_live_bytes{disk="a"}', values: 60x70}
       - {series: 'firn_disk_open_bytes{disk="a"}', values: 10x70}
+      - {series: 'firn_disk_unknown_bytes{disk="a"}', values: 0x70}
       - {series: 'firn_disk_recent_read_faults{disk="a"}', values: 2x70}
       - {series: 'firn_disk_usable_bytes{disk="a"}', values: 96x70}
       - {series: firn_rebuild_headroom_bytes, values: 5x70}
@@ -36,6 +37,7 @@ tests:
       - {series: 'firn_disk_up{disk="a"}', values: 0x70}
       - {series: 'firn_disk_live_bytes{disk="a"}', values: 52x70}
       - {series: 'firn_disk_open_bytes{disk="a"}', values: 40x70}
+      - {series: 'firn_disk_unknown_bytes{disk="a"}', values: 0x70}
       - {series: 'firn_disk_recent_read_faults{disk="a"}', values: 3x70}
       - {series: 'firn_problems{code="disk_unreachable", severity="degraded"}', values: 1x70}
       - {series: 'firn_disk_usable_bytes{disk="a"}', values: 96x70}

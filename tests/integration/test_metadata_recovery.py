@@ -55,6 +55,22 @@ def test_lost_etcd_is_rebuilt_and_the_guest_continues(start_cluster):
     assert cluster.run_command("metadata", "rebuild", "--yes")["restored_volumes"] == []
 
 
+def test_space_of_a_rebuilt_volume_is_unknown_until_it_is_attached(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    with open_export(cluster.attach_new_volume("volume", "8M")["uri"]) as handle:
+        write_pattern(handle, 1, MIB)
+    cluster.detach_volume("volume")
+    replace_etcd(cluster, cluster.server_names)
+    cluster.run_command("metadata", "rebuild", "--yes")
+    space = cluster.run_command("df")
+    assert (space["raw_live_bytes"], space["unknown_bytes"]) == (0, space["used_bytes"])
+    assert space["used_bytes"] > 0
+    cluster.start()
+    cluster.run_command("volume", "attach", "volume")
+    wait_until(lambda: cluster.run_command("df")["unknown_bytes"] == 0, "the sizes are known")
+    assert 3 * MIB <= cluster.run_command("df")["raw_live_bytes"] < 4 * MIB
+
+
 def test_old_backup_revives_no_stale_writer_or_member(start_cluster, tmp_path):
     cluster = start_cluster(server_count=3, disks_per_server=1)
     backup_path = tmp_path / "backup"

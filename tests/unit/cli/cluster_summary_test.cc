@@ -23,6 +23,7 @@ Json make_status() {
                  {"live_percent", 41.5},
                  {"open_bytes", 100 * kTiB},
                  {"pending_bytes", 100 * kGiB},
+                 {"unknown_bytes", 0},
                  {"writable_bytes", 1200 * kTiB},
                  {"rebuild_headroom_bytes", 1000 * kTiB},
                  {"used_bytes", 4000 * kTiB}});

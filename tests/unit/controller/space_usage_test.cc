@@ -154,6 +154,21 @@ TEST_F(SpaceUsageTest, SeparatesLiveOpenAndPendingBytes) {
   EXPECT_EQ(disk.space.pending_bytes, (1 + 20 + 40) * kSlotBytes);
 }
 
+TEST_F(SpaceUsageTest, ExtentsOfAVolumeWithoutCurrentSizesAreUnknown) {
+  build_cluster(3, 120);
+  DiskReport& disk = cluster_.disks[0];
+  disk.status->column_usages = {{{9, 0}, 600}};
+  disk.status->used_bytes = 600;
+  VolumeReport& volume = cluster_.volumes[0];
+  volume.status.reset();
+  evaluate_health(cluster_);
+  EXPECT_EQ(disk.space.unknown_bytes, 600);
+  EXPECT_EQ(disk.space.get_occupied_bytes(), 600);
+  volume.record.attachment.reset();
+  evaluate_health(cluster_);
+  EXPECT_EQ(disk.space.unknown_bytes, 0);
+}
+
 TEST_F(SpaceUsageTest, ConsidersOnlyLossesThatLeaveThreeDomains) {
   build_cluster(3, 120);
   cluster_.disks[0].status->usable_bytes = 9000;
