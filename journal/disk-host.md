@@ -10,9 +10,11 @@ server must start without etcd, so it opened the disk after 2 s without an answe
 | SCSI or NVMe reservations | Exact, but absent on files, loop devices and most virtual disks |
 | Name the host in the superblock; another host waits for etcd | Chosen. Own disks need no etcd |
 | Only that | Insufficient: `missing` in etcd does not show that a partitioned host has stopped writing |
-| Also replace the name, and wait until the previous host has noticed | Chosen. A server already reads its superblocks every 5 s, and fails the disk after three mismatches 0.5 s apart. The wait is 8 s |
+| Also replace the name, and wait until the previous host has noticed | Chosen at first, and [replaced](#a-claim-instead-of-the-lease-n684). A server already reads its superblocks every 5 s, and fails the disk after three mismatches 0.5 s apart. The wait is 8 s |
 | Skip the wait if the registered address denies having the disk | Rejected. That host may be opening the disk, or have it on a thread that could not register. The denial does not tell |
 | Read the superblock every second, and wait 3 s | Not tried. Five times the reads on every disk, to speed up a rare operation |
+
+## The lease
 
 **Where the name is stored.** A superblock of version 3 would keep commit 77667fd from opening the disk, so a server could not return to it.
 A second envelope in the superblock's sector is replaced atomically with it. That commit ignores it and erases it on opening, which leaves
@@ -32,5 +34,28 @@ superblock that names no other host permits writes for 7 s from its start (`Host
 only reads the clock. Without a lease, a write first reads the superblock. The first readable copy decides: concurrent writes of two hosts can leave
 one name in each copy, and the periodic check accepts either.
 
-**Not covered.** A write that takes over 1 s from the check of its lease to the device (N684); only a reservation could stop it. A previous host that runs an earlier
-release and is `missing` does not stop. [`spec/disk_host.pml`](../spec/README.md#disk-host) models the protocol, and `DiskHostTest` runs its cases in the simulator.
+## A claim instead of the lease (N684)
+
+A write that took over 1 s from the check of its lease to the device could still land after a takeover. No lease stops that, so the wait, the lease and
+`HostGuardedFile` are gone. Another host now needs evidence that no write is in flight.
+
+| Option | Verdict |
+|---|---|
+| The previous host marks the disk as released at a clean stop, after its last write | Chosen. The evidence moves with the device |
+| The operator states that the previous host is off: `firn disk release` | Chosen, for a crash. It writes the same mark, so the server has no second path |
+| The previous host confirms by RPC | Rejected. A denial does not tell whether another process or thread there is opening the disk. It would only spare the command after a hot removal |
+| The same name and address count as the same host | Rejected. A replaced virtual machine has both, and its predecessor may be paused |
+| A flag in the superblock | Rejected. Two hosts can both read "released", and the loser's late write would undo the winner's growth of the disk |
+| Decide that race in etcd | Rejected. A host must reopen its own released disk without etcd |
+| Decide it on the device, with two blocks and Lamport's splitter | Chosen. It needs no timing, and also covers two hosts that format one empty device. Both may lose |
+
+A failed disk is not released, because a write that has timed out may still be in the fabric. During a release, further writes wait forever instead of
+failing, because a failure would make the controller replace the disk. An own disk whose claim cannot be written opens as failed, so that it stays readable.
+
+**Costs.** After a crash, a moved disk or a changed host needs one command. A clean move is 8 s faster. A start reads two more blocks and writes at most two.
+Each write has one more coroutine frame, which was not measured.
+
+**Not covered.** A disk that commit 77667fd has last opened names no host, so only its record in etcd can tell: the same server name and host, or no record, open it.
+That release also ignores a claim. A false statement of the operator is noticed by a running host's check of the superblock, within 7 s.
+
+[`spec/disk_host.pml`](../spec/README.md#disk-host) models the protocol, and `DiskHostTest` runs its cases in the simulator.

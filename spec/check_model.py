@@ -106,8 +106,11 @@ MUTATIONS = [
         Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "only_current_journal_is_written",
               "disk_host.pml")
         for rule in (
-            "takeover_delay", "takeover_flag", "write_lease", "first_copy_rule",
-            "write_latency_bound",
+            "claim_wait",
+            "contender_check",
+            "restart_contender_check",
+            "second_claim_read",
+            "write_drain",
         )
     ),
     create_migration_mutation("handover_pause", "source_has_stopped_answering"),

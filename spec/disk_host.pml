@@ -1,94 +1,62 @@
-/* Two hosts with a path to one device. Each may start, pause or crash at any step, and neither
- * etcd nor the network stops one. Run check_model.py to verify it. */
+/* Hosts with a path to one device. Each may start, stop, pause or crash at any step, and neither
+ * etcd nor the network stops one. A step that writes may be delayed without limit. Run
+ * check_model.py to verify it. */
 
-/* In ticks. The timing assumption: the clocks advance at one rate, and a write reaches the device
- * within WRITE_LATENCY_MAX of the check of its lease. */
-#ifdef WITHOUT_TAKEOVER_DELAY
-#define TAKEOVER_DELAY 0
-#else
-#define TAKEOVER_DELAY 3
-#endif
-#define LEASE_DURATION 2
-#define WRITE_LATENCY_MAX 1
+#define HOST_COUNT 3
+#define RELEASED HOST_COUNT
 
-#define OTHER (1 - host)
-#define OWN_NAME (2 * host)
-#ifdef WITHOUT_TAKEOVER_FLAG
-#define CLAIM OWN_NAME
-#else
-#define CLAIM (OWN_NAME + 1) /* With is_taking_over. */
-#endif
-#define NAMES_HOST(copy) (superblocks[copy] / 2 == host)
-#define HAS_COPY(value) (superblocks[0] == (value) || superblocks[1] == (value))
-#ifdef WITHOUT_FIRST_COPY_RULE
-#define GRANTS_LEASE (NAMES_HOST(0) || NAMES_HOST(1))
-#else
-#define GRANTS_LEASE NAMES_HOST(0)
-#endif
-#ifdef WITHOUT_WRITE_LEASE
-#define HAS_LEASE true
-#else
-#define HAS_LEASE (lease_ticks[host] > 0)
-#endif
-#ifdef WITHOUT_WRITE_LATENCY_BOUND
-#define IS_WRITE_DUE(host) false
-#else
-#define IS_WRITE_DUE(host) (is_writing[host] && write_ticks[host] == 0)
-#endif
-#define DECREMENT(ticks) ticks = (ticks > 0 -> ticks - 1 : 0)
-
-byte superblocks[2]; /* Host 0 has last opened the disk. */
-byte lease_ticks[2], delay_ticks[2], write_ticks[2]; /* Each counts down. */
-bool is_writing[2];
-bool journal_is_current[2]; /* The other host has not written since this one read the journal. */
+byte claim = RELEASED;
+byte contender;
+bool journal_is_current[HOST_COUNT]; /* No other host has written since this one read it. */
 bool only_current_journal_is_written = true;
-
-inline submit_write() {
-  d_step { HAS_LEASE -> is_writing[host] = true; write_ticks[host] = WRITE_LATENCY_MAX }
-}
-
-inline complete_write() {
-  is_writing[host] = false;
-  write_ticks[host] = 0
-}
 
 inline write_journal() {
   only_current_journal_is_written = journal_is_current[host];
   assert(only_current_journal_is_written);
-  journal_is_current[OTHER] = false
+  journal_is_current[(host + 1) % HOST_COUNT] = false;
+  journal_is_current[(host + 2) % HOST_COUNT] = false
 }
 
-active [2] proctype server() {
+/* The lock of a device on its host outlasts the writes of a crashed process. */
+#define MAY_CRASH if :: skip :: goto start fi
+
+active [HOST_COUNT] proctype server() {
   byte host = _pid;
 start:
-  atomic { lease_ticks[host] = 0; delay_ticks[host] = 0 };
   if
-  :: superblocks[0] == OWN_NAME
-  :: else ->
-    superblocks[0] = CLAIM;
-    if :: superblocks[1] = CLAIM :: goto start fi;
-    delay_ticks[host] = TAKEOVER_DELAY;
-    if :: delay_ticks[host] == 0 :: goto start fi;
-    if :: HAS_COPY(CLAIM) :: else -> goto start fi
+#ifdef WITHOUT_CLAIM_WAIT
+  :: claim != host && claim != RELEASED -> contender = host; claim = host
+#endif
+  :: claim == host ->
+#ifndef WITHOUT_RESTART_CONTENDER_CHECK
+    if :: contender == host :: else -> goto start fi
+#else
+    skip
+#endif
+  :: claim == RELEASED ->
+    contender = host;
+    MAY_CRASH;
+#ifndef WITHOUT_SECOND_CLAIM_READ
+    if :: claim == RELEASED :: else -> goto start fi;
+#endif
+    claim = host;
+    MAY_CRASH;
+#ifndef WITHOUT_CONTENDER_CHECK
+    if :: contender == host :: else -> goto start fi
+#endif
+  :: else -> goto start
   fi;
-  if :: d_step { GRANTS_LEASE -> lease_ticks[host] = LEASE_DURATION } :: skip fi;
   journal_is_current[host] = true;
-  /* The opening stores the superblock. The model permits that at any time, in any order. */
   do
-  :: d_step { GRANTS_LEASE -> lease_ticks[host] = LEASE_DURATION }
-  :: submit_write(); d_step { superblocks[0] = OWN_NAME; complete_write() }
-  :: submit_write(); d_step { superblocks[1] = OWN_NAME; complete_write() }
-  :: submit_write(); d_step { write_journal(); complete_write() }
+  :: d_step { write_journal() }
   :: goto start
-  od
-}
-
-active proctype clock() {
-  do
-  :: d_step {
-      !IS_WRITE_DUE(0) && !IS_WRITE_DUE(1) ->
-      DECREMENT(lease_ticks[0]); DECREMENT(delay_ticks[0]); DECREMENT(write_ticks[0]);
-      DECREMENT(lease_ticks[1]); DECREMENT(delay_ticks[1]); DECREMENT(write_ticks[1])
-    }
+  :: /* A clean stop. */
+    contender = host;
+    MAY_CRASH;
+    claim = RELEASED;
+#ifdef WITHOUT_WRITE_DRAIN
+    d_step { write_journal() };
+#endif
+    goto start
   od
 }

@@ -20,3 +20,5 @@ with 1.2 to 1.3 MB of garbage at each, and were renewed before the sweep could g
 renewed their generations every 1.6 s. The checker is right, because an idle volume must come to rest. A renewal now passes `SweepState` to the next generation: the
 progress of the running sweep, and the excess that the last one left. The product gains too, because a widening is a renewal, and repeated the fruitless passes.
 No random draw changes before the first renewal with a sweep, and the seed passes. `RenewedSweepTest` fails without the fix.
+
+That test's generation has 40 extents. With 20 the sweep still never ends, presumably because a single pass does not fit; a real generation has 2^31.

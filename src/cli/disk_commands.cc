@@ -12,6 +12,7 @@
 #include "operations/disk_changes.h"
 #include "operations/disk_selection.h"
 #include "operations/reports.h"
+#include "storage/disk_claim.h"
 
 namespace firn {
 namespace {
@@ -22,6 +23,7 @@ struct DiskArguments {
   std::string disk;
   std::vector<std::string> disks;
   std::vector<std::string> server_names;
+  std::vector<std::string> paths;
   std::string server_name;
   std::string path;
   std::string name;
@@ -88,6 +90,26 @@ CommandTask run_declare_lost(ClusterClient& client, const DiskArguments& argumen
   co_return CommandOutput{
       {{"id", id_text}, {"name", (*disk)->name}, {"state", "lost"}},
       fmt::format("Disk {} is lost. `firn status` shows the repair.\n", (*disk)->name)};
+}
+
+CommandTask run_release(ClusterClient& client, const DiskArguments& arguments) {
+  const std::string path_list = format_name_list(arguments.paths, kListedNameCountMax);
+  FIRN_CO_RETURN_IF_ERROR(confirm_action(
+      fmt::format("This states that no other host can write to {}: the previous one is off or "
+                  "disconnected from the device. A host that is only paused or unreachable can "
+                  "still damage the disk.",
+                  path_list),
+      arguments.assume_yes));
+  for (const std::string& path : arguments.paths) {
+    const Result<void> released =
+        co_await storage::release_disk_by_force(*client.runtime, path, client.config.cluster_id);
+    if (!released) {
+      co_return make_error(released.error().code, "cannot release {}: {}", path,
+                           released.error().message);
+    }
+  }
+  co_return CommandOutput{{{"released_paths", arguments.paths}},
+                          fmt::format("Released {}. Any server may open it now.\n", path_list)};
 }
 
 Task<Result<DiskRecord>> add_requested_disk(ClusterClient& client, std::string server_name,
@@ -275,6 +297,12 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
   add.add_option("PATH", arguments->path, "An empty device or file on that server")->required();
   add_new_disk_options(add, *arguments);
   set_cluster_action(add, context, arguments, run_add);
+
+  CLI::App& release =
+      *disk.add_subcommand("release", "Let this host open disks that another has not closed");
+  release.add_option("PATH", arguments->paths, "Devices or files on this host")->required();
+  add_yes_flag(release, arguments->assume_yes);
+  set_cluster_action(release, context, arguments, run_release);
 
   CLI::App& drain = *disk.add_subcommand("drain", "Move all replicas off disks");
   add_selection_options(drain, *arguments);

@@ -40,6 +40,10 @@ class ServerShard : public Shard {
   ServerShard(const ShardContext& context, StorageServerOptions options)
       : server_(context.runtime, context.metadata, std::move(options)) {}
   Task<Result<void>> start() override { return server_.start(); }
+  Task<Result<void>> stop() override {
+    co_await server_.stop();
+    co_return Result<void>();
+  }
   std::vector<DiskId> get_disk_ids() const override { return server_.get_disk_ids(); }
 
  private:

@@ -4,9 +4,8 @@
 
 #include <algorithm>
 
-#include "base/text.h"
 #include "runtime/concurrency.h"
-#include "storage/host_guarded_file.h"
+#include "storage/disk_claim.h"
 
 namespace firn::storage {
 namespace {
@@ -20,7 +19,7 @@ struct Candidate {
   const StorageDiskOptions* options = nullptr;
   std::unique_ptr<MonitoredFile> file;
   const MonitoredFile* monitored_file = nullptr;  // Null until the file is open.
-  HostGuardedFile* guarded_file = nullptr;        // The base of `file`.
+  ClaimedFile* claimed_file = nullptr;            // The base of `file`.
   Superblock superblock;  // `format_complete` is false for a disk that is to be formatted.
   std::unique_ptr<Disk> disk;
   Result<void> status;
@@ -45,10 +44,9 @@ Task<Result<void>> inspect_candidate(Runtime& runtime, const StorageServerOption
     candidate.obstacle = OpenObstacle::InUse;
   }
   FIRN_CO_RETURN_IF_ERROR(file);
-  auto guarded_file =
-      std::make_unique<HostGuardedFile>(runtime, std::move(*file), get_own_host(options));
-  candidate.guarded_file = guarded_file.get();
-  candidate.file = std::make_unique<MonitoredFile>(runtime, std::move(guarded_file));
+  auto claimed_file = std::make_unique<ClaimedFile>(std::move(*file));
+  candidate.claimed_file = claimed_file.get();
+  candidate.file = std::make_unique<MonitoredFile>(runtime, std::move(claimed_file));
   candidate.monitored_file = candidate.file.get();
   const auto superblock = co_await inspect_disk(*candidate.file, options.credentials.cluster_id);
   FIRN_CO_RETURN_IF_ERROR(superblock);
@@ -72,6 +70,45 @@ Result<void> lock_candidate(const StorageServerOptions& options, Candidate& cand
   return {};
 }
 
+// Marks `candidate` for another attempt if `result` is ErrorCode::Unavailable.
+Result<void> record_obstacle(Candidate& candidate, Result<void> result) {
+  if (has_error_code(result, ErrorCode::Unavailable)) {
+    candidate.obstacle = OpenObstacle::OtherHost;
+  }
+  return result;
+}
+
+Task<Result<void>> check_formatted_candidate(const StorageServerOptions& options,
+                                             const DiskIdCheck& check_id, Candidate& candidate) {
+  const Superblock& superblock = candidate.superblock;
+  const DiskHost own_host = get_own_host(options);
+  const LastHost last_host = !superblock.host              ? LastHost::Unknown
+                             : superblock.host == own_host ? LastHost::Own
+                                                           : LastHost::Other;
+  const Result<void> checked = co_await check_id(*candidate.options, superblock.disk_id, last_host);
+  // Of two obstacles, the one that may need the operator is reported.
+  if (last_host == LastHost::Other && has_error_code(checked, ErrorCode::Unavailable)) {
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await check_claimable(*candidate.file, superblock, own_host, candidate.options->path));
+  }
+  FIRN_CO_RETURN_IF_ERROR(checked);
+  co_return lock_candidate(options, candidate);
+}
+
+Task<Result<void>> claim_candidate(const StorageServerOptions& options, Candidate& candidate) {
+  const DiskHost own_host = get_own_host(options);
+  const Result<void> claimed =
+      co_await claim_disk(*candidate.file, candidate.superblock, own_host, candidate.options->path);
+  // A device that refuses writes is opened as a failed disk, whose data can still be read.
+  if (candidate.superblock.format_complete &&
+      candidate.superblock.host.value_or(own_host) == own_host &&
+      (has_error_code(claimed, ErrorCode::Io) || has_error_code(claimed, ErrorCode::NoSpace))) {
+    candidate.claimed_file->refuse_writes({ErrorCode::Io, claimed.error().message});
+    co_return Result<void>();
+  }
+  co_return record_obstacle(candidate, claimed);
+}
+
 // Two paths to one empty device get different ids, so only the first may format it.
 Task<Result<void>> format_candidate(Runtime& runtime, const StorageServerOptions& options,
                                     Candidate& candidate) {
@@ -82,6 +119,7 @@ Task<Result<void>> format_candidate(Runtime& runtime, const StorageServerOptions
     format_lock = options.lock_disk_id(kFormatLockId);
   }
   FIRN_CO_RETURN_IF_ERROR(format_lock);
+  FIRN_CO_RETURN_IF_ERROR(co_await claim_candidate(options, candidate));
   const auto found = co_await inspect_disk(*candidate.file, options.credentials.cluster_id);
   FIRN_CO_RETURN_IF_ERROR(found);
   if (*found) {
@@ -95,21 +133,6 @@ Task<Result<void>> format_candidate(Runtime& runtime, const StorageServerOptions
   spdlog::info("formatted {} as disk {}", candidate.options->path,
                format_id(candidate.superblock.disk_id));
   co_return Result<void>();
-}
-
-// The previous host may still have the device open, and be unreachable. It fails the disk when it
-// reads the changed superblock. Until then, its journal must be neither read nor written.
-Task<Result<void>> take_over_candidate(Clock& clock, const StorageServerOptions& options,
-                                       Candidate& candidate) {
-  DiskFile& file = *candidate.file;
-  spdlog::info("{} was last opened by server {} on another host; opening it in {:g} s",
-               candidate.options->path, quote_text(candidate.superblock.host->server_name),
-               to_seconds(kTakeoverDelay));
-  candidate.superblock.host = get_own_host(options);
-  candidate.superblock.host->is_taking_over = true;
-  FIRN_CO_RETURN_IF_ERROR(co_await store_superblock(file, candidate.superblock));
-  co_await clock.sleep_for(kTakeoverDelay);
-  co_return co_await verify_superblock(file, candidate.superblock);
 }
 
 // The current journal stays intact until both copies of the superblock name the new one.
@@ -142,14 +165,11 @@ Task<Result<void>> open_candidate(Runtime& runtime, const StorageServerOptions& 
   if (!candidate.superblock.format_complete) {
     FIRN_CO_RETURN_IF_ERROR(co_await format_candidate(runtime, options, candidate));
   } else {
-    // Another host may have taken the disk over while this one waited for etcd or its other disks.
+    FIRN_CO_RETURN_IF_ERROR(co_await claim_candidate(options, candidate));
+    // Another host may have used the disk while this one waited for etcd or its other disks.
     FIRN_CO_RETURN_IF_ERROR(co_await verify_superblock(*candidate.file, candidate.superblock));
   }
-  if (candidate.superblock.host && candidate.superblock.host != get_own_host(options)) {
-    FIRN_CO_RETURN_IF_ERROR(co_await take_over_candidate(runtime, options, candidate));
-  }
   candidate.superblock.host = get_own_host(options);  // Disk::open() stores it.
-  candidate.guarded_file->require_lease();
   FIRN_CO_RETURN_IF_ERROR(co_await grow_candidate(candidate));
   auto disk = std::make_unique<Disk>(runtime, std::move(candidate.file), candidate.superblock,
                                      buffers, options);
@@ -253,20 +273,14 @@ Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
   co_await run_step(runtime, candidates, step);
   const bool has_run_before = co_await find_formatted_disk(runtime, options, candidates);
   FIRN_CO_RETURN_IF_ERROR(check_configuration_errors(candidates, has_run_before));
-  const auto claim_candidate = [&](Candidate& candidate) -> Task<Result<void>> {
+  const auto check_candidate = [&](Candidate& candidate) -> Task<Result<void>> {
     if (!candidate.superblock.format_complete) {
       co_return co_await check_format();
     }
-    const bool is_own = candidate.superblock.host == get_own_host(options);
-    const Result<void> checked =
-        co_await check_id(*candidate.options, candidate.superblock.disk_id, is_own);
-    if (has_error_code(checked, ErrorCode::Unavailable)) {
-      candidate.obstacle = OpenObstacle::OtherHost;
-    }
-    FIRN_CO_RETURN_IF_ERROR(checked);
-    co_return lock_candidate(options, candidate);
+    const Result<void> checked = co_await check_formatted_candidate(options, check_id, candidate);
+    co_return record_obstacle(candidate, checked);
   };
-  step = claim_candidate;
+  step = check_candidate;
   co_await run_step(runtime, candidates, step);
   FIRN_CO_RETURN_IF_ERROR(check_configuration_errors(candidates, has_run_before));
   step = [&](Candidate& candidate) { return open_candidate(runtime, options, buffers, candidate); };
@@ -274,9 +288,10 @@ Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
   std::vector<OpenedDisk> disks(candidates.size());
   for (size_t index = 0; index < candidates.size(); ++index) {
     Candidate& candidate = candidates[index];
-    disks[index] = candidate.status
-                       ? OpenedDisk{std::move(candidate.disk)}
-                       : OpenedDisk{forward_error(candidate.status), candidate.obstacle};
+    disks[index] =
+        candidate.status
+            ? OpenedDisk{.disk = std::move(candidate.disk), .claimed_file = candidate.claimed_file}
+            : OpenedDisk{forward_error(candidate.status), candidate.obstacle};
   }
   co_return disks;
 }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "storage/claimed_file.h"
 #include "storage/disk.h"
 #include "storage/storage_options.h"
 
@@ -20,24 +21,23 @@ enum class OpenObstacle : uint8_t {
 struct OpenedDisk {
   Result<std::unique_ptr<Disk>> disk;
   OpenObstacle obstacle = OpenObstacle::None;
+  ClaimedFile* claimed_file = nullptr;  // Owned by `disk`.
 };
 
-// Fails if a formatted disk must not be opened, with ErrorCode::Unavailable if that may change.
-// `is_own` tells whether the superblock names this server and host.
-using DiskIdCheck =
-    std::function<Task<Result<void>>(const StorageDiskOptions& disk, DiskId disk_id, bool is_own)>;
+// The host that the superblock of a disk names.
+enum class LastHost : uint8_t { Own, Other, Unknown };
 
-// A server that has a disk open stops writing within this time after another one has replaced the
-// host in its superblock. See HostGuardedFile and Disk::run_device_checks().
-inline constexpr Duration kTakeoverDelay = 8s;
+// Fails if a formatted disk must not be opened, with ErrorCode::Unavailable if that may change.
+using DiskIdCheck = std::function<Task<Result<void>>(const StorageDiskOptions& disk, DiskId disk_id,
+                                                     LastHost last_host)>;
 
 // Fails if no empty disk may be formatted.
 using FormatCheck = std::function<Task<Result<void>>()>;
 
 // Returns one element per configured disk. StorageServer::start documents which errors are fatal.
 // Formats nothing if inspecting any disk finds a fatal error. Writes to a disk only after
-// `check_id` has accepted it and its id is locked, because a device can have several paths. A disk
-// whose superblock names another host is opened kTakeoverDelay after that name was replaced.
+// `check_id` has accepted it, its id is locked and this host has claimed it, because a device can
+// have several paths.
 Task<Result<std::vector<OpenedDisk>>> open_disks(Runtime& runtime,
                                                  const StorageServerOptions& options,
                                                  AlignedBufferPool& buffers, DiskIdCheck check_id,

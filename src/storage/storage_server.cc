@@ -17,6 +17,7 @@ namespace {
 
 using storage::Disk;
 using storage::DiskService;
+using storage::LastHost;
 using storage::OpenObstacle;
 
 constexpr Duration kOpenRetryInterval = 1s;
@@ -44,6 +45,10 @@ Result<void> validate_options(const StorageServerOptions& options) {
     }
   }
   return {};
+}
+
+std::string_view get_host_part(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
 }
 
 template <typename Request>
@@ -186,13 +191,34 @@ struct StorageServer::State {
         (*known)->name, (*known)->address);
   }
 
+  const std::string& get_own_address() const {
+    return options.advertised_address.empty() ? options.listen_address : options.advertised_address;
+  }
+
+  // A release up to commit 77667fd records the host of a disk only in etcd, and releases no disk.
+  Task<Result<void>> check_registered_here(const StorageDiskOptions& disk, DiskId disk_id) {
+    const auto known = co_await run_with_timeout(
+        runtime, kRunningCheckTimeout, find_record<DiskRecord>(metadata, format_id(disk_id)));
+    if (!known) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "it does not name this host, so it stays closed until etcd answers: {}",
+                           known.error().message);
+    }
+    if (!*known || (*known)->address.empty() ||
+        ((*known)->server_name == options.server_name &&
+         get_host_part((*known)->address) == get_host_part(get_own_address()))) {
+      co_return Result<void>();
+    }
+    co_return make_error(ErrorCode::Unavailable,
+                         "an earlier release has last opened it, as {} at {}; run `firn disk "
+                         "release {}` here once that server is stopped",
+                         (*known)->name, (*known)->address, disk.path);
+  }
+
   // Fails with ErrorCode::Unavailable until the disk could be registered at this address.
-  Task<Result<void>> check_released(DiskId disk_id) {
-    const DiskRecord record{.id = disk_id,
-                            .name = options.server_name,
-                            .address = options.advertised_address.empty()
-                                           ? options.listen_address
-                                           : options.advertised_address};
+  Task<Result<void>> check_address_vacant(DiskId disk_id) {
+    const DiskRecord record{
+        .id = disk_id, .name = options.server_name, .address = get_own_address()};
     storage::DiskRegistration& registration =
         foreign_disks.try_emplace(disk_id, runtime, metadata, rpc_client, record, 0).first->second;
     const auto vacant_address = co_await run_with_timeout(runtime, kRunningCheckTimeout,
@@ -207,20 +233,24 @@ struct StorageServer::State {
   }
 
   // A server must open its own disks also while the metadata store is unavailable.
-  Task<Result<void>> check_configured_disk(const StorageDiskOptions& /*disk*/, DiskId disk_id,
-                                           bool is_own) {
+  Task<Result<void>> check_configured_disk(const StorageDiskOptions& disk, DiskId disk_id,
+                                           LastHost last_host) {
     const Result<void> result =
         co_await run_with_timeout(runtime, kRunningCheckTimeout, check_not_running(disk_id));
     if (!result && result.error().code != ErrorCode::Timeout) {
       co_return result;
     }
-    if (is_own) {
+    if (last_host == LastHost::Own) {
       co_return Result<void>();
     }
-    co_return co_await check_released(disk_id);
+    if (last_host == LastHost::Unknown) {
+      FIRN_CO_RETURN_IF_ERROR(co_await check_registered_here(disk, disk_id));
+    }
+    co_return co_await check_address_vacant(disk_id);
   }
 
-  Task<Result<void>> check_added_disk(const StorageDiskOptions& disk, DiskId disk_id, bool is_own) {
+  Task<Result<void>> check_added_disk(const StorageDiskOptions& disk, DiskId disk_id,
+                                      LastHost last_host) {
     const auto known = co_await find_record<DiskRecord>(metadata, format_id(disk_id));
     FIRN_CO_RETURN_IF_ERROR(known);
     if (services.contains(disk_id) || (*known && (*known)->state != DiskState::Missing)) {
@@ -230,7 +260,7 @@ struct StorageServer::State {
           "to a disk in use, write zeros to its first and last MiB to add it as an empty disk",
           disk.path, format_id(disk_id));
     }
-    co_return co_await check_configured_disk(disk, disk_id, is_own);
+    co_return co_await check_configured_disk(disk, disk_id, last_host);
   }
 
   Task<Result<AddDiskRequest::Reply>> open_added_disk(AddDiskRequest request) {
@@ -260,11 +290,12 @@ struct StorageServer::State {
                            options.server_name, request.name);
     }
     FIRN_CO_RETURN_IF_ERROR(options.record_added_disk(added));
-    add_disk(request.name, std::move(*opened->disk));
+    add_disk(request.name, std::move(*opened));
     co_return reply;
   }
 
-  void add_disk(const std::string& name, std::unique_ptr<Disk> disk) {
+  void add_disk(const std::string& name, storage::OpenedDisk opened) {
+    std::unique_ptr<Disk>& disk = *opened.disk;
     const DiskRecord record{.id = disk->get_id(),
                             .name = fmt::format("{}/{}", options.server_name, name),
                             .server_name = options.server_name,
@@ -273,6 +304,7 @@ struct StorageServer::State {
                             .capacity_bytes = disk->get_superblock().get_capacity_bytes(),
                             .extent_blocks = disk->get_superblock().extent_blocks};
     ids_by_name[name] = record.id;
+    claimed_files[record.id] = opened.claimed_file;
     services.emplace(record.id,
                      std::make_unique<DiskService>(runtime, std::move(disk), peers, options));
     tasks.spawn(serve_until_displaced(record));
@@ -336,18 +368,34 @@ struct StorageServer::State {
       result = std::unexpected(std::move(displaced));
     }
     service.fail_disk(result.error());
-    displaced_services.push_back(std::move(services.extract(record.id).mapped()));
+    removed_services.push_back(std::move(services.extract(record.id).mapped()));
   }
 
   // Fails if the disk is another image of one that this thread serves.
-  Result<void> add_configured_disk(size_t index, std::unique_ptr<Disk> disk) {
-    if (services.contains(disk->get_id())) {
+  Result<void> add_configured_disk(size_t index, storage::OpenedDisk opened) {
+    FIRN_RETURN_IF_ERROR(opened.disk);
+    const DiskId disk_id = (*opened.disk)->get_id();
+    if (services.contains(disk_id)) {
       return make_error(ErrorCode::Conflict, "{} holds disk {}, which is already open",
-                        options.disks[index].path, format_id(disk->get_id()));
+                        options.disks[index].path, format_id(disk_id));
     }
-    disk_ids[index] = disk->get_id();
-    add_disk(options.disks[index].name, std::move(disk));
+    disk_ids[index] = disk_id;
+    add_disk(options.disks[index].name, std::move(opened));
     return {};
+  }
+
+  // A write that a device has failed may still be in flight, so a failed disk is not released.
+  Task<> release_disk(const Disk& disk) {
+    Result<void> result = disk.get_health() ? disk.check_progress() : disk.get_health();
+    if (result) {
+      result = co_await run_with_timeout(
+          runtime, storage::kStallTimeout,
+          claimed_files.at(disk.get_id())->release(disk.get_superblock()));
+    }
+    if (!result) {
+      spdlog::warn("disk {} is not released, so another host needs `firn disk release`: {}",
+                   format_id(disk.get_id()), result.error().message);
+    }
   }
 
   Task<Result<storage::OpenedDisk>> open_disk(StorageDiskOptions disk,
@@ -362,16 +410,20 @@ struct StorageServer::State {
     co_return std::move(disks->front());
   }
 
-  Task<> open_skipped_disk(size_t index) {
+  Task<> open_skipped_disk(size_t index, std::string logged_message) {
     Result<storage::OpenedDisk> opened;
     do {
       co_await runtime.sleep_for(kOpenRetryInterval);
       opened = co_await open_disk(options.disks[index],
                                   std::bind_front(&State::check_configured_disk, this));
+      if (opened && opened->obstacle == OpenObstacle::OtherHost &&
+          opened->disk.error().message != logged_message) {
+        logged_message = opened->disk.error().message;
+        spdlog::error("{}; retrying in the background", logged_message);
+      }
     } while (opened && opened->obstacle != OpenObstacle::None);
-    Result<std::unique_ptr<Disk>> disk = opened ? std::move(opened->disk) : forward_error(opened);
     const Result<void> added =
-        disk ? add_configured_disk(index, std::move(*disk)) : forward_error(disk);
+        opened ? add_configured_disk(index, std::move(*opened)) : forward_error(opened);
     if (added) {
       spdlog::info("opened disk '{}'", options.disks[index].name);
     } else {
@@ -390,9 +442,10 @@ struct StorageServer::State {
   RpcClient rpc_client;
   DiskClient disk_client;
   storage::PeerClient peers;
-  std::map<DiskId, storage::DiskRegistration> foreign_disks;  // Of check_released().
+  std::map<DiskId, storage::DiskRegistration> foreign_disks;  // Of check_address_vacant().
   std::map<DiskId, std::unique_ptr<DiskService>> services;
-  std::vector<std::unique_ptr<DiskService>> displaced_services;  // Requests may be running.
+  std::map<DiskId, storage::ClaimedFile*> claimed_files;       // Of `services`.
+  std::vector<std::unique_ptr<DiskService>> removed_services;  // Requests may be running.
   storage::RelayService relay;
   RpcServer rpc_server;
   TaskScope tasks;
@@ -427,17 +480,30 @@ Task<Result<void>> StorageServer::start() {
   state.address = *address;
   state.disk_ids.resize(disks->size());
   for (size_t index = 0; index < disks->size(); ++index) {
-    auto& [disk, obstacle] = (*disks)[index];
+    storage::OpenedDisk& opened = (*disks)[index];
+    const auto& disk = opened.disk;
     if (disk) {
-      FIRN_CO_RETURN_IF_ERROR(state.add_configured_disk(index, std::move(*disk)));
-    } else if (obstacle == OpenObstacle::None) {
+      FIRN_CO_RETURN_IF_ERROR(state.add_configured_disk(index, std::move(opened)));
+    } else if (opened.obstacle == OpenObstacle::None) {
       spdlog::error("{}; continuing without this disk", disk.error().message);
     } else {
       spdlog::error("{}; retrying in the background", disk.error().message);
-      state.open_tasks.spawn(state.open_skipped_disk(index));
+      state.open_tasks.spawn(state.open_skipped_disk(index, disk.error().message));
     }
   }
   co_return Result<void>();
+}
+
+Task<> StorageServer::stop() {
+  State& state = *state_;
+  state.open_tasks.cancel();
+  state.tasks.cancel();
+  TaskScope releases;
+  for (auto& [disk_id, service] : std::exchange(state.services, {})) {
+    releases.spawn(state.release_disk(service->get_disk()));
+    state.removed_services.push_back(std::move(service));
+  }
+  co_await releases.join();
 }
 
 const std::string& StorageServer::get_address() const {

@@ -31,6 +31,9 @@ class StorageServer {
   // too small if `extent_blocks` is below that of every registered disk.
   Task<Result<void>> start();
 
+  // Stops serving the disks, and releases each healthy one, so that another host may open it.
+  Task<> stop();
+
   // The advertised address. Valid after start().
   const std::string& get_address() const;
   // In the order of StorageServerOptions::disks; 0 for a skipped disk. Valid after start().

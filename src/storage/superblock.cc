@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "storage/block_io.h"
+#include "storage/disk_claim.h"
 
 namespace firn::storage {
 namespace {
@@ -79,6 +80,15 @@ bool is_zero(const Buffer& bytes) {
 Task<Result<void>> check_range_is_empty(DiskFile& file, uint64_t offset, uint64_t size) {
   const Buffer bytes = Buffer::allocate_aligned(size);
   FIRN_CO_RETURN_IF_ERROR(co_await file.read(offset, bytes));
+  // A host claims a device before it formats it.
+  for (const uint64_t claim_offset : {kClaimOffset, kContenderOffset}) {
+    if (offset <= claim_offset && claim_offset < offset + size) {
+      const Buffer block = bytes.slice(claim_offset - offset, kBlockBytes);
+      if (decode_envelope<DiskClaim>(block.get_span())) {
+        std::memset(block.data(), 0, block.size());
+      }
+    }
+  }
   if (!is_zero(bytes)) {
     co_return make_error(ErrorCode::AlreadyExists,
                          "the device holds other data and was not formatted; check the path, or "

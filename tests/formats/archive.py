@@ -16,6 +16,7 @@ from formats.etcd_keys import read_keys, replace_keys
 from support.dev_cluster import DevCluster
 
 _PAGE_BYTES = 4096
+HOST_OFFSET = 256  # In the superblock.
 
 
 def write_archive(path: Path, description: dict[str, Any], files: dict[str, bytes]) -> None:
@@ -65,6 +66,10 @@ class Archive:
         kill_daemons(cluster)
         for name in cluster.disk_names:
             write_sparse_file(cluster.get_disk_path(name), self.files[f"disks/{name}"])
+        # A disk that names its host was not closed, and that host may be another one.
+        for name in cluster.disk_names:
+            if self.files[f"disks/{name}"][HOST_OFFSET:].startswith(b"FHST"):
+                cluster.run_command("disk", "release", cluster.get_disk_path(name), "--yes")
         # These name the disks that the fixture has replaced.
         for path in cluster.directory.glob("server*/etcd-*@disks"):
             path.unlink()

@@ -115,6 +115,32 @@ def test_two_paths_on_different_threads_are_not_both_opened(start_cluster, stack
     assert log_path.read_text().count("] formatted") == (0 if is_formatted else 1)
 
 
+def test_moved_disk_opens_after_a_clean_stop_or_a_release(start_cluster, stack):
+    cluster = start_small_cluster(start_cluster)
+    cluster.run_command("volume", "create", "data", "--size", DATA_BYTES)
+    write_volume(cluster, 1)
+    path = cluster.get_disk_path("server0/disk0")
+    assert "in use" in cluster.run_refused_command("disk", "release", path, "--yes")
+    cluster.inject_fault("kill", "server0")
+    process, log_path = start_server(stack, cluster, "second", "--disk", f"disk0={path}")
+    assert wait_for_start(process, log_path)
+    assert f"firn disk release {path}" in log_path.read_text()
+    assert "--yes" in cluster.run_refused_command("disk", "release", path)
+    cluster.run_command("disk", "release", path, "--yes")
+    wait_until(lambda: "opened disk" in log_path.read_text(), "the released disk is opened")
+
+    process.terminate()
+    assert process.wait() == 0
+    process, log_path = start_server(stack, cluster, "third", "--disk", f"disk0={path}")
+    assert wait_for_start(process, log_path)
+    assert "firn disk release" not in log_path.read_text()
+    wait_until(lambda: any(disk["name"] == "third/disk0" and disk["state"] == "up"
+                           for disk in cluster.run_command("disk", "list")), "the disk is up")
+    cluster.wait_for_redundancy()
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        verify_pattern(handle, 1, DATA_BYTES)
+
+
 def test_server_starts_with_only_an_added_disk(start_cluster, stack):
     cluster = start_small_cluster(start_cluster)
     cluster.run_command("disk", "add", "server0", cluster.get_disk_path("server0/added"),

@@ -1,6 +1,7 @@
 // Disks that move to other servers or hang, and rack labels that change.
 #include <algorithm>
 
+#include "simulation/cluster/disk_release.h"
 #include "simulation/random/fault_injector.h"
 
 namespace firn::sim {
@@ -47,6 +48,8 @@ Task<> FaultInjector::exchange_disks() {
   const size_t first_index = world_.draw_integer(0, first.disks.size() - 1);
   const size_t second_index = world_.draw_integer(0, second.disks.size() - 1);
   cluster_.exchange_disks(first, first_index, second, second_index);
+  release_disk(*first.disks[first_index]);
+  release_disk(*second.disks[second_index]);
   co_return;
 }
 

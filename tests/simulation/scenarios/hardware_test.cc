@@ -4,8 +4,8 @@
 #include <algorithm>
 
 #include "controller/stop_check.h"
+#include "simulation/cluster/disk_release.h"
 #include "simulation/scenarios/scenario.h"
-#include "storage/disk_opener.h"
 #include "storage/superblock.h"
 
 namespace firn::sim {
@@ -186,9 +186,11 @@ TEST(HardwareTest, SeparatesMembersAfterDisksMovedToOneServer) {
     Cluster::kill_node(*node);
   }
   scenario.cluster.exchange_disks(first, 0, second, 0);
+  release_disk(*first.disks[0]);
+  release_disk(*second.disks[0]);
   scenario.cluster.start_node(first);
   scenario.cluster.start_node(second);
-  scenario.world.run_for(5s + storage::kTakeoverDelay);
+  scenario.world.run_for(5s);
   ASSERT_GT(scenario.count_columns_that_share(&DiskRecord::server_name), 0);
   EXPECT_THAT(scenario.list_problem_codes(), Contains("column_shares_domain"));
   EXPECT_FALSE(scenario.is_ok_to_stop("server2"));

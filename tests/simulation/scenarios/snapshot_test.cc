@@ -419,7 +419,7 @@ class RenewedSweepTest : public PaddedSweepTest {
 
   static ClusterOptions get_short_generation_options() {
     ClusterOptions options = get_padded_options();
-    options.volume.renewal_stamp_counter = options.volume.first_stamp_counter + 20;
+    options.volume.renewal_stamp_counter = options.volume.first_stamp_counter + 40;
     return options;
   }
 };

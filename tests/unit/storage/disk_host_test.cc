@@ -1,6 +1,6 @@
 // A disk whose superblock names another host, or none.
 #include "storage/block_io.h"
-#include "storage/disk_opener.h"
+#include "storage/disk_claim.h"
 #include "unit/storage/storage_fixture.h"
 
 namespace firn::storage {
@@ -9,7 +9,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr TestRecord kRecord{.extent_counter = 1};
-// Exceeds the wait for an absent controller, kTakeoverDelay and the retry intervals.
+// Exceeds the wait for an absent controller, and the retry intervals.
 constexpr Duration kMoveTimeout = 25s;
 
 struct DiskHostTest : testing::Test, TestCluster {
@@ -36,21 +36,51 @@ struct DiskHostTest : testing::Test, TestCluster {
     world.get_metadata_service().set_available(is_available);
   }
 
-  // Has the effect of a write to a device that both servers share.
-  void copy_superblocks(size_t source_index, size_t target_index) {
-    for (const uint64_t offset : kSuperblockOffsets) {
-      servers[target_index].disk.write_bytes(
-          offset, servers[source_index].disk.read_bytes(offset, kBlockBytes).get_span());
-    }
+  // These two have the effect of the writes to a device that both servers share.
+  void copy_disk(size_t source_index, size_t target_index) {
+    servers[target_index].disk.restore_snapshot(servers[source_index].disk.take_snapshot());
+  }
+  void copy_block(size_t source_index, size_t target_index, uint64_t offset) {
+    servers[target_index].disk.write_bytes(
+        offset, servers[source_index].disk.read_bytes(offset, kBlockBytes).get_span());
   }
 
-  void wait_for_takeover(size_t index) {
+  void stop_server(size_t index) {
+    world.run(servers[index].server->stop());
+    servers[index].process.kill();
+  }
+
+  Result<void> release_by_force(size_t index) {
+    servers[index].process.kill();
+    return world.run(release_disk_by_force(servers[index].process, "/disk0",
+                                           servers[index].options.credentials.cluster_id));
+  }
+
+  bool is_released(size_t index) {
+    const Buffer block = servers[index].disk.read_bytes(kClaimOffset, kBlockBytes);
+    return decode_envelope<DiskClaim>(block.get_span()).value_or(DiskClaim()).is_released;
+  }
+
+  void run_until_write_count(size_t index, uint64_t write_count) {
     const Duration deadline = world.get_elapsed_time() + kMoveTimeout;
-    while (count_writes(index) < kSuperblockOffsets.size()) {
+    while (count_writes(index) < write_count) {
       ASSERT_LT(world.get_elapsed_time(), deadline);
       world.run_for(10ms);
     }
-    world.run_for(10ms);
+  }
+
+  // Leaves the superblocks as commit 77667fd does.
+  void erase_host(size_t index) {
+    const Buffer block = pad_to_blocks(encode_envelope(read_superblock(index)).get_span());
+    for (const uint64_t offset : kSuperblockOffsets) {
+      servers[index].disk.write_bytes(offset, block.get_span());
+    }
+  }
+
+  void erase_claim(size_t index) {
+    for (const uint64_t offset : {kClaimOffset, kContenderOffset}) {
+      servers[index].disk.write_bytes(offset, pad_to_blocks({}, kBlockBytes).get_span());
+    }
   }
 };
 
@@ -61,7 +91,8 @@ TEST_F(DiskHostTest, OwnDiskOpensWithoutTheStore) {
 }
 
 TEST_F(DiskHostTest, DiskOfAnotherHostIsUnchangedUntilTheStoreReturns) {
-  servers[0].process.kill();
+  stop_server(0);
+  copy_disk(0, 1);
   set_store_available(false);
   start_with_disk(1);
   world.run_for(1min);
@@ -87,38 +118,153 @@ TEST_F(DiskHostTest, HostWithTheSameServerNameIsAnotherHost) {
   EXPECT_TRUE(is_served(0));
 }
 
-TEST_F(DiskHostTest, UnreachableHostStopsBeforeItsJournalIsOpened) {
+TEST_F(DiskHostTest, ReleasedOwnDiskIsClaimedWithoutTheStore) {
+  stop_server(0);
+  ASSERT_TRUE(is_released(0));
+  set_store_available(false);
+  start_with_disk(0);
+  EXPECT_TRUE(is_served(0));
+  EXPECT_FALSE(is_released(0));
+}
+
+TEST_F(DiskHostTest, DiskOfAPausedHostWithAWriteInFlightIsNotTakenOver) {
+  servers[0].disk.stall(1h);
+  start_request(send_append(0, TestRecord{.extent_counter = 2}));
+  world.run_for(10ms);
+  servers[0].process.pause();
+  start_with_disk(1);
+  world.run_for(10min);
+  EXPECT_EQ(count_writes(1), 0);
+  servers[0].disk.stall(0s);
+  servers[0].disk.corrupt_byte(kSuperblockOffsets[0]);
+  servers[0].process.resume();
+  ASSERT_TRUE(is_served(0));
+  EXPECT_TRUE(is_success(append(0, TestRecord{.extent_counter = 3})));
+}
+
+TEST_F(DiskHostTest, DiskOfAnUnreachableHostIsNotTakenOver) {
   world.get_network().block_link(servers[1].process.get_host(), servers[0].process.get_host());
   start_with_disk(1);
-  ASSERT_NO_FATAL_FAILURE(wait_for_takeover(1));
-  copy_superblocks(1, 0);
-  world.run_for(kTakeoverDelay - 1s);
-  EXPECT_THAT(probe_disk(0).failure, HasSubstr("by server \"server1\""));
-  EXPECT_EQ(count_writes(1), kSuperblockOffsets.size());
-  world.run_for(2s);
-  EXPECT_TRUE(is_served(1));
+  world.run_for(10min);
+  EXPECT_EQ(count_writes(1), 0);
 }
 
-TEST_F(DiskHostTest, InterruptedTakeoverWaitsAgain) {
+TEST_F(DiskHostTest, DiskOfACrashedHostOpensAfterTheOperatorHasReleasedIt) {
   servers[0].process.kill();
   start_with_disk(1);
-  ASSERT_NO_FATAL_FAILURE(wait_for_takeover(1));
-  set_store_available(false);
+  world.run_for(10min);
+  EXPECT_EQ(count_writes(1), 0);
+  ASSERT_TRUE(is_success(release_by_force(1)));
   start_with_disk(1);
-  world.run_for(1min);
-  EXPECT_EQ(count_writes(1), kSuperblockOffsets.size());
-  set_store_available(true);
   world.run_for(kMoveTimeout);
   EXPECT_TRUE(is_served(1));
+
+  copy_disk(1, 0);
+  const uint64_t write_count = count_writes(0);
+  set_store_available(false);
+  start_with_disk(0);
+  world.run_for(1min);
+  EXPECT_EQ(count_writes(0), write_count);
 }
 
-TEST_F(DiskHostTest, TakeoverEndsIfThePreviousHostOpensTheDiskAgain) {
-  servers[0].process.kill();
+TEST_F(DiskHostTest, RunningHostFailsADiskThatWasReleasedByMistake) {
+  world.get_network().block_link(servers[1].process.get_host(), servers[0].process.get_host());
+  ASSERT_TRUE(is_success(release_by_force(1)));
   start_with_disk(1);
-  ASSERT_NO_FATAL_FAILURE(wait_for_takeover(1));
-  copy_superblocks(0, 1);
+  world.run_for(kMoveTimeout);
+  ASSERT_TRUE(is_served(1));
+  copy_disk(1, 0);
+  world.run_for(7s);
+  EXPECT_THAT(probe_disk(0).failure, HasSubstr("by server \"server1\""));
+  stop_server(0);
+  EXPECT_FALSE(is_released(0));
+}
+
+TEST_F(DiskHostTest, StopReleasesTheDiskAfterItsLastWrite) {
+  servers[0].disk.get_conditions().write_bytes_per_second = 32 * kKiB;
+  start_request(send_append(0, TestRecord{.extent_counter = 2, .block_count = 8}));
+  world.run_for(200ms);
+  ASSERT_GT(servers[0].disk.get_longest_wait(), 0s);
+  servers[0].disk.get_conditions().write_bytes_per_second = 0;
+  world.run(servers[0].server->stop());
+  ASSERT_TRUE(is_released(0));
+  const uint64_t write_count = count_writes(0);
   world.run_for(1min);
-  EXPECT_EQ(count_writes(1), kSuperblockOffsets.size());
+  EXPECT_EQ(count_writes(0), write_count);
+}
+
+TEST_F(DiskHostTest, StopDoesNotReleaseAStalledDisk) {
+  servers[0].disk.stall(1min);
+  start_request(send_append(0, TestRecord{.extent_counter = 2}));
+  world.run_for(10ms);
+  world.run(servers[0].server->stop());
+  world.run_for(2min);
+  EXPECT_FALSE(is_released(0));
+}
+
+TEST_F(DiskHostTest, StopLeavesAnErasedDeviceEmpty) {
+  servers[0].disk.wipe();
+  stop_server(0);
+  EXPECT_FALSE(is_released(0));
+  EXPECT_FALSE(is_success(release_by_force(0)));
+}
+
+TEST_F(DiskHostTest, ReleasedDiskThatRefusesWritesIsReadable) {
+  stop_server(0);
+  servers[0].faults.fails_only_writes = true;
+  start_with_disk(0);
+  EXPECT_TRUE(is_served(0));
+  EXPECT_THAT(probe_disk(0).failure, HasSubstr("injected write error"));
+}
+
+TEST_F(DiskHostTest, DamagedClaimIsRewrittenOnlyByItsHost) {
+  servers[0].process.kill();
+  servers[0].disk.corrupt_byte(kClaimOffset);
+  copy_disk(0, 1);
+  start_with_disk(1);
+  world.run_for(1min);
+  EXPECT_EQ(count_writes(1), 0);
+  start_with_disk(0);
+  EXPECT_TRUE(is_served(0));
+  const Buffer block = servers[0].disk.read_bytes(kClaimOffset, kBlockBytes);
+  EXPECT_TRUE(is_success(decode_envelope<DiskClaim>(block.get_span())));
+}
+
+// Server 0 is paused after its first or second write, and server 1 claims the disk meanwhile.
+TEST_F(DiskHostTest, LoserOfARaceDoesNotOpenTheDisk) {
+  stop_server(0);
+  const sim::Disk::Image released_image = servers[0].disk.take_snapshot();
+  copy_disk(0, 1);
+  start_with_disk(1);
+  world.run_for(kMoveTimeout);
+  ASSERT_TRUE(is_served(1));
+  set_store_available(false);
+  servers[0].disk.get_conditions().latency = {100ms, 100ms};
+  for (const uint64_t offset : {kClaimOffset, kContenderOffset}) {
+    SCOPED_TRACE(offset);
+    servers[0].process.kill();
+    servers[0].disk.restore_snapshot(released_image);
+    const uint64_t write_count = count_writes(0) + (offset == kClaimOffset ? 1 : 2);
+    const auto started = start_request(create_server(0));
+    ASSERT_NO_FATAL_FAILURE(run_until_write_count(0, write_count));
+    copy_block(1, 0, offset);
+    world.run_for(1min);
+    ASSERT_TRUE(started->has_value());
+    start_with_disk(0);
+    world.run_for(1min);
+    EXPECT_EQ(count_writes(0), write_count);
+  }
+}
+
+TEST_F(DiskHostTest, DeviceThatAnotherHostIsFormattingIsUnchanged) {
+  servers[1].disk.wipe();
+  copy_block(0, 1, kClaimOffset);
+  ASSERT_TRUE(is_success(start_server(1)));
+  world.run_for(1min);
+  EXPECT_EQ(count_writes(1), 0);
+  ASSERT_TRUE(is_success(release_by_force(1)));
+  ASSERT_TRUE(is_success(start_server(1)));
+  EXPECT_NE(servers[1].disk_id, 0);
 }
 
 TEST_F(DiskHostTest, StartingHostDoesNotOpenADiskThatWasTakenOverSinceItsInspection) {
@@ -128,10 +274,11 @@ TEST_F(DiskHostTest, StartingHostDoesNotOpenADiskThatWasTakenOverSinceItsInspect
   ASSERT_FALSE(started->has_value());
   servers[0].process.pause();
   set_store_available(true);
+  ASSERT_TRUE(is_success(release_by_force(1)));
   start_with_disk(1);
   world.run_for(kMoveTimeout);
   ASSERT_TRUE(is_served(1));
-  copy_superblocks(1, 0);
+  copy_disk(1, 0);
   const uint64_t write_count = count_writes(0);
   set_store_available(false);
   servers[0].process.resume();
@@ -139,59 +286,18 @@ TEST_F(DiskHostTest, StartingHostDoesNotOpenADiskThatWasTakenOverSinceItsInspect
   EXPECT_EQ(count_writes(0), write_count);
 }
 
-TEST_F(DiskHostTest, PausedHostDoesNotWriteAfterATakeover) {
-  servers[0].process.pause();
+TEST_F(DiskHostTest, DiskOfAnEarlierReleaseOnAnotherHostNeedsTheOperator) {
+  world.run_for(5s);
+  stop_server(0);
+  copy_disk(0, 1);
+  erase_host(1);  // The released claim is outdated.
+  start_with_disk(1);
+  world.run_for(10min);
+  EXPECT_EQ(count_writes(1), 0);
+  ASSERT_TRUE(is_success(release_by_force(1)));
   start_with_disk(1);
   world.run_for(kMoveTimeout);
-  ASSERT_TRUE(is_served(1));
-  copy_superblocks(1, 0);
-  const uint64_t write_count = count_writes(0);
-  servers[0].process.resume();
-  std::ignore = call(0, ProbeDiskRequest{servers[0].disk_id});  // May only reconnect.
-  EXPECT_FALSE(is_success(append(0, TestRecord{.extent_counter = 2})));
-  world.run_for(1min);
-  EXPECT_EQ(count_writes(0), write_count);
-}
-
-TEST_F(DiskHostTest, PausedHostWritesAgainWithoutATakeover) {
-  servers[0].process.pause();
-  world.run_for(kMoveTimeout);
-  servers[0].disk.corrupt_byte(kSuperblockOffsets[0]);
-  servers[0].process.resume();
-  ASSERT_TRUE(is_served(0));
-  EXPECT_TRUE(is_success(append(0, TestRecord{.extent_counter = 2})));
-}
-
-TEST_F(DiskHostTest, HostWithASlowRecoveryDoesNotWriteAfterATakeover) {
-  servers[0].process.kill();
-  start_with_disk(1);
-  world.run_for(kMoveTimeout);
-  ASSERT_TRUE(is_served(1));
-  set_store_available(false);
-  const uint64_t write_count = count_writes(0);
-  const uint64_t read_count = servers[0].disk.get_counters().read_count;
-  servers[0].disk.get_conditions().latency = {4s, 4s};
-  start_request(create_server(0));
-  // The inspection reads both copies, and the opening one. The fourth read is of the journal.
-  while (servers[0].disk.get_counters().read_count < read_count + 4) {
-    world.run_for(10ms);
-  }
-  copy_superblocks(1, 0);
-  world.run_for(5min);
-  EXPECT_EQ(count_writes(0), write_count);
-}
-
-TEST_F(DiskHostTest, SecondCopyOfTheSuperblockDoesNotPermitWrites) {
-  servers[0].process.pause();
-  start_with_disk(1);
-  world.run_for(kMoveTimeout);
-  ASSERT_TRUE(is_served(1));
-  const uint64_t offset = kSuperblockOffsets[0];
-  servers[0].disk.write_bytes(offset, servers[1].disk.read_bytes(offset, kBlockBytes).get_span());
-  const uint64_t write_count = count_writes(0);
-  servers[0].process.resume();
-  world.run_for(1min);
-  EXPECT_EQ(count_writes(0), write_count);
+  EXPECT_TRUE(is_served(1));
 }
 
 TEST_F(DiskHostTest, HealthyWritesAddNoReadsOfTheSuperblock) {
@@ -205,10 +311,8 @@ TEST_F(DiskHostTest, HealthyWritesAddNoReadsOfTheSuperblock) {
 
 TEST_F(DiskHostTest, DiskOfAnEarlierReleaseGainsItsHostAcrossPowerLosses) {
   servers[0].process.kill();
-  const Buffer old_block = pad_to_blocks(encode_envelope(read_superblock(0)).get_span());
-  for (const uint64_t offset : kSuperblockOffsets) {
-    servers[0].disk.write_bytes(offset, old_block.get_span());
-  }
+  erase_host(0);
+  erase_claim(0);
   const sim::Disk::Image old_image = servers[0].disk.take_snapshot();
   set_store_available(false);
   start_with_disk(0);
