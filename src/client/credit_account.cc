@@ -8,21 +8,52 @@ namespace {
 // A volume holds at most this multiple of the unused credit. So one volume can use 16/17 of it, and
 // the holdings of busy volumes converge to equal amounts.
 constexpr uint64_t kHeldToUnusedRatioMax = 16;
+// Of all holders together.
+constexpr uint64_t kAbsentDiskBytesMin = 256 * kKiB;
+// One append that has met a pause lowers the assumed bytes at most by this factor.
+constexpr uint64_t kAssumedBytesDivisorMax = 8;
+// An older grant may precede a slowdown of all disks.
+constexpr Duration kCurrentGrantAgeMax = 1s;
 
 }  // namespace
+
+void RecentGrants::record_grant(const std::optional<CreditGrant>& grant) {
+  disk_bytes_ = {grant ? grant->bytes * grant->holder_count : UINT64_MAX, disk_bytes_[0],
+                 disk_bytes_[1]};
+}
+
+uint64_t RecentGrants::get_disk_bytes() const {
+  const auto [low_bytes, high_bytes] = std::minmax(disk_bytes_[0], disk_bytes_[1]);
+  return std::clamp(disk_bytes_[2], low_bytes, high_bytes);
+}
 
 void CreditAccount::set_grant(const std::optional<CreditGrant>& grant, TimePoint now) {
   grant_ = grant.value_or(CreditGrant{.bytes = UINT64_MAX});
   grant_expiry_time_ = grant ? now + CreditGrant::kLifetime : TimePoint::max();
 }
 
-uint64_t CreditAccount::get_available_bytes(uint64_t held_bytes, TimePoint now) const {
+uint64_t CreditAccount::get_available_bytes(uint64_t held_bytes, TimePoint now,
+                                            uint64_t recent_disk_bytes) const {
   if (now >= grant_expiry_time_) {
     return 0;
   }
+  const bool is_current = now + (CreditGrant::kLifetime - kCurrentGrantAgeMax) < grant_expiry_time_;
+  const uint64_t limit_bytes_max = is_current ? UINT64_MAX : recent_disk_bytes / get_holder_count();
+  return get_share_bytes(std::min(get_limit_bytes(now), limit_bytes_max), held_bytes);
+}
+
+uint64_t CreditAccount::get_available_bytes_while_absent(uint64_t held_bytes, TimePoint now) const {
+  return get_share_bytes(std::max(get_limit_bytes(now), kAbsentDiskBytesMin / get_holder_count()),
+                         held_bytes);
+}
+
+uint64_t CreditAccount::get_limit_bytes(TimePoint now) const {
   const uint64_t assumed_bytes = assumed_bytes_ / get_holder_count();
-  const uint64_t limit_bytes =
-      std::min(grant_.bytes, meter_.estimate_storable_bytes(assumed_bytes, now));
+  return std::min(grant_.bytes, meter_.estimate_storable_bytes(
+                                    assumed_bytes / kAssumedBytesDivisorMax, assumed_bytes, now));
+}
+
+uint64_t CreditAccount::get_share_bytes(uint64_t limit_bytes, uint64_t held_bytes) const {
   const uint64_t held_bytes_max =
       kHeldToUnusedRatioMax * (limit_bytes - std::min(used_bytes_, limit_bytes));
   return (held_bytes_max - std::min(held_bytes, held_bytes_max)) / (kHeldToUnusedRatioMax + 1);

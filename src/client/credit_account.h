@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 
 #include "client/throughput_meter.h"
@@ -12,6 +13,18 @@ namespace firn {
 
 // What the link of a thread is assumed to carry within kCreditHorizon, in payload bytes.
 inline constexpr uint64_t kAssumedLinkBytes = 12 * kMiB;
+
+// The latest grants that the disks of one volume have sent. An idle volume hears from one column
+// per second, and these grants show whether the older ones of the other columns still hold.
+class RecentGrants {
+ public:
+  void record_grant(const std::optional<CreditGrant>& grant);
+  // For all holders of a disk. The median, so that one slow disk does not limit the others.
+  uint64_t get_disk_bytes() const;
+
+ private:
+  std::array<uint64_t, 3> disk_bytes_{UINT64_MAX, UINT64_MAX, UINT64_MAX};  // Newest first.
+};
 
 class CreditAccount {
  public:
@@ -24,12 +37,19 @@ class CreditAccount {
   ThroughputMeter& get_meter() { return meter_; }
 
   // The bytes that a volume may add to its `held_bytes`. A part of the unused credit always remains
-  // for volumes that hold less.
-  uint64_t get_available_bytes(uint64_t held_bytes, TimePoint now) const;
+  // for volumes that hold less. An old grant is limited to a share of `recent_disk_bytes`.
+  uint64_t get_available_bytes(uint64_t held_bytes, TimePoint now,
+                               uint64_t recent_disk_bytes = UINT64_MAX) const;
+  // Likewise for a disk that gets no requests. Nothing can refresh its credit, so the last known
+  // amount does not expire, and has a minimum.
+  uint64_t get_available_bytes_while_absent(uint64_t held_bytes, TimePoint now) const;
   void acquire(uint64_t bytes) { used_bytes_ += bytes; }
   void release(uint64_t bytes) { used_bytes_ -= bytes; }
 
  private:
+  uint64_t get_limit_bytes(TimePoint now) const;
+  uint64_t get_share_bytes(uint64_t limit_bytes, uint64_t held_bytes) const;
+
   uint64_t assumed_bytes_;
   CreditGrant grant_{.bytes = UINT64_MAX};
   TimePoint grant_expiry_time_ = TimePoint::max();

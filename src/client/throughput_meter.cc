@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace firn {
 namespace {
@@ -12,8 +13,6 @@ constexpr Duration kDecayTime = 1s;
 constexpr double kExtrapolationFactorMax = 8;
 // A faster append may have been limited by its sender, and shows only a lower bound of the rate.
 constexpr Duration kSaturatedLatencyMin = 100ms;
-// One append that has met a pause lowers the assumed bytes at most to this fraction.
-constexpr double kAssumedFractionMin = 1.0 / 8;
 constexpr Duration kTimelyLatencyMax = 1s;
 // Slower appends within this time of a timely one have only waited in a queue.
 constexpr Duration kTimelyAppendLifetime = 1s;
@@ -40,24 +39,39 @@ void ThroughputMeter::complete_append(uint64_t bytes, Duration latency, TimePoin
   update_totals(now);
   --outstanding_count_;
   totals_.stored_bytes += static_cast<double>(bytes);
-  assumed_bytes_max_ = latency >= kSaturatedLatencyMin
-                           ? totals_.get_storable_bytes()
-                           : std::max(assumed_bytes_max_, totals_.get_storable_bytes());
+  period_totals_.stored_bytes += static_cast<double>(bytes);
+  shown_bytes_ = latency >= kSaturatedLatencyMin
+                     ? totals_.get_storable_bytes()
+                     : std::max(shown_bytes_, totals_.get_storable_bytes());
   if (latency <= kTimelyLatencyMax) {
     timely_append_time_ = now;
   }
   has_excessive_latency_ = now > timely_append_time_ + kTimelyAppendLifetime;
 }
 
-uint64_t ThroughputMeter::estimate_storable_bytes(uint64_t assumed_bytes, TimePoint now) const {
+uint64_t ThroughputMeter::estimate_storable_bytes(uint64_t assumed_bytes_min,
+                                                  uint64_t assumed_bytes, TimePoint now) const {
   if (has_excessive_latency_) {
     return 0;
   }
   const Totals totals = get_totals(now);
-  const auto assumed = static_cast<double>(assumed_bytes);
   return static_cast<uint64_t>(std::max(
-      std::clamp(assumed_bytes_max_, kAssumedFractionMin * assumed, assumed),
+      std::clamp(shown_bytes_, static_cast<double>(assumed_bytes_min),
+                 static_cast<double>(assumed_bytes)),
       std::min(totals.get_storable_bytes(), kExtrapolationFactorMax * totals.stored_bytes)));
+}
+
+void ThroughputMeter::set_shown_bytes(double bytes) {
+  shown_bytes_ = bytes;
+  has_excessive_latency_ &= outstanding_count_ > 0;
+}
+
+ThroughputMeter::Totals ThroughputMeter::end_period(TimePoint now) {
+  update_totals(now);
+  if (2 * period_totals_.stored_bytes < totals_.stored_bytes) {
+    totals_ = period_totals_;
+  }
+  return std::exchange(period_totals_, {});
 }
 
 ThroughputMeter::Totals ThroughputMeter::get_totals(TimePoint now) const {
@@ -69,6 +83,7 @@ ThroughputMeter::Totals ThroughputMeter::get_totals(TimePoint now) const {
 
 void ThroughputMeter::update_totals(TimePoint now) {
   totals_ = get_totals(now);
+  period_totals_.busy_seconds += outstanding_count_ > 0 ? to_seconds(now - update_time_) : 0;
   update_time_ = now;
 }
 

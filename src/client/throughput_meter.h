@@ -15,12 +15,20 @@ namespace firn {
 // The time within which all credited bytes are expected to be stored. The rest of the age limit of
 // 2 s covers the latency of an append, and errors of the estimate.
 inline constexpr Duration kCreditHorizon = 800ms;
-// What a disk is assumed to store within kCreditHorizon unless it has shown otherwise. It covers
-// the first round trip of a burst.
+// The credit of an idle disk that has shown to store this much within kCreditHorizon. It covers the
+// first round trip of a burst.
 inline constexpr uint64_t kAssumedDiskBytes = 2 * kMiB;
 
 class ThroughputMeter {
  public:
+  struct Totals {
+    double stored_bytes = 0;
+    double busy_seconds = 0;
+
+    // Within kCreditHorizon.
+    double get_storable_bytes() const;
+  };
+
   // Each call is followed by one of cancel_append() and complete_append().
   void begin_append(TimePoint now);
   // For an append that has failed or was cancelled.
@@ -29,25 +37,23 @@ class ThroughputMeter {
 
   // The bytes that can be stored within kCreditHorizon. The estimate falls while appends are
   // outstanding and none completes. Without recent appends it returns to `assumed_bytes`, or to the
-  // lower amount that slow appends have shown.
-  uint64_t estimate_storable_bytes(uint64_t assumed_bytes, TimePoint now) const;
+  // lower amount that was shown, but not to less than `assumed_bytes_min`.
+  uint64_t estimate_storable_bytes(uint64_t assumed_bytes_min, uint64_t assumed_bytes,
+                                   TimePoint now) const;
+  // Replaces what earlier appends have shown with a more recent measurement.
+  void set_shown_bytes(double bytes);
+  // Returns the totals since the previous call. If the load has dropped, it forgets earlier ones.
+  Totals end_period(TimePoint now);
 
  private:
-  // Sums with exponentially decaying weights.
-  struct Totals {
-    double stored_bytes = 0;
-    double busy_seconds = 0;
-
-    double get_storable_bytes() const;
-  };
-
   Totals get_totals(TimePoint now) const;
   void update_totals(TimePoint now);
 
-  Totals totals_;
+  Totals totals_;  // With exponentially decaying weights.
+  Totals period_totals_;
   TimePoint update_time_;
   uint32_t outstanding_count_ = 0;
-  double assumed_bytes_max_ = std::numeric_limits<double>::infinity();
+  double shown_bytes_ = std::numeric_limits<double>::infinity();
   TimePoint timely_append_time_ = TimePoint::min();
   bool has_excessive_latency_ = false;
 };

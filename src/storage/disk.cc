@@ -81,6 +81,7 @@ Task<Result<void>> Disk::open() {
   tasks_.spawn(run_journal_maintenance());
   tasks_.spawn(run_space_maintenance());
   tasks_.spawn(run_device_checks());
+  tasks_.spawn(run_credit_measurements());
   co_return Result<void>();
 }
 

@@ -147,6 +147,8 @@ class Disk {
   Task<> run_space_maintenance();
   Task<> probe_backing_space();
   Task<> run_device_checks();
+  Task<> run_credit_measurements();
+  Task<> measure_device();
 
   Runtime& runtime_;
   std::unique_ptr<MonitoredFile> file_;

@@ -29,6 +29,8 @@ class MonitoredFile final : public DiskFile {
   Duration get_time_since_write() const { return clock_.get_time() - last_write_time_; }
   // Of the writes, syncs and discards in the last two periods that had any. 0 until the second.
   Duration get_least_write_latency() const { return std::ranges::min(least_latencies_); }
+  // For a device with so few operations that the earlier period is long past.
+  void reset_least_write_latency(Duration latency) { least_latencies_.fill(latency); }
   // Whether a write() has started since the last sync() did.
   bool has_unsynced_writes() const { return has_unsynced_writes_; }
 

@@ -13,7 +13,8 @@
 namespace firn::storage {
 
 inline constexpr std::array<uint64_t, 2> kSuperblockOffsets{0, 32 * kKiB};
-inline constexpr uint64_t kDeviceCheckOffset = 16 * kKiB;  // One unused block.
+inline constexpr uint64_t kDeviceCheckOffset = 16 * kKiB;
+inline constexpr uint64_t kDeviceCheckBytes = 16 * kKiB;
 inline constexpr uint64_t kJournalOffset = 64 * kKiB;
 inline constexpr uint32_t kJournalAreaCount = 2;
 inline constexpr uint32_t kJournalMirrorCount = 2;

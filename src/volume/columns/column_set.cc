@@ -531,6 +531,7 @@ void ColumnSet::record_error(uint32_t index, DiskId disk_id, const Error& error)
 Result<void> ColumnSet::record_reply(uint32_t index, DiskId disk_id, const ReplicaStatus& status) {
   if (Replica* replica = find_replica(index, disk_id)) {
     replica->credit->set_grant(status.credit_grant, environment_.runtime.get_time());
+    recent_grants_.record_grant(status.credit_grant);
     // Only the share of the reserve is specific to a column, and some columns get few replies.
     const bool has_disk_changed = replica->free_fraction != status.free_fraction;
     for (uint32_t other_index = 0; other_index < size() && has_disk_changed; ++other_index) {

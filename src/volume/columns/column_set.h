@@ -88,6 +88,7 @@ class ColumnSet {
   const std::vector<Replica>& get_write_set(uint32_t index) const {
     return columns_[index].write_set;
   }
+  const RecentGrants& get_recent_grants() const { return recent_grants_; }
 
   // Sends `request` to one member under the current generation and membership. If the disk knows a
   // newer membership, adopts it and fails with ErrorCode::Conflict.
@@ -300,6 +301,7 @@ class ColumnSet {
   TimePoint log_blocked_end_time_ = TimePoint::min();
   TimePoint log_overdue_end_time_ = TimePoint::min();
   TypicalLatency append_latency_;
+  RecentGrants recent_grants_;
   uint32_t highest_stamp_counter_ = 0;
   bool has_added_columns_ = false;
   bool accepts_uncompared_members_ = false;

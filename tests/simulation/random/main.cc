@@ -20,6 +20,8 @@ int main(int argument_count, char** arguments) {
                  "Processor time after which a seed counts as a hang; 0 for no limit");
   app.add_flag("--only-guests", options.runs_only_guests,
                "Run only the guests with several volumes, for every seed");
+  app.add_flag("--only-slow-disks", options.runs_only_slow_disks,
+               "Run only the bursts on slow disks, for every seed");
   app.add_flag("-v,--verbose", verbosity, "Log with simulated time; twice to log every write");
   CLI11_PARSE(app, argument_count, arguments);
   if (verbosity > 0) {

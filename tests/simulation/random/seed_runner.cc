@@ -16,6 +16,7 @@
 #include "base/result.h"
 #include "simulation/random/guest_run.h"
 #include "simulation/random/random_run.h"
+#include "simulation/random/slow_disk_seed.h"
 
 namespace firn::sim {
 namespace {
@@ -148,7 +149,14 @@ class SeedRunner {
   RunResult run_with_timer(uint64_t seed) const {
     const itimerval timer{.it_value = {.tv_sec = options_.timeout_seconds}};
     FIRN_CHECK(setitimer(ITIMER_PROF, &timer, nullptr) == 0);
-    RunResult result = options_.runs_only_guests ? RunResult() : run_seed(seed, options_.log_level);
+    RunResult result;
+    if (options_.runs_only_slow_disks) {
+      run_slow_disk_seed(seed, options_.log_level, result);
+      return result;
+    }
+    if (!options_.runs_only_guests) {
+      result = run_seed(seed, options_.log_level);
+    }
     if (options_.runs_only_guests ||
         (seed % kGuestSeedInterval == 0 && result.violations.empty())) {
       RunResult guest_result = run_guest_seed(seed, options_.log_level);
@@ -161,8 +169,9 @@ class SeedRunner {
 
   void report_failure(uint64_t seed, const std::string& message) {
     ++progress_.failure_count;
-    fmt::print("FAILED seed={}: {}\n  replay: {} --seed {}{} --verbose\n", seed, message,
-               options_.program_path, seed, options_.runs_only_guests ? " --only-guests" : "");
+    fmt::print("FAILED seed={}: {}\n  replay: {} --seed {}{}{} --verbose\n", seed, message,
+               options_.program_path, seed, options_.runs_only_guests ? " --only-guests" : "",
+               options_.runs_only_slow_disks ? " --only-slow-disks" : "");
     std::fflush(stdout);
   }
 

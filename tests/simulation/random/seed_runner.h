@@ -17,6 +17,7 @@ struct SeedRunnerOptions {
   uint64_t determinism_interval = 50;  // Seeds that it divides run twice. 0 disables the check.
   uint32_t timeout_seconds = 120;      // Of processor time, per run of a seed.
   bool runs_only_guests = false;
+  bool runs_only_slow_disks = false;
   spdlog::level::level_enum log_level = spdlog::level::off;
 };
 

@@ -7,7 +7,6 @@
 namespace firn::sim {
 namespace {
 
-// The disks are fast enough for the credit that they grant before they have shown their rate.
 SlowDiskOptions draw_slow_disk_options(World& world) {
   SlowDiskOptions options;
   options.server_count = draw_choice(world, {3, 3, 4, 6});
@@ -17,15 +16,17 @@ SlowDiskOptions draw_slow_disk_options(World& world) {
       std::min<size_t>(options.volume_count, draw_choice(world, {1, 1, 2, 4, 10}));
   options.replication =
       draw_choice(world, {ReplicationMode::FanOut, ReplicationMode::Relay, ReplicationMode::Auto});
-  options.disk.write_bytes_per_second = draw_choice(world, {5, 6, 10, 20}) * 1'000'000;
+  options.disk.write_bytes_per_second = draw_choice(world, {1, 2, 3, 5, 6, 10, 20}) * 1'000'000;
   if (world.draw_boolean(0.5)) {
     const Duration latency = draw_choice(world, {5ms, 20ms, 50ms, 150ms, 300ms, 400ms, 700ms});
     options.disk.latency = {latency, latency * 11 / 10};
   }
-  // No writer can foresee a sudden latency of which a few operations exceed the age limit. An idle
-  // disk measures it within 7 s, and an idle writer asks one column per second.
-  const bool needs_notice = options.disk.latency.minimum >= 150ms;
-  options.idle_duration = world.draw_delay({needs_notice ? 13s : 0s, 15s});
+  // No writer can foresee a sudden slowdown at which the credit of an idle disk exceeds the age
+  // limit. An idle disk measures itself every second, and an idle writer asks as often.
+  const bool needs_notice =
+      options.disk.latency.minimum >= 150ms || options.disk.write_bytes_per_second < 5'000'000;
+  options.idle_duration =
+      world.draw_delay({needs_notice ? 3s : 0s, world.draw_boolean(0.5) ? 4s : 15s});
   options.start_interval = draw_choice(world, {0ms, 0ms, 1ms, 20ms});
   options.load_duration = world.draw_delay({2500ms, 8s});
   options.queue_depth = draw_choice(world, {1, 8, 32});

@@ -38,6 +38,14 @@ TEST(AgeLimitTest, HoldsOnDisksWithAHighLatency) {
                           .load_duration = 12s});
 }
 
+TEST(AgeLimitTest, HoldsForTheFirstBurstOnIdleDisksWithALowBandwidth) {
+  expect_age_limit_holds({.disk = {.write_bytes_per_second = 1'000'000}, .idle_duration = 20s});
+}
+
+TEST(AgeLimitTest, HoldsSoonAfterTheLatencyOfIdleDisksHasRisen) {
+  expect_age_limit_holds({.disk = {.latency = {700ms, 770ms}}, .idle_duration = 3s});
+}
+
 VolumeStatus get_status(Scenario& scenario) {
   return scenario.world.run(scenario.guest.get_status()).value();
 }
@@ -46,6 +54,27 @@ void set_disk_latency(Scenario& scenario, DelayRange latency) {
   for (size_t index = 0; index < 3; ++index) {
     scenario.get_server(index).disks[0]->get_conditions().latency = latency;
   }
+}
+
+TEST(IdleMeasurementTest, WritesOneBlockPerSecondToAFastDiskWhileAVolumeIsAttached) {
+  Scenario scenario({.server_count = 3});
+  scenario.world.run_for(5min);
+  const DiskCounters& counters = scenario.get_server(0).disks[0]->get_counters();
+  const uint64_t earlier_bytes = counters.written_bytes;
+  scenario.world.run_for(100s);
+  EXPECT_NEAR(counters.written_bytes - earlier_bytes, 100 * kBlockBytes, kBlockBytes);
+}
+
+TEST(IdleMeasurementTest, ShowsTheFullCreditOfDisksWithAModerateLatency) {
+  Scenario scenario({.server_count = 3});
+  set_disk_latency(scenario, {20ms, 22ms});
+  scenario.world.run_for(70s);
+  scenario.guest.take_latency_max();
+  for (uint32_t index = 0; index < 48; ++index) {
+    scenario.guest.submit_request({nbd::Command::Write, index % 8 * 64, 64});
+  }
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
+  EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 0.005);
 }
 
 TEST(LateAcknowledgementTest, IsPipelinedAndReportedAndEndsWithItsCause) {
