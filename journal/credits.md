@@ -39,8 +39,15 @@ Figures are from the simulator. "Failures" count seeds of `SlowDiskRun` with a l
   and the credits still decide separately. Deriving the pace from the credit should remove that.
 - The wait at the onset of an overload was 50 ms, give or take 4, for any assumed amount from 1.5 to 2.5 MiB. It depended on the first entry, which had grown to 1 MiB in the delay for light loads.
 
+## Credit only for a shown rate (N700)
+
+An idle disk assumed 2 MiB, which takes 2 s at 1 MB/s, and it noticed a slowdown only after 5 s. Now it starts with no credit, and measures itself when it opens and every second
+while an agent holds credit. Appends that show the full credit, or keep the device busy, replace the measurement. An idle volume hears from one column per second, so the median
+of its last three grants limits older ones. The seeds draw disks from 1 MB/s again, with 3 s of notice instead of 13 s; 60 fresh ones passed. A slowdown less than 3 s before a burst stays a stated limit.
+
 ## Costs
 
+- An idle disk with an attached volume writes 4 KiB per second, which is 0.35 GB per day.
 - A burst from idle has 2 MiB per disk for its first round trip, divided by the agent threads, and 12 MiB per thread. A volume had 8 MB.
 - A stall of all disks under a sustained load is hidden for about 0.5 s instead of up to 2 s.
 - Disks that take over 250 ms per operation make every write wait.
