@@ -154,18 +154,20 @@ Endpoint::PendingRead::PendingRead(Endpoint& owner, ByteRange read_range,
   endpoint.pending_reads_.push_back(*this);
 }
 
-void Endpoint::PendingRead::remove() {
+void Endpoint::PendingRead::finish_lookup() {
   unlink();
   endpoint.pending_read_removed_.notify_all();
 }
 
-bool Endpoint::overlaps_earlier_read(const Volume::Operation& operation, uint64_t arrival_number) {
-  return std::ranges::any_of(pending_reads_, [&](const PendingRead& pending) {
+Endpoint::PendingRead* Endpoint::find_earlier_read(const Volume::Operation& operation,
+                                                   uint64_t arrival_number) {
+  const auto read = std::ranges::find_if(pending_reads_, [&](const PendingRead& pending) {
     return pending.arrival_number < arrival_number &&
            pending.connection_id.value_or(operation.connection_id) == operation.connection_id &&
            pending.range.offset < operation.offset + operation.size &&
            operation.offset < pending.range.offset + pending.range.size;
   });
+  return read != pending_reads_.end() ? &*read : nullptr;
 }
 
 void Endpoint::sample_other_volumes(WritePayload& payload, WriteOrder& write_order) {
@@ -213,7 +215,8 @@ Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operat
     }
   }
   co_await gate_task.join();
-  while (overlaps_earlier_read(operation, arrival_number)) {
+  while (PendingRead* const read = find_earlier_read(operation, arrival_number)) {
+    read->request_early_lookup();
     co_await pending_read_removed_.wait();
   }
   co_await write_order.copy_task.join();
@@ -252,7 +255,7 @@ Task<Result<Buffer>> Endpoint::read_in_order(uint64_t offset, uint64_t size,
   }
   StartedQuery started;
   started_queries_.push_back(started);
-  co_return co_await device_->read(offset, size, [&pending] { pending.remove(); });
+  co_return co_await device_->read(offset, size, &pending);
 }
 
 Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
@@ -267,7 +270,7 @@ Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   }
   if (device_ == nullptr || is_blocked() || !is_idle(operation_queue_) ||
       (!is_flush && (!write_order.copy_task.empty() || !write_order.sample.is_saved() ||
-                     overlaps_earlier_read(operation, next_arrival_number_))) ||
+                     find_earlier_read(operation, next_arrival_number_) != nullptr)) ||
       !try_admit(cost)) {
     co_await wait_for_admission(cost, operation, write_order);
   }

@@ -83,14 +83,14 @@ class Endpoint final : public BlockDevice {
   };
   struct StartedQuery : ListHook {};
   // A read whose content is not determined yet: it waits, or is forwarded and may be repeated.
-  struct PendingRead : ListHook {
+  struct PendingRead final : ListHook, ReadLookup {
     PendingRead(Endpoint& owner, ByteRange read_range, std::optional<ConnectionId> origin);
-    ~PendingRead() { remove(); }
-    void remove();
+    ~PendingRead() override { finish_lookup(); }
+    void finish_lookup() override;
 
     Endpoint& endpoint;
     ByteRange range;
-    // A read can wait for the memory of unread replies, so it holds back only its own connection.
+    // A read holds back only the writes of its own connection.
     std::optional<ConnectionId> connection_id;  // Empty for all.
     uint64_t arrival_number;
   };
@@ -118,8 +118,8 @@ class Endpoint final : public BlockDevice {
                             WriteOrder& write_order);
   void sample_other_volumes(WritePayload& payload, WriteOrder& write_order);
   Task<> copy_and_sample(WritePayload& payload, WriteOrder& write_order);
-  // Whether a pending read with a lower arrival number overlaps `operation`.
-  bool overlaps_earlier_read(const Volume::Operation& operation, uint64_t arrival_number);
+  // Returns a pending read with a lower arrival number that overlaps `operation`, or null.
+  PendingRead* find_earlier_read(const Volume::Operation& operation, uint64_t arrival_number);
   std::unexpected<Error> refuse_request();
   Task<Result<void>> submit(Volume::Operation operation);
   Task<Result<void>> flush_source();

@@ -50,10 +50,10 @@ class Volume final : public BlockDevice {
   // The committed size, so that no acknowledged write lies beyond what the disks record.
   uint64_t get_size() const override { return get_committed_root().settings.size_bytes; }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
-    return read(offset, size, {});
+    return read(offset, size, nullptr);
   }
-  // Calls `on_lookup` as soon as no later write can change the result.
-  Task<Result<Buffer>> read(uint64_t offset, uint64_t size, std::function<void()> on_lookup);
+  // Finishes `lookup` as soon as no later write can change the result.
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t size, ReadLookup* lookup);
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId connection_id) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush,

@@ -8,7 +8,7 @@ import nbd
 import pytest
 
 from support.block_io import open_export, write_pattern
-from support.known_bugs import check_promise, mark_known_bug
+from support.polling import wait_until
 from support.units import KIB, MIB
 
 READ_COMMAND, WRITE_COMMAND, TRIM_COMMAND, BLOCK_STATUS_COMMAND = 0, 1, 4, 7
@@ -77,9 +77,7 @@ def test_block_status_does_not_show_the_trim_after_it(start_cluster):
             assert flags & nbd.STATE_HOLE == 0, f"offset={offset}"
 
 
-@pytest.mark.parametrize("has_own_write", [
-    False, pytest.param(True, marks=mark_known_bug("N197", is_deterministic=False)),
-])
+@pytest.mark.parametrize("has_own_write", [False, True])
 def test_unread_replies_do_not_hold_back_the_write_of_another_connection(
     start_cluster, has_own_write
 ):
@@ -103,4 +101,29 @@ def test_unread_replies_do_not_hold_back_the_write_of_another_connection(
             cookie = writer.aio_pwrite(bytes(BLOCK_BYTES), 31 * MIB)
             is_complete = writer.poll(20_000) and writer.aio_command_completed(cookie)
             connection.shutdown(socket.SHUT_RDWR)
-            check_promise(is_complete, "the write waits for the other connection")
+            assert is_complete, "the write waits for the other connection"
+
+
+def test_read_that_waits_for_memory_keeps_its_content_while_a_trim_completes(start_cluster):
+    cluster = start_cluster(
+        server_count=3, disks_per_server=1, agent_count=1,
+        settings={"agent.memory_limit": "8M", "server.extent_blocks": "128"},
+    )
+    handle = nbd.NBD()
+    handle.set_request_structured_replies(False)
+    handle.connect_uri(cluster.attach_new_volume("volume", "64M")["uri"])
+    write_pattern(handle, 1, 8 * MIB, start=24 * MIB)
+    handle.trim(64 * KIB, 31 * MIB + 64 * KIB)
+    expected = [handle.pread(MIB, index * MIB) for index in range(32)]
+    with socket.socket(fileno=os.dup(handle.aio_get_fd())) as connection:
+        connection.settimeout(60)
+        requests = [encode_request(READ_COMMAND, index, index * MIB, MIB) for index in range(32)]
+        connection.sendall(b"".join(requests) + encode_request(TRIM_COMMAND, 32, 0, 32 * MIB))
+        wait_until(lambda: cluster.get_volume_status("volume")["live_bytes"] == 0,
+                   "the trim is durable")
+        cluster.run_command("snapshot", "create", "volume@checkpoint")
+        replies = connection.makefile("rb")
+        for _ in range(33):
+            _, error, cookie = struct.unpack(">IIQ", replies.read(16))
+            assert error == 0
+            assert cookie == 32 or replies.read(MIB) == expected[cookie], f"cookie={cookie}"

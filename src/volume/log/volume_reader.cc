@@ -32,6 +32,13 @@ constexpr int64_t kScanPartCountMax = 4096;
 constexpr uint64_t kScanWindowBytesMin = 16 * kKiB;
 constexpr uint64_t kScanWindowBytesMax = kScanPartCountMax * kSectorBytes;
 
+// Buffered data that a pinned read overlaps is usually stored within this time.
+constexpr Duration kLookupRetryInterval = 10ms;
+
+uint64_t get_memory_bytes(uint64_t read_bytes) {
+  return read_bytes + (read_bytes / kPartListDivisor);
+}
+
 // Splits the range into buffered, stored and zero parts, and visits them in ascending order.
 template <typename BufferedVisitor, typename StoredVisitor, typename ZeroVisitor>
 void visit_parts(const BlockMap& map, const PendingIndex& pending, uint64_t offset, uint64_t size,
@@ -106,15 +113,64 @@ const PendingIndex& VolumeReader::get_pending_index() {
   return log_ != nullptr ? log_->get_pending_index() : empty_index_;
 }
 
-Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size,
-                                        std::function<void()> on_lookup) {
-  MemoryPool::Reservation memory = co_await memory_.reserve(size + (size / kPartListDivisor));
+// A client that takes no replies holds the memory for as long as it likes.
+Task<MemoryPool::Reservation> VolumeReader::wait_for_memory(
+    ByteRange range, ReadLookup& lookup, std::unique_ptr<PinnedContent>& content) {
+  std::optional<MemoryPool::Reservation> memory;
+  TaskScope scope;
+  scope.spawn(store_result(memory_.reserve(get_memory_bytes(range.size)), memory, lookup.changed_));
+  while (!memory) {
+    if (content || !lookup.is_awaited_) {
+      co_await lookup.changed_.wait();
+      continue;
+    }
+    content = co_await pin_content(range);
+    if (content) {
+      lookup.finish_lookup();
+    } else if (!memory) {
+      co_await store_.environment.runtime.wait_for(lookup.changed_, kLookupRetryInterval);
+    }
+  }
+  co_return std::move(*memory);
+}
+
+Task<std::unique_ptr<VolumeReader::PinnedContent>> VolumeReader::pin_content(ByteRange range) {
+  co_await work_.wait_for_slice();
+  const Result<MapPager::PagePins> pages =
+      co_await store_.pager.load_range(range.offset / kSectorBytes, range.size / kSectorBytes);
+  if (!pages) {
+    co_return nullptr;
+  }
+  auto content = std::make_unique<PinnedContent>();
+  bool has_buffered_part = false;
+  visit_parts(
+      store_.map, get_pending_index(), range.offset, range.size,
+      [&](const uint8_t* /*data*/, uint64_t /*size*/) { has_buffered_part = true; },
+      [&](Location location, uint32_t size) {
+        content->parts.push_back({location, size});
+        content->pins.try_emplace(location.extent_index, store_.extents, location.extent_index);
+      },
+      [&](uint32_t size) { content->parts.push_back({std::nullopt, size}); });
+  work_.add_cost(kRequestCost + (kPartLookupCost * std::ssize(content->parts)));
+  if (has_buffered_part) {
+    co_return nullptr;
+  }
+  co_return content;
+}
+
+Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size, ReadLookup* lookup) {
+  std::unique_ptr<PinnedContent> pinned;
+  Task<MemoryPool::Reservation> reserving =
+      lookup != nullptr && memory_.must_wait(get_memory_bytes(size))
+          ? wait_for_memory({offset, size}, *lookup, pinned)
+          : memory_.reserve(get_memory_bytes(size));
+  MemoryPool::Reservation memory = co_await reserving;
   if (work_.must_wait()) {
     co_await work_.wait_for_slice();
   }
   work_.add_cost(kRequestCost);
   Result<MapPager::PagePins> pages;
-  if (!store_.map.access_range(offset / kSectorBytes, size / kSectorBytes)) {
+  if (!pinned && !store_.map.access_range(offset / kSectorBytes, size / kSectorBytes)) {
     pages = co_await store_.pager.load_range(offset / kSectorBytes, size / kSectorBytes);
     FIRN_CO_RETURN_IF_ERROR(pages);
   }
@@ -126,22 +182,28 @@ Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size,
   absl::InlinedVector<ExtentTable::Pin, 2> pins;
   absl::InlinedVector<std::span<uint8_t>, 2> holes;
   uint64_t buffered_bytes = 0;
-  visit_parts(
-      store_.map, get_pending_index(), offset, size,
-      [&](const uint8_t* data, uint64_t part_size) {
-        std::memcpy(std::exchange(output, output + part_size), data, part_size);
-        buffered_bytes += part_size;
-      },
-      [&](Location location, uint64_t part_size) {
-        parts.push_back({store_.extents.get_range(location, part_size),
-                         {std::exchange(output, output + part_size), part_size}});
-        pins.emplace_back(store_.extents, location.extent_index);
-      },
-      [&](uint64_t part_size) {
-        holes.emplace_back(std::exchange(output, output + part_size), part_size);
-      });
-  if (on_lookup) {
-    on_lookup();
+  const auto copy_buffered_part = [&](const uint8_t* data, uint64_t part_size) {
+    std::memcpy(std::exchange(output, output + part_size), data, part_size);
+    buffered_bytes += part_size;
+  };
+  const auto add_stored_part = [&](Location location, uint64_t part_size) {
+    parts.push_back({store_.extents.get_range(location, part_size),
+                     {std::exchange(output, output + part_size), part_size}});
+    pins.emplace_back(store_.extents, location.extent_index);
+  };
+  const auto add_hole = [&](uint64_t part_size) {
+    holes.emplace_back(std::exchange(output, output + part_size), part_size);
+  };
+  if (pinned) {
+    for (const PinnedContent::Part& part : pinned->parts) {
+      part.location ? add_stored_part(*part.location, part.size) : add_hole(part.size);
+    }
+  } else {
+    visit_parts(store_.map, get_pending_index(), offset, size, copy_buffered_part, add_stored_part,
+                add_hole);
+    if (lookup != nullptr) {
+      lookup->finish_lookup();
+    }
   }
   work_.add_cost((kPartLookupCost * std::ssize(parts)) +
                  Duration(buffered_bytes / kBytesPerNanosecond));
