@@ -6,8 +6,8 @@
 
 **Cause:** Every flush is logged, because it closes an epoch, and every flush was free.
 
-**Fix:** Only the first flush after a write or trim is free; any other counts as one request. `top` shows and ranks by flushes. Closing no epoch would have changed the documented numbering, and logging such flushes lazily still costs 31 bytes for each.
+**Fix:** Only the first flush after a write or trim is free; the others have a bucket of their own with the same rate. The first version put them into the common bucket, where they waited behind throttled reads. `top` shows and ranks by flushes. Closing no epoch would have changed the documented numbering, and logging such flushes lazily still costs 31 bytes for each.
 
-**Cost:** A limited guest that flushes twice in a row pays for the second flush.
+**Cost:** None for a guest that flushes less often than its limit.
 
 **Test:** `test_flushes_without_a_write_count_as_requests` in `tests/integration/test_rate_limits.py`.

@@ -26,6 +26,7 @@ Endpoint::Endpoint(Runtime& runtime, const VolumeRecord& volume, const Attachmen
                .memory_budget = agent.volume.memory_budget},
       is_transfer_(attachment.transfer_id != 0),
       gate_(runtime),
+      flush_gate_(runtime),
       order_(std::move(order)),
       server_(agent.exports->create_server(
           *this, {attachment.id, attachment.protocol, volume.name, format_id(volume.id)},
@@ -93,6 +94,7 @@ void Endpoint::serve_flushes() {
 void Endpoint::apply_settings(const VolumeRecord& record) {
   size_bytes_ = std::max(size_bytes_, record.size_bytes);
   gate_.set_limits(record.rate_limits);
+  flush_gate_.set_limits(record.rate_limits);
 }
 
 uint64_t Endpoint::get_size() const {
@@ -195,8 +197,8 @@ Task<> Endpoint::copy_and_sample(WritePayload& payload, WriteOrder& write_order)
   write_order.sample = order_->take_sample();
 }
 
-Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation,
-                                    WriteOrder& write_order) {
+Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, bool is_repeated_flush,
+                                    const Volume::Operation& operation, WriteOrder& write_order) {
   const uint64_t arrival_number = next_arrival_number_;
   const bool modifies_data = operation.kind != OperationKind::Flush;
   // The operation enters both queues on arrival.
@@ -215,6 +217,9 @@ Task<> Endpoint::wait_for_admission(RequestGate::Cost cost, const Volume::Operat
     }
   }
   co_await gate_task.join();
+  if (is_repeated_flush) {
+    co_await flush_gate_.admit(0);
+  }
   while (PendingRead* const read = find_earlier_read(operation, arrival_number)) {
     read->request_early_lookup();
     co_await pending_read_removed_.wait();
@@ -261,9 +266,9 @@ Task<Result<Buffer>> Endpoint::read_in_order(uint64_t offset, uint64_t size,
 Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   const bool is_flush = operation.kind == OperationKind::Flush;
   // Every flush is logged, so each write or zeroing pays for only one.
-  const bool is_free = std::exchange(has_unflushed_write_, !is_flush) && is_flush;
+  const bool is_repeated_flush = !std::exchange(has_unflushed_write_, !is_flush) && is_flush;
   const RequestGate::Cost cost =
-      is_free ? std::nullopt : RequestGate::Cost(operation.payload.size());
+      is_flush ? std::nullopt : RequestGate::Cost(operation.payload.size());
   WriteOrder write_order;
   if (!is_flush) {
     sample_other_volumes(operation.payload, write_order);
@@ -271,8 +276,8 @@ Task<Result<void>> Endpoint::submit(Volume::Operation operation) {
   if (device_ == nullptr || is_blocked() || !is_idle(operation_queue_) ||
       (!is_flush && (!write_order.copy_task.empty() || !write_order.sample.is_saved() ||
                      find_earlier_read(operation, next_arrival_number_) != nullptr)) ||
-      !try_admit(cost)) {
-    co_await wait_for_admission(cost, operation, write_order);
+      !(is_repeated_flush ? flush_gate_.try_admit(0) : try_admit(cost))) {
+    co_await wait_for_admission(cost, is_repeated_flush, operation, write_order);
   }
   if (is_flush && source_) {
     co_return co_await flush_source();

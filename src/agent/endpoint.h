@@ -45,7 +45,9 @@ class Endpoint final : public BlockDevice {
   uint32_t get_connection_count() const { return server_->get_connection_count(); }
   // Includes the running clients that have not reconnected since the agent ended their connections.
   uint32_t count_clients();
-  Duration get_throttled_time() const { return gate_.get_throttled_time(); }
+  Duration get_throttled_time() const {
+    return gate_.get_throttled_time() + flush_gate_.get_throttled_time();
+  }
   const std::shared_ptr<GuestOrder>& get_order() const { return order_; }
   // Whether a write waits for serve_device().
   bool needs_ownership() const { return needs_ownership_; }
@@ -114,8 +116,8 @@ class Endpoint final : public BlockDevice {
   // After these two, the caller must start the request without suspending. Operations start in
   // arrival order, and queries pass them.
   Task<> wait_for_query_admission(uint64_t size);
-  Task<> wait_for_admission(RequestGate::Cost cost, const Volume::Operation& operation,
-                            WriteOrder& write_order);
+  Task<> wait_for_admission(RequestGate::Cost cost, bool is_repeated_flush,
+                            const Volume::Operation& operation, WriteOrder& write_order);
   void sample_other_volumes(WritePayload& payload, WriteOrder& write_order);
   Task<> copy_and_sample(WritePayload& payload, WriteOrder& write_order);
   // Returns a pending read with a lower arrival number that overlaps `operation`, or null.
@@ -128,6 +130,8 @@ class Endpoint final : public BlockDevice {
   NbdExportOptions options_;
   bool is_transfer_;
   RequestGate gate_;
+  // For flushes without a write. It is separate, so that they do not wait behind reads.
+  RequestGate flush_gate_;
   std::shared_ptr<GuestOrder> order_;
   Semaphore copied_bytes_{kRequestBytesMax};  // Of the mutable payloads that have a sample.
   Semaphore gate_queue_{1};
