@@ -86,6 +86,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [One hand-off for a saturated loop](stream-offload.md)
 - [Review of changed tests](test-changes.md)
 - [TLS between hosts, and key rotation](tls-and-key-rotation.md)
+- [A record layer of AES-128-OCB](record-layer.md)
 - [Who uses the space, and when the last surviving write was made](usage-and-write-times.md)
 - [A vhost-user-blk front end](vhost-user.md)
 - [Connections that survive an agent restart](kept-connections.md)

@@ -6,17 +6,37 @@
 #include <algorithm>
 #include <deque>
 
+#include "rpc/ocb_records.h"
+
 namespace firn {
 namespace {
 
 constexpr size_t kRecordBytesMax = SSL3_RT_MAX_PLAIN_LENGTH;
+static_assert(kRecordBytesMax == kOcbRecordBytesMax);
 // Covers the headers and tags of the records of one batch.
 constexpr size_t kBatchOverheadBytes = 512;
 constexpr size_t kBatchBytesMax = 256 * kKiB;
 // Bounds the ciphertext that is held in addition to the caller's buffers.
 constexpr size_t kQueuedCiphertextBytesMax = 512 * kKiB;
 constexpr size_t kReceiveBufferBytes = 128 * kKiB;
+static_assert(kBatchBytesMax / kRecordBytesMax * (kOcbHeaderBytes + kOcbTagBytes) <=
+              kBatchOverheadBytes);
 constexpr std::string_view kKeyIdentity = "firn";
+// An ALPN list of one protocol, after its length.
+constexpr std::string_view kOcbProtocolList = "\010firn-ocb";
+constexpr std::string_view kClientSecretLabel = "EXPERIMENTAL firn-ocb client";
+constexpr std::string_view kServerSecretLabel = "EXPERIMENTAL firn-ocb server";
+
+int select_protocol(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
+                    const unsigned char* offered, unsigned int offered_size, void* /*argument*/) {
+  if (!static_cast<const TlsOptions*>(SSL_get_app_data(ssl))->offers_ocb_records ||
+      as_string_view({offered, offered_size}).find(kOcbProtocolList) != 0) {
+    return SSL_TLSEXT_ERR_NOACK;
+  }
+  *selected = offered + 1;
+  *selected_size = offered[0];
+  return SSL_TLSEXT_ERR_OK;
+}
 
 SSL_CTX* get_context() {
   static SSL_CTX* const context = [] {
@@ -24,6 +44,7 @@ SSL_CTX* get_context() {
     FIRN_CHECK(created != nullptr && SSL_CTX_set_min_proto_version(created, TLS1_3_VERSION) == 1 &&
                SSL_CTX_set_ciphersuites(created, "TLS_AES_128_GCM_SHA256") == 1 &&
                SSL_CTX_set1_groups_list(created, "X25519") == 1);
+    SSL_CTX_set_alpn_select_cb(created, select_protocol, nullptr);
     SSL_CTX_set_num_tickets(created, 0);
     SSL_CTX_set_session_cache_mode(created, SSL_SESS_CACHE_OFF);
     return created;
@@ -42,7 +63,11 @@ class OpensslStream final : public TlsStream {
     SSL_set_bio(ssl_.get(), bio, bio);
     SSL_set_psk_use_session_callback(ssl_.get(), offer_key);
     SSL_set_psk_find_session_callback(ssl_.get(), find_key);
+    SSL_set_app_data(ssl_.get(), &options_);
     if (options_.role == TlsRole::Client) {
+      FIRN_CHECK(!options_.offers_ocb_records ||
+                 SSL_set_alpn_protos(ssl_.get(), as_byte_span(kOcbProtocolList).data(),
+                                     kOcbProtocolList.size()) == 0);
       // No authority is trusted, so a server that offers a certificate instead of the key fails.
       SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
       SSL_set_connect_state(ssl_.get());
@@ -58,6 +83,7 @@ class OpensslStream final : public TlsStream {
       const int result = SSL_do_handshake(ssl_.get());
       flush_ciphertext();
       if (result == 1) {
+        start_selected_records();
         co_return Result<void>{};
       }
       const Result<void> received = co_await receive_ciphertext(result);
@@ -66,22 +92,8 @@ class OpensslStream final : public TlsStream {
   }
 
   Task<Result<size_t>> receive(Buffer destination) override {
-    while (!failure_) {
-      ERR_clear_error();
-      size_t total_size = 0;
-      size_t size = 0;
-      while (total_size < destination.size() &&
-             SSL_read_ex(ssl_.get(), destination.data() + total_size,
-                         destination.size() - total_size, &size) == 1) {
-        total_size += size;
-      }
-      if (total_size != 0 && ERR_peek_error() == 0) {
-        co_return total_size;
-      }
-      const Result<void> received = co_await receive_ciphertext(0);
-      FIRN_CO_RETURN_IF_ERROR(received);
-    }
-    co_return std::unexpected(*failure_);
+    return decrypter_ ? receive_ocb_records(std::move(destination))
+                      : receive_tls_records(std::move(destination));
   }
 
   void send(Buffer bytes) override {
@@ -191,6 +203,68 @@ class OpensslStream final : public TlsStream {
             fmt::format("TLS failed: {}", reason != nullptr ? reason : "closed by the peer")};
   }
 
+  OcbSecret export_secret(std::string_view label) {
+    OcbSecret secret{};
+    FIRN_CHECK(SSL_export_keying_material(ssl_.get(), secret.data(), secret.size(), label.data(),
+                                          label.size(), nullptr, 0, 0) == 1);
+    return secret;
+  }
+
+  // OpenSSL does not read ahead, so `input_` starts after the last message of the handshake.
+  void start_selected_records() {
+    const unsigned char* protocol = nullptr;
+    unsigned int protocol_size = 0;
+    SSL_get0_alpn_selected(ssl_.get(), &protocol, &protocol_size);
+    if (as_string_view({protocol, protocol_size}) != kOcbProtocolList.substr(1)) {
+      return;
+    }
+    const bool is_client = options_.role == TlsRole::Client;
+    encrypter_.emplace(export_secret(is_client ? kClientSecretLabel : kServerSecretLabel),
+                       options_.records_per_key_max);
+    decrypter_.emplace(export_secret(is_client ? kServerSecretLabel : kClientSecretLabel),
+                       Buffer::allocate(kReceiveBufferBytes));
+    copy_bytes(input_, decrypter_->reserve_input().data());
+    decrypter_->commit_input(std::exchange(input_, {}).size());
+    receive_buffer_ = {};
+    ssl_.reset();
+  }
+
+  Task<Result<size_t>> receive_ocb_records(Buffer destination) {
+    while (!failure_) {
+      const Result<size_t> size = decrypter_->decrypt_records(destination.get_span());
+      if (!size) {
+        record_failure(size.error());
+        break;
+      }
+      if (*size != 0) {
+        co_return size;
+      }
+      const Result<size_t> received_size = co_await base_->receive(decrypter_->reserve_input());
+      FIRN_CO_RETURN_IF_ERROR(received_size);
+      decrypter_->commit_input(*received_size);
+    }
+    co_return std::unexpected(*failure_);
+  }
+
+  Task<Result<size_t>> receive_tls_records(Buffer destination) {
+    while (!failure_) {
+      ERR_clear_error();
+      size_t total_size = 0;
+      size_t size = 0;
+      while (total_size < destination.size() &&
+             SSL_read_ex(ssl_.get(), destination.data() + total_size,
+                         destination.size() - total_size, &size) == 1) {
+        total_size += size;
+      }
+      if (total_size != 0 && ERR_peek_error() == 0) {
+        co_return total_size;
+      }
+      const Result<void> received = co_await receive_ciphertext(0);
+      FIRN_CO_RETURN_IF_ERROR(received);
+    }
+    co_return std::unexpected(*failure_);
+  }
+
   // Follows an OpenSSL call that returned `result` and did not complete.
   Task<Result<void>> receive_ciphertext(int result) {
     if (SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) {
@@ -238,23 +312,32 @@ class OpensslStream final : public TlsStream {
     size_t remaining_size = std::min(plaintext_bytes_, kBatchBytesMax);
     flush_ciphertext();
     output_ = Buffer::allocate(remaining_size + kBatchOverheadBytes);
-    ERR_clear_error();
-    while (remaining_size != 0) {
-      const Buffer record = take_plaintext(std::min(remaining_size, kRecordBytesMax));
-      remaining_size -= record.size();
-      size_t written_size = 0;
-      if ((++record_count_ % options_.records_per_key_max == 0 &&
-           SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) ||
-          SSL_write_ex(ssl_.get(), record.data(), record.size(), &written_size) != 1) {
-        record_failure(get_openssl_error());
-        break;
+    while (remaining_size != 0 && !failure_) {
+      const size_t size = std::min(remaining_size, kRecordBytesMax);
+      remaining_size -= size;
+      if (encrypter_) {
+        output_size_ =
+            encrypter_->encrypt_record(take_plaintext(size), output_.data() + output_size_) -
+            output_.data();
+      } else {
+        write_tls_record(take_plaintext(size));
       }
     }
     flush_ciphertext();
   }
 
-  // Copies only if the bytes span several buffers.
-  Buffer take_plaintext(size_t size) {
+  void write_tls_record(const BufferChain& pieces) {
+    const Buffer record = pieces.size() == 1 ? pieces.front() : concatenate_buffers(pieces);
+    size_t written_size = 0;
+    ERR_clear_error();
+    if ((++record_count_ % options_.records_per_key_max == 0 &&
+         SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) ||
+        SSL_write_ex(ssl_.get(), record.data(), record.size(), &written_size) != 1) {
+      record_failure(get_openssl_error());
+    }
+  }
+
+  BufferChain take_plaintext(size_t size) {
     plaintext_bytes_ -= size;
     BufferChain pieces;
     while (size != 0) {
@@ -266,12 +349,15 @@ class OpensslStream final : public TlsStream {
         plaintext_.pop_front();
       }
     }
-    return pieces.size() == 1 ? pieces.front() : concatenate_buffers(pieces);
+    return pieces;
   }
 
   std::unique_ptr<Stream> base_;
   TlsOptions options_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{SSL_new(get_context()), SSL_free};
+  // Both are set, and `ssl_` is null, after a handshake that has selected OCB records.
+  std::optional<OcbEncrypter> encrypter_;
+  std::optional<OcbDecrypter> decrypter_;
   std::optional<Error> failure_;
 
   Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferBytes);

@@ -1,4 +1,5 @@
 // TLS 1.3 over a Stream, authenticated by a pre-shared key, with an ephemeral key exchange.
+// After the handshake it sends OCB records instead of those of TLS, if both sides offer them.
 #pragma once
 
 #include <memory>
@@ -15,6 +16,7 @@ struct TlsOptions {
   Buffer shared_key;  // 32 bytes.
   // RFC 8446, section 5.5, allows about 2^24.5 records under one AES-GCM key.
   uint64_t records_per_key_max = 1 << 23;
+  bool offers_ocb_records = true;  // Release 77667fd does not.
 };
 
 // Encrypts on the calling thread. The end of the stream is not authenticated, so the protocol above

@@ -1,3 +1,4 @@
+#include "rpc/ocb_records.h"
 #include "rpc/tls_stream.h"
 #include "runtime/stream_reader.h"
 #include "unit/rpc/proxy_fixture.h"
@@ -14,16 +15,20 @@ class TlsTest : public ProxyTest {
   Result<void> connect_streams(const std::string& client_key, const std::string& server_key) {
     auto client_base = world.run(client_process.connect("server:7001")).value();
     client_stream = TlsStream::create(
-        std::move(client_base), {TlsRole::Client, Buffer::copy_from(as_byte_span(client_key)), 5});
-    server_stream =
-        TlsStream::create(world.run(listener->accept()).value(),
-                          {TlsRole::Server, Buffer::copy_from(as_byte_span(server_key))});
+        std::move(client_base),
+        {TlsRole::Client, Buffer::copy_from(as_byte_span(client_key)), 5, client_offers_ocb});
+    server_stream = TlsStream::create(world.run(listener->accept()).value(),
+                                      {.role = TlsRole::Server,
+                                       .shared_key = Buffer::copy_from(as_byte_span(server_key)),
+                                       .offers_ocb_records = server_offers_ocb});
     BackgroundTask server_handshake(server_stream->run_handshake());
     Result<void> result = world.run(client_stream->run_handshake());
     EXPECT_EQ(world.run(server_handshake.take_result()).has_value(), result.has_value());
     return result;
   }
 
+  bool client_offers_ocb = true;
+  bool server_offers_ocb = true;
   const std::string key = std::string(32, 'a');
   std::unique_ptr<TlsStream> client_stream;
   std::unique_ptr<TlsStream> server_stream;
@@ -53,6 +58,17 @@ TEST_F(TlsTest, NoAlteredByteYieldsAWrongAnswerOrPlaintext) {
   EXPECT_LE(accepted_count, 4);
 }
 
+TEST_F(TlsTest, SelectsOcbRecords) {
+  ASSERT_TRUE(call_through_proxy(true, true));
+  // The client's Finished is its only encrypted TLS record.
+  const std::string record_prefix = "\x17\x03\x03";
+  const size_t finished_position = sent_bytes.find(record_prefix + '\0' + '\x35');
+  ASSERT_NE(finished_position, std::string::npos);
+  const std::string rest = sent_bytes.substr(finished_position + 5 + 0x35);
+  EXPECT_EQ(decode_value<uint32_t>(as_byte_span(rest)).value(),
+            rest.size() - kOcbHeaderBytes - kOcbTagBytes);
+}
+
 TEST_F(TlsTest, ClearedRequirementFailsAuthentication) {
   constexpr size_t kRequiresTlsOffset = 24;
   alter_sent = alter_first_body([](std::string& body) { body[kRequiresTlsOffset] = 0; });
@@ -72,7 +88,16 @@ TEST_F(TlsTest, HandshakeFailsWithAnotherKey) {
   EXPECT_FALSE(connect_streams(key, std::string(32, 'b')));
 }
 
-TEST_F(TlsTest, DeliversBuffersOfAllSizesAcrossKeyUpdates) {
+// A side that offers no OCB records stands for release 77667fd.
+class RecordLayerTest : public TlsTest, public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  RecordLayerTest() { std::tie(client_offers_ocb, server_offers_ocb) = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Offers, RecordLayerTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(RecordLayerTest, DeliversBuffersOfAllSizesAcrossKeyUpdates) {
   world.get_network().get_conditions().short_receive_probability = 0.5;
   ASSERT_TRUE(connect_streams(key, key));
   std::string expected;
