@@ -44,6 +44,14 @@ Task<Result<void>> DiskScheduler::write_durably(IoSource source, uint64_t offset
   return transfer_piece(&DiskFile::write_durably, source, offset, std::move(bytes));
 }
 
+Task<Result<void>> DiskScheduler::discard(uint64_t offset, uint64_t size) {
+  Operation operation(*this, {.io_class = IoClass::Repair}, window_bytes_ / 2);
+  while (operation.window_cost == nullptr) {
+    co_await operation.started.wait();
+  }
+  co_return co_await file_.discard(offset, size);
+}
+
 uint64_t DiskScheduler::get_piece_bytes(IoClass io_class) const {
   const bool splits = io_class == IoClass::Foreground ? is_shared() : has_short_window();
   return splits ? window_bytes_ / 2 : kUnlimitedBytes;

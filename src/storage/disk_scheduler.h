@@ -14,7 +14,8 @@ namespace firn::storage {
 enum class IoClass : uint8_t {
   Foreground,
   Cleaning,  // A quarter of the share of the volume's foreground I/O.
-  Repair,    // Includes scrubs. All volumes together get a quarter of one volume's share.
+  Repair,    // Includes scrubs and discards. All volumes together get a quarter of one volume's
+             // share.
 };
 
 struct IoSource {
@@ -35,6 +36,8 @@ class DiskScheduler {
   Task<Result<void>> write(IoSource source, uint64_t offset, Buffer bytes);
   // See DiskFile::write_durably. `bytes` is never split: use write() above get_piece_bytes().
   Task<Result<void>> write_durably(IoSource source, uint64_t offset, Buffer bytes);
+  // Queues with the repairs, at the cost of one piece whatever `size` is.
+  Task<Result<void>> discard(uint64_t offset, uint64_t size);
   // Larger operations are split.
   uint64_t get_piece_bytes(IoClass io_class) const;
 
