@@ -29,6 +29,7 @@ struct AgentOptions {
   // Identifies the host across reboots if its address does not. Otherwise empty.
   std::string machine_id;
   bool uses_holder = false;        // The one that listens in `socket_directory`, whenever it runs.
+  Duration takeover_after{};       // See AttachVolumeRequest::takeover_after_ms.
   KeptExports* exports = nullptr;  // Set by the Agent.
 
   bool is_in_shard(std::string_view volume_name) const;

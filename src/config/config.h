@@ -5,11 +5,11 @@
 #include <string>
 #include <vector>
 
-#include "support/files.h"
 #include "controller/controller_options.h"
 #include "metadata/etcd_store.h"
 #include "runtime/uring/uring_options.h"
 #include "storage/storage_options.h"
+#include "support/files.h"
 #include "volume/common/volume_options.h"
 
 namespace firn {
@@ -47,6 +47,7 @@ struct Config {
   std::string socket_directory = "/run/firn";
   std::string client_directory = "/dev/shm/firn-clients";
   Duration stop_timeout = 30s;
+  Duration takeover_after{};        // 0 turns takeovers off.
   Duration outage_timeout = 10min;  // Of the holder.
   uint64_t memory_limit = 0;        // 0 selects the default.
   // The defaults of these depend on the number of processors.

@@ -226,6 +226,7 @@ Settings bind_agent_settings(Config& config, const Path& base_directory) {
       {"buffer_directory", bind_path(config.buffer_directory, base_directory)},
       {"client_directory", bind_path(config.client_directory, base_directory)},
       {"socket_directory", bind_path(config.socket_directory, base_directory)},
+      {"takeover_after", bind_duration(config.takeover_after, 0s)},
       {"stop_timeout", bind_duration(config.stop_timeout, 0s)},
       {"memory_limit", bind_size(config.memory_limit, kMiB)},
       // The defaults of these two are the documented bounds on data loss.

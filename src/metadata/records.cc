@@ -201,6 +201,8 @@ void visit_fields(T& record, Visitor visit) {
     visit("state", record.state);
     visit("draining", Added{record.draining});
     visit("in_maintenance", Added{record.in_maintenance});
+    visit("is_exempt", Added{record.is_exempt});
+    visit("drain_reason", Added{record.drain_reason});
   } else if constexpr (std::is_same_v<Record, AgentRecord>) {
     visit("name", record.name);
     visit("shard_addresses", record.shard_addresses);

@@ -239,6 +239,8 @@ struct DiskRecord {
   DiskState state = DiskState::Up;
   bool draining = false;        // Its columns move to other disks.
   bool in_maintenance = false;  // It is not replaced while it is missing.
+  bool is_exempt = false;       // The controller starts no drain of it.
+  std::string drain_reason;     // Set if the controller drains it because it is unreliable.
   std::string unknown_fields;
   bool operator==(const DiskRecord&) const = default;
 

@@ -58,6 +58,13 @@ struct ControllerProgress {
     uint64_t snapshot_bytes = 0;
     FIRN_FIELDS(volume_id, used_bytes, snapshot_bytes)
   };
+  // It has neither accepted nor refused a connection to the agent's `address`.
+  struct SilentHost {
+    std::string agent_name;
+    std::string address;
+    uint64_t silence_ms = 0;
+    FIRN_FIELDS(agent_name, address, silence_ms)
+  };
 
   uint32_t queued_column_count = 0;  // Planned moves that have not started.
   uint64_t queued_bytes = 0;
@@ -69,9 +76,10 @@ struct ControllerProgress {
   std::vector<DiskId> silent_disk_ids;
   std::vector<std::string> silent_agent_names;
   std::vector<VolumeUsage> sampled_usages;  // The last answers of the writers in projects.
+  std::vector<SilentHost> silent_hosts;
   FIRN_FIELDS(queued_column_count, queued_bytes, copied_bytes_per_second, blocked_disk_ids,
               outdated_label_count, unrecorded_volume_ids)
-  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_usages)
+  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_usages, silent_hosts)
 };
 
 // Answered by the leading controller.

@@ -56,8 +56,12 @@ struct AttachVolumeRequest {
   // `force` also replaces `replaced_attachment_id` on this agent, instead of returning it.
   bool replaces_own_attachment = false;
   std::string guest_id;  // See AttachmentRecord.
+  // Implies `force` if the owner's host has been silent for this long. 0 never does, and without a
+  // value the agent's setting applies.
+  std::optional<uint64_t> takeover_after_ms;
   FIRN_FIELDS(name, force, max_connections, export_alias, transfer_id, replaced_attachment_id)
-  FIRN_ADDED_FIELDS(volume_id, protocol, required_project, replaces_own_attachment, guest_id)
+  FIRN_ADDED_FIELDS(volume_id, protocol, required_project, replaces_own_attachment, guest_id,
+                    takeover_after_ms)
 };
 
 // Saves every acknowledged write, then ends the attachment. `force` disconnects clients. An

@@ -136,6 +136,8 @@ Task<Result<void>> DiskRegistration::store_record(std::string vacant_address) {
     if (stored) {
       record.draining = stored->draining;
       record.in_maintenance = stored->in_maintenance;
+      record.is_exempt = stored->is_exempt;
+      record.drain_reason = stored->drain_reason;
       record.unknown_fields = stored->unknown_fields;
     }
     if (!stored || stored->state != DiskState::Lost) {
