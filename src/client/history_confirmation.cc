@@ -111,15 +111,29 @@ Task<Result<void>> check_store_current(Clock& clock, MetadataStore& metadata, Hi
                                        std::vector<DiskRecord> responding_disks) {
   HistoryQuorum members{select_disk_per_server(std::move(responding_disks))};
   members.required_count = members.disks.size();
-  FIRN_CO_RETURN_IF_ERROR(co_await confirm_history(clock, metadata, query, members));
+  std::set<std::string> returned_server_names;
+  const HistoryQuery member_query =
+      [&](DiskRecord disk,
+          ConfirmHistoryRequest request) -> Task<Result<ConfirmHistoryRequest::Reply>> {
+    const auto reply = co_await query(disk, std::move(request));
+    if (reply && reply->has_recent_gap) {
+      returned_server_names.insert(disk.server_name);
+    }
+    co_return reply;
+  };
+  FIRN_CO_RETURN_IF_ERROR(co_await confirm_history(clock, metadata, member_query, members));
   Result<RestoreState> state = co_await get_restore_state(metadata);
-  if (state == RestoreState::Unknown) {
+  // Two members that a copy from a survivor has replaced agree with an older store.
+  const bool may_be_replaced = state == RestoreState::Intact && returned_server_names.size() > 1;
+  if (state == RestoreState::Unknown || may_be_replaced) {
     auto disks = co_await list_readable_records<DiskRecord>(metadata);
     FIRN_CO_RETURN_IF_ERROR(disks);
     const HistoryQuorum majority = make_majority_quorum(std::move(disks->records));
     if (const auto confirmed = co_await confirm_history(clock, metadata, query, majority);
         !confirmed) {
-      co_return make_error(ErrorCode::Unavailable, "etcd refuses to report its status, and {}",
+      co_return make_error(ErrorCode::Unavailable, "{}, and {}",
+                           may_be_replaced ? "several of the servers have just returned"
+                                           : "etcd refuses to report its status",
                            confirmed.error().message);
     }
     state = co_await get_restore_state(metadata);

@@ -43,8 +43,9 @@ Task<Result<std::vector<DiskRecord>>> confirm_history(Clock& clock, MetadataStor
 // Precedes each use of a column's content without all members of its write set: those that respond
 // may be a stale member and an old image, which agree with an old store. Succeeds if the servers of
 // `responding_disks` confirm the history, and the store is not restored. If the store does not tell
-// that, a majority of all servers must confirm too. The caller then reads the
-// volume's record again, because a rebuild ends the restored state by marking records as outdated.
+// that, or two of them have a recent gap, a majority of all servers must confirm too. The caller
+// then reads the volume's record again, because a rebuild ends the restored state by marking
+// records as outdated.
 Task<Result<void>> check_store_current(Clock& clock, MetadataStore& metadata, HistoryQuery query,
                                        std::vector<DiskRecord> responding_disks);
 

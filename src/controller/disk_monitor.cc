@@ -41,10 +41,10 @@ DiskCondition DiskMonitor::get_condition(DiskId disk_id) const {
   return disk == disks_.end() ? DiskCondition::Unknown : disk->second.condition;
 }
 
-std::set<DiskId> DiskMonitor::list_replaceable_disks() const {
+std::set<DiskId> DiskMonitor::list_disks_in_condition(DiskCondition condition_min) const {
   std::set<DiskId> disk_ids;
   for (const auto& [disk_id, disk] : disks_) {
-    if (disk.condition >= DiskCondition::Replaceable) {
+    if (disk.condition >= condition_min) {
       disk_ids.insert(disk_id);
     }
   }
@@ -60,6 +60,17 @@ std::vector<DiskId> DiskMonitor::list_silent_disks() const {
   }
   std::ranges::sort(disk_ids);
   return disk_ids;
+}
+
+std::map<DiskId, TimePoint> DiskMonitor::list_unexplained_outages() const {
+  std::map<DiskId, TimePoint> start_times;
+  for (const auto& [disk_id, disk] : disks_) {
+    if (disk.condition == DiskCondition::Missing && !disk.is_outage_explained) {
+      start_times[disk_id] =
+          std::max({*disk.outage_time, disk.isolation_time, disk.rack_outage_time});
+    }
+  }
+  return start_times;
 }
 
 const DiskStatus* DiskMonitor::find_status(DiskId disk_id) const {
@@ -115,6 +126,42 @@ Topology DiskMonitor::build_topology(const std::vector<DiskRecord>& disks) const
 
 Topology DiskMonitor::build_topology() const {
   return build_topology(context_.list_disks());
+}
+
+std::vector<DiskRecord> DiskMonitor::list_disks_for_repair() const {
+  std::vector<DiskRecord> disks = context_.list_disks();
+  for (DiskRecord& disk : disks) {
+    if (get_condition(disk.id) == DiskCondition::Replaceable) {
+      disk.state = DiskState::Lost;
+    }
+  }
+  return disks;
+}
+
+void DiskMonitor::add_unavailable_domain(Topology& topology,
+                                         const std::vector<DiskRecord>& disks) const {
+  std::set<uint32_t> usable_domains;
+  for (const PlacementDisk& disk : topology.get_usable_disks()) {
+    usable_domains.insert(disk.domain);
+  }
+  std::map<uint32_t, std::vector<DiskRecord>> unavailable_disks;  // By domain.
+  for (const DiskRecord& disk : disks) {
+    const DiskStatus* status = find_status(disk.id);
+    const uint32_t domain = topology.describe_disk(disk).domain;
+    if (!usable_domains.contains(domain) && disk.state != DiskState::Lost && !disk.draining &&
+        disk.extent_blocks != 0 &&
+        (disk.in_maintenance || status == nullptr || !status->failure.empty())) {
+      unavailable_disks[domain].emplace_back(disk).in_maintenance = false;
+    }
+  }
+  if (usable_domains.size() != kReplicaCount - 1 || unavailable_disks.empty()) {
+    return;
+  }
+  const auto largest = std::ranges::max_element(
+      unavailable_disks, {}, [](const auto& entry) { return entry.second.size(); });
+  for (const DiskRecord& disk : largest->second) {
+    topology.add_usable_disk(disk, 0);
+  }
 }
 
 Task<> DiskMonitor::run_probes(DiskId disk_id, MonitoredDisk& disk) {
@@ -217,6 +264,7 @@ void DiskMonitor::evaluate_disks() {
     if (isolated_ || record.in_maintenance) {
       disk.isolation_time = now;
     }
+    disk.is_outage_explained = std::max(disk.isolation_time, disk.rack_outage_time) == now;
     const TimePoint start_time = std::max(*disk.outage_time, disk.isolation_time);
     const bool has_failed = disk.status.has_value();
     const bool is_down = !isolated_ && (has_failed || is_missing(disk));

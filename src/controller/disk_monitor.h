@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <unordered_map>
@@ -22,10 +23,15 @@ class DiskMonitor {
       std::function<bool(DiskId)> may_hold_unrecorded_volume = [](DiskId) { return true; });
 
   DiskCondition get_condition(DiskId disk_id) const;
-  // Includes the disks that are declared lost.
-  std::set<DiskId> list_replaceable_disks() const;
+  // Returns the disks whose condition is at least `condition_min`.
+  std::set<DiskId> list_disks_in_condition(DiskCondition condition_min) const;
   // The disks whose latest probe got no reply, in id order.
   std::vector<DiskId> list_silent_disks() const;
+  // Whether fewer than half of the servers answer, so that this controller may be cut off.
+  bool is_isolated() const { return isolated_; }
+  // Returns when the outage of each missing disk began. Omits the time that maintenance, the outage
+  // of a whole rack or the controller's isolation explains.
+  std::map<DiskId, TimePoint> list_unexplained_outages() const;
   // Changes whenever a disk answers for the first time since an outage or a restart.
   uint64_t get_return_count() const { return return_count_; }
   // Returns the reply to the latest probe, or null if it failed. Invalid after a suspension.
@@ -39,6 +45,12 @@ class DiskMonitor {
   Topology build_topology(const std::vector<DiskRecord>& disks) const;
   // Likewise, for the cached disk records.
   Topology build_topology() const;
+  // Returns the cached disk records, with the state Lost for each disk that is to be replaced. A
+  // rack of such disks is no failure domain, so the servers of two other racks take its copies.
+  std::vector<DiskRecord> list_disks_for_repair() const;
+  // If the usable disks of `topology` span two failure domains, makes those of a third usable,
+  // which are down or in maintenance. A new volume can then start on two copies.
+  void add_unavailable_domain(Topology& topology, const std::vector<DiskRecord>& disks) const;
 
  private:
   struct MonitoredDisk {
@@ -53,6 +65,7 @@ class DiskMonitor {
     TimePoint rack_outage_time;  // When the disk's whole rack was last down.
     DiskCondition condition = DiskCondition::Unknown;
     bool grace_period_ended = false;
+    bool is_outage_explained = false;  // One of those two times is the latest evaluation.
     TaskScope tasks;
   };
 

@@ -39,6 +39,11 @@ constexpr ProblemType kColumnNeedsOperator{
     Health::Error, "column_needs_operator",
     "only one of a column's active members works, so attach and repair wait; bring the disks "
     "back, or run `firn disk declare-lost ID --yes` for each that is gone for good"};
+constexpr ProblemType kSurvivorCopying{
+    Health::Error, "column_single_copy",
+    "only one of a column's active members works, and attach waits until it has been copied; if "
+    "that makes no progress, see the controller's log, and bring the disks back or declare them "
+    "lost"};
 constexpr ProblemType kColumnSingleCopy{
     Health::Error, "column_single_copy",
     "a column has one complete copy; repair needs a running controller and a usable disk in "
@@ -327,8 +332,9 @@ class HealthEvaluator {
       add_problem(kColumnLost, affected_ids, {volume_name});
     } else if (!down_active_ids.empty() &&
                !has_enough_sources(working_count - incomplete_count, active_count)) {
-      add_problem(working_count == 0 ? kColumnUnavailable : kColumnNeedsOperator, down_active_ids,
-                  {volume_name});
+      const ProblemType& type =
+          is_repairing && catching_up_count == 0 ? kSurvivorCopying : kColumnNeedsOperator;
+      add_problem(working_count == 0 ? kColumnUnavailable : type, down_active_ids, {volume_name});
     } else if (active_count == 1) {
       add_problem(kColumnSingleCopy, affected_ids, {volume_name});
     } else {
@@ -420,6 +426,8 @@ class HealthEvaluator {
       action = "their columns move to other disks";
     } else if (fault_count < kReportedReadFaultCountMin) {
       return;
+    } else if (disk.record.is_exempt) {
+      action = "they are exempt from automatic drains";
     } else if (const Result<void> permitted = check_automatic_drain(cluster_, disk.record.id);
                !permitted) {
       action = "the controller does not drain them while " + permitted.error().message;
@@ -438,6 +446,14 @@ class HealthEvaluator {
     const std::set<std::string>& volume_names = disk_volumes_[disk.record.id];
     if (disk.record.in_maintenance && disk.record.state != DiskState::Lost) {
       add_problem(kServerInMaintenance, disk_ids, {});
+    }
+    if (disk.record.draining && !disk.record.drain_reason.empty() &&
+        disk.record.state != DiskState::Lost) {
+      const std::string message = fmt::format(
+          "disks are drained because they were {}; run `firn disk replace DISK`, `firn disk drain "
+          "DISK --cancel` after a repair, or `firn disk exempt DISK`",
+          disk.record.drain_reason);
+      add_problem({Health::Degraded, "disk_unreliable", message}, disk_ids, {});
     }
     if (!disk.status) {
       if (disk.record.state != DiskState::Lost) {

@@ -27,6 +27,9 @@ class MembershipPlanner {
       rejoin_absent_members();
       add_replacements();
       replace_failing_member();
+    } else if (const std::optional<DiskId> survivor_id = find_proven_survivor()) {
+      add_survivor_partner(*survivor_id);
+      replace_failing_member();
     }
     restore_write_set();
     remove_absent_members();
@@ -93,12 +96,25 @@ class MembershipPlanner {
     });
   }
 
-  // Its promotion removes one active member if there are three, and none otherwise.
+  bool lacks_sources() const {
+    return !has_enough_sources(count_members(MemberState::Active, &MembershipPlanner::is_source),
+                               next_.count_members(MemberState::Active));
+  }
+
+  // Its promotion removes one active member if there are three, and none otherwise. A column that
+  // lacks sources takes its second copy in the domain of any member that is no source.
   bool would_share_domain(const ColumnMember& joining) const {
+    const bool ignores_non_sources = lacks_sources();
     const bool is_move = next_.count_members(MemberState::Active) >= kReplicaCount;
     return std::ranges::count_if(next_.members, [&](const ColumnMember& member) {
-             return is_active_in_domain(member, joining);
+             return is_active_in_domain(member, joining) &&
+                    (!ignores_non_sources || is_source(member));
            }) > (is_move ? 1 : 0);
+  }
+
+  bool replaces_member(const ColumnMember& joining) const {
+    return next_.count_members(MemberState::Active) >= kReplicaCount ||
+           has_domain_conflict(joining);
   }
 
   ColumnMember& select_moved_member(const ColumnMember& joining) {
@@ -114,7 +130,7 @@ class MembershipPlanner {
     });
   }
 
-  // Makes room for `joining` among three active members. Fails if no other would work then.
+  // Makes room for `joining` among the active members. Fails if no other would work then.
   bool remove_moved_member(const ColumnMember& joining) {
     ColumnMember& moved = select_moved_member(joining);
     moved.state = MemberState::Absent;
@@ -129,8 +145,7 @@ class MembershipPlanner {
       if (member.state == MemberState::Joining &&
           environment_.observe_member(member.disk_id).copied && is_source(member) &&
           !would_share_domain(member) &&
-          (next_.count_members(MemberState::Active) < kReplicaCount ||
-           remove_moved_member(member))) {
+          (!replaces_member(member) || remove_moved_member(member))) {
         member.state = MemberState::Active;
       }
     }
@@ -206,22 +221,69 @@ class MembershipPlanner {
     }
   }
 
+  std::optional<DiskId> find_proven_survivor() const {
+    const std::optional<DiskId> disk_id = find_survivor(next_, environment_.observe_member);
+    return disk_id && environment_.observe_member(*disk_id).is_proven ? disk_id : std::nullopt;
+  }
+
+  // Prefers an absent member, which has most of the data, and then a domain that leaves room for
+  // the member that is most likely to return.
+  void add_survivor_partner(DiskId survivor_id) {
+    const auto is_in_other_domain = [&](const ColumnMember& member) {
+      return !environment_.is_same_domain(member.disk_id, survivor_id);
+    };
+    for (ColumnMember& member : next_.members) {
+      // The promotion of this move would replace the survivor.
+      if (member.state == MemberState::Joining && !is_in_other_domain(member)) {
+        member.state = MemberState::Absent;
+      }
+    }
+    if (next_.count_members(MemberState::Joining) > 0) {
+      return;
+    }
+    for (ColumnMember& member : next_.members) {
+      if (member.state == MemberState::Absent && get_condition(member) == DiskCondition::Healthy &&
+          is_in_other_domain(member)) {
+        member.state = MemberState::Joining;
+        return;
+      }
+    }
+    const ColumnMember& awaited =
+        *std::ranges::min_element(next_.members, {}, [&](const auto& member) {
+          return std::tuple(member.disk_id == survivor_id || member.state != MemberState::Active,
+                            get_condition(member),
+                            !environment_.observe_member(member.disk_id).is_in_maintenance);
+        });
+    std::optional<DiskId> disk_id =
+        environment_.choose_replacement(next_, {survivor_id, awaited.disk_id});
+    if (!disk_id) {
+      disk_id = environment_.choose_replacement(next_, {survivor_id});
+    }
+    if (disk_id) {
+      next_.members.push_back({*disk_id, MemberState::Joining});
+    }
+  }
+
   // A target may answer the controller but not reach a source or the metadata store. It is retried
   // if no other disk can take its place. kMemberCountMax bounds the attempts if a source is at
   // fault.
   void replace_failing_member() {
     const auto joining =
         std::ranges::find(next_.members, MemberState::Joining, &ColumnMember::state);
+    const std::optional<DiskId> survivor_id = find_proven_survivor();
     if (next_.members != current_.members || next_.count_members(MemberState::Joining) != 1 ||
         next_.members.size() >= kMemberCountMax ||
         !environment_.observe_member(joining->disk_id).is_failing ||
-        count_members(MemberState::Active, &MembershipPlanner::is_complete_source) <
-            kWriteSetSizeMin) {
+        (!survivor_id &&
+         count_members(MemberState::Active, &MembershipPlanner::is_complete_source) <
+             kWriteSetSizeMin)) {
       return;
     }
     std::vector<DiskId> partner_ids = get_write_set();
     std::erase(partner_ids, joining->disk_id);
-    if (partner_ids.size() >= kReplicaCount) {
+    if (survivor_id) {
+      partner_ids.assign(1, *survivor_id);
+    } else if (partner_ids.size() >= kReplicaCount) {
       std::erase(partner_ids, select_moved_member(*joining).disk_id);
     }
     if (const std::optional<DiskId> disk_id = environment_.choose_alternative(next_, partner_ids)) {
@@ -262,6 +324,23 @@ class MembershipPlanner {
 
 bool has_enough_sources(size_t source_count, size_t active_count) {
   return source_count >= std::clamp<size_t>(active_count, 1, 2);
+}
+
+std::optional<DiskId> find_survivor(
+    const ColumnMembership& membership,
+    const std::function<MemberObservation(DiskId)>& observe_member) {
+  std::optional<DiskId> survivor_id;
+  for (const ColumnMember& member : membership.members) {
+    if (member.state != MemberState::Active) {
+      continue;
+    }
+    const MemberObservation observation = observe_member(member.disk_id);
+    if (observation.condition == DiskCondition::Unknown ||
+        (observation.is_copy_source() && std::exchange(survivor_id, member.disk_id))) {
+      return std::nullopt;
+    }
+  }
+  return membership.count_members(MemberState::Active) > 1 ? survivor_id : std::nullopt;
 }
 
 ColumnMembership plan_membership(const ColumnMembership& current,

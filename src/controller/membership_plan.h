@@ -9,7 +9,10 @@
 //   The exception is a replacement that was never active and ran out of space (docs/repair.md).
 // - A joining member beside three active ones is a move. It may share a failure domain with one of
 //   them, and its promotion removes one of them, so no change makes active members share a domain.
-// - If they do share one, because a disk or a rack label has changed, a move removes one of those.
+// - A column with a survivor gets one joining member outside the survivor's domain, at once. The
+//   other active members stay until its promotion, so the column never rests on one disk.
+// - If active members do share a domain, because a disk or a rack label has changed, a move removes
+// one of those.
 #pragma once
 
 #include <functional>
@@ -41,6 +44,7 @@ struct MemberObservation {
   bool is_stalled = false;      // That comparison has exceeded its time at the current version.
   bool is_failing = false;      // It is joining and healthy, but its copy fails persistently.
   bool is_in_maintenance = false;
+  bool is_proven = false;  // As a survivor, it may be the only source of a copy at this version.
   double removal_priority = 0;  // Among working members, a move removes the one with the highest.
 
   bool is_copy_source() const { return condition == DiskCondition::Healthy && !lacks_column; }
@@ -59,6 +63,10 @@ struct PlanEnvironment {
 
 // A copy lists two active members, or the only one.
 bool has_enough_sources(size_t source_count, size_t active_count);
+
+// Returns the column's survivor: its only active member that works, while all others are down.
+std::optional<DiskId> find_survivor(const ColumnMembership& membership,
+                                    const std::function<MemberObservation(DiskId)>& observe_member);
 
 // Returns the next membership, or `current` if there is nothing to change.
 ColumnMembership plan_membership(const ColumnMembership& current,

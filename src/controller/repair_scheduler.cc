@@ -189,13 +189,17 @@ Task<> RepairScheduler::forward_column_sizes() {
 }
 
 // A column that needs work stays in `columns_`. Any other can come to need it only through a change
-// of its record, or a disk that becomes replaceable. Returns the volumes in name order.
+// of its record, or a disk that goes down or becomes replaceable. Returns the volumes in name
+// order.
 std::vector<const VolumeRecord*> RepairScheduler::select_volumes(bool is_full) {
   std::vector<const VolumeRecord*> volumes;
   if (is_full) {
-    const std::set<DiskId> previous_ids =
-        std::exchange(replaceable_ids_, monitor_.list_replaceable_disks());
-    if (!std::ranges::includes(previous_ids, replaceable_ids_)) {
+    const auto previous_replaceable_ids = std::exchange(
+        replaceable_ids_, monitor_.list_disks_in_condition(DiskCondition::Replaceable));
+    const auto previous_down_ids =
+        std::exchange(down_ids_, monitor_.list_disks_in_condition(DiskCondition::Missing));
+    if (!std::ranges::includes(previous_replaceable_ids, replaceable_ids_) ||
+        (down_ids_.size() > 1 && !std::ranges::includes(previous_down_ids, down_ids_))) {
       changed_volumes_.add_all_records();
     }
     volumes = changed_volumes_.take_records();
@@ -220,6 +224,9 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
     return member.state == MemberState::Active &&
            monitor_.get_condition(member.disk_id) < DiskCondition::Replaceable;
   };
+  const auto is_down = [this](const ColumnMember& member) {
+    return down_ids_.contains(member.disk_id);
+  };
   bool needs_update = false;
   auto tracked = columns_.lower_bound({volume.id, 0});
   for (uint32_t index = 0; index < volume.columns.size(); ++index) {
@@ -232,7 +239,8 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
     }
     const ColumnMembership& membership = volume.columns[index];
     const bool is_complete = membership.members.size() >= kReplicaCount &&
-                             std::ranges::all_of(membership.members, is_settled);
+                             std::ranges::all_of(membership.members, is_settled) &&
+                             std::ranges::count_if(membership.members, is_down) < 2;
     if (is_complete && !is_tracked) {
       continue;
     }
@@ -246,6 +254,7 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
       column.expiry_time = context_.runtime.get_time() + 2 * context_.options.retry_delay_max;
     }
     install_state(volume, index, column);
+    prove_survivor(volume, index, column);
     collect_copy(volume, index, column, scan);
     needs_update = needs_update || (!updates_.contains(volume.id) &&
                                     plan_column(volume, index, scan_topology_) != membership);
@@ -327,6 +336,20 @@ void RepairScheduler::install_state(const VolumeRecord& volume, uint32_t column_
   }
 }
 
+void RepairScheduler::prove_survivor(const VolumeRecord& volume, uint32_t column_index,
+                                     Column& column) {
+  const ColumnMembership& membership = volume.columns[column_index];
+  const std::optional<DiskId> survivor_id = find_survivor(membership, [&](DiskId disk_id) {
+    return observe_member({volume.id, column_index}, membership, disk_id);
+  });
+  if (survivor_id) {
+    survivors_.request_proof(column.survivor_proof,
+                             make_replica_target(volume, column_index, *survivor_id));
+  } else {
+    column.survivor_proof.reset();
+  }
+}
+
 void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_index,
                                    Column& column, Scan& scan) {
   const ColumnMembership& membership = volume.columns[column_index];
@@ -338,8 +361,10 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
     }
   }
   // A promotion changes the version and so voids a second copy: one copy per column at a time.
-  bool is_blocked = !has_enough_sources(candidate.source_ids.size(),
-                                        membership.count_members(MemberState::Active));
+  candidate.survivor = survivors_.find_proven_replica(column.survivor_proof, membership);
+  bool is_blocked =
+      !candidate.survivor && !has_enough_sources(candidate.source_ids.size(),
+                                                 membership.count_members(MemberState::Active));
   scan.joining_count += static_cast<size_t>(
       !is_blocked && std::ranges::any_of(membership.members, [this](const ColumnMember& member) {
         return member.state == MemberState::Joining &&
@@ -392,7 +417,7 @@ void RepairScheduler::start_copies(Scan& scan) {
     const ReplicaTarget target =
         make_replica_target(*candidate.volume, candidate.column_index, candidate.disk_id);
     Replica& replica = columns_[target.column_id].replicas[target.disk_id];
-    replica.request.spawn(send_copy(replica, target));
+    replica.request.spawn(send_copy(replica, target, candidate.survivor));
   }
 }
 
@@ -404,8 +429,12 @@ CopySpace& RepairScheduler::get_copy_space() const {
 bool RepairScheduler::has_space_for_copy(ColumnId column_id, const ColumnMembership& membership,
                                          DiskId disk_id) const {
   const ColumnMember* member = membership.find_member(disk_id);
+  const auto holds_copy = [this](const ColumnMember& other) {
+    return other.state == MemberState::Active &&
+           monitor_.get_condition(other.disk_id) < DiskCondition::Missing;
+  };
   if ((member != nullptr && member->state == MemberState::Active) ||
-      membership.count_members(MemberState::Active) < 2) {
+      std::ranges::count_if(membership.members, holds_copy) < 2) {
     return true;
   }
   // The mean of an earlier sample may be far below the size of this column.
@@ -461,6 +490,8 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id,
     observation.condition = DiskCondition::Replaceable;
   }
   observation.lacks_column = replica.lacks_column;
+  const auto survivor = survivors_.find_proven_replica(column->second.survivor_proof, membership);
+  observation.is_proven = survivor && survivor->disk_id == disk_id;
   // Installing a version takes a disk sync, which a stalled disk does not complete.
   observation.may_rejoin = replica.installed_version == version && now >= replica.rejoin_time;
   observation.copied = replica.copied_version == version;
@@ -470,14 +501,15 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id,
       failures.count >= kTargetFailureCountMin &&
       failures.last_time - failures.first_time >= context_.options.retry_delay_max &&
       !replica.is_copying &&
-      (!replica.has_column || membership.count_members(MemberState::Active) < kReplicaCount);
+      (!replica.has_column || survivor ||
+       membership.count_members(MemberState::Active) < kReplicaCount);
   return observation;
 }
 
 bool RepairScheduler::is_same_domain(DiskId first_id, DiskId second_id) const {
   if (!domain_topology_ || !domain_topology_->has_disk(first_id) ||
       !domain_topology_->has_disk(second_id)) {
-    domain_topology_.emplace(context_.list_disks());
+    domain_topology_.emplace(monitor_.list_disks_for_repair());
   }
   return domain_topology_->is_same_domain(first_id, second_id);
 }
@@ -491,7 +523,8 @@ ColumnMembership RepairScheduler::plan_column(const VolumeRecord& volume, uint32
       for (const auto& [name, record] : context_.volumes.get_records()) {
         copysets.add_volume(record);
       }
-      topology.emplace(monitor_.build_topology()).set_copyset_count(copysets.get_count());
+      topology.emplace(monitor_.build_topology(monitor_.list_disks_for_repair()))
+          .set_copyset_count(copysets.get_count());
     }
     return *topology;
   };
@@ -635,13 +668,20 @@ Task<> RepairScheduler::send_state(Replica& replica, CreateColumnRequest creatio
   }
 }
 
-Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target) {
+Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target,
+                                  std::optional<ProvenReplica> survivor) {
   const CopyColumnRequest request{
-      target, get_copy_space().needs_reserve(target.state.membership, target.disk_id)};
+      target, get_copy_space().needs_reserve(target.state.membership, target.disk_id), survivor};
   replica.is_copying = true;
   const TimePoint request_time = context_.runtime.get_time();
-  const Result<void> result =
-      co_await context_.call_replica(request, context_.options.transfer_timeout);
+  Result<void> result = co_await context_.call_replica(request, context_.options.transfer_timeout);
+  if (result && survivor) {
+    const Result<void> confirmed = co_await survivors_.confirm_history_by_majority();
+    // ErrorCode::Unavailable would count as a failure of the target.
+    result = confirmed ? confirmed
+                       : make_error(ErrorCode::Conflict, "the copy is complete, but {}",
+                                    confirmed.error().message);
+  }
   replica.is_copying = false;
   if (result) {
     replica.copied_version = target.state.membership.version;

@@ -9,6 +9,7 @@
 #include "controller/cluster_context.h"
 #include "controller/copy_space.h"
 #include "controller/disk_monitor.h"
+#include "controller/survivor_prover.h"
 
 namespace firn {
 
@@ -67,6 +68,7 @@ class RepairScheduler {
     std::map<DiskId, Replica> replicas;
     // Disks that have left the write set while joining. Cleared when no member is joining.
     std::set<DiskId> abandoned_target_ids;
+    SurvivorProof survivor_proof;
     TimePoint expiry_time;  // Extended while work remains.
     uint64_t scan_number = 0;
   };
@@ -82,6 +84,7 @@ class RepairScheduler {
     uint32_t column_index = 0;
     DiskId disk_id = 0;
     std::vector<DiskId> source_ids;
+    std::optional<ProvenReplica> survivor;
   };
 
   struct Scan {
@@ -102,6 +105,7 @@ class RepairScheduler {
   void scan_volume(const VolumeRecord& volume, Scan& scan);
   void track_members(const ColumnMembership& membership, Column& column);
   void install_state(const VolumeRecord& volume, uint32_t column_index, Column& column);
+  void prove_survivor(const VolumeRecord& volume, uint32_t column_index, Column& column);
   void collect_copy(const VolumeRecord& volume, uint32_t column_index, Column& column, Scan& scan);
   void start_copies(Scan& scan);
 
@@ -118,7 +122,7 @@ class RepairScheduler {
   bool can_send(DiskId disk_id, const Replica& replica) const;
   // Sends `creation` to a joining member, and only its target to any other.
   Task<> send_state(Replica& replica, CreateColumnRequest creation);
-  Task<> send_copy(Replica& replica, ReplicaTarget target);
+  Task<> send_copy(Replica& replica, ReplicaTarget target, std::optional<ProvenReplica> survivor);
   void handle_failure(Replica& replica, const ReplicaTarget& target, const Error& error,
                       TimePoint request_time);
 
@@ -129,7 +133,9 @@ class RepairScheduler {
   Condition scan_condition_;
   uint64_t scan_number_ = 0;
   ChangedRecords<VolumeRecord> changed_volumes_{context_.volumes};
-  std::set<DiskId> replaceable_ids_;  // As of the latest full scan.
+  // As of the latest full scan.
+  std::set<DiskId> replaceable_ids_;
+  std::set<DiskId> down_ids_;
   std::set<std::pair<VolumeId, std::string>> volume_names_;
   RecordCache<VolumeRecord>::Subscription name_subscription_{
       context_.volumes, [this](const VolumeRecord* previous, const VolumeRecord* current) {
@@ -151,6 +157,7 @@ class RepairScheduler {
   std::map<DiskId, std::map<ColumnId, CatchUp>> catch_ups_;
   size_t joining_count_ = 0;
   std::vector<DiskId> removed_members_;
+  SurvivorProver survivors_{context_, monitor_, [this] { request_scan(); }};
   std::map<ColumnId, Column> columns_;  // Only columns that need, or recently needed, work.
   Semaphore update_permits_;
   std::map<VolumeId, TaskScope> updates_;

@@ -41,11 +41,15 @@ Topology::Topology(const std::vector<DiskRecord>& disks) {
   const auto get_number = [&numbers](const std::string& label) {
     return numbers.try_emplace(label, numbers.size()).first->second;
   };
+  std::map<std::string, uint32_t> rack_numbers;
   for (const DiskRecord& disk : disks) {
     const uint32_t server = get_number("server " + disk.server_name);
     const std::string& rack = labelled_disks.at(disk.server_name)->rack;
     const bool has_rack = racks.size() >= kReplicaCount && !rack.empty();
     locations_[disk.id] = {has_rack ? get_number("rack " + rack) : server, server};
+    if (!rack.empty()) {
+      locations_[disk.id].rack = rack_numbers.try_emplace(rack, rack_numbers.size()).first->second;
+    }
   }
 }
 
@@ -157,21 +161,35 @@ std::optional<DiskId> Topology::assign_replacement(const VolumeRecord& volume,
   if (copyset_count_ >= get_copyset_count_max(usable_disks_.size())) {
     constraints.candidate_count = 1;
   }
+  std::set<std::optional<uint32_t>> partner_racks;
   for (const DiskId partner_id : partner_ids) {
     const auto location = locations_.find(partner_id);
     if (location == locations_.end()) {
       return std::nullopt;  // The snapshot is older than the volume record.
     }
     constraints.excluded_domains.push_back(location->second.domain);
+    partner_racks.insert(location->second.rack);
   }
   for (const ColumnMember& member : membership.members) {
     constraints.excluded_ids.push_back(member.disk_id);
   }
   const std::set<uint32_t> common_servers = find_common_servers(volume);
-  constraints.is_accepted = [&](const PlacementDisk& disk) {
-    return !common_servers.contains(disk.server) && has_space(disk.id);
-  };
-  std::optional<size_t> index = choose_replacement(usable_disks_, constraints);
+  const std::optional<uint32_t> common_rack =
+      partner_racks.size() == 1 ? *partner_racks.begin() : std::nullopt;
+  std::optional<size_t> index;
+  if (common_rack) {
+    constraints.is_accepted = [&](const PlacementDisk& disk) {
+      return locations_.at(disk.id).rack != common_rack && !common_servers.contains(disk.server) &&
+             has_space(disk.id);
+    };
+    index = choose_replacement(usable_disks_, constraints);
+  }
+  if (!index) {
+    constraints.is_accepted = [&](const PlacementDisk& disk) {
+      return !common_servers.contains(disk.server) && has_space(disk.id);
+    };
+    index = choose_replacement(usable_disks_, constraints);
+  }
   if (!index && !common_servers.empty()) {
     constraints.is_accepted = [&](const PlacementDisk& disk) { return has_space(disk.id); };
     index = choose_replacement(usable_disks_, constraints);

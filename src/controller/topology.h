@@ -55,7 +55,7 @@ class Topology {
 
   // Returns a usable disk that is not in `membership`, outside the failure domains of
   // `partner_ids` and accepted by `has_space`, and adds one column of `volume` to its load. Prefers
-  // one without whose server the volume keeps a whole column.
+  // one outside the rack of all partners, and without whose server the volume keeps a whole column.
   std::optional<DiskId> assign_replacement(
       const VolumeRecord& volume, const ColumnMembership& membership,
       const std::vector<DiskId>& partner_ids,
@@ -65,6 +65,7 @@ class Topology {
   struct Location {
     uint32_t domain = 0;
     uint32_t server = 0;
+    std::optional<uint32_t> rack;  // Also if racks are no failure domains.
     std::optional<size_t> usable_index;
   };
 

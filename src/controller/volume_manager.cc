@@ -174,6 +174,7 @@ auto VolumeManager::get_placement_snapshot() -> Task<Result<std::shared_ptr<Plac
     co_await monitor_.wait_for_registered_disks(*disks);
     auto snapshot = std::make_shared<PlacementSnapshot>(
         PlacementSnapshot{listing_count_, monitor_.build_topology(*disks)});
+    monitor_.add_unavailable_domain(snapshot->topology, *disks);
     // Fewer disks hold no new volume, and say too little about a store that may be a lost one.
     if (snapshot->topology.get_usable_disks().size() >= kReplicaCount) {
       const auto probe = [&] { return have_columns(context_, *disks); };
@@ -426,7 +427,10 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
     next.lifecycle = VolumeLifecycle::Deleting;
   } else if (keeps_members) {
     FIRN_CO_RETURN_IF_ERROR(root);
-    const std::vector<ReplicaTarget> targets = list_replica_targets(volume);
+    std::vector<ReplicaTarget> targets = list_replica_targets(volume);
+    std::erase_if(targets, [](const ReplicaTarget& target) {
+      return !target.state.membership.find_member(target.disk_id)->is_in_write_set();
+    });
     const std::function<Task<Result<void>>(size_t)> create = [&](size_t index) {
       return create_replica(volume, targets[index], *root);
     };
@@ -490,7 +494,8 @@ Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, Rep
   co_return {};
 }
 
-// A volume that is being created has no data, so a replacement is active at once.
+// A volume that is being created has no data, so a replacement is active at once. Without
+// one, a member that is down stays absent while the other two work, and joins when it returns.
 void VolumeManager::replace_dead_members(VolumeRecord& volume,
                                          const std::set<DiskId>& unregistered_ids,
                                          const std::set<DiskId>& failing_ids) const {
@@ -498,11 +503,15 @@ void VolumeManager::replace_dead_members(VolumeRecord& volume,
   const auto is_accepted = [&](DiskId disk_id) {
     return !context_.shares_server(disk_id, failing_ids);
   };
+  const auto is_down = [this](const ColumnMember& member) {
+    return monitor_.get_condition(member.disk_id) >= DiskCondition::Missing;
+  };
   std::optional<Topology> topology;
   for (ColumnMembership& membership : volume.columns) {
+    const ColumnMembership previous = membership;
     for (ColumnMember& member : membership.members) {
-      if (monitor_.get_condition(member.disk_id) < DiskCondition::Missing &&
-          !unregistered_ids.contains(member.disk_id) && is_accepted(member.disk_id)) {
+      if (!is_down(member) && !unregistered_ids.contains(member.disk_id) &&
+          is_accepted(member.disk_id)) {
         continue;
       }
       std::vector<DiskId> partner_ids;
@@ -510,14 +519,19 @@ void VolumeManager::replace_dead_members(VolumeRecord& volume,
                              &ColumnMember::disk_id);
       std::erase(partner_ids, member.disk_id);
       if (!topology) {
-        topology = monitor_.build_topology();
+        topology = monitor_.build_topology(monitor_.list_disks_for_repair());
       }
       if (const auto disk_id =
               topology->assign_replacement(volume, membership, partner_ids, is_accepted)) {
         member.disk_id = *disk_id;
-        ++membership.version;
       }
     }
+    const bool has_two_working_members = std::ranges::count_if(membership.members, is_down) == 1;
+    for (ColumnMember& member : membership.members) {
+      member.state =
+          has_two_working_members && is_down(member) ? MemberState::Absent : MemberState::Active;
+    }
+    membership.version += membership == previous ? 0 : 1;
   }
 }
 

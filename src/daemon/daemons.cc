@@ -283,6 +283,10 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
         options.report_metadata_change = [monitor] { monitor->request_token_renewal(); };
         options.confirm_history = std::bind_front(&RollbackMonitorLink::confirm_history, monitor,
                                                   std::ref(context.event_loop));
+        options.state_files = {std::bind_front(&RollbackMonitorLink::read_state_file, monitor,
+                                               std::ref(context.event_loop)),
+                               std::bind_front(&RollbackMonitorLink::write_state_file, monitor,
+                                               std::ref(context.event_loop))};
         options.report_no_disk = [&] { return ++diskless_shard_count < shard_count; };
         return std::make_unique<ServerShard>(context, std::move(options));
       });
@@ -323,7 +327,8 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
                              .client_directory = *client_directory,
                              .volume = volume_options,
                              .machine_id = machine_id,
-                             .uses_holder = true};
+                             .uses_holder = true,
+                             .takeover_after = config.takeover_after};
         return std::make_unique<AgentShard>(context, std::move(options), config.stop_timeout);
       });
 }

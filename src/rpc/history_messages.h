@@ -15,7 +15,11 @@ struct ConfirmHistoryRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ConfirmHistory;
   struct Reply {
     bool is_saved = true;  // The server's state directory has that revision, and the keys.
+    // The server has lately started, or regained its contact with the store. A rollback before that
+    // may be known only to other servers, which have not all compared the store yet.
+    bool has_recent_gap = false;
     FIRN_FIELDS(is_saved)
+    FIRN_ADDED_FIELDS(has_recent_gap)
   };
   DiskId disk_id = 0;  // Any disk of the server.
   uint64_t store_id = 0;

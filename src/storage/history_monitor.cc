@@ -10,6 +10,9 @@ namespace firn {
 namespace {
 
 constexpr Duration kIdleCheckInterval = 5s;
+constexpr Duration kContactGapMin = 2 * kIdleCheckInterval;
+// Within this time, every other server that reaches the store has compared it.
+constexpr Duration kRecentGapAgeMax = 3 * kIdleCheckInterval;
 constexpr Duration kIdleRenewalInterval = 1min;
 // Limit the requested checks, because every attach in the cluster may request one.
 constexpr Duration kMeanCheckIntervalMin = 1s;
@@ -90,7 +93,8 @@ Task<Result<ConfirmHistoryRequest::Reply>> HistoryMonitor::confirm_history(
                          format_id(version.store_id), version.revision, format_id(request.store_id),
                          request.revision);
   }
-  co_return ConfirmHistoryRequest::Reply{result->saved.has_value()};
+  co_return ConfirmHistoryRequest::Reply{
+      result->saved.has_value(), runtime_.get_time() - contact_start_time_ < kRecentGapAgeMax};
 }
 
 // Confirmations that wait for the same check share the next one.
@@ -101,6 +105,11 @@ Task<Result<HistoryMonitor::CheckResult>> HistoryMonitor::join_next_check(bool m
     ++check_count_;
     last_result_ = make_error(ErrorCode::Unavailable, "the check of etcd was cancelled");
     Result<CheckResult> result = co_await compare_and_save(may_renew_token);
+    const TimePoint now = runtime_.get_time();
+    if (!last_contact_time_ || now - *last_contact_time_ >= kContactGapMin) {
+      contact_start_time_ = now;
+    }
+    last_contact_time_ = result ? std::optional(now) : std::nullopt;
     last_result_ = std::move(result);
   }
   co_return last_result_;

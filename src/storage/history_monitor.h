@@ -69,6 +69,8 @@ class HistoryMonitor {
   uint64_t check_count_ = 0;  // Including a running check.
   Result<CheckResult> last_result_;
   TimePoint renewal_time_ = TimePoint::min();
+  std::optional<TimePoint> last_contact_time_;  // Empty after a failed check.
+  TimePoint contact_start_time_;                // Of the latest series of checks without a gap.
   bool is_check_requested_ = true;
   Condition check_requested_;
 };

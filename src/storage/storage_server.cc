@@ -163,6 +163,7 @@ struct StorageServer::State {
     add_handler<ListPendingComparisonsRequest>();
     add_handler<CopyColumnRequest>();
     add_handler<ScrubColumnRequest>();
+    add_handler<ProveReplicaRequest>();
     add_handler<ListReplicaRequest>();
     add_handler<PutLabelRequest>();
     add_handler<ListLabelsRequest>();
@@ -232,11 +233,26 @@ struct StorageServer::State {
     co_return Result<void>();
   }
 
+  std::unique_ptr<storage::SavedColumnStates> make_saved_states(DiskId disk_id) {
+    return std::make_unique<storage::SavedColumnStates>(runtime, metadata, options.state_files,
+                                                        disk_id);
+  }
+
+  // The disk reloads what this cannot read.
+  Task<> load_saved_states(DiskId disk_id) {
+    std::unique_ptr<storage::SavedColumnStates> states = make_saved_states(disk_id);
+    co_await states->load_states();
+    loaded_states[disk_id] = std::move(states);
+  }
+
   // A server must open its own disks also while the metadata store is unavailable.
   Task<Result<void>> check_configured_disk(const StorageDiskOptions& disk, DiskId disk_id,
                                            LastHost last_host) {
+    TaskScope loading;
+    loading.spawn(load_saved_states(disk_id));
     const Result<void> result =
         co_await run_with_timeout(runtime, kRunningCheckTimeout, check_not_running(disk_id));
+    co_await loading.join();
     if (!result && result.error().code != ErrorCode::Timeout) {
       co_return result;
     }
@@ -307,6 +323,9 @@ struct StorageServer::State {
     claimed_files[record.id] = opened.claimed_file;
     services.emplace(record.id,
                      std::make_unique<DiskService>(runtime, std::move(disk), peers, options));
+    auto loaded = loaded_states.extract(record.id);
+    services.at(record.id)->set_saved_states(loaded ? std::move(loaded.mapped())
+                                                    : make_saved_states(record.id));
     tasks.spawn(serve_until_displaced(record));
   }
 
@@ -364,6 +383,8 @@ struct StorageServer::State {
         // The first comparison misses what an original has stored since.
         service.start_catch_up();
       }
+      TaskScope reloading;
+      reloading.spawn(service.reload_saved_states());
       Error displaced = co_await registration.wait_until_displaced(disk_client.get_disk_records());
       result = std::unexpected(std::move(displaced));
     }
@@ -443,6 +464,7 @@ struct StorageServer::State {
   DiskClient disk_client;
   storage::PeerClient peers;
   std::map<DiskId, storage::DiskRegistration> foreign_disks;  // Of check_address_vacant().
+  std::map<DiskId, std::unique_ptr<storage::SavedColumnStates>> loaded_states;  // Until add_disk().
   std::map<DiskId, std::unique_ptr<DiskService>> services;
   std::map<DiskId, storage::ClaimedFile*> claimed_files;       // Of `services`.
   std::vector<std::unique_ptr<DiskService>> removed_services;  // Requests may be running.

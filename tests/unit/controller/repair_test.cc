@@ -236,7 +236,31 @@ TEST_F(RepairTest, ReplacesAJoiningMemberThatDies) {
   expect_complete_replicas();
 }
 
-TEST_F(RepairTest, AsksTheOperatorWhenOneOfTwoActiveMembersIsGone) {
+TEST_F(RepairTest, AsksTheOperatorWhenTheOnlyWorkingMemberHasRestarted) {
+  start_with_volume(3, 1);
+  kill_server(2);
+  mark_absent(get_disk_id(2));
+  append_extents();
+  const DiskId gone_id = get_disk_id(1);
+  kill_server(1);
+  get_disk(1).wipe();
+  start_server(1);
+  kill_server(0);
+  start_server(0);
+  world_.run_for(2s);
+  start_server(2);
+  expect_no_change(2 * options_.lost_grace_period);
+  const ClusterHealth health = get_health();
+  EXPECT_EQ(health.health, Health::Error);
+  EXPECT_EQ(health.problems.at(0).code, "column_needs_operator");
+  EXPECT_THAT(health.problems.at(0).disks, ElementsAre(testing::HasSubstr(format_id(gone_id))));
+  ASSERT_TRUE(declare_lost(gone_id));
+  ASSERT_TRUE(wait_until_repaired(5s, {gone_id}));
+  world_.run_for(options_.retry_delay_max);  // The restarted member has refused earlier states.
+  expect_complete_replicas();
+}
+
+TEST_F(RepairTest, CopiesFromTheSurvivorWhenOneOfTwoActiveMembersIsGone) {
   start_with_volume(3, 1);
   kill_server(2);
   mark_absent(get_disk_id(2));
@@ -247,13 +271,7 @@ TEST_F(RepairTest, AsksTheOperatorWhenOneOfTwoActiveMembersIsGone) {
   start_server(1);
   world_.run_for(2s);
   start_server(2);
-  expect_no_change(2 * options_.lost_grace_period);
-  const ClusterHealth health = get_health();
-  EXPECT_EQ(health.health, Health::Error);
-  EXPECT_EQ(health.problems.at(0).code, "column_needs_operator");
-  EXPECT_THAT(health.problems.at(0).disks, ElementsAre(testing::HasSubstr(format_id(gone_id))));
-  ASSERT_TRUE(declare_lost(gone_id));
-  ASSERT_TRUE(wait_until_repaired(5s, {gone_id}));
+  ASSERT_TRUE(wait_until_repaired(2 * options_.lost_grace_period, {gone_id}));
   expect_complete_replicas();
 }
 
@@ -426,7 +444,7 @@ TEST_P(RandomFaultTest, KeepsTwoActiveMembersAndRepairsWithTwoControllers) {
   world_.run_for(60s);
   ASSERT_TRUE(wait_until_repaired(0s));
   expect_complete_replicas();
-  EXPECT_EQ(get_health().health, Health::Ok);
+  EXPECT_THAT(get_problem_codes(), testing::Each("disk_unreliable"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(0, 20));

@@ -81,8 +81,9 @@ TEST_F(VolumeManagerTest, RejectsInvalidParameters) {
   EXPECT_TRUE(has_error_code(delete_volume("volume"), ErrorCode::NotFound));
 }
 
-TEST_F(VolumeManagerTest, CreatesAsSoonAsAThirdServerIsBack) {
+TEST_F(VolumeManagerTest, CreatesAsSoonAsASecondServerIsBack) {
   start_cluster(3, 1);
+  kill_server(1);
   kill_server(2);
   world_.run_for(10s);
   EXPECT_THAT(create_volume("volume").error().message, HasSubstr("3 failure domains"));

@@ -1,0 +1,13 @@
+# N510: A column with one working member was never copied
+
+**Found by:** An independent tester (a model), with faults that stay in place.
+
+**Symptom:** Two members of a column were down, as with maintenance and one dead disk. The third was not copied, and the next agent restart left the volume offline until somebody declared a disk lost.
+
+**Cause:** A copy listed two active members, because one may be an old image.
+
+**Fix:** The controller copies a member that proves that it is none, and promotes the copy once a majority of the servers confirm etcd's history. See [the design](../double-faults.md).
+
+**Cost:** A short outage of two members now starts a copy, which ends as a move. An attach waits for the copy.
+
+**Test:** `SurvivorTest`, `regression/test_double_faults.py` and `spec/survivor.pml`.

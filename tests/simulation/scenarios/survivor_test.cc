@@ -1,0 +1,333 @@
+// Two members of a column are down, and stay down. The third one is its survivor.
+#include <gmock/gmock.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+using testing::Contains;
+
+// `narrow` has one column on three of seven servers.
+class SurvivorTest : public testing::Test, protected Scenario {
+ protected:
+  static ClusterOptions get_options(size_t server_count, size_t rack_count) {
+    ClusterOptions options = get_default_options(server_count);
+    options.rack_count = rack_count;
+    options.saves_history = true;
+    options.controller.rebalance_interval = 0s;
+    options.controller.widening_interval = 0s;
+    return options;
+  }
+
+  explicit SurvivorTest(size_t server_count = 7, size_t rack_count = 0)
+      : Scenario(get_options(server_count, rack_count)) {
+    EXPECT_TRUE(is_success(world.run(volume.detach_volume())));
+    save_data();
+  }
+
+  Node& find_member_server(size_t member_index) {
+    const DiskId disk_id = get_column().members.at(member_index).disk_id;
+    return *std::ranges::find_if(cluster.get_nodes(), [&](const Node& node) {
+      return std::ranges::count(node.disk_ids, disk_id) > 0;
+    });
+  }
+
+  ColumnMembership get_column() const { return narrow.read_record().columns.at(0); }
+
+  bool is_active(const Node& server) const {
+    const ColumnMembership column = get_column();
+    const ColumnMember* member = column.find_member(server.disk_ids[0]);
+    return member != nullptr && member->state == MemberState::Active;
+  }
+
+  // Counts the active members that the column did not start with.
+  size_t count_new_copies() const {
+    return get_column().count_members(MemberState::Active) - is_active(survivor) -
+           is_active(first) - is_active(second);
+  }
+
+  void save_data() {
+    ASSERT_TRUE(is_success(world.run(narrow.get_guest()->write_sequentially(20s))));
+    ASSERT_TRUE(verify_and_sync(*narrow.get_guest()));
+  }
+
+  void kill_other_members() {
+    Cluster::kill_node(first);
+    Cluster::kill_node(second);
+  }
+
+  void restart_survivor(const std::optional<Disk::Image>& image = std::nullopt) {
+    Cluster::kill_node(survivor);
+    if (image) {
+      survivor.disks[0]->restore_snapshot(*image);
+    }
+    cluster.start_node(survivor);
+  }
+
+  testing::AssertionResult verify_takeover() {
+    Cluster::cut_power(get_agent(0));
+    const Result<Guest*> successor = world.run(narrow.attach_volume(get_agent(1), true));
+    return successor ? verify_and_sync(**successor) : is_success(successor);
+  }
+
+  void expect_wait_until_members_return() {
+    world.run_for(1min);
+    EXPECT_EQ(count_new_copies(), 0);
+    cluster.start_node(first);
+    cluster.start_node(second);
+    world.get_network().heal_partitions();
+    world.run_for(1min);
+    EXPECT_TRUE(verify_takeover());
+  }
+
+  std::vector<std::string> get_problem_codes() {
+    const ClusterHealth health = world.run(cluster.get_health()).value();
+    std::vector<std::string> codes;
+    std::ranges::transform(health.problems, std::back_inserter(codes), &ClusterProblem::code);
+    return codes;
+  }
+
+  // The other members never learn that the column has left them. They then return together with an
+  // old image of the survivor, and all three are asked to accept the first membership.
+  void expect_old_image_to_reject_obsolete_membership(const std::function<void()>& prepare) {
+    const VolumeRecord record = narrow.read_record();
+    const Disk::Image image = survivor.disks[0]->take_snapshot();
+    kill_other_members();
+    world.run_for(20s);
+    save_data();
+    Cluster::cut_power(get_agent(0));
+    for (Node& node : cluster.get_nodes()) {
+      Cluster::kill_node(node);
+    }
+    prepare();
+    restart_survivor(image);
+    cluster.start_node(first);
+    cluster.start_node(second);
+    const HeartbeatRequest request{
+        {survivor.disk_ids[0], {record.id, 0}, {record.generation, record.columns[0]}}};
+    const auto is_accepted = [&] {
+      const auto reply = world.run(cluster.call(survivor, request, 1s));
+      return reply && !reply->status.newer_state;
+    };
+    for (const TimePoint end_time = cluster.get_client().get_time() + 10s;
+         cluster.get_client().get_time() < end_time; world.run_for(100ms)) {
+      ASSERT_FALSE(is_accepted());
+    }
+    EXPECT_TRUE(world.run(cluster.call(survivor, request)).value().status.newer_state);
+  }
+
+  VolumeClient narrow{cluster, {.name = "narrow", .size_bytes = 4 * kMiB, .stripe_width = 3}};
+  Guest& narrow_guest = attach_new_volume(narrow);
+  Node& survivor = find_member_server(0);
+  Node& first = find_member_server(1);
+  Node& second = find_member_server(2);
+  Node& controller = cluster.get_node(Role::Controller, 0);
+  MetadataService& service = world.get_metadata_service();
+};
+
+TEST_F(SurvivorTest, WritesContinueWithoutAGracePeriod) {
+  kill_other_members();
+  world.run_for(10s);
+  EXPECT_EQ(count_new_copies(), 1);
+  save_data();
+  world.run_for(11min);
+  EXPECT_EQ(count_new_copies(), 2);
+  EXPECT_TRUE(verify_takeover());
+}
+
+TEST_F(SurvivorTest, AttachWaitsOnlyForTheCopy) {
+  kill_other_members();
+  const TimePoint start_time = cluster.get_client().get_time();
+  EXPECT_TRUE(verify_takeover());
+  EXPECT_LT(cluster.get_client().get_time() - start_time, 15s);
+}
+
+TEST_F(SurvivorTest, OneOfTwoActiveMembersIsCopied) {
+  Cluster::kill_node(first);
+  save_data();
+  ASSERT_FALSE(is_active(first));
+  second.disks[0]->stall(1h);
+  world.run_for(20s);
+  EXPECT_GE(count_new_copies(), 1);
+  EXPECT_TRUE(verify_takeover());
+}
+
+TEST_F(SurvivorTest, AbsentMemberReturnsFromTheSurvivor) {
+  Cluster::kill_node(first);
+  save_data();
+  Cluster::kill_node(second);
+  cluster.start_node(first);
+  world.run_for(10s);
+  EXPECT_TRUE(is_active(first));
+  EXPECT_TRUE(verify_takeover());
+}
+
+TEST_F(SurvivorTest, CopySurvivesTheLossOfItsSource) {
+  kill_other_members();
+  world.run_for(20s);
+  save_data();
+  Cluster::kill_node(survivor);
+  world.run_for(20s);
+  EXPECT_TRUE(verify_takeover());
+}
+
+TEST_F(SurvivorTest, ComparisonWithOneMemberIsAProof) {
+  ASSERT_TRUE(is_success(world.run(narrow.detach_volume())));
+  Cluster::kill_node(first);
+  restart_survivor();
+  world.run_for(10s);
+  Cluster::kill_node(second);
+  world.run_for(10s);
+  EXPECT_EQ(count_new_copies(), 1);
+  EXPECT_TRUE(verify_takeover());
+}
+
+TEST_F(SurvivorTest, OldImageWaits) {
+  const Disk::Image image = survivor.disks[0]->take_snapshot();
+  save_data();
+  kill_other_members();
+  restart_survivor(image);
+  world.run_for(20s);
+  EXPECT_THAT(get_problem_codes(), Contains("column_needs_operator"));
+  expect_wait_until_members_return();
+}
+
+TEST_F(SurvivorTest, OldImageThatWasComparedWithAStaleMemberWaits) {
+  const Disk::Image image = survivor.disks[0]->take_snapshot();
+  Cluster::kill_node(controller);
+  Cluster::kill_node(first);
+  save_data();
+  Cluster::cut_power(get_agent(0));
+  Cluster::kill_node(second);
+  restart_survivor(image);
+  cluster.start_node(first);
+  world.run_for(10s);
+  Cluster::kill_node(first);
+  cluster.start_node(controller);
+  expect_wait_until_members_return();
+}
+
+TEST_F(SurvivorTest, DeviceThatIsRolledBackWhileOpenIsNoSource) {
+  Disk& disk = *survivor.disks[0];
+  const std::vector<uint64_t> old_offsets = disk.list_written_offsets();
+  save_data();
+  ASSERT_TRUE(is_success(world.run(narrow.detach_volume())));
+  kill_other_members();
+  const std::vector<uint8_t> zeros(kBlockBytes);
+  for (const uint64_t offset : disk.list_written_offsets()) {
+    if (!std::ranges::binary_search(old_offsets, offset)) {
+      disk.write_bytes(offset, zeros);
+    }
+  }
+  world.run_for(20s);
+  EXPECT_THAT(get_problem_codes(), Contains("column_single_copy"));
+  expect_wait_until_members_return();
+}
+
+TEST_F(SurvivorTest, StaleMemberDoesNotPassAsCurrentInAnOlderStore) {
+  world.run_for(10s);
+  const KeyValueList old_content = service.list_values("");
+  Cluster::kill_node(controller);
+  world.get_network().isolate_host(survivor.get_host());
+  save_data();
+  world.run_for(10s);
+  ASSERT_FALSE(is_active(survivor));
+  narrow.allow_ends();
+  Cluster::cut_power(get_agent(0));
+  kill_other_members();
+  // No other server can tell the controller of the rollback.
+  world.get_network().heal_partitions();
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role == Role::Server && &node != &survivor) {
+      world.get_network().block_link(node.get_host(), service.get_host());
+    }
+  }
+  service.restore_values(old_content);
+  cluster.start_node(controller);
+  world.run_for(1min);
+  EXPECT_EQ(get_column().members.size(), 3);
+  expect_wait_until_members_return();
+}
+
+TEST_F(SurvivorTest, ReplacedMembersDoNotPassAsCurrentInAnOlderStore) {
+  world.run_for(10s);
+  kill_other_members();
+  const KeyValueList old_content = service.list_values("");
+  world.run_for(20s);
+  save_data();
+  narrow.allow_ends();
+  Cluster::cut_power(get_agent(0));
+  Cluster::kill_node(controller);
+  Cluster::kill_node(survivor);
+  // The other servers compare the store only after the members have returned.
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role == Role::Server && node.is_running) {
+      world.get_network().block_link(node.get_host(), service.get_host());
+    }
+  }
+  service.restore_values(old_content);
+  cluster.start_node(first);
+  cluster.start_node(second);
+  std::optional<Result<Guest*>> attached;
+  Condition finished;
+  TaskScope tasks;
+  tasks.spawn(store_result(narrow.attach_volume(get_agent(1), true), attached, finished));
+  world.run_for(5s);
+  world.get_network().heal_partitions();
+  world.run_for(3min);
+  ASSERT_TRUE(attached);
+  EXPECT_FALSE(*attached);
+  cluster.start_node(survivor);
+  cluster.start_node(controller);
+  world.run_for(1min);
+  EXPECT_TRUE(verify_takeover());
+}
+
+TEST_F(SurvivorTest, StateDirectoryKeepsTheStateOfAnOldImage) {
+  expect_old_image_to_reject_obsolete_membership([this] { service.set_available(false); });
+}
+
+TEST_F(SurvivorTest, MetadataStoreKeepsTheStateOfAnOldHost) {
+  expect_old_image_to_reject_obsolete_membership([this] { survivor.state_files = {}; });
+}
+
+class HalfOfServersTest : public SurvivorTest {
+ protected:
+  HalfOfServersTest() : SurvivorTest(4) {}
+};
+
+TEST_F(HalfOfServersTest, CopyIsMadeButPromotedOnlyWithAMajority) {
+  kill_other_members();
+  world.run_for(1min);
+  EXPECT_EQ(get_column().count_members(MemberState::Joining), 1);
+  EXPECT_GT(world
+                .run(cluster.call(find_member_server(3),
+                                  ProbeDiskRequest{get_column().members[3].disk_id}))
+                .value()
+                .copied_bytes,
+            kMiB);
+  expect_wait_until_members_return();
+}
+
+class ThreeRackSurvivorTest : public SurvivorTest {
+ protected:
+  ThreeRackSurvivorTest() : SurvivorTest(9, 3) {}
+};
+
+TEST_F(ThreeRackSurvivorTest, CopyGoesToTheRackOfTheFailedMember) {
+  for (Node& node : cluster.get_nodes()) {
+    if (node.rack == first.rack) {
+      Cluster::kill_node(node);
+    }
+  }
+  save_data();
+  Cluster::kill_node(second);
+  world.run_for(10s);
+  EXPECT_EQ(count_new_copies(), 1);
+  EXPECT_FALSE(is_active(second));
+  EXPECT_TRUE(verify_takeover());
+}
+
+}  // namespace
+}  // namespace firn::sim
