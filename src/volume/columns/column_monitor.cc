@@ -17,6 +17,8 @@ using Replica = ColumnSet::Replica;
 
 constexpr Duration kScanInterval = 500ms;
 constexpr Duration kOutageScanInterval = 20ms;
+constexpr Duration kRackProbeInterval = 1s;
+constexpr size_t kDomainRackCountMin = 3;
 constexpr Duration kRefreshIntervalMin = 1s;
 constexpr Duration kRefreshIntervalMax = 10s;
 // How long the writer waits for a congested column before it gives up copies in other columns.
@@ -113,6 +115,9 @@ TimePoint ColumnMonitor::scan_columns(TimePoint now) {
     }
   }
 
+  if (stalled_columns.size() > 1 && now >= next_rack_probe_time_) {
+    probe_silent_racks(stalled_columns, usable_columns, now);
+  }
   if (usable_columns.size() == columns_.size()) {
     unusable_start_time_.reset();
   } else if (!unusable_start_time_) {
@@ -202,6 +207,35 @@ void ColumnMonitor::probe_impaired_columns(const std::vector<uint32_t>& indexes,
   }
 }
 
+// A disk stalls only when it is asked. Without these probes, a write would wait for one deadline
+// per server of a rack that has failed.
+void ColumnMonitor::probe_silent_racks(const std::vector<uint32_t>& stalled_indexes,
+                                       const std::vector<uint32_t>& usable_indexes, TimePoint now) {
+  std::map<std::string_view, std::set<std::string_view>> silent_servers;  // By rack.
+  for (const uint32_t index : stalled_indexes) {
+    for (const Replica& replica : columns_.get_write_set(index)) {
+      if (columns_.is_silent(replica, now)) {
+        const DiskRecord& disk = get_disk_record(replica.disk_id);
+        silent_servers[disk.rack].insert(disk.server_name);
+      }
+    }
+  }
+  std::erase_if(silent_servers,
+                [](const auto& entry) { return entry.first.empty() || entry.second.size() < 2; });
+  if (silent_servers.size() != 1 || !are_racks_domains()) {
+    return;
+  }
+  next_rack_probe_time_ = now + kRackProbeInterval;
+  const std::string rack(silent_servers.begin()->first);
+  for (const uint32_t index : usable_indexes) {
+    if (std::ranges::any_of(columns_.get_write_set(index), [&](const Replica& replica) {
+          return get_disk_record(replica.disk_id).rack == rack;
+        })) {
+      probe_column(index);
+    }
+  }
+}
+
 bool ColumnMonitor::is_wide() const {
   return columns_.size() > kNarrowColumnCountMax;
 }
@@ -236,18 +270,35 @@ Task<> ColumnMonitor::send_heartbeat(uint32_t index) {
   co_await columns_.call_write_set(index, request, payload);
 }
 
-std::string ColumnMonitor::get_server_name(DiskId disk_id) const {
+const DiskRecord& ColumnMonitor::get_disk_record(DiskId disk_id) const {
+  static const DiskRecord kUnknownDisk;
   const auto& records = environment_.disks.get_disk_records().get_records();
   const auto record = records.find(format_id(disk_id));
-  return record == records.end() ? "" : record->second.server_name;
+  return record == records.end() ? kUnknownDisk : record->second;
+}
+
+bool ColumnMonitor::are_racks_domains() const {
+  std::set<std::string_view> racks;
+  for (uint32_t index = 0; index < columns_.size() && racks.size() < kDomainRackCountMin; ++index) {
+    for (const ColumnMember& member : columns_.get_membership(index).members) {
+      racks.insert(get_disk_record(member.disk_id).rack);
+    }
+    racks.erase("");
+  }
+  return racks.size() >= kDomainRackCountMin;
 }
 
 // A stalled disk has failed if it has been silent for kOutlierFactor times as long as any request
-// to another server has recently waited. Otherwise its stall may be the onset of a general
+// to another failure domain has recently waited. Otherwise its stall may be the onset of a general
 // overload. Two disks that hang do not excuse each other. If all disks are slow, a silence
 // that a backlog explains is no failure.
 std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
-  std::map<std::string, Duration> longest_waits;  // By server.
+  const bool uses_racks = are_racks_domains();
+  const auto get_domain_name = [&](DiskId disk_id) {
+    const DiskRecord& disk = get_disk_record(disk_id);
+    return uses_racks && !disk.rack.empty() ? "rack " + disk.rack : disk.server_name;
+  };
+  std::map<std::string, Duration> longest_waits;  // By failure domain.
   std::map<std::string, Duration> longest_waits_without_hangs;
   std::map<DiskId, Duration> silence_durations;
   const Duration busy_silence_max =
@@ -260,11 +311,11 @@ std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
       }
       const Duration silence_duration = std::max(health.get_silence(RpcLane::Normal, now),
                                                  health.get_silence(RpcLane::Bulk, now));
-      const std::string server_name = get_server_name(replica.disk_id);
-      longest_waits[server_name] =
-          std::max(longest_waits[server_name], health.get_longest_wait(now));
+      const std::string domain_name = get_domain_name(replica.disk_id);
+      longest_waits[domain_name] =
+          std::max(longest_waits[domain_name], health.get_longest_wait(now));
       if (silence_duration < kHangDuration) {
-        Duration& longest_wait = longest_waits_without_hangs[server_name];
+        Duration& longest_wait = longest_waits_without_hangs[domain_name];
         longest_wait = std::max(longest_wait, health.get_longest_wait(now));
       }
       const bool may_be_busy = silence_duration < busy_silence_max &&
@@ -276,12 +327,12 @@ std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
   }
   std::set<DiskId> failed_ids;
   for (const auto& [disk_id, silence_duration] : silence_durations) {
-    const std::string server_name = get_server_name(disk_id);
+    const std::string domain_name = get_domain_name(disk_id);
     const Duration wait_max = silence_duration / kOutlierFactor;
     const auto& waits =
         silence_duration < kHangDuration ? longest_waits : longest_waits_without_hangs;
     if (std::ranges::all_of(waits, [&](const auto& entry) {
-          return entry.first == server_name || entry.second < wait_max;
+          return entry.first == domain_name || entry.second < wait_max;
         })) {
       failed_ids.insert(disk_id);
     }
@@ -356,7 +407,7 @@ Task<> ColumnMonitor::exclude_slow_members(std::vector<SilentMembers> slow_membe
   if (!slow_members.empty()) {
     spdlog::warn("volume id {}: server {} is far slower than its peers; marking its members absent",
                  format_id(columns_.get_column_id(0).volume_id),
-                 get_server_name(slow_members.front().disk_ids.front()));
+                 get_disk_record(slow_members.front().disk_ids.front()).server_name);
     co_await columns_.mark_absent(std::move(slow_members));
   }
   next_restore_time_ = environment_.runtime.get_time();

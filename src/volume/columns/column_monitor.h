@@ -27,11 +27,15 @@ class ColumnMonitor {
   // Returns the time at which to call it again.
   TimePoint renew_lease(TimePoint now, const std::vector<uint32_t>& usable_columns);
   void probe_impaired_columns(const std::vector<uint32_t>& indexes, TimePoint now);
+  void probe_silent_racks(const std::vector<uint32_t>& stalled_indexes,
+                          const std::vector<uint32_t>& usable_indexes, TimePoint now);
   bool is_wide() const;
   void probe_column(uint32_t index);
   Task<> probe_member(uint32_t index, DiskId disk_id);
   Task<> send_heartbeat(uint32_t index);
-  std::string get_server_name(DiskId disk_id) const;
+  // Returns an empty record for an unknown disk.
+  const DiskRecord& get_disk_record(DiskId disk_id) const;
+  bool are_racks_domains() const;
   std::set<DiskId> find_failed_disks(TimePoint now) const;
   void start_restore_if_due(TimePoint start_time, TimePoint now);
   Task<> restore_columns(TimePoint now);
@@ -45,6 +49,7 @@ class ColumnMonitor {
   TimePoint next_heartbeat_time_ = TimePoint::min();
   Duration heartbeat_retry_interval_{};
   TimePoint next_probe_time_ = TimePoint::min();
+  TimePoint next_rack_probe_time_ = TimePoint::min();
   TimePoint next_restore_time_ = TimePoint::min();
   TimePoint refresh_time_ = TimePoint::min();
   std::optional<TimePoint> outage_start_time_;
