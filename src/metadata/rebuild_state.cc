@@ -5,7 +5,7 @@ namespace firn {
 namespace {
 
 constexpr const char* kRebuildComplete = "complete";
-constexpr int kMarkAttemptCount = 3;
+constexpr int kMarkAttemptCount = 8;
 
 // Returns an empty string for a store without the key.
 Task<Result<std::string>> get_rebuild_state(MetadataStore& metadata) {
