@@ -1,4 +1,4 @@
-# N452: A resuming volume with a lost column cannot be detached (open)
+# N452: A resuming volume with a lost column could not be detached
 
 **Found by:** An independent tester (a model), review of the fixes of N415 and N416.
 
@@ -6,9 +6,7 @@
 
 **Cause:** `AttachmentManager::detach` first completes the resume, whose recovery waits for the lost column.
 
-**Fix:** None was implemented. `detach --force` would have to end the attachment as lost. It now saves every acknowledged write or fails, and scripts call it on that assumption.
-A column without members can also return with a missing server, and the resume then saves the write buffer. A fix needs an explicit option that gives up those writes.
+**Fix:** `volume detach --discard-writes` ends the attachment as lost if the detach fails and a column is lost. `--force` alone still saves every acknowledged write or fails:
+scripts rely on that, and a column without members can return with a missing server.
 
-**Workaround:** `firn volume attach NAME --force` on another agent fails, but leaves the attachment lost. The salvage and the deletion then work.
-
-**Test:** `test_resuming_volume_with_a_lost_column_can_be_detached`, an expected failure that also tests the workaround.
+**Test:** `test_resuming_volume_with_a_lost_column_can_be_detached`.

@@ -5,6 +5,7 @@
 #include "agent/clean_detach.h"
 #include "agent/client_connections.h"
 #include "agent/ownership.h"
+#include "agent/takeover.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -326,6 +327,16 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
   Runtime& runtime = environment_.runtime;
   if (request.replaced_attachment_id) {
     request.force &= has_live_attachment(record, *request.replaced_attachment_id);
+  }
+  const Duration takeover_after = request.takeover_after_ms
+                                      ? std::chrono::milliseconds(*request.takeover_after_ms)
+                                      : options_.takeover_after;
+  // The claim fails if `record` has another attachment by then, so only one takeover succeeds.
+  if (!request.force && takeover_after > 0s && request.transfer_id == 0 && record.is_attached() &&
+      !is_owner(record)) {
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await check_takeover(environment_.metadata, rpc_, record, takeover_after));
+    request.force = true;
   }
   FIRN_CO_RETURN_IF_ERROR(check_attachable(record, request.force, request.transfer_id));
   // The buffer comes first, so that an attachment in the metadata store always has one.

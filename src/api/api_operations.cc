@@ -3,16 +3,16 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "metadata/outdated_record.h"
+#include "metadata/project_records.h"
+#include "metadata/volume_identity.h"
 #include "operations/attachment.h"
 #include "operations/projects.h"
 #include "operations/reports.h"
 #include "operations/snapshots.h"
 #include "operations/volumes.h"
-#include "support/guest_config.h"
-#include "metadata/outdated_record.h"
-#include "metadata/project_records.h"
-#include "metadata/volume_identity.h"
 #include "rpc/migration_messages.h"
+#include "support/guest_config.h"
 
 namespace firn {
 namespace {
@@ -274,6 +274,14 @@ ApiTask serve_attach_volume(ApiCall& call) {
   if (call.body.contains("guest")) {
     FIRN_CO_RETURN_IF_ERROR(validate_name("guest", call.body.value("guest", "")));
   }
+  std::optional<uint64_t> takeover_after_ms;
+  if (call.body.contains("takeover_after_seconds")) {
+    if (*replaced_id != 0 || *source_id != 0) {
+      co_return make_error(ErrorCode::InvalidArgument,
+                           "takeover_after_seconds excludes replaces and migrate_from");
+    }
+    takeover_after_ms = std::chrono::seconds(call.body.value("takeover_after_seconds", 0U)) / 1ms;
+  }
   const AttachVolumeRequest request{.name = call.volume.name,
                                     .force = *replaced_id != 0,
                                     .max_connections = call.body.value("max_connections", 1U),
@@ -282,7 +290,8 @@ ApiTask serve_attach_volume(ApiCall& call) {
                                     .protocol = find_protocol(call.body.value("protocol", "")),
                                     .required_project = call.client.required_project,
                                     .replaces_own_attachment = true,
-                                    .guest_id = call.body.value("guest", "")};
+                                    .guest_id = call.body.value("guest", ""),
+                                    .takeover_after_ms = takeover_after_ms};
   const OpenIncomingRequest incoming_request{
       .name = request.name,
       .source_id = *source_id,

@@ -1,15 +1,17 @@
 // `firn volume attach`, `libvirt-xml`, `detach`, `sync` and `wait`.
 #include <CLI/CLI.hpp>
 
+#include "agent/ownership.h"
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "client/record_confirmation.h"
+#include "metadata/lost_column.h"
+#include "metadata/outdated_record.h"
 #include "operations/attachment.h"
 #include "operations/snapshots.h"
-#include "support/guest_config.h"
-#include "client/record_confirmation.h"
-#include "metadata/outdated_record.h"
 #include "rpc/migration_messages.h"
+#include "support/guest_config.h"
 
 namespace firn {
 namespace {
@@ -30,7 +32,9 @@ struct AttachmentArguments {
   std::optional<std::string> attachment_id;
   std::optional<std::string> epoch;
   std::optional<std::string> timeout;
+  std::optional<std::string> takeover_after;
   bool force = false;
+  bool discards_writes = false;
   bool forbids_restore = false;
   bool is_provisional = false;
 };
@@ -48,6 +52,11 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
   AttachVolumeRequest request{arguments.name, arguments.force, arguments.max_connections,
                               arguments.export_alias};
   request.protocol = find_protocol(arguments.protocol_name);
+  if (arguments.takeover_after) {
+    const Result<Duration> silence = parse_duration(*arguments.takeover_after);
+    FIRN_CO_RETURN_IF_ERROR(silence);
+    request.takeover_after_ms = std::chrono::ceil<std::chrono::milliseconds>(*silence).count();
+  }
   if (arguments.guest_id) {
     if (is_snapshot_name(arguments.name)) {
       co_return make_error(ErrorCode::InvalidArgument,
@@ -154,6 +163,50 @@ Task<Result<void>> forbid_restore(ClusterClient& client, std::string name,
   co_return Result<void>();
 }
 
+// The agent cannot recover a volume with a lost column, and so never completes its detach. Returns
+// false, and changes nothing, if the volume has no such column or another attachment by now.
+Task<Result<bool>> end_unrecoverable_attachment(ClusterClient& client, std::string name,
+                                                AttachmentId attachment_id) {
+  const auto record = co_await get_volume(*client.metadata, name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  const auto disks = co_await list_records<DiskRecord>(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(disks);
+  const std::set<DiskId> lost_ids = list_lost_disk_ids(*disks);
+  const auto is_lost = [&](const auto& column) { return is_column_lost(column, lost_ids); };
+  if (!has_live_attachment(*record, attachment_id) ||
+      std::ranges::none_of(record->columns, is_lost)) {
+    co_return false;
+  }
+  const Result<void> ended =
+      co_await end_unbuffered_attachment(*client.metadata, name, attachment_id);
+  FIRN_CO_RETURN_IF_ERROR(ended);
+  co_return true;
+}
+
+Task<Result<std::optional<AttachmentRecord>>> detach_or_discard(
+    ClusterClient& client, const AttachmentArguments& arguments,
+    std::optional<AttachmentId> attachment_id) {
+  std::optional<AttachmentId> discarded_id;
+  if (arguments.discards_writes) {
+    const auto record = co_await get_volume(*client.metadata, arguments.name);
+    FIRN_CO_RETURN_IF_ERROR(record);
+    if (record->is_attached() && !record->incoming) {
+      discarded_id = attachment_id.value_or(record->attachment->id);
+    }
+  }
+  auto attachment = co_await detach_volume(client, arguments.name, arguments.force, attachment_id);
+  if (attachment || !discarded_id) {
+    co_return attachment;
+  }
+  const Result<bool> has_ended =
+      co_await end_unrecoverable_attachment(client, arguments.name, *discarded_id);
+  FIRN_CO_RETURN_IF_ERROR(has_ended);
+  if (!*has_ended) {
+    co_return attachment;
+  }
+  co_return co_await detach_volume(client, arguments.name, arguments.force, discarded_id);
+}
+
 CommandTask run_detach(ClusterClient& client, const AttachmentArguments& arguments) {
   const auto attachment_id = parse_optional_id(arguments.attachment_id);
   FIRN_CO_RETURN_IF_ERROR(attachment_id);
@@ -163,8 +216,7 @@ CommandTask run_detach(ClusterClient& client, const AttachmentArguments& argumen
     FIRN_CO_RETURN_IF_ERROR(detached_count);
     co_return describe_snapshot_detach(arguments.name, *detached_count);
   }
-  const auto attachment =
-      co_await detach_volume(client, arguments.name, arguments.force, *attachment_id);
+  const auto attachment = co_await detach_or_discard(client, arguments, *attachment_id);
   FIRN_CO_RETURN_IF_ERROR(attachment);
   CommandOutput output{{{"name", arguments.name}, {"state", "detached"}},
                        fmt::format("Volume '{}' was not attached.\n", arguments.name)};
@@ -260,6 +312,11 @@ void add_attachment_commands(CLI::App& volume_group, CommandContext& context) {
                    "Open the volume for a guest that migrates from the attachment with this id")
       ->excludes("--force");
   command
+      ->add_option("--takeover-after", arguments->takeover_after,
+                   "Like --force if the owner's host has been silent for this long; 0 never is")
+      ->type_name("DURATION")
+      ->excludes("--force", "--migrate-from");
+  command
       ->add_flag("--provisional", arguments->is_provisional,
                  "Take the volume from the source only after `volume confirm-migration`")
       ->needs("--migrate-from");
@@ -284,6 +341,10 @@ void add_attachment_commands(CLI::App& volume_group, CommandContext& context) {
 
   command = add_command("detach", "Save every acknowledged write and stop serving", run_detach);
   command->add_flag("--force", arguments->force, "Disconnect clients");
+  command
+      ->add_flag("--discard-writes", arguments->discards_writes,
+                 "If that fails and a column is lost, give up the undurable writes")
+      ->needs("--force");
   command->add_option("--agent", arguments->agent_name, "For a snapshot. Default: every agent");
   command->add_option("--attachment", arguments->attachment_id,
                       "End only the attachment with this id, if it has not ended");

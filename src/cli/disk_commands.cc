@@ -190,6 +190,23 @@ CommandTask run_drain(ClusterClient& client, const DiskArguments& arguments) {
   co_return output;
 }
 
+CommandTask run_exempt(ClusterClient& client, const DiskArguments& arguments) {
+  const auto cluster = co_await query_readable_cluster(client);
+  FIRN_CO_RETURN_IF_ERROR(cluster);
+  const auto disks = select_disks(*cluster, arguments);
+  FIRN_CO_RETURN_IF_ERROR(disks);
+  std::vector<std::string> names;
+  for (const DiskReport* disk : *disks) {
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await set_disk_exempt(*client.metadata, disk->record.id, !arguments.cancel));
+    names.push_back(disk->record.name);
+  }
+  co_return CommandOutput{{{"disks", names}, {"exempt", !arguments.cancel}},
+                          fmt::format("The controller {} {} by itself.\n",
+                                      arguments.cancel ? "may drain" : "does not drain",
+                                      format_name_list(names, kListedNameCountMax))};
+}
+
 std::string describe_retirement(const std::vector<RetiredDisk>& disks) {
   std::string text;
   for (const auto& [disk, works] : disks) {
@@ -309,6 +326,11 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
   drain.add_flag("--cancel", arguments->cancel, "Stop draining, and use the disks again")
       ->excludes(drain.add_flag("--wait", arguments->wait, "Return when the disks are empty"));
   set_cluster_action(drain, context, arguments, run_drain);
+
+  CLI::App& exempt = *disk.add_subcommand("exempt", "Keep the controller from draining disks");
+  add_selection_options(exempt, *arguments);
+  exempt.add_flag("--cancel", arguments->cancel, "End the exemption");
+  set_cluster_action(exempt, context, arguments, run_exempt);
 
   CLI::App& replace =
       *disk.add_subcommand("replace", "Copy the replicas of disks elsewhere and retire them");

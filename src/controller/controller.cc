@@ -6,6 +6,7 @@
 #include "controller/detached_cleaner.h"
 #include "controller/disk_monitor.h"
 #include "controller/election.h"
+#include "controller/host_monitor.h"
 #include "controller/label_publisher.h"
 #include "controller/move_scheduler.h"
 #include "controller/read_error_drainer.h"
@@ -14,6 +15,7 @@
 #include "controller/scrub_scheduler.h"
 #include "controller/snapshot_coordinator.h"
 #include "controller/tombstone_collector.h"
+#include "controller/unreliable_disk_drainer.h"
 #include "controller/usage_recorder.h"
 #include "controller/volume_manager.h"
 #include "controller/volume_widener.h"
@@ -36,6 +38,8 @@ struct Leader {
         scrub(context, monitor),
         moves(context, monitor, garbage, repair),
         drainer(context, monitor),
+        unreliable_disks(context, monitor),
+        hosts(context, monitor),
         labels(context, monitor),
         widener(context, monitor, auditor, labels),
         charge_limits(context),
@@ -53,6 +57,8 @@ struct Leader {
   ScrubScheduler scrub;
   MoveScheduler moves;
   ReadErrorDrainer drainer;
+  UnreliableDiskDrainer unreliable_disks;
+  HostMonitor hosts;
   LabelPublisher labels;
   VolumeWidener widener;
   ChargeLimitRemover charge_limits;
@@ -135,6 +141,7 @@ struct Controller::State {
     progress.outdated_label_count = leader->labels.count_outdated_labels();
     progress.unrecorded_volume_ids = leader->auditor.list_unrecorded_volumes();
     progress.silent_disk_ids = leader->monitor.list_silent_disks();
+    progress.silent_hosts = leader->hosts.list_silent_hosts();
     std::ranges::copy(leader->garbage.get_silent_agents(),
                       std::back_inserter(progress.silent_agent_names));
     for (const auto& [volume_id, usage] : leader->garbage.get_usages()) {

@@ -100,7 +100,30 @@ Task<Result<DiskRecord>> declare_disk_lost(MetadataStore& metadata, DiskId disk_
 }
 
 Task<Result<DiskRecord>> set_disk_draining(MetadataStore& metadata, DiskId disk_id, bool draining) {
-  return update_disk(metadata, disk_id, [draining](DiskRecord& disk) { disk.draining = draining; });
+  return update_disk(metadata, disk_id, [draining](DiskRecord& disk) {
+    disk.draining = draining;
+    disk.drain_reason.clear();
+  });
+}
+
+Task<Result<DiskRecord>> set_disk_exempt(MetadataStore& metadata, DiskId disk_id, bool is_exempt) {
+  return update_disk(metadata, disk_id, [is_exempt](DiskRecord& disk) {
+    disk.is_exempt = is_exempt;
+    if (is_exempt && !disk.drain_reason.empty()) {
+      disk.draining = false;
+      disk.drain_reason.clear();
+    }
+  });
+}
+
+Task<Result<DiskRecord>> drain_unreliable_disk(MetadataStore& metadata, DiskId disk_id,
+                                               std::string reason) {
+  return update_disk(metadata, disk_id, [reason = std::move(reason)](DiskRecord& disk) {
+    if (!disk.is_exempt && !disk.draining) {
+      disk.draining = true;
+      disk.drain_reason = reason;
+    }
+  });
 }
 
 Task<Result<DiskRecord>> set_disk_maintenance(MetadataStore& metadata, DiskId disk_id,

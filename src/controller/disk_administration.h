@@ -18,10 +18,15 @@ Task<Result<std::vector<VolumeRecord>>> list_needed_volumes(MetadataStore& metad
 Task<Result<DiskRecord>> declare_disk_lost(MetadataStore& metadata, DiskId disk_id,
                                            bool allow_data_loss = false);
 
-// Both fail with ErrorCode::NotFound for an unknown id. The flags survive restarts of the server.
+// These fail with ErrorCode::NotFound for an unknown id. The flags survive restarts of the server.
 Task<Result<DiskRecord>> set_disk_draining(MetadataStore& metadata, DiskId disk_id, bool draining);
 Task<Result<DiskRecord>> set_disk_maintenance(MetadataStore& metadata, DiskId disk_id,
                                               bool in_maintenance);
+// An exemption also cancels a drain that drain_unreliable_disk() has started.
+Task<Result<DiskRecord>> set_disk_exempt(MetadataStore& metadata, DiskId disk_id, bool is_exempt);
+// Changes nothing if the disk is exempt or draining.
+Task<Result<DiskRecord>> drain_unreliable_disk(MetadataStore& metadata, DiskId disk_id,
+                                               std::string reason);
 
 // Returns the columns that name one of `disk_ids` as a member, in any state.
 std::set<ColumnId> list_member_columns(const VolumeRecord& volume,

@@ -41,7 +41,7 @@ std::vector<DiskId> ReadErrorDrainer::list_candidates() {
     }
     if (record.draining) {
       drained_ids_.insert(record.id);
-    } else if (!drained_ids_.contains(record.id)) {
+    } else if (!drained_ids_.contains(record.id) && !record.is_exempt) {
       disk_ids.push_back(record.id);
     }
   }

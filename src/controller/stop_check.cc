@@ -263,6 +263,35 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
                      : Result<void>();
 }
 
+Result<void> check_unreliable_drain(const ClusterHealth& cluster,
+                                    const std::set<DiskId>& disk_ids) {
+  if (cluster.is_rebuild_incomplete || !cluster.unreadable_volumes.empty()) {
+    return make_error(ErrorCode::Busy, "volumes lack a readable record");
+  }
+  size_t disk_count = 0;
+  size_t drained_count = 0;
+  std::set<std::string> drained_server_names;
+  for (const DiskReport& disk : cluster.disks) {
+    const bool is_selected = disk_ids.contains(disk.record.id);
+    if (is_selected && !disk.status) {
+      return make_error(ErrorCode::Busy, "the size of their data is unknown");
+    }
+    disk_count += disk.record.state != DiskState::Lost ? 1 : 0;
+    if (disk.record.state != DiskState::Lost && (disk.record.draining || is_selected)) {
+      ++drained_count;
+      drained_server_names.insert(disk.record.server_name);
+    }
+  }
+  if (drained_server_names.size() > 1 && drained_count > disk_count / kDisksPerAutomaticDrain) {
+    return make_error(ErrorCode::Busy, "{} drained disks await their replacement",
+                      drained_count - disk_ids.size());
+  }
+  if (!check_drain(cluster, disk_ids, /*awaits_repairs=*/true)) {
+    return make_error(ErrorCode::NoSpace, "the other disks lack the space or the failure domains");
+  }
+  return {};
+}
+
 Result<void> check_automatic_drain(const ClusterHealth& cluster, DiskId disk_id) {
   if (cluster.degraded_column_count != 0) {
     return make_error(ErrorCode::Busy, "columns lack a copy");

@@ -35,5 +35,8 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
 // copies, no other drain is running, few disks are drained, and check_drain() passes. The message
 // completes "the disk is not drained while".
 Result<void> check_automatic_drain(const ClusterHealth& cluster, DiskId disk_id);
+// The same for unreliable disks of one server, whose outages leave columns without a third copy. It
+// requires that few disks are drained, or only those of this server, and that check_drain() passes.
+Result<void> check_unreliable_drain(const ClusterHealth& cluster, const std::set<DiskId>& disk_ids);
 
 }  // namespace firn

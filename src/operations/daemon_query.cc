@@ -45,14 +45,17 @@ Task<Result<std::string>> select_agent(ClusterClient& client, std::string reques
     co_return requested_name;
   }
   const std::string local_name = get_local_agent_name(client.config);
-  const auto local = co_await find_record<AgentRecord>(*client.metadata, local_name);
+  const auto local = co_await query_daemons(client, "agent", local_name);
   FIRN_CO_RETURN_IF_ERROR(local);
-  if (*local) {
+  if (!local->empty() && local->front().version) {
     co_return local_name;
   }
   auto agents = co_await query_daemons(client, "agent");
   FIRN_CO_RETURN_IF_ERROR(agents);
   std::erase_if(*agents, [](const QueriedDaemon& agent) { return !agent.version; });
+  if (agents->empty() && !local->empty()) {
+    co_return local_name;  // It may be restarting.
+  }
   if (agents->empty()) {
     co_return make_error(ErrorCode::Unavailable,
                          "no agent responds; start `firn agent` on any host of the cluster");

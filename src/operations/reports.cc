@@ -8,10 +8,10 @@
 #include <chrono>
 #include <map>
 
-#include "operations/attachment.h"
-#include "operations/diagnosis.h"
 #include "client/record_confirmation.h"
 #include "metadata/unverified_import.h"
+#include "operations/attachment.h"
+#include "operations/diagnosis.h"
 
 namespace firn {
 namespace {
@@ -196,6 +196,7 @@ Json describe_disk(const DiskReport& disk) {
       {"name", disk.record.name},
       {"state", format_disk_state(get_probed_state(disk))},
       {"mode", describe_mode(disk.record)},
+      {"exempt", disk.record.is_exempt},
       {"server", disk.record.server_name},
       {"rack", disk.record.rack.empty() ? Json() : Json(disk.record.rack)},
       {"address", disk.record.address},

@@ -69,7 +69,6 @@ def test_rebuild_restores_a_volume_whose_labels_are_lost(start_cluster):
     assert exit_status == 0, stdout
 
 
-@mark_known_bug("N452", is_deterministic=True)
 def test_resuming_volume_with_a_lost_column_can_be_detached(start_cluster):
     cluster = start_cluster(server_count=7, disks_per_server=1, agent_count=2,
                             settings={"agent.recovery_timeout": "3s"})
@@ -78,9 +77,7 @@ def test_resuming_volume_with_a_lost_column_can_be_detached(start_cluster):
     cluster.inject_faults("kill", ["agent0", *list_server_names(disks)])
     declare_disks_lost(cluster, disks)
     cluster.inject_fault("restart", "agent0")
-    detach = cluster.start_command("volume", "detach", "data", "--force")
-    exit_status, stdout, _ = detach.wait_for_output()
-    # The workaround.
-    cluster.run_refused_command("volume", "attach", "data", "--force", "--agent", "agent1")
+    cluster.run_refused_command("volume", "detach", "data", "--force")
+    detached = cluster.run_command("volume", "detach", "data", "--force", "--discard-writes")
+    assert detached["was_lost"]
     cluster.run_command("volume", "delete", "data", "--yes")
-    check_promise(exit_status == 0, stdout)

@@ -41,9 +41,13 @@ def attach_volume(domain: Domain, disk: Disk, source_id: Optional[str]) -> dict[
             raise make_in_use_error(volume_name, owner)
         # A repeated attach returns the existing attachment, which may have another guest. An
         # incoming attachment has the guest of its source.
-        if not source_id and run_volume_command("status", volume_name)["state"] != "attached":
+        status = None if source_id else run_volume_command("status", volume_name)
+        existing_id = status["attachment_id"] if status and status["state"] == "attached" else None
+        if status and not existing_id:
             options += ["--guest", domain.uuid]
         attachment = run_volume_command("attach", volume_name, *options)
+        if existing_id and attachment["attachment_id"] != existing_id:  # The agent took it over.
+            attachment = run_volume_command("attach", volume_name, *options, "--guest", domain.uuid)
         check_socket_unused(domain, volume_name, attachment["socket_path"])
         if not source_id and run_volume_command("status", volume_name)["connection_count"]:
             raise HookError(f"volume {volume_name} is in use by another client on this host")

@@ -255,13 +255,18 @@ class RandomRun {
                            [this] { return end_maintenance_and_audit(); });
   }
 
-  // The fault marks one disk, but a new disk joins the maintenance of its server.
+  // The fault marks one disk, but a new disk joins the maintenance of its server. Also cancels the
+  // drains of the disks that the faults have made unreliable.
   Task<Result<void>> end_maintenance() {
     const std::vector<DiskRecord> disks = cluster_.list_records<DiskRecord>();
     for (const DiskRecord& disk : disks) {
       if (disk.in_maintenance && disk.state != DiskState::Lost) {
         FIRN_CO_RETURN_IF_ERROR(co_await set_disk_maintenance(
             cluster_.get_client().get_metadata_store(), disk.id, false));
+      }
+      if (!disk.drain_reason.empty() && disk.state != DiskState::Lost) {
+        FIRN_CO_RETURN_IF_ERROR(
+            co_await set_disk_draining(cluster_.get_client().get_metadata_store(), disk.id, false));
       }
     }
     co_return Result<void>();

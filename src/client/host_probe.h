@@ -1,0 +1,20 @@
+// Tells a host that is gone from one whose daemon is stopped, restarting or hung.
+#pragma once
+
+#include <string>
+
+#include "rpc/rpc_client.h"
+
+namespace firn {
+
+enum class HostResponse : uint8_t {
+  DaemonAnswers,
+  // It accepts or refuses connections. Also any failure that says nothing about the host.
+  HostAnswers,
+  Silent,
+};
+
+// Probes the daemon at `address`, and then its port. Takes at most 2 s.
+Task<HostResponse> probe_host(RpcClient& rpc, std::string address);
+
+}  // namespace firn

@@ -1,0 +1,56 @@
+"""Faults that stay in place, and the commands that concern them."""
+
+import time
+
+from support.block_io import open_export, verify_pattern, write_pattern
+from support.units import MIB
+
+
+def test_volume_attaches_after_two_disks_of_a_column_have_failed(start_cluster):
+    cluster = start_cluster(server_count=5, disks_per_server=1, agent_count=1)
+    cluster.run_command("volume", "create", "data", "--size", "4M", "--stripe-width", 3)
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+    cluster.detach_volume("data")
+    survivor, *others = cluster.get_volume_status("data")["columns"][0]["disks"]
+    cluster.inject_faults("kill", [disk["name"].split("/")[0] for disk in others])
+
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        verify_pattern(handle, 1, 4 * MIB)
+    assert list(cluster.directory.rglob(f"*@survivor-{survivor['id']}"))
+
+
+def test_takeover_leaves_a_hung_or_stopped_agent_its_volume(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=2,
+                            settings={"agent.takeover_after": "1ms"})
+    cluster.run_command("volume", "create", "data", "--size", "4M")
+    cluster.run_command("volume", "attach", "data", "--agent", "agent0")
+    attach = ["volume", "attach", "data", "--agent", "agent1"]
+    assert "taken over" not in cluster.run_refused_command(*attach, "--takeover-after", "0")
+    assert "invalid" in cluster.run_refused_command(*attach, "--takeover-after", "soon")
+    for fault in ("pause", "kill"):
+        cluster.inject_fault(fault, "agent0")
+        time.sleep(5)  # Two probes of the controller.
+        assert "does not find its host silent" in cluster.run_refused_command(*attach)
+
+
+def test_exemption_survives_a_restart_of_the_server(small_cluster):
+    def list_exempt_disks():
+        disks = small_cluster.run_command("disk", "list")
+        return [disk["name"] for disk in disks if disk["exempt"]]
+
+    small_cluster.run_command("disk", "exempt", "--server", "server0")
+    small_cluster.inject_fault("restart", "server0")
+    small_cluster.wait_for_disk("server0/disk0", "up")
+    assert list_exempt_disks() == ["server0/disk0"]
+    small_cluster.run_command("disk", "exempt", "server0/disk0", "--cancel")
+    assert not list_exempt_disks()
+
+
+def test_export_passes_over_a_hung_local_agent(start_cluster, tmp_path):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=2)
+    cluster.run_command("volume", "create", "data", "--size", "4M")
+    cluster.run_command("snapshot", "create", "data@first")
+    cluster.inject_fault("pause", "agent0")
+    cluster.run_command("volume", "export", "data@first", tmp_path / "image")
+    assert (tmp_path / "image").read_bytes() == bytes(4 * MIB)
