@@ -73,6 +73,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Fields that a release adds](rolling-upgrade.md)
 - [RPC transport: receive buffers and failure detection](rpc-transport.md)
 - [Salvage without a readable directory](salvage-without-a-directory.md)
+- [Extents in chunks](chunks.md)
 - [What a write costs the servers, and what a disk delivers](server-cost.md)
 - [A server's memory grew under overwrites](server-memory-growth.md)
 - [One guest, several volumes](several-volumes.md)

@@ -279,12 +279,13 @@ Task<> MoveScheduler::compute_plan() {
       const ColumnMembership& membership = volume->columns[index];
       const ColumnId column_id{volume_id, index};
       const uint64_t used_bytes = sizes[column_id];
-      const uint64_t garbage_bytes = garbage_.get_volume_space(volume_id).get_garbage_bytes(index);
-      MovableColumn column{column_id,
-                           {},
-                           used_bytes - std::min(used_bytes, garbage_bytes),
-                           volume->extent_blocks,
-                           !is_movable(membership)};
+      const VolumeSpace& space = garbage_.get_volume_space(volume_id);
+      // An agent of commit 77667fd also counts the unallocated ends of its extents as garbage.
+      const uint64_t live_bytes =
+          std::max(subtract_saturating(used_bytes, space.get_garbage_bytes(index)),
+                   std::min(used_bytes, space.column_live_bytes));
+      MovableColumn column{
+          column_id, {}, live_bytes, volume->extent_blocks, !is_movable(membership)};
       for (size_t member = 0; member < std::min(kReplicaCount, membership.members.size());
            ++member) {
         column.disk_ids.at(member) = membership.members[member].disk_id;

@@ -7,13 +7,13 @@
 namespace firn::storage {
 namespace {
 
-constexpr Threshold kChunkBlocks(256);
+constexpr Threshold kPieceBlocks(256);
 constexpr Threshold kExtentConcurrency(4);
-// A copy fails with ErrorCode::NoSpace when it has got no slot for this long.
-constexpr Duration kSlotTimeout = 30s;
+// A copy fails with ErrorCode::NoSpace when it has got no space for this long.
+constexpr Duration kSpaceTimeout = 30s;
 // By this time, the volumes have freed their garbage.
 constexpr Duration kReserveDelay = 10s;
-constexpr Duration kSlotRetryInterval = 5ms;
+constexpr Duration kSpaceRetryInterval = 5ms;
 
 }  // namespace
 
@@ -34,7 +34,7 @@ Task<Result<void>> BlockFetcher::fetch_extent(MissingBlocks& missing) {
   missing.source_error.reset();
   std::shared_ptr<Extent> extent;
   BlockSet written_blocks;
-  const std::vector<BlockRange> ranges = missing.blocks.split_ranges(kChunkBlocks.get());
+  const std::vector<BlockRange> ranges = missing.blocks.split_ranges(kPieceBlocks.get());
   for (const BlockRange& range : ranges) {
     FIRN_CO_RETURN_IF_ERROR(co_await fetch_range(missing, range, extent, written_blocks));
   }
@@ -59,48 +59,49 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
   Semaphore::Permit permit =
       co_await throttle_.acquire(uint64_t{range.get_block_count()} * kBlockBytes);
   FIRN_CO_RETURN_IF_ERROR(disk_.check_writable(column_));
-  Chunk chunk{range, disk_.allocate_blocks(range.get_block_count()), BlockSet(range)};
+  Piece piece{range, disk_.allocate_blocks(range.get_block_count()), BlockSet(range)};
   std::vector<DiskId> partly_readable_sources;
   for (const DiskId source : missing.sources) {
-    const bool readable = co_await read_from_source(missing, source, range, chunk);
+    const bool readable = co_await read_from_source(missing, source, range, piece);
     if (!readable) {
       partly_readable_sources.push_back(source);
     }
   }
   for (const DiskId source : partly_readable_sources) {
-    const std::vector<BlockRange> single_blocks = chunk.missing_blocks.split_ranges(1);
+    const std::vector<BlockRange> single_blocks = piece.missing_blocks.split_ranges(1);
     for (const BlockRange& block : single_blocks) {
-      co_await read_from_source(missing, source, block, chunk);
+      co_await read_from_source(missing, source, block, piece);
     }
   }
   BlockSet valid_blocks(range);
-  valid_blocks.remove(chunk.missing_blocks);
+  valid_blocks.remove(piece.missing_blocks);
   if (valid_blocks.empty() || column_.is_extent_deleted(missing.identity.id)) {
     co_return Result<void>();
   }
-  auto destination = disk_.find_or_create_extent(column_, missing.identity, space_use_);
+  auto destination =
+      disk_.allocate_extent_space(column_, missing.identity, valid_blocks, space_use_);
   Clock& clock = disk_.get_clock();
   const TimePoint start_time = clock.get_time();
   const auto get_wait_time = [&] {
     return clock.get_time() - std::max(start_time, allocation_time_);
   };
   while (space_use_ == SpaceUse::Repair && has_error_code(destination, ErrorCode::NoSpace) &&
-         get_wait_time() < kSlotTimeout) {
+         get_wait_time() < kSpaceTimeout) {
     permit = {};
-    co_await clock.sleep_for(kSlotRetryInterval);
+    co_await clock.sleep_for(kSpaceRetryInterval);
     if (column_.is_extent_deleted(missing.identity.id)) {
       co_return Result<void>();
     }
     disk_.record_waiting_copy(get_wait_time());
     is_using_reserve_ |= may_use_reserve_ && get_wait_time() >= kReserveDelay;
-    destination = disk_.find_or_create_extent(column_, missing.identity,
+    destination = disk_.allocate_extent_space(column_, missing.identity, valid_blocks,
                                               is_using_reserve_ ? SpaceUse::Data : space_use_);
   }
   FIRN_CO_RETURN_IF_ERROR(destination);
   extent = *destination;
   allocation_time_ = clock.get_time();
   for (const BlockRange& valid : valid_blocks.get_ranges()) {
-    const Buffer bytes = slice_blocks(chunk.bytes, range, valid);
+    const Buffer bytes = slice_blocks(piece.bytes, range, valid);
     FIRN_CO_RETURN_IF_ERROR(
         co_await disk_.write_blocks(*extent, valid.begin, bytes, throttle_.get_io_class()));
   }
@@ -109,8 +110,8 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
 }
 
 Task<bool> BlockFetcher::read_from_source(MissingBlocks& missing, DiskId source, BlockRange range,
-                                          Chunk& chunk) {
-  if (chunk.missing_blocks.empty()) {
+                                          Piece& piece) {
+  if (piece.missing_blocks.empty()) {
     co_return true;
   }
   if (const auto entry = unresponsive_sources_.find(source); entry != unresponsive_sources_.end()) {
@@ -131,9 +132,9 @@ Task<bool> BlockFetcher::read_from_source(MissingBlocks& missing, DiskId source,
   const BlockSet valid_blocks = find_valid_blocks(bytes->get_span(), missing.identity.nonce, range);
   for (const BlockRange& valid : valid_blocks.get_ranges()) {
     copy_bytes(slice_blocks(*bytes, range, valid).get_span(),
-               slice_blocks(chunk.bytes, chunk.range, valid).data());
+               slice_blocks(piece.bytes, piece.range, valid).data());
   }
-  chunk.missing_blocks.remove(valid_blocks);
+  piece.missing_blocks.remove(valid_blocks);
   co_return true;
 }
 

@@ -29,12 +29,12 @@ class BlockFetcher {
   // Leaves in `extents` only the blocks of undeleted extents of which no source returned a valid
   // copy. The others are durable on return. Fails only for a local cause.
   Task<Result<void>> fetch_extents(std::vector<MissingBlocks>& extents);
-  // Lets a copy that waits in vain for a slot use the part of the reserve that writes may use.
+  // Lets a copy that waits in vain for space use the part of the reserve that writes may use.
   void allow_reserve() { may_use_reserve_ = true; }
   uint64_t get_fetched_block_count() const { return fetched_block_count_; }
 
  private:
-  struct Chunk {
+  struct Piece {
     BlockRange range;
     Buffer bytes;
     BlockSet missing_blocks;
@@ -46,7 +46,7 @@ class BlockFetcher {
                                  std::shared_ptr<Extent>& extent, BlockSet& written_blocks);
   // Returns false if the source reported a read error within `range`.
   Task<bool> read_from_source(MissingBlocks& missing, DiskId source, BlockRange range,
-                              Chunk& chunk);
+                              Piece& piece);
 
   Disk& disk_;
   Column& column_;

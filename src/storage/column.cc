@@ -16,7 +16,7 @@ ReplicaExtent Extent::describe() const {
 }
 
 ExtentRecord Extent::make_record() const {
-  return {column_id, describe(), slot.get_index(), append_limit};
+  return {column_id, describe(), chunks.get_layout(), append_limit};
 }
 
 std::shared_ptr<Extent> Column::find_extent(ExtentId extent_id) const {

@@ -10,9 +10,9 @@
 
 #include "runtime/concurrency.h"
 #include "storage/block_set.h"
+#include "storage/chunk_map.h"
 #include "storage/journal.h"
 #include "storage/manifest_pages.h"
-#include "storage/slot_allocator.h"
 
 namespace firn::storage {
 
@@ -29,18 +29,18 @@ ExtentIdentity get_extent_identity(const Description& description) {
   return {description.extent_id, description.nonce, description.kind};
 }
 
-// Every I/O holds a reference, so the slot is not reused while I/O to it is in flight. The list
-// hook links the extents whose record the journal maintenance has to revise.
+// Every I/O holds a reference, so the chunks are not reused while I/O to them is in flight. The
+// list hook links the extents that have preallocated chunks, or whose record has to be revised.
 struct Extent : ListHook {
-  Extent(ColumnId column, ExtentIdentity extent_identity, SlotAllocator::Slot extent_slot)
-      : column_id(column), identity(extent_identity), slot(std::move(extent_slot)) {}
+  Extent(ColumnId column, ExtentIdentity extent_identity, ChunkAllocator& allocator)
+      : column_id(column), identity(extent_identity), chunks(allocator) {}
 
   ReplicaExtent describe() const;
   ExtentRecord make_record() const;
 
   ColumnId column_id;
   ExtentIdentity identity;
-  SlotAllocator::Slot slot;
+  ChunkMap chunks;
   BlockSet stored_blocks;     // Synced. A block may have been damaged since.
   uint32_t admitted_end = 0;  // The end of the last admitted append.
   uint32_t written_end = 0;   // All admitted appends before this index are written.
@@ -107,7 +107,8 @@ struct Column {
   ColumnState state;
   JournalSequence state_sequence = 0;
   uint64_t reserve_bytes = 0;
-  uint32_t used_reserve_slot_count = 0;  // Since the disk became full. Not in the journal.
+  uint64_t used_bytes = 0;          // The chunks that its extents use.
+  uint64_t used_reserve_bytes = 0;  // Since the disk became full. Not in the journal.
   std::optional<StampedRoot> root;
   std::optional<IndexedManifest> manifest;
   ManifestPages manifest_pages;

@@ -1,4 +1,5 @@
-// Opening and metadata. disk_io.cc has the data path, and disk_space.cc the space accounting.
+// Opening and metadata. disk_io.cc has the data path, disk_allocation.cc the chunks, and
+// disk_space.cc the space accounting.
 #include "storage/disk.h"
 
 #include <algorithm>
@@ -16,10 +17,16 @@ size_t get_manifest_extent_count(const Column& column) {
   return column.manifest ? column.manifest->extents.size() : 0;
 }
 
-std::optional<ColumnId> append_next_column(const ColumnMap& columns, std::optional<ColumnId> after,
+uint64_t get_label_bytes(const Column& column) {
+  return column.label ? get_encoded_size(*column.label) : 0;
+}
+
+std::optional<ColumnId> append_next_column(const ColumnMap& columns, const ChunkAllocator& chunks,
+                                           std::optional<ColumnId> after,
                                            std::vector<uint8_t>& output) {
   const auto entry = after ? columns.upper_bound(*after) : columns.begin();
   if (entry == columns.end()) {
+    append_journal_record(BackedChunksRecord{chunks.list_backed_masks()}, output);
     return std::nullopt;
   }
   entry->second->append_snapshot_records(output);
@@ -37,22 +44,24 @@ Disk::Disk(Runtime& runtime, std::unique_ptr<MonitoredFile> file, const Superblo
       buffers_(buffers),
       discard_delay_(options.discard_delay),
       incarnation_(runtime.generate_random()),
-      slots_(runtime, superblock.slot_count),
+      chunks_(runtime, superblock.slot_count, superblock.extent_blocks),
       journal_(runtime, *file_, superblock_,
-               std::bind_front(append_next_column, std::cref(columns_))) {}
+               std::bind_front(append_next_column, std::cref(columns_), std::cref(chunks_))) {}
 
 Task<Result<void>> Disk::open() {
   const Result<JournalContent> content = co_await read_journal(*file_, superblock_);
   FIRN_CO_RETURN_IF_ERROR(content);
-  Result<ColumnMap> columns = replay_journal(content->batches, superblock_.extent_blocks, slots_);
+  Result<ColumnMap> columns = replay_journal(content->batches, superblock_.extent_blocks, chunks_);
   FIRN_CO_RETURN_IF_ERROR(columns);
   columns_ = std::move(*columns);
-  slots_.finish_claims();
+  chunks_.index_slots();
   FIRN_CO_RETURN_IF_ERROR(co_await damage_list_.load_ranges());
   std::vector<Extent*> appended_extents;
   for (const auto& [column_id, column] : columns_) {
     reserve_bytes_ += column->reserve_bytes;
+    extent_count_ += column->extents.size();
     manifest_extent_count_ += get_manifest_extent_count(*column);
+    label_bytes_ += get_label_bytes(*column);
     for (const auto& [extent_id, extent] : column->extents) {
       extent->admitted_end = extent->written_end = extent->stored_blocks.get_prefix_end();
       if (extent->append_limit != 0) {
@@ -65,6 +74,13 @@ Task<Result<void>> Disk::open() {
   };
   FIRN_CO_RETURN_IF_ERROR(
       co_await run_in_parallel(appended_extents.size(), kRecoveryConcurrency.get(), recover));
+  // This also migrates the extents of earlier formats, which have whole slots.
+  for (const auto& [column_id, column] : columns_) {
+    for (const auto& [extent_id, extent] : column->extents) {
+      extent->chunks.release_chunks(~chunks_.get_covering_mask(extent->stored_blocks));
+      column->used_bytes += extent->chunks.get_used_count() * get_allocation_unit_bytes();
+    }
+  }
   // After a killed process or a failed sync, writes are readable but not durable. A further sync
   // does not cover those of a failed one, so everything that may be affected is written again.
   const Buffer last_batch = pad_to_blocks(encode_envelope(content->last_batch).get_span());
@@ -99,7 +115,7 @@ DiskStatus Disk::get_status() const {
   status.column_digest = 0;
   for (const auto& [column_id, column] : columns_) {
     *status.column_digest += hash_column_id(column_id);
-    status.used_bytes += column->extents.size() * superblock_.get_slot_bytes();
+    status.used_bytes += column->used_bytes;
     status.catching_up_column_count += column->is_catching_up(get_id()) ? 1 : 0;
     const size_t range_count_max =
         kDamagedRangeCountMax - std::min(status.damaged_ranges.size(), kDamagedRangeCountMax - 1);
@@ -139,11 +155,7 @@ Result<void> Disk::check_writable(const Column& column) const {
 
 Result<std::shared_ptr<Column>> Disk::create_column(ColumnId column_id, const ColumnState& state,
                                                     uint64_t reserve_bytes) {
-  if (columns_.size() >= superblock_.column_count_max) {
-    return make_error(ErrorCode::NoSpace,
-                      "disk {} has its maximum of {} columns; add disks or delete volumes",
-                      format_id(get_id()), superblock_.column_count_max);
-  }
+  FIRN_RETURN_IF_ERROR(check_column_space());
   auto column = std::make_shared<Column>();
   column->id = column_id;
   column->state = state;
@@ -158,12 +170,13 @@ Result<std::shared_ptr<Column>> Disk::create_column(ColumnId column_id, const Co
 void Disk::drop_column(Column& column) {
   journal_.add_record(DropColumnRecord{column.id});
   for (auto& [extent_id, extent] : column.extents) {
-    delete_extent(std::move(extent));
+    delete_extent(column, std::move(extent));
   }
   column.extents.clear();
   column.dropped = true;
   reserve_bytes_ -= column.reserve_bytes;
   manifest_extent_count_ -= get_manifest_extent_count(column);
+  label_bytes_ -= get_label_bytes(column);
   columns_.erase(column.id);
 }
 
@@ -206,10 +219,7 @@ Result<void> Disk::put_label(Column& column, const VolumeLabel& label) {
   if (column.label && !label.is_newer_than(*column.label)) {
     return {};
   }
-  uint64_t total_bytes = get_encoded_size(label);
-  for (const auto& [column_id, other] : columns_) {
-    total_bytes += other->label && other.get() != &column ? get_encoded_size(*other->label) : 0;
-  }
+  const uint64_t total_bytes = label_bytes_ - get_label_bytes(column) + get_encoded_size(label);
   if (label.record.size() > VolumeLabel::kBytesMax ||
       total_bytes > superblock_.get_label_bytes_max()) {
     return make_error(ErrorCode::NoSpace,
@@ -217,6 +227,9 @@ Result<void> Disk::put_label(Column& column, const VolumeLabel& label) {
                       format_id(get_id()), label.record.size(), VolumeLabel::kBytesMax, total_bytes,
                       superblock_.get_label_bytes_max());
   }
+  FIRN_RETURN_IF_ERROR(check_metadata_space(total_bytes - std::min(total_bytes, label_bytes_),
+                                            manifest_extent_count_));
+  label_bytes_ = total_bytes;
   column.label = label;
   journal_.add_record(LabelRecord{column.id, label});
   return {};
@@ -264,38 +277,17 @@ Result<void> Disk::check_manifest_space(const Column& column, uint64_t row_count
     return make_error(ErrorCode::NoSpace, "manifests list {} extents, but disk {} has {} slots",
                       extent_count, format_id(get_id()), superblock_.slot_count);
   }
-  return {};
+  return check_metadata_space(0, extent_count);
 }
 
 void Disk::delete_unlisted_extents(Column& column, const std::vector<ExtentId>& extent_ids) {
   for (const ExtentId extent_id : extent_ids) {
     if (auto entry = column.extents.extract(extent_id)) {
-      delete_extent(std::move(entry.mapped()));
-      column.used_reserve_slot_count -= column.used_reserve_slot_count > 0 ? 1 : 0;
+      delete_extent(column, std::move(entry.mapped()));
     }
   }
   std::erase_if(column.damaged_blocks,
                 [&](const auto& entry) { return column.is_extent_deleted(entry.first); });
-}
-
-Result<std::shared_ptr<Extent>> Disk::find_or_create_extent(Column& column, ExtentIdentity identity,
-                                                            SpaceUse use) {
-  FIRN_RETURN_IF_ERROR(check_writable(column));
-  if (std::shared_ptr<Extent> extent = column.find_extent(identity.id)) {
-    if (extent->identity != identity) {
-      return make_error(ErrorCode::Conflict, "extent {} exists with another nonce or kind",
-                        format_extent_id(identity.id));
-    }
-    return extent;
-  }
-  if (column.is_extent_deleted(identity.id)) {
-    return make_error(ErrorCode::Conflict, "extent {} is deleted", format_extent_id(identity.id));
-  }
-  Result<SlotAllocator::Slot> slot = allocate_slot(column, use);
-  FIRN_RETURN_IF_ERROR(slot);
-  auto extent = std::make_shared<Extent>(column.id, identity, std::move(*slot));
-  column.extents.emplace(identity.id, extent);
-  return extent;
 }
 
 void Disk::add_stored_blocks(Extent& extent, const BlockSet& blocks) {
@@ -323,18 +315,6 @@ Task<> Disk::store_damaged_ranges() {
 
 Task<Result<void>> Disk::wait_until_state_durable(const Column& column) {
   return journal_.wait_until_durable(column.state_sequence);
-}
-
-void Disk::delete_extent(std::shared_ptr<Extent> extent) {
-  extent->deleted = true;
-  extent->unlink();
-  deleted_extents_.push_back({journal_.get_last_sequence(), std::move(extent)});
-}
-
-void Disk::free_deleted_extents() {
-  while (!deleted_extents_.empty() && journal_.is_durable(deleted_extents_.front().sequence)) {
-    deleted_extents_.pop_front();
-  }
 }
 
 }  // namespace firn::storage

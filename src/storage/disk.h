@@ -51,6 +51,10 @@ class Disk {
   void fail(const Error& cause) { journal_.fail(cause); }
   // Fails with ErrorCode::Io while the device is stalled.
   Result<void> check_progress() const { return file_->check_progress(); }
+  uint64_t get_allocation_unit_bytes() const {
+    return uint64_t{chunks_.get_chunk_blocks()} * kBlockBytes;
+  }
+  uint64_t get_free_bytes() const { return chunks_.get_free_count() * get_allocation_unit_bytes(); }
   SpaceState get_space_state() const;
   // Sets the fields on space, credit and latency of `status`. `column` may be null.
   void describe_space(Column* column, ReplicaStatus& status);
@@ -78,9 +82,10 @@ class Disk {
   Result<void> check_manifest_space(const Column& column, uint64_t row_count) const;
   // Keeps the binding of the higher generation. Two writers of one generation leave it contested.
   void bind_writer(Column& column, WriterBinding writer);
-  // Fails with ErrorCode::Conflict for a deleted extent or a different nonce or kind.
-  Result<std::shared_ptr<Extent>> find_or_create_extent(Column& column, ExtentIdentity identity,
-                                                        SpaceUse use);
+  // Returns the extent, with chunks for the nonempty `blocks`. Fails with ErrorCode::Conflict for a
+  // deleted extent or a different nonce or kind.
+  Result<std::shared_ptr<Extent>> allocate_extent_space(Column& column, ExtentIdentity identity,
+                                                        const BlockSet& blocks, SpaceUse use);
   // These two lower the stated free fraction for a while, so that volumes free their garbage.
   void record_waiting_write(uint64_t awaited_bytes);
   void record_waiting_copy(Duration wait_time);
@@ -99,9 +104,11 @@ class Disk {
   // Admits the append before its first suspension, and returns when it is synced.
   Task<Result<void>> append(Column& column, const AppendRequest& request, Buffer payload,
                             RecordForm form);
+  // Requires chunks for the blocks.
   Task<Result<void>> write_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
                                   IoClass io_class, bool durable = false, bool is_credited = false);
-  // `blocks` is nonempty, aligned, and ends within the slot.
+  // `blocks` is nonempty, aligned, and ends within `extent_blocks`. Without a chunk, they read as
+  // zeros.
   Task<Result<void>> read_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
                                  IoClass io_class);
   // Like read_blocks, but returns zeros for unreadable blocks.
@@ -121,30 +128,53 @@ class Disk {
   void schedule_record_revision(Extent& extent);
   uint32_t get_idle_append_limit(const Extent& extent) const;
   Task<Result<void>> recover_appended_blocks(Extent& extent);
+  Task<> recover_run(Extent& extent, BlockRange range, uint64_t offset);
   // Writes bytes that the device has just returned, so that the next sync covers them.
   Task<> rewrite_bytes(uint64_t offset, Buffer bytes);
-  void delete_extent(std::shared_ptr<Extent> extent);
+  // Negative if a snapshot might not fit in the journal.
+  int64_t get_spare_metadata_bytes(uint64_t manifest_row_count) const;
+  // Accepts every change that leaves no fewer spare bytes.
+  Result<void> check_metadata_space(uint64_t added_bytes, uint64_t manifest_row_count) const;
+  Result<void> check_column_space() const;
+  // The first use for which the metadata has space for another extent.
+  SpaceUse get_first_use_for_metadata() const;
+  // A new extent joins `column` in allocate_chunks().
+  Result<std::shared_ptr<Extent>> find_or_make_extent(const Column& column,
+                                                      ExtentIdentity identity);
+  // Changes nothing if it fails.
+  Result<void> allocate_chunks(Column& column, const std::shared_ptr<Extent>& extent,
+                               ChunkMask mask, SpaceUse use);
+  // Returns the limit, at most `append_limit`, up to which `extent` then has chunks.
+  uint32_t preallocate_chunks(Extent& extent, uint32_t append_limit);
+  // The caller adds the extent's record before its next suspension.
+  void lower_append_limit(Extent& extent, uint32_t append_limit);
+  // Takes back preallocated and withheld chunks until `required_count` are unassigned.
+  void unassign_free_chunks(uint32_t required_count);
+  void delete_extent(Column& column, std::shared_ptr<Extent> extent);
   void delete_unlisted_extents(Column& column, const std::vector<ExtentId>& extent_ids);
   void free_deleted_extents();
-  uint64_t get_block_offset(const Extent& extent, uint32_t block_index) const;
-  uint64_t get_reserve_slot_count() const;
+  uint64_t get_reserve_bytes() const;
   uint64_t get_margin_bytes() const;
   void raise_demand(uint64_t demand_bytes);
   uint64_t get_usable_bytes() const;
   std::optional<SharedSpace> get_shared_space() const;
   // These two are free and outside the reserve.
-  uint64_t get_shared_slot_bytes() const;
+  uint64_t get_shared_chunk_bytes() const;
   uint64_t get_shared_backing_bytes() const;
   uint64_t get_demand_bytes() const;
   bool has_unmet_demand() const;
   uint64_t get_granted_bytes(const Column& column) const;
-  SpaceUse get_first_allowed_use() const;
-  Result<SlotAllocator::Slot> allocate_slot(Column& column, SpaceUse use);
+  SpaceUse get_first_allowed_use(uint64_t size_bytes) const;
+  // Fails unless `column` may allocate `size_bytes`, which are then free.
+  Result<void> charge_space(Column& column, uint64_t size_bytes, SpaceUse use);
+  static void refund_space(Column& column, uint64_t size_bytes);
   Result<void> check_backing_space(SpaceUse use) const;
   void refresh_backing_space();
   Result<void> handle_write_error(const Error& error);
   Task<> run_journal_maintenance();
   Task<> run_space_maintenance();
+  // Returns whether there were any.
+  Task<bool> discard_free_chunks(TimePoint release_time_max);
   Task<> probe_backing_space();
   Task<> run_device_checks();
   Task<> run_credit_measurements();
@@ -159,14 +189,19 @@ class Disk {
   uint64_t incarnation_;
   DiskCounters counters_;
   CreditLedger credits_;
-  SlotAllocator slots_;
-  IntrusiveList<Extent> open_extents_;
+  ChunkAllocator chunks_;
+  IntrusiveList<Extent> open_extents_;          // Least recently appended first.
+  IntrusiveList<Extent> idle_extents_;          // Those that have kept preallocated chunks.
+  bool has_allocated_withheld_chunks_ = false;  // Writes then wait for the end of the discard.
+  Condition discard_end_;
   ColumnMap columns_;
   DamageList damage_list_{*file_, superblock_, columns_};
   std::deque<DeletedExtent> deleted_extents_;  // Until the deletion is durable.
   uint32_t pending_append_count_ = 0;
   uint64_t reserve_bytes_ = 0;
+  uint64_t extent_count_ = 0;
   uint64_t manifest_extent_count_ = 0;
+  uint64_t label_bytes_ = 0;
   bool backing_store_full_ = false;  // From a refused write until a probe succeeds.
   BackingSpace backing_space_;
   uint64_t backing_free_bytes_ = UINT64_MAX;
@@ -175,7 +210,7 @@ class Disk {
   TimePoint backing_refresh_time_ = TimePoint::min();
   uint64_t demand_bytes_ = 0;  // Do not count as free until `demand_end_time_`.
   TimePoint demand_end_time_ = TimePoint::min();
-  uint64_t claimed_margin_bytes_ = 0;  // By a waiting copy, until it has its next slot.
+  uint64_t claimed_margin_bytes_ = 0;  // By a waiting copy, until it has its next chunks.
   Journal journal_;
   TaskScope tasks_;
 };

@@ -1,4 +1,4 @@
-// The data path and the periodic maintenance of Disk.
+// The data path of Disk, and the maintenance of its extent records.
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
@@ -21,9 +21,7 @@ constexpr Threshold kAppendCountPerStepMin(8);
 constexpr Threshold kIdleScanBlocksMax(256 * kMiB / kBlockBytes);
 constexpr Threshold kRerecordedExtentCountMax(8);
 constexpr Threshold kDurableWriteCountMax(4);
-constexpr uint32_t kSpaceProbeBlocks = 256;
 constexpr Duration kMaintenanceInterval = 1s;
-constexpr Threshold kDiscardsPerIntervalMax(128);
 
 // Shortens the scan after a crash. Needs no write of its own while another record is pending.
 void record_recent_extents(const Column& column, const Extent& excluded, Journal& journal) {
@@ -37,11 +35,37 @@ void record_recent_extents(const Column& column, const Extent& excluded, Journal
   }
 }
 
-}  // namespace
-
-uint64_t Disk::get_block_offset(const Extent& extent, uint32_t block_index) const {
-  return superblock_.get_slot_offset(extent.slot.get_index()) + uint64_t{block_index} * kBlockBytes;
+// Calls `transfer(offset, bytes)` for each of `runs`, which `blocks` holds. Blocks without a chunk
+// are not transferred but zeroed.
+template <typename Transfer>
+Task<Result<void>> transfer_runs(const Superblock& superblock, BlockRuns runs, Buffer blocks,
+                                 Transfer transfer) {
+  if (runs.size() == 1 && runs[0].first_data_block) {
+    return transfer(superblock.get_data_offset(*runs[0].first_data_block), std::move(blocks));
+  }
+  const BlockRange range{runs.front().blocks.begin, runs.back().blocks.end};
+  std::vector<std::pair<uint64_t, Buffer>> parts;
+  for (const BlockRun& run : runs) {
+    const Buffer bytes = slice_blocks(blocks, range, run.blocks);
+    if (run.first_data_block) {
+      parts.emplace_back(superblock.get_data_offset(*run.first_data_block), bytes);
+    } else {
+      std::ranges::fill(bytes.get_span(), 0);
+    }
+  }
+  const size_t part_count = parts.size();
+  return run_in_parallel(part_count, part_count,
+                         [parts = std::move(parts), transfer](size_t index) {
+                           return transfer(parts[index].first, parts[index].second);
+                         });
 }
+
+BlockRuns list_block_runs(const Extent& extent, uint32_t first_block, const Buffer& blocks) {
+  return extent.chunks.list_block_runs(
+      {first_block, static_cast<uint32_t>(first_block + (blocks.size() / kBlockBytes))});
+}
+
+}  // namespace
 
 Result<std::shared_ptr<Extent>> Disk::admit_append(Column& column, const AppendRequest& request,
                                                    uint32_t end_block, SpaceUse use) {
@@ -51,7 +75,7 @@ Result<std::shared_ptr<Extent>> Disk::admit_append(Column& column, const AppendR
   }
   FIRN_RETURN_IF_ERROR(check_backing_space(use));
   Result<std::shared_ptr<Extent>> result =
-      find_or_create_extent(column, get_extent_identity(request), use);
+      find_or_make_extent(column, get_extent_identity(request));
   FIRN_RETURN_IF_ERROR(result);
   Extent& extent = **result;
   // Repair may have copied blocks beyond the last append. They have the same bytes.
@@ -65,6 +89,8 @@ Result<std::shared_ptr<Extent>> Disk::admit_append(Column& column, const AppendR
                       format_extent_id(request.extent_id), request.first_block, extent.admitted_end,
                       extent.append_failed);
   }
+  FIRN_RETURN_IF_ERROR(allocate_chunks(
+      column, *result, chunks_.get_covering_mask(BlockRange{request.first_block, end_block}), use));
   extent.admitted_end = end_block;
   extent.recently_appended = true;
   if (end_block > extent.append_limit) {
@@ -72,7 +98,8 @@ Result<std::shared_ptr<Extent>> Disk::admit_append(Column& column, const AppendR
                                                     kAppendLimitStepMin.get(), kAppendLimitStepMax);
     const uint32_t step = std::max<uint32_t>(
         extent.append_limit_step, kAppendCountPerStepMin.get() * (end_block - request.first_block));
-    extent.append_limit = std::min(end_block + step, superblock_.extent_blocks);
+    extent.append_limit =
+        preallocate_chunks(extent, std::min(end_block + step, superblock_.extent_blocks));
     journal_.add_record(extent.make_record());
     record_recent_extents(column, extent, journal_);
   }
@@ -88,7 +115,8 @@ Result<std::shared_ptr<Extent>> Disk::admit_append(Column& column, const AppendR
 }
 
 void Disk::schedule_record_revision(Extent& extent) {
-  if (!extent.is_linked() && !extent.deleted) {
+  if (!extent.deleted) {
+    extent.unlink();
     open_extents_.push_back(extent);
   }
 }
@@ -147,7 +175,8 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   // cover.
   const bool durable = journal_.is_durable(journal_.get_last_sequence()) &&
                        pending_append_count_ <= kDurableWriteCountMax.get() &&
-                       blocks.size() <= scheduler_.get_piece_bytes(io_class);
+                       blocks.size() <= scheduler_.get_piece_bytes(io_class) &&
+                       extent.chunks.list_block_runs(range).size() == 1;
   std::optional<MeteredAppend> measurement;
   if (request.kind == ExtentKind::Log) {
     measurement.emplace(runtime_, credits_.get_meter());
@@ -182,10 +211,19 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
 Task<Result<void>> Disk::write_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
                                       IoClass io_class, bool durable, bool is_credited) {
   FIRN_CO_RETURN_IF_ERROR(get_health());
-  const uint64_t offset = get_block_offset(extent, first_block);
+  while (has_allocated_withheld_chunks_) {
+    co_await discard_end_.wait();
+  }
   const IoSource source{extent.column_id.volume_id, io_class, is_credited};
-  Task<Result<void>> write = durable ? scheduler_.write_durably(source, offset, std::move(blocks))
-                                     : scheduler_.write(source, offset, std::move(blocks));
+  BlockRuns runs = list_block_runs(extent, first_block, blocks);
+  FIRN_CHECK(std::ranges::all_of(
+      runs, [](const BlockRun& run) { return run.first_data_block.has_value(); }));
+  Task<Result<void>> write =
+      transfer_runs(superblock_, std::move(runs), std::move(blocks),
+                    [this, source, durable](uint64_t offset, Buffer bytes) {
+                      return durable ? scheduler_.write_durably(source, offset, std::move(bytes))
+                                     : scheduler_.write(source, offset, std::move(bytes));
+                    });
   const Result<void> result = co_await write;
   co_return result ? result : handle_write_error(result.error());
 }
@@ -207,7 +245,9 @@ Result<void> Disk::handle_write_error(const Error& error) {
 Task<Result<void>> Disk::read_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
                                      IoClass io_class) {
   const IoSource source{extent.column_id.volume_id, io_class};
-  Task<Result<void>> read = scheduler_.read(source, get_block_offset(extent, first_block), blocks);
+  Task<Result<void>> read =
+      transfer_runs(superblock_, list_block_runs(extent, first_block, blocks), blocks,
+                    std::bind_front(&DiskScheduler::read, &scheduler_, source));
   const Result<void> result = co_await read;
   if (!result) {
     co_return make_error(ErrorCode::Io, "disk {} cannot read blocks [{}, {}) of extent {}: {}",
@@ -222,12 +262,16 @@ Task<Result<void>> Disk::read_blocks(const Extent& extent, uint32_t first_block,
 Task<Buffer> Disk::read_available_blocks(const Extent& extent, BlockRange range, IoClass io_class) {
   Buffer blocks = buffers_.allocate_blocks(range.get_block_count());
   const IoSource source{extent.column_id.volume_id, io_class};
-  const uint64_t offset = get_block_offset(extent, range.begin);
-  Task<Result<void>> read = scheduler_.read(source, offset, blocks);
-  const Result<void> result = co_await read;
-  if (!result) {
-    co_await read_each_block(*file_, offset, blocks);
-  }
+  const auto read_run = [&](uint64_t offset, Buffer bytes) -> Task<Result<void>> {
+    const Result<void> result = co_await scheduler_.read(source, offset, bytes);
+    if (!result) {
+      co_await read_each_block(*file_, offset, bytes);
+    }
+    co_return Result<void>();
+  };
+  Task<Result<void>> read =
+      transfer_runs(superblock_, extent.chunks.list_block_runs(range), blocks, std::cref(read_run));
+  std::ignore = co_await read;
   co_return blocks;
 }
 
@@ -247,24 +291,34 @@ Task<Result<void>> Disk::recover_appended_blocks(Extent& extent) {
   BlockSet candidates({0, extent.append_limit});
   candidates.remove(extent.stored_blocks);
   for (const BlockRange& range : candidates.get_ranges()) {
-    const Buffer blocks = buffers_.allocate_blocks(range.get_block_count());
-    const BlockSet unreadable_blocks = co_await storage::read_available_blocks(
-        *file_, get_block_offset(extent, range.begin), blocks);
-    const BlockSet valid_blocks =
-        storage::find_valid_blocks(blocks.get_span(), extent.identity.nonce, range);
-    for (const BlockRange& valid : valid_blocks.get_ranges()) {
-      co_await rewrite_bytes(get_block_offset(extent, valid.begin),
-                             slice_blocks(blocks, range, valid));
-    }
-    extent.stored_blocks.add(valid_blocks);
-    // An unreadable block may have been acknowledged, so it must not appear as never written.
-    for (const BlockRange& unreadable : unreadable_blocks.get_ranges()) {
-      extent.stored_blocks.add({range.begin + unreadable.begin, range.begin + unreadable.end});
+    const BlockRuns runs = extent.chunks.list_block_runs(range);
+    for (const BlockRun& run : runs) {
+      if (run.first_data_block) {
+        co_await recover_run(extent, run.blocks,
+                             superblock_.get_data_offset(*run.first_data_block));
+      }
     }
   }
   extent.append_limit = 0;
   extent.admitted_end = extent.written_end = extent.stored_blocks.get_prefix_end();
   co_return Result<void>();
+}
+
+Task<> Disk::recover_run(Extent& extent, BlockRange range, uint64_t offset) {
+  const Buffer blocks = buffers_.allocate_blocks(range.get_block_count());
+  const BlockSet unreadable_blocks =
+      co_await storage::read_available_blocks(*file_, offset, blocks);
+  const BlockSet valid_blocks =
+      storage::find_valid_blocks(blocks.get_span(), extent.identity.nonce, range);
+  for (const BlockRange& valid : valid_blocks.get_ranges()) {
+    co_await rewrite_bytes(offset + (uint64_t{valid.begin - range.begin} * kBlockBytes),
+                           slice_blocks(blocks, range, valid));
+  }
+  extent.stored_blocks.add(valid_blocks);
+  // An unreadable block may have been acknowledged, so it must not appear as never written.
+  for (const BlockRange& unreadable : unreadable_blocks.get_ranges()) {
+    extent.stored_blocks.add({range.begin + unreadable.begin, range.begin + unreadable.end});
+  }
 }
 
 // Records the stored blocks, so that a damaged one does not appear as never written, and lowers the
@@ -276,9 +330,12 @@ Task<> Disk::run_journal_maintenance() {
       Extent& extent = *entry++;
       const uint32_t previous_limit = extent.append_limit;
       if (!std::exchange(extent.recently_appended, false) && extent.pending_append_count == 0) {
-        extent.append_limit = get_idle_append_limit(extent);
+        lower_append_limit(extent, get_idle_append_limit(extent));
         extent.append_limit_step = 0;
         extent.unlink();
+        if (extent.chunks.get_preallocated_mask() != 0) {
+          idle_extents_.push_back(extent);
+        }
       }
       if (std::exchange(extent.has_unrecorded_blocks, false) ||
           extent.append_limit != previous_limit) {
@@ -287,45 +344,6 @@ Task<> Disk::run_journal_maintenance() {
     }
     journal_.request_idle_commit();
     co_await runtime_.sleep_for(kMaintenanceInterval);
-  }
-}
-
-Task<> Disk::run_space_maintenance() {
-  while (get_health()) {
-    free_deleted_extents();
-    refresh_backing_space();
-    const bool needs_space = backing_store_full_ || journal_.is_out_of_space() ||
-                             backing_free_bytes_ <= 2 * backing_reserve_bytes_;
-    const TimePoint freed_before = runtime_.get_time() - (needs_space ? 0ns : discard_delay_);
-    for (size_t count = 0; count < kDiscardsPerIntervalMax.get(); ++count) {
-      std::optional<SlotAllocator::Slot> slot = slots_.allocate_free_since(freed_before);
-      if (!slot) {
-        break;
-      }
-      std::ignore = co_await file_->discard(superblock_.get_slot_offset(slot->get_index()),
-                                            superblock_.get_slot_bytes());
-      slot->free_as_discarded();
-    }
-    if (backing_store_full_) {
-      co_await probe_backing_space();
-    }
-    co_await runtime_.sleep_for(kMaintenanceInterval);
-  }
-}
-
-Task<> Disk::probe_backing_space() {
-  const std::optional<SlotAllocator::Slot> slot = slots_.allocate();
-  if (!slot) {
-    co_return;
-  }
-  const size_t size = size_t{std::min(kSpaceProbeBlocks, superblock_.extent_blocks)} * kBlockBytes;
-  const Buffer zeros = pad_to_blocks({}, size);
-  const Result<void> result =
-      co_await file_->write(superblock_.get_slot_offset(slot->get_index()), zeros);
-  if (result) {
-    backing_store_full_ = false;
-  } else if (result.error().code != ErrorCode::NoSpace) {
-    journal_.fail(result.error());
   }
 }
 

@@ -183,9 +183,8 @@ Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest request) {
   status.reads = reads_;
   status.appends = appends_;
   if (request.lists_columns) {
-    const uint64_t slot_bytes = disk_->get_superblock().get_slot_bytes();
     for (const auto& [column_id, column] : disk_->get_columns()) {
-      status.column_usages.push_back({column_id, column->extents.size() * slot_bytes});
+      status.column_usages.push_back({column_id, column->used_bytes});
     }
   }
   co_return status;
@@ -197,8 +196,7 @@ Task<Result<ListColumnsRequest::Reply>> DiskService::handle_request(ListColumnsR
   }
   ListColumnsRequest::Reply reply;
   for (const auto& [column_id, column] : disk_->get_columns()) {
-    reply.columns.push_back({column_id, column->state,
-                             column->extents.size() * disk_->get_superblock().get_slot_bytes(),
+    reply.columns.push_back({column_id, column->state, column->used_bytes,
                              column->is_catching_up(request.disk_id), column->lacks_blocks()});
   }
   co_return reply;

@@ -41,17 +41,18 @@ uint32_t clamp_grant(uint64_t bytes) {
 
 }  // namespace
 
-uint64_t Disk::get_reserve_slot_count() const {
+uint64_t Disk::get_reserve_bytes() const {
   const uint64_t undurable_count =
       std::min<uint64_t>(divide_rounding_up(reserve_bytes_, superblock_.get_slot_bytes()),
                          divide_rounding_up(superblock_.slot_count, kUndurableReserveDivisor));
   return std::min<uint64_t>(undurable_count + (kReserveSlotsPerColumn * columns_.size()),
-                            superblock_.slot_count / 4);
+                            superblock_.slot_count / 4) *
+         superblock_.get_slot_bytes();
 }
 
 uint64_t Disk::get_margin_bytes() const {
-  return std::min<uint64_t>(get_reserve_slot_count(), superblock_.slot_count / kMarginDivisor) *
-         superblock_.get_slot_bytes();
+  return std::min<uint64_t>(get_reserve_bytes(),
+                            superblock_.slot_count / kMarginDivisor * superblock_.get_slot_bytes());
 }
 
 // The margin covers what busy volumes allocate until the writer learns of the space.
@@ -76,9 +77,8 @@ void Disk::raise_demand(uint64_t demand_bytes) {
   }
 }
 
-uint64_t Disk::get_shared_slot_bytes() const {
-  return subtract_saturating(slots_.get_free_count(), get_reserve_slot_count()) *
-         superblock_.get_slot_bytes();
+uint64_t Disk::get_shared_chunk_bytes() const {
+  return subtract_saturating(get_free_bytes(), get_reserve_bytes());
 }
 
 uint64_t Disk::get_shared_backing_bytes() const {
@@ -92,17 +92,16 @@ uint64_t Disk::get_demand_bytes() const {
 bool Disk::has_unmet_demand() const {
   const uint64_t demand_bytes = get_demand_bytes();
   return demand_bytes > 0 &&
-         demand_bytes >= std::min(get_shared_slot_bytes(), get_shared_backing_bytes());
+         demand_bytes >= std::min(get_shared_chunk_bytes(), get_shared_backing_bytes());
 }
 
 uint64_t Disk::get_usable_bytes() const {
   if (backing_store_full_ || journal_.is_out_of_space()) {
     return 0;
   }
-  const uint64_t slot_bytes = superblock_.get_slot_bytes();
-  const uint64_t used_bytes = (superblock_.slot_count - slots_.get_free_count()) * slot_bytes;
+  const uint64_t used_bytes = superblock_.get_capacity_bytes() - get_free_bytes();
   const uint64_t backed_bytes = used_bytes + std::min(backing_free_bytes_, UINT64_MAX - used_bytes);
-  return std::min((superblock_.slot_count - get_reserve_slot_count()) * slot_bytes,
+  return std::min(superblock_.get_capacity_bytes() - get_reserve_bytes(),
                   subtract_saturating(backed_bytes, backing_reserve_bytes_));
 }
 
@@ -112,8 +111,7 @@ std::optional<SharedSpace> Disk::get_shared_space() const {
   }
   const uint64_t free_bytes =
       subtract_saturating(backing_space_.free_bytes, backing_reserve_bytes_);
-  const uint64_t used_bytes =
-      (superblock_.slot_count - slots_.get_free_count()) * superblock_.get_slot_bytes();
+  const uint64_t used_bytes = superblock_.get_capacity_bytes() - get_free_bytes();
   const uint64_t owned_bytes = used_bytes + (backing_free_bytes_ - backing_space_.free_bytes);
   const uint64_t host_id = backing_space_.is_remote ? 0 : runtime_.get_boot_id();
   return SharedSpace{host_id ^ backing_space_.file_system_id, free_bytes,
@@ -121,25 +119,27 @@ std::optional<SharedSpace> Disk::get_shared_space() const {
 }
 
 SpaceState Disk::get_space_state() const {
-  const uint64_t reserve_count = get_reserve_slot_count();
   if (backing_store_full_ || journal_.is_out_of_space() ||
-      backing_free_bytes_ <= backing_reserve_bytes_ || slots_.get_free_count() <= reserve_count) {
+      backing_free_bytes_ <= backing_reserve_bytes_ || get_shared_chunk_bytes() == 0 ||
+      get_first_use_for_metadata() > SpaceUse::Repair) {
     return SpaceState::Full;
   }
   return backing_free_bytes_ <= 2 * backing_reserve_bytes_ ||
-                 slots_.get_free_count() <= reserve_count + (superblock_.slot_count / 5)
+                 get_shared_chunk_bytes() <=
+                     superblock_.slot_count / 5 * superblock_.get_slot_bytes()
              ? SpaceState::Low
              : SpaceState::Normal;
 }
 
-SpaceUse Disk::get_first_allowed_use() const {
-  const uint64_t free_count = slots_.get_free_count();
-  const uint64_t reserve_count = get_reserve_slot_count();
+SpaceUse Disk::get_first_allowed_use(uint64_t size_bytes) const {
+  const uint64_t slot_bytes = superblock_.get_slot_bytes();
+  const uint64_t free_bytes = get_free_bytes();
+  const uint64_t reserve_bytes = get_reserve_bytes();
   const auto has_reached = [&](uint64_t divisor) {
-    return free_count <= divide_rounding_up(reserve_count, divisor) ||
+    return free_bytes < size_bytes + round_up(reserve_bytes / divisor, slot_bytes) ||
            backing_free_bytes_ <= backing_reserve_bytes_ / divisor;
   };
-  if (free_count == 0 || backing_store_full_) {
+  if (free_bytes < size_bytes || backing_store_full_) {
     return SpaceUse::None;
   }
   if (has_reached(kCheckpointReserveDivisor)) {
@@ -149,11 +149,12 @@ SpaceUse Disk::get_first_allowed_use() const {
     return SpaceUse::Reclamation;
   }
   // A copy never takes the last slot above the reserve, without which the disk would be full.
-  const uint64_t margin_count = std::max<uint64_t>(
-      subtract_saturating(get_margin_bytes(), claimed_margin_bytes_) / superblock_.get_slot_bytes(),
-      1);
-  return has_reached(1) || free_count <= reserve_count + margin_count ? SpaceUse::Data
-                                                                      : SpaceUse::Repair;
+  const uint64_t margin_bytes = std::max(
+      subtract_saturating(get_margin_bytes(), claimed_margin_bytes_) / slot_bytes * slot_bytes,
+      slot_bytes);
+  return has_reached(1) || free_bytes < size_bytes + reserve_bytes + margin_bytes
+             ? SpaceUse::Data
+             : SpaceUse::Repair;
 }
 
 // If the reserve is smaller than the sum of the requests, every share shrinks in proportion.
@@ -163,12 +164,12 @@ uint64_t Disk::get_granted_bytes(const Column& column) const {
   const double fraction =
       static_cast<double>(column.reserve_bytes + column_overhead_bytes) /
       static_cast<double>(reserve_bytes_ + (column_overhead_bytes * columns_.size()));
-  const uint64_t reserve_count = get_reserve_slot_count();
+  const uint64_t reserve_count = get_reserve_bytes() / slot_bytes;
   const uint64_t data_bytes =
       (reserve_count - divide_rounding_up(reserve_count, kReclamationReserveDivisor)) * slot_bytes;
   return subtract_saturating(
       static_cast<uint64_t>(fraction * static_cast<double>(data_bytes)),
-      (kPartlyFilledSlotsPerColumn + column.used_reserve_slot_count) * slot_bytes);
+      (kPartlyFilledSlotsPerColumn * slot_bytes) + column.used_reserve_bytes);
 }
 
 void Disk::describe_space(Column* column, ReplicaStatus& status) {
@@ -180,9 +181,9 @@ void Disk::describe_space(Column* column, ReplicaStatus& status) {
   if (column == nullptr || column->dropped) {
     return;
   }
-  const uint64_t shared_bytes = get_shared_slot_bytes();
+  const uint64_t shared_bytes = get_shared_chunk_bytes();
   if (shared_bytes > 0) {
-    column->used_reserve_slot_count = 0;
+    column->used_reserve_bytes = 0;
   }
   const uint64_t backing_bytes = get_shared_backing_bytes();
   status.space_grant = {
@@ -190,7 +191,8 @@ void Disk::describe_space(Column* column, ReplicaStatus& status) {
       .shared_bytes = clamp_grant(
           status.space_state == SpaceState::Full ? 0 : std::min(shared_bytes, backing_bytes)),
       .backing_bytes = clamp_grant(backing_bytes / (columns_.size() + kAssumedForeignVolumeCount)),
-      .first_allowed_use = get_first_allowed_use()};
+      .first_allowed_use = std::max(get_first_allowed_use(get_allocation_unit_bytes()),
+                                    get_first_use_for_metadata())};
   const uint64_t demand_bytes = get_demand_bytes();
   const double slot_fraction =
       static_cast<double>(subtract_saturating(shared_bytes, demand_bytes)) /
@@ -204,22 +206,25 @@ void Disk::describe_space(Column* column, ReplicaStatus& status) {
                              : static_cast<float>(std::min(slot_fraction, backing_fraction));
 }
 
-Result<SlotAllocator::Slot> Disk::allocate_slot(Column& column, SpaceUse use) {
-  free_deleted_extents();
+Result<void> Disk::charge_space(Column& column, uint64_t size_bytes, SpaceUse use) {
   refresh_backing_space();
-  if (use < get_first_allowed_use()) {
+  if (use < get_first_allowed_use(size_bytes)) {
     return make_error(ErrorCode::NoSpace, "disk {} is full; discard data, or add disks",
                       format_id(get_id()));
   }
   if (use == SpaceUse::Repair) {
     claimed_margin_bytes_ = 0;
   }
-  column.used_reserve_slot_count =
-      slots_.get_free_count() > get_reserve_slot_count() ? 0 : column.used_reserve_slot_count + 1;
-  return std::move(*slots_.allocate());
+  column.used_reserve_bytes =
+      get_shared_chunk_bytes() > 0 ? 0 : column.used_reserve_bytes + size_bytes;
+  return {};
 }
 
-// In a sparse file, an append needs new space even though its extent has a slot.
+void Disk::refund_space(Column& column, uint64_t size_bytes) {
+  column.used_reserve_bytes = subtract_saturating(column.used_reserve_bytes, size_bytes);
+}
+
+// In a sparse file, an append needs new space even though its extent has the chunk.
 Result<void> Disk::check_backing_space(SpaceUse use) const {
   if (use == SpaceUse::Data &&
       backing_free_bytes_ <= backing_reserve_bytes_ / kReclamationReserveDivisor) {
@@ -237,9 +242,9 @@ void Disk::refresh_backing_space() {
   }
   if (const std::optional<BackingSpace> space = file_->get_backing_space()) {
     backing_space_ = *space;
-    // Free slots that the file has allocated need no further space.
+    // Free chunks that the file has allocated need no further space.
     const uint64_t used_bytes =
-        superblock_.get_slot_offset(superblock_.slot_count - slots_.get_free_count());
+        superblock_.get_slot_offset(superblock_.slot_count) - get_free_bytes();
     backing_free_bytes_ =
         space->free_bytes + subtract_saturating(space->allocated_bytes, used_bytes);
     backing_capacity_bytes_ = std::max<uint64_t>(space->capacity_bytes, 1);

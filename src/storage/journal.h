@@ -17,7 +17,8 @@ namespace firn::storage {
 using JournalSequence = uint64_t;
 
 // Appends the records of the first column whose id is greater than `after` to `output`, and
-// returns its id. Returns no id after the last column.
+// returns its id. After the last column, it appends the records of the whole disk and returns no
+// id.
 using SnapshotSource = std::function<std::optional<ColumnId>(std::optional<ColumnId> after,
                                                              std::vector<uint8_t>& output)>;
 

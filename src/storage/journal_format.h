@@ -7,6 +7,7 @@
 #include "format/envelope.h"
 #include "rpc/manifest_messages.h"
 #include "rpc/peer_messages.h"
+#include "storage/chunk_map.h"
 
 namespace firn::storage {
 
@@ -37,13 +38,37 @@ struct ManifestDeltaRecord {
   FIRN_FIELDS(column_id, delta)
 };
 
+// Since version 3.
 struct ExtentRecord {
   ColumnId column_id;
   ReplicaExtent extent;
-  uint32_t slot = 0;
+  ChunkLayout chunks;
   // Acknowledged blocks that `extent.stored_blocks` omits have an index below this one.
   uint32_t append_limit = 0;
+  FIRN_FIELDS(column_id, extent, chunks, append_limit)
+};
+
+// The ExtentRecord of versions 1 and 2, whose extents have all chunks of one slot.
+struct SlotExtentRecord {
+  ColumnId column_id;
+  ReplicaExtent extent;
+  uint32_t slot = 0;
+  uint32_t append_limit = 0;
   FIRN_FIELDS(column_id, extent, slot, append_limit)
+};
+
+// Ends each snapshot. These chunks are backed, as are those of every ExtentRecord, until a
+// DiscardRecord follows. Since version 3.
+struct BackedChunksRecord {
+  std::vector<ChunkMask> slot_masks;
+  FIRN_FIELDS(slot_masks)
+};
+
+// Since version 3.
+struct DiscardRecord {
+  uint32_t address = 0;
+  uint32_t chunk_count = 0;
+  FIRN_FIELDS(address, chunk_count)
 };
 
 struct DropColumnRecord {
@@ -65,9 +90,9 @@ struct WriterRecord {
 };
 
 // A record replaces the previous one of its type and id. The alternative's index is its type byte.
-using JournalRecord =
-    std::variant<ColumnStateRecord, RootRecord, ManifestRecord, ExtentRecord, DropColumnRecord,
-                 LabelRecord, WriterRecord, ManifestDeltaRecord>;
+using JournalRecord = std::variant<ColumnStateRecord, RootRecord, ManifestRecord, SlotExtentRecord,
+                                   DropColumnRecord, LabelRecord, WriterRecord, ManifestDeltaRecord,
+                                   ExtentRecord, BackedChunksRecord, DiscardRecord>;
 
 // A journal segment is any number of Snapshot batches, one SnapshotEnd batch, then Update batches.
 // Since version 2 it may end with a Provisional batch of one block, which is in the last mirror
@@ -86,7 +111,7 @@ struct SegmentId {
 
 // The unit of atomic update. Starts at a block boundary.
 struct JournalBatch {
-  static constexpr FormatType kFormat{"FJNL", 2, "metadata journal batch", 1};
+  static constexpr FormatType kFormat{"FJNL", 3, "metadata journal batch", 1};
 
   DiskId disk_id = 0;
   SegmentId segment_id;

@@ -11,8 +11,9 @@ namespace firn::storage {
 
 using ColumnMap = std::map<ColumnId, std::shared_ptr<Column>>;
 
-// Accepts arbitrary input and performs no I/O. Claims the slots of the extents from `slots`.
+// Accepts arbitrary input and performs no I/O. Claims the chunks of the extents from `chunks`, and
+// restores which are backed.
 Result<ColumnMap> replay_journal(std::span<const Buffer> batches, uint32_t extent_blocks,
-                                 SlotAllocator& slots);
+                                 ChunkAllocator& chunks);
 
 }  // namespace firn::storage

@@ -163,7 +163,7 @@ Task<Result<PeerListings>> Repairer::list_members(Column& column, std::vector<Di
     }
   }
   if (column.get_manifest_stamp() != query.known_manifest_stamp) {
-    // Frees the slots of the extents that the manifest deletes, which a fetch may need.
+    // Frees the chunks of the extents that the manifest deletes, which a fetch may need.
     FIRN_CO_RETURN_IF_ERROR(co_await disk_.commit_metadata());
   }
   co_return std::move(answers);
@@ -401,7 +401,7 @@ Result<void> Repairer::add_corrupt_blocks(Column& column, MissingBlocks lost,
   record_damage(disk_.get_id(), column, lost, required == nullptr ? 0 : required->block_count);
   lost.blocks.intersect(find_blocks_in_all_listings(listings, lost.identity.id));
   if (!lost.blocks.empty()) {
-    const auto extent = disk_.find_or_create_extent(column, lost.identity, use);
+    const auto extent = disk_.allocate_extent_space(column, lost.identity, lost.blocks, use);
     FIRN_RETURN_IF_ERROR(extent);
     disk_.add_stored_blocks(**extent, lost.blocks);
   }

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/text.h"
+#include "format/chunk.h"
 #include "storage/block_io.h"
 #include "storage/disk_claim.h"
 
@@ -19,20 +20,19 @@ constexpr uint64_t kColumnCapacityMax = 16384;
 constexpr uint64_t kSlotCountMin = 4;
 constexpr size_t kHostOffset = 256;  // In the sector of the superblock.
 
-struct GrownSuperblock {
-  static constexpr FormatType kFormat{Superblock::kFormat.magic, 2, Superblock::kFormat.name};
+// Version 3 adds no field. It keeps releases that allocate whole slots from opening the disk.
+struct StoredSuperblock {
+  static constexpr FormatType kFormat{Superblock::kFormat.magic, 3, Superblock::kFormat.name, 2};
 
   Superblock superblock;
-  uint64_t first_slot_offset = 0;
+  uint64_t first_slot_offset = 0;  // 0 unless the disk has grown.
   FIRN_FIELDS(superblock, first_slot_offset)
 };
 
 // Returns one block.
 Buffer encode_superblock(const Superblock& superblock) {
   const Buffer envelope =
-      superblock.first_slot_offset
-          ? encode_envelope(GrownSuperblock{superblock, *superblock.first_slot_offset})
-          : encode_envelope(superblock);
+      encode_envelope(StoredSuperblock{superblock, superblock.first_slot_offset.value_or(0)});
   Buffer block = pad_to_blocks(envelope.get_span());
   if (superblock.host) {
     const Buffer host = encode_envelope(*superblock.host);
@@ -47,10 +47,17 @@ Result<Superblock> decode_layout(ByteSpan bytes) {
   if (!has_error_code(superblock, ErrorCode::UnsupportedVersion)) {
     return superblock;
   }
-  Result<GrownSuperblock> grown = decode_envelope<GrownSuperblock>(bytes);
-  FIRN_RETURN_IF_ERROR(grown);
-  grown->superblock.first_slot_offset = grown->first_slot_offset;
-  return grown->superblock;
+  Result<StoredSuperblock> stored = decode_envelope<StoredSuperblock>(bytes);
+  FIRN_RETURN_IF_ERROR(stored);
+  if (stored->first_slot_offset != 0) {
+    stored->superblock.first_slot_offset = stored->first_slot_offset;
+  }
+  return stored->superblock;
+}
+
+// A chunk address has 32 bits.
+uint32_t get_slot_count_max(uint32_t extent_blocks) {
+  return std::numeric_limits<uint32_t>::max() / (extent_blocks / get_chunk_blocks(extent_blocks));
 }
 
 // A damaged host counts as none, for which a server consults the metadata store.
@@ -105,8 +112,8 @@ Result<Superblock> plan_disk_layout(uint64_t device_bytes, uint32_t extent_block
                       extent_blocks, kExtentBlocksMax);
   }
   Superblock layout{.extent_blocks = extent_blocks};
-  const uint64_t slot_count_max = std::min<uint64_t>(device_bytes / layout.get_slot_bytes(),
-                                                     std::numeric_limits<uint32_t>::max());
+  const uint64_t slot_count_max =
+      std::min<uint64_t>(device_bytes / layout.get_slot_bytes(), get_slot_count_max(extent_blocks));
   layout.column_count_max =
       std::clamp(device_bytes / kDeviceBytesPerColumn, kColumnCapacityMin, kColumnCapacityMax);
   layout.journal_area_blocks =
@@ -149,6 +156,7 @@ Result<Superblock> decode_superblock(ByteSpan bytes, uint64_t device_bytes) {
   const uint64_t first_slot_offset = superblock->first_slot_offset.value_or(kJournalOffset);
   if (superblock->disk_id == 0 || superblock->extent_blocks == 0 ||
       superblock->extent_blocks > kExtentBlocksMax || superblock->slot_count == 0 ||
+      superblock->slot_count > get_slot_count_max(superblock->extent_blocks) ||
       superblock->journal_area_blocks == 0 || first_slot_offset < kJournalOffset ||
       first_slot_offset > device_bytes || first_slot_offset % kBlockBytes != 0) {
     return make_error(ErrorCode::Corrupt, "disk superblock has an invalid layout");

@@ -45,7 +45,7 @@ struct Superblock {
   uint32_t column_count_max = 0;
   FIRN_FIELDS(cluster_id, disk_id, format_complete, extent_blocks, slot_count, journal_area_blocks,
               column_count_max)
-  // Since version 2, which only a disk that has grown uses. Its journal follows its slots.
+  // Set if the disk has grown, since version 2. Its journal then follows its slots.
   std::optional<uint64_t> first_slot_offset;
   // In an envelope of its own. Empty if a release up to commit 77667fd has last opened the disk.
   std::optional<DiskHost> host;
@@ -64,13 +64,19 @@ struct Superblock {
     return first_slot_offset.value_or(kJournalOffset + get_journal_bytes()) +
            slot * get_slot_bytes();
   }
+  uint64_t get_data_offset(uint64_t block_index) const {
+    return get_slot_offset(0) + (block_index * kBlockBytes);
+  }
   uint64_t get_end_offset() const {
     return get_slot_offset(slot_count) + (first_slot_offset ? get_journal_bytes() : 0);
   }
   uint64_t get_capacity_bytes() const { return slot_count * get_slot_bytes(); }
   // The size of the labels of all columns for which the journal has space.
   uint64_t get_label_bytes_max() const { return uint64_t{column_count_max} * kKiB; }
-  // The number of extents in the manifests of all columns for which the journal has space.
+  // These two bound the memory of a server, for all columns together.
+  uint64_t get_extent_count_max() const {
+    return (uint64_t{slot_count} * 2) + (uint64_t{column_count_max} * 3);
+  }
   uint64_t get_manifest_extent_count_max() const {
     return uint64_t{slot_count} * 4 + uint64_t{column_count_max} * 3;
   }

@@ -83,12 +83,17 @@ std::vector<Buffer> generate_seeds() {
   const Manifest manifest{{1, 1}, {1, 2}, {{.extent_id = {1, 1}, .nonce = 7, .block_count = 2}}};
   const DiskImage image{
       .superblock = {kClusterId, kDiskId, true, kExtentBlocks, 8, 4, 4},
-      .batches = {make_batch(0, BatchKind::SnapshotEnd,
-                             {ColumnStateRecord{column_id, state}, ColumnStateRecord{{2, 0}, state},
-                              RootRecord{column_id, {{1, 1}, generate_pattern(8)}}}),
-                  make_batch(kBlockBytes, BatchKind::Update,
-                             {ExtentRecord{column_id, extent, 1, 4},
-                              ManifestRecord{column_id, manifest}, DropColumnRecord{{2, 0}}})}};
+      .batches = {
+          make_batch(0, BatchKind::SnapshotEnd,
+                     {ColumnStateRecord{column_id, state}, ColumnStateRecord{{2, 0}, state},
+                      RootRecord{column_id, {{1, 1}, generate_pattern(8)}}}),
+          make_batch(
+              kBlockBytes, BatchKind::Update,
+              {SlotExtentRecord{column_id, extent, 1, 4},
+               ExtentRecord{
+                   column_id, {{1, 2}, 8, ExtentKind::Log, {{0, 2}}}, {0b11, 0b11, {5, 0}}, 8},
+               BackedChunksRecord{{3, 1}}, DiscardRecord{1, 1}, ManifestRecord{column_id, manifest},
+               DropColumnRecord{{2, 0}}})}};
   return {encode_value(image)};
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kRequestTimeout = 1s;
 constexpr size_t kAppendConcurrency = 32;
+constexpr uint32_t kExtentBlockCountMax = 65;  // Takes two chunks of the default size.
 
 ReplicaTarget get_filler_target(const Node& server, Generation generation) {
   const DiskId disk_id = server.disk_ids.front();
@@ -21,7 +22,7 @@ Task<Result<void>> create_filler_column(Cluster& cluster, const Node& server) {
   const CreateColumnRequest creation{.target = get_filler_target(server, 1), .root = StampedRoot{}};
   const Result<ReplicaReply> created = co_await cluster.call(server, creation, kRequestTimeout);
   FIRN_CO_RETURN_IF_ERROR(created);
-  const BufferChain payload(1, Buffer::copy_from(as_byte_span("filler")));
+  BufferChain payload;
   uint32_t counter = 0;
   const std::function<Task<Result<void>>(size_t)> fill = [&](size_t) -> Task<Result<void>> {
     while (true) {
@@ -36,12 +37,20 @@ Task<Result<void>> create_filler_column(Cluster& cluster, const Node& server) {
       if (has_error_code(reply, ErrorCode::NoSpace)) {
         co_return Result<void>();
       }
-      FIRN_CO_RETURN_IF_ERROR(reply);
+      if (!has_error_code(reply, ErrorCode::Busy)) {
+        FIRN_CO_RETURN_IF_ERROR(reply);
+      }
     }
   };
   const size_t concurrency = std::min<size_t>(
       kAppendConcurrency, cluster.get_options().server.queue_limits.append_count_max / 2);
-  co_return co_await run_in_parallel(concurrency, concurrency, fill);
+  // With only the smallest extents, the disk would reach its limit of extents first.
+  for (const uint32_t block_count :
+       {std::min(cluster.get_options().server.extent_blocks, kExtentBlockCountMax), 1U}) {
+    payload = BufferChain(1, Buffer::allocate_zeroed(size_t{block_count} * kBlockDataBytes));
+    FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(concurrency, concurrency, fill));
+  }
+  co_return Result<void>();
 }
 
 Task<Result<void>> drop_filler_column(Cluster& cluster, const Node& server) {

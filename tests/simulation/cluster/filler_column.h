@@ -7,8 +7,7 @@ namespace firn::sim {
 
 inline constexpr ColumnId kFillerColumnId{77, 0};
 
-// Takes every slot of the server's first disk, except the reserve for checkpoints, with extents of
-// one block.
+// Takes every chunk of the server's first disk, except the reserve for checkpoints.
 Task<Result<void>> create_filler_column(Cluster& cluster, const Node& server);
 Task<Result<void>> drop_filler_column(Cluster& cluster, const Node& server);
 

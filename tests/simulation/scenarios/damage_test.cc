@@ -192,6 +192,7 @@ TEST_F(IncompleteTailTest, CorruptEntriesAreReportedAndRewritten) {
   // Without the replies of server0, no entry's watermark shows that an earlier one was saved.
   world.get_network().block_link(get_server(0).get_host(), get_agent(0).get_host());
   write_tail();
+  world.run_for(20ms);  // The agent may still hold the last entry.
   for (uint32_t index = 0; index < kWriteCount; ++index) {
     ASSERT_GE(corrupt_sector(*get_server(0).disks[0], guest.get_history().get_applied_image(),
                              index * kWriteSectors),

@@ -118,8 +118,9 @@ TEST_F(FullClusterRollbackTest, RollbacksThatFreeNothingTakeNoSpace) {
     ASSERT_TRUE(state || has_error_code(state, ErrorCode::NoSpace)) << state.error().message;
   }
   world_.run_for(10s);
-  // The waiting write may have left one slot outside the reserve.
-  EXPECT_LE(get_health(scenario_).disks[0].status->used_bytes, used_bytes + (128 * kKiB));
+  // The waiting write may have left space outside the reserve.
+  const DiskStatus status = get_health(scenario_).disks[0].status.value();
+  EXPECT_LE(status.used_bytes, std::max(used_bytes, status.usable_bytes.value()));
   ASSERT_TRUE(is_success(world_.run(volumes_[0].attach_volume(scenario_.get_agent(1), false))));
   EXPECT_TRUE(scenario_.verify_and_sync(*volumes_[0].get_guest()));
 

@@ -75,7 +75,7 @@ TEST_P(IdlePaddingTest, ReclaimsThePaddingOfCompactedVictims) {
 }
 
 // Log, map, relocation and compaction each keep an extent open on a column.
-TEST(IdleSpaceTest, CompactionKeepsAFourthOpenExtentPerColumn) {
+TEST(IdleSpaceTest, FourOpenExtentsPerColumnTakeLessThanThreeSlots) {
   IdleScenario scenario(512, kMiB, false);
   uint32_t sector = 0;
   for (; sector < 3 * kColumnCount; ++sector) {
@@ -89,9 +89,8 @@ TEST(IdleSpaceTest, CompactionKeepsAFourthOpenExtentPerColumn) {
     scenario.world.run_for(1s);
   }
   VolumeStatus status = scenario.get_idle_status();
+  EXPECT_GT(std::exchange(status.compacted_bytes, 0), 0);
   EXPECT_TRUE(is_success(scenario.audit_space(status)));
-  status.compacted_bytes = 0;
-  EXPECT_TRUE(has_error_code(scenario.audit_space(status), ErrorCode::NoSpace));
 }
 
 }  // namespace

@@ -101,7 +101,8 @@ TEST_F(LightWriterTest, UnwrittenBlocksOfOpenExtentsAreNotLiveData) {
   ASSERT_TRUE(write_blocks(12));
   const DiskSpace space = get_health(scenario_).disks[0].space;
   EXPECT_LT(space.live_bytes, space.usable_bytes / 20);
-  EXPECT_GT(space.open_bytes, space.usable_bytes / 5);
+  EXPECT_GT(space.open_bytes, space.live_bytes);
+  EXPECT_LT(space.open_bytes, space.usable_bytes / 20);
 }
 
 TEST_F(LightWriterTest, UnwrittenBlocksOfDetachedVolumesAreNotLiveData) {
@@ -117,7 +118,7 @@ TEST_F(LightWriterTest, UnwrittenBlocksOfDetachedVolumesAreNotLiveData) {
 
 TEST_F(LightWriterTest, VolumesWithUnderTwoSlotsEachCanWrite) {
   attach_volumes(270);
-  expect_known_bug("N363", [&] { EXPECT_TRUE(write_blocks(3)); });
+  EXPECT_TRUE(write_blocks(3));
 }
 
 // Each idle volume stores 4 MiB of garbage, which is less than a slot.

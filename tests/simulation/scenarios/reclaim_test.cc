@@ -39,7 +39,7 @@ TEST(FullClusterTrimTest, SnapshotOfAnotherVolumeSucceedsAtOnce) {
 
 // Each volume leaves a partly filled extent per column, but fewer than eight extents of garbage.
 TEST(SmallDetachedVolumesTest, WritesContinueWhileHealthShowsWritableBytes) {
-  constexpr uint64_t kVolumeBytes = 2 * kMiB;
+  constexpr uint64_t kVolumeBytes = 6 * kMiB;  // The disks have columns for 15 volumes.
   ClusterOptions options = get_full_cluster_options(4);
   options.disks_per_server = 2;
   options.server.extent_blocks = 128;

@@ -4,7 +4,6 @@
 #include "controller/disk_administration.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
-#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
@@ -424,12 +423,10 @@ TEST(FullClusterAttachTest, MoreVolumesThanReserveSlotsCanSaveATrim) {
     ASSERT_TRUE(is_success(world.run(clone.attach_volume(fixture.scenario.get_agent(1), false))));
     ASSERT_TRUE(is_success(world.run(clone.get_guest()->wait_until_idle(5s))));
   }
-  expect_known_bug("K43", [&] {
-    for (VolumeClient& clone : fixture.clones) {
-      clone.get_guest()->submit_request({nbd::Command::Trim, 0, 8, true});
-      ASSERT_TRUE(is_success(world.run(clone.get_guest()->wait_until_idle(20s))));
-    }
-  });
+  for (VolumeClient& clone : fixture.clones) {
+    clone.get_guest()->submit_request({nbd::Command::Trim, 0, 8, true});
+    ASSERT_TRUE(is_success(world.run(clone.get_guest()->wait_until_idle(20s))));
+  }
 }
 
 TEST(FullClusterAttachTest, FlushesWithoutWritesTakeNoSpaceAndTheirEpochsAreRecovered) {

@@ -150,7 +150,7 @@ TEST_F(MoveTest, RebalancingFillsANewServerAndThenStops) {
   kill_server(4);
   world_.run_for(10s);
   ASSERT_TRUE(create_volume("volume", 4));
-  for (int count = 0; count < 40; ++count) {
+  for (int count = 0; count < 160; ++count) {
     append_extents();
   }
   const Revision revision = get_revision();

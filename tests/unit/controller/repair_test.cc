@@ -442,7 +442,12 @@ TEST_P(RandomFaultTest, KeepsTwoActiveMembersAndRepairsWithTwoControllers) {
   }
   world_.get_metadata_service().get_conditions().unknown_outcome_probability = 0;
   world_.run_for(60s);
-  ASSERT_TRUE(wait_until_repaired(0s));
+  const VolumeRecord repaired = read_volume();
+  for (const ColumnMembership& column : repaired.columns) {
+    ASSERT_GE(column.count_members(MemberState::Active), 3);
+  }
+  ASSERT_TRUE(
+      wait_until_repaired(1s));  // A move to a disk that has become reliable may be running.
   expect_complete_replicas();
   EXPECT_THAT(get_problem_codes(), testing::Each("disk_unreliable"));
 }

@@ -162,12 +162,12 @@ TEST(JournalReplayTest, RejectsInconsistentRecords) {
     }
     const std::array batches{
         Buffer::copy_from(ByteSpan(bytes).first(bytes.size() - removed_bytes))};
-    SlotAllocator slots(clock, 4);
-    return replay_journal(batches, kTestExtentBlocks, slots).has_value();
+    ChunkAllocator chunks(clock, 4, kTestExtentBlocks);
+    return replay_journal(batches, kTestExtentBlocks, chunks).has_value();
   };
   const ColumnStateRecord column{kTestColumnId};
   const auto make_extent = [](uint32_t counter, uint32_t slot, BlockRange range) {
-    return ExtentRecord{kTestColumnId, {{1, counter}, 0, ExtentKind::Log, {range}}, slot};
+    return SlotExtentRecord{kTestColumnId, {{1, counter}, 0, ExtentKind::Log, {range}}, slot};
   };
   EXPECT_TRUE(replay({column, make_extent(1, 0, {0, 1})}));
   EXPECT_FALSE(replay({column, make_extent(1, 0, {0, 1})}, 1));
@@ -175,6 +175,26 @@ TEST(JournalReplayTest, RejectsInconsistentRecords) {
   EXPECT_FALSE(replay({column, make_extent(1, 4, {0, 1})}));
   EXPECT_FALSE(replay({column, make_extent(1, 0, {0, kTestExtentBlocks + 1})}));
   EXPECT_FALSE(replay({column, make_extent(1, 0, {0, 1}), make_extent(2, 0, {0, 1})}));
+
+  const auto make_chunked_extent = [](uint32_t counter, ChunkLayout layout) {
+    return ExtentRecord{
+        kTestColumnId, {{1, counter}, 0, ExtentKind::Log, {{0, 5}}}, std::move(layout)};
+  };
+  const ExtentRecord valid = make_chunked_extent(1, {0b1011, 0b1001, {3, 15}});
+  EXPECT_TRUE(replay({column, valid, BackedChunksRecord{{1, 2, 3, 4}}, DiscardRecord{8, 8}}));
+  for (const ChunkLayout& layout : std::vector<ChunkLayout>{{0b1, 0b1, {0}},
+                                                            {0b11, 0b1, {2}},
+                                                            {0b11, 0b11, {0, 0}},
+                                                            {0b11, 0b1, {UINT32_MAX}},
+                                                            {0b11, 0b11, {0}},
+                                                            {0b11, 0b10, {0}},
+                                                            {0b11, 0b101, {0, 8}},
+                                                            {0b1011, 0b1, {8}},
+                                                            {0b11111, 0b1, {8}}}) {
+    EXPECT_FALSE(replay({column, valid, make_chunked_extent(2, layout)}));
+  }
+  EXPECT_FALSE(replay({column, BackedChunksRecord{{1, 2, 3, 4, 5}}}));
+  EXPECT_FALSE(replay({column, DiscardRecord{8, 9}}));
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ TEST_F(OpenTest, RefusesAnUnknownVersion) {
   create_column(1);
   servers[0].process.kill();
   const Buffer envelope = encode_envelope(read_superblock(0));
-  write_envelope_header({Superblock::kFormat.magic, 3, ""}, envelope.get_span());
+  write_envelope_header({Superblock::kFormat.magic, 4, ""}, envelope.get_span());
   servers[0].disk.write_bytes(0, envelope.get_span());
   EXPECT_TRUE(has_error_code(start_server(0), ErrorCode::UnsupportedVersion));
 }

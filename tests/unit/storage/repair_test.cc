@@ -43,7 +43,7 @@ TEST_F(RepairTest, CopyLeavesSpaceToWritersAndWaitsForSlots) {
   create_column(1);
   std::vector<TestRecord> records;
   do {
-    records.push_back({static_cast<uint32_t>(records.size()), 0});
+    records.push_back({static_cast<uint32_t>(records.size()), 0, kTestExtentBlocks});
   } while (append(0, records.back()).value().status.space_state != SpaceState::Full);
   const size_t joining = add_joining_server();
   const CopyColumnRequest request{get_target(joining)};

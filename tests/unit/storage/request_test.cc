@@ -12,7 +12,7 @@ struct RequestTest : testing::Test, TestCluster {
   uint32_t append_until(uint32_t counter,
                         const std::function<bool(const Result<ReplicaReply>&)>& predicate) {
     for (bool done = false; !done && counter < 1000; ++counter) {
-      done = predicate(append(0, {counter, 0}));
+      done = predicate(append(0, {counter, 0, kTestExtentBlocks}));
     }
     return counter;
   }
@@ -300,7 +300,7 @@ TEST_F(RequestTest, FullDiskKeepsAReserveAndCanBeEmptied) {
   counter = append_until(counter, [](const auto& reply) { return !reply; });
   EXPECT_EQ(counter, full_counter + 4);
   EXPECT_TRUE(has_error_code(append(0, {counter, 0}), ErrorCode::NoSpace));
-  const TestRecord map_record{counter++};
+  const TestRecord map_record{counter++, 0, kTestExtentBlocks};
   AppendRequest map_request = make_append_request(0, map_record);
   map_request.kind = ExtentKind::Map;
   const auto last_slot = world.run(send_append(0, map_request, map_record.make_payload()));
