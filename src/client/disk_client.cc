@@ -258,9 +258,11 @@ struct DiskClient::State {
     if (is_append && outcome == Outcome::Completed) {
       disk.health.previous_append_latency =
           std::exchange(disk.health.last_append_latency, now - request.disk_entry.send_time);
-      const Duration target_latency = lane.get_target_latency(disk.health.device_latency);
-      record.record_synced_append(request.disk_entry, target_latency, now);
-      request.server_record->record_synced_append(request.server_entry, target_latency, now);
+      const Duration target_latency = get_target_latency(disk.health.device_latency);
+      const uint32_t volume_count = lanes.get_busy_volume_count();
+      record.record_synced_append(request.disk_entry, target_latency, now, volume_count);
+      request.server_record->record_synced_append(request.server_entry, target_latency, now,
+                                                  volume_count);
     } else if (is_append && outcome == Outcome::Refused) {
       record.record_refused_append(request.disk_entry, now);
     }

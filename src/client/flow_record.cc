@@ -10,8 +10,11 @@ constexpr Duration kTargetQueueTime = 50ms;
 // takes more than three times as long as the fastest.
 constexpr int kBaseLatencyFactor = 4;
 constexpr Duration kStatisticsPeriod = 500ms;
-// Threads that share a disk see one latency, at which only equal rates satisfy all their windows.
+// Per volume. Threads that share a disk see one latency, at which only equal rates of their volumes
+// satisfy all their windows.
 constexpr uint64_t kWindowExtraBytes = 256 * kKiB;
+// The extra bytes of more volumes would make a long queue by themselves.
+constexpr uint32_t kWindowVolumeCountMax = 4;
 // Bounds the memory that one unresponsive disk can pin, on both sides of the connection.
 constexpr uint64_t kCapacityBytes = 16 * kMiB;
 // Volumes whose rates differ by less compete freely.
@@ -32,6 +35,10 @@ constexpr uint64_t kFirstCopyBytesPerRedirectedByte = 20;
 
 }  // namespace
 
+Duration get_target_latency(Duration device_latency) {
+  return kTargetQueueTime + (kBaseLatencyFactor * device_latency);
+}
+
 void FlowRecord::begin_request(Request& request, uint64_t append_bytes, TimePoint now) {
   append_bytes_ += append_bytes;
   if (append_bytes != 0) {
@@ -40,6 +47,7 @@ void FlowRecord::begin_request(Request& request, uint64_t append_bytes, TimePoin
   request.send_time = now;
   request.append_bytes = append_bytes;
   request.queued_bytes = append_bytes_;
+  request.earlier_silence = get_silence(now);
   if (requests_.empty()) {
     busy_start_time_ = now;
   }
@@ -64,19 +72,22 @@ void FlowRecord::end_request(Request& request, TimePoint now) {
 }
 
 void FlowRecord::record_synced_append(const Request& request, Duration target_latency,
-                                      TimePoint now) {
+                                      TimePoint now, uint32_t volume_count) {
   const Duration latency = std::max<Duration>(now - request.send_time, 1us);
   // By Little's law, this many bytes in flight have the target latency.
-  const auto estimate_window = [&](uint64_t queued_bytes) {
-    return (queued_bytes * (target_latency / 1us) / (latency / 1us)) + kWindowExtraBytes;
+  const auto estimate_window = [&](uint64_t queued_bytes, Duration elapsed) {
+    return (queued_bytes * (target_latency / 1us) / (elapsed / 1us)) +
+           (kWindowExtraBytes * std::min(volume_count, kWindowVolumeCountMax));
   };
   if (latency > target_latency) {
     // An append can be slow without a queue before it, which says little about the rate.
-    window_bytes_ =
-        std::min(window_bytes_, estimate_window(std::max(request.queued_bytes, append_bytes_)));
+    window_bytes_ = std::min(
+        window_bytes_, estimate_window(std::max(request.queued_bytes, append_bytes_), latency));
   } else {
-    // The sender may have been the limit, so the estimate is only a lower bound.
-    window_bytes_ = std::max(window_bytes_, estimate_window(request.queued_bytes));
+    // The sender may have been the limit, so the estimate is only a lower bound. One sync completes
+    // many appends, on which the disk has worked since its previous reply.
+    window_bytes_ = std::max(
+        window_bytes_, estimate_window(request.queued_bytes, latency + request.earlier_silence));
   }
   // One sample per round trip, so that the requests behind one stall count once.
   if (request.send_time >= latency_sample_time_) {
@@ -134,9 +145,6 @@ void LaneStatistics::record_reply(Duration latency, bool is_append, bool is_from
                                   TimePoint now) {
   if (now >= period_end_time_) {
     period_end_time_ = now + kStatisticsPeriod;
-    if (base_latencies_[0] != Duration::max()) {
-      base_latencies_ = {Duration::max(), base_latencies_[0]};
-    }
     // The quantile needs hundreds of samples to fall, so it also decays with time.
     tail_latency_ =
         decltype(tail_latency_)(std::max<Duration>(tail_latency_.get_value() * 3 / 4, 1ms));
@@ -144,7 +152,6 @@ void LaneStatistics::record_reply(Duration latency, bool is_append, bool is_from
   reply_latency_.add_sample(latency);
   if (is_append) {
     append_latency_.add_sample(latency);
-    base_latencies_[0] = std::min(base_latencies_[0], latency);
   }
   if (!is_from_slow_disk) {
     tail_latency_.add_sample(latency);
@@ -153,11 +160,6 @@ void LaneStatistics::record_reply(Duration latency, bool is_append, bool is_from
   stall_timeout_ =
       std::min(std::max(kOutlierFactor * reply_latency_.get_value(), tail_latency_.get_value()),
                kStallTimeoutMax);
-}
-
-Duration LaneStatistics::get_target_latency(Duration device_latency) const {
-  return kTargetQueueTime +
-         (kBaseLatencyFactor * std::max(std::ranges::min(base_latencies_), device_latency));
 }
 
 Duration LaneStatistics::get_slow_latency() const {

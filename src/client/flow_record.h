@@ -8,19 +8,27 @@
 
 namespace firn {
 
+// The latency to which windows limit the queue of a disk. See ReplicaStatus for the argument. It is
+// the same for all threads: one that added its own least latency would include a persistent queue,
+// and take the disk from the others.
+Duration get_target_latency(Duration device_latency);
+
 class FlowRecord {
  public:
   struct Request : ListHook {
     TimePoint send_time;
-    uint64_t append_bytes = 0;  // 0 for a read or a heartbeat.
-    uint64_t queued_bytes = 0;  // Of the appends in flight, with this one, when it was sent.
+    uint64_t append_bytes = 0;   // 0 for a read or a heartbeat.
+    uint64_t queued_bytes = 0;   // Of the appends in flight, with this one, when it was sent.
+    Duration earlier_silence{};  // get_silence() when it was sent.
     const FlowRecord* disk_record = nullptr;  // Only in the record of a server.
   };
 
   void begin_request(Request& request, uint64_t append_bytes, TimePoint now);
   void end_request(Request& request, TimePoint now);
   // Call one of these two for an append that was synced, or that failed with ErrorCode::Busy.
-  void record_synced_append(const Request& request, Duration target_latency, TimePoint now);
+  // `volume_count` volumes of the thread have requests outstanding.
+  void record_synced_append(const Request& request, Duration target_latency, TimePoint now,
+                            uint32_t volume_count = 1);
   void record_refused_append(const Request& request, TimePoint now);
 
   // TimePoint::max() without a request in flight.
@@ -80,8 +88,6 @@ class LaneStatistics {
   // `is_from_slow_disk` keeps a disk that is always slow from delaying the detection of stalls.
   void record_reply(Duration latency, bool is_append, bool is_from_slow_disk, TimePoint now);
 
-  // The latency to which windows limit the queue of a disk. See ReplicaStatus for the argument.
-  Duration get_target_latency(Duration device_latency = 0ns) const;
   // A disk that is silent for this long has stalled.
   Duration get_stall_timeout() const { return stall_timeout_; }
   // A disk or server with a persistent latency above this is slow.
@@ -91,8 +97,6 @@ class LaneStatistics {
   TypicalLatency reply_latency_;
   TypicalLatency append_latency_;
   QuantileEstimator<8, 512> tail_latency_;
-  // The least append latency of the current period and of the previous one.
-  std::array<Duration, 2> base_latencies_{};
   TimePoint period_end_time_ = TimePoint::min();
   Duration stall_timeout_{};
 };

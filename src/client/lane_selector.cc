@@ -22,6 +22,7 @@ RpcLane LaneSelector::begin_request(const RequestOrigin& origin, TimePoint now) 
   if (traffic.outstanding_bytes >= backlog_bytes_min_ && now < sharing_end_time_) {
     traffic.bulk_end_time = now + kBulkDuration;
   }
+  busy_volume_count_ += traffic.outstanding_bytes == 0 && origin.load_bytes != 0 ? 1 : 0;
   traffic.outstanding_bytes += origin.load_bytes;
   const RpcLane lane = origin.load_bytes != 0 ? traffic.get_lane(now) : RpcLane::Normal;
   if (!origin.appended_nonce) {
@@ -36,7 +37,9 @@ void LaneSelector::end_request(const RequestOrigin& origin) {
   if (origin.volume_id == 0) {
     return;
   }
-  volumes_[origin.volume_id].outstanding_bytes -= origin.load_bytes;
+  VolumeTraffic& traffic = volumes_[origin.volume_id];
+  traffic.outstanding_bytes -= origin.load_bytes;
+  busy_volume_count_ -= traffic.outstanding_bytes == 0 && origin.load_bytes != 0 ? 1 : 0;
   if (origin.appended_nonce && --extents_[*origin.appended_nonce].request_count == 0) {
     extents_.erase(*origin.appended_nonce);
   }

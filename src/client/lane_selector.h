@@ -38,6 +38,8 @@ class LaneSelector {
   void end_request(const RequestOrigin& origin);
   // The reference stays valid for the lifetime of the selector.
   const VolumeTraffic& get_traffic(VolumeId volume_id) { return volumes_[volume_id]; }
+  // Of the volumes with outstanding bytes, and at least 1.
+  uint32_t get_busy_volume_count() const { return std::max(busy_volume_count_, 1U); }
 
  private:
   struct ExtentLane {
@@ -48,6 +50,7 @@ class LaneSelector {
   uint64_t backlog_bytes_min_;
   absl::node_hash_map<VolumeId, VolumeTraffic> volumes_;
   absl::flat_hash_map<uint64_t, ExtentLane> extents_;
+  uint32_t busy_volume_count_ = 0;
   VolumeId last_volume_id_ = 0;
   TimePoint sharing_end_time_ = TimePoint::min();
 };

@@ -24,7 +24,7 @@ constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 48;
 
 }  // namespace
 
-DiskScheduler::DiskScheduler(const Clock& clock, DiskFile& file, uint64_t window_bytes)
+DiskScheduler::DiskScheduler(const Clock& clock, MonitoredFile& file, uint64_t window_bytes)
     : clock_(clock),
       file_(file),
       window_bytes_(window_bytes == 0
@@ -55,6 +55,12 @@ Task<Result<void>> DiskScheduler::discard(uint64_t offset, uint64_t size) {
 uint64_t DiskScheduler::get_piece_bytes(IoClass io_class) const {
   const bool splits = io_class == IoClass::Foreground ? is_shared() : has_short_window();
   return splits ? window_bytes_ / 2 : kUnlimitedBytes;
+}
+
+uint64_t DiskScheduler::get_queue_limit_bytes() const {
+  return window_bytes_ == kUnlimitedBytes ? kUnlimitedBytes
+                                          : queue_limit_.get_limit_bytes(std::min(
+                                                file_.get_least_write_latency(), kStallTimeout));
 }
 
 DiskScheduler::FlowKey DiskScheduler::get_flow_key(IoSource source) {
@@ -100,8 +106,12 @@ Task<Result<void>> DiskScheduler::transfer_piece(Transfer transfer, IoSource sou
   while (operation.window_cost == nullptr) {
     co_await operation.started.wait();
   }
+  const TimePoint start_time = clock_.get_time();
+  const uint64_t queued_bytes = dequeued_cost_ + bypassing_cost_;
   Task<Result<void>> task = (file_.*transfer)(offset, std::move(bytes));
-  co_return co_await task;
+  const Result<void> result = co_await task;
+  queue_limit_.record_operation(queued_bytes, clock_.get_time() - start_time);
+  co_return result;
 }
 
 bool DiskScheduler::has_overdue_operation() const {
@@ -124,7 +134,8 @@ DiskScheduler::Operation& DiskScheduler::select_next_operation() {
 }
 
 void DiskScheduler::start_queued_operations() {
-  const uint64_t window_bytes = window_bytes_ * (has_short_window() ? 1 : kExclusiveWindowFactor);
+  const uint64_t window_bytes = std::min(
+      get_queue_limit_bytes(), window_bytes_ * (has_short_window() ? 1 : kExclusiveWindowFactor));
   while (!queue_.empty()) {
     Operation& operation = select_next_operation();
     if (dequeued_cost_ != 0 && dequeued_cost_ + operation.cost > window_bytes) {

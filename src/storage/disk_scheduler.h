@@ -7,7 +7,8 @@
 #include <boost/intrusive/set.hpp>
 
 #include "base/ids.h"
-#include "runtime/runtime.h"
+#include "storage/device_queue_limit.h"
+#include "storage/monitored_file.h"
 
 namespace firn::storage {
 
@@ -29,8 +30,9 @@ struct IoSource {
 class DiskScheduler {
  public:
   // While the device is shared, at most `window_bytes` of queued operations are in flight, and as
-  // much of small ones that passed the queue. With 0, every operation starts at once.
-  DiskScheduler(const Clock& clock, DiskFile& file, uint64_t window_bytes);
+  // much of small ones that passed the queue. DeviceQueueLimit can lower the former. With 0, every
+  // operation starts at once.
+  DiskScheduler(const Clock& clock, MonitoredFile& file, uint64_t window_bytes);
 
   Task<Result<void>> read(IoSource source, uint64_t offset, Buffer destination);
   Task<Result<void>> write(IoSource source, uint64_t offset, Buffer bytes);
@@ -75,6 +77,7 @@ class DiskScheduler {
   void record_user(IoSource source);
   bool is_shared() const;
   bool has_short_window() const;
+  uint64_t get_queue_limit_bytes() const;
   bool has_overdue_operation() const;
   Operation& select_next_operation();
   void start_queued_operations();
@@ -84,8 +87,9 @@ class DiskScheduler {
                                     Buffer bytes);
 
   const Clock& clock_;
-  DiskFile& file_;
+  MonitoredFile& file_;
   uint64_t window_bytes_;
+  DeviceQueueLimit queue_limit_;
   absl::node_hash_map<FlowKey, Flow> flows_;
   boost::intrusive::multiset<Operation, boost::intrusive::base_hook<QueueHook>,
                              boost::intrusive::constant_time_size<false>>

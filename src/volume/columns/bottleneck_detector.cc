@@ -6,7 +6,8 @@
 namespace firn {
 namespace {
 
-// Twice the latency at which a window holds a saturated disk.
+// For a device with a high latency. Otherwise the target of its window suffices, because only a
+// saturated disk stays above that.
 constexpr Duration kSuspectedLatencyMin = 100ms;
 // A queue of this length needs no four round trips to count.
 constexpr Duration kSuspectedWaitMin = 300ms;
@@ -70,7 +71,8 @@ const LaneRecords* BottleneckDetector::find_suspected_server(
         now - std::min(record.get_oldest_send_time(), now) >= kSuspectedWaitMin &&
         record.get_silence(now) < kSuspectedWaitMin;
     return has_long_queue ||
-           replica.health->get_persistent_latency(lane, now) >= kSuspectedLatencyMin;
+           replica.health->get_persistent_latency(lane, now) >=
+               std::min(kSuspectedLatencyMin, get_target_latency(replica.health->device_latency));
   };
   for (const uint32_t index : column_indexes) {
     const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(index);

@@ -15,7 +15,7 @@ constexpr Duration kRecentRateLifetime = 500ms;
 constexpr double kDrainRateMin = 2e6;
 constexpr Duration kTargetTime = 200ms;
 // Volumes behind one queue see the same delay, at which only equal rates meet all their targets.
-constexpr double kTargetExtraBytes = 4e6;
+constexpr double kTargetExtraBytes = 3e6;
 // Below this rate the extra bytes shrink, so that the backlog stays within the credit.
 constexpr double kFullExtraBytesRateMin = 10e6;
 // An excess backlog shrinks gradually, so that no write takes much longer than the others.

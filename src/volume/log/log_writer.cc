@@ -1,6 +1,7 @@
 #include "volume/log/log_writer.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/checksum.h"
 #include "volume/common/idle_time.h"
@@ -11,8 +12,8 @@ namespace {
 // Keeps the header of an entry below a quarter of the payload limit.
 constexpr uint32_t kPayloadBytesPerPiece = 256;
 // Paced writes arrive one at a time, and an entry for each would fill the disks with padding.
-constexpr double kPacedEntryBytes = 128 * kKiB;
-constexpr Duration kPacedEntryDelayMax = 20ms;
+constexpr double kPacedEntryBytes = 256 * kKiB;
+constexpr Duration kPacedEntryDelayMax = 40ms;
 // Below this rate in bytes per second, volumes send their entries at common multiples of this many
 // entry delays, and so share sends and wake-ups (journal/work-scheduler.md).
 constexpr double kLightWriteRateMax = 4e6;
@@ -20,6 +21,11 @@ constexpr int kLightEntryPeriodFactor = 4;
 // An entry of this size has only the usual delay. It may start a burst, whose credit grows once it
 // is stored.
 constexpr uint64_t kBurstEntryBytes = 256 * kKiB;
+// The first credit of a burst returns when its first entry is stored, which takes 0.1 s for 1 MiB
+// on a slow disk. So an entry is full at this size, or at what the volume has lately written in
+// this time.
+constexpr double kFirstEntryBytes = 128 * kKiB;
+constexpr Duration kFullEntryDuration = 20ms;
 
 // Replay costs time per piece as well as per byte.
 uint64_t get_replay_cost(const OperationPiece& piece) {
@@ -67,8 +73,12 @@ void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_c
     open_entry_deadline_ = append_time + std::max(store_.environment.options.entry_delay,
                                                   std::min(std::chrono::ceil<Duration>(fill_time),
                                                            kPacedEntryDelayMax));
+    const double write_rate = current_write_rate_.get_rate(append_time);
+    open_entry_bytes_max_ = std::min<uint64_t>(
+        entry_bytes_max_,
+        std::llround(std::max(kFirstEntryBytes, write_rate * to_seconds(kFullEntryDuration))));
     if (const Duration period = kLightEntryPeriodFactor * store_.environment.options.entry_delay;
-        period > 0ns && current_write_rate_.get_rate(append_time) < kLightWriteRateMax) {
+        period > 0ns && write_rate < kLightWriteRateMax) {
       open_entry_deadline_ = get_next_tick(open_entry_deadline_, period);
     }
     open_entry_changed_.notify_all();
@@ -88,7 +98,7 @@ void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_c
   }
   advance_position(appended_, buffered.piece);
   pieces_.push_back({std::move(buffered), append_time, has_credit, appended_.entry_index});
-  if (open_payload_bytes_ >= entry_bytes_max_ ||
+  if (open_payload_bytes_ >= open_entry_bytes_max_ ||
       open_piece_count_ >= entry_bytes_max_ / kPayloadBytesPerPiece) {
     send_open_entry();
   } else if (open_payload_bytes_ >= kBurstEntryBytes) {

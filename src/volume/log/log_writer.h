@@ -145,6 +145,7 @@ class LogWriter {
   size_t indexed_piece_count_ = 0;
   size_t open_piece_count_ = 0;
   uint64_t open_payload_bytes_ = 0;
+  uint64_t open_entry_bytes_max_ = 0;
   uint64_t open_extent_bytes_ = UINT64_MAX;  // What remains in the extent of the open entry.
   TimePoint open_entry_deadline_;
   PendingIndex pending_index_;

@@ -155,9 +155,7 @@ TEST_P(OverloadPacingTest, DelaysAllWritesEvenlyAndFairly) {
   if (bottleneck == Bottleneck::AgentLink) {
     check_goals();
   } else {
-    if (bottleneck == Bottleneck::Disks) {
-      check_limits(0.1, 1.9, shares_agent ? 0.2 : 0.4, 0.75);
-    }
+    check_limits(0.1, 1, 0.2, 0.9);
     expect_known_bug("K63", check_goals, /*is_strict=*/false);
   }
   EXPECT_LE(appended_bytes / written_bytes, 1.1);

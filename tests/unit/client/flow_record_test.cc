@@ -145,17 +145,9 @@ TEST(WindowClaimTest, HoldsBackOnlyFasterVolumesUntilAnAppendOrItsExpiry) {
   EXPECT_FALSE(record.is_window_claimed(20, now));
 }
 
-TEST(LaneStatisticsTest, TargetLatencyFollowsTheLeastRecentLatency) {
-  LaneStatistics statistics;
-  TimePoint now;
-  for (int count = 0; count < 200; ++count) {
-    statistics.record_reply(count % 10 == 0 ? 1ms : 300ms, true, false, now += 10ms);
-  }
-  EXPECT_EQ(statistics.get_target_latency(), 54ms);
-  for (int count = 0; count < 110; ++count) {
-    statistics.record_reply(300ms, true, false, now += 10ms);
-  }
-  EXPECT_EQ(statistics.get_target_latency(), 1250ms);
+TEST(TargetLatencyTest, FollowsTheLatencyOfTheDevice) {
+  EXPECT_EQ(get_target_latency(1ms), 54ms);
+  EXPECT_EQ(get_target_latency(300ms), 1250ms);
 }
 
 TEST(RedirectBudgetTest, AllowsOneBurstAndThenFivePercent) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "runtime/concurrency.h"
 #include "simulation/sim/world.h"
 
@@ -84,8 +86,11 @@ class DiskSchedulerTest : public testing::Test {
 
   sim::World world_{1};
   sim::Process& process_ = world_.add_process("server");
-  BandwidthLimitedFile file_{process_};
-  std::optional<DiskScheduler> scheduler_{std::in_place, process_, file_, kWindowBytes};
+  std::unique_ptr<BandwidthLimitedFile> owned_file_ =
+      std::make_unique<BandwidthLimitedFile>(process_);
+  BandwidthLimitedFile& file_ = *owned_file_;
+  MonitoredFile monitored_file_{process_, std::move(owned_file_)};
+  std::optional<DiskScheduler> scheduler_{std::in_place, process_, monitored_file_, kWindowBytes};
   Buffer bytes_ = Buffer::allocate_aligned(kMiB);
   std::deque<LoadResult> results_;
   TaskScope loads_;
@@ -115,7 +120,7 @@ TEST_F(DiskSchedulerTest, QuietVolumeWaitsForAtMostOneWindowOfItsOwnCleaning) {
 }
 
 TEST_F(DiskSchedulerTest, QuietVolumeWaitsForWholeBacklogWithoutWindow) {
-  scheduler_.emplace(process_, file_, 0);
+  scheduler_.emplace(process_, monitored_file_, 0);
   start_load({1}, kMiB, 16);
   const LoadResult& quiet = start_load({2}, 16 * kKiB, 1, 5ms);
   measure_loads();
@@ -172,6 +177,25 @@ TEST_F(DiskSchedulerTest, SplitWriteCoversItsRangeAndReportsAFailedPiece) {
   const std::vector<std::pair<uint64_t, uint64_t>> expected{
       {4096, kPieceBytes}, {4096 + kPieceBytes, kPieceBytes}, {4096 + 2 * kPieceBytes, 8192}};
   EXPECT_EQ(file_.transfers, expected);
+}
+
+TEST(DeviceQueueLimitTest, FollowsTheBandwidthButDoesNotThrottleAHighLatency) {
+  DeviceQueueLimit limit;
+  const auto saturate_device = [&](double bytes_per_second) {
+    for (int count = 0; count < 10; ++count) {
+      const uint64_t queued_bytes = limit.get_limit_bytes(0ns);
+      limit.record_operation(
+          queued_bytes,
+          Duration(std::llround(1e9 * static_cast<double>(queued_bytes) / bytes_per_second)));
+    }
+    return static_cast<double>(limit.get_limit_bytes(0ns));
+  };
+  EXPECT_NEAR(saturate_device(2e9), 20e6, 1e3);
+  EXPECT_NEAR(saturate_device(30e6), 300e3, 1e3);
+  EXPECT_EQ(saturate_device(5e6), 128 * kKiB);
+  EXPECT_GE(limit.get_limit_bytes(50ms), 8 * kMiB);
+  limit.record_operation(128 * kKiB, 300ms);
+  EXPECT_GE(limit.get_limit_bytes(0ns), 8 * kMiB);
 }
 
 }  // namespace

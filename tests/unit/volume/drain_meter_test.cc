@@ -7,7 +7,8 @@
 namespace firn {
 namespace {
 
-// Drains a backlog at 10 MB/s. Returns the limit for a backlog of 6 MB after `idle_time`.
+// Drains a backlog at 10 MB/s. Returns the limit for a backlog of 5 MB, the target, after
+// `idle_time`.
 double get_limit_after_idle_time(Duration idle_time) {
   DrainMeter meter;
   TimePoint now = TimePoint() + 1h;
@@ -18,7 +19,7 @@ double get_limit_after_idle_time(Duration idle_time) {
     meter.record_stored_entry(start, 100'000, now);
   }
   meter.start_draining(now + idle_time);
-  return meter.get_write_rate_limit(meter.get_reading(), 6'000'000);
+  return meter.get_write_rate_limit(meter.get_reading(), 5'000'000);
 }
 
 TEST(DrainMeterTest, KeepsItsRateBrieflyAfterTheLogHasEmptied) {
