@@ -131,6 +131,7 @@ class Generator:
     def generate_description(self) -> dict[str, Any]:
         """Ends with the daemons killed. `lost` and `buffered` have a log after their checkpoint."""
         cluster = self.cluster
+        cluster.run_command("disk", "exempt", "server0/disk0")
         self.add_snapshots_and_clone()
         self.add_project()
         cluster.run_command("volume", "record-save", "template", "--begin", 1, "--end", 2)
@@ -156,6 +157,8 @@ class Generator:
             watchdog.cancel()
             kill_daemons(cluster)
         self.digests["buffered"] = buffered.get_digest()
+        # The other disks keep the claims of their hosts.
+        cluster.run_command("disk", "release", cluster.get_disk_path("server2/disk0"), "--yes")
         next(cluster.get_local_buffer_directory().glob("lost.*")).unlink()
         # Without servers, this leaves a key under rebuild/events/.
         cluster.run_refused_command("volume", "detach", "sparse")
