@@ -25,3 +25,20 @@ Two runs of 5 s each on a busy Zen 3 host, with 20,000 writes/s through vhost-us
 | Servers | 6.50, 6.93 | 4.85, 4.84 |
 
 A command of commit 77667fd imported and exported a volume on daemons with this change, and the reverse.
+
+## Review
+
+A model that did not write the layer read it. It found no way to read, alter or replay a payload without the key. This is no formal analysis.
+
+| Subject | Result |
+|---|---|
+| Keys and nonces | Each connection and direction has its own secret. The 64-bit counter continues across key updates, so no nonce repeats |
+| Key updates | The header is not associated data, but an altered flag selects another key, and an altered size moves the tag. At 2^33 blocks per key, the birthday term is about 2^-62. The retained secret yields only later keys |
+| Downgrade | The PSK binder and Finished cover ALPN, and the alternative is AES-128-GCM. A server accepts `firn-ocb` only as the first protocol; that is now documented for later clients |
+| End of the handshake | No tickets, early data or read-ahead, so OpenSSL neither sends nor consumes a byte after Finished. The remaining input fits the decrypter's buffer, which has the same size |
+| Unverified bytes | They are in the caller's buffer until the tag is checked, and stay there after a failure. All callers receive into private memory and discard it then. **Decrypting straight into guest memory would break this**; the header now says so |
+| Operations in place | **Changed.** They passed one address as source and destination, which works, but which libgcrypt's manual forbids. They now pass a null source |
+| Initialization | Once, through a local static. **Changed:** it required the header's exact version or a later one, so a library that satisfied the package's dependency could have ended a daemon at its first connection |
+
+A separate program compared libgcrypt 1.10.1 with OpenSSL for every size from 1 to 16,384 bytes, four times each: in random parts and alignments, in place and not, with empty last parts, and with an altered bit.
+There was no mismatch with the default code of Zen 3, without VAES, without AES-NI, or in libgcrypt's FIPS mode. The AVX-512 hosts were not tested.

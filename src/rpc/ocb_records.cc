@@ -19,12 +19,22 @@ constexpr uint32_t kKeyUpdateFlag = 1U << 31U;
 constexpr size_t kDirectBytesMin = kKiB;
 
 gcry_cipher_hd_t open_ocb_cipher() {
-  static const bool is_initialized = gcry_check_version(GCRYPT_VERSION) != nullptr &&
+  // The package's dependency sets the minimum version, which may be below that of the header.
+  static const bool is_initialized = gcry_check_version(nullptr) != nullptr &&
                                      gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0) == 0;
   gcry_cipher_hd_t handle = nullptr;
   FIRN_CHECK(is_initialized &&
              gcry_cipher_open(&handle, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0) == 0);
   return handle;
+}
+
+// `function` encrypts or decrypts. libgcrypt forbids overlapping buffers, and takes a null source
+// for an operation in place.
+void apply_cipher(decltype(gcry_cipher_encrypt)& function, gcry_cipher_hd_t handle, ByteSpan source,
+                  uint8_t* destination) {
+  const bool is_in_place = source.data() == destination;
+  FIRN_CHECK(function(handle, destination, source.size(), is_in_place ? nullptr : source.data(),
+                      is_in_place ? 0 : source.size()) == 0);
 }
 
 OcbSecret derive_secret(const OcbSecret& secret, std::string_view label) {
@@ -70,8 +80,7 @@ uint8_t* OcbEncrypter::encrypt_record(const BufferChain& plaintext, uint8_t* des
   uint8_t* encrypted_end = destination + kOcbHeaderBytes;
   uint8_t* copied_end = encrypted_end;
   const auto encrypt_bytes = [&](ByteSpan bytes) {
-    FIRN_CHECK(
-        gcry_cipher_encrypt(handle, encrypted_end, bytes.size(), bytes.data(), bytes.size()) == 0);
+    apply_cipher(gcry_cipher_encrypt, handle, bytes, encrypted_end);
     copied_end = encrypted_end += bytes.size();
   };
   for (const Buffer& buffer : plaintext) {
@@ -126,9 +135,9 @@ Result<size_t> OcbDecrypter::decrypt_records(std::span<uint8_t> destination) {
     uint8_t* const ciphertext = input.data() + kOcbHeaderBytes;
     const bool has_room = size <= space.size();
     gcry_cipher_handle* const handle = cipher_.begin_record((header & kKeyUpdateFlag) != 0);
-    FIRN_CHECK(gcry_cipher_final(handle) == 0 &&
-               gcry_cipher_decrypt(handle, has_room ? space.data() : ciphertext, size, ciphertext,
-                                   size) == 0);
+    FIRN_CHECK(gcry_cipher_final(handle) == 0);
+    apply_cipher(gcry_cipher_decrypt, handle, {ciphertext, size},
+                 has_room ? space.data() : ciphertext);
     if (gcry_cipher_checktag(handle, ciphertext + size, kOcbTagBytes) != 0) {
       return make_error(ErrorCode::Corrupt,
                         "decryption failed: the network has altered, inserted or removed a record");

@@ -59,7 +59,8 @@ class OcbDecrypter {
   Buffer reserve_input();
   void commit_input(size_t size) { end_ += size; }
   // Fills a prefix of `destination` from verified records, and returns its size, which is 0 if no
-  // record is complete. After an error, `destination` is undefined and no call may follow.
+  // record is complete. After an error, `destination` is undefined and no call may follow. It holds
+  // unverified bytes during the call, so no guest or other reader may have access to it.
   Result<size_t> decrypt_records(std::span<uint8_t> destination);
 
  private:
