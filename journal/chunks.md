@@ -37,3 +37,34 @@ plus what its unused columns leave: 900,000. A larger journal for new disks was 
 **Discards** (N522) were one command per slot, 128 in a row, outside the fair queue. Opening a disk repeated them for all free slots below the highest used one. Not discarding after a restart
 would leak the space of a large deletion, and `SEEK_HOLE` does not work on block devices. So a snapshot has one bit per chunk, and a discard adds an optional record. The fair queue alone does not help on a device that executes
 nothing else during a discard, hence the pause of nine times its duration. Chunks under discard count as free too. If they are the last ones, an allocation takes them and writes wait for the discard.
+
+## Measurements
+
+Heap for the extents, manifest rows and allocator of 1 TB, counted with `mallinfo2`:
+
+| Extents | MB |
+|---|---|
+| Full and contiguous | 42 |
+| Full, every chunk a run | 57 |
+| Two per slot, every chunk a run | 95 |
+
+Opening 77667fd's disks of 512 MiB with one volume of 64 MiB lowered the used space from 240 to 199.5 MiB.
+
+The crowded cluster at 4,200 writes/s, with chunks alone and the reserve still in slots. One run on a host at load 77, so the latencies are upper bounds:
+
+| Phase | Writes/s | Longest write |
+|---|---|---|
+| First 8 s | 4,199 | 57 ms |
+| Next 30 s, in which cleaning starts | 3,856 | 8.8 s |
+| Next 15 s | 4,187 | 747 ms |
+
+With slots on a quiet host, the last phase had 1,430 and 1,890 writes/s, and writes of over 30 s. So chunks restore the rate, but do not remove the stall at the start of cleaning.
+
+On disks whose TRIM blocks for 20 ms, deleting 256 extents took 43 discards per disk. Another volume kept at least 637 of its 798 commits per 2 s.
+
+## Wrong guesses
+
+The first crash test passed without the record that takes back preallocated chunks, because an append also records the column's eight latest extents. A second test takes them from an older one.
+
+The controller subtracts a volume's garbage from the used bytes of a replica. An agent that counts whole slots then made columns appear smaller than they are, which caused needless moves and a drain to a disk without space.
+The planner now takes at least the volume's mean live bytes per column.

@@ -194,9 +194,8 @@ ChunkRange ChunkAllocator::withhold_for_discard(TimePoint time, uint32_t count_m
        ++address) {
     last = is_backed(address) ? address : last;
   }
-  for (uint32_t address = first;
-       address-- > 0 && last - address < count_max && can_discard(address);) {
-    first = is_backed(address) ? address : first;
+  for (uint32_t end = first; end > 0 && last + 1 - end < count_max && can_discard(end - 1); --end) {
+    first = is_backed(end - 1) ? end - 1 : first;
   }
   withheld_range_ = {first, last - first + 1};
   modify_slots(withheld_range_, [](Slot& slot, ChunkMask mask) {

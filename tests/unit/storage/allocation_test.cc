@@ -201,6 +201,29 @@ TEST(AllocationCrashTest, WriteToAChunkUnderDiscardWaitsForIt) {
   }
 }
 
+TEST(AllocationCrashTest, PreallocatedChunksHaveOneOwnerAfterTheyWereTakenBack) {
+  for (const Duration idle_duration : {0s, 5s}) {
+    TestCluster cluster;
+    cluster.create_column(1);
+    cluster.append_to_servers({0}, {1, 0, 1});
+    cluster.world.run_for(idle_duration);
+    uint32_t end_counter = 2;
+    while (append_to_map_extent(cluster, {end_counter, 0, kTestExtentBlocks * 3 / 4})) {
+      ++end_counter;
+    }
+    while (append_to_map_extent(cluster, {end_counter, 0, 1})) {
+      ++end_counter;
+    }
+    const DiskStatus status = cluster.probe_disk(0);
+    ASSERT_EQ(status.used_bytes, status.capacity_bytes);
+    EXPECT_TRUE(has_error_code(cluster.append(0, {1, 1, kChunkBlocksMin}), ErrorCode::NoSpace));
+    cluster.servers[0].process.get_host().lose_power(sim::UnsyncedWrites::Drop);
+    ASSERT_NO_FATAL_FAILURE(cluster.restart_server(0));
+    EXPECT_EQ(cluster.probe_disk(0).used_bytes, status.used_bytes);
+    EXPECT_TRUE(is_success(cluster.verify_record(0, {1, 0, 1})));
+  }
+}
+
 // Grows extents in turn until the disk is full, which takes back preallocated chunks, and deletes
 // the oldest ones, whose chunks the others then reuse.
 class ReuseWorkload {
