@@ -8,7 +8,8 @@ namespace {
 // A member may exceed its limit by this fraction of the usable bytes, so that the variation of the
 // sizes ends no copy.
 constexpr double kMemberFillTolerance = 0.03;
-constexpr double kEqualFillTolerance = 0.01;
+// The space that a disk reports and the sum of its columns' sizes are from different times.
+constexpr double kMeasuredFillTolerance = 0.01;
 // The reserve is at most a third of the usable bytes, unless a file system limits them.
 constexpr double kActiveFillMax = 4.0 / 3;
 
@@ -30,6 +31,16 @@ CopySpace::CopySpace(const ClusterContext& context, const DiskMonitor& monitor,
       add_joining_members(column_id, volume.columns[index]);
     }
   }
+  for (const auto& [name, volume] : context.volumes.get_records()) {
+    for (const ColumnMembership& membership : volume.columns) {
+      for (const ColumnMember& member : membership.members) {
+        if (member.state == MemberState::Active) {
+          double& fill = partner_fills_.try_emplace(member.disk_id, kActiveFillMax).first->second;
+          fill = std::min(fill, get_partner_fill(membership, member.disk_id));
+        }
+      }
+    }
+  }
 }
 
 void CopySpace::add_joining_members(ColumnId column_id, const ColumnMembership& membership) {
@@ -46,12 +57,13 @@ uint64_t CopySpace::get_live_bytes(DiskId disk_id) const {
   return entry == live_bytes_.end() ? 0 : entry->second;
 }
 
-double CopySpace::get_active_fill_max(const ColumnMembership& membership) const {
+double CopySpace::get_partner_fill(const ColumnMembership& membership, DiskId disk_id) const {
   double fill_max = 0;
   for (const ColumnMember& member : membership.members) {
     const uint64_t usable_bytes = monitor_.get_space(member.disk_id).usable_bytes;
     const auto entry = active_bytes_.find(member.disk_id);
-    if (member.state == MemberState::Active && usable_bytes > 0 && entry != active_bytes_.end()) {
+    if (member.state == MemberState::Active && member.disk_id != disk_id && usable_bytes > 0 &&
+        entry != active_bytes_.end()) {
       fill_max = std::max(fill_max,
                           static_cast<double>(entry->second) / static_cast<double>(usable_bytes));
     }
@@ -60,7 +72,7 @@ double CopySpace::get_active_fill_max(const ColumnMembership& membership) const 
 }
 
 bool CopySpace::needs_reserve(const ColumnMembership& membership, DiskId disk_id) const {
-  return get_active_fill_max(membership) > kLiveFillMax &&
+  return get_partner_fill(membership, disk_id) > kLiveFillMax &&
          get_live_bytes(disk_id) > monitor_.get_space(disk_id).get_live_bytes_max();
 }
 
@@ -75,13 +87,18 @@ bool CopySpace::can_hold_column(ColumnId column_id, const ColumnMembership& memb
   const uint64_t column_bytes = garbage_.get_column_live_bytes(column_id);
   const uint64_t live_bytes = get_live_bytes(disk_id) +
                               (joining_members_.contains({column_id, disk_id}) ? 0 : column_bytes);
-  // On a full cluster, a disk may become as full as the column's other members are.
-  const double fill_max =
-      std::max(kLiveFillMax, get_active_fill_max(membership) + kEqualFillTolerance);
+  // On a full cluster, the copy may take only space that no column of the disk could use. With a
+  // tolerance, copies to each other's partners would fill all disks in steps.
+  const auto partner_fill = partner_fills_.find(disk_id);
+  const double fill_max = std::max(
+      kLiveFillMax,
+      std::min(get_partner_fill(membership, disk_id),
+               partner_fill == partner_fills_.end() ? kActiveFillMax : partner_fill->second));
   if (membership.find_member(disk_id) == nullptr) {
     // The disk may also hold replicas that no write set includes.
-    return static_cast<double>(std::max(live_bytes, space.live_bytes + column_bytes)) <=
-           fill_max * usable_bytes;
+    return static_cast<double>(live_bytes) / usable_bytes <= fill_max &&
+           static_cast<double>(space.live_bytes + column_bytes) / usable_bytes <=
+               fill_max + (fill_max > kLiveFillMax ? kMeasuredFillTolerance : 0);
   }
   // One that returns may also become as full as it was. The used bytes of a replacement grow with
   // its copy, so they are no limit.

@@ -27,13 +27,16 @@ class CopySpace {
 
  private:
   uint64_t get_live_bytes(DiskId disk_id) const;
-  // Omits the copies that the active members receive, or each copy would justify the others.
-  double get_active_fill_max(const ColumnMembership& membership) const;
+  // Of the fullest active member besides `disk_id`. Omits the copies that it receives, or each copy
+  // would justify the others.
+  double get_partner_fill(const ColumnMembership& membership, DiskId disk_id) const;
 
   const DiskMonitor& monitor_;
   const GarbageMonitor& garbage_;
   std::unordered_map<DiskId, uint64_t> live_bytes_;    // Never iterated.
   std::unordered_map<DiskId, uint64_t> active_bytes_;  // Without the joining members.
+  // The least get_partner_fill() of a disk's columns. Up to it, the disk limits none of them.
+  std::unordered_map<DiskId, double> partner_fills_;
   std::set<std::pair<ColumnId, DiskId>> joining_members_;
 };
 
