@@ -83,6 +83,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [What the simulator found](simulator-findings.md)
 - [Snapshots and clones](snapshots.md)
 - [Admission within the space that disks grant](space-grants.md)
+- [A ledger per disk: only writers hold space, and jobs reserve theirs](space-ledger.md)
 - [Sharing spare space: a price instead of two ratios](space-policy.md)
 - [One hand-off for a saturated loop](stream-offload.md)
 - [Review of changed tests](test-changes.md)
@@ -102,4 +103,4 @@ One file per design decision: the problem, the options with their figures, and w
 ## Bugs
 
 [bugs/](bugs) has one file per bug: who found it, its cause, the fix or what was tried, the cost and the test. The README lists the [open ones](../README.md#known-issues).
-What remains of K34 is listed there as K63, of K53 as K9 and K36, and of N357 under K43. What remains of K78 concerns only CI.
+What remains of K34 is listed there as K63 and of K53 as K9. What remains of K78 concerns only CI.

@@ -1,4 +1,4 @@
-# K43: more volumes than reserve slots exhaust the reserve (open)
+# K43: more volumes than reserve slots exhaust the reserve (fixed)
 
 Recorded by the developers (models). An independent tester (a model) showed it through N72, N320 and N321.
 
@@ -19,4 +19,6 @@ Recorded by the developers (models). An independent tester (a model) showed it t
 In all three, a neighbour with an open extent could still trim and was recovered. The last rule protects the reserve, but stops trims that complete now, so it was not kept.
 No rule can pass the test: 42 volumes need 42 slots, and twice that after their checkpoints, which is about the whole disk.
 
-**Test.** `FullClusterAttachTest.MoreVolumesThanReserveSlotsCanSaveATrim`, expected to fail.
+**Fix.** With [chunks](../chunks.md), a first record takes 256 KiB, and [the reserve](../space-ledger.md) has a chunk for each attached column.
+
+**Test.** `FullClusterAttachTest.MoreVolumesThanReserveSlotsCanSaveATrim`.

@@ -1,4 +1,4 @@
-# N203: A large overwrite waits on a full cluster (open)
+# N203: A large overwrite waits on a full cluster (fixed)
 
 **Found by:** An independent tester (a model), core part.
 
@@ -16,7 +16,7 @@
 
 Neither was kept. The first only doubles the limit, and leaves no room for a redirected copy. The second stops other volumes.
 
-**Fix:** None. A write is atomic, so it frees nothing until all of it is stored. Admitting it without the space could leave it half stored in the
-reserve that other volumes need for their trims. A fix needs a way to lend unused shares, which is a change of the protocol.
+**Fix:** An overwrite that exceeds the grants reserves its size in the write pool of one column, and is acknowledged when stored. Busy neighbours return their shares for it. See [the ledger](../space-ledger.md).
+On a disk below about 500 MB, the pool is smaller than the largest write.
 
-**Test:** `LargeOverwriteTest`, an expected failure.
+**Test:** `LargeOverwriteTest`.

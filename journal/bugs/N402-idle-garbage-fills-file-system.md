@@ -1,4 +1,4 @@
-# N402: Idle volumes keep garbage on a full file system (open)
+# N402: Idle volumes keep garbage on a full file system (fixed)
 
 **Found by:** A lead of an independent tester (a model).
 
@@ -10,4 +10,6 @@ It continued after each of them had received a trim.
 **Tried:** Without that allowance while the grant has no backing bytes, the test passes, and each volume shrinks from 4,416 to 276 KiB. It was not kept: all idle volumes would
 then copy extents with as little as 2.5% garbage at once, and nothing limits those copies to the file system's reserve. That risk was not measured.
 
-**Test:** `IdleGarbageTest.IsFreedForAWriteOnAFullFileSystem`, expected to fail.
+**Fix:** The allowance shrinks to one chunk as the free fraction falls from a quarter to 0, so that volumes clean before the file system is full.
+
+**Test:** `IdleGarbageTest.IsFreedForAWriteOnAFullFileSystem`.

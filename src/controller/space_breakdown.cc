@@ -39,14 +39,15 @@ DiskSpace compute_replica_space(const VolumeAccount& volume, const DiskRecord& d
   const uint64_t garbage_bytes = volume.space.get_garbage_bytes(index);
   const std::optional<VolumeStatus>& status = volume.report->status;
   if (!status ||
-      index >= std::min(status->column_extent_counts.size(), status->column_live_bytes.size())) {
-    const uint64_t occupied_bytes =
-        subtract_saturating(usage.used_bytes, member->is_in_write_set() ? garbage_bytes : 0);
+      index >= std::min(status->column_allocated_bytes.size(), status->column_live_bytes.size())) {
+    // An agent of commit 77667fd also counts the unallocated ends of its extents as garbage.
+    const uint64_t occupied_bytes = std::max(
+        subtract_saturating(usage.used_bytes, member->is_in_write_set() ? garbage_bytes : 0),
+        std::min(usage.used_bytes, volume.space.column_live_bytes));
     return has_current_sizes(record) ? DiskSpace{.live_bytes = occupied_bytes}
                                      : make_unknown_space(occupied_bytes);
   }
-  const uint64_t slot_bytes = uint64_t{disk.extent_blocks} * kBlockBytes;
-  const uint64_t allocated_bytes = status->column_extent_counts[index] * slot_bytes;
+  const uint64_t allocated_bytes = status->column_allocated_bytes[index];
   const uint64_t occupied_bytes =
       std::min(usage.used_bytes, subtract_saturating(allocated_bytes, garbage_bytes));
   const uint64_t live_bytes = std::min(occupied_bytes, status->column_live_bytes[index]);

@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/saturating.h"
 #include "format/block.h"
 #include "metadata/records.h"
 #include "rpc/control_messages.h"
@@ -26,10 +27,6 @@ inline constexpr double kLiveFillMax = 0.9;
 // than this is never freed, and counts as occupied.
 inline uint64_t get_detached_garbage_bytes_min(const VolumeRecord& record) {
   return uint64_t{3} * record.extent_blocks * kBlockBytes;
-}
-
-inline uint64_t subtract_saturating(uint64_t value, uint64_t subtrahend) {
-  return value - std::min(value, subtrahend);
 }
 
 // Only a clean detach leaves current sizes in the record.

@@ -165,8 +165,8 @@ struct VolumeStatus {
   // "unsaved" or "lost". Includes the open volumes of a client that has left.
   std::string closed_volume_flushes;
   std::vector<DiskId> unreachable_disk_ids;  // Members that do not answer this agent. Ascending.
-  // By column, and empty while `map_counting`: its extents, and the part of them that is live data.
-  std::vector<uint32_t> column_extent_counts;
+  // By column, and empty while `map_counting`: the space of its extents, and the live part.
+  std::vector<uint64_t> column_allocated_bytes;
   std::vector<uint64_t> column_live_bytes;
   // Operations that were acknowledged only once they were stored, for lack of credit or reserved
   // space, and whether there was one in the last few seconds.
@@ -182,7 +182,7 @@ struct VolumeStatus {
   FIRN_ADDED_FIELDS(multi_volume_client, last_write_unix_us, column_garbage_bytes,
                     backpressure_seconds, snapshot_bytes, slow_disk_ids, used_bytes,
                     recovered_write_unix_us, flush_mode, closed_volume_flushes,
-                    unreachable_disk_ids, column_extent_counts, column_live_bytes,
+                    unreachable_disk_ids, column_allocated_bytes, column_live_bytes,
                     late_acknowledgement_count, acknowledges_late)
 };
 

@@ -107,8 +107,8 @@ struct Column {
   ColumnState state;
   JournalSequence state_sequence = 0;
   uint64_t reserve_bytes = 0;
-  uint64_t used_bytes = 0;          // The chunks that its extents use.
-  uint64_t used_reserve_bytes = 0;  // Since the disk became full. Not in the journal.
+  uint64_t used_bytes = 0;              // The chunks that its extents use.
+  Generation reserving_generation = 0;  // Its writer reserves space for jobs. Not in the journal.
   std::optional<StampedRoot> root;
   std::optional<IndexedManifest> manifest;
   ManifestPages manifest_pages;

@@ -45,6 +45,11 @@ Disk::Disk(Runtime& runtime, std::unique_ptr<MonitoredFile> file, const Superblo
       discard_delay_(options.discard_delay),
       incarnation_(runtime.generate_random()),
       chunks_(runtime, superblock.slot_count, superblock.extent_blocks),
+      ledger_(runtime,
+              {superblock.get_capacity_bytes(), get_allocation_unit_bytes(),
+               superblock.get_slot_bytes()},
+              [this] { return get_free_bytes(); }),
+      checks_space_ledger_(options.checks_space_ledger),
       journal_(runtime, *file_, superblock_,
                std::bind_front(append_next_column, std::cref(columns_), std::cref(chunks_))) {}
 
@@ -58,7 +63,6 @@ Task<Result<void>> Disk::open() {
   FIRN_CO_RETURN_IF_ERROR(co_await damage_list_.load_ranges());
   std::vector<Extent*> appended_extents;
   for (const auto& [column_id, column] : columns_) {
-    reserve_bytes_ += column->reserve_bytes;
     extent_count_ += column->extents.size();
     manifest_extent_count_ += get_manifest_extent_count(*column);
     label_bytes_ += get_label_bytes(*column);
@@ -162,7 +166,6 @@ Result<std::shared_ptr<Column>> Disk::create_column(ColumnId column_id, const Co
   column->reserve_bytes = std::min(reserve_bytes, superblock_.get_capacity_bytes());
   column->state_sequence =
       journal_.add_record(ColumnStateRecord{column_id, state, column->reserve_bytes});
-  reserve_bytes_ += column->reserve_bytes;
   columns_.emplace(column_id, column);
   return column;
 }
@@ -174,7 +177,7 @@ void Disk::drop_column(Column& column) {
   }
   column.extents.clear();
   column.dropped = true;
-  reserve_bytes_ -= column.reserve_bytes;
+  ledger_.close_account(column.id);
   manifest_extent_count_ -= get_manifest_extent_count(column);
   label_bytes_ -= get_label_bytes(column);
   columns_.erase(column.id);

@@ -14,6 +14,7 @@
 #include "storage/disk_scheduler.h"
 #include "storage/journal_replay.h"
 #include "storage/monitored_file.h"
+#include "storage/space_ledger.h"
 #include "storage/storage_options.h"
 
 namespace firn::storage {
@@ -86,9 +87,9 @@ class Disk {
   // deleted extent or a different nonce or kind.
   Result<std::shared_ptr<Extent>> allocate_extent_space(Column& column, ExtentIdentity identity,
                                                         const BlockSet& blocks, SpaceUse use);
-  // These two lower the stated free fraction for a while, so that volumes free their garbage.
-  void record_waiting_write(uint64_t awaited_bytes);
-  void record_waiting_copy(Duration wait_time);
+  // Opens or renews the account of `column`. `credit_holder_id` is that of the request.
+  void record_writer(Column& column, uint64_t credit_holder_id);
+  SpaceLedger& get_ledger() { return ledger_; }
   // Records `blocks`, which the caller has synced, as stored.
   void add_stored_blocks(Extent& extent, const BlockSet& blocks);
 
@@ -153,21 +154,16 @@ class Disk {
   void delete_extent(Column& column, std::shared_ptr<Extent> extent);
   void delete_unlisted_extents(Column& column, const std::vector<ExtentId>& extent_ids);
   void free_deleted_extents();
-  uint64_t get_reserve_bytes() const;
-  uint64_t get_margin_bytes() const;
-  void raise_demand(uint64_t demand_bytes);
+  uint64_t get_used_bytes() const;
   uint64_t get_usable_bytes() const;
   std::optional<SharedSpace> get_shared_space() const;
-  // These two are free and outside the reserve.
-  uint64_t get_shared_chunk_bytes() const;
+  // Free and outside the file system's reserve.
   uint64_t get_shared_backing_bytes() const;
-  uint64_t get_demand_bytes() const;
   bool has_unmet_demand() const;
-  uint64_t get_granted_bytes(const Column& column) const;
-  SpaceUse get_first_allowed_use(uint64_t size_bytes) const;
+  uint64_t get_available_bytes(const Column& column, SpaceUse use) const;
+  void describe_grant(const Column& column, ReplicaStatus& status);
   // Fails unless `column` may allocate `size_bytes`, which are then free.
   Result<void> charge_space(Column& column, uint64_t size_bytes, SpaceUse use);
-  static void refund_space(Column& column, uint64_t size_bytes);
   Result<void> check_backing_space(SpaceUse use) const;
   void refresh_backing_space();
   Result<void> handle_write_error(const Error& error);
@@ -190,6 +186,8 @@ class Disk {
   DiskCounters counters_;
   CreditLedger credits_;
   ChunkAllocator chunks_;
+  SpaceLedger ledger_;
+  bool checks_space_ledger_;
   IntrusiveList<Extent> open_extents_;          // Least recently appended first.
   IntrusiveList<Extent> idle_extents_;          // Those that have kept preallocated chunks.
   bool has_allocated_withheld_chunks_ = false;  // Writes then wait for the end of the discard.
@@ -198,7 +196,6 @@ class Disk {
   DamageList damage_list_{*file_, superblock_, columns_};
   std::deque<DeletedExtent> deleted_extents_;  // Until the deletion is durable.
   uint32_t pending_append_count_ = 0;
-  uint64_t reserve_bytes_ = 0;
   uint64_t extent_count_ = 0;
   uint64_t manifest_extent_count_ = 0;
   uint64_t label_bytes_ = 0;
@@ -208,9 +205,6 @@ class Disk {
   uint64_t backing_capacity_bytes_ = 1;
   uint64_t backing_reserve_bytes_ = 0;
   TimePoint backing_refresh_time_ = TimePoint::min();
-  uint64_t demand_bytes_ = 0;  // Do not count as free until `demand_end_time_`.
-  TimePoint demand_end_time_ = TimePoint::min();
-  uint64_t claimed_margin_bytes_ = 0;  // By a waiting copy, until it has its next chunks.
   Journal journal_;
   TaskScope tasks_;
 };

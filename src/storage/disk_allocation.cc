@@ -102,7 +102,8 @@ Result<void> Disk::allocate_chunks(Column& column, const std::shared_ptr<Extent>
     return {};
   }
   const bool is_new = !column.extents.contains(extent->identity.id);
-  if (is_new && use < get_first_use_for_metadata()) {
+  if (is_new &&
+      (use == SpaceUse::CatchUp ? SpaceUse::Reclamation : use) < get_first_use_for_metadata()) {
     return make_error(ErrorCode::NoSpace,
                       "disk {} has no metadata space for another extent: extent_count={}; discard "
                       "data, or add disks",
@@ -159,7 +160,7 @@ void Disk::unassign_free_chunks(uint32_t required_count) {
 void Disk::delete_extent(Column& column, std::shared_ptr<Extent> extent) {
   const uint64_t used_bytes = extent->chunks.get_used_count() * get_allocation_unit_bytes();
   column.used_bytes -= used_bytes;
-  refund_space(column, used_bytes);
+  ledger_.refund_space(column.id, used_bytes);
   --extent_count_;
   extent->chunks.release_chunks(extent->chunks.get_preallocated_mask());
   extent->deleted = true;
@@ -177,6 +178,7 @@ Task<> Disk::run_space_maintenance() {
   while (get_health()) {
     free_deleted_extents();
     refresh_backing_space();
+    ledger_.expire_holds();
     const bool needs_space = backing_store_full_ || journal_.is_out_of_space() ||
                              backing_free_bytes_ <= 2 * backing_reserve_bytes_;
     const TimePoint start_time = runtime_.get_time();

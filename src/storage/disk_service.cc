@@ -168,6 +168,7 @@ Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, B
   if ((*column)->rejects_state(request.target.state)) {
     reply.fields.status.newer_state = (*column)->state;
   } else {
+    disk_->record_writer(**column, request.credit_holder_id);
     FIRN_CO_RETURN_IF_ERROR(co_await disk_->append(**column, request, std::move(payload), form));
   }
   describe_replica(column->get(), reply.fields.status);
@@ -249,9 +250,13 @@ DiskService::Outcome DiskService::commit_column(const Column& column) {
 
 DiskService::Outcome DiskService::execute_request(ColumnPointer column, HeartbeatRequest& request,
                                                   ReplicaReply& reply) {
+  disk_->record_writer(*column, request.credit_holder_id);
+  SpaceLedger& ledger = disk_->get_ledger();
   if (request.awaited_bytes > 0) {
-    disk_->record_waiting_write(request.awaited_bytes);
+    ledger.record_waiting_write(request.awaited_bytes);
   }
+  reply.status.has_refused_reservation =
+      request.space_request && !ledger.reserve_space(column->id, *request.space_request);
   reply.status.is_incomplete = column->is_incomplete(disk_->get_id());
   co_return co_await disk_->wait_until_state_durable(*column);
 }
@@ -261,6 +266,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, FenceReq
   reply.status.is_incomplete = column->is_incomplete(disk_->get_id());
   if (request.writer_id) {
     disk_->bind_writer(*column, {request.target.state.generation, *request.writer_id});
+    disk_->record_writer(*column, request.credit_holder_id);
   }
   reply.writer = column->writer;
   reply.settings_stamp =

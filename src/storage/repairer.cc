@@ -353,7 +353,7 @@ Task<Result<void>> Repairer::compare_with_members(Column& column, CatchUp& catch
   std::vector<MissingBlocks> missing = plan_copy(column, answers->listings);
   // Once the replica accepts appends, a listing also has blocks that are in flight to it.
   catch_up.lacks_blocks |= !missing.empty() && !catch_up.accepts_requests;
-  BlockFetcher fetcher(disk_, column, peers_, catch_up_throttle_, SpaceUse::Reclamation);
+  BlockFetcher fetcher(disk_, column, peers_, catch_up_throttle_, SpaceUse::CatchUp);
   const Result<void> fetched = co_await fetcher.fetch_extents(missing);
   if (!fetched) {
     co_return handle_error(fetched.error());
@@ -421,7 +421,7 @@ Task<Result<void>> Repairer::add_commonly_damaged_blocks(Column& column,
   for (const MissingBlocks& lost : missing) {
     if (!column.is_extent_deleted(lost.identity.id)) {
       FIRN_CO_RETURN_IF_ERROR(
-          add_corrupt_blocks(column, lost, answers->listings, SpaceUse::Reclamation));
+          add_corrupt_blocks(column, lost, answers->listings, SpaceUse::CatchUp));
     }
   }
   co_return Result<void>();
@@ -614,7 +614,7 @@ Task<Result<void>> Repairer::repair_extents(Column& column, std::vector<Manifest
       missing.push_back({.identity = get_extent_identity(required), .blocks = std::move(blocks)});
     }
   }
-  BlockFetcher fetcher(disk_, column, peers_, repair_throttle_, SpaceUse::Reclamation);
+  BlockFetcher fetcher(disk_, column, peers_, repair_throttle_, SpaceUse::CatchUp);
   const Result<void> result = co_await fetch_from_all_members(column, fetcher, missing);
   disk_.get_counters().repaired_block_count += fetcher.get_fetched_block_count();
   FIRN_CO_RETURN_IF_ERROR(result);

@@ -10,7 +10,7 @@ namespace {
 // Each pool is a fraction of the disk, and at least a number of extents. The write pool fits the
 // largest write. The job pool fits a victim, the maps that refer to its copy, and a checkpoint.
 constexpr uint64_t kWritePoolDivisor = 32;
-constexpr uint64_t kWritePoolExtentCount = 10;
+constexpr uint64_t kWritePoolExtentCount = 12;
 constexpr uint64_t kJobPoolDivisor = 128;
 constexpr uint64_t kJobPoolExtentCount = 4;
 constexpr uint64_t kReserveDivisor = 4;  // The reserve is at most this fraction of the disk.
@@ -23,6 +23,10 @@ constexpr uint64_t kRecentBytesFactor = 16;
 // A column in debt leaves this fraction of the write pool to the others.
 constexpr uint64_t kDebtorPoolDivisor = 8;
 
+// The reserve covers the next account too, and changes only with this many attaches or detaches.
+constexpr uint64_t kAccountCountStep = 4;
+
+constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kAccountLifetime = ColumnSpace::kGrantLifetime + 2s;
 // The age limit of undurable writes.
 constexpr Duration kPromiseDuration = 2s;
@@ -78,6 +82,7 @@ SpaceLedger::Account* SpaceLedger::find_account(ColumnId column_id) {
 }
 
 void SpaceLedger::renew_account(ColumnId column_id, uint64_t grant_bytes_max, bool reserves_jobs) {
+  expire_holds();
   Account& account = accounts_[column_id];
   account.grant_bytes_max = grant_bytes_max;
   account.reserves_jobs = reserves_jobs;
@@ -93,6 +98,10 @@ void SpaceLedger::close_account(ColumnId column_id) {
 
 void SpaceLedger::expire_holds() {
   const TimePoint now = clock_.get_time();
+  if (now < next_expiry_time_) {
+    return;
+  }
+  next_expiry_time_ = now + kExpiryInterval;
   for (auto entry = accounts_.begin(); entry != accounts_.end();) {
     const bool has_expired = now >= entry->second.expiry_time;
     modify_account(entry->second, [&](Account& account) {
@@ -115,7 +124,8 @@ void SpaceLedger::expire_holds() {
 uint64_t SpaceLedger::get_overhead_bytes() const {
   const uint64_t bytes_max =
       (layout_.capacity_bytes / kReserveDivisor) - job_pool_bytes_ - write_pool_bytes_;
-  return std::min(accounts_.size() * layout_.unit_bytes * 3 / 2, bytes_max);
+  return std::min(round_up(accounts_.size() + 1, kAccountCountStep) * layout_.unit_bytes * 3 / 2,
+                  bytes_max);
 }
 
 uint64_t SpaceLedger::get_reserve_bytes() const {
@@ -149,7 +159,8 @@ uint64_t SpaceLedger::compute_share(const Account& account) const {
       std::min(kRecentBytesFactor * account.recent_bytes,
                scale_bytes(busy_pool_bytes, account.recent_bytes, recent_bytes_));
   return subtract_saturating(
-      std::min(share_bytes, account.grant_bytes_max) + (get_overhead_bytes() / accounts_.size()),
+      std::min(share_bytes, account.grant_bytes_max) +
+          (get_overhead_bytes() / round_up(accounts_.size() + 1, kAccountCountStep)),
       account.debt_bytes);
 }
 

@@ -30,7 +30,7 @@ class SpaceLedger {
   // `reserves_jobs` is false, as for commit 77667fd, its jobs allocate from the job pool directly.
   void renew_account(ColumnId column_id, uint64_t grant_bytes_max, bool reserves_jobs);
   void close_account(ColumnId column_id);
-  // Call it every second. Releases what writers can no longer count on.
+  // Call it about every second. Releases what writers can no longer count on.
   void expire_holds();
   // Returns the bytes of undurable data for which the writer has space until its next reply, or for
   // ColumnSpace::kGrantLifetime. 0 without an account.
@@ -113,6 +113,7 @@ class SpaceLedger {
   uint64_t write_bytes_ = 0;
   uint64_t recent_bytes_ = 0;
   Reservation awaited_overwrite_;  // The largest refused one. Lowers the shares of busy columns.
+  TimePoint next_expiry_time_ = TimePoint::min();
   TimePoint job_reservation_time_ = TimePoint::min();
   Reservation demand_;
   uint64_t claimed_margin_bytes_ = 0;  // By a waiting copy, until its next allocation.

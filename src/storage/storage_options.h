@@ -71,6 +71,8 @@ struct StorageServerOptions {
   uint32_t listing_page_row_count = 32'768;  // Extents, or manifest rows, per reply of a peer.
   Duration peer_timeout = 10s;               // For one request to another storage server.
   Duration discard_delay = 30s;  // How long an extent slot stays free before it is discarded.
+  // For the simulator: aborts if the invariants of a disk's SpaceLedger fail at an allocation.
+  bool checks_space_ledger = false;
 };
 
 }  // namespace firn

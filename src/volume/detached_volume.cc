@@ -14,6 +14,7 @@ constexpr uint64_t kMapMemoryBytesMax = 256 * kMiB;
 constexpr Duration kSweepPollInterval = 20ms;
 constexpr uint64_t kDeadHeadroomDivisor = 4;
 constexpr uint64_t kCheckpointCostDivisor = 20;
+constexpr uint64_t kAmpleGrantSlotCount = 2;
 
 Task<uint64_t> count_freeable_bytes(SpaceView store, const SpacePolicy& policy, WorkQueue& work) {
   const auto get_copied_bytes = [&store](uint32_t index) {
@@ -31,10 +32,11 @@ Task<uint64_t> count_freeable_bytes(SpaceView store, const SpacePolicy& policy, 
   }
 }
 
-// Whether a checkpoint would take a slot of full disks without a grant, and free none, because
+// Whether a checkpoint would take space of full disks with a small grant, and free none, because
 // snapshots retain every extent. That of the directory may be missing from the table.
 bool lacks_checkpoint_space(const VolumeStore& store, const Root& root) {
-  if (!store.columns.is_full() || store.columns.get_space_offer().overwrite_reserved_bytes > 0) {
+  if (!store.columns.is_full() || store.columns.get_space_offer().overwrite_reserved_bytes >=
+                                      kAmpleGrantSlotCount * store.extents.get_slot_bytes()) {
     return false;
   }
   const auto has_directory = [&](const Extent& extent) {

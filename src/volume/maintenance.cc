@@ -20,6 +20,15 @@ constexpr Duration kCheckpointIntervalMax = 24h;
 constexpr double kDemandRateDivisor = 2;
 constexpr Duration kShortRetryInterval = 5ms;
 constexpr Duration kRetryInterval = 100ms;
+constexpr uint64_t kDeadAllowanceDivisor = 16;
+
+// The headroom is shared, so the dead extents of many small volumes could each stay below their
+// part of it and together fill the disks.
+bool has_excess_dead_bytes(SpaceView store, LogView log) {
+  return store.columns.get_space_offer().mean_free_fraction < kScarceFreeFraction &&
+         store.extents.get_dead_bytes() >
+             SpacePolicy(store, log).get_garbage_allowance() / kDeadAllowanceDivisor;
+}
 
 }  // namespace
 
@@ -109,9 +118,11 @@ bool Maintenance::is_checkpoint_due() const {
   const TimePoint now = store_.environment.runtime.get_time();
   const uint64_t cost = checkpointer_.estimate_checkpoint_bytes();
   if (!log_.is_idle()) {
+    const uint64_t size_bytes_min = kCheckpointCostDivisor * cost;
     return now >= postponement_end_time_ &&
-           std::max(tail_bytes, dead_bytes) >=
-               std::max(options_.checkpoint_bytes_min, kCheckpointCostDivisor * cost);
+           (std::max(tail_bytes, dead_bytes) >=
+                std::max(options_.checkpoint_bytes_min, size_bytes_min) ||
+            (dead_bytes >= size_bytes_min && has_excess_dead_bytes(store_, LogView(log_))));
   }
   const bool is_tail_old =
       now - log_.get_last_append_time() >= kShortTailIdleDelayCount * options_.idle_delay ||

@@ -24,12 +24,17 @@ std::optional<BackpressureReason> SpaceAdmission::check_space(const OperationPie
     return BackpressureReason::ReserveLimit;
   }
   if (is_write && required_bytes > reserved_bytes + shared_bytes) {
-    return BackpressureReason::ClusterFull;
+    // It is acknowledged only when stored, so it needs no space for a redirected copy.
+    const uint64_t stored_bytes = get_record_block_count(required_bytes / 2) * kBlockBytes;
+    if (!is_overwrite(operation) || !reserver_.reserve_overwrite(stored_bytes)) {
+      return BackpressureReason::ClusterFull;
+    }
   }
   return std::nullopt;
 }
 
 bool SpaceAdmission::has_reserved_space(const OperationPiece& operation) {
+  reserver_.consume_overwrite_reservation();
   return log_.estimate_required_space(operation.get_payload_bytes()) <=
          get_reserved_bytes(operation);
 }

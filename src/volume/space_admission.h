@@ -5,6 +5,7 @@
 
 #include "rpc/backpressure_reason.h"
 #include "volume/columns/space_requester.h"
+#include "volume/columns/space_reserver.h"
 #include "volume/log/log_writer.h"
 
 namespace firn {
@@ -17,7 +18,7 @@ class SpaceAdmission {
 
   // Returns ClusterFull or ReserveLimit if `operation` must wait.
   std::optional<BackpressureReason> check_space(const OperationPiece& operation);
-  // Whether the disks have reserved space for `operation` and the undurable ones before it.
+  // For the `operation` that is being admitted: whether the grants cover it and the undurable ones.
   bool has_reserved_space(const OperationPiece& operation);
   // Tells the disks that `operation` waits for space.
   void request_space(const OperationPiece& operation, TimePoint now);
@@ -32,6 +33,7 @@ class SpaceAdmission {
   BlockMap& map_;
   const LogWriter& log_;
   SpaceRequester requester_{columns_};
+  SpaceReserver& reserver_ = columns_.get_reserver();
 };
 
 }  // namespace firn

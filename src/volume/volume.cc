@@ -564,7 +564,7 @@ VolumeStatus Volume::get_status() const {
   status.unreachable_disk_ids = list_unreachable_disks(store_, now);
   status.snapshot_bytes = store_.extents.get_retained_space().charged_bytes;
   if (!status.map_counting) {
-    status.column_extent_counts = store_.extents.get_column_extent_counts();
+    status.column_allocated_bytes = store_.extents.get_column_allocated_bytes();
     status.column_live_bytes = store_.extents.get_column_live_bytes();
   }
   status.used_bytes = SpaceView(store_).get_used_bytes();

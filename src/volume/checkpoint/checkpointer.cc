@@ -4,6 +4,7 @@
 
 #include "base/threshold.h"
 #include "volume/checkpoint/checkpoint_writer.h"
+#include "volume/columns/space_reserver.h"
 
 namespace firn {
 namespace {
@@ -14,6 +15,8 @@ constexpr Duration kExtentCost = 10ns;
 constexpr Duration kRetentionCost = 30ns;
 // One column commits a root. The others keep it from waiting for a slow disk.
 constexpr Threshold kRootColumnCount(3);
+// A checkpoint may rewrite pages whose changes are smaller, and store a snapshot's directory.
+constexpr uint64_t kCheckpointBoundFactor = 2;
 // A batch and the empty one after it, in two mirrors.
 constexpr uint64_t kJournalUpdateBytes = 4 * uint64_t{kBlockBytes};
 
@@ -87,6 +90,8 @@ Task<> Checkpointer::write_checkpoint(Options options) {
   const uint64_t release_count = store_.extents.get_release_count();
   const ExtentId horizon = store_.writer.get_next_extent_id();
   Directory map{.live_bytes = store_.map.get_live_bytes()};
+  const auto job = store_.columns.get_reserver().declare_job(
+      SpaceUse::Checkpoint, kCheckpointBoundFactor * estimate_checkpoint_bytes());
   const PageSet dirty_pages = store_.map.take_dirty_pages();
   const std::vector<uint32_t> deleted_extents = co_await classify_extents(root);
   co_await write_map_pages(store_, dirty_pages, work_);

@@ -7,6 +7,7 @@
 
 #include "volume/cleaning/cleaner_memory.h"
 #include "volume/cleaning/victim_selection.h"
+#include "volume/columns/space_reserver.h"
 
 namespace firn {
 namespace {
@@ -42,6 +43,8 @@ constexpr double kImpairedVictimLiveShareMax = 0.35;
 // A batch frees about this fraction of the volume's space, so that the map scan is amortized.
 constexpr uint64_t kBatchSizeDivisor = 128;
 constexpr uint64_t kBatchExtentCountMin = 4;
+// But at most this fraction of a small volume, because its neighbours reach their allowance too.
+constexpr uint64_t kSmallBatchSizeDivisor = 16;
 // Bounds the memory of a batch over small fragments.
 constexpr size_t kRangeCountMax = size_t{1} << 20;
 
@@ -55,6 +58,14 @@ constexpr Duration kSortCostPerRange = 50ns;
 int64_t get_freed_bytes(const ExtentTable& extents, uint32_t index) {
   const Extent& extent = extents.get(index);
   return static_cast<int64_t>(extents.get_occupied_bytes(extent)) - extent.live_bytes;
+}
+
+// Returns the bytes that one batch frees.
+uint64_t get_batch_bytes(const ExtentTable& extents) {
+  const uint64_t size_bytes = extents.get_cleanable_bytes();
+  return std::max(size_bytes / kBatchSizeDivisor,
+                  std::clamp(size_bytes / kSmallBatchSizeDivisor, extents.get_slot_bytes() / 2,
+                             kBatchExtentCountMin * extents.get_slot_bytes()));
 }
 
 // Returns the maximum live bytes of a victim, by column.
@@ -73,11 +84,12 @@ std::vector<uint64_t> compute_live_limits(const ColumnSet& columns, uint64_t slo
   return limits;
 }
 
-// The copy of a volume's only data extent takes the slot that it frees. Without a grant, such
+// The copy of a volume's only unit of data takes the unit that it frees. Without a grant, such
 // copies of many volumes can leave no slot for the checkpoints that delete their victims. In a
 // sparse file, the copy still frees the blocks of the garbage.
 bool is_copy_futile(const ExtentTable& extents, const ColumnSet& columns, const Extent& extent) {
   return extent.open && extent.kind == ExtentKind::Log && extent.live_bytes > 0 &&
+         extents.get_occupied_bytes(extent) <= extents.get_unit_bytes() &&
          extents.get_extent_count() <= kWrittenVolumeExtentCountMin &&
          columns.get_space_offer().overwrite_reserved_bytes == 0 &&
          extents.get_occupied_bytes(extent) - extent.live_bytes <=
@@ -119,10 +131,17 @@ void Cleaner::stop() {
 }
 
 int64_t Cleaner::get_allowance_bytes() const {
-  const bool keeps_slot =
-      log_.is_idle() && log_.accepts_writes() && store_.environment.options.keeps_idle_garbage_slot;
-  return static_cast<int64_t>(std::max(SpacePolicy(store_, log_).get_movable_allowance(),
-                                       keeps_slot ? store_.extents.get_slot_bytes() : 0));
+  uint64_t allowance_bytes = SpacePolicy(store_, log_).get_movable_allowance();
+  if (log_.is_idle() && log_.accepts_writes() &&
+      store_.environment.options.keeps_idle_garbage_slot) {
+    // Down to the unit that a copy takes too, this shrinks with scarce space.
+    const double share =
+        std::min(store_.columns.get_space_offer().mean_free_fraction / kScarceFreeFraction, 1.0);
+    allowance_bytes = std::max(
+        {allowance_bytes, store_.extents.get_unit_bytes(),
+         static_cast<uint64_t>(share * static_cast<double>(store_.extents.get_slot_bytes()))});
+  }
+  return static_cast<int64_t>(allowance_bytes);
 }
 
 // The allowance jumps whenever a checkpoint frees space. The pace follows the writes, and corrects
@@ -194,7 +213,7 @@ void Cleaner::update_packing() {
     has_victims_ = true;
   } else if (store_.columns.get_space_offer().free_bytes >= kUnpackedFreeSlotsPerColumn *
                                                                 store_.columns.size() *
-                                                                store_.extents.get_slot_bytes()) {
+                                                                store_.extents.get_unit_bytes()) {
     store_.writer.set_packing(false);
   }
 }
@@ -245,8 +264,7 @@ Task<> Cleaner::run_batches() {
 Task<> Cleaner::select_victims(Selection& selection) {
   const ExtentTable& extents = store_.extents;
   const uint32_t column_count = store_.columns.size();
-  const uint64_t freed_bytes_max = std::max(kBatchExtentCountMin * extents.get_slot_bytes(),
-                                            extents.get_cleanable_bytes() / kBatchSizeDivisor);
+  const uint64_t freed_bytes_max = get_batch_bytes(extents);
   const SpacePolicy policy(store_, log_);
   const TimePoint now = store_.environment.runtime.get_time();
   std::vector<int64_t> quotas(column_count);
@@ -298,7 +316,7 @@ Task<> Cleaner::add_victims(Selection& selection, std::vector<int64_t> column_qu
   co_await queue.rank_extents();
 
   const uint64_t copied_bytes_max =
-      std::clamp(get_copy_budget(), 2 * extents.get_slot_bytes(), 2 * freed_bytes_max);
+      std::max(std::min(get_copy_budget(), 2 * freed_bytes_max), 2 * extents.get_slot_bytes());
   for (uint64_t freed_bytes = 0, copied_bytes = 0;
        freed_bytes < freed_bytes_max && copied_bytes < copied_bytes_max && open_quota_count > 0;) {
     const std::optional<VictimQueue::Victim> victim = co_await queue.take_victim();
@@ -308,7 +326,7 @@ Task<> Cleaner::add_victims(Selection& selection, std::vector<int64_t> column_qu
     freed_bytes += victim->freed_bytes;
     copied_bytes += victim->copied_bytes;
     int64_t& quota = column_quotas[extents.get(victim->index).column_index];
-    quota -= static_cast<int64_t>(extents.get_slot_bytes());
+    quota -= static_cast<int64_t>(victim->copied_bytes + victim->freed_bytes);
     open_quota_count -= quota <= 0 ? 1 : 0;
     selection.victims.push_back({victim->index, ExtentTable::Pin(extents, victim->index)});
     extents.close(victim->index);
@@ -393,6 +411,8 @@ Task<> Cleaner::clean_extent(SourceExtent victim, Relocator& relocator,
   if (extent.live_bytes == 0 || victim.ranges.empty()) {
     co_return;
   }
+  const auto job = store_.columns.get_reserver().declare_job(
+      SpaceUse::Reclamation, uint64_t{get_record_block_count(extent.live_bytes) + 1} * kBlockBytes);
   const bool separates_tiers = options.cleaning_policy == CleaningPolicy::CostBenefit &&
                                can_keep_open_extents(2) && !store_.writer.is_packing() &&
                                !store_.columns.is_full();

@@ -15,6 +15,10 @@ constexpr Duration kTimeoutMin = 250ms;
 constexpr Duration kRetryInterval = 2s;
 constexpr Duration kRequestCost = 10us;
 
+uint32_t get_record_bytes_max(const ExtentTable& extents) {
+  return std::min(kCompactionBytesMax, extents.get_record_payload_limit());
+}
+
 // Removes the ranges of one record from the front of `ranges`. Splits a range only to fill the
 // `free_bytes` of the open extent, or if it alone exceeds `record_bytes_max`.
 std::vector<MappedRange> take_record_ranges(std::span<MappedRange>& ranges, uint32_t free_bytes,
@@ -41,8 +45,7 @@ Task<> Compactor::compact_extent(SourceExtent& source, ColdTier tier) {
     co_return;
   }
   const Semaphore::Permit permit = co_await column.permits.acquire();
-  const uint32_t record_bytes_max =
-      std::min(kCompactionBytesMax, store_.extents.get_record_payload_limit());
+  const uint32_t record_bytes_max = get_record_bytes_max(store_.extents);
   std::vector<MappedRange> failed_ranges;
   std::span<MappedRange> remainder = source.ranges;
   while (!remainder.empty() && failed_ranges.empty() && is_column_suitable(column_index)) {
@@ -87,7 +90,9 @@ bool Compactor::is_column_suitable(uint32_t column_index) const {
          (membership.count_members(MemberState::Active) > 2 ||
           must_keep_two_copies(column_index)) &&
          membership.count_members(MemberState::Joining) == 0 &&
-         columns.can_open_extent(column_index, SpaceUse::Reclamation);
+         columns.can_allocate(column_index, SpaceUse::Reclamation,
+                              store_.extents.get_allocated_bytes(
+                                  get_record_block_count(get_record_bytes_max(store_.extents))));
 }
 
 Task<Result<void>> Compactor::compact_ranges(std::span<const MappedRange> ranges, ColdTier tier) {
@@ -107,6 +112,7 @@ Task<Result<void>> Compactor::compact_ranges(std::span<const MappedRange> ranges
   const uint32_t block_count = get_record_block_count(size);
   const RecordWriter::ReservedBlocks blocks =
       store_.writer.reserve_compaction_blocks(origin.column_index, tier, size);
+  const auto allocation = store_.columns.track_allocation(origin.column_index, blocks.added_bytes);
   request.extent_id = extents.get(blocks.extent_index).id;
   request.nonce = extents.get(blocks.extent_index).nonce;
   request.first_block = blocks.first_block;

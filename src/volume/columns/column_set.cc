@@ -9,6 +9,8 @@
 #include "metadata/outdated_record.h"
 #include "runtime/concurrency.h"
 
+#include "volume/columns/space_reserver.h"
+
 namespace firn {
 namespace {
 
@@ -18,22 +20,6 @@ constexpr Duration kBlockedLogMargin = 50ms;
 constexpr Duration kRefusedAppendRetryInterval = 1s;
 constexpr Duration kSearchRequestTimeout = 2s;
 constexpr size_t kSearchConcurrency = 32;
-
-bool is_replica_full(const ColumnSet::Replica& replica) {
-  return replica.health->space_state == SpaceState::Full || replica.space_grant.shared_bytes == 0;
-}
-
-double count_columns_per_disk(const ColumnSet& columns) {
-  std::set<DiskId> disk_ids;
-  double replica_count = 0;
-  for (uint32_t index = 0; index < columns.size(); ++index) {
-    for (const ColumnSet::Replica& replica : columns.get_write_set(index)) {
-      disk_ids.insert(replica.disk_id);
-      ++replica_count;
-    }
-  }
-  return disk_ids.empty() ? 1 : replica_count / static_cast<double>(disk_ids.size());
-}
 
 }  // namespace
 
@@ -51,7 +37,8 @@ ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, 
       recorded_attachment_ids_{0, record.attachment ? record.attachment->id : 0},
       is_lease_wait_pending_(record.lease_wait_pending),
       settings_stamp_(record.get_settings_stamp()),
-      columns_(record.get_usable_column_count()) {
+      columns_(record.get_usable_column_count()),
+      reserver_(std::make_unique<SpaceReserver>(environment.runtime, *this)) {
   for (const EndedAttachment& ended : record.ended_attachments) {
     recorded_attachment_ids_.push_back(ended.id);
   }
@@ -62,6 +49,8 @@ ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, 
     set_membership(index, record.columns[index]);
   }
 }
+
+ColumnSet::~ColumnSet() = default;
 
 Duration ColumnSet::get_deadline(RpcLane lane) const {
   return std::max({environment_.options.redirect_deadline_min,
@@ -115,115 +104,9 @@ bool ColumnSet::is_responsive(uint32_t index, TimePoint now) const {
                               [&](const Replica& replica) { return is_silent(replica, now); });
 }
 
-ColumnGrade ColumnSet::get_grade(uint32_t index, TimePoint now) const {
-  const std::vector<Replica>& write_set = get_write_set(index);
-  const auto is_unusable = [&](const Replica& replica) {
-    return replica.last_error || is_silent(replica, now);
-  };
-  if (!health_ || is_generation_exhausted() || write_set.size() < 2 ||
-      std::ranges::any_of(write_set, is_unusable)) {
-    return ColumnGrade::Unusable;
-  }
-  if (std::ranges::any_of(write_set, is_replica_full)) {
-    return ColumnGrade::Full;
-  }
-  return write_set.size() == 2 ? ColumnGrade::TwoCopies : ColumnGrade::Whole;
-}
-
-bool ColumnSet::is_full() const {
-  bool has_full_column = false;
-  for (const Column& column : columns_) {
-    if (std::ranges::any_of(column.write_set, is_replica_full)) {
-      has_full_column = true;
-    } else if (std::ranges::all_of(column.write_set, &Replica::is_operational)) {
-      return false;
-    }
-  }
-  return has_full_column;
-}
-
-double ColumnSet::get_free_fraction(uint32_t index) const {
-  float least = 1;
-  for (const Replica& replica : get_write_set(index)) {
-    least = is_replica_full(replica) ? 0 : std::min(least, replica.free_fraction);
-  }
-  return least;
-}
-
-SpaceGrant ColumnSet::get_space_grant(uint32_t index) const {
-  SpaceGrant least;
-  for (const Replica& replica : get_write_set(index)) {
-    const SpaceGrant& grant = replica.space_grant;
-    least = {std::min(least.reserved_bytes, grant.reserved_bytes),
-             std::min(least.shared_bytes, grant.shared_bytes),
-             std::min(least.backing_bytes, grant.backing_bytes),
-             std::max(least.first_allowed_use, grant.first_allowed_use)};
-  }
-  return least;
-}
-
-// Columns may share disks and file systems, so only their reserved bytes add up exactly.
-const ColumnSet::SpaceOffer& ColumnSet::get_space_offer() const {
-  if (space_offer_) {
-    return *space_offer_;
-  }
-  if (columns_per_disk_ == 0) {
-    columns_per_disk_ = count_columns_per_disk(*this);
-  }
-  SpaceOffer offer;
-  const TimePoint now = environment_.runtime.get_time();
-  uint64_t backing_bytes = SpaceGrant::kBytesMax;
-  double free_fraction_sum = 0;
-  uint32_t responsive_count = 0;
-  for (uint32_t index = 0; index < size(); ++index) {
-    const SpaceGrant grant = get_space_grant(index);
-    offer.reserved_bytes += grant.shared_bytes > 0 ? grant.reserved_bytes : 0;
-    offer.overwrite_reserved_bytes += grant.reserved_bytes;
-    offer.shared_bytes = std::max<uint64_t>(offer.shared_bytes, grant.shared_bytes);
-    offer.has_oversubscribed_disk |= grant.shared_bytes > 0 && grant.reserved_bytes == 0;
-    if (grant.shared_bytes > 0 || grant.reserved_bytes > 0) {
-      backing_bytes = std::min<uint64_t>(backing_bytes, grant.backing_bytes);
-    }
-    if (is_responsive(index, now)) {
-      // A grant at its maximum understates the disk's space by any amount.
-      offer.free_bytes += static_cast<uint64_t>(
-          grant.shared_bytes /
-          (grant.shared_bytes < SpaceGrant::kBytesMax ? columns_per_disk_ : 1));
-      free_fraction_sum += get_free_fraction(index);
-      ++responsive_count;
-    }
-  }
-  offer.reserved_bytes = std::min(offer.reserved_bytes, backing_bytes);
-  offer.overwrite_reserved_bytes = std::min(offer.overwrite_reserved_bytes, backing_bytes);
-  // During an outage, the bounds on undurable data apply.
-  offer.free_bytes = responsive_count > 0 ? offer.free_bytes : offer.shared_bytes;
-  offer.mean_free_fraction = responsive_count > 0 ? free_fraction_sum / responsive_count : 1;
-  return space_offer_.emplace(offer);
-}
-
-bool ColumnSet::can_open_extent(uint32_t index, SpaceUse use) const {
-  const auto has_share = [](const SpaceGrant& grant) {
-    return grant.first_allowed_use <= SpaceUse::Data &&
-           (grant.shared_bytes > 0 || grant.reserved_bytes > 0);
-  };
-  const SpaceGrant grant = get_space_grant(index);
-  if (use < grant.first_allowed_use) {
-    return false;
-  }
-  if (use == SpaceUse::Checkpoint || has_share(grant)) {
-    return true;
-  }
-  for (uint32_t other = 0; other < size(); ++other) {
-    if (has_share(get_space_grant(other)) && get_write_set(other).size() >= 2 &&
-        is_responsive(other, environment_.runtime.get_time())) {
-      return false;
-    }
-  }
-  return true;
-}
-
 // A waiting record looks for a column at least once per deadline.
-void ColumnSet::report_blocked_log() {
+void ColumnSet::report_blocked_log(uint64_t size_bytes) {
+  blocked_log_bytes_ = size_bytes;
   log_blocked_end_time_ = environment_.runtime.get_time() + get_deadline() + kBlockedLogMargin;
 }
 
@@ -461,19 +344,13 @@ void ColumnSet::set_membership(uint32_t index, const ColumnMembership& membershi
   for (const Replica& previous : previous_write_set) {
     if (Replica* replica = find_replica(index, previous.disk_id)) {
       set_space(*replica, previous.space_grant, previous.free_fraction);
+      replica->column_space = previous.column_space;
+      replica->grant_expiry_time = previous.grant_expiry_time;
+      replica->unit_bytes = previous.unit_bytes;
     }
   }
   columns_per_disk_ = 0;
   space_offer_.reset();
-}
-
-void ColumnSet::set_space(Replica& replica, const SpaceGrant& grant, float free_fraction) {
-  if (replica.space_grant != grant || replica.free_fraction != free_fraction) {
-    replica.space_grant = grant;
-    // Also maps NaN to 0.
-    replica.free_fraction = free_fraction > 0 ? std::min(free_fraction, 1.0F) : 0;
-    space_offer_.reset();
-  }
 }
 
 void ColumnSet::adopt_membership(uint32_t index, const ColumnMembership& membership) {
@@ -532,16 +409,7 @@ Result<void> ColumnSet::record_reply(uint32_t index, DiskId disk_id, const Repli
   if (Replica* replica = find_replica(index, disk_id)) {
     replica->credit->set_grant(status.credit_grant, environment_.runtime.get_time());
     recent_grants_.record_grant(status.credit_grant);
-    // Only the share of the reserve is specific to a column, and some columns get few replies.
-    const bool has_disk_changed = replica->free_fraction != status.free_fraction;
-    for (uint32_t other_index = 0; other_index < size() && has_disk_changed; ++other_index) {
-      if (Replica* other = find_replica(other_index, disk_id)) {
-        SpaceGrant grant = status.space_grant;
-        grant.reserved_bytes = other->space_grant.reserved_bytes;
-        set_space(*other, grant, status.free_fraction);
-      }
-    }
-    set_space(*replica, status.space_grant, status.free_fraction);
+    record_space(*replica, status);
     if (replica->last_error && environment_.runtime.get_time() >= replica->retry_time) {
       replica->last_error.reset();
       space_offer_.reset();

@@ -1,6 +1,9 @@
 // A writer's view of its volume's columns: membership, health, lease and fencing.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -40,6 +43,8 @@ struct SilentMembers {
   std::vector<DiskId> disk_ids;
 };
 
+class SpaceReserver;
+
 class ColumnSet {
  public:
   // A member of a column's write set.
@@ -51,6 +56,11 @@ class ColumnSet {
     TimePoint retry_time = TimePoint::min();
     SpaceGrant space_grant;   // From the latest reply.
     float free_fraction = 1;  // Likewise.
+    std::optional<ColumnSpace> column_space;
+    TimePoint grant_expiry_time = TimePoint::max();
+    uint32_t unit_bytes = 0;  // 0 until the first reply.
+
+    bool can_allocate(SpaceUse use, uint64_t size_bytes) const;
 
     // Whether it is reachable and refuses requests for no reason other than load.
     bool is_operational() const {
@@ -69,6 +79,7 @@ class ColumnSet {
     // These two cover the columns that were responsive.
     uint64_t free_bytes = 0;  // Outside the reserve.
     double mean_free_fraction = 1;
+    TimePoint expiry_time = TimePoint::max();  // Of the first grant that it counts.
 
     // The space for writes and copies. Half of the reserve is left to the undurable writes.
     uint64_t get_headroom_bytes() const { return free_bytes + (overwrite_reserved_bytes / 2); }
@@ -77,6 +88,7 @@ class ColumnSet {
   // `record` carries the generation that this writer owns.
   ColumnSet(VolumeEnvironment environment, const VolumeRecord& record,
             ColumnRole role = ColumnRole::Writer);
+  ~ColumnSet();
 
   uint32_t size() const { return columns_.size(); }
   Generation get_generation() const { return generation_; }
@@ -195,12 +207,30 @@ class ColumnSet {
   const SpaceOffer& get_space_offer() const;
   // The least that any member of the column's write set grants.
   SpaceGrant get_space_grant(uint32_t index) const;
-  // Whether a new extent is allowed on the column. A full column that has used its share of the
-  // reserve takes data only if no other column can.
-  bool can_open_extent(uint32_t index, SpaceUse use) const;
-  // Whether a log entry has recently waited because can_open_extent() was false.
+  // Whether every member has `size_bytes` for `use`, beside the allocations that are in flight.
+  bool can_allocate(uint32_t index, SpaceUse use, uint64_t size_bytes) const;
+  // Likewise for one unit, or for the log entry that waits.
+  bool can_open_extent(uint32_t index, SpaceUse use) const {
+    return can_allocate(index, use,
+                        is_log_blocked(environment_.runtime.get_time()) ? blocked_log_bytes_ : 1);
+  }
+  // Counts an allocation as in flight, until the result is destroyed.
+  [[nodiscard]] auto track_allocation(uint32_t index, uint64_t size_bytes) {
+    columns_[index].allocating_bytes += size_bytes;
+    return absl::Cleanup(
+        [this, index, size_bytes] { columns_[index].allocating_bytes -= size_bytes; });
+  }
+  SpaceReserver& get_reserver() { return *reserver_; }
+  // The largest unit of the column's members that take reservations, or nothing if none does.
+  std::optional<uint32_t> get_reservation_unit_bytes(uint32_t index) const;
+  // `handler` gets the largest allocation unit of all members whenever a reply changes one.
+  void set_unit_handler(std::function<void(uint64_t)> handler) {
+    unit_handler_ = std::move(handler);
+  }
+  // Whether a log entry has recently waited because can_allocate() was false.
   bool is_log_blocked(TimePoint now) const { return now < log_blocked_end_time_; }
-  void report_blocked_log();
+  void report_blocked_log(uint64_t size_bytes);
+  uint64_t get_blocked_log_bytes() const { return blocked_log_bytes_; }
   // Whether an entry has recently waited although its acknowledged writes were old.
   bool is_log_overdue(TimePoint now) const { return now < log_overdue_end_time_; }
   void report_overdue_log();
@@ -257,6 +287,7 @@ class ColumnSet {
     ColumnMembership membership;
     std::vector<Replica> write_set;
     RestartTracker restarts;
+    uint64_t allocating_bytes = 0;
   };
   using MemberIncarnations = absl::InlinedVector<std::pair<DiskId, uint64_t>, 4>;
 
@@ -271,6 +302,7 @@ class ColumnSet {
   Task<Result<void>> update_own_record(std::function<void(VolumeRecord&)> mutate);
   Result<void> adopt_record(const VolumeRecord& record);
   void set_space(Replica& replica, const SpaceGrant& grant, float free_fraction);
+  void record_space(Replica& replica, const ReplicaStatus& status);
   Replica* find_replica(uint32_t index, DiskId disk_id);
   void record_error(uint32_t index, DiskId disk_id, const Error& error);
   Result<void> record_reply(uint32_t index, DiskId disk_id, const ReplicaStatus& status);
@@ -299,6 +331,8 @@ class ColumnSet {
   mutable double columns_per_disk_ = 0;            // The mean, or 0 until it is computed again.
   mutable std::optional<SpaceOffer> space_offer_;  // Reset when a grant changes.
   TimePoint log_blocked_end_time_ = TimePoint::min();
+  uint64_t blocked_log_bytes_ = 0;
+  std::function<void(uint64_t)> unit_handler_;
   TimePoint log_overdue_end_time_ = TimePoint::min();
   TypicalLatency append_latency_;
   RecentGrants recent_grants_;
@@ -309,6 +343,7 @@ class ColumnSet {
   Result<void> health_;
   Condition lease_changed_;
   Condition health_changed_;
+  std::unique_ptr<SpaceReserver> reserver_;  // Its requests use the other members.
 };
 
 }  // namespace firn

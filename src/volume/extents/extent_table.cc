@@ -60,6 +60,20 @@ void ExtentTable::remove(uint32_t index) {
   free_indexes_.push_back(index);
 }
 
+void ExtentTable::set_unit_bytes(uint64_t unit_bytes) {
+  const uint32_t unit_blocks = std::clamp<uint64_t>(unit_bytes / kBlockBytes, 1, extent_blocks_);
+  if (unit_blocks == unit_blocks_) {
+    return;
+  }
+  for (const Extent& extent : extents_) {
+    account(extent, -1);
+  }
+  unit_blocks_ = unit_blocks;
+  for (const Extent& extent : extents_) {
+    account(extent, 1);
+  }
+}
+
 void ExtentTable::add_live_bytes(uint32_t index, uint64_t size) {
   modify(index, [size](Extent& extent) { extent.live_bytes += size; });
 }

@@ -99,8 +99,9 @@ class ExtentTable {
   ExtentTable(uint32_t column_count, uint32_t extent_blocks)
       : column_count_(column_count),
         extent_blocks_(extent_blocks),
+        unit_blocks_(extent_blocks),
         column_garbage_bytes_(column_count),
-        column_extent_counts_(column_count),
+        column_allocated_bytes_(column_count),
         column_live_bytes_(column_count),
         candidate_spaces_(column_count) {}
 
@@ -157,13 +158,21 @@ class ExtentTable {
 
   uint32_t get_extent_blocks() const { return extent_blocks_; }
   uint64_t get_slot_bytes() const { return uint64_t{extent_blocks_} * kBlockBytes; }
+  // The largest unit in which a disk of the volume allocates space. At most a slot.
+  uint64_t get_unit_bytes() const { return uint64_t{unit_blocks_} * kBlockBytes; }
+  void set_unit_bytes(uint64_t unit_bytes);
+  // The space that an extent of `block_count` blocks takes on a disk.
+  uint64_t get_allocated_bytes(uint32_t block_count) const {
+    return round_up(block_count, unit_blocks_) * kBlockBytes;
+  }
   // Half an extent, which leaves room for a record's header. A multiple of kSectorBytes.
   uint32_t get_record_payload_limit() const {
     return extent_blocks_ / 2 * kBlockDataBytes / kSectorBytes * kSectorBytes;
   }
-  // A closed extent counts as its whole slot, because no one else can use the remainder.
+  // A closed extent counts in whole units, because no one else can use the remainder.
   uint64_t get_occupied_bytes(const Extent& extent) const {
-    return uint64_t{extent.open ? extent.appended_blocks : extent_blocks_} * kBlockBytes;
+    return extent.open ? uint64_t{extent.appended_blocks} * kBlockBytes
+                       : get_allocated_bytes(std::max(extent.appended_blocks, 1U));
   }
   uint64_t get_occupied_bytes() const { return occupied_bytes_; }
   // The part of the occupied bytes that a checkpoint can free.
@@ -186,7 +195,9 @@ class ExtentTable {
   uint64_t get_used_bytes() const { return used_bytes_; }
   // By column: the occupied bytes that the cleaner, the sweeper or a checkpoint can free.
   const std::vector<uint64_t>& get_column_garbage_bytes() const { return column_garbage_bytes_; }
-  const std::vector<uint32_t>& get_column_extent_counts() const { return column_extent_counts_; }
+  const std::vector<uint64_t>& get_column_allocated_bytes() const {
+    return column_allocated_bytes_;
+  }
   // By column: the bytes that are referred to, and the written blocks of closed extents that
   // cleaning would only reproduce.
   const std::vector<uint64_t>& get_column_live_bytes() const { return column_live_bytes_; }
@@ -231,10 +242,12 @@ class ExtentTable {
       const uint64_t live_bytes = may_have_garbage
                                       ? std::max(extent.live_bytes, extent.retained_bytes)
                                       : uint64_t{extent.appended_blocks} * kBlockBytes;
-      column_extent_counts_[extent.column_index] += sign;
-      column_live_bytes_[extent.column_index] += sign * std::min(live_bytes, get_slot_bytes());
+      column_allocated_bytes_[extent.column_index] +=
+          sign * get_allocated_bytes(std::max(extent.appended_blocks, 1U));
+      column_live_bytes_[extent.column_index] +=
+          sign * std::min(live_bytes, get_occupied_bytes(extent));
       if (!extent.open && may_have_garbage) {
-        const int64_t unreferenced_bytes = static_cast<int64_t>(get_slot_bytes()) -
+        const int64_t unreferenced_bytes = static_cast<int64_t>(get_occupied_bytes(extent)) -
                                            std::max(extent.live_bytes, extent.retained_bytes);
         column_garbage_bytes_[extent.column_index] +=
             sign * std::max<int64_t>(unreferenced_bytes, 0);
@@ -251,8 +264,9 @@ class ExtentTable {
 
   uint32_t column_count_;
   uint32_t extent_blocks_;
+  uint32_t unit_blocks_;
   std::vector<uint64_t> column_garbage_bytes_;
-  std::vector<uint32_t> column_extent_counts_;
+  std::vector<uint64_t> column_allocated_bytes_;
   std::vector<uint64_t> column_live_bytes_;
   std::vector<CandidateSpace> candidate_spaces_;  // By column.
   std::vector<Extent> extents_;

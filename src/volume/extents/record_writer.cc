@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/checksum.h"
+#include "volume/columns/space_reserver.h"
 
 namespace firn {
 namespace {
@@ -101,7 +102,9 @@ RecordWriter::RecordWriter(VolumeEnvironment environment, ColumnSet& columns, Ex
       payload_bytes_max_(std::min<uint64_t>(environment.options.record_payload_bytes_max,
                                             extents.get_record_payload_limit())),
       open_extents_(columns.size()),
-      normal_append_counts_(columns.size()) {}
+      normal_append_counts_(columns.size()) {
+  columns.set_unit_handler([&extents](uint64_t unit_bytes) { extents.set_unit_bytes(unit_bytes); });
+}
 
 Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
   const uint64_t position = assign_position(record);
@@ -356,7 +359,7 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
   const double price_max = get_space_price_max(now);
   const bool conserves_slots = should_conserve_slots(now);
   std::optional<Selection> best;
-  bool lacks_space = false;
+  uint64_t lacking_bytes = 0;
   for (uint32_t step = 0; step < columns_.size() && best_rank != kBestRank; ++step) {
     const uint32_t index = layout_.get_column(position, step);
     const Destination destination{index, columns_.get_membership(index).version};
@@ -373,8 +376,10 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
                     is_awaited && should_avoid_for_latency(index, now),
                     is_log ? balance_.get_excess_bytes(index) : 0);
     if (rank < best_rank && std::ranges::count(attempts.destinations, destination) == 0) {
-      if (grade == ColumnGrade::Full && !has_space(destination, record)) {
-        lacks_space = true;
+      if (const uint64_t added_bytes = get_added_bytes(destination, record);
+          added_bytes > 0 && grade != ColumnGrade::Unusable &&
+          !columns_.can_allocate(index, record.get_use(), added_bytes)) {
+        lacking_bytes = std::max(lacking_bytes, added_bytes);
         continue;
       }
       best = {index, window};
@@ -384,15 +389,23 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
   if (std::get<ColumnGrade>(best_rank) == ColumnGrade::Full) {
     columns_.report_unusable_column();
   }
-  if (!best && lacks_space && is_log) {
-    columns_.report_blocked_log();
+  // An empty record only asks for the size of the next one.
+  if (!best && lacking_bytes > 0 && !record.bytes.empty()) {
+    columns_.get_reserver().request_reservation(record.get_use(), lacking_bytes);
+    if (is_log) {
+      columns_.report_blocked_log(lacking_bytes);
+    }
   }
   return best;
 }
 
-bool RecordWriter::has_space(Destination destination, const OutgoingRecord& record) const {
-  return !needs_slot(destination, record) ||
-         columns_.can_open_extent(destination.column_index, record.get_use());
+uint64_t RecordWriter::get_added_bytes(Destination destination,
+                                       const OutgoingRecord& record) const {
+  const auto& open = open_extents_[destination.column_index][get_stream(record)];
+  const uint32_t first_block =
+      needs_slot(destination, record) ? 0 : extents_.get(open->index).appended_blocks;
+  return extents_.get_allocated_bytes(first_block + std::max(record.get_block_count(), 1U)) -
+         extents_.get_allocated_bytes(first_block);
 }
 
 size_t RecordWriter::get_stream(const OutgoingRecord& record) {
@@ -505,6 +518,8 @@ RecordWriter::ReservedBlocks RecordWriter::reserve_blocks(uint32_t column_index,
   open_extents_[column_index][stream]->record_bytes += record_bytes;
   const uint32_t first_block = extents_.get(extent_index).appended_blocks;
   extents_.add_appended_blocks(extent_index, block_count);
+  const uint64_t added_bytes = extents_.get_allocated_bytes(first_block + block_count) -
+                               extents_.get_allocated_bytes(first_block);
   appended_bytes_ += uint64_t{block_count} * kBlockBytes;
   if (kind != ExtentKind::Cold) {
     // A column with less free space than the others gets a proportionally smaller share.
@@ -514,7 +529,7 @@ RecordWriter::ReservedBlocks RecordWriter::reserve_blocks(uint32_t column_index,
         fraction < mean_fraction ? std::max(fraction / mean_fraction, kColumnShareMin) : 1;
     balance_.add_bytes(column_index, static_cast<int64_t>(block_count * kBlockBytes / share));
   }
-  return {extent_index, first_block, ExtentTable::Pin(extents_, extent_index)};
+  return {extent_index, first_block, ExtentTable::Pin(extents_, extent_index), added_bytes};
 }
 
 std::vector<uint32_t> RecordWriter::list_packable_extents() const {
@@ -546,9 +561,9 @@ std::vector<uint64_t> RecordWriter::add_packable_bytes(std::vector<uint64_t> col
   const std::vector<uint32_t> extent_indexes = list_packable_extents();
   for (const uint32_t index : extent_indexes) {
     const Extent& extent = extents_.get(index);
-    column_bytes[extent.column_index] += (extents_.get_slot_bytes() - extent.live_bytes) *
-                                         (extent_indexes.size() - kPackedOpenExtentCountMax) /
-                                         extent_indexes.size();
+    column_bytes[extent.column_index] +=
+        (extents_.get_allocated_bytes(extent.appended_blocks) - extent.live_bytes) *
+        (extent_indexes.size() - kPackedOpenExtentCountMax) / extent_indexes.size();
   }
   return column_bytes;
 }
@@ -577,6 +592,7 @@ Task<> RecordWriter::append_copy(const OutgoingRecord& record, uint32_t column_i
   const uint32_t block_count = record.get_block_count();
   ReservedBlocks blocks =
       reserve_blocks(column_index, record.kind, get_stream(record), get_total_size(record.bytes));
+  const auto allocation = columns_.track_allocation(column_index, blocks.added_bytes);
   const uint32_t extent_index = blocks.extent_index;
   AppendRequest request{
       .kind = record.kind, .header_bytes = record.header_bytes, .checksum = record.checksum};

@@ -42,6 +42,7 @@ class RecordWriter {
     uint32_t extent_index = 0;
     uint32_t first_block = 0;
     ExtentTable::Pin pin;
+    uint64_t added_bytes = 0;  // The space that each member allocates for them.
   };
 
   RecordWriter(VolumeEnvironment environment, ColumnSet& columns, ExtentTable& extents,
@@ -139,7 +140,7 @@ class RecordWriter {
                                          const Attempts& attempts);
   Task<uint32_t> wait_for_column(const OutgoingRecord& record, uint64_t position,
                                  const Attempts& attempts);
-  bool has_space(Destination destination, const OutgoingRecord& record) const;
+  uint64_t get_added_bytes(Destination destination, const OutgoingRecord& record) const;
   static size_t get_stream(const OutgoingRecord& record);
   bool can_extend(const OpenExtent& open, Destination destination, uint32_t block_count) const;
   // The open map and cold extents, or none if packing would leave as many.

@@ -7,6 +7,7 @@
 #include "base/backoff.h"
 #include "volume/checkpoint/checkpoint_writer.h"
 #include "volume/cleaning/space_policy.h"
+#include "volume/columns/space_reserver.h"
 #include "volume/snapshot/snapshot_mover.h"
 
 namespace firn {
@@ -258,6 +259,9 @@ Task<Result<void>> SnapshotSweeper::empty_victims(SweepPass pass) {
   for (const uint32_t index : victim_indexes) {
     extents.add_retained_bytes(index, 1);
   }
+  SpaceReserver& reserver = store_.columns.get_reserver();
+  const auto copy_job = reserver.declare_job(SpaceUse::Reclamation, pass.copied_bytes);
+  const auto map_job = reserver.declare_job(SpaceUse::Checkpoint, pass.map_bytes);
   MoveList list{.victim_indexes = std::move(victim_indexes)};
   const SnapshotCatalog catalog = co_await get_committed_catalog();
   const Result<void> copied =

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
 #include "volume/cleaning/victim_selection.h"
 
 namespace firn {
@@ -13,7 +14,7 @@ constexpr uint64_t kAllowanceMarginDivisor = 4;
 // and copies up to this fraction of the data.
 constexpr uint64_t kPassSizeDivisor = 8;
 constexpr uint64_t kPassExtentCountMin = 4;
-// Beyond their grants, disks keep a part of the reserve for copies.
+// The job pool of every disk fits this many extents of copies, and a checkpoint.
 constexpr uint64_t kReserveExtentCountMin = 2;
 constexpr Duration kExtentCost = 40ns;
 
@@ -59,7 +60,7 @@ Task<Result<void>> SweepPlanner::defer_expiring_extents(std::vector<SnapshotEntr
   std::vector<std::pair<uint32_t, uint32_t>> expiring;
   for (uint32_t index = 0; index < references_.size(); ++index) {
     const Extent& extent = extents.get(index);
-    if (is_candidate(index) && extent.retained_bytes < extents.get_slot_bytes() &&
+    if (is_candidate(index) && extent.retained_bytes < extents.get_occupied_bytes(extent) &&
         2 * std::max((*remaining)[index].byte_count, extent.live_bytes) < extent.retained_bytes) {
       expiring.emplace_back(extent.retained_bytes, index);
       std::ranges::push_heap(expiring);
@@ -71,7 +72,8 @@ Task<Result<void>> SweepPlanner::defer_expiring_extents(std::vector<SnapshotEntr
   for (; !expiring.empty(); expiring.pop_back()) {
     std::ranges::pop_heap(expiring);
     const auto [copied_bytes, index] = expiring.back();
-    const uint64_t garbage_bytes = extents.get_slot_bytes() - copied_bytes;
+    const uint64_t garbage_bytes =
+        subtract_saturating(extents.get_occupied_bytes(extents.get(index)), copied_bytes);
     if (garbage_bytes > budget_bytes) {
       break;
     }
@@ -127,6 +129,8 @@ Task<SweepPass> SweepPlanner::select_inherited_victims(uint64_t move_count_max) 
       co_await work_.wait_for_slice();
     }
   }
+  pass.copied_bytes = copied_bytes;
+  pass.map_bytes = map_cost.get_bytes(pass.move_count);
   co_return pass;
 }
 
@@ -198,7 +202,9 @@ Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
   if (freed_bytes < store_.extents.get_slot_bytes()) {
     co_return SweepPass{.lacks_space = pass.lacks_space};
   }
-  pass.may_use_reserve = copied_bytes + map_cost.get_bytes(pass.move_count) <= reserve_bytes;
+  pass.copied_bytes = copied_bytes;
+  pass.map_bytes = map_cost.get_bytes(pass.move_count);
+  pass.may_use_reserve = pass.copied_bytes + pass.map_bytes <= reserve_bytes;
   co_return pass;
 }
 

@@ -12,6 +12,8 @@ namespace firn {
 struct SweepPass {
   std::vector<uint32_t> victim_indexes;
   uint64_t move_count = 0;
+  uint64_t copied_bytes = 0;  // These two bound what the pass appends.
+  uint64_t map_bytes = 0;
   // The pass frees space and is small enough to finish in the reserve of full disks.
   bool may_use_reserve = false;
   bool lacks_space = false;  // It would have more victims if the disks had more free space.

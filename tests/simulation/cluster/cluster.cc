@@ -132,6 +132,7 @@ void Cluster::advance_clock(Node& node, Duration duration) {
 
 Task<> Cluster::run_server(Node& node) {
   StorageServerOptions options = options_.server;
+  options.checks_space_ledger = true;
   options.server_name = node.get_name();
   options.rack = node.rack;
   options.credentials = node.credentials;
@@ -141,13 +142,12 @@ Task<> Cluster::run_server(Node& node) {
   }
   HistoryMonitor history(node.process, node.process.get_metadata_store(), node.state_files,
                          node.get_name());
-  options.state_files = {
-      [&node](std::string name) -> Task<Result<std::string>> {
-        co_return node.state_files.read_file(name);
-      },
-      [&node](std::string name, std::string content) -> Task<Result<void>> {
-        co_return node.state_files.write_file(name, content);
-      }};
+  options.state_files = {[&node](std::string name) -> Task<Result<std::string>> {
+                           co_return node.state_files.read_file(name);
+                         },
+                         [&node](std::string name, std::string content) -> Task<Result<void>> {
+                           co_return node.state_files.write_file(name, content);
+                         }};
   TaskScope checks;
   if (options_.saves_history) {
     options.report_metadata_change = [&] { history.request_token_renewal(); };

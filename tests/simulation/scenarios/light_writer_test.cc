@@ -2,7 +2,6 @@
 #include <deque>
 
 #include "simulation/scenarios/full_cluster.h"
-#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
@@ -141,8 +140,7 @@ TEST(IdleGarbageTest, IsFreedForAWriteOnAFullFileSystem) {
     ASSERT_TRUE(overwrite_randomly(world, guest, 4 * kMiB, 45s));
   }
   world.run_for(10s);
-  expect_known_bug(
-      "N402", [&] { EXPECT_TRUE(is_success(world.run(scenario.guest.write_sequentially(150s)))); });
+  EXPECT_TRUE(is_success(world.run(scenario.guest.write_sequentially(150s))));
 }
 
 }  // namespace

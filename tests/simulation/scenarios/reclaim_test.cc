@@ -5,7 +5,6 @@
 #include "controller/volume_rename.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
-#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
@@ -93,9 +92,7 @@ TEST(LargeOverwriteTest, CompletesOnAFullCluster) {
   guest.submit_request({nbd::Command::Write, 0, kWriteSectors});
   ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(10s))));
   guest.submit_request({nbd::Command::Write, 0, guest.get_sector_count()});
-  expect_known_bug(
-      "N203", [&] { EXPECT_TRUE(is_success(world.run(guest.wait_until_idle(30s)))); },
-      /*is_strict=*/false);
+  EXPECT_TRUE(is_success(world.run(guest.wait_until_idle(30s))));
 }
 
 // Corrupts the first byte of each map chunk on all disks, and returns the blocks that it changed.

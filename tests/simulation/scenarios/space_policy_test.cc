@@ -1,6 +1,5 @@
 // Overwrites on well-filled clusters. FIRN_SPACE_SEED_COUNT sets the number of seeds.
 #include "simulation/scenarios/full_cluster.h"
-#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
@@ -516,13 +515,10 @@ TEST(SpacePolicyTest, ScatteredOverwritesContinueOnAFullCluster) {
   ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
   VolumeClient runaway(scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes});
   ASSERT_FALSE(world.run(scenario.attach_new_volume(runaway).write_sequentially(10s)));
-  const auto check_overwrites = [&] {
-    for (uint32_t sector = 0; sector < scenario.guest.get_sector_count(); sector += 64) {
-      scenario.guest.submit_request({nbd::Command::Write, sector, 1});
-      ASSERT_TRUE(is_success(world.run(scenario.guest.wait_until_idle(10s)))) << sector;
-    }
-  };
-  expect_known_bug("K36", check_overwrites, /*is_strict=*/false);
+  for (uint32_t sector = 0; sector < scenario.guest.get_sector_count(); sector += 64) {
+    scenario.guest.submit_request({nbd::Command::Write, sector, 1});
+    ASSERT_TRUE(is_success(world.run(scenario.guest.wait_until_idle(10s)))) << sector;
+  }
 }
 
 TEST(SpacePolicyTest, GrowthIsHeldBackBeforeOverwrites) {

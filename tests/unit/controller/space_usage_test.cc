@@ -137,7 +137,7 @@ TEST_F(SpaceUsageTest, SeparatesLiveOpenAndPendingBytes) {
   constexpr uint64_t kSlotBytes = 4 * kBlockBytes;
   build_cluster(4, 2 * kSlotBytes);
   VolumeStatus& status = *cluster_.volumes[0].status;
-  status.column_extent_counts.assign(4, 10);
+  status.column_allocated_bytes.assign(4, 10 * kSlotBytes);
   status.column_live_bytes.assign(4, 5 * kSlotBytes);
   cluster_.volumes.emplace_back().record = {
       .name = "deleted", .id = 10, .lifecycle = VolumeLifecycle::Deleting};

@@ -21,10 +21,15 @@ struct CatchUpTest : testing::Test, TestCluster {
   }
   // Appends to new extents until the server refuses one. Returns the next extent counter.
   uint32_t fill_server(size_t index, uint32_t counter) {
-    while (append(index, {counter, 0})) {
-      ++counter;
+    // Cold records take all space that a catch-up may use.
+    for (;; ++counter) {
+      const TestRecord record{counter, 0};
+      AppendRequest request = make_append_request(index, record);
+      request.kind = ExtentKind::Cold;
+      if (!world.run(send_append(index, request, record.make_payload()))) {
+        return counter + 1;
+      }
     }
-    return counter + 1;
   }
   // Restarts server 0 without space for the returned record, which the other two have.
   TestRecord restart_full_server() {

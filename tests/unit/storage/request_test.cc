@@ -298,13 +298,17 @@ TEST_F(RequestTest, FullDiskKeepsAReserveAndCanBeEmptied) {
   }
   const uint32_t full_counter = counter;
   counter = append_until(counter, [](const auto& reply) { return !reply; });
-  EXPECT_EQ(counter, full_counter + 4);
+  EXPECT_EQ(counter, full_counter + 8);
   EXPECT_TRUE(has_error_code(append(0, {counter, 0}), ErrorCode::NoSpace));
-  const TestRecord map_record{counter++, 0, kTestExtentBlocks};
-  AppendRequest map_request = make_append_request(0, map_record);
-  map_request.kind = ExtentKind::Map;
-  const auto last_slot = world.run(send_append(0, map_request, map_record.make_payload()));
-  EXPECT_EQ(last_slot.value().status.space_grant.first_allowed_use, SpaceUse::None);
+  // The job pool has four extents, and the last one is for checkpoints.
+  for (const SpaceUse expected :
+       {SpaceUse::Reclamation, SpaceUse::Reclamation, SpaceUse::Checkpoint, SpaceUse::None}) {
+    const TestRecord map_record{counter++, 0, kTestExtentBlocks};
+    AppendRequest map_request = make_append_request(0, map_record);
+    map_request.kind = ExtentKind::Map;
+    const auto reply = world.run(send_append(0, map_request, map_record.make_payload()));
+    EXPECT_EQ(reply.value().status.space_grant.first_allowed_use, expected);
+  }
   const TestRecord refused_record{counter};
   AppendRequest refused_request = make_append_request(0, refused_record);
   refused_request.kind = ExtentKind::Map;

@@ -66,12 +66,13 @@ class SpaceLedgerTest : public testing::Test {
 };
 
 TEST_F(SpaceLedgerTest, ColumnWhoseWriterHasEndedHoldsNothing) {
+  const uint64_t reserve_bytes = ledger_.get_reserve_bytes();
   for (uint64_t index = 0; index < 1000; ++index) {
     renew_account(index);
   }
-  EXPECT_GT(ledger_.get_reserve_bytes(), kWritePoolBytes + kJobPoolBytes);
+  EXPECT_GT(ledger_.get_reserve_bytes(), reserve_bytes);
   advance_time(10);
-  EXPECT_EQ(ledger_.get_reserve_bytes(), kWritePoolBytes + kJobPoolBytes);
+  EXPECT_EQ(ledger_.get_reserve_bytes(), reserve_bytes);
   EXPECT_EQ(ledger_.get_shared_bytes(), free_bytes_ - ledger_.get_reserve_bytes());
 }
 

@@ -1,0 +1,53 @@
+# A ledger per disk: only writers hold space, and jobs reserve theirs
+
+## Problem
+
+The reserve had four slots for every column of a disk, up to a quarter of it, and each column's grant was a fixed share. Fifty empty, detached volumes
+left a busy one no grant, so its `fast` commits waited for the disks ([N520](bugs/N520-idle-volumes-take-the-reserve.md)). No column could borrow an unused share
+([N203](bugs/N203-large-overwrite-waits.md), [K36](bugs/K36-scattered-overwrites-wait.md)). Nothing reserved the space of a copy or of the checkpoint that frees its victim.
+With [chunks](chunks.md), four slots per column are no longer needed for open extents, but without them many cleaners could each stop halfway through a victim.
+
+## Design
+
+| Part | Job |
+|---|---|
+| `SpaceLedger` | Per disk, in memory. Two pools of fixed size, and an account per column with a writer. Its invariant: every held byte is free |
+| `SpaceReserver` | Per volume. Jobs declare their upper bounds. When a record finds no column with space, it reserves their sum on all members of one column, or releases it |
+| `SpaceAdmission` | Compares the undurable bytes with `SpaceOffer::reserved_bytes`, which is valid until `SpaceOffer::expiry_time`. It needs the map only on full disks |
+| `ExtentTable` | Counts a closed extent in the largest unit that a disk of the volume states, so in slots while one runs commit 77667fd |
+
+[The earlier design](space-grants.md) rejected grants that expire, because a writer that is cut off for longer loses its space. Here the write pool stays
+free whether or not it is held: growth never takes it, so a writer that returns gets a share again, unless other volumes' overwrites have used it.
+
+| Option, judged on paper | Why not |
+|---|---|
+| A request before every job | A round trip per victim at 900 MB/s of cleaning, although the pool is needed only on full disks. A partial copy in shared space harms nobody |
+| Grants from the free space, which shrink as the disk fills | A fill outruns the 2 s for which a lowered grant must stay held, and reports `cluster_full` early |
+| The disk lets one volume at a time into the job pool | Needs no message, but two disks of a column can choose different volumes |
+| Equal shares for all recent writers | 1,000 light writers would leave a busy one 0.2 MB per column |
+
+## What failed
+
+- A reserve that followed the number of accounts exactly freed one chunk whenever a writer ended, and a waiting write took it. It now changes in steps of four accounts.
+- A write pool of ten extents did not fit the write of eight in `LargeOverwriteTest` beside a neighbour's share. It has twelve.
+
+## Crowded
+
+One run per row on a shared host with a load average of 50 to 75 on 32 cores, so the longest writes include its delays. 4,200 writes/s are offered.
+
+| Version | Writes/s while cleaning | Longest write | Appended per written byte |
+|---|---|---|---|
+| 77667fd, on a quiet host | 1,430 and 1,890 | over 30 s | 24 for one volume |
+| Chunks and the ledger | 4,227 | 1.9 s | Not measured |
+| Also a checkpoint once dead extents exceed 1/16 of the allowance | 4,190 to 4,210 | 1.3 s | 1.4 |
+
+Each volume compared its dead extents with the headroom, which all of them share. And a batch freed at least four extents, a quarter of such a volume: all 100 reached their allowance
+in the same second, and the disks went from full to 65%.
+
+## Costs and limits
+
+- The reserve of a disk is 3.9% of it, and at least 16 extents, however few columns it has. A large disk with few volumes had less.
+- Each attached column adds 384 KiB to the reserve of its disks.
+- The controller and `firn df` take the used and usable bytes from the ledger, but the garbage from the volumes. A disk would know the live bytes of a detached volume only if manifests stored them.
+- A repair has no account. The controller admits it by live bytes, and the ledger keeps it out of the reserve.
+- A sweep that rewrites more snapshot directories than fit is still not split ([N115](bugs/N115-sweep-never-fits.md)).
