@@ -112,7 +112,9 @@ class FullClusterRollbackTest : public testing::Test {
 
 TEST_F(FullClusterRollbackTest, RollbacksThatFreeNothingTakeNoSpace) {
   ASSERT_NO_FATAL_FAILURE(fill_cluster());
-  const uint64_t used_bytes = get_health(scenario_).disks[0].status->used_bytes;
+  const DiskStatus filled = get_health(scenario_).disks[0].status.value();
+  const uint64_t used_bytes = filled.used_bytes;
+  ASSERT_LE(filled.usable_bytes.value(), used_bytes + (256 * kKiB));
   for (size_t index = 0; index < volumes_.size(); ++index) {
     const Result<SnapshotState> state = roll_back_volume(index);
     ASSERT_TRUE(state || has_error_code(state, ErrorCode::NoSpace)) << state.error().message;

@@ -37,18 +37,21 @@ TEST(FullClusterTrimTest, SnapshotOfAnotherVolumeSucceedsAtOnce) {
 }
 
 // Each volume leaves a partly filled extent per column, but fewer than eight extents of garbage.
-TEST(SmallDetachedVolumesTest, WritesContinueWhileHealthShowsWritableBytes) {
-  constexpr uint64_t kVolumeBytes = 6 * kMiB;  // The disks have columns for 15 volumes.
+void write_volumes_while_writable(uint64_t volume_bytes, uint32_t stripe_width,
+                                  size_t volume_count_max) {
+  SCOPED_TRACE(fmt::format("volume_bytes={} stripe_width={}", volume_bytes, stripe_width));
   ClusterOptions options = get_full_cluster_options(4);
   options.disks_per_server = 2;
   options.server.extent_blocks = 128;
   Scenario scenario(options, 16 * kKiB);
   World& world = scenario.world;
   std::deque<VolumeClient> volumes;
-  while (get_health(scenario).space.writable_bytes > 3 * kVolumeBytes) {
+  while (volumes.size() < volume_count_max &&
+         get_health(scenario).space.writable_bytes > 3 * volume_bytes) {
     VolumeClient& volume = volumes.emplace_back(
         scenario.cluster, CreateVolumeRequest{.name = fmt::format("image{}", volumes.size()),
-                                              .size_bytes = kVolumeBytes});
+                                              .size_bytes = volume_bytes,
+                                              .stripe_width = stripe_width});
     SCOPED_TRACE(fmt::format("volume_count={} writable_bytes={}", volumes.size(),
                              get_health(scenario).space.writable_bytes));
     ASSERT_TRUE(is_success(world.run(volume.create_volume())));
@@ -58,6 +61,12 @@ TEST(SmallDetachedVolumesTest, WritesContinueWhileHealthShowsWritableBytes) {
     world.run_for(6s);
   }
   EXPECT_FALSE(volumes.empty());
+}
+
+TEST(SmallDetachedVolumesTest, WritesContinueWhileHealthShowsWritableBytes) {
+  write_volumes_while_writable(2 * kMiB, 0, 15);  // The disks have no columns for more.
+  write_volumes_while_writable(2 * kMiB, 3, SIZE_MAX);
+  write_volumes_while_writable(6 * kMiB, 0, SIZE_MAX);
 }
 
 // Such a write waits before the disks have reached their reserve.
