@@ -1,4 +1,4 @@
-# K65: a slow disk stays underused while the others fill (open)
+# K65: a slow disk stays underused while the others fill
 
 Already recorded by the developers (models).
 
@@ -6,10 +6,11 @@ Already recorded by the developers (models).
 
 **Cause.** Flushes avoid the slow disk. When they use it, opening an extent exceeds the deadline of 20 ms, so the record is redirected and the disk is skipped until it answers.
 
-**Fix.** Partial. The changes of N52 prefer its columns once the others are over half full. It now receives about 7.2 MiB, where the original test demands 8 MiB.
+**Fix.** A disk counts as silent only after four times its device's latency, up to 40 ms, so its records are no longer redirected when they open an extent. The changes of N52 had
+already preferred its columns once the others are over half full, which gave 7.2 MiB of the required 8, and still stopped writes in 4 of 30 draws.
 
-**What failed.** Using the slow disk from 15% more free space instead of 25% gave 7.6 MiB, and a stronger preference by price 7.1 to 7.5 MiB. The writer would have to wait for the disk beyond its deadline.
+**What failed.** Using the slow disk from 15% more free space instead of 25% gave 7.6 MiB, and a stronger preference by price 7.1 to 7.5 MiB.
 
-**Cost.** None beyond N52.
+**Cost.** A stall of a slow disk is detected up to 40 ms later.
 
-**Test.** `SlowDiskTest.WritesDoNotStopWhileItHasSpace` passes. The original limit of `IsUsedAgainBeforeTheOtherDisksFill` is an expected failure.
+**Test.** `SlowDiskTest.IsUsedAgainBeforeTheOtherDisksFill` with its original limit, and `WritesDoNotStopWhileItHasSpace`.

@@ -39,8 +39,16 @@ struct DiskHealth {
   const FlowRecord& get_server_record(RpcLane lane) const {
     return (*server_records)[std::to_underlying(lane)];
   }
-  // The disk is not silent while its server answers requests that were sent earlier.
+  // The disk is not silent while its server answers requests that were sent earlier, nor for
+  // the further device operations that opening an extent takes.
   Duration get_silence(RpcLane lane, TimePoint now) const {
+    constexpr int kOpeningOperationCount = 4;
+    constexpr Duration kOpeningDurationMax = 40ms;
+    // Under a backlog, the same allowance has delayed credited entries beyond the age limit.
+    constexpr uint64_t kSingleAppendBytesMax = 80 * kKiB;
+    if (outstanding_bytes <= kSingleAppendBytesMax) {
+      now -= std::min(kOpeningOperationCount * device_latency, kOpeningDurationMax);
+    }
     const FlowRecord& record = get_record(lane);
     const Duration silence = record.get_silence(now);
     if (silence == 0ns) {

@@ -1,7 +1,6 @@
 // Disks that answer, but more slowly than the others.
 #include <gmock/gmock.h>
 
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -99,8 +98,7 @@ TEST(SlowDiskTest, IsUsedAgainBeforeTheOtherDisksFill) {
   }
   // An equal share is 16 MiB, and the measurements of its latency alone are below 2 MiB.
   const uint64_t written_bytes = count_written_bytes(scenario.get_server(0));
-  EXPECT_GE(written_bytes, 4 * kMiB);
-  expect_known_bug("K65", [&] { EXPECT_GE(written_bytes, 8 * kMiB); }, /*is_strict=*/false);
+  EXPECT_GE(written_bytes, 8 * kMiB);
 }
 
 // The volume fits only if the slow disk takes nearly its share.
