@@ -52,7 +52,7 @@ def run_load(uri):
             for index in range(10**9):
                 if stopped.wait(0.002):
                     return
-                handle.pwrite(bytes(REQUEST_BYTES), index % 256 * REQUEST_BYTES)
+                handle.pwrite(b"W" * REQUEST_BYTES, index % 256 * REQUEST_BYTES)
                 handle.flush()
                 handle.pread(REQUEST_BYTES, (index + 128) % 256 * REQUEST_BYTES)
 
@@ -91,7 +91,7 @@ def test_metrics_count_requests_and_follow_faults(cluster):
     uri = cluster.attach_new_volume("mail", "64M")["uri"]
     with open_export(uri) as handle:
         for index in range(5):
-            handle.pwrite(bytes(REQUEST_BYTES), index * REQUEST_BYTES)
+            handle.pwrite(b"W" * REQUEST_BYTES, index * REQUEST_BYTES)
         handle.flush()
     address = find_free_address()
     with run_exporter(cluster, address) as exporter:

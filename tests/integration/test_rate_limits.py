@@ -37,7 +37,7 @@ def test_limits_apply_change_while_attached_and_survive_restart(cluster):
     with open_export(cluster.run_command("volume", "attach", "volume")["uri"]) as handle:
         start_time = time.monotonic()
         for _ in range(111):
-            handle.pwrite(bytes(4 * KIB), 0)
+            handle.pwrite(b"W" * 4 * KIB, 0)
         assert time.monotonic() - start_time >= 1
 
 

@@ -436,7 +436,7 @@ def test_overwrite_ends_the_report_of_an_unreadable_range(cluster):
         with pytest.raises(nbd.Error):
             handle.pread(64 * KIB, MIB)
         assert "unreadable_range" in list_problem_codes(cluster)
-        handle.pwrite(bytes(32 * KIB), MIB + 32 * KIB)
+        handle.pwrite(b"W" * 32 * KIB, MIB + 32 * KIB)
         assert "unreadable_range" in list_problem_codes(cluster)
         handle.zero(32 * KIB, MIB)
         assert "unreadable_range" not in list_problem_codes(cluster)
@@ -450,7 +450,7 @@ def test_overwrites_in_any_order_end_the_report_of_an_unreadable_range(cluster):
             handle.pread(64 * KIB, MIB)
         for index in (1, 2, 3, 0):
             assert "unreadable_range" in list_problem_codes(cluster)
-            handle.pwrite(bytes(16 * KIB), MIB + index * 16 * KIB)
+            handle.pwrite(b"W" * 16 * KIB, MIB + index * 16 * KIB)
         assert "unreadable_range" not in list_problem_codes(cluster)
 
 

@@ -93,12 +93,13 @@ def test_sweep_stays_within_the_memory_limit(start_cluster):
         for index in range(48):
             change_map_pages(handle, 0)
             cluster.run_command("snapshot", "create", f"data@snapshot{index}")
+
+    def get_checkpoint_count():
+        return cluster.get_volume_status("data")["checkpoint_count"]
+
     initial_bytes = cluster.get_resident_bytes("agent0", "VmHWM")
+    initial_count = get_checkpoint_count()
     cluster.run_command("snapshot", "delete", "data@snapshot0", "--yes")
-
-    def get_added_bytes():
-        return cluster.get_resident_bytes("agent0", "VmHWM") - initial_bytes
-
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: get_added_bytes() > 8 * MIB, "the sweep has loaded the directories", 5)
-    assert get_added_bytes() <= 8 * MIB
+    # One checkpoint saves the deletion, and the next follows the sweep's reference scan.
+    wait_until(lambda: get_checkpoint_count() >= initial_count + 2, "the scan has ended", 120)
+    assert cluster.get_resident_bytes("agent0", "VmHWM") - initial_bytes <= 8 * MIB

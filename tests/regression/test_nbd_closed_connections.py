@@ -199,5 +199,5 @@ def test_clients_that_stall_within_a_write_do_not_block_another_volume(start_clu
             with contextlib.suppress(TimeoutError):
                 connection.sendall(encode_request(WRITE, 0, 32 * MIB, bytes(16 * MIB)))
         handle = stack.enter_context(open_export(uris[0]))
-        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(8 * MIB)), 0)
+        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"W" * 8 * MIB)), 0)
         assert wait_for_reply(handle, cookie, 5), "a write of 8 MiB has waited for 5 s"

@@ -62,9 +62,9 @@ def test_guest_runs_on_while_a_full_etcd_prevents_the_renewal(start_cluster):
         change_alarm("ACTIVATE")
         cluster.inject_fault("resume", "agent0")
         for _ in range(25):
-            assert wait_for_reply(handle, handle.aio_pwrite(bytes(4096), 0), 30)
+            assert wait_for_reply(handle, handle.aio_pwrite(b"W" * 4096, 0), 30)
             time.sleep(0.2)
         assert cluster.get_volume_status("data")["generation"] == 1
         change_alarm("DEACTIVATE")
         wait_until(lambda: cluster.get_volume_status("data")["generation"] > 1, "it is renewed")
-        handle.pwrite(bytes(4096), 0)
+        handle.pwrite(b"W" * 4096, 0)

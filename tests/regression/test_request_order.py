@@ -95,10 +95,10 @@ def test_unread_replies_do_not_hold_back_the_write_of_another_connection(
         ))
         if has_own_write:
             request = encode_request(WRITE_COMMAND, 32, 31 * MIB, BLOCK_BYTES)
-            connection.sendall(request + bytes(BLOCK_BYTES))
+            connection.sendall(request + b"W" * BLOCK_BYTES)
         connection.recv(1, socket.MSG_PEEK)
         with open_export(uri) as writer:
-            cookie = writer.aio_pwrite(bytes(BLOCK_BYTES), 31 * MIB)
+            cookie = writer.aio_pwrite(b"W" * BLOCK_BYTES, 31 * MIB)
             is_complete = writer.poll(20_000) and writer.aio_command_completed(cookie)
             connection.shutdown(socket.SHUT_RDWR)
             assert is_complete, "the write waits for the other connection"
