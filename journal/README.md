@@ -96,6 +96,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Growing a volume](volume-resize.md)
 - [Widening volumes and growing disks](widening.md)
 - [One scheduler per thread, and one memory budget](work-scheduler.md)
+- [Even delays under overload](overload.md)
 - [Zero blocks in writes](zero-blocks.md)
 - [What the correctness fixes cost in speed](cost-of-fixes.md)
 - [3e4a602 against 5078e2d: peak rate, a stalled disk, jitter and recovery](cost-of-the-fixes.md)
