@@ -33,13 +33,14 @@ free whether or not it is held: growth never takes it, so a writer that returns 
 
 ## Crowded
 
-One run per row on a shared host with a load average of 50 to 75 on 32 cores, so the longest writes include its delays. 4,200 writes/s are offered.
+One run per row on a shared host with a load average of 50 to 100 on 32 cores, so the longest writes include its delays. 4,200 writes/s are offered.
 
 | Version | Writes/s while cleaning | Longest write | Appended per written byte |
 |---|---|---|---|
 | 77667fd, on a quiet host | 1,430 and 1,890 | over 30 s | 24 for one volume |
 | Chunks and the ledger | 4,227 | 1.9 s | Not measured |
 | Also a checkpoint once dead extents exceed 1/16 of the allowance | 4,190 to 4,210 | 1.3 s | 1.4 |
+| Also batches of at most 1/16 of a volume | 4,198 to 4,204 | 0.73 s; 0.35 s before any cleaning | 1.2 |
 
 Each volume compared its dead extents with the headroom, which all of them share. And a batch freed at least four extents, a quarter of such a volume: all 100 reached their allowance
 in the same second, and the disks went from full to 65%.
@@ -50,4 +51,5 @@ in the same second, and the disks went from full to 65%.
 - Each attached column adds 384 KiB to the reserve of its disks.
 - The controller and `firn df` take the used and usable bytes from the ledger, but the garbage from the volumes. A disk would know the live bytes of a detached volume only if manifests stored them.
 - A repair has no account. The controller admits it by live bytes, and the ledger keeps it out of the reserve.
+- A job that a detach or a crash interrupts keeps its copy until the volume is cleaned again (N357).
 - A sweep that rewrites more snapshot directories than fit is still not split ([N115](bugs/N115-sweep-never-fits.md)).

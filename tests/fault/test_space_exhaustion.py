@@ -27,9 +27,9 @@ def poll_command(handle, cookie, timeout_seconds):
     return True
 
 
-def write_until_blocked(cluster, handle, name, reason):
+def write_until_blocked(cluster, handle, name, reason, start=0):
     """Returns the acknowledged bytes, and the cookie of the write that waits for `reason`."""
-    for offset in range(0, 2 * DISK_BYTES, MIB):
+    for offset in range(start, 2 * DISK_BYTES, MIB):
         cookie = start_write(handle, offset)
         outcome = wait_until(
             lambda: "acknowledged" if poll_command(handle, cookie, 3)
@@ -70,13 +70,18 @@ def test_waiting_write_continues_when_another_volume_frees_space(small_cluster, 
         verify_pattern(handle, 1, acknowledged_bytes + 17 * MIB)
 
 
-@pytest.mark.parametrize("disk_delay_ms", [0, 400])
+@pytest.mark.parametrize("disk_delay_ms", [0, 20, 400])
 def test_full_volume_recovers_and_is_emptied_by_discard(small_cluster, disk_delay_ms):
-    """With slow disks, the write buffer is large when the disks report that they are full."""
+    """When the disks fill, acknowledged writes are unsaved at 20 ms, and one waits at 400 ms."""
     cluster = small_cluster
     with open_export(cluster.attach_new_volume("volume", 4 * GIB)["uri"]) as handle:
+        # At 400 ms each write waits, so the disks are slow only for the last tenth of their space.
+        start = cluster.run_command("df")["writable_bytes"] // MIB * MIB
+        write_pattern(handle, 1, start)
         cluster.inject_faults("slow", cluster.disk_names, "--delay-ms", disk_delay_ms)
-        acknowledged_bytes, _ = write_until_blocked(cluster, handle, "volume", "cluster_full")
+        acknowledged_bytes, _ = write_until_blocked(
+            cluster, handle, "volume", "cluster_full", start)
+        assert acknowledged_bytes > start
         cluster.inject_fault("heal")
         cluster.run_command("volume", "sync", "volume")
         cluster.cut_all_power()
