@@ -29,6 +29,8 @@ free whether or not it is held: growth never takes it, so a writer that returns 
 ## What failed
 
 - A reserve that followed the number of accounts exactly freed one chunk whenever a writer ended, and a waiting write took it. It now changes in steps of four accounts.
+- A victim's job ended when its last copy had started, which released the reservation for up to half of it. 400 draws of the first `SimultaneousCleanersOnAFullClusterFinish` passed, but so did
+  a ledger that let every job into the pool. With fuller victims and slower disks, 30 of 40 draws then failed, nearly all by stalling. Each copy in flight now declares itself.
 - A write pool of ten extents did not fit the write of eight in `LargeOverwriteTest` beside a neighbour's share. It has twelve.
 
 ## Crowded

@@ -427,6 +427,10 @@ Task<> Cleaner::clean_extent(SourceExtent victim, Relocator& relocator,
     co_await compactor_.compact_extent(victim, tier);
   }
   co_await relocator.add_ranges(victim.ranges, tier);
+  // Otherwise the end of this victim would wait for the reservation of the next one.
+  if (store_.columns.is_full() && extent.live_bytes >= store_.writer.get_payload_bytes_max()) {
+    co_await relocator.start_open_batches();
+  }
 }
 
 }  // namespace firn

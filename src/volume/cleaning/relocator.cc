@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "volume/columns/space_reserver.h"
+
 namespace firn {
 namespace {
 
@@ -45,13 +47,17 @@ Task<> Relocator::add_ranges(std::span<const MappedRange> ranges, ColdTier tier)
   }
 }
 
-Task<Result<void>> Relocator::finish() {
+Task<> Relocator::start_open_batches() {
   for (Batch& batch : open_batches_) {
     if (batch.size > 0) {
       Task<> start = start_batch(std::exchange(batch, {}));
       co_await start;
     }
   }
+}
+
+Task<Result<void>> Relocator::finish() {
+  co_await start_open_batches();
   co_await copies_.join();
   for (const auto& [index, pin] : damaged_extents_) {
     store_.extents.exempt_from_cleaning(index);
@@ -103,6 +109,9 @@ Task<> Relocator::copy_batch(Batch batch, Semaphore::Permit /*permit*/) {
       *pending_bytes_ += size;
     }
   };
+  // The job of the caller ends once its last copy has started.
+  const auto job = store_.columns.get_reserver().declare_job(
+      SpaceUse::Reclamation, uint64_t{get_record_block_count(batch.size)} * kBlockBytes);
   add_pending_bytes(batch.size);
   const absl::Cleanup end_copy = [&] { add_pending_bytes(-int64_t{batch.size}); };
   const Buffer record = Buffer::allocate(batch.size);

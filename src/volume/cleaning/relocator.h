@@ -28,6 +28,8 @@ class Relocator {
 
   // Returns when the ranges are queued. The caller pins their extents until then.
   Task<> add_ranges(std::span<const MappedRange> ranges, ColdTier tier);
+  // Starts the copies of the ranges that do not fill a record yet.
+  Task<> start_open_batches();
   // Returns when all ranges are copied and all deferred remaps are applied, with the first error.
   Task<Result<void>> finish();
   // Passes each range and its pinned copy to `handler`, instead of remapping it.

@@ -91,7 +91,7 @@ class SpaceReservationTest : public testing::TestWithParam<int> {
 TEST_P(SpaceReservationTest, SimultaneousCleanersOnAFullClusterFinish) {
   const size_t server_count = draws_.draw_integer(3, 4);
   ClusterOptions options = get_full_cluster_options(server_count);
-  options.server.extent_blocks = 64;
+  options.server.extent_blocks = 128;
   options.volume.record_payload_bytes_max = 16 * kKiB;
   options.volume.cleaning = draws_.draw_boolean(0.5) ? CleaningMode::Server : CleaningMode::Agent;
   Scenario scenario(options, 31 * kMiB);
@@ -99,16 +99,20 @@ TEST_P(SpaceReservationTest, SimultaneousCleanersOnAFullClusterFinish) {
   std::deque<VolumeClient> volumes;
   attach_volumes(scenario, volumes, draws_.draw_integer(24, 32), 512 * kKiB, 3);
   for (VolumeClient& volume : volumes) {
-    ASSERT_TRUE(is_success(world.run(volume.get_guest()->write_sequentially(1s))));
+    ASSERT_TRUE(is_success(world.run(volume.get_guest()->write_sequentially(10s))));
   }
   ASSERT_FALSE(world.run(scenario.guest.write_sequentially(15s)));
+  // The copies of all cleaners are then in flight at once.
+  for (size_t index = 0; index < server_count; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency = {5ms, 10ms};
+  }
   if (draws_.draw_boolean(0.3)) {
     Cluster::cut_power(scenario.get_server(draws_.draw_integer(0, server_count - 1)));
   }
   for (VolumeClient& volume : volumes) {
     Guest& guest = *volume.get_guest();
     for (uint32_t sector = 0; sector < guest.get_sector_count(); sector += 128) {
-      guest.submit_request({nbd::Command::Trim, sector, 48});
+      guest.submit_request({nbd::Command::Trim, sector, 24});
     }
   }
   ASSERT_TRUE(wait_for_guests(world, volumes, 10s));
