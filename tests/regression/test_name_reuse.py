@@ -38,8 +38,7 @@ def test_command_fails_if_the_name_passes_to_another_volume(
     create_two_volumes(cluster)
     arguments = command.format(path=tmp_path / "image").split()
     # The export attaches by the agent's address, which it reads after its last check.
-    skip_count = int(command == "volume export data {path}")
-    with etcd_gate.hold_next(READ_PATH, key=key, skip_count=skip_count) as hold:
+    with etcd_gate.hold_next(READ_PATH, key=key) as hold:
         pending = CommandLine(etcd_gate.config_path).start_command(*arguments)
         hold.wait_until_reached()
         cluster.run_command("volume", "rename", "data", "kept")

@@ -20,7 +20,9 @@ def test_replaced_import_leaves_later_writes_alone(small_cluster, tmp_path):
     image_path = tmp_path / "image"
     image_path.write_bytes(make_block("image") * 256)
     cluster.inject_fault("kill", "agent0")
-    first_import = cluster.start_command("volume", "import", image_path, "restored")
+    first_import = cluster.start_command(
+        "volume", "import", image_path, "restored", "--agent", "agent0"
+    )
     wait_until(lambda: is_importing(cluster, "restored"), "the first import has begun")
     time.sleep(1)  # The command records its own transfer after it has created the volume.
     arguments = ["volume", "import", image_path, "restored", "--agent", "agent1"]
