@@ -24,6 +24,18 @@ Two runs of 5 s each on a busy Zen 3 host, with 20,000 writes/s through vhost-us
 | Agent | 1.73, 1.76 | 1.47, 1.49 |
 | Servers | 6.50, 6.93 | 4.85, 4.84 |
 
+On a quiet Zen 3 VM, with 12 disks and 69% live data, three alternating runs of 8 s of this commit and its parent:
+
+| Writes/s | TLS records | OCB records |
+|---|---|---|
+| Saturated | 28,100 to 31,700 | 32,200 to 34,000 |
+| 30,000 offered, Zipf | 24,700 to 25,600 | 25,600 to 29,900 |
+| 30,000 offered, uniform | 25,900 to 28,100 | 29,100 to 30,000 |
+
+**The expectation that the cipher would restore the full rate was wrong for this processor.** The servers still use 12 cores at the peak, which is one per server.
+Their profile is flat and consists of passes over memory: copies into and out of sockets and tmpfs 22%, the cipher 12%, CRC32C 10%, framing and gathering 7%, clearing of socket pages 4%.
+A write cost them 240 µs at 20,000 writes/s and about 400 µs near the peak, which suggests cache misses or more cleaning; neither was measured. Smaller entries, and receiving into the disk buffers, are untried.
+
 A command of commit 77667fd imported and exported a volume on daemons with this change, and the reverse.
 
 ## Review

@@ -19,7 +19,8 @@ and a close without a valid seal. No field or message changes.
 
 If the source is on the same host, the group already has its slots, and nothing is shared. Otherwise the source's own process would ask itself for a save before each write.
 
-A detach of the source ends the dependency only if it is restorable. Another one may have left flushes of the guest's other volumes unsaved.
+**N750**, found beside it: a clean detach of the source counted as a save, although one that is not restorable may have left flushes of the guest's other volumes unsaved.
+Only a restorable one now ends the dependency; see `DetachOfASourceThatHasLostAFlushAdmitsNoWriteAfterACancellation`.
 
 ## A source of 77667fd
 
@@ -36,3 +37,4 @@ A migrating volume needs none of that, because its own handover saves those flus
 - A later guest that reuses the id and the attachments counts as part of the first. Each of its writes asks the source to save, until the source's attachment ends.
 - The volumes of a project that a host maps with `nbd-client` are a group too, so they can wait for the source of an unrelated one.
 - Beside a source of 77667fd, each write to a volume that is not migrating lists the records in etcd and syncs that host's volumes.
+  That took 24 ms instead of 0.06 ms on a loaded host. A stalled volume or a dead agent there can block such writes until the source ends. Agents count as one host only if they advertise the same address.

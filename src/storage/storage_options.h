@@ -32,8 +32,8 @@ struct StorageQueueLimits {
 
 struct StorageServerOptions {
   std::string server_name;
-  // Differs between hosts, even if their servers have one name. A change only delays the opening
-  // of the disks; see open_disks().
+  // Differs between hosts, even if their servers have one name. After a change, only released
+  // disks open; see claim_disk().
   uint32_t host_id = 0;
   std::string rack;  // Empty if unlabelled.
   RpcCredentials credentials;
