@@ -14,6 +14,8 @@ constexpr uint64_t kAbsentDiskBytesMin = 256 * kKiB;
 constexpr uint64_t kAssumedBytesDivisorMax = 8;
 // An older grant may precede a slowdown of all disks.
 constexpr Duration kCurrentGrantAgeMax = 1s;
+// A grant is rounded down, so its multiple for all holders can be just below kAssumedDiskBytes.
+constexpr uint64_t kSlowDiskBytesMax = kAssumedDiskBytes - (64 * kKiB);
 
 }  // namespace
 
@@ -27,19 +29,35 @@ uint64_t RecentGrants::get_disk_bytes() const {
   return std::clamp(disk_bytes_[2], low_bytes, high_bytes);
 }
 
+bool RecentGrants::has_slow_disks() const {
+  return get_disk_bytes() < kSlowDiskBytesMax;
+}
+
 void CreditAccount::set_grant(const std::optional<CreditGrant>& grant, TimePoint now) {
   grant_ = grant.value_or(CreditGrant{.bytes = UINT64_MAX});
   grant_expiry_time_ = grant ? now + CreditGrant::kLifetime : TimePoint::max();
 }
 
 uint64_t CreditAccount::get_available_bytes(uint64_t held_bytes, TimePoint now,
-                                            uint64_t recent_disk_bytes) const {
+                                            uint64_t recent_disk_bytes,
+                                            uint64_t link_used_bytes) const {
   if (now >= grant_expiry_time_) {
     return 0;
   }
   const bool is_current = now + (CreditGrant::kLifetime - kCurrentGrantAgeMax) < grant_expiry_time_;
   const uint64_t limit_bytes_max = is_current ? UINT64_MAX : recent_disk_bytes / get_holder_count();
-  return get_share_bytes(std::min(get_limit_bytes(now), limit_bytes_max), held_bytes);
+  const uint64_t limit_bytes = std::min(get_limit_bytes(now), limit_bytes_max);
+  const uint64_t slow_grant_bytes_max = kSlowDiskBytesMax / get_holder_count();
+  const uint64_t grant_bytes = std::min(grant_.bytes, limit_bytes_max);
+  if (grant_bytes >= slow_grant_bytes_max) {
+    return get_share_bytes(limit_bytes, held_bytes);
+  }
+  // An entry goes to one column with the credit of several. A few entries exhaust a slow disk's
+  // credit, so they do not spread evenly, and only a fraction of it adds to that of other disks.
+  const uint64_t other_used_bytes = link_used_bytes - std::min(used_bytes_, link_used_bytes);
+  return get_share_bytes(std::max(limit_bytes - std::min(other_used_bytes, limit_bytes),
+                                  limit_bytes * grant_bytes / slow_grant_bytes_max),
+                         held_bytes);
 }
 
 uint64_t CreditAccount::get_available_bytes_while_absent(uint64_t held_bytes, TimePoint now) const {

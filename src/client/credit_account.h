@@ -21,6 +21,8 @@ class RecentGrants {
   void record_grant(const std::optional<CreditGrant>& grant);
   // For all holders of a disk. The median, so that one slow disk does not limit the others.
   uint64_t get_disk_bytes() const;
+  // Whether most disks have less than the credit of an idle, fast one.
+  bool has_slow_disks() const;
 
  private:
   std::array<uint64_t, 3> disk_bytes_{UINT64_MAX, UINT64_MAX, UINT64_MAX};  // Newest first.
@@ -38,11 +40,14 @@ class CreditAccount {
 
   // The bytes that a volume may add to its `held_bytes`. A part of the unused credit always remains
   // for volumes that hold less. An old grant is limited to a share of `recent_disk_bytes`.
+  // `link_used_bytes` is the thread's credit from all disks, which limits that of a slow one.
   uint64_t get_available_bytes(uint64_t held_bytes, TimePoint now,
-                               uint64_t recent_disk_bytes = UINT64_MAX) const;
+                               uint64_t recent_disk_bytes = UINT64_MAX,
+                               uint64_t link_used_bytes = 0) const;
   // Likewise for a disk that gets no requests. Nothing can refresh its credit, so the last known
   // amount does not expire, and has a minimum.
   uint64_t get_available_bytes_while_absent(uint64_t held_bytes, TimePoint now) const;
+  uint64_t get_used_bytes() const { return used_bytes_; }
   void acquire(uint64_t bytes) { used_bytes_ += bytes; }
   void release(uint64_t bytes) { used_bytes_ -= bytes; }
 

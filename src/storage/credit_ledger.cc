@@ -6,6 +6,11 @@ namespace firn::storage {
 namespace {
 
 constexpr Duration kCleanupInterval = 1s;
+// The window of a slow device holds what it transfers within its latency and this time, which also
+// covers a latency that has just risen.
+constexpr Duration kWindowQueueTime = 128ms;
+// In bytes per second. A window for a lower rate would itself keep the measured rate low.
+constexpr double kWindowRateMin = 1e6;
 
 }  // namespace
 
@@ -28,6 +33,16 @@ CreditGrant CreditLedger::get_grant(Duration device_latency, TimePoint now) cons
                                       ? 0
                                       : meter_.estimate_storable_bytes(0, kAssumedDiskBytes, now);
   return {storable_bytes / holder_count, holder_count};
+}
+
+uint64_t CreditLedger::get_window_limit(Duration device_latency, TimePoint now) const {
+  const uint64_t storable_bytes = meter_.estimate_storable_bytes(0, kAssumedDiskBytes, now);
+  if (storable_bytes >= kAssumedDiskBytes || device_latency > kCreditedDeviceLatencyMax) {
+    return UINT64_MAX;
+  }
+  const double rate = static_cast<double>(storable_bytes) / to_seconds(kCreditHorizon);
+  return static_cast<uint64_t>(std::max(rate, kWindowRateMin) *
+                               to_seconds(device_latency + kWindowQueueTime));
 }
 
 }  // namespace firn::storage

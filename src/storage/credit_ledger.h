@@ -27,6 +27,9 @@ class CreditLedger {
   Condition& get_holder_condition() { return holder_added_; }
   // `device_latency` is as in ReplicaStatus.
   CreditGrant get_grant(Duration device_latency, TimePoint now) const;
+  // For DiskScheduler::set_window_limit(). A credited append waits up to three times for all bytes
+  // in flight at the device: with its own write, and with those of two journal rounds.
+  uint64_t get_window_limit(Duration device_latency, TimePoint now) const;
 
  private:
   ThroughputMeter meter_;

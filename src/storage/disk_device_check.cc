@@ -124,6 +124,7 @@ Task<> Disk::measure_device() {
   }
   credits_.get_meter().set_shown_bytes(shown_bytes);
   file_->reset_least_write_latency(least_latency);
+  scheduler_.set_window_limit(credits_.get_window_limit(least_latency, runtime_.get_time()));
 }
 
 }  // namespace firn::storage

@@ -169,6 +169,8 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
     column.append_end.notify_all();
   };
 
+  scheduler_.set_window_limit(
+      credits_.get_window_limit(file_->get_least_write_latency(), runtime_.get_time()));
   const IoClass io_class =
       request.kind == ExtentKind::Cold ? IoClass::Cleaning : IoClass::Foreground;
   // One durable write replaces a write and a sync, unless a group sync is due or has others to

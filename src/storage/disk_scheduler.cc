@@ -18,8 +18,9 @@ constexpr Duration kSharingInterval = 10s;
 constexpr uint64_t kExclusiveWindowFactor = 16;
 // Longer than the queues that the writers' windows aim at, so that fairness is the rule.
 constexpr Duration kCreditedWaitMax = 200ms;
-// After this many credited operations, another one starts, so that no volume starves.
-constexpr uint64_t kPrioritizedCountMax = 7;
+// Another operation starts after credited ones of this multiple of its cost, so that no volume
+// starves.
+constexpr uint64_t kPrioritizedCostFactor = 7;
 constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 48;
 
 }  // namespace
@@ -27,9 +28,16 @@ constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 48;
 DiskScheduler::DiskScheduler(const Clock& clock, MonitoredFile& file, uint64_t window_bytes)
     : clock_(clock),
       file_(file),
-      window_bytes_(window_bytes == 0
-                        ? kUnlimitedBytes
-                        : round_up(std::min(window_bytes, kUnlimitedBytes), 2 * kBlockBytes)) {}
+      configured_window_bytes_(
+          window_bytes == 0 ? kUnlimitedBytes
+                            : round_up(std::min(window_bytes, kUnlimitedBytes), 2 * kBlockBytes)),
+      window_bytes_(configured_window_bytes_) {}
+
+void DiskScheduler::set_window_limit(uint64_t limit_bytes) {
+  if (configured_window_bytes_ != kUnlimitedBytes) {
+    window_bytes_ = round_up(std::min(configured_window_bytes_, limit_bytes), 2 * kBlockBytes);
+  }
+}
 
 Task<Result<void>> DiskScheduler::read(IoSource source, uint64_t offset, Buffer destination) {
   return transfer_pieces(&DiskFile::read, source, offset, std::move(destination));
@@ -82,7 +90,7 @@ bool DiskScheduler::is_shared() const {
 }
 
 bool DiskScheduler::has_short_window() const {
-  return is_shared() || last_use_time_ < light_load_until_;
+  return is_shared() || has_window_limit() || last_use_time_ < light_load_until_;
 }
 
 Task<Result<void>> DiskScheduler::transfer_pieces(Transfer transfer, IoSource source,
@@ -123,14 +131,11 @@ DiskScheduler::Operation& DiskScheduler::select_next_operation() {
   if (!has_overdue_operation()) {
     return *queue_.begin();
   }
-  if (prioritized_count_ >= kPrioritizedCountMax) {
-    for (Operation& operation : queue_) {
-      if (!operation.ListHook::is_linked()) {
-        return operation;
-      }
-    }
-  }
-  return credited_queue_.front();
+  const auto uncredited = std::ranges::find_if(
+      queue_, [](const Operation& operation) { return !operation.ListHook::is_linked(); });
+  const bool is_due =
+      uncredited != queue_.end() && prioritized_cost_ >= kPrioritizedCostFactor * uncredited->cost;
+  return is_due ? *uncredited : credited_queue_.front();
 }
 
 void DiskScheduler::start_queued_operations() {
@@ -141,7 +146,7 @@ void DiskScheduler::start_queued_operations() {
     if (dequeued_cost_ != 0 && dequeued_cost_ + operation.cost > window_bytes) {
       break;
     }
-    prioritized_count_ = operation.ListHook::is_linked() ? prioritized_count_ + 1 : 0;
+    prioritized_cost_ = operation.ListHook::is_linked() ? prioritized_cost_ + operation.cost : 0;
     virtual_time_ = queue_.begin()->start_tag;
     operation.leave_queues();
     dequeued_cost_ += operation.cost;
@@ -170,10 +175,16 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
       }
     }
   };
-  // These have a window of their own, so that they cannot starve the queue.
-  if (is_foreground && flow.outstanding_cost <= scheduler.window_bytes_ / kBypassWindowDivisor &&
-      scheduler.bypassing_cost_ + cost <= scheduler.window_bytes_ &&
-      (scheduler.bypassing_cost_ == 0 || !scheduler.has_overdue_operation())) {
+  // These have a window of their own, so that they cannot starve the queue. While credited
+  // operations are overdue, it holds one operation of the least cost.
+  const uint64_t flow_cost_max = scheduler.window_bytes_ / kBypassWindowDivisor;
+  uint64_t bypassing_cost_max =
+      scheduler.has_window_limit() ? flow_cost_max : scheduler.window_bytes_;
+  if (scheduler.has_overdue_operation()) {
+    bypassing_cost_max = kOperationCostMin;
+  }
+  if (is_foreground && flow.outstanding_cost <= flow_cost_max &&
+      scheduler.bypassing_cost_ + cost <= bypassing_cost_max) {
     prioritize_flow();
     scheduler.bypassing_cost_ += cost;
     window_cost = &scheduler.bypassing_cost_;

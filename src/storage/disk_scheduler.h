@@ -42,6 +42,8 @@ class DiskScheduler {
   Task<Result<void>> discard(uint64_t offset, uint64_t size);
   // Larger operations are split.
   uint64_t get_piece_bytes(IoClass io_class) const;
+  // Lowers the window of a slow device, also while it is not shared. UINT64_MAX ends that.
+  void set_window_limit(uint64_t limit_bytes);
 
  private:
   using Transfer = Task<Result<void>> (DiskFile::*)(uint64_t, Buffer);
@@ -76,6 +78,7 @@ class DiskScheduler {
   static FlowKey get_flow_key(IoSource source);
   void record_user(IoSource source);
   bool is_shared() const;
+  bool has_window_limit() const { return window_bytes_ < configured_window_bytes_; }
   bool has_short_window() const;
   uint64_t get_queue_limit_bytes() const;
   bool has_overdue_operation() const;
@@ -88,6 +91,7 @@ class DiskScheduler {
 
   const Clock& clock_;
   MonitoredFile& file_;
+  uint64_t configured_window_bytes_;
   uint64_t window_bytes_;
   DeviceQueueLimit queue_limit_;
   absl::node_hash_map<FlowKey, Flow> flows_;
@@ -95,8 +99,8 @@ class DiskScheduler {
                              boost::intrusive::constant_time_size<false>>
       queue_;
   IntrusiveList<Operation> credited_queue_;  // The credited ones of `queue_`, oldest first.
-  uint64_t virtual_time_ = 0;       // The least start tag when an operation last left the queue.
-  uint64_t prioritized_count_ = 0;  // The credited operations that have started in a row.
+  uint64_t virtual_time_ = 0;      // The least start tag when an operation last left the queue.
+  uint64_t prioritized_cost_ = 0;  // Of the credited operations that have started in a row.
   uint64_t dequeued_cost_ = 0;
   uint64_t bypassing_cost_ = 0;
   VolumeId last_user_ = 0;  // 0 stands for repair.

@@ -33,6 +33,8 @@ constexpr double kStarvedRateMax = 3e6;
 // The fractions of the age limit after which its entries, and those of any other, pass the windows.
 constexpr double kStarvedAgeFraction = 0.2;
 constexpr double kUrgentAgeFraction = 0.55;
+// Likewise for entries that may then wait at a disk for longer than kCreditHorizon.
+constexpr double kQueuedUrgentAgeFraction = 0.35;
 // After this many deadlines, a record is redirected even without a budget or a stall: servers may
 // keep dropping its relayed payload.
 constexpr int kCopyDeadlineCountMax = 8;
@@ -63,16 +65,22 @@ bool has_competitor(DiskClient& disks, const ColumnSet& columns) {
   return total_bytes > disks.get_traffic(columns.get_column_id(0).volume_id).outstanding_bytes;
 }
 
-// Whether another agent thread has lately used a disk of `columns`.
-bool has_other_credit_holder(const ColumnSet& columns) {
+// The most agent threads that have lately used one disk of `columns`.
+uint32_t get_credit_holder_count(const ColumnSet& columns) {
+  uint32_t holder_count = 1;
   for (uint32_t index = 0; index < columns.size(); ++index) {
     for (const ColumnSet::Replica& replica : columns.get_write_set(index)) {
-      if (replica.credit->get_holder_count() > 1) {
-        return true;
-      }
+      holder_count = std::max(holder_count, replica.credit->get_holder_count());
     }
   }
-  return false;
+  return holder_count;
+}
+
+// Whether the thread's credited bytes can make a long queue at a disk. They cannot if its link
+// limits them.
+bool can_exhaust_disk_credit(DiskClient& disks, const ColumnSet& columns) {
+  return disks.get_link_credit().get_used_bytes() >=
+         columns.get_recent_grants().get_disk_bytes() / get_credit_holder_count(columns) / 2;
 }
 
 // Whether a request to a member of the column has lately waited for longer than the deadline.
@@ -155,7 +163,9 @@ Task<std::optional<uint32_t>> RecordWriter::wait_for_redirect(const OutgoingReco
       const bool has_queue =
           selection && time_until_stall > 0ns &&
           has_queued_member(columns_, selection->column_index, runtime.get_time());
-      if (selection && (selection->window == WindowState::Closed || has_queue) &&
+      // Slow disks look stalled during one append, and no credit covers a second copy.
+      const bool has_slow_disks = columns_.get_recent_grants().has_slow_disks();
+      if (selection && (selection->window == WindowState::Closed || has_queue || has_slow_disks) &&
           (!is_overdue || runtime.get_time() - start_time < kClosedWindowWaitMin)) {
         // The watermark waits for this record, so it precedes all first copies.
         co_await environment_.disks.wait_for_window(-1, kRedirectPollInterval);
@@ -242,8 +252,11 @@ bool RecordWriter::is_log_urgent(TimePoint now) const {
   const double age_fraction = to_seconds(now - *credited_backlog_time_) /
                               to_seconds(environment_.options.undurable_age_max);
   const bool is_starved = append_rate_.get_rate(now) < kStarvedRateMax;
-  return age_fraction >= (is_starved ? kStarvedAgeFraction : kUrgentAgeFraction) &&
-         (has_competitor(environment_.disks, columns_) || has_other_credit_holder(columns_));
+  const bool is_old = age_fraction >= (is_starved ? kStarvedAgeFraction : kUrgentAgeFraction) ||
+                      (age_fraction >= kQueuedUrgentAgeFraction &&
+                       can_exhaust_disk_credit(environment_.disks, columns_));
+  return is_old &&
+         (has_competitor(environment_.disks, columns_) || get_credit_holder_count(columns_) > 1);
 }
 
 // All disks look stalled at the onset of an overload, and while they serve the credited appends of

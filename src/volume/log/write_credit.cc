@@ -88,14 +88,16 @@ void WriteCredit::acquire_up_to(uint64_t required_bytes, TimePoint now) {
 
 bool WriteCredit::acquire_from_column(uint32_t column_index, uint64_t missing_bytes,
                                       TimePoint now) {
-  Holding holding{column_index, 0, {&environment_.disks.get_link_credit()}};
-  uint64_t available_bytes = holding.accounts.front()->get_available_bytes(held_bytes_, now);
+  CreditAccount& link_credit = environment_.disks.get_link_credit();
+  Holding holding{column_index, 0, {&link_credit}};
+  uint64_t available_bytes = link_credit.get_available_bytes(held_bytes_, now);
   const uint64_t recent_disk_bytes = columns_.get_recent_grants().get_disk_bytes();
   for (const ColumnSet::Replica& replica : columns_.get_write_set(column_index)) {
     holding.accounts.push_back(replica.credit);
-    available_bytes =
-        std::min(available_bytes, replica.credit->get_available_bytes(
-                                      held_column_bytes_[column_index], now, recent_disk_bytes));
+    available_bytes = std::min(
+        available_bytes,
+        replica.credit->get_available_bytes(held_column_bytes_[column_index], now,
+                                            recent_disk_bytes, link_credit.get_used_bytes()));
   }
   // Such a member must store whatever is undurable when it rejoins.
   for (CreditAccount* account :

@@ -46,6 +46,25 @@ TEST(AgeLimitTest, HoldsSoonAfterTheLatencyOfIdleDisksHasRisen) {
   expect_age_limit_holds({.disk = {.latency = {700ms, 770ms}}, .idle_duration = 3s});
 }
 
+TEST(AgeLimitTest, HoldsWhenUncreditedAppendsDelayTheJournalOfASlowDisk) {
+  expect_age_limit_holds({.disks_per_server = 2,
+                          .volume_count = 30,
+                          .replication = ReplicationMode::FanOut,
+                          .disk = {.latency = {150ms, 165ms}, .write_bytes_per_second = 1'000'000},
+                          .idle_duration = 6s,
+                          .queue_depth = 8});
+}
+
+TEST(AgeLimitTest, HoldsForAgentsThatWriteToManySlowColumns) {
+  expect_age_limit_holds({.server_count = 6,
+                          .disks_per_server = 2,
+                          .agent_count = 4,
+                          .volume_count = 30,
+                          .disk = {.write_bytes_per_second = 1'000'000},
+                          .idle_duration = 4s,
+                          .start_interval = 20ms});
+}
+
 VolumeStatus get_status(Scenario& scenario) {
   return scenario.world.run(scenario.guest.get_status()).value();
 }

@@ -157,6 +157,15 @@ TEST_F(DiskSchedulerTest, ManySmallVolumesDoNotStarveQueue) {
   }
 }
 
+TEST_F(DiskSchedulerTest, OverdueCreditedOperationsGetSevenEighthsOfTheBytes) {
+  const LoadResult& credited = start_load({.volume_id = 1, .is_credited = true}, kMiB, 500);
+  const LoadResult& large = start_load({2}, 256 * kKiB, 4);
+  const LoadResult& small = start_load({3}, 128 * kKiB, 1);
+  world_.run_for(200ms);
+  measure_loads();
+  EXPECT_NEAR(get_ratio(large, credited) + get_ratio(small, credited), 1.0 / 7, 0.02);
+}
+
 TEST_F(DiskSchedulerTest, CancelledOperationsReleaseTheirWindow) {
   start_load({1}, kMiB, 16);
   start_load({2}, 16 * kKiB, 64);
