@@ -119,7 +119,8 @@ TEST_F(FullClusterRollbackTest, RollbacksThatFreeNothingTakeNoSpace) {
     const Result<SnapshotState> state = roll_back_volume(index);
     ASSERT_TRUE(state || has_error_code(state, ErrorCode::NoSpace)) << state.error().message;
   }
-  world_.run_for(10s);
+  // The accounts of the rollbacks' writers lower `usable_bytes` for up to 11 s.
+  world_.run_for(12s);
   // The waiting write may have left space outside the reserve.
   const DiskStatus status = get_health(scenario_).disks[0].status.value();
   EXPECT_LE(status.used_bytes, std::max(used_bytes, status.usable_bytes.value()));
