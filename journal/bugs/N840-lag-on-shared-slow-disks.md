@@ -9,7 +9,7 @@ The credit of each disk was right. Traces of every append showed where the rest 
 | N840 | Up to 1 MiB was in flight at a device, which is 1 s at 1 MB/s. An append waits for that up to three times: with its write, and with two journal rounds | The window of a disk with less than 2 MiB of credit holds the transfers of its latency and of 128 ms | `HoldsWhenUncreditedAppendsDelayTheJournalOfASlowDisk` |
 | N841 | A disk received 2 to 5 times its credit. An entry goes to one column with the credit of several, and redirects added copies because one append of 128 KiB looks like a stall | Only a fraction of a slow disk's credit adds to that of others. While most disks are slow, a redirect waits for 1 s | `HoldsForAgentsThatWriteToManySlowColumns`, `CreditAccountTest` |
 | N842 | Uncredited operations took up to half of a disk from overdue credited ones: their eighth was counted in operations, and small ones passed the queue | It is counted in bytes, and only 16 KiB pass | `OverdueCreditedOperationsGetSevenEighthsOfTheBytes` |
-| N843 | Credited entries waited for a window for 1.1 s, and then for 0.9 s at the disk | They pass after 0.7 s if the thread's credit can fill a disk's queue | Only the seeds: about one in 400 failed |
+| N843 | Credited entries waited for a window for 1.1 s, and then for 0.9 s at the disk | They pass after 0.7 s if the thread's credit can fill a disk's queue | `HasAMarginWhenEntriesWaitForAWindowAndThenForADisk` |
 
 Each row adds to the one above. The counts are of runs with at least three volumes, by their longest lag.
 

@@ -100,7 +100,7 @@ Task<Result<void>> SlowDiskRun::check_lags() {
     FIRN_CO_RETURN_IF_ERROR(status);
     const double lag_seconds =
         std::max(status->durability_lag_max_seconds, status->durability_lag_seconds);
-    if (report.evaluate_check("P3_lag", lag_seconds > to_seconds(kUndurableAgeMax))) {
+    if (report.evaluate_check("P3_lag", lag_seconds > to_seconds(options_.lag_max))) {
       report.add_violation("P3: {} had a durability lag of {:g} s on working disks",
                            volume.get_volume().name, lag_seconds);
     }

@@ -19,6 +19,7 @@ struct SlowDiskOptions {
   Duration load_duration = 4s;
   size_t queue_depth = 32;
   uint32_t write_sectors = 64;
+  Duration lag_max = kUndurableAgeMax;
 };
 
 std::string format_options(const SlowDiskOptions& options);

@@ -65,6 +65,18 @@ TEST(AgeLimitTest, HoldsForAgentsThatWriteToManySlowColumns) {
                           .start_interval = 20ms});
 }
 
+// The margin is for the rare runs whose lag exceeds the usual one.
+TEST(AgeLimitTest, HasAMarginWhenEntriesWaitForAWindowAndThenForADisk) {
+  expect_age_limit_holds({.server_count = 6,
+                          .disks_per_server = 2,
+                          .volume_count = 100,
+                          .replication = ReplicationMode::Relay,
+                          .disk = {.write_bytes_per_second = 20'000'000},
+                          .idle_duration = 3s,
+                          .queue_depth = 1,
+                          .lag_max = 1600ms});
+}
+
 VolumeStatus get_status(Scenario& scenario) {
   return scenario.world.run(scenario.guest.get_status()).value();
 }
