@@ -30,7 +30,7 @@ constexpr std::string_view kServerSecretLabel = "EXPERIMENTAL firn-ocb server";
 int select_protocol(SSL* ssl, const unsigned char** selected, unsigned char* selected_size,
                     const unsigned char* offered, unsigned int offered_size, void* /*argument*/) {
   if (!static_cast<const TlsOptions*>(SSL_get_app_data(ssl))->offers_ocb_records ||
-      as_string_view({offered, offered_size}).find(kOcbProtocolList) != 0) {
+      !as_string_view({offered, offered_size}).starts_with(kOcbProtocolList)) {
     return SSL_TLSEXT_ERR_NOACK;
   }
   *selected = offered + 1;
