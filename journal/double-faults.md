@@ -1,4 +1,4 @@
-# Double faults without an operator
+# Double faults
 
 Among 2,000 disks, one fails while a server is in maintenance as a matter of routine. Such a column kept one intact copy, which was never copied,
 because every copy and every recovery compared two members. This entry also covers the loss of one of three racks, a dead hypervisor and a flapping server.
@@ -10,9 +10,10 @@ The rule of two members guards against an old image and an old etcd. `spec/survi
 | Option | Result |
 |---|---|
 | Recover from the survivor, and mark both other members absent in the claim | Refuted: `without_recovery_after_copy`. The column then has one active member, which the code trusts, and one rollback of that disk loses saved data. Storing the incarnation in the record would turn that loss into a wait, even after both other members have returned. The fence would also rest on one disk. |
-| Copy first, and change the active members only in the promotion | Chosen. No column has fewer than two active members, so recovery and the writer are unchanged, and no evidence is stored in the volume's record. |
+| Copy first, and promote the copy once a majority of the servers confirm etcd's history | Built, and then refuted by [N860](bugs/N860-stale-survivor-in-an-older-etcd.md): `without_second_source`. The model had assumed that half of the servers know what an older etcd lacks, and nothing enforces that. |
+| Copy at once, and promote only with a second source or after `declare-lost` | Chosen. Recovery and the writer are unchanged, and no evidence is stored in the volume's record. |
 
-The cost is that an attach waits for the copy: the size of a column at `repair_bytes_per_second`, plus 4 s until the disks are missing. Without a spare disk it waits for the operator.
+The cost is that an attach still waits for a second member or the operator. The sections below date from the automatic promotion; their guards now protect the copy, and a column whose other members were declared lost.
 
 ### What the proof needs
 
@@ -31,9 +32,9 @@ The cost is that an attach waits for the copy: the size of a column at `repair_b
 What remains is an old image of the whole host that cannot reach etcd, together with the return of both other members. Those four machines are then in a state that they have really had.
 
 The model also found that both replaced members agree with an etcd from before the copy. A recovery then asked only their two servers, which had been down and knew nothing newer.
-A server now says whether it has read etcd for 15 s without a gap. If two have not, the recovery asks a majority, which includes a server that confirmed the promotion.
+A server now says whether it has read etcd for 15 s without a gap. If two have not, the recovery asks a majority.
 
-Half of the servers suffice to start the copy, and only the promotion needs a majority. So a cluster of four servers with two down still gets a second copy.
+Half of the servers suffice to start the copy, so a cluster of four servers with two down still gets a second copy.
 
 ## Three failure domains
 

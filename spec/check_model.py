@@ -57,8 +57,8 @@ NO_RECOVERY = "GENERATION_COUNT=1"
 REJOIN = f"WITH_CONTROLLER {TWO_ACTIVE} CHANGE_COUNT=3"
 CHECKPOINT = "WITH_CHECKPOINT ENTRY_COUNT=2"
 DATA_LOSS = "saved_data_survives"
-SURVIVOR_TWICE = f"{NO_RECOVERY} CHANGE_COUNT=4"
-SURVIVOR_RECOVERY = "INITIAL_ACTIVE_SET=3 CHANGE_COUNT=2"
+SURVIVOR_TWICE = f"{NO_RECOVERY} CHANGE_COUNT=4 WITHOUT_SECOND_SOURCE"
+SURVIVOR_RECOVERY = "INITIAL_ACTIVE_SET=3 CHANGE_COUNT=2 WITHOUT_SECOND_SOURCE"
 SURVIVOR_OLD_ETCD = f"{NO_RECOVERY} CHANGE_COUNT=3 WITH_OLD_ETCD"
 SURVIVOR_REJOIN = f"{SURVIVOR_TWICE} INITIAL_ACTIVE_SET=3 WITH_JOINER_REMOVAL"
 
@@ -129,8 +129,7 @@ MUTATIONS = [
     create_survivor_mutation("survivor_incarnation", SURVIVOR_RECOVERY, DATA_LOSS),
     create_survivor_mutation("survivor_version", SURVIVOR_REJOIN, DATA_LOSS),
     create_survivor_mutation("survivor_block_check", SURVIVOR_RECOVERY, DATA_LOSS),
-    create_survivor_mutation("survivor_history", SURVIVOR_OLD_ETCD, DATA_LOSS),
-    create_survivor_mutation("survivor_majority", SURVIVOR_OLD_ETCD, DATA_LOSS),
+    create_survivor_mutation("second_source", SURVIVOR_OLD_ETCD, DATA_LOSS),
     create_survivor_mutation("recovery_after_copy", SURVIVOR_RECOVERY, DATA_LOSS),
     create_survivor_mutation(
         "saved_survivor_state", SURVIVOR_RECOVERY, "stale_writer_saves_nothing"

@@ -2,7 +2,10 @@
  *
  * Generation 1 has one write, and generation 2 one recovery. No step is forced, so any member may
  * be silent and return, and the first writer may be stale. One fault occurs: disk 0 returns to its
- * initial image, with or without a reopening, or etcd returns to its initial state. */
+ * initial image, with or without a reopening, or etcd returns to its initial state.
+ *
+ * Firn promotes the copy only after it has a second source. WITHOUT_SECOND_SOURCE promotes it at
+ * once, which shows that the copy is complete unless etcd is old. */
 
 #define REPLICAS_PER_COLUMN 4
 #include "state.pml"
@@ -21,8 +24,8 @@
 
 #define etcd metadata[0]
 #define SERVER_COUNT 5 /* Disk r is on server r. */
-/* The documented limit: at least half of the servers have seen what an older etcd lacks. */
-#define NEWER_SERVER_SET 22
+/* Only the servers of the other two members have seen what an older etcd lacks. */
+#define NEWER_SERVER_SET 6
 
 bool has_fault, is_etcd_old, is_reopened, is_unproven;
 bool has_invalid_block; /* FAULTY_DISK lists the write, but its device lacks it. */
@@ -130,7 +133,7 @@ inline finish_recovery() {
 
 /* The controller, and the copy to a joining member. */
 
-mtype = { Idle, Proven, Listed, Copied };
+mtype = { Idle, Proven, Listed, Copied, Compared };
 mtype copy_phase = Idle;
 ColumnState copy_state;
 byte survivor, confirmed_server_set;
@@ -225,16 +228,11 @@ inline fetch_blocks(r) {
   }
 }
 
-#ifdef WITH_OLD_ETCD
+#if defined(WITH_OLD_ETCD) && defined(WITHOUT_SECOND_SOURCE)
+/* The refuted design: a majority of the servers confirm etcd's history. */
 #define COUNT_SERVERS(set) \
   (CONTAINS(set, 0) + CONTAINS(set, 1) + CONTAINS(set, 2) + CONTAINS(set, 3) + CONTAINS(set, 4))
-#if defined(WITHOUT_SURVIVOR_HISTORY)
-#define IS_HISTORY_CONFIRMED true
-#elif defined(WITHOUT_SURVIVOR_MAJORITY)
-#define IS_HISTORY_CONFIRMED (COUNT_SERVERS(confirmed_server_set) >= SERVER_COUNT / 2)
-#else
 #define IS_HISTORY_CONFIRMED (COUNT_SERVERS(confirmed_server_set) > SERVER_COUNT / 2)
-#endif
 #else
 #define IS_HISTORY_CONFIRMED true
 #endif
@@ -246,6 +244,26 @@ inline confirm_history(s) {
   }
 }
 
+/* The joining member also copies from a second active member. */
+inline fetch_from_second_source(r) {
+  d_step {
+    copy_phase == Copied && r != survivor && CONTAINS(copy_state.active_set, r) &&
+        ADMITS(r, copy_state);
+    assign_state(replicas[r].state, copy_state);
+    for (i : 0 .. REPLICA_COUNT - 1) {
+      replicas[i].record_set =
+          HAS_WRITE(i) || (CONTAINS(copy_state.joining_set, i) && IS_READABLE(r))
+    }
+    copy_phase = Compared
+  }
+}
+
+#ifdef WITHOUT_SECOND_SOURCE
+#define PROMOTABLE_PHASE Copied
+#else
+#define PROMOTABLE_PHASE Compared
+#endif
+
 #ifdef WITHOUT_SURVIVOR_VERSION
 #define HAS_PROVEN_VERSION (etcd.joining_set == copy_state.joining_set)
 #else
@@ -256,7 +274,7 @@ inline confirm_history(s) {
  * previous write set that knows the change. */
 inline promote_member() {
   d_step {
-    MAY_CHANGE && copy_phase == Copied && HAS_PROVEN_VERSION && IS_HISTORY_CONFIRMED;
+    MAY_CHANGE && copy_phase == PROMOTABLE_PHASE && HAS_PROVEN_VERSION && IS_HISTORY_CONFIRMED;
     commit_membership(0, BIT(survivor) | etcd.joining_set, 0);
     clear_copy()
   }
@@ -366,6 +384,9 @@ end:
   FOR_ANY_REPLICA(prove_survivor)
   :: list_survivor()
   FOR_ANY_REPLICA(fetch_blocks)
+#ifndef WITHOUT_SECOND_SOURCE
+  FOR_ANY_REPLICA(fetch_from_second_source)
+#endif
   :: promote_member()
 #ifdef WITH_OLD_ETCD
   :: roll_back_etcd()

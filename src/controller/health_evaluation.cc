@@ -39,11 +39,6 @@ constexpr ProblemType kColumnNeedsOperator{
     Health::Error, "column_needs_operator",
     "only one of a column's active members works, so attach and repair wait; bring the disks "
     "back, or run `firn disk declare-lost ID --yes` for each that is gone for good"};
-constexpr ProblemType kSurvivorCopying{
-    Health::Error, "column_single_copy",
-    "only one of a column's active members works, and attach waits until it has been copied; if "
-    "that makes no progress, see the controller's log, and bring the disks back or declare them "
-    "lost"};
 constexpr ProblemType kColumnSingleCopy{
     Health::Error, "column_single_copy",
     "a column has one complete copy; repair needs a running controller and a usable disk in "
@@ -332,9 +327,8 @@ class HealthEvaluator {
       add_problem(kColumnLost, affected_ids, {volume_name});
     } else if (!down_active_ids.empty() &&
                !has_enough_sources(working_count - incomplete_count, active_count)) {
-      const ProblemType& type =
-          is_repairing && catching_up_count == 0 ? kSurvivorCopying : kColumnNeedsOperator;
-      add_problem(working_count == 0 ? kColumnUnavailable : type, down_active_ids, {volume_name});
+      add_problem(working_count == 0 ? kColumnUnavailable : kColumnNeedsOperator, down_active_ids,
+                  {volume_name});
     } else if (active_count == 1) {
       add_problem(kColumnSingleCopy, affected_ids, {volume_name});
     } else {

@@ -296,7 +296,7 @@ void RepairScheduler::track_members(const ColumnMembership& membership, Column& 
       // The outage explains earlier failures, and the disk may return with other content.
       replica.rejoin_time = replica.retry_time = {};
       replica.rejoin_delay = replica.retry_delay = {};
-      replica.installed_version = replica.copied_version = 0;
+      replica.installed_version = replica.copied_version = replica.survivor_copy_version = 0;
       if (member.is_in_write_set()) {
         for (auto& [disk_id, other] : column.replicas) {
           other.failures = {};
@@ -383,7 +383,8 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
           !is_blocked && candidate.source_ids.size() == 1 && !replica.is_copying &&
           replica.installed_version != membership.version && replica.retry_delay == 0s &&
           monitor_.get_condition(disk_id) == DiskCondition::Healthy);
-      is_blocked |= replica.is_copying || replica.copied_version == membership.version;
+      is_blocked |= replica.is_copying || replica.copied_version == membership.version ||
+                    (candidate.survivor && replica.survivor_copy_version == membership.version);
       if (replica.installed_version == membership.version && can_send(disk_id, replica)) {
         candidate.disk_id = disk_id;
       }
@@ -674,17 +675,13 @@ Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target,
       target, get_copy_space().needs_reserve(target.state.membership, target.disk_id), survivor};
   replica.is_copying = true;
   const TimePoint request_time = context_.runtime.get_time();
-  Result<void> result = co_await context_.call_replica(request, context_.options.transfer_timeout);
-  if (result && survivor) {
-    const Result<void> confirmed = co_await survivors_.confirm_history_by_majority();
-    // ErrorCode::Unavailable would count as a failure of the target.
-    result = confirmed ? confirmed
-                       : make_error(ErrorCode::Conflict, "the copy is complete, but {}",
-                                    confirmed.error().message);
-  }
+  const Result<void> result =
+      co_await context_.call_replica(request, context_.options.transfer_timeout);
   replica.is_copying = false;
   if (result) {
-    replica.copied_version = target.state.membership.version;
+    // In an older etcd, a member that was marked absent while it was cut off is a survivor too.
+    (survivor ? replica.survivor_copy_version : replica.copied_version) =
+        target.state.membership.version;
     replica.failures = {};
     replica.retry_delay = {};
   } else {

@@ -50,6 +50,7 @@ class RepairScheduler {
     uint64_t incarnation = 0;
     uint32_t installed_version = 0;
     uint32_t copied_version = 0;
+    uint32_t survivor_copy_version = 0;  // Of a copy from a survivor, which permits no promotion.
     bool lacks_column = false;
     bool is_copying = false;
     bool is_replacement = false;  // This leader has added it, and it has not been active.

@@ -46,7 +46,7 @@ Task<> SurvivorProver::obtain_proof(SurvivorProof& proof, ReplicaTarget target) 
 
 // The history comes first, because a replica must not install the state of an older store.
 Task<Result<ProvenReplica>> SurvivorProver::prove_replica(ReplicaTarget target) {
-  FIRN_CO_RETURN_IF_ERROR(co_await join_next_check(half_checks_));
+  FIRN_CO_RETURN_IF_ERROR(co_await join_next_check());
   const ProveReplicaRequest request{target};
   const Result<ReplicaReply> reply =
       co_await context_.call_disk(target.disk_id, request, context_.options.request_timeout);
@@ -58,23 +58,21 @@ Task<Result<ProvenReplica>> SurvivorProver::prove_replica(ReplicaTarget target) 
   co_return ProvenReplica{target.disk_id, reply->status.incarnation};
 }
 
-Task<Result<void>> SurvivorProver::join_next_check(HistoryChecks& checks) {
-  const uint64_t earlier_count = checks.started_count;
-  const Semaphore::Permit permit = co_await checks.mutex.acquire();
-  if (checks.started_count == earlier_count) {
-    ++checks.started_count;
-    checks.last_result = make_error(ErrorCode::Unavailable, "the check of etcd was cancelled");
-    Result<void> result = co_await check_history(checks.requires_majority);
-    checks.last_result = std::move(result);
+Task<Result<void>> SurvivorProver::join_next_check() {
+  const uint64_t earlier_count = checks_.started_count;
+  const Semaphore::Permit permit = co_await checks_.mutex.acquire();
+  if (checks_.started_count == earlier_count) {
+    ++checks_.started_count;
+    checks_.last_result = make_error(ErrorCode::Unavailable, "the check of etcd was cancelled");
+    Result<void> result = co_await check_history();
+    checks_.last_result = std::move(result);
   }
-  co_return checks.last_result;
+  co_return checks_.last_result;
 }
 
-Task<Result<void>> SurvivorProver::check_history(bool requires_majority) {
+Task<Result<void>> SurvivorProver::check_history() {
   HistoryQuorum quorum = make_majority_quorum(context_.list_disks());
-  if (!requires_majority) {
-    quorum.required_count = (quorum.disks.size() + 1) / 2;
-  }
+  quorum.required_count = (quorum.disks.size() + 1) / 2;
   const auto confirmed = co_await confirm_history(context_.runtime, context_.metadata,
                                                   make_history_query(context_.rpc), quorum);
   FIRN_CO_RETURN_IF_ERROR(confirmed);

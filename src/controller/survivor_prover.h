@@ -1,5 +1,6 @@
-// Obtains the evidence that lets a column's survivor be the only source of a copy: that it is no
-// old image, and that the record which calls it active is current. spec/survivor.pml is the model.
+// Obtains the evidence that lets a column's survivor be the only source of a protective copy: that
+// it is no old image. Such a copy is never promoted, because no evidence shows that the record
+// which calls the survivor active is current. spec/survivor.pml is the model.
 #pragma once
 
 #include <functional>
@@ -33,19 +34,14 @@ class SurvivorProver {
                  std::function<void()> report_proof);
 
   // Fills `proof` in the background, unless it is valid for `target` or its retry is not due.
-  // Half of the servers must confirm the history of the metadata store, which suffices for a copy.
+  // Half of the servers must confirm the history of the metadata store.
   void request_proof(SurvivorProof& proof, const ReplicaTarget& target);
   std::optional<ProvenReplica> find_proven_replica(const SurvivorProof& proof,
                                                    const ColumnMembership& membership) const;
-  // Precedes the promotion of such a copy. In an older store, a member that was marked absent while
-  // it was cut off would pass as current. Succeeds if a majority of the servers confirm the
-  // history after the start of this call, and the store is not restored.
-  Task<Result<void>> confirm_history_by_majority() { return join_next_check(majority_checks_); }
 
  private:
   // Calls that wait for the same check share the next one.
   struct HistoryChecks {
-    bool requires_majority = false;
     Semaphore mutex{1};
     uint64_t started_count = 0;
     Result<void> last_result;
@@ -53,14 +49,13 @@ class SurvivorProver {
 
   Task<> obtain_proof(SurvivorProof& proof, ReplicaTarget target);
   Task<Result<ProvenReplica>> prove_replica(ReplicaTarget target);
-  Task<Result<void>> join_next_check(HistoryChecks& checks);
-  Task<Result<void>> check_history(bool requires_majority);
+  Task<Result<void>> join_next_check();
+  Task<Result<void>> check_history();
 
   ClusterContext& context_;
   const DiskMonitor& monitor_;
   std::function<void()> report_proof_;
-  HistoryChecks half_checks_;
-  HistoryChecks majority_checks_{.requires_majority = true};
+  HistoryChecks checks_;
 };
 
 }  // namespace firn

@@ -3,10 +3,11 @@
 import time
 
 from support.block_io import open_export, verify_pattern, write_pattern
+from support.polling import wait_until
 from support.units import MIB
 
 
-def test_volume_attaches_after_two_disks_of_a_column_have_failed(start_cluster):
+def test_volume_attaches_after_two_failed_disks_of_a_column_are_declared_lost(start_cluster):
     cluster = start_cluster(server_count=5, disks_per_server=1, agent_count=1)
     cluster.run_command("volume", "create", "data", "--size", "4M", "--stripe-width", 3)
     with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
@@ -14,10 +15,13 @@ def test_volume_attaches_after_two_disks_of_a_column_have_failed(start_cluster):
     cluster.detach_volume("data")
     survivor, *others = cluster.get_volume_status("data")["columns"][0]["disks"]
     cluster.inject_faults("kill", [disk["name"].split("/")[0] for disk in others])
+    wait_until(lambda: list(cluster.directory.rglob(f"*@survivor-{survivor['id']}")),
+               "the survivor's saved membership")
+    for disk in others:
+        cluster.run_command("disk", "declare-lost", disk["id"], "--yes")
 
     with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
         verify_pattern(handle, 1, 4 * MIB)
-    assert list(cluster.directory.rglob(f"*@survivor-{survivor['id']}"))
 
 
 def test_takeover_leaves_a_hung_or_stopped_agent_its_volume(start_cluster):

@@ -1,6 +1,7 @@
 // Two members of a column are down, and stay down. The third one is its survivor.
 #include <gmock/gmock.h>
 
+#include "controller/disk_loss.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -57,6 +58,27 @@ class SurvivorTest : public testing::Test, protected Scenario {
     Cluster::kill_node(second);
   }
 
+  void declare_lost(std::set<DiskId> disk_ids) {
+    ASSERT_TRUE(is_success(world.run(declare_disks_lost(
+        {cluster.get_client(), cluster.get_client().get_metadata_store(), cluster.get_rpc()},
+        std::move(disk_ids)))));
+    world.run_for(10s);
+  }
+
+  void declare_other_members_lost() { declare_lost({first.disk_ids[0], second.disk_ids[0]}); }
+
+  void expect_protective_copy() {
+    EXPECT_EQ(count_new_copies(), 0);
+    const ColumnMembership column = get_column();
+    const auto joining =
+        std::ranges::find(column.members, MemberState::Joining, &ColumnMember::state);
+    ASSERT_NE(joining, column.members.end());
+    const auto status = world.run(cluster.call(find_member_server(joining - column.members.begin()),
+                                               ProbeDiskRequest{joining->disk_id}));
+    EXPECT_GT(status.value().copied_bytes, kMiB);
+    EXPECT_THAT(get_problem_codes(), Contains("column_needs_operator"));
+  }
+
   void restart_survivor(const std::optional<Disk::Image>& image = std::nullopt) {
     Cluster::kill_node(survivor);
     if (image) {
@@ -95,6 +117,7 @@ class SurvivorTest : public testing::Test, protected Scenario {
     const Disk::Image image = survivor.disks[0]->take_snapshot();
     kill_other_members();
     world.run_for(20s);
+    declare_other_members_lost();
     save_data();
     Cluster::cut_power(get_agent(0));
     for (Node& node : cluster.get_nodes()) {
@@ -126,21 +149,27 @@ class SurvivorTest : public testing::Test, protected Scenario {
   MetadataService& service = world.get_metadata_service();
 };
 
-TEST_F(SurvivorTest, WritesContinueWithoutAGracePeriod) {
+TEST_F(SurvivorTest, CopyNeedsNoGracePeriodAndIsPromotedOnlyByTheOperator) {
   kill_other_members();
   world.run_for(10s);
-  EXPECT_EQ(count_new_copies(), 1);
-  save_data();
+  expect_protective_copy();
   world.run_for(11min);
+  expect_protective_copy();
+  declare_other_members_lost();
   EXPECT_EQ(count_new_copies(), 2);
+  save_data();
   EXPECT_TRUE(verify_takeover());
 }
 
-TEST_F(SurvivorTest, AttachWaitsOnlyForTheCopy) {
+TEST_F(SurvivorTest, AttachWaitsOnlyForASecondMember) {
   kill_other_members();
+  world.run_for(20s);
+  cluster.start_node(first);
   const TimePoint start_time = cluster.get_client().get_time();
   EXPECT_TRUE(verify_takeover());
   EXPECT_LT(cluster.get_client().get_time() - start_time, 15s);
+  world.run_for(10s);
+  EXPECT_EQ(get_column().count_members(MemberState::Active), 3);
 }
 
 TEST_F(SurvivorTest, OneOfTwoActiveMembersIsCopied) {
@@ -149,6 +178,8 @@ TEST_F(SurvivorTest, OneOfTwoActiveMembersIsCopied) {
   ASSERT_FALSE(is_active(first));
   second.disks[0]->stall(1h);
   world.run_for(20s);
+  expect_protective_copy();
+  declare_lost({second.disk_ids[0]});
   EXPECT_GE(count_new_copies(), 1);
   EXPECT_TRUE(verify_takeover());
 }
@@ -159,6 +190,9 @@ TEST_F(SurvivorTest, AbsentMemberReturnsFromTheSurvivor) {
   Cluster::kill_node(second);
   cluster.start_node(first);
   world.run_for(10s);
+  expect_protective_copy();
+  EXPECT_FALSE(is_active(first));
+  declare_lost({second.disk_ids[0]});
   EXPECT_TRUE(is_active(first));
   EXPECT_TRUE(verify_takeover());
 }
@@ -166,6 +200,7 @@ TEST_F(SurvivorTest, AbsentMemberReturnsFromTheSurvivor) {
 TEST_F(SurvivorTest, CopySurvivesTheLossOfItsSource) {
   kill_other_members();
   world.run_for(20s);
+  declare_other_members_lost();
   save_data();
   Cluster::kill_node(survivor);
   world.run_for(20s);
@@ -179,8 +214,8 @@ TEST_F(SurvivorTest, ComparisonWithOneMemberIsAProof) {
   world.run_for(10s);
   Cluster::kill_node(second);
   world.run_for(10s);
-  EXPECT_EQ(count_new_copies(), 1);
-  EXPECT_TRUE(verify_takeover());
+  expect_protective_copy();
+  expect_wait_until_members_return();
 }
 
 TEST_F(SurvivorTest, OldImageWaits) {
@@ -221,7 +256,7 @@ TEST_F(SurvivorTest, DeviceThatIsRolledBackWhileOpenIsNoSource) {
     }
   }
   world.run_for(20s);
-  EXPECT_THAT(get_problem_codes(), Contains("column_single_copy"));
+  EXPECT_THAT(get_problem_codes(), Contains("column_needs_operator"));
   expect_wait_until_members_return();
 }
 
@@ -250,11 +285,37 @@ TEST_F(SurvivorTest, StaleMemberDoesNotPassAsCurrentInAnOlderStore) {
   expect_wait_until_members_return();
 }
 
+// N860: no running server has seen what the older store lacks, so all of them confirm its history.
+TEST_F(SurvivorTest, StaleMemberIsNotTrustedAfterAnUndetectedRollback) {
+  world.run_for(10s);
+  Cluster::kill_node(controller);
+  for (Node& node : cluster.get_nodes()) {
+    if (node.role == Role::Server) {
+      world.get_network().block_link(node.get_host(), service.get_host());
+    }
+  }
+  world.get_network().isolate_host(survivor.get_host());
+  const KeyValueList old_content = service.list_values("");
+  save_data();
+  ASSERT_FALSE(is_active(survivor));
+  narrow.allow_ends();
+  Cluster::cut_power(get_agent(0));
+  kill_other_members();
+  service.restore_values(old_content);
+  world.get_network().heal_partitions();
+  cluster.start_node(controller);
+  world.run_for(1min);
+  ASSERT_TRUE(is_active(survivor));
+  expect_protective_copy();
+  expect_wait_until_members_return();
+}
+
 TEST_F(SurvivorTest, ReplacedMembersDoNotPassAsCurrentInAnOlderStore) {
   world.run_for(10s);
   kill_other_members();
   const KeyValueList old_content = service.list_values("");
   world.run_for(20s);
+  declare_other_members_lost();
   save_data();
   narrow.allow_ends();
   Cluster::cut_power(get_agent(0));
@@ -297,16 +358,10 @@ class HalfOfServersTest : public SurvivorTest {
   HalfOfServersTest() : SurvivorTest(4) {}
 };
 
-TEST_F(HalfOfServersTest, CopyIsMadeButPromotedOnlyWithAMajority) {
+TEST_F(HalfOfServersTest, CopyNeedsNoMajority) {
   kill_other_members();
   world.run_for(1min);
-  EXPECT_EQ(get_column().count_members(MemberState::Joining), 1);
-  EXPECT_GT(world
-                .run(cluster.call(find_member_server(3),
-                                  ProbeDiskRequest{get_column().members[3].disk_id}))
-                .value()
-                .copied_bytes,
-            kMiB);
+  expect_protective_copy();
   expect_wait_until_members_return();
 }
 
@@ -324,7 +379,9 @@ TEST_F(ThreeRackSurvivorTest, CopyGoesToTheRackOfTheFailedMember) {
   save_data();
   Cluster::kill_node(second);
   world.run_for(10s);
-  EXPECT_EQ(count_new_copies(), 1);
+  expect_protective_copy();
+  declare_lost({second.disk_ids[0]});
+  EXPECT_GE(count_new_copies(), 1);
   EXPECT_FALSE(is_active(second));
   EXPECT_TRUE(verify_takeover());
 }

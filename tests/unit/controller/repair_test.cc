@@ -260,7 +260,7 @@ TEST_F(RepairTest, AsksTheOperatorWhenTheOnlyWorkingMemberHasRestarted) {
   expect_complete_replicas();
 }
 
-TEST_F(RepairTest, CopiesFromTheSurvivorWhenOneOfTwoActiveMembersIsGone) {
+TEST_F(RepairTest, AsksTheOperatorWhenOneOfTwoActiveMembersIsGone) {
   start_with_volume(3, 1);
   kill_server(2);
   mark_absent(get_disk_id(2));
@@ -271,7 +271,10 @@ TEST_F(RepairTest, CopiesFromTheSurvivorWhenOneOfTwoActiveMembersIsGone) {
   start_server(1);
   world_.run_for(2s);
   start_server(2);
-  ASSERT_TRUE(wait_until_repaired(2 * options_.lost_grace_period, {gone_id}));
+  ASSERT_FALSE(wait_until_repaired(2 * options_.lost_grace_period, {gone_id}));
+  EXPECT_EQ(get_health().problems.at(0).code, "column_needs_operator");
+  ASSERT_TRUE(declare_lost(gone_id));
+  ASSERT_TRUE(wait_until_repaired(5s, {gone_id}));
   expect_complete_replicas();
 }
 
