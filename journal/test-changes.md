@@ -579,3 +579,45 @@ An independent model that wrote none of these changes read them and the code tha
 | `test_holder_disconnects_after_the_outage_timeout` | It waits for the holder's log line | The logger is asynchronous | As strict. The count must still be 1, and `count_log_lines` has no other caller |
 | `simulate_resumed_source` | New | N720 | Accepted. It does not check that seed 308 still reaches its case |
 | `DeclaredGuestMigrationTest`, `cancellation.pml` with `GROUP` | New. No existing test or scenario changed | N692 | Accepted, but **the model is stronger than the code**. It keeps the dependency until the second process exits. After the first process has exited, the code keeps it only while another is a member of one of the group's slots |
+
+## Changes after 4d778ca
+
+The reviewer is a model that wrote none of these changes. It read them and ran some tests under other values of `FIRN_SCENARIO_SEED`. It ran no mutation and no Spin model.
+
+### Weakened, and restored
+
+| Test | Finding | Change |
+|---|---|---|
+| `SmallDetachedVolumesTest.WritesContinueWhileHealthShowsWritableBytes` | Its volumes grew from 2 to 6 MiB, because the small ones now reach the limit of columns first. On 99f2255, one of 20 seeds also stalled with 20 MB writable | It runs both sizes. With the space ledger, that seed passes |
+| Tests that wrote zeros as their data | Their text was unchanged, but since N523 they tested zeroings. So two tests of unreadable ranges no longer overwrote with data | Nonzero payloads in six files |
+| `test_full_volume_recovers_and_is_emptied_by_discard` | To save ten minutes, its disks are slow only near the end. At 400 ms they get no credit, so no acknowledged write was unsaved when they filled | A case with 20 ms, and a check that the slow phase writes. It does not measure the unsaved bytes |
+| `test_sweep_stays_within_the_memory_limit` (N290) | Once enforced, it would pass if no sweep began within 5 s | It waits for the checkpoint after the scan |
+
+### Limits, timing and workloads
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `RollbacksThatFreeNothingTakeNoSpace` | The bound is the start of the reserve instead of one more slot, and it waits 12 s instead of 10 | Accepted, slightly weaker. It first checks that the disk is within 256 KiB of its reserve. At 10 s, 10 of 20 seeds failed, because accounts that had not expired lowered the bound. At 12 s, 40 of 40 pass |
+| The controller's `RandomFaultTest` | A move may run for 1 s more, and `disk_unreliable` may remain | Accepted. Three members must still be active at 60 s, and any other problem fails. The 1 s fits one schedule |
+| `CorruptEntriesAreReportedAndRewritten` | Its setup waits 20 ms for the last entry | As strict. 20 of 20 seeds pass |
+| `RepeatsOnlyAnIdenticalCreation` | Unchanged, but `kMarkAttemptCount` rose from 3 to 8 after it failed | Accepted. Any schedule gains from it |
+| `RenewedSweepTest` | New. It failed with generations of 20 extents, and has 40 | Accepted. [N272](bugs/N272-sweep-outlasts-simulated-generation.md) records that limit. The test does not check that a renewal happens |
+| `AHungDiskIsDroppedAfterFourSeconds` | Unchanged | 4 of 20 seeds failed on 99f2255, and none of 40 with the fixes of N840 to N843 |
+| `OverloadPacingTest` | Two agents have limits too. Lag, shares and utilization have tighter ones | Stricter. 50 ms and 95% remain an expected failure |
+| The seeds on slow disks, `SimultaneousCleanersOnAFullClusterFinish` | Disks from 1 MB/s and 3 s of notice; larger victims on slower disks | Stricter, and both found bugs. The second's setup may take 10 s instead of 1 |
+| Fillers, `MoveTest`, `RequestTest`, `CatchUpTest`, `DrainMeterTest`, two tests of open extents | Sizes follow the chunks, the pools and the pacer's target | As strict. Those of open extents asserted the waste, and now bound it |
+| `pause_processes`, two tests that select an agent | They wait until a process has stopped, and reach the same race by another request | As strict |
+
+### Changed behaviour
+
+| Test | What changed | Verdict |
+|---|---|---|
+| Seven lease tests of `DiskHostTest`, `disk_host.pml` | A disk passes to another host only after a release | Stricter: a paused, unreachable or crashed host keeps its disk, and the model has three hosts and no timing assumption. After a release by mistake, no lease stops the old host; a test requires it to fail the disk within 7 s |
+| `EarlierSourceTest` | The source is 77667fd instead of 5078e2d, and a write waits instead of being refused | Accepted. It checks the order itself, in more cases |
+| `LaterGuestIsIndependent*`, `cancellation.pml` | The later guest is independent only after a detach | Accepted: it waits in more cases, which a new test requires. The model now matches the code |
+| `CreatesAsSoonAsASecondServerIsBack`, the test of N452 | Two domains suffice. The detach needs `--discard-writes` | Accepted. Both refusals are tested |
+| `SurvivorTest`, `test_double_faults.py`, `survivor.pml` | A copy from one member waits for a second member or `declare-lost` | Accepted: its automatic promotion lost a write (N860), and the model had assumed that case away. **No test salvages that copy after the loss of its source**, which [repair.md](../docs/repair.md#one-working-member) promises |
+| The simulated operator | It releases moved disks, and cancels automatic drains | Accepted. The final audit then needs no such drain to finish; `UnreliableDiskTest` covers that |
+
+The expected failures of K35, K36, K43, K65, N197, N203, N363 and N402 are enforced with their workloads and limits.
+No random fault keeps two members of a column down for good, so only scenarios cover a single survivor.
