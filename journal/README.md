@@ -92,7 +92,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Who uses the space, and when the last surviving write was made](usage-and-write-times.md)
 - [A vhost-user-blk front end](vhost-user.md)
 - [Connections that survive an agent restart](kept-connections.md)
-- [Double faults without an operator](double-faults.md)
+- [Double faults](double-faults.md)
 - [Growing a volume](volume-resize.md)
 - [Widening volumes and growing disks](widening.md)
 - [One scheduler per thread, and one memory budget](work-scheduler.md)
