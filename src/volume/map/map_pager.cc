@@ -98,9 +98,11 @@ Task<Result<void>> MapPager::load_pages(PageSet pages, WorkQueue& work) {
 
 MapPager::PagePins MapPager::pin_batch(const PageSet& pages, size_t& page_index) {
   std::vector<uint32_t> page_indexes;
+  const size_t page_count_max = kBatchPageCountMax.get();
+  const uint64_t change_count_max = kBatchChangeCountMax.get();
   for (uint64_t change_count = 0;
-       page_index != PageSet::npos && page_indexes.size() < kBatchPageCountMax.get() &&
-       change_count < kBatchChangeCountMax.get();
+       page_index != PageSet::npos && page_indexes.size() < page_count_max &&
+       change_count < change_count_max;
        page_index = pages.find_next(page_index)) {
     if (const MapPage* page = map_.find_page(page_index)) {
       page_indexes.push_back(page_index);

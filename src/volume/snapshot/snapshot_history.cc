@@ -168,6 +168,9 @@ void MapHistory::shrink_range() {
   const uint64_t charged_bytes = kMemoryChargeFactor * get_used_bytes();
   const uint64_t limit_bytes = std::max(
       kRangeBytesMin.get(), account_.update(charged_bytes, charged_bytes) / kMemoryChargeFactor);
+  if (get_used_bytes() <= limit_bytes) {
+    return;
+  }
   // Empty pages at the start belong to the range, so that a range always has a page with versions.
   const size_t count_min =
       std::ranges::find_if_not(pages_, &std::vector<Version>::empty) - pages_.begin() + 1;
@@ -260,10 +263,12 @@ Task<Result<void>> MapHistory::scan_range(ScanOptions options, const StoredPageV
   const uint32_t end_index =
       std::min({options.end_page_index, end_page_index_,
                 std::max<uint32_t>(first_page_index_ + pages_.size(), current_count)});
+  const size_t page_count_max = kBatchPageCountMax.get();
+  const uint64_t batch_bytes_max = kBatchBytesMax.get();
   for (uint32_t page_index = options.first_page_index; page_index < end_index;) {
     std::vector<uint32_t> batch;
-    for (uint64_t size = 0; page_index < end_index && batch.size() < kBatchPageCountMax.get() &&
-                            size < kBatchBytesMax.get();
+    for (uint64_t size = 0;
+         page_index < end_index && batch.size() < page_count_max && size < batch_bytes_max;
          ++page_index) {
       const std::span<const Version> versions = get_versions(page_index);
       if (versions.size() > (options.skip_unchanged_pages ? 1 : 0) ||
