@@ -409,7 +409,7 @@ class MetadataRebuilder {
         return make_error(
             ErrorCode::Conflict,
             "nothing was discarded, because volume {} holds data of its clone '{}' ({}); start the "
-            "servers of its disks, or declare those lost that are gone",
+            "servers of its disks, declare those lost that are gone, or delete that clone",
             format_id(record.origin->volume_id), record.name, format_id(volume_id));
       }
     }

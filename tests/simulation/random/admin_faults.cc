@@ -16,7 +16,8 @@ constexpr Duration kOperatorTimeout = 4min;
 
 // What the operator knows about the volumes at the time of the loss.
 struct VolumeInventory {
-  std::set<VolumeId> required_ids;   // Not restored yet.
+  std::set<VolumeId> confirmed_ids;
+  std::set<VolumeId> required_ids;   // Of `confirmed_ids`: not restored yet.
   std::set<VolumeId> discarded_ids;  // Deleted, or never confirmed as created.
   // Deleted long ago. These are discarded when a rebuild defers them, or after it has succeeded.
   std::set<VolumeId> archived_ids;
@@ -40,6 +41,7 @@ VolumeInventory take_inventory(Cluster& cluster) {
          (volume.lifecycle == VolumeLifecycle::Deleting && volume.has_had_clones));
     (is_required ? inventory.required_ids : inventory.discarded_ids).insert(volume.id);
   }
+  inventory.confirmed_ids = inventory.required_ids;
   return inventory;
 }
 
@@ -86,6 +88,20 @@ Task<> set_flag_temporarily(Cluster& cluster, DiskId disk_id,
   co_await retry_until_success(cluster, kOperatorTimeout, clear_flag);
 }
 
+// Follows the advice of a refused discard, but only for a clone that nobody has used.
+Task<> delete_unfinished_clone(Cluster& cluster, const VolumeInventory& inventory, Error refusal) {
+  for (const VolumeRecord& volume : cluster.list_records<VolumeRecord>()) {
+    if (volume.lifecycle == VolumeLifecycle::Creating &&
+        !inventory.confirmed_ids.contains(volume.id) &&
+        refusal.message.contains(fmt::format("'{}' ({})", volume.name, format_id(volume.id)))) {
+      const DeleteVolumeRequest request{volume.name, volume.id};
+      const auto reply = co_await cluster.call_controller(request);
+      spdlog::info("deleting the unfinished clone {}: {}", volume.name,
+                   reply ? "done" : reply.error().message);
+    }
+  }
+}
+
 // Declares lost the disks that no server has any more, and those of the damaged server that the
 // report names.
 Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
@@ -99,6 +115,9 @@ Task<Result<void>> attempt_rebuild(Cluster& cluster, const DiskDamage& damage,
   options.discarded_ids.merge(std::exchange(inventory.unfinished_ids, {}));
   const auto report =
       co_await rebuild_metadata(client, client.get_metadata_store(), cluster.get_rpc(), options);
+  if (has_error_code(report, ErrorCode::Conflict)) {
+    co_await delete_unfinished_clone(cluster, inventory, report.error());
+  }
   FIRN_CO_RETURN_IF_ERROR(report);
   for (const VolumeRecord& volume : report->restored_volumes) {
     inventory.required_ids.erase(volume.id);
