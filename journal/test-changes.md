@@ -621,3 +621,8 @@ The reviewer is a model that wrote none of these changes. It read them and ran s
 
 The expected failures of K35, K36, K43, K65, N197, N203, N363 and N402 are enforced with their workloads and limits.
 No random fault keeps two members of a column down for good, so only scenarios cover a single survivor.
+
+**The operator deletes an unfinished clone (b8c3373, [N844](bugs/N844-unfinished-clone-blocks-a-discard.md)): accepted** by a model that did not write the change, and ran nothing.
+It hides no loss: a clone confirmed before the rollback is exempt, a later one is not `creating`, and one that a guest attaches during the deletion stays in the audit. Liveness now allows one more manual step, an ordinary deletion, within the same 4 min.
+The refusal is right, since a `creating` record may be outdated; `check_deletion_allowed` refuses the deletion until the disks confirm that the clone is unused.
+Open: the error also advises deleting a `ready` clone, without a warning of data loss; `operations.md` lacks the step; no directed test or counter covers it.
