@@ -409,7 +409,8 @@ class MetadataRebuilder {
         return make_error(
             ErrorCode::Conflict,
             "nothing was discarded, because volume {} holds data of its clone '{}' ({}); start the "
-            "servers of its disks, declare those lost that are gone, or delete that clone",
+            "servers of its disks, declare those lost that are gone, or delete that clone if its "
+            "data is not needed",
             format_id(record.origin->volume_id), record.name, format_id(volume_id));
       }
     }

@@ -14,7 +14,7 @@ foreach(source ${fuzzer_sources})
 endforeach()
 
 # Linking firn_cli and firn_bench instead would double the build time of the fuzzers.
-set(parser_sources bench/nbd_uri.cc config/config.cc config/settings.cc
+set(parser_sources bench/nbd_uri.cc config/config.cc config/settings.cc config/cgroup_limit.cc
                    support/files.cc)
 list(TRANSFORM parser_sources PREPEND ${PROJECT_SOURCE_DIR}/src/)
 target_sources(user_text_fuzzer PRIVATE ${parser_sources})
