@@ -68,3 +68,9 @@ The first crash test passed without the record that takes back preallocated chun
 
 The controller subtracts a volume's garbage from the used bytes of a replica. An agent that counts whole slots then made columns appear smaller than they are, which caused needless moves and a drain to a disk without space.
 The planner now takes at least the volume's mean live bytes per column.
+
+## Crowded on a separate machine
+
+Commit `b8c3373`, three runs of 53 s, alternating with `77667fd`, whose runs did not end within 95 s. All held 4,200 writes/s.
+In the one run without steal time, the longest write took 7.6 ms, on 1.9 cores of the agent and 2.9 of the servers while cleaning.
+In the two with about 200 s of steal time, it took 38 ms and **1.4 s**; the latter was during cleaning, and its cause was not traced.
