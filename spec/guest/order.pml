@@ -24,6 +24,12 @@
 #ifndef FULL_DISKS
 #define FULL_DISKS 0 /* Volume 0 can run out of space for good. */
 #endif
+#ifndef WITHOUT_RELEASE_AFTER_ALL_HOLDS
+#define WITHOUT_RELEASE_AFTER_ALL_HOLDS 0
+#endif
+#ifndef WITHOUT_UNBROKEN_HOLD
+#define WITHOUT_UNBROKEN_HOLD 0
+#endif
 #ifndef WITHOUT_WAIT
 #define WITHOUT_WAIT 0
 #endif
@@ -76,7 +82,7 @@ typedef Volume {
   byte record_flushed; byte record_durable; /* Shared memory. */
   byte late_publication;
   bool is_full; byte reserved; /* With `is_full`, later writes are never stored. */
-  bool is_down; bool is_lost; bool is_held; bool has_cut; byte cut
+  bool is_down; bool is_lost; bool is_held; bool has_cut; bool has_snapshot; byte cut
 };
 Volume volumes[VOLUME_COUNT];
 Vector seen_flushed; /* The guest's knowledge. */
@@ -97,7 +103,6 @@ hidden Request temporary;
                    (WITHOUT_DURABLE_VOLUME_WAIT && IS_DURABLE))
 #define FOLLOWS(s) (q == 0 || V.queue[0].stage >= s)
 #define ALL(field) (volumes[0].field && volumes[1].field && volumes[LAST].field)
-#define IS_HELD (V.is_held && !ALL(has_cut))
 
 inline copy_vector(to, from) { for (i : 0 .. LAST) { to.values[i] = from.values[i] }; skip }
 inline clear_vector(to) { for (i : 0 .. LAST) { to.values[i] = 0 }; skip }
@@ -146,7 +151,7 @@ end:
           :: else -> raise_value(V.record_flushed, R.sequence) fi;
        R.stage = PUBLISHED }
   :: d_step { IS_UP && R.stage == PUBLISHED && (!IS_LATE || V.stored >= R.sequence) &&
-              (!IS_FLUSH || !IS_HELD || (WITHOUT_WITHHELD_FLUSHES && V.stored >= R.sequence)) ->
+              (!IS_FLUSH || !V.is_held || (WITHOUT_WITHHELD_FLUSHES && V.stored >= R.sequence)) ->
        raise_value(seen_flushed.values[v], R.sequence);
        if :: q == 0 -> copy_request(R, V.queue[1]) :: else fi;
        clear_request(V.queue[1]) }
@@ -162,7 +167,7 @@ end:
   :: d_step { IS_UP && V.record_durable < V.stored -> V.record_durable = V.stored }
   :: d_step { IS_UP && V.late_publication > V.record_flushed -> V.record_flushed = V.late_publication }
   :: d_step { IS_UP && fault_count < FAULT_COUNT -> /* Agent crash: pending requests are replayed. */
-       fault_count++; V.is_down = true;
+       fault_count++; V.is_down = true; V.is_held = false;
        for (j : 0 .. 1) {
          if :: V.queue[j].stage != FREE ->
                  V.queue[j].stage = SUBMITTED; V.queue[j].sequence = 0; clear_vector(V.queue[j].target)
@@ -173,9 +178,11 @@ end:
        fault_count++; V.is_lost = true;
        if :: WITHOUT_SLOT_AFTER_LOSS -> V.record_flushed = 0 :: else fi }
   :: d_step { FULL_DISKS && v == 0 && !V.is_full -> V.is_full = true; V.reserved = V.buffered }
-  :: d_step { GROUP_SNAPSHOT && !V.is_held -> V.is_held = true }
-  :: d_step { ALL(is_held) && !V.has_cut -> V.cut = V.buffered; V.has_cut = true;
-       if :: ALL(has_cut) ->
+  :: d_step { GROUP_SNAPSHOT && IS_UP && !V.has_cut -> V.is_held = true; V.cut = V.buffered; V.has_cut = true }
+  :: d_step { V.is_held -> V.is_held = false } /* The hold expires. */
+  :: d_step { (ALL(has_cut) || WITHOUT_RELEASE_AFTER_ALL_HOLDS) && !V.has_snapshot &&
+              (V.is_held || (WITHOUT_UNBROKEN_HOLD && V.has_cut)) -> V.is_held = false; V.has_snapshot = true;
+       if :: ALL(has_snapshot) ->
                for (i : 0 .. LAST) { for (j : 1 .. volumes[i].cut) { for (k : 0 .. LAST) {
                  CHECK(snapshots_are_consistent, k == i || volumes[i].log[j].values[k] <= volumes[k].cut) } } }
           :: else fi; skip }

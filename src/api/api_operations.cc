@@ -351,11 +351,32 @@ ApiTask serve_list_snapshots(ApiCall& call) {
   co_return snapshots;
 }
 
+uint64_t get_snapshot_request_id(const ApiCall& call) {
+  const auto text = get_member<std::string>(call.body, "request_id");
+  return text ? compute_checksum(as_byte_span(*text)) : call.client.runtime->generate_random();
+}
+
+ApiTask serve_create_snapshot_group(ApiCall& call) {
+  std::vector<SnapshotGroupMember> members;
+  const std::string name = call.body.at("name");
+  for (const std::string& id_text : call.body.at("volume_ids").get<std::vector<std::string>>()) {
+    const auto volume = co_await resolve_volume(call, id_text, /*accepts_shared=*/false);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    members.push_back({volume->name, volume->id, name});
+  }
+  const auto snapshots =
+      co_await create_snapshot_group(call.client, members, get_snapshot_request_id(call));
+  FIRN_CO_RETURN_IF_ERROR(snapshots);
+  Json rows = Json::array();
+  for (size_t index = 0; index < members.size(); ++index) {
+    rows.push_back(describe_snapshot(members[index].volume_name, (*snapshots)[index]));
+  }
+  co_return rows;
+}
+
 ApiTask serve_create_snapshot(ApiCall& call) {
   const std::string name = call.body.at("name");
-  const auto request_text = get_member<std::string>(call.body, "request_id");
-  const uint64_t request_id = request_text ? compute_checksum(as_byte_span(*request_text))
-                                           : call.client.runtime->generate_random();
+  const uint64_t request_id = get_snapshot_request_id(call);
   const auto snapshot = co_await create_snapshot(call.client, call.volume, name, request_id);
   FIRN_CO_RETURN_IF_ERROR(snapshot);
   co_return describe_snapshot(call.volume.name, *snapshot);
@@ -401,6 +422,7 @@ ApiTask serve_operation(const std::string& operation_id, ApiCall& call) {
       {"syncVolume", serve_sync_volume},
       {"listSnapshots", serve_list_snapshots},
       {"createSnapshot", serve_create_snapshot},
+      {"createSnapshotGroup", serve_create_snapshot_group},
       {"deleteSnapshot", serve_delete_snapshot},
       {"rollBackVolume", serve_roll_back_volume},
   };

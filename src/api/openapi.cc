@@ -32,6 +32,9 @@ bool conforms_to_type(const Json& value, const Json& schema) {
     return value.is_number_unsigned() &&
            value.get<uint64_t>() <= schema.value("maximum", uint64_t{INT64_MAX});
   }
+  if (value.is_array() && value.size() > schema.value("maxItems", SIZE_MAX)) {
+    return false;
+  }
   if (schema.contains("enum")) {
     return std::count(schema.at("enum").begin(), schema.at("enum").end(), value) != 0;
   }
@@ -51,6 +54,10 @@ Result<void> validate_value(const Json& value, const Json& reference, const std:
     }
     return make_error(ErrorCode::InvalidArgument, "{} is invalid: expected {}", quote_text(name),
                       expected.dump());
+  }
+  for (size_t index = 0; value.is_array() && index < value.size(); ++index) {
+    FIRN_RETURN_IF_ERROR(
+        validate_value(value[index], schema.at("items"), fmt::format("{}[{}]", name, index)));
   }
   if (!value.is_object()) {
     return {};

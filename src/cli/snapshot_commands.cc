@@ -20,6 +20,7 @@ constexpr Duration kProgressInterval = 2s;
 // Each subcommand uses some of these.
 struct SnapshotArguments {
   std::string name;
+  std::vector<std::string> names;
   std::string clone_name;
   std::optional<std::string> size;
   SettingOptions settings;
@@ -44,8 +45,30 @@ Task<Result<FoundSnapshot>> resolve_snapshot(ClusterClient& client, std::string 
   co_return FoundSnapshot{*name, *volume, *snapshot};
 }
 
+CommandTask create_group(ClusterClient& client, const SnapshotArguments& arguments) {
+  std::vector<SnapshotGroupMember> members;
+  for (const std::string& text : arguments.names) {
+    const Result<SnapshotName> name = parse_snapshot_name(text);
+    FIRN_CO_RETURN_IF_ERROR(name);
+    const auto volume = co_await get_volume(*client.metadata, name->volume_name);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    members.push_back({volume->name, volume->id, name->snapshot_name});
+  }
+  const auto snapshots =
+      co_await create_snapshot_group(client, members, client.runtime->generate_random());
+  FIRN_CO_RETURN_IF_ERROR(snapshots);
+  Json rows = Json::array();
+  for (size_t index = 0; index < members.size(); ++index) {
+    rows.push_back(describe_snapshot(members[index].volume_name, (*snapshots)[index]));
+  }
+  co_return CommandOutput{rows, format_table(rows, {"volume", "name", "created", "size_bytes"})};
+}
+
 CommandTask run_create(ClusterClient& client, const SnapshotArguments& arguments) {
-  const Result<SnapshotName> name = parse_snapshot_name(arguments.name);
+  if (arguments.names.size() > 1) {
+    co_return co_await create_group(client, arguments);
+  }
+  const Result<SnapshotName> name = parse_snapshot_name(arguments.names.front());
   FIRN_CO_RETURN_IF_ERROR(name);
   const auto volume = co_await get_volume(*client.metadata, name->volume_name);
   FIRN_CO_RETURN_IF_ERROR(volume);
@@ -182,8 +205,14 @@ void add_snapshot_commands(CLI::App& snapshot_group, CLI::App& volume_group,
     return command;
   };
 
-  add_command(snapshot_group, "create", "SNAPSHOT", "Save every acknowledged write as a snapshot",
-              run_create);
+  CLI::App* create =
+      snapshot_group.add_subcommand("create", "Save every acknowledged write as a snapshot");
+  create
+      ->add_option("SNAPSHOT", arguments->names,
+                   "VOLUME@NAME. Several give one crash-consistent state of a guest's volumes")
+      ->required()
+      ->expected(1, kSnapshotGroupSizeMax);
+  set_cluster_action(*create, context, arguments, run_create);
   add_command(snapshot_group, "list", "VOLUME", "List the snapshots of a volume, oldest first",
               run_list)
       ->add_flag("--brief", arguments->brief, "Do not measure the space that they use");

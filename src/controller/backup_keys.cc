@@ -9,6 +9,7 @@
 #include "metadata/lost_keys.h"
 #include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
+#include "metadata/snapshot_group_record.h"
 #include "rpc/storage_messages.h"
 #include "runtime/concurrency.h"
 
@@ -86,9 +87,11 @@ class BackupKeyRestorer {
         entry.key.starts_with(kRestoredBackupPrefix)) {
       co_return {};
     }
-    // Agents and controllers write their own records when they start.
+    // Agents and controllers write their own records when they start. A snapshot group has long
+    // been resolved, and its record would delete what a user has kept of it.
     for (const std::string_view prefix :
-         {VolumeRecord::kPrefix, AgentRecord::kPrefix, ControllerRecord::kPrefix}) {
+         {VolumeRecord::kPrefix, AgentRecord::kPrefix, ControllerRecord::kPrefix,
+          SnapshotGroupRecord::kPrefix}) {
       if (entry.key.starts_with(prefix)) {
         co_return {};
       }

@@ -14,6 +14,7 @@
 #include "controller/repair_scheduler.h"
 #include "controller/scrub_scheduler.h"
 #include "controller/snapshot_coordinator.h"
+#include "controller/snapshot_groups.h"
 #include "controller/tombstone_collector.h"
 #include "controller/unreliable_disk_drainer.h"
 #include "controller/usage_recorder.h"
@@ -45,6 +46,7 @@ struct Leader {
         charge_limits(context),
         usage(context),
         snapshots(context, monitor),
+        snapshot_groups(context, snapshots),
         detached_cleaner(context, monitor, repair, snapshots.get_dispatcher()),
         volumes(context, monitor, auditor, snapshots) {}
 
@@ -64,6 +66,7 @@ struct Leader {
   ChargeLimitRemover charge_limits;
   UsageRecorder usage;
   SnapshotCoordinator snapshots;
+  SnapshotGroups snapshot_groups;
   DetachedCleaner detached_cleaner;
   VolumeManager volumes;
   TaskScope requests;
@@ -177,6 +180,11 @@ Task<Result<void>> Controller::start() {
     return state->handle_request(&Leader::snapshots, &SnapshotCoordinator::change_snapshots,
                                  std::move(request));
   });
+  state->server.add_handler<CreateSnapshotGroupRequest>(
+      [state](CreateSnapshotGroupRequest request) {
+        return state->handle_request(&Leader::snapshot_groups, &SnapshotGroups::create_group,
+                                     std::move(request));
+      });
   state->server.add_handler<ProbeControllerRequest>(
       [state](ProbeControllerRequest request) { return state->handle_probe(std::move(request)); });
   state->server.add_handler<GetControllerProgressRequest>(

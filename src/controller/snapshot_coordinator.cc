@@ -6,7 +6,7 @@
 
 namespace firn {
 
-Task<Result<SnapshotState>> SnapshotCoordinator::change_snapshots(ChangeSnapshotsRequest request) {
+Task<Result<VolumeRecord>> SnapshotCoordinator::check_request(ChangeSnapshotsRequest& request) {
   SnapshotChange& change = request.change;
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", request.volume_name));
   if (change.action > SnapshotAction::Flatten) {
@@ -32,6 +32,13 @@ Task<Result<SnapshotState>> SnapshotCoordinator::change_snapshots(ChangeSnapshot
     FIRN_CO_RETURN_IF_ERROR(project);
     change.snapshot_limit = project->value_or(ProjectRecord()).snapshot_limit;
   }
+  co_return record;
+}
+
+Task<Result<SnapshotState>> SnapshotCoordinator::change_snapshots(ChangeSnapshotsRequest request) {
+  const SnapshotChange& change = request.change;
+  const Result<VolumeRecord> record = co_await check_request(request);
+  FIRN_CO_RETURN_IF_ERROR(record);
   // The first request survives a crash of the controller. It may be finished before the change is
   // applied, so a second one follows.
   const bool frees_space = change.action > SnapshotAction::Create;

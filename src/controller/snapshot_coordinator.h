@@ -14,6 +14,8 @@ class SnapshotCoordinator {
   // On success the change is saved. After ErrorCode::Unavailable or ErrorCode::Timeout its outcome
   // is unknown.
   Task<Result<SnapshotState>> change_snapshots(ChangeSnapshotsRequest request);
+  // Returns the volume if it permits the change. Sets the change's `snapshot_limit`.
+  Task<Result<VolumeRecord>> check_request(ChangeSnapshotsRequest& request);
 
   // Makes the parent of `clone` keep the snapshot's data, and returns the clone's first root. Fails
   // with ErrorCode::NotFound or ErrorCode::InvalidArgument if that can never succeed.

@@ -17,6 +17,20 @@ constexpr ImportRecord kRollbackImport{.base_snapshot_id = std::numeric_limits<S
 
 }  // namespace
 
+template <typename T>
+Task<Result<T>> SnapshotDispatcher::run_request(std::string name, Task<Result<T>> task) {
+  Result<T> result =
+      co_await run_with_timeout(context_.runtime, context_.options.create_timeout, std::move(task));
+  if (has_error_code(result, ErrorCode::Fenced) || has_error_code(result, ErrorCode::Closed)) {
+    co_return make_error(ErrorCode::Unavailable, "{}", result.error().message);
+  }
+  if (has_error_code(result, ErrorCode::Timeout)) {
+    co_return make_error(ErrorCode::Timeout, "volume '{}' has not saved the change yet: {}", name,
+                         result.error().message);
+  }
+  co_return result;
+}
+
 Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, VolumeId volume_id,
                                                              SnapshotChange change,
                                                              Generation fenced_salvage_max) {
@@ -44,17 +58,8 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, V
     change.required_project.reset();
   }
   const ClaimMode mode{.fenced_salvage_max = fenced_salvage_max};
-  Task<Result<SnapshotState>> task = record->is_attached() ? apply_on_agent(*record, change)
-                                                           : apply_locally(*record, change, mode);
   const Result<SnapshotState> state =
-      co_await run_with_timeout(context_.runtime, context_.options.create_timeout, std::move(task));
-  if (has_error_code(state, ErrorCode::Fenced) || has_error_code(state, ErrorCode::Closed)) {
-    co_return make_error(ErrorCode::Unavailable, "{}", state.error().message);
-  }
-  if (has_error_code(state, ErrorCode::Timeout)) {
-    co_return make_error(ErrorCode::Timeout, "volume '{}' has not saved the change yet: {}", name,
-                         state.error().message);
-  }
+      co_await run_request(name, route_change(*record, change, mode));
   FIRN_CO_RETURN_IF_ERROR(state);
   const Result<void> recorded = co_await record_state(*record, *state);
   FIRN_CO_RETURN_IF_ERROR(recorded);
@@ -69,80 +74,106 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, V
   co_return state;
 }
 
-Task<Result<SnapshotState>> SnapshotDispatcher::apply_on_agent(VolumeRecord record,
-                                                               SnapshotChange change) {
-  const std::string& agent_name = record.attachment->agent_name;
-  const auto agent = co_await find_record<AgentRecord>(context_.metadata, agent_name);
-  FIRN_CO_RETURN_IF_ERROR(agent);
-  if (!*agent || (*agent)->shard_addresses.empty()) {
-    co_return make_error(ErrorCode::Unavailable, "agent '{}' is not registered", agent_name);
-  }
-  const std::vector<std::string>& addresses = (*agent)->shard_addresses;
-  const ChangeSnapshotsRequest request{record.name, record.id, change, record.generation};
-  auto state = co_await context_.rpc.call(addresses[get_shard_index(record.name, addresses.size())],
-                                          request);
-  if (has_error_code(state, ErrorCode::Unavailable)) {
-    state.error().message = fmt::format("agent '{}': {}", agent_name, state.error().message);
-  }
-  co_return state;
+Task<Result<SnapshotDispatcher::Route>> SnapshotDispatcher::open_route(VolumeRecord record) {
+  return run_request(record.name, find_route(record, {}, {}));
 }
 
-Task<Result<SnapshotState>> SnapshotDispatcher::apply_locally(VolumeRecord record,
-                                                              SnapshotChange change,
-                                                              ClaimMode mode) {
+Task<Result<SnapshotState>> SnapshotDispatcher::send_change(Route route, SnapshotChange change) {
+  return run_request(route.record.name, call_writer(route, std::move(change)));
+}
+
+Task<Result<SnapshotDispatcher::Route>> SnapshotDispatcher::find_route(VolumeRecord record,
+                                                                       SnapshotChange change,
+                                                                       ClaimMode mode) {
+  if (record.is_attached()) {
+    const std::string& agent_name = record.attachment->agent_name;
+    const auto agent = co_await find_record<AgentRecord>(context_.metadata, agent_name);
+    FIRN_CO_RETURN_IF_ERROR(agent);
+    if (!*agent || (*agent)->shard_addresses.empty()) {
+      co_return make_error(ErrorCode::Unavailable, "agent '{}' is not registered", agent_name);
+    }
+    const std::vector<std::string>& addresses = (*agent)->shard_addresses;
+    co_return Route{record, addresses[get_shard_index(record.name, addresses.size())]};
+  }
   WriterSlot& slot = slots_[record.id];
   ++slot.user_count;
   const absl::Cleanup end_use = [&] {
     --slot.user_count;
     slot.last_use_time = context_.runtime.get_time();
   };
-  std::shared_ptr<DetachedVolume> writer;
-  {
-    const Semaphore::Permit permit = co_await slot.mutex.acquire();
-    // A writer of a higher generation was claimed after `record` was read.
-    if (!slot.writer || !slot.writer->check_health() ||
-        slot.writer->get_generation() < record.generation ||
-        slot.writer->get_size() < record.size_bytes || change.action == SnapshotAction::Rollback) {
-      const Result<void> opened = co_await open_writer(slot, record, change, mode);
-      FIRN_CO_RETURN_IF_ERROR(opened);
-    }
-    writer = slot.writer;
+  const Semaphore::Permit permit = co_await slot.mutex.acquire();
+  // A writer of a higher generation was claimed after `record` was read.
+  if (!slot.writer || !slot.writer->check_health() ||
+      slot.writer->get_generation() < record.generation ||
+      slot.writer->get_size() < record.size_bytes || change.action == SnapshotAction::Rollback) {
+    const Result<void> opened = co_await open_writer(slot, record, change, mode);
+    FIRN_CO_RETURN_IF_ERROR(opened);
   }
-  const Result<SnapshotState> state = co_await writer->apply_change(change);
+  co_return Route{record, "", slot.writer};
+}
+
+Task<Result<SnapshotState>> SnapshotDispatcher::call_writer(Route route, SnapshotChange change) {
+  const VolumeRecord& record = route.record;
+  if (route.writer) {
+    co_return co_await route.writer->apply_change(change);
+  }
+  const ChangeSnapshotsRequest request{record.name, record.id, change, record.generation};
+  auto state = co_await context_.rpc.call(route.agent_address, request);
+  if (has_error_code(state, ErrorCode::Unavailable)) {
+    state.error().message =
+        fmt::format("agent '{}': {}", record.attachment->agent_name, state.error().message);
+  }
+  co_return state;
+}
+
+Task<Result<SnapshotState>> SnapshotDispatcher::route_change(VolumeRecord record,
+                                                             SnapshotChange change,
+                                                             ClaimMode mode) {
+  const Result<Route> route = co_await find_route(record, change, mode);
+  FIRN_CO_RETURN_IF_ERROR(route);
+  const Result<SnapshotState> state = co_await call_writer(*route, change);
   FIRN_CO_RETURN_IF_ERROR(state);
   const bool is_rollback = change.action == SnapshotAction::Rollback;
   if (is_rollback || change.action == SnapshotAction::Create ||
       (change.action == SnapshotAction::GetState && !state->reclaiming)) {
-    const auto record_content = [&](VolumeRecord& current) -> Result<void> {
-      if (current.id == record.id && current.generation == writer->get_generation()) {
-        // An import may have begun since the claim.
-        if (is_rollback && current.import == kRollbackImport) {
-          current.import.reset();
-        }
-        current.live_bytes = writer->get_live_bytes();
-        current.stored_bytes = writer->get_stored_bytes();
-        current.snapshot_bytes = writer->get_snapshot_bytes();
-        current.used_bytes =
-            writer->get_used_bytes() ? writer->get_used_bytes() : current.used_bytes;
-        current.garbage_bytes = writer->get_garbage_bytes();
-      }
-      return {};
-    };
-    const auto updated = co_await update_volume(context_.metadata, record.name, record_content);
-    // The change is saved, also if the volume has been renamed or deleted since.
-    if (has_error_code(updated, ErrorCode::NotFound)) {
-      co_return state;
-    }
-    FIRN_CO_RETURN_IF_ERROR(updated);
+    const Result<void> recorded = co_await record_content(*route, is_rollback);
+    FIRN_CO_RETURN_IF_ERROR(recorded);
   }
   co_return state;
+}
+
+Task<Result<void>> SnapshotDispatcher::record_content(Route route, bool is_rollback) {
+  const std::shared_ptr<DetachedVolume>& writer = route.writer;
+  if (!writer) {
+    co_return Result<void>();
+  }
+  const auto set_content = [&](VolumeRecord& current) -> Result<void> {
+    if (current.id == route.record.id && current.generation == writer->get_generation()) {
+      // An import may have begun since the claim.
+      if (is_rollback && current.import == kRollbackImport) {
+        current.import.reset();
+      }
+      current.live_bytes = writer->get_live_bytes();
+      current.stored_bytes = writer->get_stored_bytes();
+      current.snapshot_bytes = writer->get_snapshot_bytes();
+      current.used_bytes = writer->get_used_bytes() ? writer->get_used_bytes() : current.used_bytes;
+      current.garbage_bytes = writer->get_garbage_bytes();
+    }
+    return {};
+  };
+  const auto updated = co_await update_volume(context_.metadata, route.record.name, set_content);
+  // The change is saved, also if the volume has been renamed or deleted since.
+  if (!has_error_code(updated, ErrorCode::NotFound)) {
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  co_return Result<void>();
 }
 
 Task<Result<void>> SnapshotDispatcher::free_space(VolumeRecord record) {
   const SnapshotChange change{.action = SnapshotAction::GetState};
   const ClaimMode mode{.requires_same_generation = true};
   while (true) {
-    const auto state = co_await apply_locally(record, change, mode);
+    const auto state = co_await route_change(record, change, mode);
     FIRN_CO_RETURN_IF_ERROR(state);
     if (!state->sweep_error.empty()) {
       co_return make_error(ErrorCode::Unavailable, "{}", state->sweep_error);
@@ -251,6 +282,9 @@ Task<Result<void>> SnapshotDispatcher::record_state(VolumeRecord record, Snapsho
 
 void SnapshotDispatcher::close_idle_writers(const std::function<bool(VolumeId)>& is_retained) {
   const TimePoint now = context_.runtime.get_time();
+  for (auto& [volume_id, slot] : slots_) {
+    slot.last_use_time = slot.writer.use_count() > 1 ? now : slot.last_use_time;
+  }
   std::erase_if(slots_, [&](const auto& entry) {
     const WriterSlot& slot = entry.second;
     return slot.user_count == 0 && !is_retained(entry.first) &&

@@ -19,6 +19,13 @@ inline constexpr Duration kReclaimPollInterval = 100ms;
 
 class SnapshotDispatcher {
  public:
+  // The writer of a volume in one generation, which can be reached without the metadata store.
+  struct Route {
+    VolumeRecord record;
+    std::string agent_address;
+    std::shared_ptr<DetachedVolume> writer;  // Set instead if the volume is detached.
+  };
+
   explicit SnapshotDispatcher(ClusterContext& context)
       : context_(context), data_rpc_(context.runtime, context.options.credentials) {}
 
@@ -27,6 +34,11 @@ class SnapshotDispatcher {
   Task<Result<SnapshotState>> apply_change(std::string name, VolumeId volume_id,
                                            SnapshotChange change,
                                            Generation fenced_salvage_max = kAnyGeneration);
+  // The steps of apply_change(), for changes that must follow each other closely.
+  Task<Result<Route>> open_route(VolumeRecord record);
+  Task<Result<SnapshotState>> send_change(Route route, SnapshotChange change);
+  // Stores the space figures of a detached volume in its record.
+  Task<Result<void>> record_content(Route route, bool is_rollback = false);
   // Cleans the detached volume of `record` down to its allowance. Claims at most one generation,
   // and none if another was claimed after `record`, so it never fences a later writer or salvage.
   Task<Result<void>> free_space(VolumeRecord record);
@@ -49,12 +61,16 @@ class SnapshotDispatcher {
     Semaphore mutex{1};  // Held while the writer is replaced.
     std::shared_ptr<DetachedVolume> writer;
     TimePoint last_use_time;
-    size_t user_count = 0;
+    size_t user_count = 0;  // Without those that hold `writer`.
   };
 
-  Task<Result<SnapshotState>> apply_on_agent(VolumeRecord record, SnapshotChange change);
-  Task<Result<SnapshotState>> apply_locally(VolumeRecord record, SnapshotChange change,
-                                            ClaimMode mode);
+  // Bounds `task` by the timeout, and reports the end of the writer as ErrorCode::Unavailable.
+  template <typename T>
+  Task<Result<T>> run_request(std::string name, Task<Result<T>> task);
+  Task<Result<Route>> find_route(VolumeRecord record, SnapshotChange change, ClaimMode mode);
+  Task<Result<SnapshotState>> call_writer(Route route, SnapshotChange change);
+  Task<Result<SnapshotState>> route_change(VolumeRecord record, SnapshotChange change,
+                                           ClaimMode mode);
   // Also ends the writer in `slot`. Returns the record with the new generation.
   Task<Result<VolumeRecord>> claim_generation(WriterSlot& slot, VolumeRecord record,
                                               SnapshotChange change, ClaimMode mode);

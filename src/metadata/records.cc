@@ -14,6 +14,7 @@
 #include "base/random.h"
 #include "base/text.h"
 #include "metadata/provisioning_records.h"
+#include "metadata/snapshot_group_record.h"
 
 namespace firn {
 namespace {
@@ -187,6 +188,13 @@ void visit_fields(T& record, Visitor visit) {
     visit("id", Hexadecimal{record.id});
     visit("quota_bytes", record.quota_bytes);
     visit("snapshot_limit", Added{record.snapshot_limit});
+  } else if constexpr (std::is_same_v<Record, SnapshotGroupMember>) {
+    visit("volume_name", record.volume_name);
+    visit("volume_id", Hexadecimal{record.volume_id});
+    visit("snapshot_name", record.snapshot_name);
+  } else if constexpr (std::is_same_v<Record, SnapshotGroupRecord>) {
+    visit("request_id", Hexadecimal{record.request_id});
+    visit("members", record.members);
   } else if constexpr (std::is_same_v<Record, DefaultsRecord>) {
     visit("flush_mode", record.flush_mode);
     visit("rate_limits", record.rate_limits);
@@ -381,6 +389,8 @@ template std::string encode_record(const AgentRecord&);
 template std::string encode_record(const ControllerRecord&);
 template std::string encode_record(const ProjectRecord&);
 template std::string encode_record(const DefaultsRecord&);
+template std::string encode_record(const SnapshotGroupRecord&);
+template Result<SnapshotGroupRecord> decode_record(std::string_view);
 template Result<ProjectRecord> decode_record(std::string_view);
 template Result<DefaultsRecord> decode_record(std::string_view);
 template Result<VolumeRecord> decode_record(std::string_view);

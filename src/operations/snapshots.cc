@@ -3,7 +3,6 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
-#include <chrono>
 
 #include "base/text.h"
 #include "controller/snapshot_metadata.h"
@@ -14,6 +13,10 @@
 
 namespace firn {
 namespace {
+
+uint64_t get_unix_seconds(const ClusterClient& client) {
+  return client.runtime->get_unix_time() / 1s;
+}
 
 // An attempt may have replaced the content before an attach made its repetition fail.
 Task<Error> explain_failed_rollback(ClusterClient& client, VolumeRecord volume,
@@ -126,15 +129,27 @@ Task<Result<SnapshotInfo>> find_snapshot(ClusterClient& client, SnapshotName nam
 
 Task<Result<SnapshotInfo>> create_snapshot(ClusterClient& client, VolumeRecord volume,
                                            std::string snapshot_name, uint64_t request_id) {
-  const SnapshotChange change{
-      .action = SnapshotAction::Create,
-      .snapshot_name = snapshot_name,
-      .request_id = request_id,
-      .created_unix_seconds = static_cast<uint64_t>(
-          std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()))};
+  const SnapshotChange change{.action = SnapshotAction::Create,
+                              .snapshot_name = snapshot_name,
+                              .request_id = request_id,
+                              .created_unix_seconds = get_unix_seconds(client)};
   const auto state = co_await change_snapshots(client, volume, change);
   FIRN_CO_RETURN_IF_ERROR(state);
   co_return state->snapshot.value_or(SnapshotInfo{});
+}
+
+Task<Result<std::vector<SnapshotInfo>>> create_snapshot_group(
+    ClusterClient& client, std::vector<SnapshotGroupMember> members, uint64_t request_id) {
+  const CreateSnapshotGroupRequest request{std::move(members), request_id, get_unix_seconds(client),
+                                           client.required_project};
+  const auto reply = co_await call_controller(client, request);
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  if (reply->snapshots.size() != request.members.size()) {
+    co_return make_error(ErrorCode::Corrupt,
+                         "the controller has returned {} snapshots for {} volumes",
+                         reply->snapshots.size(), request.members.size());
+  }
+  co_return reply->snapshots;
 }
 
 std::string format_creation_time(const SnapshotInfo& snapshot) {

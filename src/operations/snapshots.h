@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "operations/cluster_client.h"
-#include "rpc/snapshot_messages.h"
+#include "rpc/snapshot_group_messages.h"
 #include "support/output.h"
 
 namespace firn {
@@ -40,6 +40,9 @@ Task<Result<SnapshotInfo>> find_snapshot(ClusterClient& client, SnapshotName nam
 // Succeeds for an existing snapshot only if that has the same `request_id`.
 Task<Result<SnapshotInfo>> create_snapshot(ClusterClient& client, VolumeRecord volume,
                                            std::string snapshot_name, uint64_t request_id);
+// Likewise for one crash-consistent state of all `members`. Creates all snapshots or none.
+Task<Result<std::vector<SnapshotInfo>>> create_snapshot_group(
+    ClusterClient& client, std::vector<SnapshotGroupMember> members, uint64_t request_id);
 
 std::string format_creation_time(const SnapshotInfo& snapshot);
 Json describe_snapshot(const std::string& volume_name, const SnapshotInfo& snapshot);

@@ -86,6 +86,7 @@ enum class RpcMethod : uint16_t {
   DeleteVolume,
   ProbeController,
   GetControllerProgress = 100,
+  CreateSnapshotGroup,
   // Every daemon.
   GetVersion = 110,
   // Development cluster only.

@@ -36,9 +36,14 @@ enum class SnapshotAction : uint8_t {
   // The controller alone uses the following.
   AddClone,       // Keeps the snapshot's data in place for the one element of `clone_ids`.
   ReleaseClones,  // Undoes AddClone for `clone_ids`.
+  // The steps of a Create that is consistent with those of other volumes. See GroupCut.
+  PrepareGroup,    // Replies when a checkpoint can start at once, or with the existing snapshot.
+  HoldFlushes,     // Fixes the content, and withholds flush replies for up to `hold_timeout_us`.
+  ReleaseFlushes,  // Replies with the saved snapshot.
+  AbortGroup,      // Ends the attempts with `request_id`. Replies with their snapshot, if any.
 };
 constexpr SnapshotAction get_last_enumerator(SnapshotAction /*tag*/) {
-  return SnapshotAction::ReleaseClones;
+  return SnapshotAction::AbortGroup;
 }
 
 struct SnapshotChange {
@@ -56,6 +61,9 @@ struct SnapshotChange {
   std::optional<ProjectIdentity> required_project;
   // For Create by a project's token, the controller sets the project's limit. Encoded likewise.
   std::optional<uint32_t> snapshot_limit;
+  // These two are for the steps of a group. Encoded likewise.
+  uint64_t attempt_id = 0;
+  uint64_t hold_timeout_us = 0;
   FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids,
               last_attachment_id)
 };
@@ -87,7 +95,8 @@ struct ChangeSnapshotsRequest {
   Generation generation_min = 0;  // An agent with an older writer refuses the request.
   bool unused = false;            // Commit 77667fd has a field in this position.
   FIRN_FIELDS(volume_name, volume_id, change, generation_min)
-  FIRN_ADDED_FIELDS(change.required_project, unused, change.snapshot_limit)
+  FIRN_ADDED_FIELDS(change.required_project, unused, change.snapshot_limit, change.attempt_id,
+                    change.hold_timeout_us)
 };
 
 struct SnapshotUsage {

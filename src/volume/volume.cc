@@ -269,6 +269,9 @@ Task<Result<void>> Volume::submit(Operation& operation) {
     const Result<void> saved = co_await drain();
     FIRN_CO_RETURN_IF_ERROR(record_refusal(saved));
   }
+  while (operation.flush && log_->are_flushes_held() && check_health()) {
+    co_await log_->get_durable_condition().wait();
+  }
   co_return record_refusal(co_await wait_for_lease());
 }
 
@@ -359,10 +362,11 @@ Task<Result<void>> Volume::drain() {
 }
 
 Task<Result<SnapshotState>> Volume::change_snapshots(SnapshotChange change) {
-  if (change.action == SnapshotAction::Create) {
-    if (store_.import) {
-      co_return make_error(ErrorCode::Conflict, "volume {} is being imported", store_.name);
-    }
+  const bool is_creation = change.action == SnapshotAction::Create;
+  if (store_.import && (is_creation || change.action == SnapshotAction::PrepareGroup)) {
+    co_return make_error(ErrorCode::Conflict, "volume {} is being imported", store_.name);
+  }
+  if (is_creation) {
     const Result<void> saved = co_await drain();
     FIRN_CO_RETURN_IF_ERROR(saved);
   }

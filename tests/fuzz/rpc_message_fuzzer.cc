@@ -12,7 +12,7 @@
 #include "rpc/reachability_messages.h"
 #include "rpc/read_batch_messages.h"
 #include "rpc/relay_messages.h"
-#include "rpc/snapshot_messages.h"
+#include "rpc/snapshot_group_messages.h"
 #include "rpc/survivor_messages.h"
 #include "rpc/transfer_messages.h"
 #include "rpc/version_message.h"
@@ -72,10 +72,11 @@ constexpr auto kMessageTypes = describe_methods<
     GetCheckpointRootRequest, HandOverRequest, GetVolumeStatusRequest, SyncVolumeRequest,
     WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest, ListVolumeRangesRequest,
     ReadVolumeChunkRequest, WriteVolumeChunkRequest, CreateVolumeRequest, DeleteVolumeRequest,
-    ChangeSnapshotsRequest, ListSnapshotsRequest, ListChangedRangesRequest, AttachSnapshotRequest,
-    DetachSnapshotRequest, ProbeControllerRequest, InjectFaultRequest, ListMissingRangesRequest,
-    ProbePeerAgentRequest, ListPendingComparisonsRequest, ProbeDiskLinksRequest,
-    ConfirmHistoryRequest, ProveReplicaRequest>();
+    ChangeSnapshotsRequest, CreateSnapshotGroupRequest, ListSnapshotsRequest,
+    ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest, ProbeControllerRequest,
+    InjectFaultRequest, ListMissingRangesRequest, ProbePeerAgentRequest,
+    ListPendingComparisonsRequest, ProbeDiskLinksRequest, ConfirmHistoryRequest,
+    ProveReplicaRequest>();
 
 }  // namespace
 

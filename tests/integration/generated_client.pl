@@ -38,6 +38,7 @@ my %attachment = (%volume,
 call_operation('syncVolume', \%attachment);
 my $snapshot_id = call_operation('createSnapshot', \%volume, {name => 'base'})->{id};
 my %snapshot = (%volume, snapshot_id => $snapshot_id);
+call_operation('createSnapshotGroup', {}, {name => 'group', volume_ids => [$volume{volume_id}]});
 call_operation($_) for qw(listProjects listImages listVolumes);
 call_operation('getProject', \%project);
 call_operation('listSnapshots', {%volume, usage => 'true'});

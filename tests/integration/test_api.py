@@ -130,6 +130,21 @@ def test_project_token_provisions_a_guest_from_a_golden_image(api, tmp_path):
     assert not any(token in line for line in log_lines)
 
 
+def test_snapshot_group_is_repeatable_and_validated(api):
+    token = api.create_tenant("grouping")
+    volume_ids = [
+        api.call_operation(token, "POST", "/volumes", {"name": name, "size_bytes": MIB})["id"]
+        for name in ("group-os", "group-data")]
+    body = {"name": "nightly", "volume_ids": volume_ids, "request_id": "a"}
+    rows = api.call_operation(token, "POST", "/snapshots", body)
+    assert [row["volume"] for row in rows] == ["group-os", "group-data"]
+    assert api.call_operation(token, "POST", "/snapshots", body) == rows
+    assert api.get_refusal(token, "POST", "/snapshots", body | {"request_id": "b"})[0] == 409
+    for invalid_ids in ([], [1], volume_ids[:1] * 2, volume_ids * 33, volume_ids[0]):
+        invalid_body = {"name": "other", "volume_ids": invalid_ids}
+        assert api.get_refusal(token, "POST", "/snapshots", invalid_body)[0] == 400
+
+
 def test_tokens_are_refused_everything_outside_their_scope(api):
     owner, tenant = api.create_tenant("owner"), api.create_tenant("tenant")
     reader = api.create_token("reader")
@@ -143,6 +158,7 @@ def test_tokens_are_refused_everything_outside_their_scope(api):
         "updateVolume": {"project": "tenant"}, "renameVolume": {"name": "other"},
         "attachVolume": {"agent": "agent0"}, "createSnapshot": {"name": "other"},
         "rollBackVolume": {"last_attachment_id": None}, "putProject": {"quota_bytes": 1},
+        "createSnapshotGroup": {"name": "other", "volume_ids": [volume["id"]]},
     }
     requests = {
         operation["operationId"]: (

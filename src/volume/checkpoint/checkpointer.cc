@@ -65,6 +65,13 @@ Task<> Checkpointer::write_checkpoint(Options options) {
   const Semaphore::Permit permit = co_await mutex_.acquire();
   FIRN_CHECK(!running_);
   running_ = true;
+  if (options.wait_for_start) {
+    if (const bool may_start = co_await options.wait_for_start(); !may_start) {
+      running_ = false;
+      urgent_count_ -= options.is_urgent ? 1 : 0;
+      co_return;
+    }
+  }
 
   // S, the deletable extents and the dirty pages are noted without a suspension between them.
   const LogPosition start = log_.get_durable_position();

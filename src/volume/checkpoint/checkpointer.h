@@ -19,6 +19,9 @@ class Checkpointer {
     std::optional<SnapshotEntry> snapshot;  // To add to the catalog, with this checkpoint's map.
     // Called at S, for a change that no checkpoint of an earlier map may store.
     std::function<void()> change_catalog;
+    // Awaited when no other checkpoint can start. S is noted as it returns. With false, nothing is
+    // written.
+    std::function<Task<bool>()> wait_for_start;
   };
 
   Checkpointer(VolumeStore& store, LogView log, AttachmentId attachment_id,

@@ -116,6 +116,30 @@ void LogWriter::request_send() {
   open_entry_changed_.notify_all();
 }
 
+void LogWriter::add_barrier() {
+  send_open_entry();
+  barrier_entry_index_ = appended_.entry_index;
+  are_flushes_held_ = true;
+}
+
+void LogWriter::release_flushes() {
+  are_flushes_held_ = false;
+  durable_advanced_.notify_all();
+}
+
+void LogWriter::remove_barrier() {
+  release_flushes();
+  tasks_.spawn(pass_barrier());
+}
+
+Task<> LogWriter::pass_barrier() {
+  const uint64_t entry_index = std::exchange(barrier_entry_index_, UINT64_MAX);
+  if (entry_index != UINT64_MAX) {
+    co_await store_.environment.runtime.yield();
+    advance_watermark();
+  }
+}
+
 // Each entry is padded to whole blocks. Extents may be only half full, or hold redirected copies.
 uint64_t LogWriter::estimate_required_space(uint64_t payload_bytes) const {
   const uint64_t added_count =
@@ -236,7 +260,8 @@ void LogWriter::complete_entry(uint64_t entry_index, uint64_t payload_bytes, Sto
 void LogWriter::advance_watermark() {
   const TimePoint now = store_.environment.runtime.get_time();
   const uint64_t previous_sequence = durable_.watermark.sequence;
-  for (; located_entry_count_ < entries_.size() && entries_[located_entry_count_].stored;
+  for (; located_entry_count_ < entries_.size() && entries_[located_entry_count_].stored &&
+         durable_.entry_index + located_entry_count_ < barrier_entry_index_;
        ++located_entry_count_) {
     const SentEntry& entry = entries_[located_entry_count_];
     durable_.write_unix_us = entry.write_unix_us;

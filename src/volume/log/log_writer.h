@@ -60,6 +60,16 @@ class LogWriter {
   }
   void complete_flush_entry(const LogPosition& end) { complete_entry(end.entry_index - 1, 0, {}); }
 
+  // Keeps the durable position from passing the operations that are appended now, and makes
+  // are_flushes_held() true.
+  void add_barrier();
+  bool are_flushes_held() const { return are_flushes_held_; }
+  // Notifies the durable condition.
+  void release_flushes();
+  bool is_at_barrier() const { return durable_.entry_index == barrier_entry_index_; }
+  // Also releases the flushes. The durable position advances only after the caller has suspended.
+  void remove_barrier();
+
   const LogPosition& get_durable_position() const { return durable_; }
   // Like get_durable_position(), but covering every appended operation.
   const LogPosition& get_appended_position() const { return appended_; }
@@ -121,6 +131,7 @@ class LogWriter {
   Task<> store_entry(OutgoingRecord record);
   void complete_entry(uint64_t entry_index, uint64_t payload_bytes, StoredRecord stored);
   void advance_watermark();
+  Task<> pass_barrier();
   void apply_first_operation();
 
   Access store_;
@@ -153,6 +164,8 @@ class LogWriter {
   // The entries from durable_.entry_index on. The pieces of a prefix of them are located.
   std::deque<SentEntry> entries_;
   size_t located_entry_count_ = 0;
+  uint64_t barrier_entry_index_ = UINT64_MAX;
+  bool are_flushes_held_ = false;
 
   FlushEntryHandler flush_entry_handler_;
   Condition open_entry_changed_;

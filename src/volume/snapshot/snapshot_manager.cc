@@ -66,6 +66,19 @@ Task<Result<uint32_t>> find_own_column_count(VolumeStore& store, CloneBase base)
   co_return column_count;
 }
 
+// Returns the snapshot that an earlier request with the name and id of `change` has created.
+std::optional<SnapshotInfo> find_created_snapshot(const SnapshotCatalog& catalog,
+                                                  const SnapshotChange& change) {
+  const auto existing =
+      std::ranges::find(catalog.snapshots, change.snapshot_name, &SnapshotEntry::name);
+  if (existing == catalog.snapshots.end() ||
+      (existing->request_id != change.request_id &&
+       existing->request_id != make_tenant_request_id(change.request_id))) {
+    return std::nullopt;
+  }
+  return describe_snapshot(catalog, *existing);
+}
+
 }  // namespace
 
 SnapshotInfo describe_snapshot(const SnapshotCatalog& catalog, const SnapshotEntry& snapshot) {
@@ -76,6 +89,7 @@ SnapshotInfo describe_snapshot(const SnapshotCatalog& catalog, const SnapshotEnt
 
 SnapshotManager::SnapshotManager(VolumeStore& store, LogView log, Checkpointer& checkpointer)
     : store_(store),
+      log_(log),
       catalog_(store.catalog),
       checkpointer_(checkpointer),
       work_(*store.environment.work_group, WorkClass::Urgent),
@@ -90,17 +104,54 @@ Task<Result<SnapshotState>> SnapshotManager::apply_change(SnapshotChange change)
                          store_.name, call_count_);
   }
   const TimePoint start_time = store_.environment.runtime.get_time();
-  const auto call = std::make_shared<Call>(std::move(change));
-  // A checkpoint must not be cancelled, and never ends once the writer is fenced.
-  calls_.spawn(run_call(call));
+  const SnapshotAction action = change.action;
+  const Result<std::shared_ptr<Call>> started = start_call(std::move(change));
+  FIRN_CO_RETURN_IF_ERROR(started);
+  const std::shared_ptr<Call>& call = *started;
   while (!call->reply) {
+    if (action == SnapshotAction::HoldFlushes ||
+        (action == SnapshotAction::PrepareGroup && call->cut->is_prepared())) {
+      co_return SnapshotState();
+    }
     FIRN_CO_RETURN_IF_ERROR(store_.columns.check_health());
     co_await store_.columns.get_lease_condition().wait();
   }
-  if (call->change.action != SnapshotAction::GetState) {
+  if (action != SnapshotAction::GetState) {
     FIRN_CO_RETURN_IF_ERROR(co_await confirm_generation(start_time));
   }
-  co_return std::move(*call->reply);
+  co_return *call->reply;
+}
+
+Result<std::shared_ptr<SnapshotManager::Call>> SnapshotManager::start_call(SnapshotChange change) {
+  if (change.action == SnapshotAction::HoldFlushes ||
+      change.action == SnapshotAction::ReleaseFlushes) {
+    const auto prepared = std::ranges::find(
+        group_calls_, change.attempt_id, [](const auto& call) { return call->change.attempt_id; });
+    if (prepared == group_calls_.end()) {
+      return make_error(ErrorCode::Busy, "the prepared snapshot of volume '{}' has expired",
+                        store_.name);
+    }
+    GroupCut& cut = *(*prepared)->cut;
+    FIRN_RETURN_IF_ERROR(
+        change.action == SnapshotAction::HoldFlushes
+            ? cut.hold_flushes(std::min<uint64_t>(change.hold_timeout_us, UINT32_MAX) * 1us)
+            : cut.release_flushes());
+    return *prepared;
+  }
+  const auto call = std::make_shared<Call>(std::move(change));
+  if (call->change.action == SnapshotAction::PrepareGroup) {
+    call->cut.emplace(store_.environment.runtime, log_);
+    group_calls_.push_back(call);
+  } else if (call->change.action == SnapshotAction::AbortGroup) {
+    for (const std::shared_ptr<Call>& prepared : group_calls_) {
+      if (prepared->change.request_id == call->change.request_id) {
+        prepared->cut->abort();
+      }
+    }
+  }
+  // A checkpoint must not be cancelled, and never ends once the writer is fenced.
+  calls_.spawn(run_call(call));
+  return call;
 }
 
 Task<Result<void>> SnapshotManager::confirm_generation(TimePoint start_time) {
@@ -126,14 +177,14 @@ Task<Result<void>> SnapshotManager::confirm_generation(TimePoint start_time) {
 
 Task<> SnapshotManager::run_call(std::shared_ptr<Call> call) {
   ++call_count_;
-  if (call->change.action == SnapshotAction::Create && store_.columns.is_full()) {
+  if ((call->change.action == SnapshotAction::Create || call->cut) && store_.columns.is_full()) {
     co_await wait_for_space(store_);
   }
   const Semaphore::Permit permit = co_await catalog_mutex_.acquire();
   SnapshotState state;
   Result<void> result = make_error(ErrorCode::Closed, "the caller has left");
   if (call.use_count() > 1 && store_.columns.check_health()) {
-    result = co_await run_action(call->change, state);
+    result = co_await run_action(*call, state);
   }
   state.clone_ids = catalog_.list_clone_ids();
   state.has_ancestors = !catalog_.ancestors.empty();
@@ -143,14 +194,20 @@ Task<> SnapshotManager::run_call(std::shared_ptr<Call> call) {
   state.sweep_error = sweeper_.get_error();
   call->reply = result ? Result<SnapshotState>(std::move(state)) : forward_error(result);
   --call_count_;
+  std::erase(group_calls_, call);
   store_.columns.get_lease_condition().notify_all();
 }
 
-Task<Result<void>> SnapshotManager::run_action(const SnapshotChange& change, SnapshotState& state) {
+Task<Result<void>> SnapshotManager::run_action(Call& call, SnapshotState& state) {
+  const SnapshotChange& change = call.change;
   bool is_changed = false;
   switch (change.action) {
     case SnapshotAction::Create:
-      co_return co_await create_snapshot(change, state);
+    case SnapshotAction::PrepareGroup:
+      co_return co_await create_snapshot(call, state);
+    case SnapshotAction::AbortGroup:
+      state.snapshot = find_created_snapshot(catalog_, change);
+      break;
     case SnapshotAction::AddClone:
       co_return co_await add_clone(change, state);
     case SnapshotAction::Rollback:
@@ -172,6 +229,8 @@ Task<Result<void>> SnapshotManager::run_action(const SnapshotChange& change, Sna
       is_changed = release_clones(change.clone_ids);
       break;
     case SnapshotAction::GetState:
+    case SnapshotAction::HoldFlushes:
+    case SnapshotAction::ReleaseFlushes:
       break;
   }
   if (is_changed) {
@@ -181,19 +240,16 @@ Task<Result<void>> SnapshotManager::run_action(const SnapshotChange& change, Sna
   co_return Result<void>{};
 }
 
-Task<Result<void>> SnapshotManager::create_snapshot(const SnapshotChange& change,
-                                                    SnapshotState& state) {
-  const auto existing =
-      std::ranges::find(catalog_.snapshots, change.snapshot_name, &SnapshotEntry::name);
-  if (existing != catalog_.snapshots.end() && existing->request_id != change.request_id &&
-      existing->request_id != make_tenant_request_id(change.request_id)) {
+Task<Result<void>> SnapshotManager::create_snapshot(Call& call, SnapshotState& state) {
+  const SnapshotChange& change = call.change;
+  state.snapshot = find_created_snapshot(catalog_, change);
+  if (state.snapshot) {
+    co_return Result<void>{};
+  }
+  if (std::ranges::count(catalog_.snapshots, change.snapshot_name, &SnapshotEntry::name) != 0) {
     co_return make_error(ErrorCode::AlreadyExists,
                          "snapshot '{}@{}' already exists; choose another name, or delete it first",
                          store_.name, change.snapshot_name);
-  }
-  if (existing != catalog_.snapshots.end()) {
-    state.snapshot = describe_snapshot(catalog_, *existing);
-    co_return Result<void>{};
   }
   if (const auto count =
           std::ranges::count_if(catalog_.snapshots, &SnapshotEntry::is_created_by_tenant);
@@ -221,10 +277,21 @@ Task<Result<void>> SnapshotManager::create_snapshot(const SnapshotChange& change
           change.snapshot_limit ? make_tenant_request_id(change.request_id) : change.request_id,
       .name = change.snapshot_name,
       .created_unix_seconds = change.created_unix_seconds};
-  const Checkpointer::Options options{.is_urgent = true, .snapshot = snapshot};
+  Checkpointer::Options options{.is_urgent = true, .snapshot = snapshot};
+  if (call.cut) {
+    options.wait_for_start = [&] {
+      // Wakes the caller, which resumes when the cut is prepared.
+      store_.columns.get_lease_condition().notify_all();
+      return call.cut->wait_for_start();
+    };
+  }
   co_await checkpointer_.write_checkpoint(options);
+  state.snapshot = find_created_snapshot(catalog_, change);
+  if (!state.snapshot) {
+    co_return make_error(ErrorCode::Busy, "the prepared snapshot of volume '{}' has expired",
+                         store_.name);
+  }
   sweeper_.report_new_snapshot();
-  state.snapshot = describe_snapshot(catalog_, catalog_.snapshots.back());
   co_return Result<void>{};
 }
 

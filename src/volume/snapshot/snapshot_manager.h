@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "rpc/snapshot_messages.h"
+#include "volume/snapshot/group_cut.h"
 #include "volume/snapshot/snapshot_sweeper.h"
 
 namespace firn {
@@ -24,14 +25,17 @@ class SnapshotManager {
   struct Call {
     SnapshotChange change;
     std::optional<Result<SnapshotState>> reply;
+    std::optional<GroupCut> cut;  // For SnapshotAction::PrepareGroup.
   };
 
   // Returns once a write set has accepted a request that was sent after `start_time`. A change that
   // commits nothing is otherwise answered from a catalog that a successor may have changed.
   Task<Result<void>> confirm_generation(TimePoint start_time);
+  // HoldFlushes and ReleaseFlushes continue the call of their PrepareGroup.
+  Result<std::shared_ptr<Call>> start_call(SnapshotChange change);
   Task<> run_call(std::shared_ptr<Call> call);
-  Task<Result<void>> run_action(const SnapshotChange& change, SnapshotState& state);
-  Task<Result<void>> create_snapshot(const SnapshotChange& change, SnapshotState& state);
+  Task<Result<void>> run_action(Call& call, SnapshotState& state);
+  Task<Result<void>> create_snapshot(Call& call, SnapshotState& state);
   Task<Result<void>> add_clone(const SnapshotChange& change, SnapshotState& state);
   Task<Result<CloneBase>> write_clone_base(SnapshotEntry snapshot);
   // Returns whether the catalog has changed.
@@ -39,11 +43,13 @@ class SnapshotManager {
   Task<> commit_catalog();
 
   VolumeStore& store_;
+  LogView log_;
   SnapshotCatalog& catalog_;
   Checkpointer& checkpointer_;
   WorkQueue work_;
   Semaphore catalog_mutex_{1};
   size_t call_count_ = 0;
+  std::vector<std::shared_ptr<Call>> group_calls_;  // Those with a `cut` and no `reply`.
   // Of the snapshot that was cloned last, so that a burst of clones reads its directory once.
   std::pair<SnapshotId, uint64_t> cloned_live_bytes_;
   SnapshotSweeper sweeper_;
