@@ -74,6 +74,14 @@ size_t get_total_size(const BufferChain& chain) {
   return total_size;
 }
 
+size_t get_total_size(std::span<const ByteSpan> parts) {
+  size_t total_size = 0;
+  for (const ByteSpan part : parts) {
+    total_size += part.size();
+  }
+  return total_size;
+}
+
 Buffer concatenate_buffers(const BufferChain& chain) {
   Buffer result = Buffer::allocate(get_total_size(chain));
   uint8_t* output = result.data();

@@ -81,14 +81,6 @@ class Buffer {
     return result;
   }
   Buffer slice(size_t offset) const { return slice(offset, size() - offset); }
-  // Appends `next` and returns true if it is non-empty and directly follows in the same allocation.
-  bool try_extend(const Buffer& next) {
-    if (next.empty() || next.owner_ != owner_ || next.data() != data() + size()) {
-      return false;
-    }
-    bytes_ = {data(), size() + next.size()};
-    return true;
-  }
 
  private:
   BufferOwner* owner_ = nullptr;
@@ -102,6 +94,7 @@ using BufferChain = absl::InlinedVector<Buffer, 4>;
 uint8_t* copy_bytes(ByteSpan source, uint8_t* destination);
 
 size_t get_total_size(const BufferChain& chain);
+size_t get_total_size(std::span<const ByteSpan> parts);
 Buffer concatenate_buffers(const BufferChain& chain);
 
 inline ByteSpan as_byte_span(std::string_view text) {

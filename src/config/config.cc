@@ -16,6 +16,7 @@
 #include "base/text.h"
 #include "config/cgroup_limit.h"
 #include "config/settings.h"
+#include "runtime/uring/job_pool.h"
 
 namespace firn {
 namespace {
@@ -30,6 +31,8 @@ constexpr size_t kValueBytesMax = 4096;
 constexpr size_t kLineDotCountMax = 4096;
 constexpr size_t kDisksPerServerThread = 4;
 constexpr uint32_t kDefaultAgentThreadCountMax = 4;
+constexpr uint32_t kProcessorsPerSendThread = 4;
+constexpr uint32_t kDefaultSendThreadCountMax = 8;
 
 std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -347,8 +350,9 @@ UringOptions get_server_loop_options(const Config& config) {
 }
 
 UringOptions get_agent_loop_options(const Config& config) {
-  return {.worker_count_max = config.send_thread_count.value_or(has_spare_processors() ? 2 : 0) +
-                              config.read_thread_count.value_or(has_spare_processors() ? 2 : 0),
+  const uint32_t thread_count = config.send_thread_count.value_or(std::min<uint32_t>(
+      get_processor_count() / kProcessorsPerSendThread, kDefaultSendThreadCountMax));
+  return {.job_pool = std::make_shared<JobPool>(thread_count),
           .poll_duration = config.poll_duration.value_or(has_spare_processors() ? 200us : 0us)};
 }
 

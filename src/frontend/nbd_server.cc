@@ -61,14 +61,12 @@ bool has_queued_disconnect(const FileDescriptor& socket) {
 }
 
 struct Connection : ListHook {
-  Connection(Runtime& runtime, std::unique_ptr<Stream> base)
-      : socket(dynamic_cast<const CloseDetector&>(*base)),
-        base_stream(*base),
-        client_id(base->get_peer_process_id()),
-        stream(runtime.enable_offload(std::move(base))) {}
+  explicit Connection(std::unique_ptr<Stream> accepted)
+      : socket(dynamic_cast<const CloseDetector&>(*accepted)),
+        client_id(accepted->get_peer_process_id()),
+        stream(std::move(accepted)) {}
 
-  const CloseDetector& socket;  // `stream` owns it, and may use it on another thread.
-  Stream& base_stream;          // Likewise.
+  const CloseDetector& socket;  // The same object as `stream`.
   std::string client_id;
   std::unique_ptr<Stream> stream;
   bool is_suspending = false;
@@ -145,7 +143,7 @@ struct NbdServer::State : ConnectionList {
   }
 
   Task<> serve_connection(std::unique_ptr<Stream> stream, Semaphore::Permit handshake_permit) {
-    Connection connection(runtime, std::move(stream));
+    Connection connection(std::move(stream));
     const std::string& client_id = connection.client_id;
     StreamReader reader(*connection.stream, nbd::kReceiveBufferBytes);
     const nbd::HandshakeOptions handshake_options = make_handshake_options(client_id);
@@ -166,7 +164,7 @@ struct NbdServer::State : ConnectionList {
   }
 
   Task<> continue_connection(std::unique_ptr<Stream> stream, SuspendedState state) {
-    Connection connection(runtime, std::move(stream));
+    Connection connection(std::move(stream));
     connection.client_id = state.client_id;
     StreamReader reader(*connection.stream, nbd::kReceiveBufferBytes);
     reader.set_unread_bytes(std::move(state.partial_request));
@@ -200,7 +198,7 @@ struct NbdServer::State : ConnectionList {
         const SuspendedState state{.client_id = connection.client_id,
                                    .session = session,
                                    .partial_request = *transmission.get_partial_request()};
-        keep(connection.base_stream.keep_socket_open(), encode_value(state).get_span());
+        keep(connection.stream->keep_socket_open(), encode_value(state).get_span());
         connection.is_suspending = false;
         co_await std::suspend_always();  // The connection keeps its slot.
       }

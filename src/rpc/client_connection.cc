@@ -121,7 +121,6 @@ Task<Result<void>> ClientConnection::connect() {
   FIRN_CO_RETURN_IF_ERROR(session);
   session_ = std::move(*session);
   authenticated_ = true;
-  stream_->wrap_stream(std::bind_front(&Runtime::enable_offload, &runtime_));
   for (QueuedRequest& request : std::exchange(queued_requests_, {})) {
     stream_->send_frame(request.header, std::move(request.body), std::move(request.payload));
   }

@@ -31,21 +31,6 @@ void FrameStream::send_frame(FrameHeader header, Buffer body, BufferChain payloa
 }
 
 Task<Result<Frame>> FrameStream::receive_frame(FrameLimits limits) {
-  // A frame that lies within one run of taken bytes is not copied.
-  for (size_t size = kFrameHeaderBytes; get_buffered_size() == 0;) {
-    if (!co_await take_contiguous_bytes(size)) {
-      break;
-    }
-    const Result<FrameHeader> header =
-        decode_frame_header(taken_bytes_.get_span().first(kFrameHeaderBytes), limits,
-                            get_frame_version(receive_mac_.get()));
-    FIRN_CO_RETURN_IF_ERROR(header);
-    size = header->get_frame_size();
-    if (taken_bytes_.size() >= size) {
-      const Buffer bytes = std::exchange(taken_bytes_, taken_bytes_.slice(size)).slice(0, size);
-      co_return decode_frame(bytes, limits, receive_mac_.get());
-    }
-  }
   if (get_buffered_size() < kFrameHeaderBytes) {
     reserve_buffer(kSmallFrameBytesMax);
     // Large frames come in runs, and what is received of the next one here would be copied. A
@@ -80,31 +65,6 @@ Task<Result<Frame>> FrameStream::receive_frame(FrameLimits limits) {
   co_return frame;
 }
 
-// Returns whether `taken_bytes_` has `size` bytes.
-Task<bool> FrameStream::take_contiguous_bytes(size_t size) {
-  while (taken_bytes_.size() < size) {
-    if (next_taken_bytes_.empty()) {
-      next_taken_bytes_ = co_await stream_->take_received_bytes(SIZE_MAX);
-      if (next_taken_bytes_.empty()) {
-        co_return false;
-      }
-      record_receive();
-    }
-    if (taken_bytes_.empty()) {
-      taken_bytes_ = next_taken_bytes_;
-    } else if (!taken_bytes_.try_extend(next_taken_bytes_)) {
-      co_return false;
-    }
-    next_taken_bytes_ = {};
-  }
-  co_return true;
-}
-
-void FrameStream::record_receive() {
-  last_receive_time_ = clock_.get_time();
-  receive_callback_();
-}
-
 void FrameStream::move_buffered_bytes(Buffer destination) {
   const size_t size = get_buffered_size();
   if (size != 0) {
@@ -129,18 +89,12 @@ void FrameStream::reserve_buffer(size_t size) {
 // Receives until `size` bytes are buffered, without writing beyond `end_max`.
 Task<Result<void>> FrameStream::fill_buffer(size_t size, size_t end_max) {
   while (get_buffered_size() < size) {
-    if (co_await take_contiguous_bytes(1)) {
-      const size_t count = std::min(taken_bytes_.size(), size - get_buffered_size());
-      copy_bytes(taken_bytes_.get_span().first(count), buffer_.data() + end_);
-      taken_bytes_ = taken_bytes_.slice(count);
-      end_ += count;
-      continue;
-    }
     const Result<size_t> received_size =
         co_await stream_->receive(buffer_.slice(end_, end_max - end_));
     FIRN_CO_RETURN_IF_ERROR(received_size);
     end_ += *received_size;
-    record_receive();
+    last_receive_time_ = clock_.get_time();
+    receive_callback_();
   }
   co_return Result<void>{};
 }

@@ -51,8 +51,6 @@ class FrameStream {
   uint64_t get_sent_bytes() const { return total_queued_bytes_ - stream_->get_queued_bytes(); }
 
  private:
-  Task<bool> take_contiguous_bytes(size_t size);
-  void record_receive();
   void move_buffered_bytes(Buffer destination);
   void reserve_buffer(size_t size);
   Task<Result<void>> fill_buffer(size_t size, size_t end_max);
@@ -65,9 +63,6 @@ class FrameStream {
   Buffer buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;
-  // From Stream::take_received_bytes. They follow those in buffer_, in this order.
-  Buffer taken_bytes_;
-  Buffer next_taken_bytes_;
   bool previous_frame_was_large_ = false;
   TimePoint last_receive_time_;
   std::function<void()> receive_callback_ = [] {};

@@ -70,7 +70,7 @@ gcry_cipher_handle* OcbCipher::begin_record(bool updates_key) {
 
 // All calls of the cipher but the last take whole blocks. So the bytes around a buffer's whole
 // blocks are copied to their position in the record, and are encrypted there.
-uint8_t* OcbEncrypter::encrypt_record(const BufferChain& plaintext, uint8_t* destination) {
+uint8_t* OcbEncrypter::encrypt_record(std::span<const ByteSpan> plaintext, uint8_t* destination) {
   const size_t size = get_total_size(plaintext);
   FIRN_CHECK(size != 0 && size <= kOcbRecordBytesMax);
   const uint64_t record_count = cipher_.get_record_count();
@@ -83,8 +83,7 @@ uint8_t* OcbEncrypter::encrypt_record(const BufferChain& plaintext, uint8_t* des
     apply_cipher(gcry_cipher_encrypt, handle, bytes, encrypted_end);
     copied_end = encrypted_end += bytes.size();
   };
-  for (const Buffer& buffer : plaintext) {
-    ByteSpan bytes = buffer.get_span();
+  for (ByteSpan bytes : plaintext) {
     if (bytes.size() >= kDirectBytesMin) {
       if (const size_t copied_size = copied_end - encrypted_end; copied_size != 0) {
         const size_t missing_size = round_up(copied_size, kOcbBlockBytes) - copied_size;
@@ -101,6 +100,30 @@ uint8_t* OcbEncrypter::encrypt_record(const BufferChain& plaintext, uint8_t* des
   encrypt_bytes({encrypted_end, copied_end});
   FIRN_CHECK(gcry_cipher_gettag(handle, encrypted_end, kOcbTagBytes) == 0);
   return encrypted_end + kOcbTagBytes;
+}
+
+size_t OcbEncrypter::encode_bytes(std::span<const ByteSpan> input,
+                                  std::span<uint8_t, kOutputBytesMax> output) {
+  static_assert(kInputBytesMax / kOcbRecordBytesMax *
+                    (kOcbHeaderBytes + kOcbRecordBytesMax + kOcbTagBytes) <=
+                kOutputBytesMax);
+  FIRN_CHECK(get_total_size(input) <= kInputBytesMax);
+  uint8_t* end = output.data();
+  absl::InlinedVector<ByteSpan, 16> record;
+  size_t free_size = kOcbRecordBytesMax;
+  for (ByteSpan bytes : input) {
+    while (!bytes.empty()) {
+      const size_t size = std::min(bytes.size(), free_size);
+      record.push_back(std::exchange(bytes, bytes.subspan(size)).first(size));
+      free_size -= size;
+      if (free_size == 0) {
+        end = encrypt_record(record, end);
+        record.clear();
+        free_size = kOcbRecordBytesMax;
+      }
+    }
+  }
+  return (record.empty() ? end : encrypt_record(record, end)) - output.data();
 }
 
 // Moving an incomplete record costs less than the receive that it would otherwise shorten.

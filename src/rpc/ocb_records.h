@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/units.h"
+#include "runtime/send_encoder.h"
 
 struct gcry_cipher_handle;
 
@@ -36,13 +37,16 @@ class OcbCipher {
   uint64_t record_count_ = 0;
 };
 
-class OcbEncrypter {
+class OcbEncrypter final : public SendEncoder {
  public:
   OcbEncrypter(const OcbSecret& secret, uint64_t records_per_key_max)
       : cipher_(secret), records_per_key_max_(records_per_key_max) {}
 
   // Writes one record of 1 to kOcbRecordBytesMax bytes to `destination`, and returns its end.
-  uint8_t* encrypt_record(const BufferChain& plaintext, uint8_t* destination);
+  uint8_t* encrypt_record(std::span<const ByteSpan> plaintext, uint8_t* destination);
+  // Divides `input` into records.
+  size_t encode_bytes(std::span<const ByteSpan> input,
+                      std::span<uint8_t, kOutputBytesMax> output) override;
 
  private:
   OcbCipher cipher_;

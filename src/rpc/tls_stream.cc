@@ -12,15 +12,12 @@ namespace firn {
 namespace {
 
 constexpr size_t kRecordBytesMax = SSL3_RT_MAX_PLAIN_LENGTH;
-static_assert(kRecordBytesMax == kOcbRecordBytesMax);
 // Covers the headers and tags of the records of one batch.
 constexpr size_t kBatchOverheadBytes = 512;
 constexpr size_t kBatchBytesMax = 256 * kKiB;
 // Bounds the ciphertext that is held in addition to the caller's buffers.
 constexpr size_t kQueuedCiphertextBytesMax = 512 * kKiB;
 constexpr size_t kReceiveBufferBytes = 128 * kKiB;
-static_assert(kBatchBytesMax / kRecordBytesMax * (kOcbHeaderBytes + kOcbTagBytes) <=
-              kBatchOverheadBytes);
 constexpr std::string_view kKeyIdentity = "firn";
 // An ALPN list of one protocol, after its length.
 constexpr std::string_view kOcbProtocolList = "\010firn-ocb";
@@ -96,8 +93,14 @@ class OpensslStream final : public TlsStream {
                       : receive_tls_records(std::move(destination));
   }
 
-  void send(Buffer bytes) override {
-    if (!failure_ && !bytes.empty()) {
+  void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) override {
+    FIRN_CHECK(encoder == nullptr);
+    if (failure_) {
+      return;
+    }
+    if (encrypter_) {
+      base_->send_encoded(std::move(bytes), encrypter_);
+    } else if (!bytes.empty()) {
       plaintext_bytes_ += bytes.size();
       plaintext_.push_back(std::move(bytes));
       plaintext_added_.notify_all();
@@ -114,18 +117,6 @@ class OpensslStream final : public TlsStream {
       co_return std::unexpected(*failure_);
     }
     co_return co_await base_->wait_until_sent(queued_bytes_max);
-  }
-
-  bool try_detach() override {
-    if (!plaintext_.empty() || !base_->try_detach()) {
-      return false;
-    }
-    tasks_.cancel();
-    return true;
-  }
-  void attach(Runtime& runtime) override {
-    base_->attach(runtime);
-    tasks_.spawn(encrypt_queued_bytes());
   }
 
  private:
@@ -219,8 +210,9 @@ class OpensslStream final : public TlsStream {
       return;
     }
     const bool is_client = options_.role == TlsRole::Client;
-    encrypter_.emplace(export_secret(is_client ? kClientSecretLabel : kServerSecretLabel),
-                       options_.records_per_key_max);
+    encrypter_ = std::make_shared<OcbEncrypter>(
+        export_secret(is_client ? kClientSecretLabel : kServerSecretLabel),
+        options_.records_per_key_max);
     decrypter_.emplace(export_secret(is_client ? kServerSecretLabel : kClientSecretLabel),
                        Buffer::allocate(kReceiveBufferBytes));
     copy_bytes(input_, decrypter_->reserve_input().data());
@@ -315,13 +307,7 @@ class OpensslStream final : public TlsStream {
     while (remaining_size != 0 && !failure_) {
       const size_t size = std::min(remaining_size, kRecordBytesMax);
       remaining_size -= size;
-      if (encrypter_) {
-        output_size_ =
-            encrypter_->encrypt_record(take_plaintext(size), output_.data() + output_size_) -
-            output_.data();
-      } else {
-        write_tls_record(take_plaintext(size));
-      }
+      write_tls_record(take_plaintext(size));
     }
     flush_ciphertext();
   }
@@ -356,13 +342,14 @@ class OpensslStream final : public TlsStream {
   TlsOptions options_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{SSL_new(get_context()), SSL_free};
   // Both are set, and `ssl_` is null, after a handshake that has selected OCB records.
-  std::optional<OcbEncrypter> encrypter_;
+  std::shared_ptr<SendEncoder> encrypter_;
   std::optional<OcbDecrypter> decrypter_;
   std::optional<Error> failure_;
 
   Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferBytes);
   ByteSpan input_;  // The part of `receive_buffer_` that OpenSSL has not read.
 
+  // The remaining members serve only the records of TLS.
   std::deque<Buffer> plaintext_;
   size_t plaintext_bytes_ = 0;
   uint64_t record_count_ = 0;

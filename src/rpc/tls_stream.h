@@ -19,7 +19,7 @@ struct TlsOptions {
   bool offers_ocb_records = true;  // Release 77667fd does not.
 };
 
-// Encrypts on the calling thread. The end of the stream is not authenticated, so the protocol above
+// The end of the stream is not authenticated, so the protocol above
 // must delimit its messages.
 class TlsStream : public Stream {
  public:

@@ -18,7 +18,7 @@
 namespace firn {
 
 class HostIpc;
-class Runtime;
+class SendEncoder;
 
 // Ends the id of a process that maps one volume as a block device or file, such as nbd-client.
 inline constexpr std::string_view kMapperProcessSuffix = ".mapper";
@@ -30,13 +30,13 @@ class Stream {
   // Fills a prefix of `destination` and returns its size, at least 1. Returns ErrorCode::Closed at
   // the end of the stream. One receive at a time; after cancelling one, destroy the stream.
   virtual Task<Result<size_t>> receive(Buffer destination) = 0;
-  // While the stream receives into memory of its own, waits for up to `size_max` of the next bytes
-  // and returns them without copying. An empty result means: use receive(). Counts as a receive.
-  virtual Task<Buffer> take_received_bytes(size_t /*size_max*/) { co_return Buffer(); }
   // Queues `bytes`, which must not change afterwards. Bytes queued in one event loop iteration are
   // sent together. After a send error the queue is discarded and receive() fails. The kernel gets
   // a copy, because it may deliver the bytes after this process has ended.
-  virtual void send(Buffer bytes) = 0;
+  void send(Buffer bytes) { send_encoded(std::move(bytes), nullptr); }
+  // Like send(), but passes the bytes through `encoder`, unless that is null. A stream is only ever
+  // given one encoder.
+  virtual void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) = 0;
   virtual size_t get_queued_bytes() const = 0;
   // Returns when get_queued_bytes() is at most `queued_bytes_max`, or fails after a send error.
   virtual Task<Result<void>> wait_until_sent(size_t queued_bytes_max) = 0;
@@ -44,15 +44,11 @@ class Stream {
   // another process can receive the others. Sending continues.
   virtual void suspend_receiving() {}
   // Returns the socket, or -1 if there is none. The destructor then closes only that descriptor,
-  // and the connection lasts while a copy exists. Any thread may call it.
+  // and the connection lasts while a copy exists.
   virtual int keep_socket_open() { return -1; }
   // For a Unix socket, a file name that is equal for all connections of the peer's process.
   // Processes that cannot be distinguished have the same one. Empty after a failure.
   virtual std::string get_peer_process_id() const { return "unknown"; }
-  // Leaves the event loop, unless bytes are queued. No other call may be in progress. Afterwards,
-  // any one thread may destroy the stream, or attach() it to its own runtime of the same kind.
-  virtual bool try_detach() { return false; }
-  virtual void attach(Runtime& /*runtime*/) {}
 };
 
 class Listener {
@@ -124,9 +120,8 @@ class Runtime : public Clock {
   // May wait indefinitely for an unreachable host.
   virtual Task<Result<std::unique_ptr<Stream>>> connect(std::string address) = 0;
 
-  // Returns an equivalent stream, whose I/O moves to other threads while this loop is saturated.
-  virtual std::unique_ptr<Stream> enable_offload(std::unique_ptr<Stream> stream) { return stream; }
-  // Runs `job` at once, or on another thread while this loop is saturated. Cancelling the task does
+  // Runs `job`, which must not block, on another thread if the process has threads for jobs, and
+  // otherwise at once. That hand-off costs about as much as 20 µs of work. Cancelling the task does
   // not cancel the job, which is destroyed on this thread.
   virtual Task<> run_job(std::move_only_function<void()> job) {
     job();

@@ -16,19 +16,20 @@ class StreamReader {
   // After a failed read: the bytes that were received and not returned.
   Buffer get_unread_bytes() const { return buffer_.slice(begin_, end_ - begin_); }
   // Before the first read: `bytes` precede those of the stream.
-  void set_unread_bytes(Buffer bytes) { taken_bytes_ = std::move(bytes); }
+  void set_unread_bytes(Buffer bytes) {
+    end_ = bytes.size();
+    buffer_ = std::move(bytes);
+  }
 
  private:
   // Makes room for `size` bytes from begin_.
   void reserve_buffer(size_t size);
-  void move_taken_bytes(size_t size);
 
   Stream& stream_;
   size_t buffer_size_;
   Buffer buffer_;
   size_t begin_ = 0;
   size_t end_ = 0;
-  Buffer taken_bytes_;  // From Stream::take_received_bytes. They follow those in buffer_.
 };
 
 }  // namespace firn

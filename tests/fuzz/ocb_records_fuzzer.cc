@@ -54,17 +54,18 @@ bool run_input(ByteSpan input) {
   BufferChain records;
   for (const std::vector<uint16_t>& sizes : transfer->buffer_sizes) {
     BufferChain buffers;
+    std::vector<ByteSpan> parts;
     size_t record_size = 0;
     for (const uint16_t size : sizes) {
       buffers.push_back(generate_pattern(std::min<size_t>(size, kOcbRecordBytesMax - record_size)));
-      record_size += buffers.back().size();
+      record_size += parts.emplace_back(buffers.back().get_span()).size();
     }
     if (record_size == 0) {
       return false;
     }
     texts.push_back(concatenate_buffers(buffers));
     records.push_back(Buffer::allocate(kOcbHeaderBytes + record_size + kOcbTagBytes));
-    encrypter.encrypt_record(buffers, records.back().data());
+    encrypter.encrypt_record(parts, records.back().data());
   }
   const Buffer ciphertext = concatenate_buffers(records);
   apply_corruptions(transfer->corruptions, ciphertext.get_span());

@@ -38,7 +38,9 @@ class RecordingStream final : public Stream {
   Task<Result<size_t>> receive(Buffer destination) override {
     return base_->receive(std::move(destination));
   }
-  void send(Buffer bytes) override { recorded_.push_back(std::move(bytes)); }
+  void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& /*encoder*/) override {
+    recorded_.push_back(std::move(bytes));
+  }
   size_t get_queued_bytes() const override { return base_->get_queued_bytes(); }
   Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {
     return base_->wait_until_sent(queued_bytes_max);

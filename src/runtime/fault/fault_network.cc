@@ -29,40 +29,30 @@ class FaultNetwork::FaultStream final : public Stream {
   FaultStream(FaultNetwork& network, std::unique_ptr<Stream> base)
       : network_(network),
         control_(network.control_),
-        home_runtime_(&network.base_),
-        runtime_(home_runtime_),
+        runtime_(network.base_),
         base_(std::move(base)) {}
 
-  // The end of a stream that is on another event loop passes a partition.
   ~FaultStream() override {
     tasks_.cancel();
-    if (runtime_ == home_runtime_) {
-      network_.tasks_.spawn(network_.close_when_healed(std::move(base_)));
-    }
-  }
-
-  bool try_detach() override {
-    if (!held_sends_.empty() || !base_->try_detach()) {
-      return false;
-    }
-    runtime_ = nullptr;
-    return true;
-  }
-  void attach(Runtime& runtime) override {
-    runtime_ = &runtime;
-    base_->attach(runtime);
+    network_.tasks_.spawn(network_.close_when_healed(std::move(base_)));
   }
 
   Task<Result<size_t>> receive(Buffer destination) override {
     Task<Result<size_t>> task = base_->receive(std::move(destination));
     Result<size_t> result = co_await task;
     if (control_.is_partitioned()) {
-      co_await wait_until_healed(*runtime_, control_);
+      co_await wait_until_healed(runtime_, control_);
     }
     co_return result;
   }
 
-  void send(Buffer bytes) override { send_or_hold(std::move(bytes)); }
+  void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) override {
+    if (is_unimpaired()) {
+      base_->send_encoded(std::move(bytes), encoder);
+    } else {
+      hold_bytes(std::move(bytes), encoder);
+    }
+  }
 
   std::string get_peer_process_id() const override { return base_->get_peer_process_id(); }
   size_t get_queued_bytes() const override {
@@ -87,20 +77,17 @@ class FaultNetwork::FaultStream final : public Stream {
   struct HeldSend {
     TimePoint release_time;
     Buffer bytes;
+    std::shared_ptr<SendEncoder> encoder;
   };
 
-  void send_or_hold(Buffer bytes) {
-    if (is_unimpaired()) {
-      base_->send(std::move(bytes));
-      return;
-    }
+  void hold_bytes(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) {
     const Duration jitter_max = control_.get_jitter_max();
-    TimePoint release_time = runtime_->get_time();
+    TimePoint release_time = runtime_.get_time();
     if (jitter_max > 0ns) {
-      release_time += Duration(runtime_->generate_random() % jitter_max.count());
+      release_time += Duration(runtime_.generate_random() % jitter_max.count());
     }
     held_bytes_ += bytes.size();
-    held_sends_.push_back({release_time, std::move(bytes)});
+    held_sends_.push_back({release_time, std::move(bytes), encoder});
     if (tasks_.empty()) {
       tasks_.spawn(release_held_sends());
     }
@@ -117,21 +104,20 @@ class FaultNetwork::FaultStream final : public Stream {
 
   Task<> release_held_sends() {
     while (!held_sends_.empty()) {
-      if (held_sends_.front().release_time > runtime_->get_time()) {
-        co_await runtime_->sleep_until(held_sends_.front().release_time);
+      if (held_sends_.front().release_time > runtime_.get_time()) {
+        co_await runtime_.sleep_until(held_sends_.front().release_time);
       }
-      co_await wait_until_healed(*runtime_, control_);
+      co_await wait_until_healed(runtime_, control_);
       held_bytes_ -= held_sends_.front().bytes.size();
-      base_->send(std::move(held_sends_.front().bytes));
+      base_->send_encoded(std::move(held_sends_.front().bytes), held_sends_.front().encoder);
       held_sends_.pop_front();
       send_released_.notify_all();
     }
   }
 
-  FaultNetwork& network_;  // May be destroyed while the stream is on another event loop.
+  FaultNetwork& network_;
   const FaultControl& control_;
-  Runtime* home_runtime_;
-  Runtime* runtime_;
+  Runtime& runtime_;
   std::unique_ptr<Stream> base_;
   std::deque<HeldSend> held_sends_;
   size_t held_bytes_ = 0;

@@ -26,9 +26,6 @@ class FaultRuntime : public Runtime {
   TimePoint get_time() const override { return base_.get_time(); }
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
-  std::unique_ptr<Stream> enable_offload(std::unique_ptr<Stream> stream) override {
-    return base_.enable_offload(std::move(stream));
-  }
   Task<> run_job(std::move_only_function<void()> job) override {
     return base_.run_job(std::move(job));
   }

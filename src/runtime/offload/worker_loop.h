@@ -18,16 +18,11 @@ class WorkerLoop {
   // Waits until the worker has run the functions that were posted to it. The owner's loop must not
   // run afterwards.
   virtual ~WorkerLoop() = default;
-  // Only the owner calls these two.
+  // Only the owner calls this one.
   virtual void post_to_worker(Function function) = 0;
-  // The processor time that the worker has used, without polling.
-  virtual Duration get_busy_time() = 0;
   // Only the worker calls these two.
   virtual void post_to_owner(Function function) = 0;
   virtual Runtime& get_runtime() = 0;
 };
-
-// Fails at a resource limit of the process.
-using WorkerLoopFactory = std::function<Result<std::unique_ptr<WorkerLoop>>()>;
 
 }  // namespace firn

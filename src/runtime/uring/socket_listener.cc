@@ -11,7 +11,7 @@ namespace {
 
 class SocketListener final : public Listener {
  public:
-  explicit SocketListener(Ring& ring) : ring_(ring) {}
+  explicit SocketListener(UringRuntime& runtime) : runtime_(runtime) {}
 
   ~SocketListener() override {
     if (socket_file_inode_ && find_socket_file(address_) == socket_file_inode_) {
@@ -38,7 +38,7 @@ class SocketListener final : public Listener {
       if (errno != EAGAIN && errno != EINTR && errno != ECONNABORTED) {
         co_return make_system_error(errno, "accept a connection on", address_);
       }
-      Task<> readable = ring_.wait_for_poll_events(epoll_, epoll_->get(), POLLIN);
+      Task<> readable = runtime_.get_ring().wait_for_poll_events(epoll_, epoll_->get(), POLLIN);
       co_await readable;
     }
   }
@@ -86,10 +86,10 @@ class SocketListener final : public Listener {
     if (close_order_) {
       FIRN_RETURN_IF_ERROR(close_order_->add_socket(socket.get()));
     }
-    return create_socket_stream(ring_, std::move(socket), family_, close_order_);
+    return create_socket_stream(runtime_, std::move(socket), family_, close_order_);
   }
 
-  Ring& ring_;
+  UringRuntime& runtime_;
   int family_ = AF_UNSPEC;
   FileDescriptor socket_;
   SharedDescriptor epoll_;
@@ -100,10 +100,11 @@ class SocketListener final : public Listener {
 
 }  // namespace
 
-Result<std::unique_ptr<Listener>> create_socket_listener(Ring& ring, const std::string& address) {
+Result<std::unique_ptr<Listener>> create_socket_listener(UringRuntime& runtime,
+                                                         const std::string& address) {
   const Result<std::vector<SocketAddress>> candidates = resolve_address_blocking(address);
   FIRN_RETURN_IF_ERROR(candidates);
-  auto listener = std::make_unique<SocketListener>(ring);
+  auto listener = std::make_unique<SocketListener>(runtime);
   FIRN_RETURN_IF_ERROR(listener->start_listening(address, candidates->front()));
   return listener;
 }

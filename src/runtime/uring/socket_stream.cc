@@ -8,31 +8,40 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <climits>
-#include <deque>
 
 #include "runtime/close_detector.h"
+#include "runtime/send_queue.h"
 #include "runtime/uring/peer_process.h"
 #include "runtime/uring/socket_address.h"
-#include "runtime/uring/uring_runtime.h"
 
 namespace firn {
 namespace {
 
 // The kernel caps this at net.core.wmem_max. TCP sizes its own buffers.
 constexpr int kUnixSendBufferBytes = 4 * kMiB;
-// About what a socket buffer takes at once.
-constexpr size_t kBatchBytesMax = 2 * kMiB;
 constexpr size_t kReceiveBytesMax = kGiB;
-// A smaller message is often a read request or a reply, which a client waits for.
-constexpr size_t kLargeSendBytesMin = 96 * kKiB;
+// Sending less delays the event loop by at most 50 µs, and costs less than two further wake-ups.
+constexpr size_t kJobBytesMin = 96 * kKiB;
+
+// A SendQueue::Writer.
+ssize_t write_to_socket(const std::shared_ptr<FileDescriptor>& socket,
+                        std::span<const ByteSpan> parts) {
+  std::array<iovec, IOV_MAX> vectors;  // NOLINT(*-member-init)
+  msghdr message{.msg_iov = vectors.data()};
+  for (const ByteSpan part : parts) {
+    vectors.at(message.msg_iovlen++) = {const_cast<uint8_t*>(part.data()), part.size()};
+  }
+  const ssize_t result = ::sendmsg(socket->get(), &message, MSG_NOSIGNAL);
+  return result < 0 ? -errno : result;
+}
 
 class SocketStream final : public Stream, public CloseDetector {
  public:
-  SocketStream(Ring& ring, FileDescriptor socket, bool is_local,
+  SocketStream(UringRuntime& runtime, FileDescriptor socket, bool is_local,
                std::shared_ptr<CloseOrder> close_order)
-      : ring_(&ring),
+      : runtime_(runtime),
+        ring_(runtime.get_ring()),
         is_local_(is_local),
         close_order_(std::move(close_order)),
         socket_(std::make_shared<FileDescriptor>(std::move(socket))) {
@@ -75,7 +84,7 @@ class SocketStream final : public Stream, public CloseDetector {
     int result = -EAGAIN;
     while ((result == -EAGAIN || result == -EINTR) && (send_error_number_ == 0 || is_local_) &&
            !is_receiving_suspended_) {
-      Ring::Operation operation(*ring_, CancelPolicy::Interrupt, socket_, destination);
+      Ring::Operation operation(ring_, CancelPolicy::Interrupt, socket_, destination);
       io_uring_prep_recv(operation.get_entry(), get_socket(), destination.data(),
                          destination.size(), 0);
       receive_operation_ = &operation;
@@ -92,37 +101,23 @@ class SocketStream final : public Stream, public CloseDetector {
     co_return make_connection_error(send_error_number_ != 0 ? send_error_number_ : -result);
   }
 
-  void send(Buffer bytes) override {
-    if (send_error_number_ != 0 || bytes.empty()) {
-      return;
+  void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) override {
+    if (send_error_number_ == 0) {
+      send_queue_.push_bytes(std::move(bytes), encoder);
+      bytes_queued_.notify_all();
     }
-    queued_bytes_ += bytes.size();
-    send_queue_.push_back(std::move(bytes));
-    bytes_queued_.notify_all();
   }
 
-  size_t get_queued_bytes() const override { return queued_bytes_; }
+  size_t get_queued_bytes() const override { return send_queue_.get_size(); }
 
   Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {
-    while (queued_bytes_ > queued_bytes_max) {
+    while (send_queue_.get_size() > queued_bytes_max) {
       co_await send_ended_.wait();
     }
     if (send_error_number_ != 0) {
       co_return make_connection_error(send_error_number_);
     }
     co_return Result<void>{};
-  }
-
-  bool try_detach() override {
-    if (queued_bytes_ != 0) {
-      return false;
-    }
-    tasks_.cancel();
-    return true;
-  }
-  void attach(Runtime& runtime) override {
-    ring_ = &dynamic_cast<UringRuntime&>(runtime).get_ring();
-    tasks_.spawn(send_queued_bytes());
   }
 
  private:
@@ -136,72 +131,53 @@ class SocketStream final : public Stream, public CloseDetector {
   // The peer of a Unix socket is a client.
   void record_transfer() {
     if (is_local_) {
-      ring_->record_client_event();
+      ring_.record_client_event();
     }
   }
   void shut_down() { ::shutdown(get_socket(), SHUT_RDWR); }
 
-  // Sends a prefix of the queue. Returns its size, or a negated errno.
-  ssize_t send_batch() {
-    std::array<iovec, IOV_MAX> vectors;
-    msghdr message{.msg_iov = vectors.data()};
-    size_t batch_size = 0;
-    for (auto next = send_queue_.begin();
-         next != send_queue_.end() && batch_size < kBatchBytesMax &&
-         message.msg_iovlen < vectors.size();
-         ++next) {
-      vectors[message.msg_iovlen++] = {next->data(), next->size()};
-      batch_size += next->size();
-    }
-    const ssize_t result = ::sendmsg(get_socket(), &message, MSG_NOSIGNAL);
-    return result < 0 ? -errno : result;
-  }
-
   Task<> send_queued_bytes() {
-    while (send_error_number_ == 0) {
-      if (queued_bytes_ == 0) {
+    const SendQueue::Writer writer = std::bind_front(write_to_socket, socket_);
+    for (SendQueue::Outcome outcome; outcome.error_number == 0;) {
+      while (send_queue_.get_size() == 0) {
         co_await bytes_queued_.wait();
+      }
+      if (outcome.is_blocked) {
+        co_await ring_.wait_for_poll_events(socket_, get_socket(), POLLOUT);
+      }
+      co_await ring_.wait_for_iteration_end();
+      if (send_queue_.get_size() >= kJobBytesMin) {
+        // A smaller message is often a read request or a reply, which a client waits for.
+        co_await ring_.wait_for_iteration_end();
+        Task<SendQueue::Outcome> transfer = send_queue_.transfer_bytes_in_job(runtime_, writer);
+        outcome = co_await transfer;
       } else {
-        co_await ring_->wait_for_poll_events(socket_, get_socket(), POLLOUT);
+        outcome = send_queue_.transfer_bytes(writer);
       }
-      co_await ring_->wait_for_iteration_end();
-      if (queued_bytes_ >= kLargeSendBytesMin) {
-        co_await ring_->wait_for_iteration_end();
-      }
-      const ssize_t result = send_batch();
-      if (result >= 0) {
-        record_transfer();
-        remove_queued_bytes(result);
-      } else if (result != -EINTR && result != -EAGAIN) {
-        send_error_number_ = static_cast<int>(-result);
-        remove_queued_bytes(queued_bytes_);
+      record_transfer();
+      if (outcome.error_number != 0) {
+        send_error_number_ = outcome.error_number;
+        send_queue_.clear();
         shut_down();
       }
       send_ended_.notify_all();
+      // Without threads for jobs, a long queue would keep the iteration from ending.
+      if (!outcome.is_blocked && send_queue_.get_size() >= kJobBytesMin) {
+        co_await runtime_.yield();
+      }
     }
   }
 
-  void remove_queued_bytes(size_t size) {
-    queued_bytes_ -= size;
-    while (size != 0 && size >= send_queue_.front().size()) {
-      size -= send_queue_.front().size();
-      send_queue_.pop_front();
-    }
-    if (size != 0) {
-      send_queue_.front() = send_queue_.front().slice(size);
-    }
-  }
-
-  Ring* ring_;
+  UringRuntime& runtime_;
+  Ring& ring_;
   bool is_local_;
   std::shared_ptr<CloseOrder> close_order_;
   std::shared_ptr<FileDescriptor> socket_;  // Operations in flight share it.
-  std::deque<Buffer> send_queue_;
-  size_t queued_bytes_ = 0;
+  SendQueue send_queue_;
   int send_error_number_ = 0;
   Ring::Operation* receive_operation_ = nullptr;
   bool is_receiving_suspended_ = false;
-  std::atomic<bool> is_kept_open_ = false;
+  bool is_kept_open_ = false;
   Condition bytes_queued_;
   Condition send_ended_;
   TaskScope tasks_;
@@ -227,18 +203,19 @@ void prepare_tcp_socket(const FileDescriptor& socket) {
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
-std::unique_ptr<Stream> create_socket_stream(Ring& ring, FileDescriptor socket, int family,
-                                             std::shared_ptr<CloseOrder> close_order) {
+std::unique_ptr<Stream> create_socket_stream(UringRuntime& runtime, FileDescriptor socket,
+                                             int family, std::shared_ptr<CloseOrder> close_order) {
   if (family == AF_UNIX) {
     set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, kUnixSendBufferBytes);
   } else {
     set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   }
-  return std::make_unique<SocketStream>(ring, std::move(socket), family == AF_UNIX,
+  return std::make_unique<SocketStream>(runtime, std::move(socket), family == AF_UNIX,
                                         std::move(close_order));
 }
 
-Task<Result<std::unique_ptr<Stream>>> connect_socket(Ring& ring, std::string address) {
+Task<Result<std::unique_ptr<Stream>>> connect_socket(UringRuntime& runtime, std::string address) {
+  Ring& ring = runtime.get_ring();
   const Result<std::vector<SocketAddress>> candidates = co_await resolve_address(ring, address);
   FIRN_CO_RETURN_IF_ERROR(candidates);
   int error_number = 0;
@@ -257,7 +234,7 @@ Task<Result<std::unique_ptr<Stream>>> connect_socket(Ring& ring, std::string add
                           resources->address.get_pointer(), candidate.size);
     const int result = co_await operation;
     if (result == 0) {
-      co_return create_socket_stream(ring, std::move(resources->socket), candidate.get_family());
+      co_return create_socket_stream(runtime, std::move(resources->socket), candidate.get_family());
     }
     error_number = -result;
   }

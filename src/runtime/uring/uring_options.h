@@ -1,17 +1,21 @@
 // Tuning of one io_uring event loop.
 #pragma once
 
+#include <memory>
+
 #include "base/units.h"
 
 namespace firn {
+
+class JobPool;
 
 struct UringOptions {
   // The kernel charges both queues to the user's memlock limit: 20 KiB with these values. Neither
   // limits the number of operations in flight.
   unsigned submission_queue_entries = 128;
   unsigned completion_queue_entries = 512;
-  // While the loop is saturated, up to this many threads send and receive for it.
-  unsigned worker_count_max = 0;
+  // Runs the jobs of Runtime::run_job, including large sends. Several loops may share it.
+  std::shared_ptr<JobPool> job_pool;
   // While client events follow each other within this time, the loop polls for the next one. That
   // doubles an agent's commit rate at depth 1. Servers leave it off, because it gained nothing
   // there; see journal/hot-path.md.

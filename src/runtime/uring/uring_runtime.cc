@@ -9,16 +9,16 @@
 #include <filesystem>
 #include <fstream>
 #include <set>
+#include <thread>
 
 #include "base/ids.h"
-#include "runtime/offload/offloaded_stream.h"
 #include "runtime/uring/direct_disk.h"
+#include "runtime/uring/job_pool.h"
 #include "runtime/uring/mapped_file.h"
 #include "runtime/uring/peer_process.h"
 #include "runtime/uring/posix_host_ipc.h"
 #include "runtime/uring/socket_listener.h"
 #include "runtime/uring/socket_stream.h"
-#include "runtime/uring/worker_thread.h"
 
 namespace firn {
 namespace {
@@ -64,8 +64,8 @@ struct UringRuntime::State {
   size_t random_value_count = 0;
   std::shared_ptr<FileDescriptor> post_event;
   Mailbox mailbox{post_event->get()};
-  clockid_t processor_clock = 0;
-  std::optional<StreamOffloader> offloader;
+  std::shared_ptr<JobPool> job_pool;
+  std::atomic<size_t> job_count = 0;  // Those that may still post to `mailbox`.
   TaskScope tasks;
 };
 
@@ -81,23 +81,17 @@ Result<std::unique_ptr<UringRuntime>> UringRuntime::create(UringOptions options)
   auto state = std::make_unique<State>(std::move(post_event));
   state->ring = std::move(*ring);
   state->boot_id = *boot_id;
-  ::pthread_getcpuclockid(::pthread_self(), &state->processor_clock);
+  state->job_pool = std::move(options.job_pool);
   state->tasks.spawn(state->consume_post_events());
-  std::unique_ptr<UringRuntime> runtime(new UringRuntime(std::move(state)));
-  if (const size_t worker_count_max = std::exchange(options.worker_count_max, 0)) {
-    runtime->state_->offloader.emplace(
-        *runtime, OffloadOptions{worker_count_max,
-                                 std::bind_front(start_worker_thread, std::ref(*runtime), options),
-                                 std::bind_front(&UringRuntime::get_busy_time, runtime.get())});
-  }
-  return runtime;
+  return std::unique_ptr<UringRuntime>(new UringRuntime(std::move(state)));
 }
 
 UringRuntime::UringRuntime(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
-// The workers post to this runtime until they have stopped.
 UringRuntime::~UringRuntime() {
-  state_->offloader.reset();
+  while (state_->job_count != 0) {
+    std::this_thread::yield();
+  }
 }
 
 void UringRuntime::run_until_empty(const TaskScope& scope) {
@@ -117,10 +111,6 @@ void UringRuntime::post(std::move_only_function<void()> function) {
   state_->mailbox.post(std::move(function));
 }
 
-Duration UringRuntime::get_busy_time() const {
-  return read_clock(state_->processor_clock) - state_->ring->get_poll_time();
-}
-
 Ring& UringRuntime::get_ring() {
   return *state_->ring;
 }
@@ -130,21 +120,28 @@ TimePoint UringRuntime::get_time() const {
 }
 
 Result<std::unique_ptr<Listener>> UringRuntime::listen(const std::string& address) {
-  return create_socket_listener(*state_->ring, address);
+  return create_socket_listener(*this, address);
 }
 
 Task<Result<std::unique_ptr<Stream>>> UringRuntime::connect(std::string address) {
-  return connect_socket(*state_->ring, std::move(address));
-}
-
-std::unique_ptr<Stream> UringRuntime::enable_offload(std::unique_ptr<Stream> stream) {
-  return state_->offloader ? create_offloaded_stream(*state_->offloader, std::move(stream))
-                           : std::move(stream);
+  return connect_socket(*this, std::move(address));
 }
 
 Task<> UringRuntime::run_job(std::move_only_function<void()> job) {
-  return state_->offloader ? state_->offloader->run_job(std::move(job))
-                           : Runtime::run_job(std::move(job));
+  State& state = *state_;
+  if (!state.job_pool || !state.job_pool->has_threads()) {
+    job();
+    co_return;
+  }
+  const auto finished = std::make_shared<Condition>();
+  ++state.job_count;
+  state.job_pool->submit_job([&state, job = std::move(job), finished = finished]() mutable {
+    job();
+    state.mailbox.post(
+        [job = std::move(job), finished = std::move(finished)] { finished->notify_all(); });
+    --state.job_count;
+  });
+  co_await finished->wait();
 }
 
 Result<std::unique_ptr<DiskFile>> UringRuntime::open_disk(const std::string& path,

@@ -17,7 +17,7 @@ namespace firn {
 class Ring;
 
 // One thread creates, runs and destroys an instance; few functions are thread-safe. Destroy its
-// streams, listeners and disks first. The destructor waits for operations that are in flight.
+// streams, listeners and disks first. The destructor waits for operations and jobs in flight.
 //
 // listen() on a path and open_shared_memory() create missing parent directories.
 class UringRuntime : public Runtime {
@@ -44,16 +44,11 @@ class UringRuntime : public Runtime {
   // Thread-safe. Calls `function` on the runtime's thread, in the order of the calls. A function
   // that has not run when the runtime is destroyed is dropped.
   void post(std::move_only_function<void()> function);
-  // The processor time of the runtime's thread, less the time that it polled. So a thread that
-  // competes for its processor does not look busy. Thread-safe.
-  Duration get_busy_time() const;
-  // For the streams that move to this runtime.
   Ring& get_ring();
 
   TimePoint get_time() const override;
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
-  std::unique_ptr<Stream> enable_offload(std::unique_ptr<Stream> stream) override;
   Task<> run_job(std::move_only_function<void()> job) override;
   Result<std::unique_ptr<DiskFile>> open_disk(const std::string& path,
                                               uint64_t create_size) override;

@@ -29,7 +29,6 @@ class WorkerThread final : public WorkerLoop {
   }
 
   void post_to_worker(Function function) override { worker_->post(std::move(function)); }
-  Duration get_busy_time() override { return worker_->get_busy_time(); }
   void post_to_owner(Function function) override { owner_.post(std::move(function)); }
   Runtime& get_runtime() override { return *worker_; }
 

@@ -202,7 +202,7 @@ AgentOptions Cluster::get_agent_options(const Node& node) const {
 
 Task<> Cluster::run_agent(Node& node) {
   const AgentOptions options = get_agent_options(node);
-  node.process.start_offloading(options_.offload_worker_count);
+  node.process.enable_job_threads(options_.send_job_probability);
   node.agent =
       &node.process.create_object<Agent>(node.process, node.process.get_metadata_store(), options);
   node.start_result = co_await node.agent->start();

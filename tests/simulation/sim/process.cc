@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/offload/offloaded_stream.h"
 #include "simulation/sim/host_ipc.h"
 #include "simulation/sim/worker_loop.h"
 #include "simulation/sim/world.h"
@@ -34,7 +33,7 @@ void Process::kill() {
   while (!objects_.empty()) {
     objects_.pop_back();
   }
-  offloader_.reset();
+  jobs_.cancel();
   is_being_killed_ = false;
   resume();
 }
@@ -103,18 +102,22 @@ Task<Result<std::unique_ptr<Stream>>> Process::connect(std::string address) {
   return host_.get_world().get_network().connect(*this, std::move(address));
 }
 
-void Process::start_offloading(size_t worker_count_max) {
-  if (worker_count_max != 0 && !offloader_) {
-    offloader_.emplace(*this, make_offload_options(*this, worker_count_max));
-  }
-}
-
-std::unique_ptr<Stream> Process::enable_offload(std::unique_ptr<Stream> stream) {
-  return offloader_ ? create_offloaded_stream(*offloader_, std::move(stream)) : std::move(stream);
-}
-
 Task<> Process::run_job(std::move_only_function<void()> job) {
-  return offloader_ ? offloader_->run_job(std::move(job)) : Runtime::run_job(std::move(job));
+  if (send_job_probability_ == 0) {
+    job();
+    co_return;
+  }
+  const auto finished = std::make_shared<Condition>();
+  jobs_.spawn(execute_job(std::move(job), finished));
+  co_await finished->wait();
+}
+
+Task<> Process::execute_job(std::move_only_function<void()> job,
+                            std::shared_ptr<Condition> finished) {
+  co_await sleep_for(draw_thread_delay(*this));
+  job();
+  co_await sleep_for(draw_thread_delay(*this));
+  finished->notify_all();
 }
 
 Result<std::unique_ptr<DiskFile>> Process::open_disk(const std::string& path,

@@ -8,7 +8,7 @@
 
 #include "metadata/metadata_store.h"
 #include "runtime/host_ipc.h"
-#include "runtime/offload/stream_offloader.h"
+#include "runtime/runtime.h"
 #include "simulation/sim/scheduler.h"
 
 namespace firn::sim {
@@ -49,8 +49,10 @@ class Process final : public Runtime {
     objects_.push_back(object);
     return *object;
   }
-  // Until kill(), streams move to and from this many simulated workers.
-  void start_offloading(size_t worker_count_max);
+  // Jobs then run and finish after random delays, in any order. A stream makes a job of a send with
+  // `send_probability`, whatever its size.
+  void enable_job_threads(double send_probability) { send_job_probability_ = send_probability; }
+  double get_send_job_probability() const { return send_job_probability_; }
   // Runs `task` until it ends or until kill().
   void spawn(Task<> task) { tasks_.spawn(std::move(task)); }
 
@@ -73,7 +75,6 @@ class Process final : public Runtime {
   TimePoint get_time() const override;
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;
   Task<Result<std::unique_ptr<Stream>>> connect(std::string address) override;
-  std::unique_ptr<Stream> enable_offload(std::unique_ptr<Stream> stream) override;
   Task<> run_job(std::move_only_function<void()> job) override;
   Result<std::unique_ptr<DiskFile>> open_disk(const std::string& path,
                                               uint64_t create_size) override;
@@ -89,6 +90,7 @@ class Process final : public Runtime {
 
  private:
   void handle_new_timer(TimePoint deadline) override;
+  Task<> execute_job(std::move_only_function<void()> job, std::shared_ptr<Condition> finished);
 
   Host& host_;
   std::string name_;
@@ -102,7 +104,8 @@ class Process final : public Runtime {
   std::vector<Scheduler::Event> deferred_events_;
   std::optional<TimePoint> scheduled_deadline_;
   uint64_t timer_event_id_ = 0;  // Only the timer event with this id is valid.
-  std::optional<StreamOffloader> offloader_;
+  double send_job_probability_ = 0;
+  TaskScope jobs_;
   std::vector<std::shared_ptr<void>> objects_;
   TaskScope tasks_;
 };

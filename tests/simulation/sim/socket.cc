@@ -43,10 +43,9 @@ class Socket::SocketStream : public Stream, public CloseDetector {
     co_return socket.consume_segments(destination.get_span());
   }
 
-  void send(Buffer bytes) override {
-    if (socket_->peer_ && !bytes.empty()) {
-      socket_->queued_bytes_ += bytes.size();
-      socket_->send_queue_.push_back(std::move(bytes));
+  void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) override {
+    if (socket_->peer_) {
+      socket_->send_queue_.push_bytes(std::move(bytes), encoder);
       socket_->schedule_transmission();
     }
   }
@@ -62,11 +61,10 @@ class Socket::SocketStream : public Stream, public CloseDetector {
     socket_->assign_close_number();
     socket_->process_.notify(socket_);
   }
-  size_t get_queued_bytes() const override { return socket_->queued_bytes_; }
-  bool try_detach() override { return socket_->queued_bytes_ == 0; }
+  size_t get_queued_bytes() const override { return socket_->send_queue_.get_size(); }
 
   Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {
-    while (socket_->queued_bytes_ > queued_bytes_max) {
+    while (socket_->send_queue_.get_size() > queued_bytes_max) {
       co_await socket_->sent_->condition.wait();
     }
     if (!socket_->peer_) {
@@ -98,7 +96,7 @@ std::unique_ptr<Stream> Socket::create_stream(std::string peer_process_id) {
 }
 
 void Socket::schedule_transmission() {
-  if (queued_bytes_ == 0 || std::exchange(is_transmission_scheduled_, true)) {
+  if (send_queue_.get_size() == 0 || std::exchange(is_transmission_scheduled_, true)) {
     return;
   }
   world_.schedule(0ns, [self = shared_from_this()] {
@@ -106,23 +104,51 @@ void Socket::schedule_transmission() {
   });
 }
 
-// Copies the bytes as the kernel does, because their owner may be killed before they arrive.
 void Socket::transmit_queued_bytes() {
   is_transmission_scheduled_ = false;
-  const size_t capacity = world_.get_network().get_conditions().socket_buffer_bytes;
-  if (queued_bytes_ == 0 || peer_->unconsumed_bytes_ >= capacity) {
+  if (send_queue_.get_size() == 0 || get_free_capacity() == 0 || !send_job_.empty()) {
     return;
   }
-  Buffer segment = Buffer::allocate(std::min(queued_bytes_, capacity - peer_->unconsumed_bytes_));
-  for (size_t size = 0; size < segment.size();) {
-    size += move_bytes(send_queue_.front(), segment.get_span().subspan(size));
-    if (send_queue_.front().empty()) {
-      send_queue_.pop_front();
-    }
+  if (const double probability = process_.get_send_job_probability();
+      probability > 0 && world_.draw_boolean(probability)) {
+    send_job_.spawn(transmit_in_job());
+    return;
   }
-  queued_bytes_ -= segment.size();
-  transmit_segment(std::move(segment));
+  send_queue_.transfer_bytes(std::bind_front(&Socket::write_parts, this));
+  finish_transmission();
+}
+
+Task<> Socket::transmit_in_job() {
+  Task<SendQueue::Outcome> transfer = send_queue_.transfer_bytes_in_job(
+      process_, std::bind_front(&Socket::write_parts, shared_from_this()));
+  co_await transfer;
+  finish_transmission();
+}
+
+void Socket::finish_transmission() {
   process_.notify(sent_);
+  if (get_free_capacity() != 0) {
+    schedule_transmission();
+  }
+}
+
+size_t Socket::get_free_capacity() const {
+  const size_t capacity = world_.get_network().get_conditions().socket_buffer_bytes;
+  return peer_ ? capacity - std::min(capacity, peer_->unconsumed_bytes_) : 0;
+}
+
+// Copies the bytes as the kernel does, because their owner may be killed before they arrive.
+ssize_t Socket::write_parts(std::span<const ByteSpan> parts) {
+  const Buffer segment = Buffer::allocate(std::min(get_total_size(parts), get_free_capacity()));
+  size_t size = 0;
+  for (const ByteSpan part : parts) {
+    const ByteSpan copied = part.first(std::min(part.size(), segment.size() - size));
+    size = copy_bytes(copied, segment.data() + size) - segment.data();
+  }
+  if (size != 0) {
+    transmit_segment(segment);
+  }
+  return static_cast<ssize_t>(size);
 }
 
 void Socket::assign_close_number() {
@@ -194,8 +220,8 @@ void Socket::send_reset() {
 void Socket::handle_reset() {
   assign_close_number();
   peer_.reset();
+  send_job_.cancel();
   send_queue_.clear();
-  queued_bytes_ = 0;
   process_.notify(shared_from_this());
   process_.notify(sent_);
 }
@@ -213,8 +239,8 @@ void Socket::close() {
                                      [self = shared_from_this()] { self->send_reset(); });
   }
   peer_.reset();
+  send_job_.cancel();
   send_queue_.clear();
-  queued_bytes_ = 0;
 }
 
 }  // namespace firn::sim

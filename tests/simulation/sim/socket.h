@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "runtime/send_queue.h"
 #include "simulation/sim/process.h"
 
 namespace firn::sim {
@@ -27,6 +28,11 @@ class Socket : public Signal, public std::enable_shared_from_this<Socket> {
 
   void schedule_transmission();
   void transmit_queued_bytes();
+  Task<> transmit_in_job();
+  void finish_transmission();
+  size_t get_free_capacity() const;
+  // A SendQueue::Writer.
+  ssize_t write_parts(std::span<const ByteSpan> parts);
   // An empty segment marks the end of the stream.
   void transmit_segment(Buffer segment);
   void handle_segment_arrival();
@@ -40,8 +46,7 @@ class Socket : public Signal, public std::enable_shared_from_this<Socket> {
   World& world_;
   Host* peer_host_ = nullptr;
   std::shared_ptr<Socket> peer_;  // Null after close() or a reset.
-  std::deque<Buffer> send_queue_;
-  size_t queued_bytes_ = 0;
+  SendQueue send_queue_;
   bool is_transmission_scheduled_ = false;
   std::shared_ptr<Signal> sent_ = std::make_shared<Signal>();
   // Sent by the peer and not yet consumed. The first `arrived_count_` are readable.
@@ -52,6 +57,7 @@ class Socket : public Signal, public std::enable_shared_from_this<Socket> {
   uint64_t close_number_ = UINT64_MAX;  // See CloseDetector.
   bool has_peer_lost_power_ = false;    // Segments that had not arrived are never retransmitted.
   std::weak_ptr<Socket> sender_;        // The peer, for resets after close().
+  TaskScope send_job_;
 };
 
 }  // namespace firn::sim

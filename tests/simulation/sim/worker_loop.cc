@@ -1,6 +1,5 @@
 #include "simulation/sim/worker_loop.h"
 
-#include <array>
 #include <deque>
 
 namespace firn::sim {
@@ -10,7 +9,6 @@ constexpr Duration kWakeUpDelayMax = 20us;
 // A preempted thread, which outlasts the deadline of a hedged read.
 constexpr Duration kPreemptionDelayMax = 30ms;
 constexpr uint64_t kPostsPerPreemption = 1000;
-constexpr Duration kUtilizationPeriodMax = 1s;
 
 class Mailbox {
  public:
@@ -31,9 +29,7 @@ class Mailbox {
 
  private:
   Task<> run_after_delay() {
-    const bool is_preempted = runtime_.generate_random() % kPostsPerPreemption == 0;
-    const Duration delay_max = is_preempted ? kPreemptionDelayMax : kWakeUpDelayMax;
-    co_await runtime_.sleep_for(Duration(runtime_.generate_random() % delay_max.count()));
+    co_await runtime_.sleep_for(draw_thread_delay(runtime_));
     run_functions();
   }
 
@@ -42,54 +38,32 @@ class Mailbox {
   TaskScope tasks_;
 };
 
-// Tasks take no simulated time, so a loop's utilization is drawn: 0, 0.2 or 1.
-class BusyTimeSource {
- public:
-  explicit BusyTimeSource(Runtime& runtime) : runtime_(runtime) {}
-
-  Duration operator()() {
-    const TimePoint now = runtime_.get_time();
-    busy_time_ += (now - std::exchange(previous_time_, now)) * utilization_percent_ / 100;
-    if (now >= change_time_) {
-      utilization_percent_ = std::array{0, 20, 100}.at(runtime_.generate_random() % 3);
-      change_time_ = now + Duration(runtime_.generate_random() % kUtilizationPeriodMax.count());
-    }
-    return busy_time_;
-  }
-
- private:
-  Runtime& runtime_;
-  Duration busy_time_{};
-  int utilization_percent_ = 0;
-  TimePoint previous_time_;
-  TimePoint change_time_;
-};
-
 class SimulatedWorkerLoop final : public WorkerLoop {
  public:
   explicit SimulatedWorkerLoop(Runtime& runtime)
-      : runtime_(runtime), busy_time_(runtime), worker_mailbox_(runtime), owner_mailbox_(runtime) {}
+      : runtime_(runtime), worker_mailbox_(runtime), owner_mailbox_(runtime) {}
   ~SimulatedWorkerLoop() override { worker_mailbox_.run_functions(); }
 
   void post_to_worker(Function function) override { worker_mailbox_.post(std::move(function)); }
-  Duration get_busy_time() override { return busy_time_(); }
   void post_to_owner(Function function) override { owner_mailbox_.post(std::move(function)); }
   Runtime& get_runtime() override { return runtime_; }
 
  private:
   Runtime& runtime_;
-  BusyTimeSource busy_time_;
   Mailbox worker_mailbox_;
   Mailbox owner_mailbox_;
 };
 
 }  // namespace
 
-OffloadOptions make_offload_options(Runtime& runtime, size_t worker_count_max) {
-  const auto start_worker = [&runtime]() -> Result<std::unique_ptr<WorkerLoop>> {
-    return std::make_unique<SimulatedWorkerLoop>(runtime);
-  };
-  return {worker_count_max, start_worker, BusyTimeSource(runtime)};
+Duration draw_thread_delay(Runtime& runtime) {
+  const bool is_preempted = runtime.generate_random() % kPostsPerPreemption == 0;
+  const Duration delay_max = is_preempted ? kPreemptionDelayMax : kWakeUpDelayMax;
+  return Duration(runtime.generate_random() % delay_max.count());
+}
+
+std::unique_ptr<WorkerLoop> create_worker_loop(Runtime& runtime) {
+  return std::make_unique<SimulatedWorkerLoop>(runtime);
 }
 
 }  // namespace firn::sim

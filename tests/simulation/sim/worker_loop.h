@@ -1,12 +1,14 @@
 // The simulator's WorkerLoop, which shares the process of its owner.
 #pragma once
 
-#include "runtime/offload/stream_offloader.h"
+#include "runtime/offload/worker_loop.h"
 
 namespace firn::sim {
 
-// Posted functions run after a random delay, and each loop's utilization changes at random.
-// `runtime` must outlive the loops.
-OffloadOptions make_offload_options(Runtime& runtime, size_t worker_count_max);
+// How long another thread takes to react: usually a wake-up, and rarely a preemption.
+Duration draw_thread_delay(Runtime& runtime);
+
+// Posted functions run after draw_thread_delay(). `runtime` must outlive the loop.
+std::unique_ptr<WorkerLoop> create_worker_loop(Runtime& runtime);
 
 }  // namespace firn::sim

@@ -14,9 +14,9 @@ namespace {
 constexpr OcbSecret kTestSecret{1, 2, 3};
 
 std::string encrypt_text(OcbEncrypter& encrypter, const std::vector<std::string>& pieces) {
-  BufferChain chain;
+  std::vector<ByteSpan> chain;
   for (const std::string& piece : pieces) {
-    chain.push_back(Buffer::copy_from(as_byte_span(piece)));
+    chain.push_back(as_byte_span(piece));
   }
   const Buffer record = Buffer::allocate(kOcbHeaderBytes + get_total_size(chain) + kOcbTagBytes);
   EXPECT_EQ(encrypter.encrypt_record(chain, record.data()), record.data() + record.size());

@@ -18,7 +18,9 @@ class RetainingStream final : public Stream {
   Task<Result<size_t>> receive(Buffer destination) override {
     return base_->receive(std::move(destination));
   }
-  void send(Buffer bytes) override { base_->send(retained_.emplace_back(std::move(bytes))); }
+  void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) override {
+    base_->send_encoded(retained_.emplace_back(std::move(bytes)), encoder);
+  }
   size_t get_queued_bytes() const override { return base_->get_queued_bytes(); }
   Task<Result<void>> wait_until_sent(size_t queued_bytes_max) override {
     return base_->wait_until_sent(queued_bytes_max);

@@ -121,26 +121,6 @@ TEST_F(FaultRuntimeTest, PartitionHoldsTcpTrafficUntilHealed) {
   EXPECT_TRUE(runtime->run(accept.take_result()));
 }
 
-TEST_F(FaultRuntimeTest, DetachedStreamOutlivesItsNetwork) {
-  const FaultControl healed_control;
-  std::optional<FaultRuntime> home(std::in_place, *runtime, control);
-  const StreamPair pair = connect_pair(*home, *runtime, "127.0.0.1:0");
-  ASSERT_TRUE(pair.client->try_detach());
-  // A stream that still used the destroyed network would find `healed_control` at its address.
-  home.emplace(*runtime, healed_control);
-  pair.client->attach(*runtime);
-  control.start_partition();
-  pair.client->send(make_text_buffer("a"));
-  BackgroundTask received(pair.server->receive(Buffer::allocate(1)));
-  run_for(50ms);
-  EXPECT_FALSE(received.is_finished());
-  control.heal();
-  EXPECT_TRUE(runtime->run(received.take_result()));
-  // On its home event loop, a stream must be destroyed before its network.
-  ASSERT_TRUE(runtime->run(pair.client->wait_until_sent(0)));
-  ASSERT_TRUE(pair.client->try_detach());
-}
-
 TEST_F(FaultRuntimeTest, PartitionExemptsUnixSockets) {
   control.start_partition();
   const StreamPair pair = connect_pair(faulty, faulty, get_path("socket"));

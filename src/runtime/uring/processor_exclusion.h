@@ -1,0 +1,20 @@
+// Keeps a helper thread off the processor of the event loop that wakes it.
+#pragma once
+
+#include <pthread.h>
+
+namespace firn {
+
+// Linux often queues a woken thread on the processor of its waker, even while others are idle, and
+// the loop then stops for milliseconds (journal/thread-roles.md). Not thread-safe.
+class ProcessorExclusion {
+ public:
+  // Lets `thread` run on the processors of the process except the caller's, if there are others.
+  // Makes system calls only if the caller's processor differs from that of the previous call.
+  void exclude_current_processor(pthread_t thread);
+
+ private:
+  int excluded_processor_ = -1;
+};
+
+}  // namespace firn
