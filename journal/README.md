@@ -13,6 +13,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [The start of a burst, full-size maps, and cleaning under jitter](bursts-and-large-maps.md)
 - [How full a cluster is](capacity.md)
 - [Live, open and pending bytes](space-reports.md)
+- [One set of space accounts, and a copy that leaves writers their margin](space-accounts.md)
 - [Probing links for the health and the stop check](link-probes.md)
 - [When a restarted replica counts as a copy](catch-up-evidence.md)
 - [The cost of lone commits and of checkpoints](checkpoint-cost.md)

@@ -51,7 +51,6 @@ in the same second, and the disks went from full to 65%.
 
 - The reserve of a disk is 3.9% of it, and at least 16 extents, however few columns it has. A large disk with few volumes had less.
 - Each attached column adds 384 KiB to the reserve of its disks.
-- The controller and `firn df` take the used and usable bytes from the ledger, but the garbage from the volumes. A disk would know the live bytes of a detached volume only if manifests stored them.
-- A repair has no account. The controller admits it by live bytes, and the ledger keeps it out of the reserve.
+- The ledger does not know the garbage. [The space accounts](space-accounts.md) add it for the controller and `firn df`, and describe what a repair reserves.
 - A job that a detach or a crash interrupts keeps its copy until the volume is cleaned again (N357).
 - A sweep that rewrites more snapshot directories than fit is still not split ([N115](bugs/N115-sweep-never-fits.md)).

@@ -86,6 +86,7 @@ struct ClusterHealth {
   uint64_t moving_bytes = 0;
   // The volumes that `volumes` omits because their records cannot be decoded, by name.
   std::map<std::string, Error> unreadable_volumes;
+  SpaceAccounts space_accounts;
   ClusterSpace space;
   std::map<std::string, AgentLinks> agent_links;  // By agent. Only probe_links() fills it.
   std::vector<ProjectReport> projects;

@@ -15,24 +15,24 @@ constexpr double kActiveFillMax = 4.0 / 3;
 
 }  // namespace
 
-CopySpace::CopySpace(const ClusterContext& context, const DiskMonitor& monitor,
-                     const GarbageMonitor& garbage)
-    : monitor_(monitor), garbage_(garbage) {
-  for (const auto& [name, volume] : context.volumes.get_records()) {
-    for (uint32_t index = 0; index < volume.columns.size(); ++index) {
-      const ColumnId column_id{volume.id, index};
-      const uint64_t column_bytes = garbage_.get_column_live_bytes(column_id);
-      for (const ColumnMember& member : volume.columns[index].members) {
+CopySpace::CopySpace(std::span<const VolumeRecord* const> volumes, const SpaceAccounts& accounts,
+                     DiskSpaceFunction get_disk_space)
+    : accounts_(accounts), get_disk_space_(std::move(get_disk_space)) {
+  for (const VolumeRecord* volume : volumes) {
+    for (uint32_t index = 0; index < volume->columns.size(); ++index) {
+      const ColumnId column_id{volume->id, index};
+      const uint64_t column_bytes = accounts_.get_column_bytes(column_id);
+      for (const ColumnMember& member : volume->columns[index].members) {
         if (member.state == MemberState::Active) {
           live_bytes_[member.disk_id] += column_bytes;
           active_bytes_[member.disk_id] += column_bytes;
         }
       }
-      add_joining_members(column_id, volume.columns[index]);
+      add_joining_members(column_id, volume->columns[index]);
     }
   }
-  for (const auto& [name, volume] : context.volumes.get_records()) {
-    for (const ColumnMembership& membership : volume.columns) {
+  for (const VolumeRecord* volume : volumes) {
+    for (const ColumnMembership& membership : volume->columns) {
       for (const ColumnMember& member : membership.members) {
         if (member.state == MemberState::Active) {
           double& fill = partner_fills_.try_emplace(member.disk_id, kActiveFillMax).first->second;
@@ -47,7 +47,7 @@ void CopySpace::add_joining_members(ColumnId column_id, const ColumnMembership& 
   for (const ColumnMember& member : membership.members) {
     if (member.state == MemberState::Joining &&
         joining_members_.emplace(column_id, member.disk_id).second) {
-      live_bytes_[member.disk_id] += garbage_.get_column_live_bytes(column_id);
+      live_bytes_[member.disk_id] += accounts_.get_column_bytes(column_id);
     }
   }
 }
@@ -60,7 +60,8 @@ uint64_t CopySpace::get_live_bytes(DiskId disk_id) const {
 double CopySpace::get_partner_fill(const ColumnMembership& membership, DiskId disk_id) const {
   double fill_max = 0;
   for (const ColumnMember& member : membership.members) {
-    const uint64_t usable_bytes = monitor_.get_space(member.disk_id).usable_bytes;
+    const uint64_t usable_bytes =
+        get_disk_space_(member.disk_id).value_or(DiskSpace()).usable_bytes;
     const auto entry = active_bytes_.find(member.disk_id);
     if (member.state == MemberState::Active && member.disk_id != disk_id && usable_bytes > 0 &&
         entry != active_bytes_.end()) {
@@ -73,18 +74,18 @@ double CopySpace::get_partner_fill(const ColumnMembership& membership, DiskId di
 
 bool CopySpace::needs_reserve(const ColumnMembership& membership, DiskId disk_id) const {
   return get_partner_fill(membership, disk_id) > kLiveFillMax &&
-         get_live_bytes(disk_id) > monitor_.get_space(disk_id).get_live_bytes_max();
+         get_live_bytes(disk_id) >
+             get_disk_space_(disk_id).value_or(DiskSpace()).get_live_bytes_max();
 }
 
 bool CopySpace::can_hold_column(ColumnId column_id, const ColumnMembership& membership,
                                 DiskId disk_id, bool is_replacement) const {
-  const DiskStatus* status = monitor_.find_status(disk_id);
-  if (status == nullptr) {
+  const std::optional<DiskSpace> space = get_disk_space_(disk_id);
+  if (!space) {
     return true;
   }
-  const DiskSpace space = monitor_.get_space(disk_id);
-  const auto usable_bytes = static_cast<double>(space.usable_bytes);
-  const uint64_t column_bytes = garbage_.get_column_live_bytes(column_id);
+  const auto usable_bytes = static_cast<double>(space->usable_bytes);
+  const uint64_t column_bytes = accounts_.get_column_bytes(column_id);
   const uint64_t live_bytes = get_live_bytes(disk_id) +
                               (joining_members_.contains({column_id, disk_id}) ? 0 : column_bytes);
   // On a full cluster, the copy may take only space that no column of the disk could use. With a
@@ -97,13 +98,13 @@ bool CopySpace::can_hold_column(ColumnId column_id, const ColumnMembership& memb
   if (membership.find_member(disk_id) == nullptr) {
     // The disk may also hold replicas that no write set includes.
     return static_cast<double>(live_bytes) / usable_bytes <= fill_max &&
-           static_cast<double>(space.live_bytes + column_bytes) / usable_bytes <=
+           static_cast<double>(space->get_occupied_bytes() + column_bytes) / usable_bytes <=
                fill_max + (fill_max > kLiveFillMax ? kMeasuredFillTolerance : 0);
   }
   // One that returns may also become as full as it was. The used bytes of a replacement grow with
   // its copy, so they are no limit.
   const double bytes_max = std::max(fill_max * usable_bytes,
-                                    is_replacement ? 0 : static_cast<double>(status->used_bytes));
+                                    is_replacement ? 0 : static_cast<double>(space->used_bytes));
   return static_cast<double>(live_bytes) <= bytes_max + (kMemberFillTolerance * usable_bytes);
 }
 

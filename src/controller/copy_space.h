@@ -2,19 +2,25 @@
 // fit would fill the disk, and so stop the writes of every column on it.
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <set>
 #include <unordered_map>
 
-#include "controller/disk_monitor.h"
-#include "controller/garbage_monitor.h"
+#include "controller/space_accounts.h"
 
 namespace firn {
 
-// A snapshot of the live bytes that each disk has once all of its joining members are complete.
+// The occupied bytes that each disk has once all of its joining members are complete. A joining
+// member thus reserves the size of its column, under any leader, for as long as it is recorded.
 class CopySpace {
  public:
-  CopySpace(const ClusterContext& context, const DiskMonitor& monitor,
-            const GarbageMonitor& garbage);
+  // Returns nothing for a disk without a status.
+  using DiskSpaceFunction = std::function<std::optional<DiskSpace>(DiskId)>;
+
+  // `accounts` must outlive this object.
+  CopySpace(std::span<const VolumeRecord* const> volumes, const SpaceAccounts& accounts,
+            DiskSpaceFunction get_disk_space);
 
   // `disk_id` is a joining or absent member of `membership`, or no member. True for a disk without
   // a status. `is_replacement` means that the member has never been active.
@@ -31,8 +37,8 @@ class CopySpace {
   // would justify the others.
   double get_partner_fill(const ColumnMembership& membership, DiskId disk_id) const;
 
-  const DiskMonitor& monitor_;
-  const GarbageMonitor& garbage_;
+  const SpaceAccounts& accounts_;
+  DiskSpaceFunction get_disk_space_;
   std::unordered_map<DiskId, uint64_t> live_bytes_;    // Never iterated.
   std::unordered_map<DiskId, uint64_t> active_bytes_;  // Without the joining members.
   // The least get_partner_fill() of a disk's columns. Up to it, the disk limits none of them.

@@ -80,8 +80,7 @@ const DiskStatus* DiskMonitor::find_status(DiskId disk_id) const {
 
 DiskSpace DiskMonitor::get_space(DiskId disk_id) const {
   const DiskStatus* status = find_status(disk_id);
-  return status == nullptr ? DiskSpace()
-                           : compute_disk_space(*status, garbage_.get_garbage_bytes(disk_id));
+  return status == nullptr ? DiskSpace() : garbage_.get_accounts().get_disk_space(disk_id, *status);
 }
 
 Task<> DiskMonitor::wait_for_registered_disks(const std::vector<DiskRecord>& disks) const {
@@ -112,14 +111,14 @@ Topology DiskMonitor::build_topology(const std::vector<DiskRecord>& disks) const
       const DiskSpace space = get_space(record.id);
       if (record.state != DiskState::Lost && status->failure.empty() &&
           (status->space_state != SpaceState::Full || !space.is_full)) {
-        topology.add_usable_disk(record, space.live_bytes);
+        topology.add_usable_disk(record, space.get_occupied_bytes());
       }
     } else if (record.state == DiskState::Up && !is_silent(record.id)) {
       topology.add_usable_disk(record, 0);
     }
   }
   for (const auto& [name, volume] : context_.volumes.get_records()) {
-    topology.add_volume_load(volume, garbage_.get_volume_space(volume.id).column_live_bytes);
+    topology.add_volume_load(volume, garbage_.get_accounts().get_mean_live_bytes(volume.id));
   }
   return topology;
 }

@@ -26,81 +26,40 @@ GarbageMonitor::GarbageMonitor(ClusterContext& context) : context_(context) {
   tasks_.spawn(run_samples());
 }
 
-const VolumeSpace& GarbageMonitor::get_volume_space(VolumeId volume_id) const {
-  static const VolumeSpace kUnknownSpace;
-  const auto volume = volumes_.find(volume_id);
-  return volume == volumes_.end() ? kUnknownSpace : volume->second;
-}
-
-uint64_t GarbageMonitor::get_garbage_bytes(DiskId disk_id) const {
-  const auto disk = disks_.find(disk_id);
-  return disk == disks_.end() ? 0 : disk->second;
-}
-
-uint64_t GarbageMonitor::get_column_live_bytes(ColumnId column_id) const {
-  const auto column = column_live_bytes_.find(column_id);
-  return column == column_live_bytes_.end()
-             ? get_volume_space(column_id.volume_id).column_live_bytes
-             : column->second;
-}
-
 void GarbageMonitor::request_column_sizes() {
   are_column_sizes_requested_ = true;
   column_sizes_requested_.notify_all();
 }
 
-// Follows a sample, because the garbage and the used bytes change together.
-Task<> GarbageMonitor::refresh_column_sizes() {
+Task<std::map<DiskId, DiskStatus>> GarbageMonitor::list_disks() {
   std::vector<DiskId> disk_ids;
-  const bool needs_sizes =
-      are_column_sizes_requested_ ||
-      std::ranges::any_of(context_.volumes.get_records(),
-                          [](const auto& entry) { return has_incomplete_column(entry.second); });
-  if (needs_sizes) {
-    for (const auto& [key, disk] : context_.disks.get_records()) {
-      if (disk.state == DiskState::Up) {
-        disk_ids.push_back(disk.id);
-      }
+  for (const auto& [key, disk] : context_.disks.get_records()) {
+    if (disk.state == DiskState::Up) {
+      disk_ids.push_back(disk.id);
     }
   }
-  std::map<ColumnId, uint64_t> sizes;
+  std::map<DiskId, DiskStatus> statuses;
   const std::function<Task<Result<void>>(size_t)> list = [&](size_t index) -> Task<Result<void>> {
-    const ListColumnsRequest request{disk_ids[index]};
-    const auto reply =
+    const ProbeDiskRequest request{.disk_id = disk_ids[index], .lists_columns = true};
+    Result<DiskStatus> status =
         co_await context_.call_disk(request.disk_id, request, 2 * context_.options.probe_interval);
-    if (!reply) {
-      co_return Result<void>();
-    }
-    for (const ColumnSummary& column : reply->columns) {
-      // A member that has missed a manifest still has the extents that it deletes.
-      const ColumnMember* member = column.state.membership.find_member(request.disk_id);
-      if (member != nullptr && member->state == MemberState::Active && !column.catching_up) {
-        const uint64_t garbage_bytes =
-            get_volume_space(column.column_id.volume_id).get_garbage_bytes(column.column_id.index);
-        uint64_t& size = sizes[column.column_id];
-        size = std::max(size, column.used_bytes - std::min(column.used_bytes, garbage_bytes));
-      }
+    if (status) {
+      statuses[request.disk_id] = std::move(*status);
     }
     co_return Result<void>();
   };
   co_await run_in_parallel(disk_ids.size(), kDiskConcurrency, list);
-  // An earlier sample may count garbage that has been freed since.
-  for (auto& [column_id, size] : sizes) {
-    if (unanswered_ids_.contains(column_id.volume_id)) {
-      size = std::max(size, get_column_live_bytes(column_id));
-    }
-  }
-  column_live_bytes_ = std::move(sizes);
-  are_column_sizes_requested_ &= !needs_sizes;
-  if (!std::exchange(has_column_sizes_, needs_sizes) && needs_sizes) {
-    column_sizes_listed_.notify_all();
-  }
+  co_return statuses;
 }
 
 Task<> GarbageMonitor::run_samples() {
   while (true) {
-    co_await refresh_samples();
-    co_await refresh_column_sizes();
+    const bool lists_columns =
+        are_column_sizes_requested_ ||
+        std::ranges::any_of(context_.volumes.get_records(),
+                            [](const auto& entry) { return has_incomplete_column(entry.second); });
+    co_await refresh_accounts(lists_columns);
+    are_column_sizes_requested_ &= !lists_columns;
     const TimePoint end_time = context_.runtime.get_time();
     const Duration probe_interval = context_.options.probe_interval;
     if (has_column_sizes_) {
@@ -113,7 +72,7 @@ Task<> GarbageMonitor::run_samples() {
   }
 }
 
-Task<> GarbageMonitor::refresh_samples() {
+Task<std::set<VolumeId>> GarbageMonitor::query_agents() {
   std::map<std::string, std::vector<std::pair<std::string, VolumeId>>> attachments;  // By agent.
   std::set<VolumeId> unanswered_ids;
   for (const auto& [name, record] : context_.volumes.get_records()) {
@@ -153,19 +112,40 @@ Task<> GarbageMonitor::refresh_samples() {
   };
   co_await run_in_parallel(attachments.size(), kAgentConcurrency, query_agent);
   silent_agents_ = std::move(silent_agents);
-  unanswered_ids_ = std::move(unanswered_ids);
+  co_return unanswered_ids;
+}
 
-  std::unordered_map<VolumeId, VolumeSpace> previous = std::exchange(volumes_, {});
+Task<> GarbageMonitor::refresh_accounts(bool lists_columns) {
+  const std::set<VolumeId> unanswered_ids = co_await query_agents();
+  std::map<DiskId, DiskStatus> statuses;
+  if (lists_columns) {
+    statuses = co_await list_disks();
+  }
+  std::vector<SpaceAccounts::Disk> disks;
+  disks.reserve(statuses.size());
+  for (const auto& [disk_id, status] : statuses) {
+    disks.push_back({disk_id, &status});
+  }
+  auto previous_spaces = std::exchange(volumes_, {});
   auto previous_usages = std::exchange(usages_, {});
-  disks_.clear();
+  std::vector<SpaceAccounts::Volume> volumes;
   for (const auto& [name, record] : context_.volumes.get_records()) {
-    VolumeSpace& space = volumes_[record.id];
-    space = record.is_attached() ? std::move(previous[record.id])
-                                 : compute_volume_space(record, nullptr);
-    add_disk_garbage(record, space, disks_);
-    if (record.is_attached() && !record.project.empty()) {
+    if (!record.is_attached()) {
+      volumes.push_back({&record, compute_volume_space(record, nullptr)});
+      continue;
+    }
+    VolumeSpace& space = volumes_[record.id] = std::move(previous_spaces[record.id]);
+    if (unanswered_ids.contains(record.id)) {
+      space.column_allocated_bytes.clear();  // The volume may have grown since.
+    }
+    volumes.push_back({&record, space});
+    if (!record.project.empty()) {
       usages_.insert(previous_usages.extract(record.id));
     }
+  }
+  accounts_ = {volumes, disks};
+  if (!std::exchange(has_column_sizes_, lists_columns) && lists_columns) {
+    column_sizes_listed_.notify_all();
   }
 }
 

@@ -6,10 +6,10 @@
 
 #include "base/quantities.h"
 #include "controller/cluster_health.h"
+#include "controller/copy_space.h"
 #include "controller/copysets.h"
 #include "controller/link_probe.h"
 #include "controller/membership_plan.h"
-#include "controller/space_breakdown.h"
 #include "controller/stop_check.h"
 #include "controller/topology.h"
 #include "rpc/backpressure_reason.h"
@@ -50,6 +50,10 @@ constexpr ProblemType kColumnDegraded{
     Health::Degraded, "column_degraded",
     "a column has two working copies; the controller restores the third when the disk returns, or "
     "on a usable disk in a third failure domain once the disk has failed or is lost"};
+constexpr ProblemType kColumnWaitsForSpace{
+    Health::Degraded, "column_waits_for_space",
+    "a column keeps two copies, because a third would leave its disk too little space for "
+    "overwrites; add disks or delete data, and the repair starts by itself"};
 constexpr ProblemType kColumnSharesDomain{
     Health::Degraded, "column_shares_domain",
     "copies of a column share a server or rack; the controller separates them if a disk in a third "
@@ -333,7 +337,40 @@ class HealthEvaluator {
       add_problem(kColumnSingleCopy, affected_ids, {volume_name});
     } else {
       add_problem(is_repairing ? kColumnRepairing : kColumnDegraded, affected_ids, {volume_name});
+      if (!is_repairing && lacks_copy_space(column_id, column, working_ids)) {
+        add_problem(kColumnWaitsForSpace, {}, {volume_name});
+      }
     }
+  }
+
+  // Whether disks outside the domains of `working_ids` take columns, but none has space for this.
+  bool lacks_copy_space(ColumnId column_id, const ColumnMembership& column,
+                        const std::vector<DiskId>& working_ids) {
+    if (!copy_space_) {
+      std::vector<const VolumeRecord*> volumes;
+      for (const VolumeReport& volume : cluster_.volumes) {
+        volumes.push_back(&volume.record);
+      }
+      copy_space_.emplace(volumes, cluster_.space_accounts, [this](DiskId disk_id) {
+        const DiskReport* disk = find_disk(disk_id);
+        return disk != nullptr && disk->status ? std::optional(disk->space) : std::nullopt;
+      });
+    }
+    bool has_target = false;
+    for (const DiskReport& disk : cluster_.disks) {
+      const DiskId disk_id = disk.record.id;
+      if (!disk.status || !disk.status->failure.empty() || !disk.record.accepts_new_columns() ||
+          std::ranges::any_of(working_ids, [&](DiskId working_id) {
+            return topology_.is_same_domain(working_id, disk_id);
+          })) {
+        continue;
+      }
+      if (copy_space_->can_hold_column(column_id, column, disk_id, /*is_replacement=*/false)) {
+        return false;
+      }
+      has_target = true;
+    }
+    return has_target;
   }
 
   std::vector<DiskId> list_disks_in_shared_domains(const std::vector<DiskId>& disk_ids) const {
@@ -495,6 +532,7 @@ class HealthEvaluator {
 
   ClusterHealth& cluster_;
   Topology topology_;
+  std::optional<CopySpace> copy_space_;  // Built for the first column with two copies.
   std::unordered_map<DiskId, const DiskReport*> disks_;
   std::map<VolumeId, std::string> volume_names_;
   std::map<DiskId, std::set<std::string>> disk_volumes_;

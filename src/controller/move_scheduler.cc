@@ -5,7 +5,6 @@
 namespace firn {
 namespace {
 
-constexpr size_t kListingConcurrency = 64;
 // At most one disk in this many receives a rebalancing move at a time.
 constexpr size_t kDisksPerRebalancingMove = 8;
 // After an empty plan, the next check of the balance waits this many intervals.
@@ -62,7 +61,7 @@ Task<> MoveScheduler::run_moves() {
     // Garbage that is newer than the last sample would count as live data in both checks.
     if (was_imbalanced_ && !is_rebalancing_ && queued_moves_.empty() &&
         context_.runtime.get_time() >= next_check_time_) {
-      co_await garbage_.refresh_samples();
+      co_await garbage_.refresh_accounts(/*lists_columns=*/false);
     }
     if (queued_moves_.empty() && is_plan_due()) {
       co_await compute_plan();
@@ -134,7 +133,7 @@ bool MoveScheduler::is_plan_due() {
     for (const DiskId disk_id : target_ids_) {
       if (const DiskStatus* status = monitor_.find_status(disk_id)) {
         disks.push_back({.capacity_bytes = status->capacity_bytes,
-                         .load_bytes = monitor_.get_space(disk_id).live_bytes});
+                         .load_bytes = monitor_.get_space(disk_id).get_occupied_bytes()});
       }
     }
     const bool is_imbalanced = needs_rebalancing(disks);
@@ -214,34 +213,12 @@ bool MoveScheduler::has_running_repair() const {
   return repair_.get_joining_count() > running_moves_.size();
 }
 
-Task<Result<void>> MoveScheduler::list_column_sizes(DiskId disk_id,
-                                                    std::map<ColumnId, uint64_t>& sizes) {
-  const ListColumnsRequest request{disk_id};
-  const auto reply =
-      co_await context_.call_disk(disk_id, request, context_.options.request_timeout);
-  FIRN_CO_RETURN_IF_ERROR(reply);
-  for (const ColumnSummary& column : reply->columns) {
-    uint64_t& size = sizes[column.column_id];
-    size = std::max(size, column.used_bytes);
-  }
-  co_return {};
-}
-
 Task<> MoveScheduler::compute_plan() {
   const ControllerOptions& options = context_.options;
   std::vector<DiskId> disk_ids;
   std::ranges::merge(target_ids_, draining_ids_, std::back_inserter(disk_ids));
-  std::map<ColumnId, uint64_t> sizes;
-  const std::function<Task<Result<void>>(size_t)> list = [&](size_t index) {
-    return list_column_sizes(disk_ids[index], sizes);
-  };
-  const Result<void> listed = co_await run_in_parallel(disk_ids.size(), kListingConcurrency, list);
-  co_await garbage_.refresh_samples();
+  co_await garbage_.refresh_accounts(/*lists_columns=*/true);
   next_plan_time_ = context_.runtime.get_time() + options.retry_delay_max;
-  if (!listed) {
-    spdlog::warn("cannot plan column moves: {}", listed.error().message);
-    co_return;
-  }
 
   MovePlanInput input{.rebalances =
                           is_rebalancing_ && running_moves_.empty() && !has_running_repair()};
@@ -278,12 +255,7 @@ Task<> MoveScheduler::compute_plan() {
     for (uint32_t index = 0; index < volume->columns.size(); ++index) {
       const ColumnMembership& membership = volume->columns[index];
       const ColumnId column_id{volume_id, index};
-      const uint64_t used_bytes = sizes[column_id];
-      const VolumeSpace& space = garbage_.get_volume_space(volume_id);
-      // An agent of commit 77667fd also counts the unallocated ends of its extents as garbage.
-      const uint64_t live_bytes =
-          std::max(subtract_saturating(used_bytes, space.get_garbage_bytes(index)),
-                   std::min(used_bytes, space.column_live_bytes));
+      const uint64_t live_bytes = garbage_.get_accounts().get_column_bytes(column_id);
       MovableColumn column{
           column_id, {}, live_bytes, volume->extent_blocks, !is_movable(membership)};
       for (size_t member = 0; member < std::min(kReplicaCount, membership.members.size());

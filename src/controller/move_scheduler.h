@@ -38,7 +38,6 @@ class MoveScheduler {
   // See MovePlanInput::server_dependencies.
   std::map<VolumeId, std::set<uint32_t>> find_server_dependencies();
   bool has_running_repair() const;
-  Task<Result<void>> list_column_sizes(DiskId disk_id, std::map<ColumnId, uint64_t>& sizes);
   Task<> compute_plan();
   bool is_movable(const ColumnMembership& membership) const;
   void start_moves();

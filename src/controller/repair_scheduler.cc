@@ -423,7 +423,17 @@ void RepairScheduler::start_copies(Scan& scan) {
 }
 
 CopySpace& RepairScheduler::get_copy_space() const {
-  return copy_space_ ? *copy_space_ : copy_space_.emplace(context_, monitor_, garbage_);
+  if (copy_space_) {
+    return *copy_space_;
+  }
+  std::vector<const VolumeRecord*> volumes;
+  for (const auto& [name, volume] : context_.volumes.get_records()) {
+    volumes.push_back(&volume);
+  }
+  return copy_space_.emplace(volumes, garbage_.get_accounts(), [this](DiskId disk_id) {
+    return monitor_.find_status(disk_id) == nullptr ? std::nullopt
+                                                    : std::optional(monitor_.get_space(disk_id));
+  });
 }
 
 // A second copy matters more than the writes that it may stop.
@@ -471,7 +481,7 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id,
     observation.removal_priority = kMaintenancePriority;
   } else if (const DiskStatus* status = monitor_.find_status(disk_id)) {
     observation.removal_priority =
-        static_cast<double>(monitor_.get_space(disk_id).live_bytes) /
+        static_cast<double>(monitor_.get_space(disk_id).get_occupied_bytes()) /
         static_cast<double>(std::max<uint64_t>(status->capacity_bytes, 1));
   }
   observation.is_in_maintenance = disk != nullptr && disk->in_maintenance;

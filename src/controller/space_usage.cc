@@ -6,6 +6,7 @@
 #include <map>
 #include <numeric>
 #include <set>
+#include <unordered_map>
 
 #include "controller/cluster_health.h"
 #include "controller/topology.h"
@@ -89,10 +90,10 @@ class RebuildModel {
   }
 
   // Call it after the last add_disk().
-  void add_volume(const VolumeReport& volume) {
-    const VolumeStatus* status = volume.status ? &*volume.status : nullptr;
-    const uint64_t live_bytes = compute_volume_space(volume.record, status).column_live_bytes;
-    for (const ColumnMembership& column : volume.record.columns) {
+  void add_volume(const VolumeRecord& record, const SpaceAccounts& accounts) {
+    for (uint32_t index = 0; index < record.columns.size(); ++index) {
+      const ColumnMembership& column = record.columns[index];
+      const uint64_t live_bytes = accounts.get_column_bytes({record.id, index});
       for (const ColumnMember& member : column.members) {
         const auto disk = disks_.find(member.disk_id);
         if (disk != disks_.end() && member.is_in_write_set() && live_bytes > 0) {
@@ -188,57 +189,33 @@ class RebuildModel {
 
 }  // namespace
 
-VolumeSpace compute_volume_space(const VolumeRecord& record, const VolumeStatus* status) {
-  VolumeSpace space;
-  const size_t column_count = std::max<size_t>(record.columns.size(), 1);
-  if (status != nullptr) {
-    space.column_garbage_bytes = status->column_garbage_bytes;
-  } else if (has_current_sizes(record)) {
-    const bool is_freeable = record.garbage_bytes >= get_detached_garbage_bytes_min(record);
-    space.column_garbage_bytes.assign(column_count,
-                                      is_freeable ? record.garbage_bytes / column_count : 0);
-  }
-  const uint64_t garbage_bytes =
-      std::reduce(space.column_garbage_bytes.begin(), space.column_garbage_bytes.end());
-  const uint64_t stored_bytes = status != nullptr ? status->stored_bytes : record.stored_bytes;
-  const uint64_t mapped_bytes = status != nullptr ? status->live_bytes : record.live_bytes;
-  // The garbage includes the unwritten part of closed extents, which `stored_bytes` does not. The
-  // mapped bytes omit snapshots, and include inherited data.
-  space.column_live_bytes =
-      std::clamp(mapped_bytes, subtract_saturating(stored_bytes, garbage_bytes), stored_bytes) /
-      column_count;
-  return space;
-}
-
 uint64_t get_used_bytes(const VolumeRecord& record, const VolumeStatus* status) {
   if (status != nullptr && status->used_bytes) {
     return *status->used_bytes;
   }
   // Release 0.1.0 recorded none.
-  return record.used_bytes.value_or(compute_volume_space(record, status).column_live_bytes *
+  return record.used_bytes.value_or(compute_volume_space(record, status).mean_live_bytes *
                                     record.columns.size());
 }
 
-void add_disk_garbage(const VolumeRecord& record, const VolumeSpace& space, DiskGarbage& garbage) {
-  for (size_t index = 0; index < record.columns.size(); ++index) {
-    if (space.get_garbage_bytes(index) == 0) {
-      continue;
-    }
-    for (const ColumnMember& member : record.columns[index].members) {
-      if (member.is_in_write_set()) {
-        garbage[member.disk_id] += space.get_garbage_bytes(index);
-      }
+void compute_disk_spaces(ClusterHealth& cluster) {
+  std::vector<SpaceAccounts::Volume> volumes;
+  volumes.reserve(cluster.volumes.size());
+  for (const VolumeReport& volume : cluster.volumes) {
+    const VolumeStatus* status = volume.status ? &*volume.status : nullptr;
+    volumes.push_back({&volume.record, compute_volume_space(volume.record, status)});
+  }
+  std::vector<SpaceAccounts::Disk> disks;
+  for (const DiskReport& disk : cluster.disks) {
+    if (disk.status) {
+      disks.push_back({disk.record.id, &*disk.status});
     }
   }
-}
-
-DiskSpace compute_disk_space(const DiskStatus& status, uint64_t garbage_bytes) {
-  const bool has_reached_reserve = status.space_state == SpaceState::Full;
-  DiskSpace space{.live_bytes = subtract_saturating(status.used_bytes, garbage_bytes),
-                  .usable_bytes = status.usable_bytes.value_or(
-                      has_reached_reserve ? status.used_bytes : status.capacity_bytes)};
-  space.is_full = space.live_bytes + (has_reached_reserve ? 1 : 0) > space.get_live_bytes_max();
-  return space;
+  cluster.space_accounts = {volumes, disks};
+  for (DiskReport& disk : cluster.disks) {
+    disk.space = disk.status ? cluster.space_accounts.get_disk_space(disk.record.id, *disk.status)
+                             : DiskSpace();
+  }
 }
 
 std::vector<DiskSpace> divide_shared_space(const std::vector<const DiskReport*>& disks) {
@@ -296,7 +273,7 @@ ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
     model.add_disk(disk.record.id, location.domain, disk.space);
   }
   for (const VolumeReport& volume : cluster.volumes) {
-    model.add_volume(volume);
+    model.add_volume(volume.record, cluster.space_accounts);
   }
   const uint64_t live_bytes = estimate_live_bytes(cluster);
   // Writes continue on two copies while the third failure domain is down.

@@ -74,9 +74,7 @@ std::vector<DrainedReplica> list_drained_replicas(const ClusterHealth& cluster,
   std::vector<DrainedReplica> replicas;
   for (const VolumeReport& volume : cluster.volumes) {
     const VolumeRecord& record = volume.record;
-    const uint64_t live_bytes =
-        compute_volume_space(record, volume.status ? &*volume.status : nullptr).column_live_bytes;
-    for (size_t index = 0;
+    for (uint32_t index = 0;
          record.lifecycle == VolumeLifecycle::Ready && index < record.columns.size(); ++index) {
       size_t leaving_count = 0;
       size_t remaining_count = 0;
@@ -88,7 +86,7 @@ std::vector<DrainedReplica> list_drained_replicas(const ClusterHealth& cluster,
       replicas.insert(
           replicas.end(),
           std::min(leaving_count, kReplicaCount - std::min(remaining_count, kReplicaCount)),
-          {&record, index, live_bytes});
+          {&record, index, cluster.space_accounts.get_column_bytes({record.id, index})});
     }
   }
   std::ranges::stable_sort(replicas, std::greater{}, &DrainedReplica::live_bytes);

@@ -92,7 +92,7 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
     if (column_.is_extent_deleted(missing.identity.id)) {
       co_return Result<void>();
     }
-    disk_.get_ledger().record_waiting_copy(get_wait_time());
+    disk_.get_ledger().record_waiting_copy(piece.bytes.size(), get_wait_time());
     is_using_reserve_ |= may_use_reserve_ && get_wait_time() >= kReserveDelay;
     destination = disk_.allocate_extent_space(column_, missing.identity, valid_blocks,
                                               is_using_reserve_ ? SpaceUse::Data : space_use_);

@@ -1,5 +1,6 @@
 #include "storage/repairer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
@@ -487,6 +488,12 @@ Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool 
       column.state.membership.count_members(MemberState::Joining) == 1;
   std::vector<MissingBlocks> missing = plan_copy(column, *listings);
   add_required_blocks(column, missing);
+  uint64_t missing_bytes = 0;
+  for (const MissingBlocks& extent : missing) {
+    missing_bytes += uint64_t{extent.blocks.get_block_count()} * kBlockBytes;
+  }
+  disk_.get_ledger().open_copy(column.id, missing_bytes);
+  const absl::Cleanup close_copy = [&] { disk_.get_ledger().close_copy(column.id); };
   BlockFetcher fetcher(disk_, column, peers_, repair_throttle_, SpaceUse::Repair);
   if (may_use_reserve) {
     fetcher.allow_reserve();

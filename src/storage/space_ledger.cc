@@ -35,9 +35,12 @@ constexpr Duration kReservationLifetime = 2s;
 // When no job has got a reservation for this long, one that does not fit gets what is left.
 constexpr Duration kJobStallDuration = 1s;
 
-// A copy leaves writers at most this fraction of the disk, beyond the reserve.
+// A copy leaves writers this fraction of the disk, beyond the reserve.
 constexpr uint64_t kMarginDivisor = 64;
-// A copy that has had no space for this long claims the whole margin.
+// The step that copies declare is at most this fraction of the margin. A disk then still states
+// free space, and so its writers are not slowed.
+constexpr uint64_t kCopyStepDivisor = 2;
+// While a copy has had no space for this long, its disk states no free space.
 constexpr Duration kCopyWaitTimeMax = 500ms;
 constexpr Duration kDemandDuration = 1s;
 
@@ -235,10 +238,7 @@ bool SpaceLedger::reserve_space(ColumnId column_id, const SpaceRequest& request)
 
 uint64_t SpaceLedger::get_available_bytes(ColumnId column_id, SpaceUse use) const {
   if (use == SpaceUse::Repair) {
-    // A copy never takes the last unit above the reserve, without which the disk would be full.
-    const uint64_t margin_bytes = std::max(
-        subtract_saturating(get_margin_bytes(), claimed_margin_bytes_), layout_.unit_bytes);
-    return subtract_saturating(get_shared_bytes(), margin_bytes);
+    return subtract_saturating(get_shared_bytes(), get_margin_bytes());
   }
   const auto entry = accounts_.find(column_id);
   if (entry == accounts_.end() || !is_reservable(use)) {
@@ -251,8 +251,9 @@ uint64_t SpaceLedger::get_available_bytes(ColumnId column_id, SpaceUse use) cons
 
 // Shared space goes first, so that a grant stays whole until the disk is full.
 void SpaceLedger::charge_space(ColumnId column_id, uint64_t size_bytes, SpaceUse use) {
-  if (use == SpaceUse::Repair) {
-    claimed_margin_bytes_ = 0;
+  if (const auto copy = copy_bytes_.find(column_id);
+      use == SpaceUse::Repair && copy != copy_bytes_.end()) {
+    copy->second = subtract_saturating(copy->second, size_bytes);
   }
   Account* found = find_account(column_id);
   if (found == nullptr || !is_reservable(use)) {
@@ -286,7 +287,12 @@ void SpaceLedger::refund_space(ColumnId column_id, uint64_t size_bytes) {
 }
 
 uint64_t SpaceLedger::get_margin_bytes() const {
-  return layout_.capacity_bytes / kMarginDivisor / layout_.unit_bytes * layout_.unit_bytes;
+  return std::max<uint64_t>(layout_.capacity_bytes / kMarginDivisor / layout_.unit_bytes, 1) *
+         layout_.unit_bytes;
+}
+
+void SpaceLedger::open_copy(ColumnId column_id, uint64_t size_bytes) {
+  copy_bytes_[column_id] = size_bytes;
 }
 
 // The margin covers what busy volumes allocate until the writer learns of the space.
@@ -295,12 +301,11 @@ void SpaceLedger::record_waiting_write(uint64_t awaited_bytes) {
 }
 
 // Garbage may have settled within the margin, or writes may use all that the cleaners free. So the
-// copy claims a growing part of the margin: that part is not stated as free, and the copy may
-// allocate from it once.
-void SpaceLedger::record_waiting_copy(Duration wait_time) {
+// demand grows with the wait, until it covers the margin and the copy's next allocation.
+void SpaceLedger::record_waiting_copy(uint64_t awaited_bytes, Duration wait_time) {
   const double share = std::min(to_seconds(wait_time) / to_seconds(kCopyWaitTimeMax), 1.0);
-  claimed_margin_bytes_ = static_cast<uint64_t>(share * static_cast<double>(get_margin_bytes()));
-  raise_demand(claimed_margin_bytes_);
+  raise_demand(
+      static_cast<uint64_t>(share * static_cast<double>(get_margin_bytes() + awaited_bytes)));
 }
 
 void SpaceLedger::raise_demand(uint64_t demand_bytes) {
@@ -310,7 +315,12 @@ void SpaceLedger::raise_demand(uint64_t demand_bytes) {
 }
 
 uint64_t SpaceLedger::get_demand_bytes() const {
-  return clock_.get_time() < demand_.expiry_time ? demand_.size_bytes : 0;
+  uint64_t copy_bytes = 0;
+  for (const auto& [column_id, size_bytes] : copy_bytes_) {
+    copy_bytes += size_bytes;
+  }
+  return std::max(std::min(copy_bytes, get_margin_bytes() / kCopyStepDivisor),
+                  clock_.get_time() < demand_.expiry_time ? demand_.size_bytes : 0);
 }
 
 Result<void> SpaceLedger::check_invariants() const {

@@ -3,6 +3,7 @@
 // From the end of the disk, the free space consists of the job pool, the write pool, and the shared
 // space, which any write may take. The two pools are the reserve. Only a column with a writer has
 // an account. Its grant and its reservations are held: no other column can allocate them.
+// A copy of a column takes only shared space, and leaves the writers a margin of that.
 //
 // Invariant: all held bytes are free. Nothing here is stored, because writers renew their accounts.
 #pragma once
@@ -44,9 +45,14 @@ class SpaceLedger {
   void charge_space(ColumnId column_id, uint64_t size_bytes, SpaceUse use);
   void refund_space(ColumnId column_id, uint64_t size_bytes);
 
+  // Declares that a repair or a move will allocate at most `size_bytes` for the column. Until
+  // close_copy(), its next step counts as demand, so that volumes free their garbage in advance.
+  void open_copy(ColumnId column_id, uint64_t size_bytes);
+  void close_copy(ColumnId column_id) { copy_bytes_.erase(column_id); }
+
   // These two raise get_demand_bytes() for a second.
   void record_waiting_write(uint64_t awaited_bytes);
-  void record_waiting_copy(Duration wait_time);
+  void record_waiting_copy(uint64_t awaited_bytes, Duration wait_time);
   // The shared space that is not stated as free, so that volumes free their garbage.
   uint64_t get_demand_bytes() const;
 
@@ -116,7 +122,7 @@ class SpaceLedger {
   TimePoint next_expiry_time_ = TimePoint::min();
   TimePoint job_reservation_time_ = TimePoint::min();
   Reservation demand_;
-  uint64_t claimed_margin_bytes_ = 0;  // By a waiting copy, until its next allocation.
+  std::map<ColumnId, uint64_t> copy_bytes_;  // What each running copy has yet to allocate.
 };
 
 }  // namespace firn::storage

@@ -344,6 +344,10 @@ TEST_F(OversizedColumnTest, NoCopyStartsAndTheDeadMemberStays) {
     EXPECT_TRUE(!disk.status || disk.status->copied_bytes < kMiB) << disk.record.name;
   }
   EXPECT_EQ(health.degraded_column_count, 1);
+  const auto problem =
+      std::ranges::find(health.problems, "column_waits_for_space", &ClusterProblem::code);
+  ASSERT_NE(problem, health.problems.end());
+  EXPECT_EQ(problem->volumes, std::vector<std::string>{"first"});
   EXPECT_TRUE(scenario_.verify_and_sync(*first_.get_guest()));
 }
 

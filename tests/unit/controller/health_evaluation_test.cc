@@ -17,7 +17,8 @@ class HealthEvaluationTest : public testing::Test {
     volume.columns.emplace_back();
     for (DiskId disk_id = 1; disk_id <= 3; ++disk_id) {
       const std::string server_name = fmt::format("server{}", disk_id);
-      cluster_.disks.push_back({{disk_id, server_name + "/disk0", server_name}, DiskStatus()});
+      cluster_.disks.push_back(
+          {{disk_id, server_name + "/disk0", server_name}, DiskStatus{.capacity_bytes = kGiB}});
       volume.columns[0].members.push_back({disk_id});
     }
   }

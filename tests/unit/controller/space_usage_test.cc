@@ -169,6 +169,57 @@ TEST_F(SpaceUsageTest, ExtentsOfAVolumeWithoutCurrentSizesAreUnknown) {
   EXPECT_EQ(disk.space.unknown_bytes, 0);
 }
 
+TEST_F(SpaceUsageTest, ColumnHasTheSizeThatItsVolumeOrItsLargestCompleteMemberStates) {
+  build_cluster(4, 10);
+  VolumeReport& volume = cluster_.volumes[0];
+  volume.status->column_allocated_bytes = {110, 210, 310, 410};
+  volume.status->column_live_bytes = {90, 190, 290, 390};
+  evaluate_health(cluster_);
+  EXPECT_EQ(cluster_.space_accounts.get_column_bytes({9, 1}), 200);
+
+  volume.status.reset();
+  volume.record.attachment.reset();
+  volume.record.live_bytes = volume.record.stored_bytes = 4 * uint64_t{50};
+  cluster_.disks[0].status->column_usages = {{{9, 0}, 70}};
+  cluster_.disks[1].status->column_usages = {{{9, 0}, 80}};
+  cluster_.disks[2].status->column_usages = {{{9, 0}, 500}};
+  cluster_.disks[2].status->catching_up_column_count = 1;
+  cluster_.disks[3].status->column_usages = {{{9, 0}, 600}};  // It is no member.
+  evaluate_health(cluster_);
+  EXPECT_EQ(cluster_.space_accounts.get_column_bytes({9, 0}), 80);
+  EXPECT_EQ(cluster_.space_accounts.get_column_bytes({9, 1}), 50);
+}
+
+TEST_F(SpaceUsageTest, LaterGrowthOfADiskIsOccupiedAndLaterCleaningFreesOnlyGarbage) {
+  build_cluster(3, 200);
+  VolumeStatus& volume_status = *cluster_.volumes[0].status;
+  volume_status.column_allocated_bytes.assign(3, 600);
+  volume_status.column_live_bytes.assign(3, 400);
+  DiskStatus& status = *cluster_.disks[0].status;
+  status.column_usages = {{{9, 0}, 600}};
+  status.used_bytes = 600;
+  evaluate_health(cluster_);
+  for (const auto& [used_bytes, expected_bytes] : {std::pair(650, 450), std::pair(500, 400)}) {
+    status.used_bytes = used_bytes;
+    EXPECT_EQ(cluster_.space_accounts.get_disk_space(1, status).get_occupied_bytes(),
+              expected_bytes);
+  }
+}
+
+TEST_F(SpaceUsageTest, ReportsAColumnWhoseThirdCopyFitsOnNoDisk) {
+  const auto list_codes_after_loss = [&](uint64_t column_bytes) {
+    build_cluster(4, 320 - column_bytes);
+    VolumeStatus& status = *cluster_.volumes[0].status;
+    status.column_allocated_bytes.assign(4, 320);
+    status.column_live_bytes.assign(4, column_bytes);
+    cluster_.disks[0].status.reset();
+    return list_problem_codes();
+  };
+  const auto has_problem = testing::Contains("column_waits_for_space");
+  EXPECT_THAT(list_codes_after_loss(220), testing::Not(has_problem));
+  EXPECT_THAT(list_codes_after_loss(230), has_problem);
+}
+
 TEST_F(SpaceUsageTest, ConsidersOnlyLossesThatLeaveThreeDomains) {
   build_cluster(3, 120);
   cluster_.disks[0].status->usable_bytes = 9000;

@@ -14,6 +14,7 @@ constexpr SpaceLayout kLayout{
     .capacity_bytes = 8 * kGiB, .unit_bytes = 256 * kKiB, .extent_bytes = 8 * kMiB};
 constexpr uint64_t kWritePoolBytes = 256 * kMiB;
 constexpr uint64_t kJobPoolBytes = 64 * kMiB;
+constexpr uint64_t kMarginBytes = 128 * kMiB;
 
 struct ManualClock : Clock {
   TimePoint get_time() const override { return time; }
@@ -117,11 +118,25 @@ TEST_F(SpaceLedgerTest, JobPoolServesOnlyWholeReservations) {
   }
 }
 
-TEST_F(SpaceLedgerTest, CopyLeavesTheReserveAndSharedSpace) {
+TEST_F(SpaceLedgerTest, CopyLeavesTheReserveAndTheMarginHoweverLongItWaits) {
   allocate_all_space(0, SpaceUse::Repair);
-  ledger_.record_waiting_copy(1min);
-  allocate_all_space(0, SpaceUse::Repair);
-  EXPECT_GT(ledger_.get_shared_bytes(), 0);
+  ledger_.record_waiting_copy(kMiB, 1min);
+  EXPECT_EQ(allocate_all_space(0, SpaceUse::Repair), 0);
+  EXPECT_EQ(ledger_.get_shared_bytes(), kMarginBytes);
+  EXPECT_EQ(ledger_.get_demand_bytes(), kMarginBytes + kMiB);
+}
+
+TEST_F(SpaceLedgerTest, NextStepOfACopyIsDemandUntilItIsAllocatedOrTheCopyEnds) {
+  ledger_.open_copy(get_column_id(0), kGiB);
+  advance_time(10);
+  EXPECT_EQ(ledger_.get_demand_bytes(), kMarginBytes / 2);
+  ASSERT_TRUE(allocate_space(0, kGiB - kMiB, SpaceUse::Repair));
+  EXPECT_EQ(ledger_.get_demand_bytes(), kMiB);
+  ledger_.open_copy(get_column_id(1), 2 * kMiB);
+  EXPECT_EQ(ledger_.get_demand_bytes(), 3 * kMiB);
+  ledger_.close_copy(get_column_id(0));
+  ledger_.close_copy(get_column_id(1));
+  EXPECT_EQ(ledger_.get_demand_bytes(), 0);
 }
 
 TEST_F(SpaceLedgerTest, LargeOverwriteGetsTheShareOfABusyColumn) {
