@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 #include <thread>
 
 #include "runtime/uring/posix.h"
@@ -11,10 +12,9 @@ namespace {
 
 constexpr Duration kDrainTimeout = 5s;
 constexpr unsigned kKernelWorkerCountMax = 65536;
-constexpr int kPollCreditMax = 16;
-constexpr int kLongWaitPenalty = 8;
-// In poll durations. The wake-ups are less than a tenth of a longer operation.
-constexpr int kExpectedLatencyFactorMax = 5;
+
+// Held by the thread that polls. A hypervisor's other cores belong to its guests.
+std::mutex polling_mutex;
 
 }  // namespace
 
@@ -123,57 +123,52 @@ void Ring::submit_and_wait(std::optional<Duration> timeout) {
 }
 
 void Ring::poll_and_wait(const Clock& clock, TimePoint deadline, Mailbox& mailbox) {
-  if (std::exchange(has_client_event_, false)) {
-    const bool is_short = std::exchange(client_idle_time_, 0ns) < options_.poll_duration;
-    poll_credit_ = std::clamp(poll_credit_ + (is_short ? 1 : -kLongWaitPenalty), -kLongWaitPenalty,
-                              kPollCreditMax);
-  }
-  const TimePoint start_time = clock.get_time();
-  TimePoint now = start_time;
+  TimePoint now = clock.get_time();
+  client_poll_policy_.start_wait(now);
   const TimePoint poll_end_time =
-      std::max({disk_poll_policy_.get_poll_end_time(now), expected_completion_time_,
-                poll_credit_ > 0 ? now + options_.poll_duration - client_idle_time_ : now});
+      std::max(disk_poll_policy_.get_poll_end_time(now), client_poll_policy_.get_poll_end_time());
+  const auto update_time = [&] { client_poll_policy_.extend_wait(now = clock.get_time()); };
   const auto is_idle = [&] {
     return !has_ready_tasks() && !mailbox.has_functions() && now < deadline;
   };
   poll_sources();
   if (poll_end_time > now || !is_idle()) {
     submit_and_wait(0ns);
-    for (now = clock.get_time(); is_idle() && now < poll_end_time; poll_sources()) {
+    std::unique_lock lock(polling_mutex, std::defer_lock);
+    for (update_time(); is_idle() && now < poll_end_time && (lock || lock.try_lock());
+         poll_sources()) {
       if (has_completions()) {
         submit_and_wait(0ns);
-        now = clock.get_time();
+        update_time();
         continue;
       }
       // The scheduler often queues a thread that this one woke on this processor.
       std::this_thread::yield();
-      const TimePoint previous_time = std::exchange(now, clock.get_time());
+      const TimePoint previous_time = now;
+      update_time();
       poll_time_.store(get_poll_time() + (now - previous_time), std::memory_order_relaxed);
     }
   }
-  if (is_idle()) {
-    poll_sources_.clear_and_dispose([](PollSource* source) { source->request_wakeup(); });
-  }
+  const bool may_sleep = is_idle();
+  poll_sources_.remove_and_dispose_if(
+      [&](const PollSource& source) {
+        return may_sleep || client_poll_policy_.is_inactive(source.get_activity());
+      },
+      [](PollSource* source) { source->request_wakeup(); });
   if (is_idle() && mailbox.begin_sleep()) {
     submit_and_wait(deadline == TimePoint::max() ? std::nullopt : std::optional(deadline - now));
     mailbox.end_sleep();
-    now = clock.get_time();
+    update_time();
   }
-  client_idle_time_ += now - start_time;
-  has_client_event_ |= mailbox.has_functions();
 }
 
 void Ring::poll_sources() {
-  const bool had_ready_tasks = has_ready_tasks();
   for (PollSource& source : poll_sources_) {
+    const bool had_ready_tasks = has_ready_tasks();
     source.poll_memory();
-  }
-  has_client_event_ |= has_ready_tasks() && !had_ready_tasks;
-}
-
-void Ring::expect_completion(TimePoint now, Duration latency) {
-  if (latency < kExpectedLatencyFactorMax * options_.poll_duration) {
-    expected_completion_time_ = std::max(expected_completion_time_, now + (2 * latency));
+    if (has_ready_tasks() && !had_ready_tasks) {
+      record_client_event(source.get_activity());
+    }
   }
 }
 

@@ -12,6 +12,7 @@
 #include "base/units.h"
 #include "runtime/clock.h"
 #include "runtime/poll_source.h"
+#include "runtime/uring/client_poll_policy.h"
 #include "runtime/uring/disk_poll_policy.h"
 #include "runtime/uring/mailbox.h"
 #include "runtime/uring/uring_options.h"
@@ -80,21 +81,25 @@ class Ring {
   // Submits the prepared entries, waits up to `timeout` (without one, indefinitely) for a
   // completion, and moves the coroutines of all completed operations to the ready queue.
   void submit_and_wait(std::optional<Duration> timeout);
-  // Like submit_and_wait, but polls first if a completion is likely to arrive soon. Also returns
-  // when `mailbox` has functions.
+  // Like submit_and_wait, but polls first if a completion is likely to arrive soon and no other
+  // thread of the process polls. Also returns when `mailbox` has functions.
   void poll_and_wait(const Clock& clock, TimePoint deadline, Mailbox& mailbox);
   // The time spent polling without work. Thread-safe.
   Duration get_poll_time() const { return poll_time_.load(std::memory_order_relaxed); }
   // See Runtime::expect_completion.
-  void expect_completion(TimePoint now, Duration latency);
+  void expect_completion(TimePoint now, Duration latency) {
+    client_poll_policy_.expect_completion(now, latency);
+  }
   // See Runtime::add_poll_source.
   void add_poll_source(PollSource& source) {
     poll_sources_.push_back(source);
-    record_client_event();
+    record_client_event(source.get_activity());
   }
   // A request has arrived or a reply has left. Polling pays only while these follow each other
   // closely, because no client waits for the loop's other events.
-  void record_client_event() { has_client_event_ = true; }
+  void record_client_event(ClientActivity& client) { client_poll_policy_.record_event(client); }
+  // Counts all Unix sockets of the loop as one client.
+  void record_client_event() { record_client_event(socket_activity_); }
 
  private:
   Ring(const io_uring& ring, const UringOptions& options);
@@ -110,10 +115,8 @@ class Ring {
   UringOptions options_;
   DiskPollPolicy disk_poll_policy_{options_.disk_poll_duration};
   std::atomic<Duration> poll_time_{0ns};
-  bool has_client_event_ = false;
-  Duration client_idle_time_{};  // The waits since the last client event.
-  int poll_credit_ = 0;          // Short idle times add to it and long ones consume it.
-  TimePoint expected_completion_time_;
+  ClientPollPolicy client_poll_policy_{options_.poll_duration};
+  ClientActivity socket_activity_;
   std::deque<Request> requests_;
   std::vector<Request*> free_requests_;
   Condition iteration_ended_;
