@@ -10,6 +10,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Agent identity and the end of an attachment](agent-identity.md)
 - [The baseline](baseline.md)
 - [Where the time goes](time-budget.md)
+- [The Proxmox VE plugin, and a block device of the host](proxmox.md)
 - [A snapshot of several volumes](snapshot-groups.md)
 - [The start of a burst, full-size maps, and cleaning under jitter](bursts-and-large-maps.md)
 - [How full a cluster is](capacity.md)

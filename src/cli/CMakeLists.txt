@@ -1,4 +1,4 @@
-firn_add_library(cli firn_api firn_bench firn_dev CLI11::CLI11)
+firn_add_library(cli firn_api firn_dev firn_mapping CLI11::CLI11)
 
 add_executable(firn main.cc)
 target_link_libraries(firn PRIVATE firn_cli)

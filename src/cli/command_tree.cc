@@ -9,6 +9,7 @@ void add_command_tree(CLI::App& app, CommandContext& context) {
   CLI::App& volume = add_command_group(app, "volume", "Create, attach, inspect and delete volumes");
   add_volume_commands(volume, context);
   add_attachment_commands(volume, context);
+  add_host_commands(volume, context);
   add_guest_commands(volume, context);
   add_transfer_commands(volume, context);
   add_verify_command(volume, context);

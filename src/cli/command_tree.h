@@ -10,6 +10,7 @@ void add_command_tree(CLI::App& app, CommandContext& context);
 
 void add_volume_commands(CLI::App& volume_group, CommandContext& context);
 void add_attachment_commands(CLI::App& volume_group, CommandContext& context);
+void add_host_commands(CLI::App& volume_group, CommandContext& context);
 void add_guest_commands(CLI::App& volume_group, CommandContext& context);
 void add_transfer_commands(CLI::App& volume_group, CommandContext& context);
 void add_verify_command(CLI::App& volume_group, CommandContext& context);

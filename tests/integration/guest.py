@@ -21,7 +21,7 @@ SHARED_MEMORY_ARGUMENTS = [
     "-object", f"memory-backend-memfd,id=memory,size={MEMORY_KIB}K,share=on",
     "-machine", "memory-backend=memory",
 ]
-_MODULE_NAMES = ["virtio_pci", "virtio_blk", "crc32c_generic", "ext4"]
+_MODULE_NAMES = ["virtio_pci", "virtio_blk", "crc32c_generic", "ext4", "nbd"]
 _CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/test-guest" / "-".join(_MODULE_NAMES)
 _RECONNECT_SECONDS = 20
 
@@ -52,7 +52,7 @@ def build_boot_files(
 ) -> tuple[Path, Path]:
     """Returns a kernel and an initrd in `directory` that run the script `job_name`.
 
-    The guest has BusyBox and the host's programs `program_names`.
+    The guest has BusyBox and the host's programs `program_names`, which may be paths, in /usr/bin.
     """
     _CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with (_CACHE_DIRECTORY / "lock").open("w") as lock_file:
@@ -63,8 +63,10 @@ def build_boot_files(
     shutil.copytree(_CACHE_DIRECTORY / "modules", root / "modules")
     (root / "bin").mkdir()
     shutil.copy("/bin/busybox", root / "bin")
-    for program in (f"/usr/bin/{name}" for name in program_names):
-        for path in [program, *re.findall(r"(/\S+) \(0x", run_tool("ldd", program))]:
+    (root / "usr/bin").mkdir(parents=True)
+    for program in (Path("/usr/bin", name) for name in program_names):
+        shutil.copy(program, root / "usr/bin")
+        for path in re.findall(r"(/\S+) \(0x", run_tool("ldd", program)):
             (root / path[1:]).parent.mkdir(parents=True, exist_ok=True)
             shutil.copy(path, root / path[1:])
     shutil.copy(Path(__file__).with_name(job_name), root / "job")

@@ -59,7 +59,9 @@ std::optional<std::string_view> find_id_suffix(pid_t pid) {
   }
   std::string program_name;
   std::getline(file, program_name);
-  return program_name == "nbd-client" || program_name == "nbdfuse" ? kMapperProcessSuffix : "";
+  return program_name == "firn-map" || program_name == "nbd-client" || program_name == "nbdfuse"
+             ? kMapperProcessSuffix
+             : "";
 }
 
 }  // namespace

@@ -1,0 +1,36 @@
+# The Proxmox VE plugin, and a block device of the host
+
+## One call for a start, a migration and a restart
+
+Proxmox calls `activate_volume` in all three cases. `volume activate` tells them apart by the owner's state, which `docs/proxmox.md` lists. Only the guest id guards against a second
+start, as Proxmox's own lock on a guest does for its other shared storages. The libvirt hook still makes its own decision, because libvirt tells it about a migration.
+
+| A path for QEMU | Verdict |
+|---|---|
+| A constant link per volume | QEMU reconnects to whatever is behind it, so each change of the link needs proof that the previous process has ended |
+| The attachment's own socket and export name | Chosen. Proxmox asks for a disk's options after the activation |
+
+The exception is the cloud-init image, whose path `qemu-server` reads before it activates the volume. That volume alone has a link and an export alias; a guest only reads it.
+
+A storage without `shared` would be copied onto itself by a migration, and the source then deleted. The plugin therefore sets it.
+
+## With the real modules
+
+`PVE::Storage` 9.1.26 and `libpve-common-perl` 9.2.15 were run from their public source on Debian 12, with stubs for the cluster's modules. The nine tests of `test_proxmox.py` passed with the real base class.
+Through `PVE::Storage`'s own functions, one script passed: parsing and writing `storage.cfg`, allocation, activation, block device options, a snapshot with rollback and deletion, a resize, a template,
+a linked clone, listing, status, a move to a directory storage and back, and freeing. The calls for containers follow `pve-container` 6.1.30 by reading only.
+
+Found by the tests: `nbdcopy` truncates a regular file on its standard output, which removed the header of an exported stream.
+
+## `volume map`
+
+| Design | Verdict |
+|---|---|
+| `nbd-client` | One more dependency, and it would still need a process that knows when an attachment has ended |
+| A proxy between kernel and agent that repeats requests | Not built: a further copy of all data, and its crash would end the device |
+| The kernel's own reconnection, driven through netlink | Chosen. The process only supplies sockets, so the device survives it |
+
+The kernel repeats a request of a failed connection only at the request's timeout, and also drops a working connection then. With 5 s, a volume that waits for space reconnects every 5 s.
+That is safe, because the agent accepts the new connection only after the old one has ended.
+
+The kernel reports success for a socket that it does not need. So the process connects only after the kernel's event for a dead link, instead of watching a copy of the socket, which would see the end earlier.

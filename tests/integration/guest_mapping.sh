@@ -1,0 +1,89 @@
+# shellcheck shell=dash
+# Runs a development cluster, and uses its volume as a block device. Prints "RESULT passed" last.
+set -eu
+trap 'echo "RESULT failed"; tail -n 20 /tmp/cluster/logs/agent0.log; reboot -f' EXIT
+mkdir -p /proc /sys /dev/shm
+mount -t proc proc /proc
+mount -t sysfs sysfs /sys
+mount -t tmpfs tmpfs /dev/shm
+/usr/bin/mke2fs -q -t ext4 -O ^has_journal /dev/vda
+mount -t ext4 /dev/vda /tmp
+ip link set lo up
+export FIRN_CONFIG=/tmp/cluster/firn.toml
+
+expect_failure() {
+  if "$@"; then
+    echo "unexpected success: $*"
+    exit 1
+  fi
+}
+
+read_device() {
+  dd if="$device" of=/dev/null bs=4096 count=1 iflag=direct
+}
+
+echo "STEP map"
+firn dev up --dir /tmp/cluster --servers 3 --disks-per-server 1 --disk-size 512M --agents 1
+firn volume create data --size 32M
+device=$(firn volume map data)
+test "$(firn volume map data)" = "$device"
+/usr/bin/mke2fs -q -t ext4 "$device"
+mount -t ext4 "$device" /mnt
+dd if=/dev/urandom of=/tmp/content bs=1M count=2
+cp /tmp/content /mnt/first
+sync
+expect_failure firn volume unmap data
+
+echo "STEP restart of the agent during a write"
+firn dev fault pause agent0
+cp /tmp/content /mnt/second
+sync &
+sleep 1
+firn dev fault kill agent0
+firn dev fault restart agent0
+wait
+
+echo "STEP resize"
+firn volume resize data --size 48M --reconnect
+firn volume map data
+test "$(blockdev --getsize64 "$device")" = 50331648
+
+echo "STEP restart of the mapper"
+killall -KILL firn-map
+firn dev fault kill agent0
+firn dev fault restart agent0
+test "$(firn volume map data)" = "$device"
+read_device
+
+echo "STEP snapshot"
+firn snapshot create data@saved
+snapshot_device=$(firn volume map data@saved)
+test "$(blockdev --getro "$snapshot_device")" = 1
+sleep 600 < "$snapshot_device" &
+expect_failure firn volume unmap data@saved
+kill $!
+firn volume unmap data@saved
+
+echo "STEP power loss of the agent"
+firn volume sync data
+firn dev fault power-loss agent0
+firn dev fault restart agent0
+expect_failure read_device
+new_device=$(firn volume map data)
+test "$new_device" != "$device"
+expect_failure read_device
+umount /mnt
+device=$new_device
+mount -t ext4 "$device" /mnt
+cmp /tmp/content /mnt/first
+cmp /tmp/content /mnt/second
+umount /mnt
+/usr/bin/e2fsck -f -n "$device"
+
+echo "STEP discard and unmap"
+blkdiscard "$device"
+firn volume unmap data
+firn volume status data --json | tee /tmp/status | grep -q '"state": "detached"'
+grep -q '"live_bytes": 0,' /tmp/status
+echo "RESULT passed"
+reboot -f
