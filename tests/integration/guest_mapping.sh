@@ -59,7 +59,7 @@ echo "STEP snapshot"
 firn snapshot create data@saved
 snapshot_device=$(firn volume map data@saved)
 test "$(blockdev --getro "$snapshot_device")" = 1
-sleep 600 < "$snapshot_device" &
+sleep 600 3< "$snapshot_device" &
 expect_failure firn volume unmap data@saved
 kill $!
 firn volume unmap data@saved
