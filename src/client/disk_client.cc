@@ -406,6 +406,13 @@ DiskClient::DiskClient(Runtime& runtime, MetadataStore& metadata, RpcClient& rpc
 
 DiskClient::~DiskClient() = default;
 
+bool DiskClient::try_notify(DiskId disk_id, RpcMethod method, Buffer body,
+                            const BufferChain& payload) {
+  const Disk& disk = state_->get_disk(disk_id);
+  return disk.health.reachable &&
+         state_->rpc.try_notify(disk.address, method, std::move(body), payload);
+}
+
 void DiskClient::start_read(std::shared_ptr<BlockRead> read) {
   Disk& disk = state_->get_disk(read->get_request().disk_id);
   state_->tasks.spawn(state_->run_read(disk, std::move(read)));

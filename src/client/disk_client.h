@@ -118,6 +118,9 @@ class DiskClient {
     co_return std::move(reply->fields);
   }
 
+  // See RpcClient::try_notify. Also returns false for an unreachable disk.
+  bool try_notify(DiskId disk_id, RpcMethod method, Buffer body, const BufferChain& payload);
+
   // Executes `read`, which has at least one part, and then sets its `is_finished`. It fails like a
   // call.
   void start_read(std::shared_ptr<BlockRead> read);

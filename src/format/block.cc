@@ -14,12 +14,14 @@ uint32_t compute_trailer_checksum(ByteSpan block) {
   return compute_checksum(block.subspan(kBlockDataBytes, kTrailerFieldBytes));
 }
 
-// Writes the padding and the trailer of `block`, whose data is or will be a copy of `data`, and
-// advances `trailer` to the next block.
-void finish_block(ByteSpan data, BlockTrailer& trailer, std::span<uint8_t> block) {
+void advance_checksum(ByteSpan data, BlockTrailer& trailer) {
   trailer.checksum_before = trailer.checksum_after;
   trailer.checksum_after = extend_checksum(trailer.checksum_before, data);
-  std::fill(block.data() + data.size(), block.data() + kBlockDataBytes, 0);
+}
+
+// Writes the padding and the trailer of `block`, and advances `trailer` to the next block.
+void finish_block(size_t data_bytes, BlockTrailer& trailer, std::span<uint8_t> block) {
+  std::fill(block.data() + data_bytes, block.data() + kBlockDataBytes, 0);
   encode_into(trailer, block.data() + kBlockDataBytes);
   encode_into(compute_trailer_checksum(block), block.data() + kBlockDataBytes + kTrailerFieldBytes);
   ++trailer.block_index;
@@ -37,7 +39,7 @@ class RecordFramer {
   void append_data(ByteSpan data) {
     while (!data.empty()) {
       const size_t size = std::min(data.size(), kBlockDataBytes - filled_bytes_);
-      copy_bytes(data.first(size), blocks_.data() + filled_bytes_);
+      std::memmove(blocks_.data() + filled_bytes_, data.data(), size);
       data = data.subspan(size);
       filled_bytes_ += size;
       if (filled_bytes_ == kBlockDataBytes) {
@@ -56,7 +58,8 @@ class RecordFramer {
 
  private:
   void finish_open_block() {
-    finish_block(blocks_.first(filled_bytes_), trailer_, blocks_.first(kBlockBytes));
+    advance_checksum(blocks_.first(filled_bytes_), trailer_);
+    finish_block(filled_bytes_, trailer_, blocks_.first(kBlockBytes));
     blocks_ = blocks_.subspan(kBlockBytes);
     filled_bytes_ = 0;
   }
@@ -88,9 +91,10 @@ uint32_t frame_record(ByteSpan record, uint32_t header_bytes, uint64_t nonce, ui
                        .header_bytes = header_bytes};
   for (; !blocks.empty(); blocks = blocks.subspan(kBlockBytes)) {
     const ByteSpan data = record.first(std::min<size_t>(record.size(), kBlockDataBytes));
-    finish_block(data, trailer, blocks.first(kBlockBytes));
-    // The checksum has loaded `data` into the L1 cache. Reading the copy would wait for its stores.
-    copy_bytes(data, blocks.data());
+    // The checksum loads `data` into the L1 cache. Reading the copy would wait for its stores.
+    advance_checksum(data, trailer);
+    std::memmove(blocks.data(), data.data(), data.size());
+    finish_block(data.size(), trailer, blocks.first(kBlockBytes));
     record = record.subspan(data.size());
   }
   return trailer.checksum_after;
@@ -104,6 +108,7 @@ Result<uint32_t> gather_record(std::span<const CoveredRange> ranges, uint64_t so
     trailer.record_bytes += range.size;
   }
   RecordFramer framer(trailer, blocks);
+  const uint8_t* verified_block = nullptr;  // The output may have overwritten its start.
   for (size_t index = 0; index < ranges.size(); ++index) {
     auto [offset, size, source] = ranges[index];
     const ByteSpan next_source = index + 1 < ranges.size() ? ranges[index + 1].blocks : ByteSpan();
@@ -112,7 +117,9 @@ Result<uint32_t> gather_record(std::span<const CoveredRange> ranges, uint64_t so
       const ByteSpan block = source.first(kBlockBytes);
       source = source.subspan(kBlockBytes);
       prefetch_block(source.empty() ? next_source : source);
-      FIRN_RETURN_IF_ERROR(verify_block(block, source_nonce, offset / kBlockDataBytes));
+      if (std::exchange(verified_block, block.data()) != block.data()) {
+        FIRN_RETURN_IF_ERROR(verify_block(block, source_nonce, offset / kBlockDataBytes));
+      }
       const uint32_t part_bytes = std::min(size, kBlockDataBytes - (offset % kBlockDataBytes));
       framer.append_data(block.subspan(offset % kBlockDataBytes, part_bytes));
       offset += part_bytes;

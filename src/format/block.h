@@ -33,8 +33,14 @@ constexpr uint32_t get_record_block_count(uint64_t record_bytes) {
   return static_cast<uint32_t>(divide_rounding_up(record_bytes, kBlockDataBytes));
 }
 
+// The total size of the trailers of a record.
+constexpr size_t get_trailer_bytes(uint64_t record_bytes) {
+  return size_t{get_record_block_count(record_bytes)} * (kBlockBytes - kBlockDataBytes);
+}
+
 // Writes `record` to `blocks`, which holds get_record_block_count(record.size()) blocks. Returns
-// the checksum of `record`.
+// the checksum of `record`. The two may overlap if `record` starts at least get_trailer_bytes()
+// after `blocks`.
 uint32_t frame_record(ByteSpan record, uint32_t header_bytes, uint64_t nonce, uint32_t first_block,
                       std::span<uint8_t> blocks);
 
@@ -46,7 +52,8 @@ struct CoveredRange {
 };
 
 // Like frame_record, for a record without a header that is the concatenation of `ranges`. Fails
-// like verify_block unless their blocks are of the extent with `source_nonce`.
+// like verify_block unless their blocks are of the extent with `source_nonce`. If `ranges` are
+// ascending and disjoint in one buffer of blocks, then `blocks` may be a prefix of that buffer.
 Result<uint32_t> gather_record(std::span<const CoveredRange> ranges, uint64_t source_nonce,
                                uint64_t nonce, uint32_t first_block, std::span<uint8_t> blocks);
 

@@ -59,6 +59,19 @@ Result<void> ClientConnection::start_call(Call& call, RpcMethod method, Buffer b
   return {};
 }
 
+bool ClientConnection::try_notify(RpcMethod method, Buffer body, const BufferChain& payload) {
+  if (!authenticated_ || failure_ ||
+      stream_->get_stream().get_queued_bytes() >= kRpcQueuedRequestBytesMax) {
+    return false;
+  }
+  session_->send_changed_proofs(*stream_);
+  const FrameHeader header{.type = FrameType::Request,
+                           .call_id = kNotificationCallId,
+                           .method = std::to_underlying(method)};
+  stream_->send_frame(header, std::move(body), payload);
+  return true;
+}
+
 Task<> ClientConnection::run() {
   TaskScope tasks;
   tasks.spawn(connect_and_receive());
@@ -133,7 +146,7 @@ Task<Result<void>> ClientConnection::receive_replies() {
     Result<Frame> frame = co_await stream_->receive_frame();
     FIRN_CO_RETURN_IF_ERROR(frame);
     const FrameType type = frame->header.type;
-    if (type == FrameType::Pong) {
+    if (type == FrameType::Pong || frame->header.call_id == kNotificationCallId) {
       continue;
     }
     const auto entry = calls_.find(frame->header.call_id);

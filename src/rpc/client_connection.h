@@ -39,6 +39,8 @@ class ClientConnection {
 
   // Queues a request. Fails with ErrorCode::Busy if too many are outstanding.
   Result<void> start_call(Call& call, RpcMethod method, Buffer body, BufferChain payload);
+  // See RpcClient::try_notify.
+  bool try_notify(RpcMethod method, Buffer body, const BufferChain& payload);
   // Connects and serves calls. Returns when the connection has failed or is unused.
   Task<> run();
 

@@ -14,6 +14,9 @@ inline constexpr uint16_t kTaggedFrameVersion = 2;
 // In FrameHeader::flags: the tag does not cover the payload.
 inline constexpr uint16_t kUntaggedPayloadFlag = 1;
 
+// The call id of a request that needs no reply. A server of commit 77667fd replies nevertheless.
+inline constexpr uint64_t kNotificationCallId = UINT64_MAX;
+
 // The numeric values are part of the protocol.
 enum class FrameType : uint16_t {
   Hello,

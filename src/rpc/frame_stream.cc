@@ -49,7 +49,7 @@ Task<Result<Frame>> FrameStream::receive_frame(FrameLimits limits) {
   if (get_buffered_size() < frame_size) {
     if (uses_own_buffer) {
       shared_buffer_ = buffer_;
-      move_buffered_bytes(Buffer::allocate(frame_size + kReadAheadBytes));
+      move_buffered_bytes(allocator_(frame_size + kReadAheadBytes));
     } else {
       reserve_buffer(frame_size);
     }

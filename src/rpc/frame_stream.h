@@ -33,6 +33,9 @@ class FrameStream {
     receive_callback_ = std::move(callback);
   }
 
+  // `allocator` provides the buffers of large frames, of exactly the size that it is passed.
+  void set_allocator(std::function<Buffer(size_t)> allocator) { allocator_ = std::move(allocator); }
+
   // Replaces the stream with `wrap(stream)`, and returns the wrapper.
   template <typename Wrap>
   auto& wrap_stream(Wrap wrap) {
@@ -66,6 +69,7 @@ class FrameStream {
   bool previous_frame_was_large_ = false;
   TimePoint last_receive_time_;
   std::function<void()> receive_callback_ = [] {};
+  std::function<Buffer(size_t)> allocator_ = Buffer::allocate;
   uint64_t total_queued_bytes_ = 0;
 };
 

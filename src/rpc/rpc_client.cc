@@ -66,4 +66,12 @@ Task<Result<Message<Buffer>>> RpcClient::call_encoded(std::string address, RpcMe
   co_return std::move(*call.reply);
 }
 
+bool RpcClient::try_notify(const std::string& address, RpcMethod method, Buffer body,
+                           const BufferChain& payload) {
+  const State::Connections& connections = state_->get_connections(RpcLane::Normal);
+  const auto entry = connections.find(address);
+  return entry != connections.end() && validate_frame_sizes(body.size(), get_total_size(payload)) &&
+         entry->second->try_notify(method, std::move(body), payload);
+}
+
 }  // namespace firn

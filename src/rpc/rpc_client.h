@@ -50,6 +50,12 @@ class RpcClient {
                                              BufferChain payload, bool* connection_failed = nullptr,
                                              RpcLane lane = RpcLane::Normal);
 
+  // Sends a request that gets no reply, in order with the calls of the normal lane. Returns false
+  // and sends nothing unless that connection is established and within its limits. Only calls keep
+  // a connection open and detect its failure, which loses notifications silently.
+  bool try_notify(const std::string& address, RpcMethod method, Buffer body,
+                  const BufferChain& payload);
+
  private:
   struct State;
   std::unique_ptr<State> state_;

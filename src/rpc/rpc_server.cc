@@ -126,6 +126,10 @@ void RpcServer::add_encoded_handler(RpcMethod method, EncodedHandler handler) {
   FIRN_CHECK(state_->table.handlers.emplace(std::to_underlying(method), std::move(handler)).second);
 }
 
+void RpcServer::set_request_allocator(std::function<Buffer(size_t)> allocator) {
+  state_->table.request_allocator = std::move(allocator);
+}
+
 Result<std::string> RpcServer::listen(const std::string& address, std::string advertised_address) {
   Result<std::unique_ptr<Listener>> listener = state_->runtime.listen(address);
   FIRN_RETURN_IF_ERROR(listener);

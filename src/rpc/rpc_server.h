@@ -36,6 +36,9 @@ class RpcServer {
   }
 
   void add_encoded_handler(RpcMethod method, EncodedHandler handler);
+  // Later connections receive each large request into a buffer from `allocator`, which is passed
+  // the size. The payload that the handler gets is then the only reference to that buffer.
+  void set_request_allocator(std::function<Buffer(size_t)> allocator);
 
   // Starts accepting connections and returns the advertised address, which defaults to the bound
   // one. Serves only clients that have called exactly that address.

@@ -14,6 +14,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
                    RpcSession session)
       : clock_(clock), table_(table), stream_(std::move(stream)), session_(std::move(session)) {
     stream_->set_receive_callback([this] { send_pong_if_silent(); });
+    stream_->set_allocator(table.request_allocator);
   }
 
   Task<> run() {
@@ -140,6 +141,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   }
 
   void send_reply(const FrameHeader& request, Result<Message<Buffer>> reply) {
+    if (request.call_id == kNotificationCallId) {
+      return;
+    }
     if (reply) {
       if (const Result<void> valid =
               validate_frame_sizes(reply->fields.size(), reply->payload.size());

@@ -13,6 +13,7 @@ namespace firn {
 // The handlers of a server, and their running tasks, which outlive connections.
 struct HandlerTable {
   absl::node_hash_map<uint16_t, RpcServer::EncodedHandler> handlers;
+  std::function<Buffer(size_t)> request_allocator = Buffer::allocate;
   size_t running_count = 0;
   TaskScope tasks;
 };

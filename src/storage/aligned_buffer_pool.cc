@@ -1,5 +1,7 @@
 #include "storage/aligned_buffer_pool.h"
 
+#include <absl/container/btree_map.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -31,6 +33,7 @@ class AlignedBufferPool::Owner final : public BufferOwner {
   Owner(std::list<Slab>::iterator slab, std::span<uint8_t> bytes) : slab_(slab), bytes_(bytes) {}
 
   Buffer acquire(std::shared_ptr<State> state, size_t size);
+  std::span<uint8_t> get_bytes() const { return bytes_; }
   bool is_part_of(const Slab& slab) const { return &*slab_ == &slab; }
 
  private:
@@ -46,6 +49,21 @@ struct AlignedBufferPool::State {
   std::list<Slab> unused_slabs;  // Least recently used first.
   std::array<std::vector<std::unique_ptr<Owner>>, kSizeClassCount> free_owners;
   size_t free_bytes = 0;
+  // Those that allocate_message() has acquired, by the end of their bytes.
+  absl::btree_map<const uint8_t*, Owner*> message_owners;
+
+  // The caller acquires it.
+  Owner& take_free_owner(uint32_t block_count) {
+    FIRN_CHECK(block_count >= 1 && block_count <= kExtentBlocksMax);
+    const size_t size_class = std::bit_width(block_count - 1);
+    auto& owners = free_owners[size_class];
+    if (owners.empty()) {
+      add_slab(size_class);
+    }
+    Owner& owner = *owners.back().release();
+    owners.pop_back();
+    return owner;
+  }
 
   void add_slab(size_t size_class) {
     const size_t buffer_bytes = size_t{kBlockBytes} << size_class;
@@ -82,6 +100,7 @@ Buffer AlignedBufferPool::Owner::acquire(std::shared_ptr<State> state, size_t si
 
 void AlignedBufferPool::Owner::release() {
   const std::shared_ptr<State> state = std::move(state_);
+  state->message_owners.erase(std::to_address(bytes_.end()));
   state->free_bytes += bytes_.size();
   state->free_owners[slab_->size_class].emplace_back(this);
   if (--slab_->used_count == 0) {
@@ -93,15 +112,28 @@ void AlignedBufferPool::Owner::release() {
 AlignedBufferPool::AlignedBufferPool() : state_(std::make_shared<State>()) {}
 
 Buffer AlignedBufferPool::allocate_blocks(uint32_t block_count) {
-  FIRN_CHECK(block_count >= 1 && block_count <= kExtentBlocksMax);
-  const size_t size_class = std::bit_width(block_count - 1);
-  auto& owners = state_->free_owners[size_class];
-  if (owners.empty()) {
-    state_->add_slab(size_class);
+  return state_->take_free_owner(block_count).acquire(state_, size_t{block_count} * kBlockBytes);
+}
+
+// The message follows as many bytes as the trailers of a record of its size take.
+Buffer AlignedBufferPool::allocate_message(size_t size) {
+  const uint32_t block_count = get_record_block_count(size);
+  if (block_count == 0 || block_count > kExtentBlocksMax) {
+    return Buffer::allocate(size);
   }
-  std::unique_ptr<Owner> owner = std::move(owners.back());
-  owners.pop_back();
-  return owner.release()->acquire(state_, size_t{block_count} * kBlockBytes);
+  Owner& owner = state_->take_free_owner(block_count);
+  state_->message_owners.emplace(std::to_address(owner.get_bytes().end()), &owner);
+  return owner.acquire(state_, get_trailer_bytes(size) + size).slice(get_trailer_bytes(size));
+}
+
+Buffer AlignedBufferPool::allocate_record_blocks(const Buffer& record) {
+  const uint32_t block_count = get_record_block_count(record.size());
+  const auto entry = state_->message_owners.upper_bound(record.data());
+  if (record.is_unique() && entry != state_->message_owners.end() &&
+      std::less_equal()(entry->second->get_bytes().data(), record.data())) {
+    return {*entry->second, entry->second->get_bytes().first(size_t{block_count} * kBlockBytes)};
+  }
+  return allocate_blocks(block_count);
 }
 
 size_t AlignedBufferPool::get_allocated_bytes() const {

@@ -66,8 +66,9 @@ Result<uint32_t> validate_source(const CompactionSource& source, uint32_t extent
   return total_bytes;
 }
 
-Task<Result<uint32_t>> build_compacted_record(Disk& disk, const Column& column,
-                                              const CompactRequest& request, Buffer output) {
+Task<Result<CompactedRecord>> build_compacted_record(Disk& disk, const Column& column,
+                                                     const CompactRequest& request,
+                                                     uint32_t record_bytes) {
   const CompactionSource& source = request.source;
   const std::shared_ptr<Extent> extent = column.find_extent(source.extent_id);
   if (!extent || extent->identity.nonce != source.nonce) {
@@ -95,8 +96,13 @@ Task<Result<uint32_t>> build_compacted_record(Disk& disk, const Column& column,
     ranges.push_back(
         {range.offset, range.size, slice_buffer(plan.buffer_blocks[ranges.size()]).get_span()});
   }
-  co_return gather_record(ranges, source.nonce, request.nonce, request.first_block,
-                          output.get_span());
+  // The record replaces the source blocks that were just verified, and are therefore cached.
+  CompactedRecord record{slice_buffer({0, get_record_block_count(record_bytes)})};
+  const Result<uint32_t> checksum = gather_record(ranges, source.nonce, request.nonce,
+                                                  request.first_block, record.blocks.get_span());
+  FIRN_CO_RETURN_IF_ERROR(checksum);
+  record.checksum = *checksum;
+  co_return record;
 }
 
 }  // namespace firn::storage

@@ -10,9 +10,15 @@ namespace firn::storage {
 // ErrorCode::InvalidArgument.
 Result<uint32_t> validate_source(const CompactionSource& source, uint32_t extent_blocks);
 
-// Fills `output` with the framed record of a validated `request`, and returns its checksum. Fails
+struct CompactedRecord {
+  Buffer blocks;
+  uint32_t checksum = 0;
+};
+
+// Builds the record of a `request` for which validate_source() has returned `record_bytes`. Fails
 // if the disk lacks the source extent, or if a block that a range touches is unreadable or invalid.
-Task<Result<uint32_t>> build_compacted_record(Disk& disk, const Column& column,
-                                              const CompactRequest& request, Buffer output);
+Task<Result<CompactedRecord>> build_compacted_record(Disk& disk, const Column& column,
+                                                     const CompactRequest& request,
+                                                     uint32_t record_bytes);
 
 }  // namespace firn::storage

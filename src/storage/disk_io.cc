@@ -144,7 +144,7 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   credits_.renew_holder(request.credit_holder_id, runtime_.get_time());
   const BlockRange range{request.first_block, request.first_block + block_count};
   const SpaceUse use = get_space_use(request.kind, payload.size() > request.header_bytes);
-  Buffer blocks = form == RecordForm::Framed ? payload : buffers_.allocate_blocks(block_count);
+  Buffer blocks = form == RecordForm::Framed ? payload : buffers_.allocate_record_blocks(payload);
   if (form == RecordForm::Plain) {
     const uint32_t checksum = frame_record(payload.get_span(), request.header_bytes, request.nonce,
                                            range.begin, blocks.get_span());

@@ -23,19 +23,18 @@ Task<Result<CompactRequest::Reply>> DiskService::handle_request(CompactRequest r
   }
   const RequestQueue::Reservation reservation(read_queue_, *size);
 
-  Buffer blocks = disk_->allocate_blocks(get_record_block_count(*size));
-  std::optional<Result<uint32_t>> checksum;
+  std::optional<Result<CompactedRecord>> record;
   std::optional<Result<Message<ReplicaReply>>> appended;
   Condition finished;
   TaskScope steps;
   steps.spawn(
-      store_result(build_compacted_record(*disk_, **column, request, blocks), checksum, finished));
+      store_result(build_compacted_record(*disk_, **column, request, *size), record, finished));
   {
     const Semaphore::Permit permit = co_await (*column)->compaction_order.acquire();
     co_await steps.join();
-    if (!*checksum) {
+    if (!*record) {
       spdlog::debug("cannot compact column {}: {}", format_column_id((*column)->id),
-                    checksum->error().message);
+                    record->error().message);
       co_return reply;
     }
     // The state may have changed during the reads, so append() checks it again.
@@ -44,15 +43,16 @@ Task<Result<CompactRequest::Reply>> DiskService::handle_request(CompactRequest r
                                        .nonce = request.nonce,
                                        .kind = ExtentKind::Cold,
                                        .first_block = request.first_block,
-                                       .checksum = **checksum};
-    steps.spawn(store_result(append(append_request, std::move(blocks), RecordForm::Framed),
-                             appended, finished));
+                                       .checksum = (*record)->checksum};
+    steps.spawn(
+        store_result(append(append_request, std::move((*record)->blocks), RecordForm::Framed),
+                     appended, finished));
   }
   co_await steps.join();
   FIRN_CO_RETURN_IF_ERROR(*appended);
   reply.status = (*appended)->fields.status;
   if (!reply.status.newer_state) {
-    reply.checksum = **checksum;
+    reply.checksum = (*record)->checksum;
   }
   co_return reply;
 }

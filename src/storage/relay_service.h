@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "client/disk_client.h"
+#include "storage/payload_forwarder.h"
 #include "storage/relayed_appends.h"
 
 namespace firn::storage {
@@ -21,16 +21,11 @@ class RelayService {
 
  private:
   RelayedAppends& get_appends(DiskService& service);
-  Task<> forward_payload(ForwardPayloadRequest request, Buffer payload);
 
   Clock& clock_;
-  DiskClient& disks_;
   StorageQueueLimits limits_;
   std::map<DiskId, RelayedAppends> appends_;  // By local disk.
-  // Forwarded payloads without a reply: in total, and by follower.
-  RequestQueue forward_queue_;
-  std::map<DiskId, RequestQueue> follower_queues_;
-  TaskScope forwards_;
+  PayloadForwarder forwarder_;
 };
 
 }  // namespace firn::storage

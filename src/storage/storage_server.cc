@@ -131,6 +131,8 @@ struct StorageServer::State {
   }
 
   void add_handlers() {
+    rpc_server.set_request_allocator(
+        std::bind_front(&storage::AlignedBufferPool::allocate_message, &buffers));
     rpc_server.add_payload_handler<AppendRequest>([this](AppendRequest request, Buffer payload) {
       const DiskId disk_id = request.target.disk_id;
       DiskService* service = find_service(disk_id);

@@ -58,6 +58,43 @@ TEST_F(BlockTest, FramesGatheredRangesLikeTheirConcatenation) {
   }
 }
 
+TEST_F(BlockTest, FramesARecordInPlace) {
+  for (const size_t size : {1, 4063, 4064, 4065, 8128, 10'000}) {
+    const ByteSpan record = ByteSpan(record_).first(size);
+    std::vector<uint8_t> expected(size_t{get_record_block_count(size)} * kBlockBytes);
+    const uint32_t checksum = frame_record(record, 1, kNonce, kFirstBlock, expected);
+    std::vector<uint8_t> actual(expected.size(), 0xff);
+    const ByteSpan source = ByteSpan(actual).subspan(get_trailer_bytes(size), size);
+    copy_bytes(record, actual.data() + get_trailer_bytes(size));
+    EXPECT_EQ(frame_record(source, 1, kNonce, kFirstBlock, actual), checksum);
+    EXPECT_EQ(actual, expected) << size;
+  }
+}
+
+TEST_F(BlockTest, GathersRandomRangesInPlace) {
+  SeededRandom random(2);
+  for (int round = 0; round < 500; ++round) {
+    std::vector<uint8_t> buffer = blocks_;
+    std::vector<CoveredRange> ranges;
+    std::vector<uint8_t> record;
+    const uint32_t gap_bytes_max = 1 << random.generate_below(13);
+    for (uint32_t offset = random.generate_below(gap_bytes_max); offset < record_.size();) {
+      const uint32_t size = std::min(1 + random.generate_below(5000), record_.size() - offset);
+      const ByteSpan blocks = ByteSpan(buffer)
+                                  .first(get_record_block_count(offset + size) * kBlockBytes)
+                                  .subspan(offset / kBlockDataBytes * kBlockBytes);
+      ranges.push_back({(kFirstBlock * kBlockDataBytes) + offset, size, blocks});
+      record.insert(record.end(), &record_[offset], &record_[offset] + size);
+      offset += size + random.generate_below(gap_bytes_max);
+    }
+    std::vector<uint8_t> expected(size_t{get_record_block_count(record.size())} * kBlockBytes);
+    const uint32_t checksum = frame_record(record, 0, kNonce + 1, 3, expected);
+    const std::span<uint8_t> output = std::span(buffer).first(expected.size());
+    ASSERT_EQ(gather_record(ranges, kNonce, kNonce + 1, 3, output).value(), checksum);
+    ASSERT_TRUE(std::ranges::equal(output, expected));
+  }
+}
+
 TEST_F(BlockTest, DetectsChangeOfEveryByte) {
   for (uint8_t& byte : get_block(1)) {
     byte ^= 1;

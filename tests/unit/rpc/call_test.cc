@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "rpc/relay_messages.h"
 #include "runtime/uring/uring_runtime.h"
 #include "unit/rpc/rpc_fixture.h"
 
@@ -69,6 +70,55 @@ TEST_F(CallTest, ReplyToCancelledCallIsDiscarded) {
     const BackgroundTask cancelled_call(call_echo(1, 10));
   }
   EXPECT_EQ(world.run(call_echo(2, 20)).value().value, 2);
+}
+
+TEST_F(CallTest, NotificationNeedsAConnectionAndGetsNoReply) {
+  const auto notify = [&](uint64_t value) {
+    return client.try_notify(address, EchoRequest::kMethod, encode_value(EchoRequest{value}), {});
+  };
+  EXPECT_FALSE(notify(1));
+  ASSERT_TRUE(world.run(call_echo(2)));
+  const uint64_t sent_bytes = world.get_network().get_sent_bytes(server_process.get_host());
+  EXPECT_TRUE(notify(3));
+  world.run_for(100ms);
+  EXPECT_EQ(world.get_network().get_sent_bytes(server_process.get_host()), sent_bytes);
+  EXPECT_TRUE(notify(4));
+  ASSERT_TRUE(world.run(call_echo(5)));
+  EXPECT_THAT(service->started_values, ElementsAre(2, 3, 4, 5));
+}
+
+// As a server of commit 77667fd does.
+TEST_F(CallTest, ClientIgnoresTheReplyToANotification) {
+  const std::string old_address = "server:7001";
+  const auto listener = server_process.listen(old_address).value();
+  BackgroundTask call(client.call(old_address, EchoRequest{1}));
+  FrameStream stream(server_process, world.run(listener->accept()).value());
+  ASSERT_TRUE(world.run(authenticate_client(server_process, stream, credentials, old_address)));
+  const Frame request = world.run(stream.receive_frame()).value();
+  ASSERT_TRUE(client.try_notify(old_address, EchoRequest::kMethod, {}, {}));
+  for (Frame frame : {world.run(stream.receive_frame()).value(), request}) {
+    frame.header.type = FrameType::Reply;
+    stream.send_frame(frame.header, frame.message.fields);
+  }
+  EXPECT_EQ(world.run(call.take_result()).value().value, 1);
+}
+
+TEST_F(CallTest, HandlerGetsTheOnlyReferenceToALargeRequest) {
+  ByteSpan allocated;
+  service->get_server().set_request_allocator([&](size_t size) {
+    Buffer buffer = Buffer::allocate(size);
+    allocated = buffer.get_span();
+    return buffer;
+  });
+  service->get_server().add_payload_handler<ForwardPayloadRequest>(
+      [&](ForwardPayloadRequest /*request*/, Buffer payload) -> Task<Result<Message<EmptyReply>>> {
+        EXPECT_TRUE(payload.is_unique());
+        EXPECT_GT(payload.data(), allocated.data());
+        EXPECT_LE(payload.data() + payload.size(), allocated.data() + allocated.size());
+        co_return Message<EmptyReply>();
+      });
+  const BufferChain payload{Buffer::allocate_zeroed(kMiB)};
+  EXPECT_TRUE(world.run(client.call_with_payload(address, ForwardPayloadRequest{}, payload)));
 }
 
 TEST_F(CallTest, ErrorRepliesKeepConnection) {

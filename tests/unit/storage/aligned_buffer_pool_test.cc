@@ -27,6 +27,28 @@ TEST(AlignedBufferPoolTest, BuffersOfMixedSizesAreAlignedDisjointAndOutliveThePo
   }
 }
 
+TEST(AlignedBufferPoolTest, RecordBlocksOverlapOnlyAMessageWithoutOtherReferences) {
+  AlignedBufferPool pool;
+  for (const size_t size : {200U, kBlockDataBytes, 256 * kBlockDataBytes, 1U << 20U}) {
+    Buffer message = pool.allocate_message(size);
+    ASSERT_EQ(message.size(), size);
+    const Buffer record = message.slice(100);
+    const auto overlaps_record = [&](const Buffer& blocks) {
+      EXPECT_EQ(blocks.size(), get_record_block_count(record.size()) * kBlockBytes);
+      EXPECT_EQ(reinterpret_cast<uintptr_t>(blocks.data()) % kBlockBytes, 0);
+      return blocks.data() + get_trailer_bytes(record.size()) <= record.data() &&
+             record.data() < blocks.data() + blocks.size();
+    };
+    EXPECT_FALSE(overlaps_record(pool.allocate_record_blocks(record)));
+    message = {};
+    EXPECT_TRUE(overlaps_record(pool.allocate_record_blocks(record)));
+  }
+  // This reuses the buffer of a message, but leaves no space for a trailer.
+  const Buffer record = pool.allocate_blocks(1).slice(0, 100);
+  EXPECT_NE(pool.allocate_record_blocks(record).data(), record.data());
+  EXPECT_EQ(pool.allocate_message(9 * kMiB).size(), 9 * kMiB);
+}
+
 TEST(AlignedBufferPoolTest, KeepsBoundedMemoryAfterBuffersReturnInRandomOrder) {
   AlignedBufferPool pool;
   std::mt19937 random(1);

@@ -1,4 +1,5 @@
 // Relayed appends: forwarding, ordering, fencing and memory limits.
+#include "rpc/frame.h"
 #include "rpc/relay_messages.h"
 #include "unit/storage/storage_fixture.h"
 
@@ -141,6 +142,58 @@ TEST_F(RelayTest, RelayQueuesLimitedPayloadsForAPausedFollower) {
   cluster_.world.run_for(1s);
   const sim::Host& relay_host = cluster_.servers[0].process.get_host();
   EXPECT_EQ(cluster_.world.get_network().get_sent_bytes(relay_host) / kMiB, 16);
+}
+
+class ForwardingTest : public RelayTest {
+ protected:
+  ForwardingTest() { cluster_.create_column(2); }
+
+  // The relay forwards each payload, although its own append fails.
+  void relay_payloads(int count, size_t size) {
+    RelayAppendRequest request = make_request(0, kFirstRecord);
+    request.relay.forwards_payload = true;
+    for (int index = 0; index < count; ++index) {
+      request.nonce = ++nonce_;
+      EXPECT_FALSE(cluster_.world.run(send(0, request, Buffer::allocate_zeroed(size))));
+      cluster_.world.run_for(10ms);
+    }
+  }
+
+  uint64_t get_sent_bytes(size_t index) {
+    return cluster_.world.get_network().get_sent_bytes(cluster_.servers[index].process.get_host());
+  }
+
+  uint64_t nonce_ = 0;
+};
+
+TEST_F(ForwardingTest, FollowerAnswersEveryFifthLargePayload) {
+  relay_payloads(1, kMiB);
+  const uint64_t previous_bytes = get_sent_bytes(1);
+  relay_payloads(40, kMiB);
+  EXPECT_EQ(get_sent_bytes(0) / kMiB, 41);
+  EXPECT_EQ(get_sent_bytes(1) - previous_bytes, 8 * (kFrameHeaderBytes + kFrameTagBytes));
+}
+
+TEST_F(ForwardingTest, NotificationsCountTowardTheLimitUntilALaterReply) {
+  relay_payloads(1, kMiB);
+  cluster_.servers[1].process.pause();
+  relay_payloads(40, kMiB);
+  cluster_.servers[1].process.resume();
+  cluster_.world.run_for(1s);
+  EXPECT_EQ(get_sent_bytes(0) / kMiB, 1 + 16);
+  relay_payloads(40, kMiB);
+  EXPECT_EQ(get_sent_bytes(0) / kMiB, 1 + 16 + 40);
+}
+
+TEST_F(ForwardingTest, FollowerAnswersSmallPayloadsOnceASecond) {
+  relay_payloads(1, 100);
+  const uint64_t previous_bytes = get_sent_bytes(1);
+  relay_payloads(50, 100);
+  EXPECT_EQ(get_sent_bytes(1), previous_bytes);
+  cluster_.world.run_for(1s);
+  relay_payloads(50, 100);
+  // One reply, and a pong for the second of unanswered input.
+  EXPECT_EQ(get_sent_bytes(1) - previous_bytes, 2 * (kFrameHeaderBytes + kFrameTagBytes));
 }
 
 }  // namespace
