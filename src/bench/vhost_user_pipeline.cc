@@ -1,6 +1,7 @@
 #include "bench/vhost_user_pipeline.h"
 
 #include <absl/time/time.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
@@ -81,9 +82,11 @@ class VhostUserPipeline final : public RequestPipeline {
 
   Result<void> start_queue(uint64_t request_bytes_max) {
     const uint64_t size = sizeof(Rings) + (requests_.size() * slot_bytes_);
-    const FileDescriptor file(::memfd_create("firn-bench", MFD_CLOEXEC));
+    const FileDescriptor file(::memfd_create("firn-bench", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+    // As with QEMU's memory-backend-memfd, the back end then need not check the file's size.
     if (!kick_event_.is_open() || !call_event_.is_open() ||
-        ::ftruncate(file.get(), static_cast<off_t>(size)) != 0) {
+        ::ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
+        ::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) != 0) {
       return make_system_error("creating shared memory");
     }
     auto memory = vhost_user::PeerMapping::create(file, 0, size);

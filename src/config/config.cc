@@ -352,7 +352,7 @@ UringOptions get_server_loop_options(const Config& config) {
 UringOptions get_agent_loop_options(const Config& config) {
   const uint32_t thread_count = config.send_thread_count.value_or(std::min<uint32_t>(
       get_processor_count() / kProcessorsPerSendThread, kDefaultSendThreadCountMax));
-  return {.job_pool = std::make_shared<JobPool>(thread_count),
+  return {.job_pool = std::make_shared<JobPool>("firn-send", thread_count),
           .poll_duration = config.poll_duration.value_or(has_spare_processors() ? 200us : 0us)};
 }
 

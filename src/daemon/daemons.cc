@@ -313,7 +313,10 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
   const std::string machine_id =
       is_loopback_address(record.shard_addresses.front()) ? read_machine_id("/") : "";
   VolumeOptions volume_options = config.volume;
-  volume_options.memory_budget = std::make_shared<MemoryBudget>(get_agent_memory_limit(config));
+  const uint64_t memory_limit = get_agent_memory_limit(config);
+  volume_options.memory_budget = std::make_shared<MemoryBudget>(memory_limit);
+  volume_options.idle_buffer_budget =
+      std::make_shared<MemoryBudget>(std::min(memory_limit / 8, 256 * kMiB));
   return run_shards(
       config, development, {"agent", config.agent.name}, shard_count,
       get_agent_loop_options(config), [&](const ShardContext& context) {

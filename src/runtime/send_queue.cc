@@ -123,10 +123,10 @@ SendQueue::Outcome SendQueue::transfer_bytes(const Writer& writer) {
   return end_transfer();
 }
 
-Task<SendQueue::Outcome> SendQueue::transfer_bytes_in_job(Runtime& runtime, Writer writer) {
+Task<SendQueue::Outcome> SendQueue::transfer_bytes_in_job(JobRunner run_job, Writer writer) {
   begin_transfer();
   auto job = [transfer = transfer_, writer = std::move(writer)] { transfer->write_items(writer); };
-  Task<> running = runtime.run_job(std::move(job));
+  Task<> running = run_job(std::move(job));
   co_await running;
   co_return end_transfer();
 }

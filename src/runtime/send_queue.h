@@ -7,8 +7,8 @@
 #include <functional>
 #include <memory>
 
-#include "runtime/runtime.h"
 #include "runtime/send_encoder.h"
+#include "runtime/task.h"
 
 namespace firn {
 
@@ -17,6 +17,8 @@ class SendQueue {
   // Copies a prefix of `parts` without blocking, and returns its size, or a negated errno. In a
   // job, it runs on another thread and may outlive the queue.
   using Writer = std::function<ssize_t(std::span<const ByteSpan> parts)>;
+  // See Runtime::run_job.
+  using JobRunner = std::function<Task<>(std::move_only_function<void()> job)>;
 
   // A transfer ends after this many bytes, about what a socket buffer takes at once.
   static constexpr size_t kTransferBytesMax = 2 * kMiB;
@@ -37,7 +39,7 @@ class SendQueue {
 
   // One transfer at a time. After cancelling one, clear the queue.
   Outcome transfer_bytes(const Writer& writer);
-  Task<Outcome> transfer_bytes_in_job(Runtime& runtime, Writer writer);
+  Task<Outcome> transfer_bytes_in_job(JobRunner run_job, Writer writer);
 
  private:
   struct Item {

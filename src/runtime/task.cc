@@ -1,9 +1,17 @@
 #include "runtime/task.h"
 
+#include "runtime/ready_queue.h"
+
 namespace firn {
 namespace {
 
 thread_local IntrusiveList<Waiter> ready_queue;
+
+void run_first_task() {
+  const std::coroutine_handle<> handle = ready_queue.front().handle;
+  ready_queue.pop_front();
+  handle.resume();
+}
 
 }  // namespace
 
@@ -14,9 +22,17 @@ void Waiter::schedule() {
 
 void run_ready_tasks() {
   while (!ready_queue.empty()) {
-    const std::coroutine_handle<> handle = ready_queue.front().handle;
-    ready_queue.pop_front();
-    handle.resume();
+    run_first_task();
+  }
+}
+
+void run_ready_tasks_with_polling(absl::FunctionRef<void()> poll) {
+  while (!ready_queue.empty()) {
+    run_first_task();
+    IntrusiveList<Waiter> earlier_tasks;
+    earlier_tasks.swap(ready_queue);
+    poll();
+    ready_queue.splice(ready_queue.end(), earlier_tasks);
   }
 }
 

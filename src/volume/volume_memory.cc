@@ -17,6 +17,9 @@ constexpr Duration kGrowthInterval = 500us;
 constexpr Duration kReleaseSliceInterval = 250us;
 // A burst is often followed by another one, so the buffer outlasts this many idle delays.
 constexpr int kBufferRetentionFactor = 12;
+// Then it keeps up to this much, which lasts until new memory arrives at the rate of the next
+// burst.
+constexpr uint64_t kIdleBufferBytesMax = 32 * kMiB;
 // Longer than the interval at which a waiting write is checked.
 constexpr Duration kOverdraftTerm = 50ms;
 // Undurable bytes that fit into one segment may straddle two.
@@ -41,6 +44,7 @@ VolumeMemory::VolumeMemory(Access store, LogWriter& log, WriteBuffer& buffer)
       buffer_(buffer),
       map_account_(*store.environment.options.memory_budget),
       buffer_account_(*store.environment.options.memory_budget),
+      idle_buffer_account_(*store.environment.options.idle_buffer_budget),
       work_(*store.environment.work_group, WorkClass::Background) {
   update_map_allowance();
   tasks_.spawn(run_settling());
@@ -137,11 +141,25 @@ void VolumeMemory::update_buffer_allowance() {
       std::max({allocated_bytes, 2 * required_buffer_bytes_, get_buffer_target()}));
 }
 
+bool VolumeMemory::has_retention_ended() const {
+  return store_.environment.runtime.get_time() - log_.get_last_append_time() >=
+         kBufferRetentionFactor * store_.environment.options.idle_delay;
+}
+
+// A buffer that has never grown takes no share, because its volume is not polled.
+void VolumeMemory::update_idle_allowance() {
+  const uint64_t allocated_bytes = buffer_.get_allocated_bytes();
+  const bool has_grown =
+      allocated_bytes > kPermanentSegmentCountMax * store_.environment.options.buffer_segment_bytes;
+  const uint64_t demand_bytes =
+      has_grown && has_retention_ended() ? std::min(allocated_bytes, kIdleBufferBytesMax) : 0;
+  idle_allowance_bytes_ = idle_buffer_account_.update(demand_bytes, demand_bytes);
+}
+
 bool VolumeMemory::is_buffer_release_due() const {
   return buffer_.get_allocated_bytes() > buffer_allowance_bytes_ ||
          (is_file_system_low_ && buffer_.get_allocated_bytes() > retained_buffer_bytes_) ||
-         store_.environment.runtime.get_time() - log_.get_last_append_time() >=
-             kBufferRetentionFactor * store_.environment.options.idle_delay;
+         (has_retention_ended() && buffer_.get_allocated_bytes() > idle_allowance_bytes_);
 }
 
 Task<> VolumeMemory::run_buffer_release() {
@@ -176,6 +194,7 @@ Task<> VolumeMemory::run_updates() {
     retained_buffer_bytes_ = required_buffer_bytes_ + options.buffer_segment_bytes;
     update_map_allowance();
     update_buffer_allowance();
+    update_idle_allowance();
     if (is_buffer_release_due()) {
       release_due_.notify_all();
     }

@@ -39,6 +39,8 @@ class VolumeMemory {
   uint64_t get_buffer_target() const;
   Task<> run_buffer_growth();
   void update_buffer_allowance();
+  bool has_retention_ended() const;
+  void update_idle_allowance();
   bool is_buffer_release_due() const;
   Task<> run_buffer_release();
   void update_map_allowance();
@@ -51,8 +53,10 @@ class VolumeMemory {
   WriteBuffer& buffer_;
   MemoryBudget::Account map_account_;
   MemoryBudget::Account buffer_account_;
+  MemoryBudget::Account idle_buffer_account_;
   uint64_t required_buffer_bytes_ = 0;  // The most since the last periodic update.
   uint64_t buffer_allowance_bytes_ = 0;
+  uint64_t idle_allowance_bytes_ = 0;  // What the buffer keeps once has_retention_ended().
   bool is_file_system_low_ = false;
   uint64_t retained_buffer_bytes_ = 0;  // While `is_file_system_low_`.
   TimePoint next_request_time_;

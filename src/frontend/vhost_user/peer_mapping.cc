@@ -1,7 +1,6 @@
 #include "frontend/vhost_user/peer_mapping.h"
 
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -9,18 +8,15 @@
 #include <cerrno>
 #include <csignal>
 #include <mutex>
-#include <system_error>
-#include <thread>
 
 #include "base/units.h"
+#include "runtime/uring/memory_jobs.h"
 
 namespace firn::vhost_user {
 namespace {
 
 // Bounds the address space that one peer can take from the others.
 constexpr uint64_t kMappingBytesMax = 4096 * kGiB;
-// Unmapping this much takes a few milliseconds.
-constexpr size_t kUnmapStepBytes = 16 * kMiB;
 
 // A signal handler may take it, because no thread accesses a mapping while it holds the lock.
 class SpinLock {
@@ -66,14 +62,6 @@ void install_signal_handler() {
   action.sa_sigaction = handle_bus_error;
   action.sa_flags = SA_SIGINFO;
   FIRN_CHECK(::sigaction(SIGBUS, &action, &get_registry().previous_action) == 0);
-}
-
-// munmap() blocks every change of the address space while it runs, so the pages go first.
-void unmap_in_steps(std::span<uint8_t> pages) {
-  for (size_t offset = 0; offset < pages.size(); offset += kUnmapStepBytes) {
-    ::madvise(&pages[offset], std::min(kUnmapStepBytes, pages.size() - offset), MADV_DONTNEED);
-  }
-  ::munmap(pages.data(), pages.size());
 }
 
 }  // namespace
@@ -132,15 +120,7 @@ PeerMapping::~PeerMapping() {
   }
   // After the peer's exit, the last reference to the file frees all of the guest's memory.
   shrinkable_file_ = FileDescriptor();
-  if (pages_.size() > kUnmapStepBytes) {
-    try {
-      std::thread(unmap_in_steps, pages_).detach();
-      return;
-    } catch (const std::system_error& error) {
-      spdlog::warn("cannot start a thread to unmap a guest's memory: {}", error.what());
-    }
-  }
-  ::munmap(pages_.data(), pages_.size());
+  unmap_in_background(pages_);
 }
 
 void PeerMapping::check_file_size() {

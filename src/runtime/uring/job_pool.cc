@@ -1,13 +1,34 @@
 #include "runtime/uring/job_pool.h"
 
+#include <sched.h>
+#include <semaphore.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 #include <system_error>
+#include <thread>
+
+#include "runtime/uring/processor_exclusion.h"
 
 namespace firn {
+namespace {
 
-JobPool::JobPool(size_t thread_count) {
+// A longer queue per available thread wakes another one.
+constexpr size_t kQueuedJobCountMax = 8;
+
+}  // namespace
+
+// std::binary_semaphore would poll before it sleeps.
+struct JobPool::Worker {
+  Worker() { ::sem_init(&woken, 0, 0); }
+
+  sem_t woken{};
+  ProcessorExclusion exclusion;  // Belongs to whoever has removed the worker from `idle_workers_`.
+  std::thread thread;
+};
+
+JobPool::JobPool(std::string thread_name, size_t thread_count)
+    : thread_name_(std::move(thread_name)) {
   // The threads inherit the mask, and must leave these signals to the one that waits for them.
   sigset_t stop_signals;
   sigset_t previous_signals;
@@ -18,11 +39,11 @@ JobPool::JobPool(size_t thread_count) {
   try {
     while (workers_.size() < thread_count) {
       auto worker = std::make_unique<Worker>();
-      worker->thread = std::jthread(&JobPool::run_worker, this, std::ref(*worker));
-      workers_.push_back(std::move(worker));
+      worker->thread = std::thread(&JobPool::run_worker, this, std::ref(*worker));
+      idle_workers_.push_back(workers_.emplace_back(std::move(worker)).get());
     }
   } catch (const std::system_error& error) {
-    spdlog::warn("continuing with {} send threads: {}", workers_.size(), error.what());
+    spdlog::warn("continuing with {} threads {}: {}", workers_.size(), thread_name_, error.what());
   }
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
@@ -31,43 +52,60 @@ JobPool::~JobPool() {
   {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
+    for (Worker* worker : std::exchange(idle_workers_, {})) {
+      ::sem_post(&worker->woken);
+    }
   }
   for (const std::unique_ptr<Worker>& worker : workers_) {
-    worker->woken.notify_one();
+    worker->thread.join();
   }
 }
 
-void JobPool::submit_job(Job job) {
-  Worker* worker = nullptr;
-  {
-    const std::scoped_lock lock(mutex_);
-    jobs_.push_back(std::move(job));
-    if (idle_workers_.empty()) {
-      return;
-    }
-    worker = idle_workers_.back();
-    idle_workers_.pop_back();
-    worker->is_idle = false;
-    worker->exclusion.exclude_current_processor(worker->thread.native_handle());
+void JobPool::submit_job(JobLength length, Job job) {
+  if (!has_threads()) {
+    job();
+    return;
   }
-  worker->woken.notify_one();
+  std::unique_lock lock(mutex_);
+  jobs_.push_back({std::move(job), length, ::sched_getcpu()});
+  unlock_and_wake(lock);
+}
+
+void JobPool::unlock_and_wake(std::unique_lock<AdaptiveMutex>& lock) {
+  if (idle_workers_.empty() || jobs_.size() <= available_count_ * kQueuedJobCountMax) {
+    lock.unlock();
+    return;
+  }
+  Worker& worker = *idle_workers_.back();
+  idle_workers_.pop_back();
+  ++available_count_;
+  const int processor = jobs_.front().submitting_processor;
+  lock.unlock();
+  worker.exclusion.exclude_processor(worker.thread.native_handle(), processor);
+  ::sem_post(&worker.woken);
 }
 
 void JobPool::run_worker(Worker& worker) {
-  ::pthread_setname_np(::pthread_self(), "firn-send");
-  std::unique_lock lock(mutex_);
-  while (!jobs_.empty() || !is_stopping_) {
-    if (jobs_.empty()) {
-      worker.is_idle = true;
-      idle_workers_.push_back(&worker);
-      worker.woken.wait(lock, [&] { return !worker.is_idle || is_stopping_; });
-      continue;
+  ::pthread_setname_np(::pthread_self(), thread_name_.c_str());
+  while (true) {
+    while (::sem_wait(&worker.woken) != 0) {
     }
-    Job job = std::move(jobs_.front());
-    jobs_.pop_front();
-    lock.unlock();
-    std::exchange(job, nullptr)();
-    lock.lock();
+    std::unique_lock lock(mutex_);
+    while (!jobs_.empty()) {
+      QueuedJob next = std::move(jobs_.front());
+      jobs_.pop_front();
+      const size_t long_count = next.length == JobLength::Long ? 1 : 0;
+      available_count_ -= long_count;
+      unlock_and_wake(lock);
+      std::exchange(next.job, nullptr)();
+      lock.lock();
+      available_count_ += long_count;
+    }
+    if (is_stopping_) {
+      return;
+    }
+    --available_count_;
+    idle_workers_.push_back(&worker);
   }
 }
 

@@ -1,46 +1,55 @@
 // Threads that run the jobs of all event loops of a process. See Runtime::run_job.
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <thread>
+#include <string>
 #include <vector>
 
-#include "runtime/uring/processor_exclusion.h"
+#include "runtime/uring/adaptive_mutex.h"
 
 namespace firn {
 
-// Thread-safe. An idle thread sleeps without a timer, and the one that has slept least runs the
-// next job, so a light load stays in one thread's cache.
+// Whether a job takes longer than waking a thread. Others wait for a short one instead.
+enum class JobLength : uint8_t { Short, Long };
+
+// Thread-safe. An idle thread sleeps without a timer, and the one that has slept least wakes first,
+// so a light load stays in one thread's cache. A wake-up costs the waker up to 20 µs, so the
+// threads wake each other where they can. None is woken on the processor that has submitted its
+// job.
 class JobPool {
  public:
   using Job = std::move_only_function<void()>;
 
   // Starts the threads at once, or fewer at a resource limit of the process.
-  explicit JobPool(size_t thread_count);
+  JobPool(std::string thread_name, size_t thread_count);
   // Runs the remaining jobs first.
   ~JobPool();
 
   bool has_threads() const { return !workers_.empty(); }
-  // Requires has_threads(). Jobs start in the order of the calls, and run concurrently.
-  void submit_job(Job job);
+  // Jobs start in the order of the calls, and run concurrently. Without threads, runs `job` at
+  // once.
+  void submit_job(JobLength length, Job job);
 
  private:
-  struct Worker {
-    std::condition_variable woken;
-    bool is_idle = false;
-    ProcessorExclusion exclusion;
-    std::jthread thread;
+  struct Worker;
+  struct QueuedJob {
+    Job job;
+    JobLength length;
+    int submitting_processor;
   };
 
+  // Releases `lock`, and wakes a thread if the queued jobs need one.
+  void unlock_and_wake(std::unique_lock<AdaptiveMutex>& lock);
   void run_worker(Worker& worker);
 
-  std::mutex mutex_;  // Guards the following three members, and the state of each Worker.
-  std::deque<Job> jobs_;
+  std::string thread_name_;
+  AdaptiveMutex mutex_;  // Guards the following four members.
+  std::deque<QueuedJob> jobs_;
   std::vector<Worker*> idle_workers_;
+  size_t available_count_ = 0;  // Of threads that are neither idle nor in a long job.
   bool is_stopping_ = false;
   std::vector<std::unique_ptr<Worker>> workers_;
 };

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "runtime/uring/adaptive_mutex.h"
 #include "runtime/uring/posix.h"
 
 namespace firn {
@@ -32,7 +33,7 @@ class Mailbox {
   std::vector<Function> running_functions_;
   alignas(64) std::atomic<bool> has_functions_ = false;
   std::atomic<int> waking_thread_count_ = 0;
-  std::mutex mutex_;  // Guards the following members, and changes of `has_functions_`.
+  AdaptiveMutex mutex_;  // Guards the following members, and changes of `has_functions_`.
   std::vector<Function> functions_;
   bool is_sleeping_ = false;
 };

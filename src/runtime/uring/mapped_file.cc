@@ -9,7 +9,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <functional>
+#include <set>
 
+#include "runtime/uring/memory_jobs.h"
 #include "runtime/uring/posix.h"
 
 namespace firn {
@@ -20,23 +22,29 @@ constexpr size_t kPageBytes = 4096;
 // ThreadSanitizer forgets the accesses to a mapping only if it is unmapped in whole pages, and does
 // not see liburing map the same address afterwards.
 void unmap_pages(size_t size, void* address) {
-  ::munmap(address, divide_rounding_up(size, kPageBytes) * kPageBytes);
+  unmap_in_background({static_cast<uint8_t*>(address), round_up(size, kPageBytes)});
 }
 
 class MappedFile final : public SharedMemory {
  public:
-  MappedFile(Ring& ring, std::string path, FileDescriptor file, std::span<uint8_t> bytes)
-      : ring_(ring),
+  MappedFile(UringRuntime& runtime, std::string path, FileDescriptor file, std::span<uint8_t> bytes)
+      : runtime_(runtime),
         path_(std::move(path)),
         file_(std::move(file)),
         bytes_(bytes),
         mapping_(bytes.data(), std::bind_front(unmap_pages, bytes.size())) {}
-  // A prefault in flight keeps the mapping, which would keep the lock.
-  ~MappedFile() override { ::flock(file_.get(), LOCK_UN); }
+  // The mapping lasts longer, and would keep the lock. Being last, it frees a removed file's pages.
+  ~MappedFile() override {
+    ::flock(file_.get(), LOCK_UN);
+    file_ = FileDescriptor();
+  }
 
   std::span<uint8_t> get_bytes() override { return bytes_; }
 
   Result<void> allocate(uint64_t offset, uint64_t size) override {
+    if (prefaulted_ranges_.erase({offset, size}) != 0) {
+      return {};
+    }
     if (const int error_number = change_allocation(0, offset, size); error_number != 0) {
       return make_error(ErrorCode::NoSpace,
                         "cannot allocate {} bytes in {}: {}; enlarge that tmpfs with `mount -o "
@@ -50,13 +58,21 @@ class MappedFile final : public SharedMemory {
 
   // Unlike fallocate, page faults do not take the inode's lock, on which allocate() would block.
   Task<> prefault(uint64_t offset, uint64_t size) override {
-    Ring::Operation operation(ring_, CancelPolicy::Finish, mapping_);
-    io_uring_prep_madvise(operation.get_entry(), bytes_.subspan(offset, size).data(),
-                          static_cast<off_t>(size), MADV_POPULATE_WRITE);
-    co_await operation;
+    const uint64_t previous_deallocation_count = deallocation_count_;
+    const auto has_succeeded = std::make_shared<bool>(false);
+    auto job = [mapping = mapping_, pages = bytes_.subspan(offset, size), has_succeeded] {
+      *has_succeeded = ::madvise(pages.data(), pages.size(), MADV_POPULATE_WRITE) == 0;
+    };
+    Task<> running = runtime_.run_pool_job(get_memory_job_pool(), JobLength::Long, std::move(job));
+    co_await running;
+    if (*has_succeeded && deallocation_count_ == previous_deallocation_count) {
+      prefaulted_ranges_.emplace(offset, size);
+    }
   }
 
   void deallocate(uint64_t offset, uint64_t size) override {
+    ++deallocation_count_;
+    prefaulted_ranges_.clear();
     change_allocation(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
   }
 
@@ -81,11 +97,13 @@ class MappedFile final : public SharedMemory {
     return 0;
   }
 
-  Ring& ring_;
+  UringRuntime& runtime_;
   std::string path_;
   FileDescriptor file_;
   std::span<uint8_t> bytes_;
   std::shared_ptr<void> mapping_;
+  std::set<std::pair<uint64_t, uint64_t>> prefaulted_ranges_;  // By offset and size.
+  uint64_t deallocation_count_ = 0;
 };
 
 Result<FileDescriptor> open_file(const std::string& path, bool create) {
@@ -113,19 +131,20 @@ Result<FileDescriptor> open_locked_file(const std::string& path, bool create) {
   return file;
 }
 
-Result<std::unique_ptr<SharedMemory>> map_file(Ring& ring, const std::string& path,
+Result<std::unique_ptr<SharedMemory>> map_file(UringRuntime& runtime, const std::string& path,
                                                FileDescriptor file, size_t size) {
   void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   if (address == MAP_FAILED) {
     return make_system_error(errno, "map shared memory file", path);
   }
-  return std::make_unique<MappedFile>(ring, path, std::move(file),
+  return std::make_unique<MappedFile>(runtime, path, std::move(file),
                                       std::span(static_cast<uint8_t*>(address), size));
 }
 
 }  // namespace
 
-Result<std::unique_ptr<SharedMemory>> open_mapped_file(Ring& ring, const std::string& path,
+Result<std::unique_ptr<SharedMemory>> open_mapped_file(UringRuntime& runtime,
+                                                       const std::string& path,
                                                        uint64_t create_size) {
   Result<FileDescriptor> file = open_locked_file(path, create_size != 0);
   FIRN_RETURN_IF_ERROR(file);
@@ -147,10 +166,11 @@ Result<std::unique_ptr<SharedMemory>> open_mapped_file(Ring& ring, const std::st
   if (size == 0) {
     return make_error(ErrorCode::Corrupt, "shared memory file {} is empty", path);
   }
-  return map_file(ring, path, std::move(*file), size);
+  return map_file(runtime, path, std::move(*file), size);
 }
 
-Result<std::unique_ptr<SharedMemory>> open_unlocked_mapped_file(Ring& ring, const std::string& path,
+Result<std::unique_ptr<SharedMemory>> open_unlocked_mapped_file(UringRuntime& runtime,
+                                                                const std::string& path,
                                                                 uint64_t size) {
   Result<FileDescriptor> file = open_file(path, /*create=*/true);
   FIRN_RETURN_IF_ERROR(file);
@@ -164,7 +184,7 @@ Result<std::unique_ptr<SharedMemory>> open_unlocked_mapped_file(Ring& ring, cons
     return make_error(ErrorCode::Corrupt, "shared memory file {} has size={}, expected {}", path,
                       status.st_size, size);
   }
-  return map_file(ring, path, std::move(*file), size);
+  return map_file(runtime, path, std::move(*file), size);
 }
 
 Result<std::vector<std::string>> list_directory_entries(const std::string& directory,

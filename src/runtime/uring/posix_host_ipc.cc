@@ -8,6 +8,7 @@
 
 #include "runtime/uring/mapped_file.h"
 #include "runtime/uring/posix.h"
+#include "runtime/uring/ring.h"
 
 namespace firn {
 namespace {
@@ -39,10 +40,10 @@ class FifoEvent final : public HostEvent {
 
 class PosixHostIpc final : public HostIpc {
  public:
-  explicit PosixHostIpc(Ring& ring) : ring_(ring) {}
+  explicit PosixHostIpc(UringRuntime& runtime) : runtime_(runtime) {}
 
   Result<std::unique_ptr<SharedMemory>> map_file(const std::string& path, uint64_t size) override {
-    return open_unlocked_mapped_file(ring_, path, size);
+    return open_unlocked_mapped_file(runtime_, path, size);
   }
 
   Result<std::vector<std::string>> list_directories(const std::string& directory) override {
@@ -57,7 +58,7 @@ class PosixHostIpc final : public HostIpc {
     if (!fifo.is_open()) {
       return make_system_error(errno, "open FIFO", path);
     }
-    return std::make_unique<FifoEvent>(ring_, path, std::move(fifo));
+    return std::make_unique<FifoEvent>(runtime_.get_ring(), path, std::move(fifo));
   }
 
   void signal_event(const std::string& path) override {
@@ -67,13 +68,13 @@ class PosixHostIpc final : public HostIpc {
   }
 
  private:
-  Ring& ring_;
+  UringRuntime& runtime_;
 };
 
 }  // namespace
 
-std::unique_ptr<HostIpc> create_posix_host_ipc(Ring& ring) {
-  return std::make_unique<PosixHostIpc>(ring);
+std::unique_ptr<HostIpc> create_posix_host_ipc(UringRuntime& runtime) {
+  return std::make_unique<PosixHostIpc>(runtime);
 }
 
 }  // namespace firn

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "runtime/host_ipc.h"
-#include "runtime/uring/ring.h"
+#include "runtime/uring/uring_runtime.h"
 
 namespace firn {
 
-std::unique_ptr<HostIpc> create_posix_host_ipc(Ring& ring);
+std::unique_ptr<HostIpc> create_posix_host_ipc(UringRuntime& runtime);
 
 }  // namespace firn

@@ -1,6 +1,5 @@
 #include "runtime/uring/processor_exclusion.h"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <utility>
@@ -8,8 +7,7 @@
 namespace firn {
 
 // The affinity only tunes behavior, so errors are ignored. An empty set is such an error.
-void ProcessorExclusion::exclude_current_processor(pthread_t thread) {
-  const int processor = ::sched_getcpu();
+void ProcessorExclusion::exclude_processor(pthread_t thread, int processor) {
   cpu_set_t processors;
   if (std::exchange(excluded_processor_, processor) != processor &&
       ::sched_getaffinity(::getpid(), sizeof(processors), &processors) == 0) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <pthread.h>
+#include <sched.h>
 
 namespace firn {
 
@@ -9,9 +10,10 @@ namespace firn {
 // the loop then stops for milliseconds (journal/thread-roles.md). Not thread-safe.
 class ProcessorExclusion {
  public:
-  // Lets `thread` run on the processors of the process except the caller's, if there are others.
-  // Makes system calls only if the caller's processor differs from that of the previous call.
-  void exclude_current_processor(pthread_t thread);
+  // Lets `thread` run on the processors of the process except `processor`, if there are others.
+  // Makes system calls only if `processor` differs from that of the previous call.
+  void exclude_processor(pthread_t thread, int processor);
+  void exclude_current_processor(pthread_t thread) { exclude_processor(thread, ::sched_getcpu()); }
 
  private:
   int excluded_processor_ = -1;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "runtime/ready_queue.h"
 #include "runtime/uring/posix.h"
 
 namespace firn {
@@ -12,6 +13,8 @@ namespace {
 
 constexpr Duration kDrainTimeout = 5s;
 constexpr unsigned kKernelWorkerCountMax = 65536;
+// Other tasks run for this long, and to the end of one, before the sources are polled again.
+constexpr Duration kSourcePollInterval = 20us;
 
 // Held by the thread that polls. A hypervisor's other cores belong to its guests.
 std::mutex polling_mutex;
@@ -94,13 +97,27 @@ Task<> Ring::wait_for_poll_events(std::shared_ptr<void> resources, int descripto
   co_await operation;
 }
 
+// The first task after a poll serves the source, and does not count towards the next interval. So a
+// busy client cannot keep the iteration from ending.
 void Ring::finish_iteration() {
-  run_ready_tasks();
-  iteration_ended_.notify_all();
-  while (has_ready_tasks()) {
-    run_ready_tasks();
+  std::optional<TimePoint> poll_time;
+  const auto poll_if_due = [&] {
+    if (poll_sources_.empty()) {
+      return;
+    }
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (poll_time && now >= *poll_time) {
+      poll_sources();
+      poll_time.reset();
+    }
+    if (!poll_time && !has_ready_tasks()) {
+      poll_time = now + kSourcePollInterval;
+    }
+  };
+  do {
+    run_ready_tasks_with_polling(poll_if_due);
     iteration_ended_.notify_all();
-  }
+  } while (has_ready_tasks());
 }
 
 void Ring::submit_and_wait(std::optional<Duration> timeout) {

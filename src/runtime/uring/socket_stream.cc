@@ -23,6 +23,11 @@ constexpr int kUnixSendBufferBytes = 4 * kMiB;
 constexpr size_t kReceiveBytesMax = kGiB;
 // Sending less delays the event loop by at most 50 µs, and costs less than two further wake-ups.
 constexpr size_t kJobBytesMin = 96 * kKiB;
+// For this long after such a job, the small TCP sends of its loop are jobs too. They mostly
+// accompany a large one, whose wake-up they share.
+constexpr Duration kBulkSendDuration = 5ms;
+// After a job, this many receives expect another one.
+constexpr int kGuardedReceiveCount = 16;
 
 // A SendQueue::Writer.
 ssize_t write_to_socket(const std::shared_ptr<FileDescriptor>& socket,
@@ -84,6 +89,11 @@ class SocketStream final : public Stream, public CloseDetector {
     int result = -EAGAIN;
     while ((result == -EAGAIN || result == -EINTR) && (send_error_number_ == 0 || is_local_) &&
            !is_receiving_suspended_) {
+      if (guarded_receive_count_ > 0) {
+        Task<int> receiving = receive_between_jobs(destination);
+        result = co_await receiving;
+        continue;
+      }
       Ring::Operation operation(ring_, CancelPolicy::Interrupt, socket_, destination);
       io_uring_prep_recv(operation.get_entry(), get_socket(), destination.data(),
                          destination.size(), 0);
@@ -136,6 +146,36 @@ class SocketStream final : public Stream, public CloseDetector {
   }
   void shut_down() { ::shutdown(get_socket(), SHUT_RDWR); }
 
+  // Empty if this thread sends the queued bytes.
+  std::optional<JobLength> select_job_length() {
+    if (!runtime_.get_job_pool().has_threads()) {
+      return std::nullopt;
+    }
+    const bool is_large = send_queue_.get_size() >= kJobBytesMin;
+    if (is_local_) {
+      return is_large ? std::optional(JobLength::Long) : std::nullopt;
+    }
+    const TimePoint now = runtime_.get_time();
+    if (is_large) {
+      runtime_.get_bulk_send_time() = now;
+      return JobLength::Long;
+    }
+    return now < runtime_.get_bulk_send_time() + kBulkSendDuration ? std::optional(JobLength::Short)
+                                                                   : std::nullopt;
+  }
+
+  // A job holds the lock of a TCP socket while it sends, and a receive would block the event loop
+  // on it. Returns a size or a negated errno.
+  Task<int> receive_between_jobs(Buffer destination) {
+    --guarded_receive_count_;
+    co_await ring_.wait_for_poll_events(socket_, get_socket(), POLLIN);
+    while (is_job_running_) {
+      co_await send_ended_.wait();
+    }
+    const ssize_t size = ::recv(get_socket(), destination.data(), destination.size(), 0);
+    co_return size < 0 ? -errno : static_cast<int>(size);
+  }
+
   Task<> send_queued_bytes() {
     const SendQueue::Writer writer = std::bind_front(write_to_socket, socket_);
     for (SendQueue::Outcome outcome; outcome.error_number == 0;) {
@@ -149,8 +189,16 @@ class SocketStream final : public Stream, public CloseDetector {
       if (send_queue_.get_size() >= kJobBytesMin) {
         // A smaller message is often a read request or a reply, which a client waits for.
         co_await ring_.wait_for_iteration_end();
-        Task<SendQueue::Outcome> transfer = send_queue_.transfer_bytes_in_job(runtime_, writer);
+      }
+      if (const std::optional<JobLength> length = select_job_length()) {
+        is_job_running_ = true;
+        guarded_receive_count_ = is_local_ ? 0 : kGuardedReceiveCount;
+        Task<SendQueue::Outcome> transfer = send_queue_.transfer_bytes_in_job(
+            std::bind_front(&UringRuntime::run_pool_job, &runtime_,
+                            std::ref(runtime_.get_job_pool()), *length),
+            writer);
         outcome = co_await transfer;
+        is_job_running_ = false;
       } else {
         outcome = send_queue_.transfer_bytes(writer);
       }
@@ -174,6 +222,8 @@ class SocketStream final : public Stream, public CloseDetector {
   std::shared_ptr<CloseOrder> close_order_;
   std::shared_ptr<FileDescriptor> socket_;  // Operations in flight share it.
   SendQueue send_queue_;
+  bool is_job_running_ = false;
+  int guarded_receive_count_ = 0;
   int send_error_number_ = 0;
   Ring::Operation* receive_operation_ = nullptr;
   bool is_receiving_suspended_ = false;

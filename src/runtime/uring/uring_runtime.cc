@@ -1,5 +1,6 @@
 #include "runtime/uring/uring_runtime.h"
 
+#include <fcntl.h>
 #include <openssl/rand.h>
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -13,8 +14,8 @@
 
 #include "base/ids.h"
 #include "runtime/uring/direct_disk.h"
-#include "runtime/uring/job_pool.h"
 #include "runtime/uring/mapped_file.h"
+#include "runtime/uring/memory_jobs.h"
 #include "runtime/uring/peer_process.h"
 #include "runtime/uring/posix_host_ipc.h"
 #include "runtime/uring/socket_listener.h"
@@ -66,6 +67,7 @@ struct UringRuntime::State {
   Mailbox mailbox{post_event->get()};
   std::shared_ptr<JobPool> job_pool;
   std::atomic<size_t> job_count = 0;  // Those that may still post to `mailbox`.
+  TimePoint bulk_send_time;
   TaskScope tasks;
 };
 
@@ -81,7 +83,7 @@ Result<std::unique_ptr<UringRuntime>> UringRuntime::create(UringOptions options)
   auto state = std::make_unique<State>(std::move(post_event));
   state->ring = std::move(*ring);
   state->boot_id = *boot_id;
-  state->job_pool = std::move(options.job_pool);
+  state->job_pool = options.job_pool ? options.job_pool : std::make_shared<JobPool>("", 0);
   state->tasks.spawn(state->consume_post_events());
   return std::unique_ptr<UringRuntime>(new UringRuntime(std::move(state)));
 }
@@ -115,6 +117,14 @@ Ring& UringRuntime::get_ring() {
   return *state_->ring;
 }
 
+JobPool& UringRuntime::get_job_pool() {
+  return *state_->job_pool;
+}
+
+TimePoint& UringRuntime::get_bulk_send_time() {
+  return state_->bulk_send_time;
+}
+
 TimePoint UringRuntime::get_time() const {
   return TimePoint(read_clock(CLOCK_BOOTTIME));
 }
@@ -128,14 +138,19 @@ Task<Result<std::unique_ptr<Stream>>> UringRuntime::connect(std::string address)
 }
 
 Task<> UringRuntime::run_job(std::move_only_function<void()> job) {
+  return run_pool_job(get_job_pool(), JobLength::Long, std::move(job));
+}
+
+Task<> UringRuntime::run_pool_job(JobPool& pool, JobLength length,
+                                  std::move_only_function<void()> job) {
   State& state = *state_;
-  if (!state.job_pool || !state.job_pool->has_threads()) {
+  if (!pool.has_threads()) {
     job();
     co_return;
   }
   const auto finished = std::make_shared<Condition>();
   ++state.job_count;
-  state.job_pool->submit_job([&state, job = std::move(job), finished = finished]() mutable {
+  pool.submit_job(length, [&state, job = std::move(job), finished = finished]() mutable {
     job();
     state.mailbox.post(
         [job = std::move(job), finished = std::move(finished)] { finished->notify_all(); });
@@ -162,12 +177,14 @@ Task<Result<std::unique_ptr<DiskFile>>> UringRuntime::open_disk_async(std::strin
 
 Result<std::unique_ptr<SharedMemory>> UringRuntime::open_shared_memory(const std::string& path,
                                                                        uint64_t create_size) {
-  return open_mapped_file(*state_->ring, path, create_size);
+  return open_mapped_file(*this, path, create_size);
 }
 
 void UringRuntime::remove_shared_memory(const std::string& path) {
+  FileDescriptor file(::open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   std::error_code error;
   std::filesystem::remove(path, error);
+  close_in_background(std::move(file));
 }
 
 Result<std::vector<std::string>> UringRuntime::list_shared_memory(const std::string& directory) {
@@ -176,7 +193,7 @@ Result<std::vector<std::string>> UringRuntime::list_shared_memory(const std::str
 
 HostIpc& UringRuntime::get_host_ipc() {
   if (!state_->host_ipc) {
-    state_->host_ipc = create_posix_host_ipc(*state_->ring);
+    state_->host_ipc = create_posix_host_ipc(*this);
   }
   return *state_->host_ipc;
 }

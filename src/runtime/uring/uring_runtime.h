@@ -10,6 +10,7 @@
 
 #include "runtime/concurrency.h"
 #include "runtime/runtime.h"
+#include "runtime/uring/job_pool.h"
 #include "runtime/uring/uring_options.h"
 
 namespace firn {
@@ -45,6 +46,12 @@ class UringRuntime : public Runtime {
   // that has not run when the runtime is destroyed is dropped.
   void post(std::move_only_function<void()> function);
   Ring& get_ring();
+  // Like run_job(), on any pool that outlives this runtime.
+  Task<> run_pool_job(JobPool& pool, JobLength length, std::move_only_function<void()> job);
+  // The pool of run_job(). It may have no threads.
+  JobPool& get_job_pool();
+  // When a TCP stream of this runtime last started a long job.
+  TimePoint& get_bulk_send_time();
 
   TimePoint get_time() const override;
   Result<std::unique_ptr<Listener>> listen(const std::string& address) override;

@@ -104,6 +104,8 @@ struct VolumeOptions {
 
   // Shared by all volumes of an agent.
   std::shared_ptr<MemoryBudget> memory_budget = MemoryBudget::create_unlimited();
+  // Likewise: the part of it that the write buffers of idle volumes keep for their next burst.
+  std::shared_ptr<MemoryBudget> idle_buffer_budget = std::make_shared<MemoryBudget>(0);
   // Bounds the changes to the block map that no checkpoint has stored, at 8 bytes each.
   uint64_t map_change_bytes_max = 16 * kMiB;
   // Recovery loads a block map of up to this size. A larger one is loaded while the volume serves.

@@ -26,6 +26,9 @@ constexpr uint64_t kBurstEntryBytes = 256 * kKiB;
 // this time.
 constexpr double kFirstEntryBytes = 128 * kKiB;
 constexpr Duration kFullEntryDuration = 20ms;
+// A stalled entry holds back thousands of pieces, and each takes the map about 1 µs. So the
+// watermark advances by entries until it has passed this many, and then lets requests run.
+constexpr size_t kAdvancePieceCount = 24;
 
 // Replay costs time per piece as well as per byte.
 uint64_t get_replay_cost(const OperationPiece& piece) {
@@ -254,16 +257,31 @@ void LogWriter::complete_entry(uint64_t entry_index, uint64_t payload_bytes, Sto
   drain_meter_.record_stored_entry(entries_[located_entry_count_].send_reading, payload_bytes,
                                    store_.environment.runtime.get_time());
   entries_[entry_index - durable_.entry_index].stored = std::move(stored);
+  if (!is_advance_deferred_) {
+    advance_watermark();
+  }
+}
+
+Task<> LogWriter::continue_advance() {
+  is_advance_deferred_ = true;
+  co_await store_.environment.runtime.yield();
+  is_advance_deferred_ = false;
   advance_watermark();
 }
 
 void LogWriter::advance_watermark() {
   const TimePoint now = store_.environment.runtime.get_time();
   const uint64_t previous_sequence = durable_.watermark.sequence;
-  for (; located_entry_count_ < entries_.size() && entries_[located_entry_count_].stored &&
-         durable_.entry_index + located_entry_count_ < barrier_entry_index_;
+  for (size_t piece_count = 0;
+       located_entry_count_ < entries_.size() && entries_[located_entry_count_].stored &&
+       durable_.entry_index + located_entry_count_ < barrier_entry_index_;
        ++located_entry_count_) {
+    if (piece_count >= kAdvancePieceCount) {
+      tasks_.spawn(continue_advance());
+      break;
+    }
     const SentEntry& entry = entries_[located_entry_count_];
+    piece_count += entry.piece_count;
     durable_.write_unix_us = entry.write_unix_us;
     Location location = entry.stored->location;
     location.offset += entry.header_bytes;

@@ -131,6 +131,7 @@ class LogWriter {
   Task<> store_entry(OutgoingRecord record);
   void complete_entry(uint64_t entry_index, uint64_t payload_bytes, StoredRecord stored);
   void advance_watermark();
+  Task<> continue_advance();
   Task<> pass_barrier();
   void apply_first_operation();
 
@@ -164,6 +165,7 @@ class LogWriter {
   // The entries from durable_.entry_index on. The pieces of a prefix of them are located.
   std::deque<SentEntry> entries_;
   size_t located_entry_count_ = 0;
+  bool is_advance_deferred_ = false;
   uint64_t barrier_entry_index_ = UINT64_MAX;
   bool are_flushes_held_ = false;
 

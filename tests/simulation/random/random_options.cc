@@ -52,6 +52,7 @@ VolumeOptions draw_volume_options(World& world, uint64_t write_bytes_max) {
   options.work_slice = draw_choice(world, {10ns, 500ns, 25000ns});
   options.simulated_time_factor = draw_choice(world, {0.0, 1.0, 3.0});
   if (world.draw_boolean(0.5)) {
+    options.idle_buffer_budget = std::make_shared<MemoryBudget>(64 * kKiB);
     options.memory_budget = std::make_shared<MemoryBudget>(draw_choice(world, {0, 0, 256}) * kKiB);
   }
   options.map_change_bytes_max = draw_choice(world, {1, 16 * 1024}) * kKiB;

@@ -31,6 +31,24 @@ TEST(BurstTest, BufferGrowsAheadAndIsReleasedAfterAMinute) {
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
+TEST(BurstTest, AnIdleBufferKeepsItsShareOfTheIdleBudget) {
+  ClusterOptions options = Scenario::get_default_options(6);
+  options.volume.buffer_segment_bytes = 256 * kKiB;
+  options.volume.idle_buffer_budget = std::make_shared<MemoryBudget>(2 * kMiB);
+  Scenario scenario(options);
+  const auto get_buffer_bytes_after = [&](Duration duration) {
+    scenario.world.run_for(duration);
+    return scenario.world.run(scenario.guest.get_status())->buffer_memory_bytes;
+  };
+  EXPECT_GE(write_for(scenario, 150ms).buffer_memory_bytes, 3 * kMiB);
+  EXPECT_EQ(get_buffer_bytes_after(2min), 2 * kMiB);
+  MemoryBudget::Account other_volume(*options.volume.idle_buffer_budget);
+  other_volume.update(0, 2 * kMiB);
+  EXPECT_EQ(get_buffer_bytes_after(3s), kMiB);
+  EXPECT_EQ(other_volume.update(0, 2 * kMiB), kMiB);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
 TEST(BurstTest, CheckpointsTakeAtMostTwoPercentOfTheThread) {
   constexpr Duration kDuration = 500ms;
   ClusterOptions options = Scenario::get_default_options(24);

@@ -119,8 +119,9 @@ void Socket::transmit_queued_bytes() {
 }
 
 Task<> Socket::transmit_in_job() {
-  Task<SendQueue::Outcome> transfer = send_queue_.transfer_bytes_in_job(
-      process_, std::bind_front(&Socket::write_parts, shared_from_this()));
+  Task<SendQueue::Outcome> transfer =
+      send_queue_.transfer_bytes_in_job(std::bind_front(&Process::run_job, &process_),
+                                        std::bind_front(&Socket::write_parts, shared_from_this()));
   co_await transfer;
   finish_transmission();
 }

@@ -109,7 +109,7 @@ TEST(SendQueueTest, ReportsAnErrorOfTheWriter) {
 class SendJobTest : public UringTest {
  protected:
   SendJobTest() {
-    runtime = UringRuntime::create({.job_pool = std::make_shared<JobPool>(2)}).value();
+    runtime = UringRuntime::create({.job_pool = std::make_shared<JobPool>("test", 2)}).value();
     pair = connect_pair(*runtime, *runtime, get_path("socket"));
   }
 

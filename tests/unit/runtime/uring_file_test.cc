@@ -1,5 +1,7 @@
 #include <sys/stat.h>
 
+#include <thread>
+
 #include "unit/runtime/uring_fixture.h"
 
 namespace firn {
@@ -117,6 +119,33 @@ TEST_F(UringSharedMemoryTest, IsPrivateAndSparse) {
   EXPECT_GE(get_allocated_bytes(path), 2 * kMiB);
   memory->deallocate(kMiB, 2 * kMiB);
   EXPECT_LT(get_allocated_bytes(path), kMiB);
+}
+
+TEST_F(UringSharedMemoryTest, AllocatesAPrefaultedRangeThatWasDeallocatedMeanwhile) {
+  for (const bool is_during_prefault : {false, true}) {
+    TaskScope prefault;
+    prefault.spawn(memory->prefault(kMiB, 2 * kMiB));
+    while (get_allocated_bytes(path) < 2 * kMiB) {
+      std::this_thread::yield();
+    }
+    if (!is_during_prefault) {
+      runtime->run(prefault.join());
+    }
+    memory->deallocate(kMiB, 2 * kMiB);
+    runtime->run(prefault.join());
+    ASSERT_TRUE(memory->allocate(kMiB, 2 * kMiB));
+    EXPECT_GE(get_allocated_bytes(path), 2 * kMiB);
+    memory->deallocate(kMiB, 2 * kMiB);
+  }
+}
+
+TEST_F(UringSharedMemoryTest, ALargeFileCanBeOpenedWhileItIsBeingUnmapped) {
+  memory = runtime->open_shared_memory(get_path("large"), 64 * kMiB).value();
+  ASSERT_TRUE(memory->allocate(0, 8 * kMiB));
+  std::ranges::fill(memory->get_bytes().first(8 * kMiB), 42);
+  memory.reset();
+  memory = runtime->open_shared_memory(get_path("large"), 0).value();
+  EXPECT_TRUE(is_filled_with(memory->get_bytes().first(8 * kMiB), 42));
 }
 
 TEST_F(UringSharedMemoryTest, ListsAndRemovesFiles) {
