@@ -1,6 +1,7 @@
 #include "api/api_daemon.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
@@ -108,8 +109,9 @@ class ApiService {
     if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) {
       return make_error(ErrorCode::Unauthenticated, "no token");
     }
-    Result<ApiToken> token =
-        find_token(config_.token_directory, request.authorization.substr(kScheme.size()));
+    std::string text = request.authorization.substr(kScheme.size());
+    absl::StripAsciiWhitespace(&text);
+    Result<ApiToken> token = find_token(config_.token_directory, text);
     if (has_error_code(token, ErrorCode::NotFound)) {
       return make_error(ErrorCode::Unauthenticated, "unknown or revoked token");
     }

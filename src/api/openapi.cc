@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
+#include <set>
 
 #include "base/text.h"
 
@@ -11,6 +13,7 @@ namespace firn {
 namespace {
 
 constexpr int kBodyDepthMax = 3;
+constexpr size_t kParseMessageBytesMax = 256;
 constexpr const char* kOpenApiText =
 #include "openapi.inc"
     ;
@@ -115,14 +118,35 @@ Result<void> add_query_parameters(const HttpRequest& http, const Json& operation
 Result<Json> parse_body(const std::string& text, const Json& operation) {
   // Copying a deeply nested value would overflow the stack.
   bool is_too_deep = false;
-  const auto check_depth = [&](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+  std::array<std::set<std::string>, kBodyDepthMax + 2> keys_by_depth;
+  std::optional<std::string> repeated_key;
+  const auto check_value = [&](int depth, Json::parse_event_t event, Json& value) {
     is_too_deep |= depth > kBodyDepthMax;
+    if (!is_too_deep && event == Json::parse_event_t::object_start) {
+      keys_by_depth.at(depth + 1).clear();
+    } else if (!is_too_deep && event == Json::parse_event_t::key &&
+               !keys_by_depth.at(depth).insert(value).second) {
+      repeated_key = value;
+    }
     return !is_too_deep;
   };
-  Json body = Json::parse(text.empty() ? "{}" : text, check_depth, false);
+  Json body;
+  try {
+    body = Json::parse(text.empty() ? "{}" : text, check_value);
+  } catch (const Json::exception& error) {
+    // The library appends the input that it has read last, which may be of any size.
+    const std::string_view message = error.what();
+    return make_error(ErrorCode::InvalidArgument, "the body is not valid JSON: {}",
+                      quote_text(message.substr(
+                          0, std::min(message.find("; last read"), kParseMessageBytesMax))));
+  }
   if (is_too_deep || !body.is_object()) {
     return make_error(ErrorCode::InvalidArgument,
                       "the body is not a JSON object of at most {} levels", kBodyDepthMax);
+  }
+  if (repeated_key) {
+    return make_error(ErrorCode::InvalidArgument, "the body repeats the key {}",
+                      quote_text(*repeated_key));
   }
   const Json::json_pointer pointer("/requestBody/content/application~1json/schema");
   const Json empty_schema = {{"type", "object"}, {"additionalProperties", false}};

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/byte_order_mark.h"
 #include "base/ids.h"
 #include "support/output.h"
 
@@ -50,7 +51,7 @@ Result<std::vector<std::string>> read_cluster_keys(const Path& path) {
   const auto content = read_private_file("cluster.key_file", path);
   FIRN_RETURN_IF_ERROR(content);
   std::vector<std::string> keys;
-  std::vector<std::string> lines = absl::StrSplit(*content, '\n');
+  std::vector<std::string> lines = absl::StrSplit(remove_byte_order_mark(*content), '\n');
   for (size_t index = 0; index < lines.size(); ++index) {
     std::string& key = lines[index];
     absl::StripAsciiWhitespace(&key);

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <map>
 
+#include "base/byte_order_mark.h"
 #include "metadata/etcd_messages.h"
 #include "metadata/http_client.h"
 #include "runtime/concurrency.h"
@@ -72,7 +73,10 @@ Result<std::string> read_password(const EtcdOptions& options) {
         options.password_file, kPasswordBytesMax);
   }
   password.resize(password.find('\0'));
-  return password;
+  if (password.ends_with('\r')) {
+    password.pop_back();
+  }
+  return remove_byte_order_mark(password);
 }
 
 bool is_transient(const Error& error) {
