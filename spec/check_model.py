@@ -205,7 +205,8 @@ GUEST_MUTATIONS = [
         ("order", "slot_after_loss"),
         ("order", "admission_before_publish", "MUTABLE_PAYLOAD=0", "requests_complete"),
         ("order", "space_before_publish", "FULL_DISKS", "requests_complete"),
-        ("order", "withheld_flushes", "GROUP_SNAPSHOT FAULT_COUNT=0", "snapshots_are_consistent"),
+        *(("order", rule, "GROUP_SNAPSHOT FAULT_COUNT=0", "snapshots_are_consistent")
+          for rule in ("withheld_flushes", "release_after_all_holds", "unbroken_hold")),
         ("transfer", "seal_reply"),
         ("transfer", "seal_of_related"),
         ("transfer", "publish_before_seal_check"),

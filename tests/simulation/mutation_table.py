@@ -494,7 +494,7 @@ MUTATIONS = (
         (
             Substitution(
                 "src/volume/volume.cc",
-                "if (change.action == SnapshotAction::Create) {",
+                "if (is_creation) {",
                 "if (false) {",
             ),
         ),
