@@ -76,3 +76,10 @@ would take 7 MB per volume. A synthetic directory of an aged 500 GB volume, in b
 The average includes sections that leave extents with half a slot of garbage. The first rule exempted open extents, but map extents stay open on
 several columns, and six of them were kept. Writes all over a volume still change every section, and each checkpoint still
 encodes and hashes the whole directory, so the spacing of a busy volume's checkpoints is unchanged.
+
+## With chunks and credits
+
+One run on ext4 with 128 disks, counted by the kernel's tracepoint: a lone commit wrote 4.3, 5.0, 4.5 and 4.7 times its size at intervals of 0.1, 1, 7 and 60 s, in 300, 30, 4 and 4 commits without a checkpoint.
+That omits the [measurements for credits](credits.md), which write about 7 KiB per second to each disk of an attached volume, with or without commits. With them, this cluster of one volume wrote 11 and 61 times at the first two intervals.
+
+With a snapshot every 10 s of which 3 are kept, and one every 3 s of which 12 are kept, 300 writes/s to 1 GiB appended 1.08 and 1.10 bytes per byte in 90 s.

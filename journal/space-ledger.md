@@ -47,10 +47,28 @@ One run per row on a shared host with a load average of 50 to 100 on 32 cores, s
 Each volume compared its dead extents with the headroom, which all of them share. And a batch freed at least four extents, a quarter of such a volume: all 100 reached their allowance
 in the same second, and the disks went from full to 65%.
 
+## At the limit
+
+Real processes on tmpfs with default extents: six disks of 4 GiB, two volumes that together fill 90% of a third of the raw space (93% of the usable), 2,000 writes/s with a flush every 8. One run, on cores of its own.
+
+| Phase | Writes/s | Longest write | Appended per written byte | Live data, of the usable space |
+|---|---|---|---|---|
+| Uniform, 10 s | 2,000 | 5 ms | 10.5 | 93.8% |
+| Zipf, 10 s | 2,000 | 4 ms | 8.9 | 93.8% |
+| Uniform, 20 s, while a server dies and is declared lost | 2,000 | 9 ms | 16.4 | 95.4% |
+
+No copy started, and the six columns were reported as `column_waits_for_space`. The live share still rose, because writes prefer columns with three copies. With eight disks of 400 MiB at 86%, it stayed between 90% and 92.5% for 80 s:
+once the whole columns are full, writes go to the others.
+
+## A waiting write asks more often
+
+`LargeWriteGetsSpaceBesideABusyNeighbour` missed its 2 s in 1 of 45 draws. A waiting write learns of free space only from the replies to its own requests, which were 0.5 s apart, while the free space beside a busy volume
+rises and falls with each checkpoint. The interval now starts at 20 ms, and grows by a quarter each time.
+
 ## Costs and limits
 
 - The reserve of a disk is 3.9% of it, and at least 16 extents, however few columns it has. A large disk with few volumes had less.
 - Each attached column adds 384 KiB to the reserve of its disks.
 - The ledger does not know the garbage. [The space accounts](space-accounts.md) add it for the controller and `firn df`, and describe what a repair reserves.
-- A job that a detach or a crash interrupts keeps its copy until the volume is cleaned again (N357).
+- A detach on full disks waits up to 0.5 s for the victims in progress ([N357](bugs/N357-detach-takes-reserve-slot.md)).
 - A sweep that rewrites more snapshot directories than fit is still not split ([N115](bugs/N115-sweep-never-fits.md)).

@@ -21,4 +21,5 @@ renewed their generations every 1.6 s. The checker is right, because an idle vol
 progress of the running sweep, and the excess that the last one left. The product gains too, because a widening is a renewal, and repeated the fruitless passes.
 No random draw changes before the first renewal with a sweep, and the seed passes. `RenewedSweepTest` fails without the fix.
 
-That test's generation has 40 extents. With 20 the sweep still never ends, presumably because a single pass does not fit; a real generation has 2^31.
+**Shorter generations.** With 20 extents instead of 40, the volume still never came to rest. The guess that a single pass did not fit was wrong: a trace showed the sweep ending every 3 s, and the next starting one idle delay later.
+A new generation counts as busy for that delay. So the sweep ended under a busy volume's allowance, and the excess then seemed to grow. A sweep that a renewal has interrupted now continues only after the delay. The test runs with both sizes.

@@ -17,7 +17,7 @@ class Maintenance {
   // which the cleaner frees space before that runs out.
   double get_write_rate_limit(TimePoint now) const;
   // Ends cleaning. Checkpoints continue.
-  void stop_cleaning() { cleaner_.stop(); }
+  Task<> stop_cleaning() { return cleaner_.stop(); }
   // Until `end_time`, only the tail bound or a lack of space starts a checkpoint of a busy volume.
   void postpone_checkpoints(TimePoint end_time) {
     postponement_end_time_ = std::max(postponement_end_time_, end_time);

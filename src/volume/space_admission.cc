@@ -35,6 +35,7 @@ std::optional<BackpressureReason> SpaceAdmission::check_space(const OperationPie
 
 bool SpaceAdmission::has_reserved_space(const OperationPiece& operation) {
   reserver_.consume_overwrite_reservation();
+  requester_.end_wait();
   return log_.estimate_required_space(operation.get_payload_bytes()) <=
          get_reserved_bytes(operation);
 }

@@ -374,7 +374,7 @@ Task<Result<SnapshotState>> Volume::change_snapshots(SnapshotChange change) {
 }
 
 Task<> Volume::write_final_checkpoint(Duration timeout) {
-  maintenance_->stop_cleaning();
+  co_await maintenance_->stop_cleaning();
   // A volume without an extent has not changed since its recovered root.
   if (store_.columns.is_full() && store_.extents.get_occupied_bytes() == 0) {
     co_return;

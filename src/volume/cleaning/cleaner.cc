@@ -53,6 +53,8 @@ constexpr Duration kDemandPollInterval = 1ms;
 constexpr int kDemandPollCountMax = 20;
 constexpr Duration kSelectionRetryInterval = 20ms;
 constexpr Duration kErrorRetryInterval = 100ms;
+// Half of the time that a forced detach leaves the owner.
+constexpr Duration kStopTimeout = 500ms;
 constexpr Duration kSortCostPerRange = 50ns;
 
 int64_t get_freed_bytes(const ExtentTable& extents, uint32_t index) {
@@ -124,7 +126,13 @@ Cleaner::Cleaner(CopyAccess store, LogView log)
   selection_.spawn(run_batches());
 }
 
-void Cleaner::stop() {
+Task<> Cleaner::stop() {
+  Runtime& runtime = store_.environment.runtime;
+  is_stopping_ = true;
+  const TimePoint deadline = runtime.get_time() + kStopTimeout;
+  while (is_running() && store_.columns.is_full() && runtime.get_time() < deadline) {
+    co_await runtime.wait_until(progressed_, deadline);
+  }
   selection_.cancel();
   batches_.cancel();
   has_victims_ = false;
@@ -225,7 +233,7 @@ Task<> Cleaner::run_batches() {
   while (true) {
     update_packing();
     update_backlog();
-    const bool has_work = backlog_bytes_ > 0 || has_column_excess();
+    const bool has_work = !is_stopping_ && (backlog_bytes_ > 0 || has_column_excess());
     if (batches_.empty() && (!has_work || !has_victims_)) {
       memory.release();
     }
@@ -350,7 +358,8 @@ Task<> Cleaner::start_victims(Batch& batch, Selection selection) {
     co_await wait_for_demand(store_.extents.get(victim.index).live_bytes, is_paced);
     Semaphore::Permit permit = co_await victim_permits_.acquire();
     // The allowance has risen, as it does when an idle volume is written again.
-    if (is_paced && !batch.victims.empty() && get_excess_bytes(get_allowance_bytes() / 2) < 0) {
+    if (is_stopping_ ||
+        (is_paced && !batch.victims.empty() && get_excess_bytes(get_allowance_bytes() / 2) < 0)) {
       break;
     }
     backlog_bytes_ -= is_paced ? get_freed_bytes(store_.extents, victim.index) : 0;

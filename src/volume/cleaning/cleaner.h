@@ -14,7 +14,9 @@ namespace firn {
 class Cleaner {
  public:
   Cleaner(CopyAccess store, LogView log);
-  void stop();
+  // On full disks, first lets the victims in progress finish, for a limited time. Otherwise the
+  // volume would keep both a victim and its partial copy, which has come from the reserve.
+  Task<> stop();
 
   // Whether a batch is in progress.
   bool is_running() const { return batch_permits_.is_held(); }
@@ -77,6 +79,7 @@ class Cleaner {
   DecayingRate freeing_rate_{100ms};
   bool has_victims_ = true;
   bool is_urgent_ = false;
+  bool is_stopping_ = false;
   TimePoint retry_time_ = TimePoint::min();
   Condition progressed_;
   Semaphore batch_permits_;

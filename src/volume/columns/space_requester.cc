@@ -1,18 +1,25 @@
 #include "volume/columns/space_requester.h"
 
+#include <algorithm>
+
 namespace firn {
 namespace {
 
+// Beside a busy volume, the free space exceeds a large write only at times. The interval grows by a
+// quarter with each request.
+constexpr Duration kRequestIntervalMin = 20ms;
 // A disk remembers a request for twice as long.
-constexpr Duration kRequestInterval = 500ms;
+constexpr Duration kRequestIntervalMax = 500ms;
 
 }  // namespace
 
 void SpaceRequester::request_space(uint64_t awaited_bytes, TimePoint now) {
-  if (now < next_request_time_) {
+  if (now < request_time_ + std::max(request_interval_, kRequestIntervalMin)) {
     return;
   }
-  next_request_time_ = now + kRequestInterval;
+  request_time_ = now;
+  request_interval_ =
+      std::clamp(request_interval_ * 5 / 4, kRequestIntervalMin, kRequestIntervalMax);
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     if (columns_.get_grade(index, now) != ColumnGrade::Unusable &&
         unanswered_indexes_.insert(index).second) {

@@ -14,12 +14,15 @@ class SpaceRequester {
 
   // Call it for as long as the write waits. The replies also refresh the columns' grants.
   void request_space(uint64_t awaited_bytes, TimePoint now);
+  // Call it when an operation is admitted, so that the next wait starts with short intervals.
+  void end_wait() { request_interval_ = {}; }
 
  private:
   Task<> send_request(uint32_t column_index, uint32_t awaited_bytes);
 
   ColumnSet& columns_;
-  TimePoint next_request_time_ = TimePoint::min();
+  TimePoint request_time_ = TimePoint::min();
+  Duration request_interval_{};
   std::set<uint32_t> unanswered_indexes_;
   TaskScope tasks_;
 };

@@ -81,6 +81,11 @@ uint64_t SnapshotSweeper::get_excess_bytes() const {
 
 Task<> SnapshotSweeper::run_sweeps() {
   Runtime& runtime = store_.environment.runtime;
+  // A new generation counts as busy at first. A sweep that ended under that larger allowance would
+  // start again once the volume is idle.
+  if (state_.running_sweep) {
+    co_await runtime.sleep_for(store_.environment.options.idle_delay);
+  }
   for (Duration retry_interval = kRetryIntervalMin;;) {
     if (has_work()) {
       if (!state_.running_sweep) {

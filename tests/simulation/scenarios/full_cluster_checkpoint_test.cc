@@ -11,12 +11,35 @@ namespace {
 constexpr uint64_t kOldBytes = kMiB;
 constexpr uint64_t kNewBytes = 20 * kMiB;
 
+// Succeeds once a write of one block of new data waits.
+testing::AssertionResult fill_remaining_space(World& world, Guest& guest) {
+  for (uint32_t sector = 0; sector < guest.get_sector_count(); sector += 8) {
+    guest.submit_request({nbd::Command::Write, sector, 8});
+    if (!world.run(guest.wait_until_idle(10s))) {
+      return testing::AssertionSuccess();
+    }
+  }
+  return testing::AssertionFailure() << "the disks have space for the whole volume";
+}
+
+uint64_t measure_volume_bytes(Scenario& scenario, VolumeId volume_id) {
+  uint64_t used_bytes = 0;
+  const ClusterHealth health = get_health(scenario);
+  for (const ColumnUsage& usage : health.disks[0].status->column_usages) {
+    used_bytes += usage.column_id.volume_id == volume_id ? usage.used_bytes : 0;
+  }
+  return used_bytes;
+}
+
 class FullClusterCheckpointTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(is_success(world_.run(volume_.create_volume(kOldBytes)))); }
 
   void fill_cluster_and_attach() {
     ASSERT_FALSE(world_.run(scenario_.attach_new_volume(runaway_).write_sequentially(10s)));
+    // The waiting write of 64 KiB can leave a few chunks outside the reserve, which anyone may
+    // take.
+    ASSERT_TRUE(fill_remaining_space(world_, scenario_.guest));
     ASSERT_NO_FATAL_FAILURE(attach_volume(1));
     initial_used_bytes_ = measure_used_bytes();
   }
@@ -64,6 +87,38 @@ TEST_F(FullClusterCheckpointTest, ResizeTakesNoSpaceAndSurvivesAPowerLoss) {
   ASSERT_TRUE(scenario_.verify_and_sync(guest));
   Cluster::cut_power(scenario_.get_agent(1));
   attach_volume(0);
+}
+
+// N357. The detach follows the first of the records that copy the victim.
+TEST(FullClusterCleaningTest, DetachLeavesNoPartialCopy) {
+  ClusterOptions options = get_full_cluster_options(3);
+  options.server.extent_blocks = 256;
+  options.volume.record_payload_bytes_max = 16 * kKiB;
+  options.volume.cleaning = CleaningMode::Agent;
+  Scenario scenario(options, kMiB);
+  World& world = scenario.world;
+  VolumeClient volume(scenario.cluster, {.name = "trimmed", .size_bytes = 960 * kKiB});
+  VolumeClient runaway(scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes});
+  Guest& guest = scenario.attach_new_volume(volume);
+  ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+  ASSERT_FALSE(world.run(scenario.attach_new_volume(runaway).write_sequentially(10s)));
+  ASSERT_TRUE(fill_remaining_space(world, scenario.guest));
+  const VolumeId volume_id = volume.read_record().id;
+  const uint64_t initial_bytes = measure_volume_bytes(scenario, volume_id);
+  const uint64_t cleaned_bytes = world.run(guest.get_status())->cleaned_bytes;
+  for (size_t index = 0; index < 3; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency = {5ms, 10ms};
+  }
+  for (uint32_t sector = 0; sector < guest.get_sector_count(); sector += 128) {
+    guest.submit_request({nbd::Command::Trim, sector, 24});
+  }
+  for (int count = 0; world.run(guest.get_status())->cleaned_bytes == cleaned_bytes; ++count) {
+    ASSERT_LT(count, 10'000);
+    world.run_for(2ms);
+  }
+  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+  world.run_for(2s);
+  EXPECT_LT(measure_volume_bytes(scenario, volume_id), initial_bytes);
 }
 
 // Detached volumes with one snapshot each, which outnumber the slots of the reserve.

@@ -413,18 +413,21 @@ TEST_F(PaddedSweepTest, PassesGrowUntilOnlyPaddingRemainsAndThenStop) {
 }
 
 // The passes that free nothing open more extents than one generation has before its renewal.
-class RenewedSweepTest : public PaddedSweepTest {
+// The parameter is that number of extents.
+class RenewedSweepTest : public PaddedSweepTest, public testing::WithParamInterface<uint32_t> {
  protected:
   RenewedSweepTest() : PaddedSweepTest(get_short_generation_options()) {}
 
   static ClusterOptions get_short_generation_options() {
     ClusterOptions options = get_padded_options();
-    options.volume.renewal_stamp_counter = options.volume.first_stamp_counter + 40;
+    options.volume.renewal_stamp_counter = options.volume.first_stamp_counter + GetParam();
     return options;
   }
 };
 
-TEST_F(RenewedSweepTest, EndsAlthoughItSpansSeveralGenerations) {
+INSTANTIATE_TEST_SUITE_P(ExtentCounts, RenewedSweepTest, testing::Values(20, 40));
+
+TEST_P(RenewedSweepTest, EndsAlthoughItSpansSeveralGenerations) {
   verify_sweep_ends();
   const Generation generation = volume_.read_record().generation;
   world_.run_for(1min);
