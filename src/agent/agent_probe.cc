@@ -11,19 +11,16 @@
 
 namespace firn {
 
-Task<Result<bool>> probe_agent(RpcClient& rpc, std::string address, std::string name) {
+Task<Result<void>> probe_agent(RpcClient& rpc, std::string address, std::string name) {
   const GetAgentNameRequest request;
   const auto reply = co_await rpc.call(address, request);
-  if (has_error_code(reply, ErrorCode::UnsupportedVersion)) {
-    co_return false;
-  }
   FIRN_CO_RETURN_IF_ERROR(reply);
   if (reply->name != name) {
     co_return make_error(ErrorCode::NotFound,
                          "agent '{}' does not run: its address {} now belongs to agent '{}'", name,
                          address, reply->name);
   }
-  co_return true;
+  co_return Result<void>();
 }
 
 Task<Result<ProbePeerAgentRequest::Reply>> probe_agent_host(MetadataStore& metadata, RpcClient& rpc,
@@ -33,7 +30,7 @@ Task<Result<ProbePeerAgentRequest::Reply>> probe_agent_host(MetadataStore& metad
   if (!*agent || (*agent)->shard_addresses.empty()) {
     co_return make_error(ErrorCode::NotFound, "agent '{}' has no registered address", name);
   }
-  const Result<bool> probed =
+  const Result<void> probed =
       co_await run_with_timeout(rpc.get_runtime(), ProbePeerAgentRequest::kTimeout,
                                 probe_agent(rpc, (*agent)->shard_addresses.front(), name));
   const ProbePeerAgentRequest::Reply reply{

@@ -11,10 +11,9 @@
 
 namespace firn {
 
-// Returns true if the agent `name` answers at `address`, also while it starts, and false if an
-// agent of an earlier release does, which tells no name. Fails with ErrorCode::NotFound for another
-// agent.
-Task<Result<bool>> probe_agent(RpcClient& rpc, std::string address, std::string name);
+// Succeeds if the agent `name` answers at `address`, also while it starts. Fails with
+// ErrorCode::NotFound for another agent.
+Task<Result<void>> probe_agent(RpcClient& rpc, std::string address, std::string name);
 
 // Probes the address that the agent `name` has registered. Fails only if `metadata` does, or lacks
 // it.

@@ -76,9 +76,9 @@ Task<Result<void>> Registration::attempt_registration() {
   // The registered agent may not see the challenge in time, if its etcd member has failed.
   if (const std::string address = get_first_address(**record);
       !address.empty() && std::ranges::count(own_record_.shard_addresses, address) == 0) {
-    const Result<bool> is_running = co_await run_with_timeout(
+    const Result<void> probed = co_await run_with_timeout(
         runtime_, kChallengeTimeout, probe_agent(rpc_, address, own_record_.name));
-    if (is_running.value_or(false)) {
+    if (probed) {
       co_return make_name_conflict(**record);
     }
   }

@@ -32,10 +32,7 @@ Task<Result<VolumeRecord>> complete_salvage_import(MetadataStore& metadata,
   const auto complete_import = [transfer_id,
                                 volume_id = destination.id](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume_id));
-    if (!record.import) {
-      return {};  // The agent of an earlier release begins no import.
-    }
-    if (record.import->transfer_id != transfer_id) {
+    if (!record.import || record.import->transfer_id != transfer_id) {
       return make_error(ErrorCode::Conflict,
                         "another command has replaced the salvage to volume {}", record.name);
     }

@@ -39,7 +39,7 @@ bool is_being_evacuated(const VolumeRecord& volume, const std::string& agent_nam
   return volume.attachment && volume.attachment->transfer_id == get_transfer_id(agent_name);
 }
 
-Task<Result<bool>> probe_registered_agent(ClusterClient& client, std::string agent_name) {
+Task<Result<void>> probe_registered_agent(ClusterClient& client, std::string agent_name) {
   const auto address = co_await find_agent_address(client, agent_name, "");
   FIRN_CO_RETURN_IF_ERROR(address);
   co_return co_await run_with_timeout(*client.runtime, kProbeTimeout,
@@ -139,7 +139,7 @@ Task<std::vector<std::string>> find_responding_agents(ClusterClient& client,
                                                       std::vector<std::string> agent_names) {
   const auto probe = [&](size_t index) -> Task<Result<void>> {
     bool has_responded = false;
-    if (const Result<bool> probed = co_await probe_registered_agent(client, agent_names[index]);
+    if (const Result<void> probed = co_await probe_registered_agent(client, agent_names[index]);
         probed) {
       const GetVolumeStatusRequest request;
       const auto status = co_await run_with_timeout(
@@ -166,7 +166,7 @@ Task<Result<std::vector<std::string>>> select_destinations(ClusterClient& client
     std::ranges::transform(*agents, std::back_inserter(names), &AgentRecord::name);
   }
   std::erase(names, arguments.agent_name);
-  std::optional<Result<bool>> probed;
+  std::optional<Result<void>> probed;
   Condition probe_finished;
   TaskScope probe;
   probe.spawn(

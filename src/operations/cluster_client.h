@@ -61,7 +61,7 @@ Task<Result<typename Request::Reply>> call_agent(ClusterClient& client, std::str
                                                  std::string volume_name, Request request) {
   const auto address = co_await find_agent_address(client, agent_name, volume_name);
   FIRN_CO_RETURN_IF_ERROR(address);
-  const Result<bool> probed = co_await probe_agent(*client.rpc, *address, agent_name);
+  const Result<void> probed = co_await probe_agent(*client.rpc, *address, agent_name);
   Result<typename Request::Reply> reply;
   if (probed) {
     reply = co_await client.rpc->call(*address, request);

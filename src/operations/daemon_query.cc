@@ -12,7 +12,7 @@ Task<> query_version(ClusterClient& client, QueriedDaemon& daemon) {
                                                client.rpc->call(daemon.address, request));
   daemon.version = reply ? Result<std::string>(reply->version) : forward_error(reply);
   if (reply && daemon.role == "agent") {
-    const Result<bool> probed = co_await run_with_timeout(
+    const Result<void> probed = co_await run_with_timeout(
         *client.runtime, kProbeTimeout, probe_agent(*client.rpc, daemon.address, daemon.name));
     if (has_error_code(probed, ErrorCode::NotFound)) {
       daemon.version = forward_error(probed);
