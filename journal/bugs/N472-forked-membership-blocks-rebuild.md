@@ -6,10 +6,10 @@
 
 **Cause:** The store that was rolled back assigned a version again, with another joining member. The rebuild sent one of the two memberships to all disks, and a disk rejects other members in its own version.
 
-**Fix:** If a disk has the same version and the same active members, the rebuild fences it under its own membership. Only active members decide what is saved, and a joining one is copied again in the new version.
+**Fix:** The rebuild merges the memberships of one version, and fences each disk under its own. Only a member that is active in both has every write of both. The others of either write set must respond, and join again.
 
-**Still open:** If the two name different active members, the rebuild keeps deferring the volume, because either could name a disk that has missed writes. No seed showed that, and no fix was tried.
+**Still open:** If only one member is active in both, the rebuild keeps deferring the volume, because that member may be an old image. No seed showed that.
 
 **Cost:** One more request per such disk.
 
-**Test:** `ForkedMembershipTest.RebuildCompletesIfTheActiveMembersAgree`. `RebuildCompletesIfTheActiveMembersDiffer` is an expected failure.
+**Test:** `ForkedMembershipTest`, and `without_fork_intersection` of `spec/witness.pml`.

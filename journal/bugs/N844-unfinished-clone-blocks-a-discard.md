@@ -8,4 +8,4 @@ and the rebuild refused to discard the parent, because of that clone. Its advice
 **Decision:** The refusal stays. A record that is `creating` in an older etcd may belong to a clone that was completed and used since, so the rebuild cannot ignore it.
 The error now also advises deleting the clone, which works. The simulated operator follows that advice, but only for a clone that is still being created and was never confirmed.
 
-**Test:** No directed one.
+**Test:** `MetadataRebuildTest.DiscardsAParentAfterTheDeletionOfItsUnfinishedClone`.

@@ -39,21 +39,11 @@ VolumeRecord get_labeled_record(const VolumeEvidence& evidence) {
       .value_or(VolumeRecord());
 }
 
-// A store that was rolled back can assign a version twice. Only active members decide what is
-// saved, so either membership serves if the two agree on those.
-bool is_equivalent_fork(const ColumnState& first, const ColumnState& second) {
-  const auto list_active_ids = [](const ColumnState& state) {
-    std::set<DiskId> disk_ids;
-    for (const ColumnMember& member : state.membership.members) {
-      if (member.state == MemberState::Active) {
-        disk_ids.insert(member.disk_id);
-      }
-    }
-    return disk_ids;
-  };
-  return first.generation == second.generation &&
-         first.membership.version == second.membership.version &&
-         first.membership != second.membership && list_active_ids(first) == list_active_ids(second);
+// Whether `merged` has the generation and version of another membership, and already includes it.
+bool includes_fork(const ColumnState& merged, const ColumnState& fork) {
+  return merged.generation == fork.generation &&
+         are_contradictory(merged.membership, fork.membership) &&
+         merge_forks(merged.membership, fork.membership) == merged.membership;
 }
 
 // The disks learn only what the store has committed, so this proves that the store was rolled back.
@@ -251,7 +241,7 @@ class MetadataRebuilder {
     }
     for (const ColumnSummary& column : columns->columns) {
       VolumeEvidence& evidence = volumes_[column.column_id.volume_id];
-      evidence.add_state(column.column_id.index, column.state);
+      evidence.add_disk_state(column.column_id.index, column.state);
       evidence.replicas[column.column_id.index].insert(disk.id);
     }
     for (std::optional<ColumnId> next_id = ColumnId(); next_id;) {
@@ -651,7 +641,7 @@ class MetadataRebuilder {
                            reply.error().message);
     }
     if (const std::optional<ColumnState>& state = reply->status.newer_state) {
-      if (is_equivalent_fork(*state, target.state)) {
+      if (includes_fork(target.state, *state)) {
         target.state = *state;
         co_return co_await fence_replica(std::move(target), evidence);
       }

@@ -95,6 +95,29 @@ bool has_quorum(const ColumnMembership& membership, const std::set<DiskId>& repl
 
 }  // namespace
 
+std::optional<ColumnMembership> merge_forks(const ColumnMembership& first,
+                                            const ColumnMembership& second) {
+  const auto get_state = [](const ColumnMembership& membership, DiskId disk_id) {
+    const ColumnMember* member = membership.find_member(disk_id);
+    return member != nullptr ? member->state : MemberState::Absent;
+  };
+  ColumnMembership merged = first;
+  std::ranges::copy_if(
+      second.members, std::back_inserter(merged.members), [&](const ColumnMember& member) {
+        return member.is_in_write_set() && first.find_member(member.disk_id) == nullptr;
+      });
+  for (ColumnMember& member : merged.members) {
+    if (get_state(first, member.disk_id) != get_state(second, member.disk_id)) {
+      member.state = MemberState::Joining;
+    }
+  }
+  const size_t active_count =
+      std::min(first.count_members(MemberState::Active), second.count_members(MemberState::Active));
+  return has_enough_sources(merged.count_members(MemberState::Active), active_count)
+             ? std::optional(merged)
+             : std::nullopt;
+}
+
 void VolumeEvidence::add_label(const VolumeLabel& other) {
   if (!disk_label || other.is_newer_than(*disk_label)) {
     disk_label = other;
@@ -118,6 +141,14 @@ void VolumeEvidence::add_state(uint32_t column_index, const ColumnState& state) 
   ColumnMembership& known = memberships.try_emplace(column_index, state.membership).first->second;
   if (state.membership.version > known.version) {
     known = state.membership;
+  }
+}
+
+void VolumeEvidence::add_disk_state(uint32_t column_index, const ColumnState& state) {
+  add_state(column_index, state);
+  if (ColumnMembership& known = memberships.at(column_index);
+      are_contradictory(known, state.membership)) {
+    known = merge_forks(known, state.membership).value_or(known);
   }
 }
 

@@ -20,12 +20,20 @@ inline constexpr uint32_t kRebuildMargin = 1U << 16;
 // has a higher one, so the record is outdated as soon as one appears.
 inline constexpr uint32_t kUnknownColumnVersion = 0;
 
+// A store that was rolled back can assign one version to two memberships. Only a member that is
+// active in both has every write of both, so the rest of their write sets becomes joining. Returns
+// nothing if that leaves one active member where both had more. spec/witness.pml is the model.
+std::optional<ColumnMembership> merge_forks(const ColumnMembership& first,
+                                            const ColumnMembership& second);
+
 struct VolumeEvidence {
   // These keep what is newer.
   void add_label(const VolumeLabel& other);
   // Like add_label(), for a record of the metadata store or of a backup.
   void add_recorded_label(const VolumeLabel& other);
   void add_state(uint32_t column_index, const ColumnState& state);
+  // Like add_state(), but merges two memberships of one version; see merge_forks().
+  void add_disk_state(uint32_t column_index, const ColumnState& state);
   void add_root(const Root& other);
   // Makes the label count the columns that were added after it and have been used, and forgets the
   // others beyond it, which an unfinished widening has left.

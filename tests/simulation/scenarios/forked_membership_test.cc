@@ -1,6 +1,5 @@
 // A rollback of the metadata store has let one version of a column name different members.
 #include "controller/metadata_rebuild.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -64,9 +63,23 @@ TEST_F(ForkedMembershipTest, RebuildCompletesIfTheActiveMembersDiffer) {
   ColumnMembership forked = membership;
   forked.members[2].state = MemberState::Absent;
   install_memberships(forked);
-  const RebuildReport report = run_rebuild();
-  ASSERT_EQ(report.restored_volumes.size() + report.deferred_volumes.size(), 1);
-  expect_known_bug("N472", [&] { EXPECT_TRUE(report.is_complete); });
+  ASSERT_TRUE(run_rebuild().is_complete);
+  const ColumnMembership restored = volume.read_record().columns[0];
+  EXPECT_EQ(restored.count_members(MemberState::Active), 2);
+  EXPECT_EQ(restored.find_member(forked.members[2].disk_id)->state, MemberState::Joining);
+  cluster.start_node(cluster.get_node(Role::Controller, 0));
+  EXPECT_TRUE(wait_until_repaired());
+  const Result<Guest*> successor = world.run(volume.attach_volume(get_agent(1), false));
+  ASSERT_TRUE(is_success(successor));
+  EXPECT_TRUE(verify_and_sync(**successor));
+}
+
+TEST_F(ForkedMembershipTest, RebuildTrustsNoSingleCommonMember) {
+  ColumnMembership forked = membership;
+  forked.members[2].state = MemberState::Absent;
+  membership.members[1].state = MemberState::Absent;
+  install_memberships(forked);
+  EXPECT_EQ(run_rebuild().deferred_volumes.size(), 1);
 }
 
 }  // namespace

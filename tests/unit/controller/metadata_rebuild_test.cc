@@ -193,6 +193,33 @@ TEST_F(MetadataRebuildTest, DiscardsTheRemainsOfADeletedVolumeOnRequest) {
   EXPECT_TRUE(wait_until([&] { return count_columns(get_disk_id(0)) == 0; }, 60s));
 }
 
+// N844.
+TEST_F(MetadataRebuildTest, DiscardsAParentAfterTheDeletionOfItsUnfinishedClone) {
+  const VolumeId parent_id = read_volume().id;
+  VolumeRecord clone = read_volume();
+  clone.name = "clone";
+  ++clone.id;
+  clone.generation = 0;
+  clone.lifecycle = VolumeLifecycle::Creating;
+  clone.origin = {parent_id, "volume", 1, "base"};
+  erase_metadata();
+  ASSERT_TRUE(world_.run(get_store().compare_and_swap(get_record_key<VolumeRecord>("clone"), 0,
+                                                      encode_record(clone))));
+  const auto refused =
+      world_.run(rebuild_metadata(client_, get_store(), rpc_, {.discarded_ids = {parent_id}}));
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("its clone 'clone'"));
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("delete that clone"));
+  EXPECT_EQ(count_columns(get_disk_id(0)), 1);
+
+  start_controller(controller_process_);
+  world_.run_for(10s);
+  const Result<EmptyReply> deleted = delete_volume("clone");
+  ASSERT_TRUE(deleted) << deleted.error().message;
+  EXPECT_TRUE(run_rebuild({.discarded_ids = {parent_id}}).is_complete);
+  EXPECT_TRUE(wait_until([&] { return count_columns(get_disk_id(0)) == 0; }, 60s));
+}
+
 TEST_F(MetadataRebuildTest, RequiresNoWorkingDiskForTheRemainsOfADeletedVolume) {
   kill_server(0);
   ASSERT_TRUE(delete_volume("volume"));
