@@ -98,6 +98,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [A vhost-user-blk front end](vhost-user.md)
 - [Connections that survive an agent restart](kept-connections.md)
 - [Double faults](double-faults.md)
+- [Promoting a copy from one member](witness.md)
 - [Growing a volume](volume-resize.md)
 - [Widening volumes and growing disks](widening.md)
 - [One scheduler per thread, and one memory budget](work-scheduler.md)

@@ -13,7 +13,7 @@ The rule of two members guards against an old image and an old etcd. `spec/survi
 | Copy first, and promote the copy once a majority of the servers confirm etcd's history | Built, and then refuted by [N860](bugs/N860-stale-survivor-in-an-older-etcd.md): `without_second_source`. The model had assumed that half of the servers know what an older etcd lacks, and nothing enforces that. |
 | Copy at once, and promote only with a second source or after `declare-lost` | Chosen. Recovery and the writer are unchanged, and no evidence is stored in the volume's record. |
 
-The cost is that an attach still waits for a second member or the operator. The sections below date from the automatic promotion; their guards now protect the copy, and a column whose other members were declared lost.
+A bad disk in a running server later became a second source that only lists: a [witness](witness.md). Without one, an attach still waits for a second member or the operator. The guards below protect the copy in either case.
 
 ### What the proof needs
 

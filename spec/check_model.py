@@ -50,6 +50,11 @@ def create_survivor_mutation(rule: str, definitions: str, expected_violation: st
     return Check(f"without_{rule}", definitions, expected_violation, "survivor.pml")
 
 
+def create_witness_mutation(rule: str, definitions: str) -> Check:
+    definitions += f" WITHOUT_{rule.upper()}"
+    return Check(f"without_{rule}", definitions, "saved_data_survives", "witness.pml")
+
+
 TWO_ACTIVE = "INITIAL_ACTIVE_SET=3 FAULT_CANDIDATE_SET=5"
 TWO_COLUMNS = "COLUMN_COUNT=2 INITIAL_ACTIVE_SET=27 CHANGE_COUNT=0"
 TWO_RECOVERIES = "GENERATION_COUNT=3 LAST_WRITING_GENERATION=2"
@@ -61,6 +66,9 @@ SURVIVOR_TWICE = f"{NO_RECOVERY} CHANGE_COUNT=4 WITHOUT_SECOND_SOURCE"
 SURVIVOR_RECOVERY = "INITIAL_ACTIVE_SET=3 CHANGE_COUNT=2 WITHOUT_SECOND_SOURCE"
 SURVIVOR_OLD_ETCD = f"{NO_RECOVERY} CHANGE_COUNT=3 WITH_OLD_ETCD"
 SURVIVOR_REJOIN = f"{SURVIVOR_TWICE} INITIAL_ACTIVE_SET=3 WITH_JOINER_REMOVAL"
+WITNESS = "CHANGE_COUNT=5"
+WITNESS_TWO_SURVIVORS = f"{WITNESS} SURVIVOR_SET=5"
+FORK_REBUILD = "CHANGE_COUNT=4 WITH_REBUILD"
 
 SCENARIOS = [
     Check("migration", "", model="migration.pml"),
@@ -69,6 +77,9 @@ SCENARIOS = [
     Check("survivor_with_recovery", SURVIVOR_RECOVERY, model="survivor.pml"),
     Check("survivor_with_old_etcd", SURVIVOR_OLD_ETCD, model="survivor.pml"),
     Check("survivor_with_repeated_join", SURVIVOR_REJOIN, model="survivor.pml"),
+    Check("witness_with_two_survivors", WITNESS_TWO_SURVIVORS, model="witness.pml"),
+    Check("witness_in_any_role", f"{FORK_REBUILD} SURVIVOR_SET=5 WITNESS_SET=7 TARGET_SET=15",
+          model="witness.pml"),
     Check("disk_host", "", model="disk_host.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
     Check("recovery_during_absence_and_rejoin", "WITH_CONTROLLER CHANGE_COUNT=3"),
@@ -134,6 +145,13 @@ MUTATIONS = [
     create_survivor_mutation(
         "saved_survivor_state", SURVIVOR_RECOVERY, "stale_writer_saves_nothing"
     ),
+    create_witness_mutation("witness_comparison", WITNESS),
+    create_witness_mutation("witness_pending_appends", WITNESS),
+    create_witness_mutation("saved_witness_state", WITNESS),
+    create_witness_mutation("third_member_removal", WITNESS),
+    create_witness_mutation("version_margin", WITNESS),
+    create_witness_mutation("second_version_skip", WITNESS_TWO_SURVIVORS),
+    create_witness_mutation("fork_intersection", FORK_REBUILD),
     create_mutation("root_copy", f"{REJOIN} {CHECKPOINT} SEQUENTIAL_SCHEDULE", DATA_LOSS),
     create_mutation("joining_listing", REJOIN, DATA_LOSS),
     create_mutation("fence", TWO_COLUMNS, "stale_writer_saves_nothing"),

@@ -6,8 +6,8 @@
 
 **Cause:** A copy listed two active members, because one may be an old image.
 
-**Fix:** The controller copies a member that proves that it is none. The volume still waits for a second member or `declare-lost`, because an automatic promotion [lost data](N860-stale-survivor-in-an-older-etcd.md). See [the design](../double-faults.md).
+**Fix:** The controller copies a member that proves that it is none. The copy becomes active if the server of another member still runs, as a [witness](../witness.md). With both other servers down, the volume still waits for one of them or `declare-lost`, because a promotion without a witness [lost data](N860-stale-survivor-in-an-older-etcd.md).
 
 **Cost:** A short outage of two members now starts a copy, which ends as a move.
 
-**Test:** `SurvivorTest`, `regression/test_double_faults.py` and `spec/survivor.pml`.
+**Test:** `SurvivorTest`, `WitnessTest`, `regression/test_double_faults.py`, `spec/survivor.pml` and `spec/witness.pml`.

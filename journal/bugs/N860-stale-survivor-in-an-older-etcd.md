@@ -7,7 +7,7 @@ The copy of A was promoted, and the volume served old content for good, with hea
 
 **Cause:** The promotion trusted a majority's confirmation of etcd's history. But a writer uses a membership as soon as etcd has it, so no running server need have seen it. The model assumed that half had.
 
-**Fix:** A copy from a survivor is never promoted. It is completed from two active members, or from one after `declare-lost`.
+**Fix:** A copy from a survivor is never promoted on that evidence. It is completed from two active members, compared with a [witness](../witness.md), or completed from one after `declare-lost`.
 
 | Rejected evidence | Why |
 |---|---|

@@ -39,6 +39,11 @@ constexpr ProblemType kColumnNeedsOperator{
     Health::Error, "column_needs_operator",
     "only one of a column's active members works, so attach and repair wait; bring the disks "
     "back, or run `firn disk declare-lost ID --yes` for each that is gone for good"};
+constexpr ProblemType kSurvivorCopying{
+    Health::Error, "column_single_copy",
+    "only one of a column's active members works, and attach waits until it has been copied; if "
+    "that makes no progress, see the controller's log, and bring the disks back or run `firn disk "
+    "declare-lost ID --yes` for each that is gone for good"};
 constexpr ProblemType kColumnSingleCopy{
     Health::Error, "column_single_copy",
     "a column has one complete copy; repair needs a running controller and a usable disk in "
@@ -286,6 +291,7 @@ class HealthEvaluator {
     size_t catching_up_count = 0;  // Of the working members.
     size_t incomplete_count = 0;   // Likewise.
     bool is_repairing = false;
+    bool may_have_witness = false;  // The server of an active member with a bad device responds.
     std::vector<DiskId> affected_ids;
     std::vector<DiskId> down_active_ids;
     for (const ColumnMember& member : column.members) {
@@ -309,6 +315,8 @@ class HealthEvaluator {
       }
       if (is_active && !works && !is_lost) {
         down_active_ids.push_back(member.disk_id);
+        may_have_witness |= disk != nullptr &&
+                            (disk->is_stalled || (disk->status && !disk->status->failure.empty()));
       }
     }
     ++cluster_.column_count;
@@ -331,8 +339,10 @@ class HealthEvaluator {
       add_problem(kColumnLost, affected_ids, {volume_name});
     } else if (!down_active_ids.empty() &&
                !has_enough_sources(working_count - incomplete_count, active_count)) {
-      add_problem(working_count == 0 ? kColumnUnavailable : kColumnNeedsOperator, down_active_ids,
-                  {volume_name});
+      const ProblemType& type = is_repairing && may_have_witness && catching_up_count == 0
+                                    ? kSurvivorCopying
+                                    : kColumnNeedsOperator;
+      add_problem(working_count == 0 ? kColumnUnavailable : type, down_active_ids, {volume_name});
     } else if (active_count == 1) {
       add_problem(kColumnSingleCopy, affected_ids, {volume_name});
     } else {

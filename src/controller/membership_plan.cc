@@ -9,6 +9,8 @@ namespace firn {
 namespace {
 
 constexpr size_t kWriteSetSizeMin = 2;
+// The higher versions remain for other changes, and for rebuilds of the metadata.
+constexpr uint32_t kSkippingVersionMax = UINT32_MAX / 2;
 
 class MembershipPlanner {
  public:
@@ -30,6 +32,7 @@ class MembershipPlanner {
     } else if (const std::optional<DiskId> survivor_id = find_proven_survivor()) {
       add_survivor_partner(*survivor_id);
       replace_failing_member();
+      prepare_promotion(*survivor_id);
     }
     restore_write_set();
     remove_absent_members();
@@ -48,6 +51,10 @@ class MembershipPlanner {
   }
   bool is_source(const ColumnMember& member) const {
     return environment_.observe_member(member.disk_id).is_copy_source();
+  }
+
+  bool is_preparing_witness(const ColumnMember& member) const {
+    return environment_.observe_member(member.disk_id).is_preparing_witness;
   }
 
   bool is_complete_source(const ColumnMember& member) const {
@@ -261,6 +268,21 @@ class MembershipPlanner {
     }
     if (disk_id) {
       next_.members.push_back({*disk_id, MemberState::Joining});
+    }
+  }
+
+  // Leaves the survivor and its witness as the only active members.
+  void prepare_promotion(DiskId survivor_id) {
+    if (next_.members != current_.members || next_.version > kSkippingVersionMax ||
+        count_members(MemberState::Active, &MembershipPlanner::is_preparing_witness) == 0) {
+      return;
+    }
+    next_.version += kWitnessVersionMargin;
+    for (ColumnMember& member : next_.members) {
+      if (member.state == MemberState::Active && member.disk_id != survivor_id &&
+          !is_preparing_witness(member)) {
+        member.state = MemberState::Absent;
+      }
     }
   }
 

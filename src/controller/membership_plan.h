@@ -11,6 +11,10 @@
 //   them, and its promotion removes one of them, so no change makes active members share a domain.
 // - A column with a survivor gets one joining member outside the survivor's domain, at once. The
 //   other active members stay until its promotion, so the column never rests on one disk.
+// - Once that copy is made and has a witness, two changes prepare its promotion. The third active
+//   member becomes absent, or it would be a quorum with the witness in an older etcd. Each change
+//   skips kWitnessVersionMargin, so that the witness rejects a writer from a lost history of etcd.
+//   That history may have one skip that the witness has not seen.
 // - If active members do share a domain, because a disk or a rack label has changed, a move removes
 // one of those.
 #pragma once
@@ -25,6 +29,9 @@ namespace firn {
 
 // Bounds the absent members that failed replacements leave behind.
 inline constexpr size_t kMemberCountMax = 6;
+
+inline constexpr uint32_t kWitnessVersionMargin = 1024;
+inline constexpr uint32_t kWitnessSkipCount = 2;
 
 // In order of severity.
 enum class DiskCondition : uint8_t {
@@ -45,6 +52,8 @@ struct MemberObservation {
   bool is_failing = false;      // It is joining and healthy, but its copy fails persistently.
   bool is_in_maintenance = false;
   bool is_proven = false;  // As a survivor, it may be the only source of a copy at this version.
+  // The survivor has all that this member has stored, and the promotion is not prepared yet.
+  bool is_preparing_witness = false;
   double removal_priority = 0;  // Among working members, a move removes the one with the highest.
 
   bool is_copy_source() const { return condition == DiskCondition::Healthy && !lacks_column; }

@@ -342,11 +342,18 @@ void RepairScheduler::prove_survivor(const VolumeRecord& volume, uint32_t column
   const std::optional<DiskId> survivor_id = find_survivor(membership, [&](DiskId disk_id) {
     return observe_member({volume.id, column_index}, membership, disk_id);
   });
-  if (survivor_id) {
-    survivors_.request_proof(column.survivor_proof,
-                             make_replica_target(volume, column_index, *survivor_id));
-  } else {
+  if (!survivor_id) {
     column.survivor_proof.reset();
+    return;
+  }
+  const ReplicaTarget target = make_replica_target(volume, column_index, *survivor_id);
+  survivors_.request_proof(column.survivor_proof, target);
+  // The column gives up its third member only if a promotion can follow at once.
+  if (std::ranges::any_of(column.replicas, [&](const auto& entry) {
+        return entry.second.state == MemberState::Joining &&
+               entry.second.survivor_copy_version == membership.version;
+      })) {
+    survivors_.request_witness(column.survivor_proof, target);
   }
 }
 
@@ -362,6 +369,9 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
   }
   // A promotion changes the version and so voids a second copy: one copy per column at a time.
   candidate.survivor = survivors_.find_proven_replica(column.survivor_proof, membership);
+  candidate.permits_promotion =
+      !candidate.survivor || (survivors_.find_witness(column.survivor_proof, membership) &&
+                              column.is_promotion_prepared(membership.version));
   bool is_blocked =
       !candidate.survivor && !has_enough_sources(candidate.source_ids.size(),
                                                  membership.count_members(MemberState::Active));
@@ -383,8 +393,9 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
           !is_blocked && candidate.source_ids.size() == 1 && !replica.is_copying &&
           replica.installed_version != membership.version && replica.retry_delay == 0s &&
           monitor_.get_condition(disk_id) == DiskCondition::Healthy);
-      is_blocked |= replica.is_copying || replica.copied_version == membership.version ||
-                    (candidate.survivor && replica.survivor_copy_version == membership.version);
+      is_blocked |=
+          replica.is_copying || replica.copied_version == membership.version ||
+          (!candidate.permits_promotion && replica.survivor_copy_version == membership.version);
       if (replica.installed_version == membership.version && can_send(disk_id, replica)) {
         candidate.disk_id = disk_id;
       }
@@ -418,7 +429,8 @@ void RepairScheduler::start_copies(Scan& scan) {
     const ReplicaTarget target =
         make_replica_target(*candidate.volume, candidate.column_index, candidate.disk_id);
     Replica& replica = columns_[target.column_id].replicas[target.disk_id];
-    replica.request.spawn(send_copy(replica, target, candidate.survivor));
+    replica.request.spawn(
+        send_copy(replica, target, candidate.survivor, candidate.permits_promotion));
   }
 }
 
@@ -503,6 +515,9 @@ MemberObservation RepairScheduler::observe_member(ColumnId column_id,
   observation.lacks_column = replica.lacks_column;
   const auto survivor = survivors_.find_proven_replica(column->second.survivor_proof, membership);
   observation.is_proven = survivor && survivor->disk_id == disk_id;
+  observation.is_preparing_witness =
+      !column->second.is_promotion_prepared(version) &&
+      survivors_.find_witness(column->second.survivor_proof, membership) == disk_id;
   // Installing a version takes a disk sync, which a stalled disk does not complete.
   observation.may_rejoin = replica.installed_version == version && now >= replica.rejoin_time;
   observation.copied = replica.copied_version == version;
@@ -633,6 +648,13 @@ void RepairScheduler::handle_committed_update(const VolumeRecord& previous,
       }
     }
     const ColumnId column_id{volume.id, static_cast<uint32_t>(index)};
+    if (membership.version >= previous.columns[index].version + kWitnessVersionMargin &&
+        membership.count_members(MemberState::Active) < kReplicaCount) {
+      Column& column = columns_[column_id];
+      const bool is_consecutive = column.skipped_version == previous.columns[index].version;
+      column.skip_count = is_consecutive ? column.skip_count + 1 : 1;
+      column.skipped_version = membership.version;
+    }
     for (const ColumnMember& member : membership.members) {
       if (previous.columns[index].find_member(member.disk_id) != nullptr) {
         continue;
@@ -680,7 +702,7 @@ Task<> RepairScheduler::send_state(Replica& replica, CreateColumnRequest creatio
 }
 
 Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target,
-                                  std::optional<ProvenReplica> survivor) {
+                                  std::optional<ProvenReplica> survivor, bool permits_promotion) {
   const CopyColumnRequest request{
       target, get_copy_space().needs_reserve(target.state.membership, target.disk_id), survivor};
   replica.is_copying = true;
@@ -689,8 +711,7 @@ Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target,
       co_await context_.call_replica(request, context_.options.transfer_timeout);
   replica.is_copying = false;
   if (result) {
-    // In an older etcd, a member that was marked absent while it was cut off is a survivor too.
-    (survivor ? replica.survivor_copy_version : replica.copied_version) =
+    (permits_promotion ? replica.copied_version : replica.survivor_copy_version) =
         target.state.membership.version;
     replica.failures = {};
     replica.retry_delay = {};

@@ -50,7 +50,7 @@ class RepairScheduler {
     uint64_t incarnation = 0;
     uint32_t installed_version = 0;
     uint32_t copied_version = 0;
-    uint32_t survivor_copy_version = 0;  // Of a copy from a survivor, which permits no promotion.
+    uint32_t survivor_copy_version = 0;  // Of a protective copy, which permits no promotion.
     bool lacks_column = false;
     bool is_copying = false;
     bool is_replacement = false;  // This leader has added it, and it has not been active.
@@ -66,10 +66,17 @@ class RepairScheduler {
   };
 
   struct Column {
+    bool is_promotion_prepared(uint32_t version) const {
+      return skipped_version == version && skip_count >= kWitnessSkipCount;
+    }
+
     std::map<DiskId, Replica> replicas;
     // Disks that have left the write set while joining. Cleared when no member is joining.
     std::set<DiskId> abandoned_target_ids;
     SurvivorProof survivor_proof;
+    // This leader has reached `skipped_version` by `skip_count` consecutive skips of the margin.
+    uint32_t skipped_version = 0;
+    uint32_t skip_count = 0;
     TimePoint expiry_time;  // Extended while work remains.
     uint64_t scan_number = 0;
   };
@@ -86,6 +93,7 @@ class RepairScheduler {
     DiskId disk_id = 0;
     std::vector<DiskId> source_ids;
     std::optional<ProvenReplica> survivor;
+    bool permits_promotion = true;
   };
 
   struct Scan {
@@ -123,7 +131,8 @@ class RepairScheduler {
   bool can_send(DiskId disk_id, const Replica& replica) const;
   // Sends `creation` to a joining member, and only its target to any other.
   Task<> send_state(Replica& replica, CreateColumnRequest creation);
-  Task<> send_copy(Replica& replica, ReplicaTarget target, std::optional<ProvenReplica> survivor);
+  Task<> send_copy(Replica& replica, ReplicaTarget target, std::optional<ProvenReplica> survivor,
+                   bool permits_promotion);
   void handle_failure(Replica& replica, const ReplicaTarget& target, const Error& error,
                       TimePoint request_time);
 

@@ -46,6 +46,8 @@ enum class RpcMethod : uint16_t {
   AddDisk,
   ListPendingComparisons,
   ProveReplica,
+  ListWitness,
+  CompareWitness,
   // Storage server, for other storage servers.
   ListReplica = 48,
   ForwardPayload,

@@ -1,7 +1,9 @@
 // Asks the only working active member of a column, its survivor, whether it may be the only source
-// of a copy. spec/survivor.pml is the model.
+// of a copy, and whether that copy may become active. spec/survivor.pml and spec/witness.pml are
+// the models.
 #pragma once
 
+#include "rpc/peer_messages.h"
 #include "rpc/storage_messages.h"
 
 namespace firn {
@@ -17,6 +19,38 @@ struct ProveReplicaRequest {
   using Reply = ReplicaReply;
   ReplicaTarget target;
   FIRN_FIELDS(target)
+};
+
+// What a witness has stored, or may still acknowledge. A witness is an active member whose device
+// has failed or is stalled, and whose server still has the index of its replica in memory.
+struct WitnessListing {
+  std::optional<GenerationStamp> root_stamp;
+  std::optional<GenerationStamp> manifest_stamp;
+  std::optional<WriterBinding> writer;
+  std::vector<ReplicaExtent> extents;  // Only the blocks that the manifest does not require.
+  FIRN_FIELDS(root_stamp, manifest_stamp, writer, extents)
+};
+
+// Saves the state outside the disk, and lists the replica from memory. Needs no I/O of the device.
+// Fails like ProveReplicaRequest if the replica may be an old image.
+struct ListWitnessRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::ListWitness;
+  struct Reply {
+    ReplicaStatus status;
+    WitnessListing listing;
+    FIRN_FIELDS(status, listing)
+  };
+  ReplicaTarget target;
+  FIRN_FIELDS(target)
+};
+
+// Installs the state. Fails with ErrorCode::Conflict if the replica lacks a part of `listing`.
+struct CompareWitnessRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::CompareWitness;
+  using Reply = ReplicaReply;
+  ReplicaTarget target;
+  WitnessListing listing;
+  FIRN_FIELDS(target, listing)
 };
 
 }  // namespace firn

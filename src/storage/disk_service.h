@@ -50,6 +50,7 @@ class DiskService {
   Task<Result<ListLabelsRequest::Reply>> handle_request(ListLabelsRequest request);
   Task<Result<CompactRequest::Reply>> handle_request(CompactRequest request);
   Task<Result<ReadManifestPageRequest::Reply>> handle_request(ReadManifestPageRequest request);
+  Task<Result<ListWitnessRequest::Reply>> handle_request(ListWitnessRequest request);
 
   // Handles every other request, all of which have a ReplicaTarget.
   template <typename Request>
@@ -111,6 +112,8 @@ class DiskService {
   Outcome execute_request(ColumnPointer column, CopyColumnRequest& request, ReplicaReply& reply);
   Outcome execute_request(ColumnPointer column, ScrubColumnRequest& request, ReplicaReply& reply);
   Outcome execute_request(ColumnPointer column, ProveReplicaRequest& request, ReplicaReply& reply);
+  Outcome execute_request(ColumnPointer column, CompareWitnessRequest& request,
+                          ReplicaReply& reply);
   void install_saved_states();
   // Returns when all earlier mutations are durable. Fails if the column was dropped meanwhile.
   Outcome commit_column(const Column& column);

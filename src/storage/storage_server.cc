@@ -166,6 +166,8 @@ struct StorageServer::State {
     add_handler<CopyColumnRequest>();
     add_handler<ScrubColumnRequest>();
     add_handler<ProveReplicaRequest>();
+    add_handler<ListWitnessRequest>();
+    add_handler<CompareWitnessRequest>();
     add_handler<ListReplicaRequest>();
     add_handler<PutLabelRequest>();
     add_handler<ListLabelsRequest>();

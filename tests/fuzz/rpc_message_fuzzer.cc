@@ -76,7 +76,7 @@ constexpr auto kMessageTypes = describe_methods<
     ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest, ProbeControllerRequest,
     InjectFaultRequest, ListMissingRangesRequest, ProbePeerAgentRequest,
     ListPendingComparisonsRequest, ProbeDiskLinksRequest, ConfirmHistoryRequest,
-    ProveReplicaRequest>();
+    ProveReplicaRequest, ListWitnessRequest, CompareWitnessRequest>();
 
 }  // namespace
 

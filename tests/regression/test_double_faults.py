@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from support.block_io import open_export, verify_pattern, write_pattern
 from support.polling import wait_until
 from support.units import MIB
@@ -19,6 +21,23 @@ def test_volume_attaches_after_two_failed_disks_of_a_column_are_declared_lost(st
                "the survivor's saved membership")
     for disk in others:
         cluster.run_command("disk", "declare-lost", disk["id"], "--yes")
+
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        verify_pattern(handle, 1, 4 * MIB)
+
+
+@pytest.mark.parametrize("fault", [["fail"], ["stall", "--seconds", 3600]], ids=["fail", "stall"])
+def test_volume_attaches_beside_a_stopped_server_and_a_bad_disk(start_cluster, fault):
+    cluster = start_cluster(server_count=5, disks_per_server=1, agent_count=1)
+    cluster.run_command("volume", "create", "data", "--size", "4M", "--stripe-width", 3)
+    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+    cluster.detach_volume("data")
+    _, stopped, witness = cluster.get_volume_status("data")["columns"][0]["disks"]
+    cluster.inject_fault("kill", stopped["name"].split("/")[0])
+    cluster.inject_fault(fault[0], witness["name"], *fault[1:])
+    wait_until(lambda: list(cluster.directory.rglob(f"*@survivor-{witness['id']}")),
+               "the witness's saved membership", 60)
 
     with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
         verify_pattern(handle, 1, 4 * MIB)

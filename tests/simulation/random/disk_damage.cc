@@ -102,6 +102,16 @@ Disk& DiskDamage::enable_io_errors() {
   return disk;
 }
 
+bool DiskDamage::fail_writes(Node& server, Disk& disk) {
+  if (!select_server_again(server)) {
+    return false;
+  }
+  has_latent_damage_ = true;
+  server.needs_restart = true;
+  disk.get_conditions().write_error_probability = 1;
+  return true;
+}
+
 Task<> DiskDamage::run_operator() {
   while (true) {
     co_await cluster_.get_client().sleep_for(world_.draw_delay(kOperatorInterval));

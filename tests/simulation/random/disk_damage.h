@@ -38,6 +38,8 @@ class DiskDamage {
   void corrupt_blocks();
   // Makes reads, writes or syncs of the returned disk fail until the caller clears its conditions.
   Disk& enable_io_errors();
+  // Makes every write of `disk` fail. Returns false if another server than `server` is damaged.
+  bool fail_writes(Node& server, Disk& disk);
 
  private:
   Disk& draw_disk(const Node& server);

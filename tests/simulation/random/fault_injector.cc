@@ -56,6 +56,7 @@ std::span<const FaultInjector::FaultType> FaultInjector::get_fault_types() {
       FIRN_FAULT_TYPE(lose_migration_source),
       FIRN_FAULT_TYPE(change_rate_limits),
       FIRN_FAULT_TYPE(disturb_repair_source),
+      FIRN_FAULT_TYPE(disable_two_members),
       FIRN_FAULT_TYPE(roll_back_to_full_image),
       FIRN_FAULT_TYPE(roll_back_to_obsolete_membership),
   };

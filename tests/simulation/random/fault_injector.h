@@ -89,6 +89,9 @@ class FaultInjector {
   Task<> lose_migration_source();
   Task<> change_rate_limits();
   Task<> disturb_repair_source();
+  Task<> disable_two_members();
+  // Returns when the column has an active member that `previous` lacks.
+  Task<> wait_for_promotion(ColumnId column_id, ColumnMembership previous);
   Task<> roll_back_to_full_image();
   Task<> roll_back_to_obsolete_membership();
   Task<> roll_back_again_when_healthy(Node& restored_server);
@@ -120,6 +123,7 @@ class FaultInjector {
   double long_fault_probability_;
   double follow_up_probability_;
   bool is_rotating_key_ = false;
+  bool has_disabled_members_ = false;
   bool is_stopped_ = false;
   bool has_hardware_changes_ = false;
   bool has_started_backup_ = false;

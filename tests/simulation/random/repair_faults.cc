@@ -8,6 +8,22 @@ namespace {
 
 constexpr Duration kJoinPollInterval = 4ms;
 constexpr Duration kJoinTimeout = 3s;
+constexpr Duration kPromotionPollInterval = 50ms;
+
+// Returns the server and the device of each active member.
+std::vector<std::pair<Node*, Disk*>> find_active_disks(Cluster& cluster,
+                                                       const ColumnMembership& membership) {
+  std::vector<std::pair<Node*, Disk*>> disks;
+  for (Node& node : cluster.get_nodes()) {
+    for (size_t index = 0; index < node.disk_ids.size(); ++index) {
+      const ColumnMember* member = membership.find_member(node.disk_ids[index]);
+      if (member != nullptr && member->state == MemberState::Active) {
+        disks.emplace_back(&node, node.disks[index]);
+      }
+    }
+  }
+  return disks;
+}
 
 // Returns the servers of the active members of the first column that satisfies `predicate`.
 std::vector<Node*> find_active_servers(
@@ -18,13 +34,8 @@ std::vector<Node*> find_active_servers(
     if (column == volume.columns.end()) {
       continue;
     }
-    for (Node& node : cluster.get_nodes()) {
-      for (const DiskId disk_id : node.disk_ids) {
-        const ColumnMember* member = column->find_member(disk_id);
-        if (member != nullptr && member->state == MemberState::Active) {
-          servers.push_back(&node);
-        }
-      }
+    for (const auto& [server, disk] : find_active_disks(cluster, *column)) {
+      servers.push_back(server);
     }
     break;
   }
@@ -83,6 +94,54 @@ Task<> FaultInjector::disturb_repair_source() {
   }
   const DelayRange duration{200ms, 3s};
   co_await block_links(links, duration);
+}
+
+// Takes two active members of one column down until stop(), each with its server or only with its
+// device. The volume is attached elsewhere, at a random time or once a copy has become active.
+Task<> FaultInjector::disable_two_members() {
+  VolumeClient& volume = draw_volume();
+  const VolumeRecord record = volume.read_record();
+  if (record.columns.empty() || std::exchange(has_disabled_members_, true)) {
+    co_return;
+  }
+  const auto index = static_cast<uint32_t>(world_.draw_integer(0, record.columns.size() - 1));
+  std::vector<std::pair<Node*, Disk*>> members = find_active_disks(cluster_, record.columns[index]);
+  world_.get_random().shuffle(members);
+  members.resize(std::min<size_t>(members.size(), 2));
+  for (size_t position = 0; position < members.size(); ++position) {
+    const auto [server, disk] = members[position];
+    if (world_.draw_boolean(position == 0 ? 0.6 : 0.15)) {
+      spdlog::info("stopping {}", server->get_name());
+      Cluster::kill_node(*server);
+    } else if (world_.draw_boolean(0.3) || !damage_.fail_writes(*server, *disk)) {
+      spdlog::info("stalling a disk of {}", server->get_name());
+      disk->stall(1h);
+    }
+    if (world_.draw_boolean(0.5)) {
+      co_await sleep_random_duration();
+    }
+  }
+  if (world_.draw_boolean(0.3)) {
+    requests_.spawn(request_attach(volume, cluster_.draw_node(Role::Agent), true, draw_duration()));
+  }
+  co_await wait_for_promotion({record.id, index}, record.columns[index]);
+  cluster_.get_report().increment_counter("fault.promotion_beside_disabled_members");
+  requests_.spawn(request_attach(volume, cluster_.draw_node(Role::Agent), true, draw_duration()));
+}
+
+Task<> FaultInjector::wait_for_promotion(ColumnId column_id, ColumnMembership previous) {
+  const auto is_promoted = [&](const ColumnMember& member) {
+    const ColumnMember* earlier = previous.find_member(member.disk_id);
+    return member.state == MemberState::Active &&
+           (earlier == nullptr || earlier->state != MemberState::Active);
+  };
+  const auto has_promotion = [&](const VolumeRecord& record) {
+    return record.id == column_id.volume_id && column_id.index < record.columns.size() &&
+           std::ranges::any_of(record.columns[column_id.index].members, is_promoted);
+  };
+  while (std::ranges::none_of(cluster_.list_records<VolumeRecord>(), has_promotion)) {
+    co_await cluster_.get_client().sleep_for(kPromotionPollInterval);
+  }
 }
 
 }  // namespace firn::sim
