@@ -66,6 +66,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Review of the protocol code after commit 3621afa](protocol-review.md)
 - [Reads, and the servers' share of a write](read-path.md)
 - [Read workers, and a scan beside writes](read-workers.md)
+- [Reads beside the volume's thread](read-threads.md)
 - [Real guests](real-guests.md)
 - [Moving columns without eroding the copysets](rebalancing.md)
 - [A receive thread, and what sat at p99.9](receive-thread.md)

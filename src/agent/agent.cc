@@ -47,6 +47,7 @@ struct Agent::State {
         salvage_reports(runtime),
         server(runtime, options.credentials) {
     options.exports = &exports;
+    disks.start_read_workers(options.read_workers, options.credentials);
   }
 
   template <typename Request>

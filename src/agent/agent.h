@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "client/read_workers.h"
 #include "frontend/block_device.h"
 #include "metadata/metadata_store.h"
 #include "rpc/message.h"
@@ -28,8 +29,9 @@ struct AgentOptions {
   VolumeOptions volume;
   // Identifies the host across reboots if its address does not. Otherwise empty.
   std::string machine_id;
-  bool uses_holder = false;        // The one that listens in `socket_directory`, whenever it runs.
-  Duration takeover_after{};       // See AttachVolumeRequest::takeover_after_ms.
+  bool uses_holder = false;   // The one that listens in `socket_directory`, whenever it runs.
+  Duration takeover_after{};  // See AttachVolumeRequest::takeover_after_ms.
+  ReadWorkerOptions read_workers;
   KeptExports* exports = nullptr;  // Set by the Agent.
 
   bool is_in_shard(std::string_view volume_name) const;

@@ -238,7 +238,7 @@ std::unexpected<Error> Endpoint::refuse_request() {
 }
 
 Task<Result<Buffer>> Endpoint::read_in_order(uint64_t offset, uint64_t size,
-                                             ConnectionId connection_id) {
+                                             ConnectionId connection_id, ScatterList output) {
   PendingRead pending(*this, {offset, size}, connection_id);
   if (device_ == nullptr || is_blocked() || !try_admit(size)) {
     co_await wait_for_query_admission(size);
@@ -260,7 +260,7 @@ Task<Result<Buffer>> Endpoint::read_in_order(uint64_t offset, uint64_t size,
   }
   StartedQuery started;
   started_queries_.push_back(started);
-  co_return co_await device_->read(offset, size, &pending);
+  co_return co_await device_->read(offset, size, &pending, output);
 }
 
 Task<Result<void>> Endpoint::submit(Volume::Operation operation) {

@@ -66,10 +66,10 @@ class Endpoint final : public BlockDevice {
     order_->get_clients()->expect_reconnection(client_id);
   }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
-    return read_in_order(offset, size, kSoleConnectionId);
+    return read_in_order(offset, size, kSoleConnectionId, {});
   }
-  Task<Result<Buffer>> read_in_order(uint64_t offset, uint64_t size,
-                                     ConnectionId connection_id) override;
+  Task<Result<Buffer>> read_in_order(uint64_t offset, uint64_t size, ConnectionId connection_id,
+                                     ScatterList output) override;
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId connection_id) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush,

@@ -3,15 +3,9 @@
 #include "format/block.h"
 
 namespace firn {
-namespace {
-
-// Verifying less takes no longer than handing it to another thread.
-constexpr uint64_t kJobBytesMin = 24 * kKiB;
-
-}  // namespace
 
 void BlockRead::add_part(const ReadBlocksRequest& read, uint64_t nonce, uint32_t skipped_bytes,
-                         std::span<uint8_t> output) {
+                         ScatterList output) {
   request_.reads.push_back(read);
   parts_.push_back({nonce, skipped_bytes, output});
   reply_bytes_ += uint64_t{read.block_count} * kBlockBytes;
@@ -25,17 +19,10 @@ Task<> BlockRead::execute(RpcClient& rpc) {
     blocks = forward_error(reply);
     co_return;
   }
-  if (reply_bytes_ < kJobBytesMin) {
-    fill_outputs(reply->payload.get_span());
-  } else {
-    auto job = [self = shared_from_this(), payload = reply->payload] {
-      self->fill_outputs(payload.get_span());
-    };
-    Task<> filling = rpc.get_runtime().run_job(std::move(job));
-    co_await filling;
-  }
+  fill_outputs(reply->payload.get_span());
   if (!has_filled_outputs) {
-    blocks = reply->payload;
+    // The payload shares its reference count with other frames of this thread.
+    blocks = Buffer::copy_from(reply->payload.get_span());
   }
 }
 

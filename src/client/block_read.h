@@ -3,24 +3,26 @@
 
 #include <mutex>
 
+#include "base/scatter_list.h"
 #include "rpc/read_batch_messages.h"
 #include "rpc/rpc_client.h"
 
 namespace firn {
 
 // Its owner reads the outcome only after execute() has returned.
-class BlockRead : public std::enable_shared_from_this<BlockRead> {
+class BlockRead {
  public:
   explicit BlockRead(DiskId disk_id) : request_{disk_id} {}
 
   // `output` receives the data bytes that start `skipped_bytes` into the blocks of `read`. It must
   // stay valid until revoke_outputs(). Call this only before the read starts.
   void add_part(const ReadBlocksRequest& read, uint64_t nonce, uint32_t skipped_bytes,
-                std::span<uint8_t> output);
+                ScatterList output);
   const ReadBatchRequest& get_request() const { return request_; }
   uint64_t get_reply_bytes() const { return reply_bytes_; }
 
-  // Sends the request, and fills the outputs unless they are revoked or a block is invalid.
+  // Sends the request, and fills the outputs unless they are revoked or a block is invalid. Runs
+  // on the thread of `rpc`, which need not be the owner's.
   Task<> execute(RpcClient& rpc);
   // Returns whether all outputs are filled. They are not written afterwards. If a worker is filling
   // them, this blocks until it has finished.
@@ -41,7 +43,7 @@ class BlockRead : public std::enable_shared_from_this<BlockRead> {
   struct Part {
     uint64_t nonce = 0;
     uint32_t skipped_bytes = 0;
-    std::span<uint8_t> output;
+    ScatterList output;
   };
 
   void fill_outputs(ByteSpan reply);

@@ -93,6 +93,7 @@ struct DiskClient::State {
         uint64_t bulk_backlog_bytes_min)
       : runtime(client_runtime),
         rpc(rpc_client),
+        read_workers(rpc_client),
         lanes(bulk_backlog_bytes_min),
         records(client_runtime, metadata),
         load_deadline(client_runtime.get_time() + kRecordLoadTimeout) {
@@ -217,7 +218,7 @@ struct DiskClient::State {
       const uint64_t address_version = disk.address_version;
       read->address = disk.address;
       read->lane = request.lane;
-      co_await read->execute(rpc);
+      co_await read_workers.execute_read(read);
       if (!read->blocks) {
         handle_error(disk, ReadBatchRequest::kMethod, read->blocks.error(),
                      read->connection_failed && address_version == disk.address_version);
@@ -237,6 +238,7 @@ struct DiskClient::State {
     request.lane = lanes.begin_request(request.origin, now);
     const size_t lane_index = std::to_underlying(request.lane);
     const uint64_t append_bytes = request.origin.appended_nonce ? request.origin.load_bytes : 0;
+    read_workers.record_append(append_bytes);
     health.records[lane_index].begin_request(request.disk_entry, append_bytes, now);
     request.server_record = &(*health.server_records)[lane_index];
     request.server_entry.disk_record = &health.records[lane_index];
@@ -387,6 +389,7 @@ struct DiskClient::State {
 
   Runtime& runtime;
   RpcClient& rpc;
+  ReadWorkers read_workers;
   LaneSelector lanes;
   std::array<LaneStatistics, 2> statistics;  // By RpcLane.
   RedirectBudget redirect_budget;
@@ -411,6 +414,11 @@ bool DiskClient::try_notify(DiskId disk_id, RpcMethod method, Buffer body,
   const Disk& disk = state_->get_disk(disk_id);
   return disk.health.reachable &&
          state_->rpc.try_notify(disk.address, method, std::move(body), payload);
+}
+
+void DiskClient::start_read_workers(const ReadWorkerOptions& options,
+                                    const RpcCredentials& credentials) {
+  state_->read_workers.start_workers(options, credentials);
 }
 
 void DiskClient::start_read(std::shared_ptr<BlockRead> read) {

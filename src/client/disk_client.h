@@ -8,6 +8,7 @@
 #include "client/credit_account.h"
 #include "client/flow_record.h"
 #include "client/lane_selector.h"
+#include "client/read_workers.h"
 #include "metadata/record_cache.h"
 #include "rpc/rpc_client.h"
 #include "rpc/storage_messages.h"
@@ -121,8 +122,10 @@ class DiskClient {
   // See RpcClient::try_notify. Also returns false for an unreachable disk.
   bool try_notify(DiskId disk_id, RpcMethod method, Buffer body, const BufferChain& payload);
 
+  // See ReadWorkers::start_workers.
+  void start_read_workers(const ReadWorkerOptions& options, const RpcCredentials& credentials);
   // Executes `read`, which has at least one part, and then sets its `is_finished`. It fails like a
-  // call.
+  // call, but is not ordered with calls.
   void start_read(std::shared_ptr<BlockRead> read);
 
   // The reference stays valid, and current, for the lifetime of this client.

@@ -143,6 +143,12 @@ Duration FlowRecord::get_longest_wait(TimePoint now) const {
 
 void LaneStatistics::record_reply(Duration latency, bool is_append, bool is_from_slow_disk,
                                   TimePoint now) {
+  // A read that passes the appends must not shorten their timeout.
+  if (is_append) {
+    append_expiry_time_ = now + kStatisticsPeriod + latency;
+  } else if (now < append_expiry_time_ && latency < append_latency_.get_value()) {
+    return;
+  }
   if (now >= period_end_time_) {
     period_end_time_ = now + kStatisticsPeriod;
     // The quantile needs hundreds of samples to fall, so it also decays with time.

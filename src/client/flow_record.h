@@ -98,6 +98,7 @@ class LaneStatistics {
   TypicalLatency append_latency_;
   QuantileEstimator<8, 512> tail_latency_;
   TimePoint period_end_time_ = TimePoint::min();
+  TimePoint append_expiry_time_ = TimePoint::min();  // Appends are recent until then.
   Duration stall_timeout_{};
 };
 

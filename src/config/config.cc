@@ -31,6 +31,8 @@ constexpr size_t kValueBytesMax = 4096;
 constexpr size_t kLineDotCountMax = 4096;
 constexpr size_t kDisksPerServerThread = 4;
 constexpr uint32_t kDefaultAgentThreadCountMax = 4;
+constexpr uint32_t kProcessorsPerReadThread = 4;
+constexpr uint32_t kDefaultReadThreadCountMax = 4;
 constexpr uint32_t kProcessorsPerSendThread = 4;
 constexpr uint32_t kDefaultSendThreadCountMax = 8;
 
@@ -328,6 +330,11 @@ uint32_t get_agent_thread_count(const Config& config) {
     return config.agent.thread_count;
   }
   return std::clamp<uint32_t>(get_processor_count() / 2, 1, kDefaultAgentThreadCountMax);
+}
+
+uint32_t get_read_thread_count(const Config& config) {
+  return config.read_thread_count.value_or(std::min<uint32_t>(
+      get_processor_count() / kProcessorsPerReadThread, kDefaultReadThreadCountMax));
 }
 
 uint64_t get_agent_memory_limit(const Config& config) {

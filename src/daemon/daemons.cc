@@ -331,7 +331,8 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
                              .volume = volume_options,
                              .machine_id = machine_id,
                              .uses_holder = true,
-                             .takeover_after = config.takeover_after};
+                             .takeover_after = config.takeover_after,
+                             .read_workers = {get_read_thread_count(config), context.start_worker}};
         return std::make_unique<AgentShard>(context, std::move(options), config.stop_timeout);
       });
 }

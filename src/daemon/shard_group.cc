@@ -19,7 +19,9 @@
 #include "metadata/records.h"
 #include "metadata/shared_watch.h"
 #include "runtime/fault/fault_runtime.h"
+#include "runtime/fault/fault_worker_loop.h"
 #include "runtime/uring/uring_runtime.h"
+#include "runtime/uring/worker_thread.h"
 #include "support/daemon_process.h"
 
 namespace firn {
@@ -208,12 +210,21 @@ class ShardGroup {
       version_key_task.spawn(maintain_rpc_version_key(uring, **metadata));
     }
     const std::unique_ptr<Shard> shard =
-        create_shard_({index, *runtime, uring, *store, credentials_, rollback_monitor_});
+        create_shard_({index, *runtime, uring, *store, credentials_, rollback_monitor_,
+                       std::bind_front(&ShardGroup::start_worker, this, std::ref(uring))});
 
     Condition changed;
     const std::stop_callback wake_shard(stop_token,
                                         [&] { uring.post([&changed] { changed.notify_all(); }); });
     return uring.run(serve_until_stopped(*shard, stop_token, changed));
+  }
+
+  Result<std::unique_ptr<WorkerLoop>> start_worker(UringRuntime& owner) const {
+    Result<std::unique_ptr<WorkerLoop>> loop = start_worker_thread(owner, {});
+    if (!loop || development_.fault_address.empty()) {
+      return loop;
+    }
+    return create_fault_worker_loop(std::move(*loop), fault_control_);
   }
 
   Result<std::string> serve_fault_commands(RpcServer& server, const Clock& clock) {

@@ -12,6 +12,7 @@
 #include "metadata/metadata_store.h"
 #include "rpc/message.h"
 #include "runtime/runtime.h"
+#include "runtime/worker_loop.h"
 
 namespace firn {
 
@@ -46,6 +47,7 @@ struct ShardContext {
   MetadataStore& metadata;
   const RpcCredentials& credentials;
   RollbackMonitorLink& rollback_monitor;  // Connected only in a storage server.
+  WorkerLoopFactory start_worker;         // The runtimes of its loops have the faults of `runtime`.
 };
 
 using ShardFactory = std::function<std::unique_ptr<Shard>(const ShardContext&)>;

@@ -150,7 +150,7 @@ Result<BlockTrailer> verify_block(ByteSpan block, uint64_t nonce, uint32_t block
 }
 
 Result<void> extract_data(ByteSpan blocks, uint64_t nonce, uint32_t first_block,
-                          size_t skipped_bytes, std::span<uint8_t> output) {
+                          size_t skipped_bytes, ScatterList output) {
   const size_t block_count = get_record_block_count(skipped_bytes + output.size());
   if (blocks.size() != block_count * kBlockBytes) {
     return make_error(ErrorCode::Corrupt, "block range size mismatch: expected={} actual={}",
@@ -160,8 +160,7 @@ Result<void> extract_data(ByteSpan blocks, uint64_t nonce, uint32_t first_block,
     const ByteSpan block = blocks.subspan(index * kBlockBytes, kBlockBytes);
     FIRN_RETURN_IF_ERROR(verify_block(block, nonce, first_block + index));
     const size_t size = std::min(output.size(), kBlockDataBytes - skipped_bytes);
-    std::memcpy(output.data(), block.data() + skipped_bytes, size);
-    output = output.subspan(size);
+    output.write_bytes(block.subspan(skipped_bytes, size));
     skipped_bytes = 0;
   }
   return {};

@@ -9,6 +9,7 @@
 
 #include "base/buffer.h"
 #include "base/codec.h"
+#include "base/scatter_list.h"
 #include "base/units.h"
 
 namespace firn {
@@ -63,7 +64,8 @@ Result<BlockTrailer> verify_block(ByteSpan block, uint64_t nonce, uint32_t block
 
 // Verifies `blocks`, which start at `first_block`, and copies the data bytes that start
 // `skipped_bytes` into the first block to `output`. `blocks` must be exactly the covering blocks.
+// No byte is copied before its block is verified.
 Result<void> extract_data(ByteSpan blocks, uint64_t nonce, uint32_t first_block,
-                          size_t skipped_bytes, std::span<uint8_t> output);
+                          size_t skipped_bytes, ScatterList output);
 
 }  // namespace firn

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/scatter_list.h"
 #include "base/units.h"
 #include "base/write_payload.h"
 #include "runtime/task.h"
@@ -69,9 +70,12 @@ class BlockDevice {
   // `size` is at most kRequestBytesMax.
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t size) = 0;
   // Like read(). A device that serves guests lets no later write of that connection change the
-  // result.
+  // result. `output` is empty or has `size` bytes. A device may write the content there, from any
+  // thread until the task has ended or is destroyed, and then returns an empty buffer. After a
+  // failure, a part of `output` may be written.
   virtual Task<Result<Buffer>> read_in_order(uint64_t offset, uint64_t size,
-                                             ConnectionId /*connection_id*/) {
+                                             ConnectionId /*connection_id*/,
+                                             ScatterList /*output*/) {
     return read(offset, size);
   }
   // `payload` has at most kRequestBytesMax bytes. `flush` also closes the epoch (FUA).

@@ -261,7 +261,8 @@ Task<Result<void>> Transmission::start_operation(const Request& request, Buffer 
 
 // The reply is one chunk, which satisfies NBD_CMD_FLAG_DF.
 Task<Result<void>> Transmission::serve_read(const Request& request) {
-  Result<Buffer> data = co_await device_.read_in_order(request.offset, request.size, this);
+  Result<Buffer> data =
+      co_await device_.read_in_order(request.offset, request.size, this, ScatterList());
   FIRN_CO_RETURN_IF_ERROR(data);
   FIRN_CHECK(data->size() == request.size);
   stream_.send(session_.structured_replies ? encode_data_chunk_prefix(request)

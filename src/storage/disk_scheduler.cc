@@ -110,7 +110,7 @@ Task<Result<void>> DiskScheduler::transfer_pieces(Transfer transfer, IoSource so
 
 Task<Result<void>> DiskScheduler::transfer_piece(Transfer transfer, IoSource source,
                                                  uint64_t offset, Buffer bytes) {
-  Operation operation(*this, source, bytes.size());
+  Operation operation(*this, source, bytes.size(), transfer == &DiskFile::read);
   while (operation.window_cost == nullptr) {
     co_await operation.started.wait();
   }
@@ -155,14 +155,17 @@ void DiskScheduler::start_queued_operations() {
   }
 }
 
-DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint64_t size)
+DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint64_t size,
+                                    bool reads)
     : scheduler(owner),
       key(get_flow_key(source)),
       flow(scheduler.flows_[key]),
       cost(std::max(size, kOperationCostMin)),
+      read_cost(reads ? cost : 0),
       start_tag(std::max(scheduler.virtual_time_, flow.finish_tag)) {
   const bool is_foreground = source.io_class == IoClass::Foreground;
   flow.outstanding_cost += cost;
+  flow.outstanding_read_cost += read_cost;
   // An append is stored only after the earlier ones of its extent, so those inherit its priority.
   const auto prioritize_flow = [&] {
     if (!source.is_credited) {
@@ -183,12 +186,16 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
   if (scheduler.has_overdue_operation()) {
     bypassing_cost_max = kOperationCostMin;
   }
-  if (is_foreground && flow.outstanding_cost <= flow_cost_max &&
+  // A guest waits for its reads, but usually not for its appends.
+  if (is_foreground &&
+      (reads ? flow.outstanding_read_cost : flow.outstanding_cost) <= flow_cost_max &&
       scheduler.bypassing_cost_ + cost <= bypassing_cost_max) {
     prioritize_flow();
     scheduler.bypassing_cost_ += cost;
     window_cost = &scheduler.bypassing_cost_;
-    scheduler.light_load_until_ = scheduler.last_use_time_ + kSharingInterval;
+    if (flow.outstanding_cost <= flow_cost_max) {
+      scheduler.light_load_until_ = scheduler.last_use_time_ + kSharingInterval;
+    }
     return;
   }
   if (is_foreground) {
@@ -211,6 +218,7 @@ DiskScheduler::Operation::~Operation() {
     *window_cost -= cost;
   }
   flow.outstanding_cost -= cost;
+  flow.outstanding_read_cost -= read_cost;
   const bool has_backlog = !scheduler.queue_.empty();
   scheduler.start_queued_operations();
   // During a backlog, a flow that pauses after each operation must keep its tag.

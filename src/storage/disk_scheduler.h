@@ -54,11 +54,12 @@ class DiskScheduler {
   struct Flow {
     uint64_t finish_tag = 0;
     uint64_t outstanding_cost = 0;  // Queued and in flight.
+    uint64_t outstanding_read_cost = 0;
   };
 
   // Holds a position in the queue, and then a part of a window.
   struct Operation : QueueHook, ListHook {
-    Operation(DiskScheduler& owner, IoSource source, uint64_t size);
+    Operation(DiskScheduler& owner, IoSource source, uint64_t size, bool reads = false);
     Operation(const Operation&) = delete;
     Operation& operator=(const Operation&) = delete;
     ~Operation();
@@ -69,6 +70,7 @@ class DiskScheduler {
     FlowKey key;
     Flow& flow;
     uint64_t cost;
+    uint64_t read_cost;  // `cost` or 0.
     uint64_t start_tag;
     TimePoint queue_time;
     uint64_t* window_cost = nullptr;  // Null while queued.

@@ -184,10 +184,11 @@ Task<> Volume::forward_notifications(Condition& source) {
   }
 }
 
-Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size, ReadLookup* lookup) {
+Task<Result<Buffer>> Volume::read(uint64_t offset, uint64_t size, ReadLookup* lookup,
+                                  ScatterList output) {
   ActiveRequest request(*this);
   const RequestTimer timer(runtime_, reads_, size);
-  Result<Buffer> content = co_await reader_.read(offset, size, lookup);
+  Result<Buffer> content = co_await reader_.read(offset, size, lookup, output);
   const Result<void> lease = co_await wait_for_lease();
   FIRN_CO_RETURN_IF_ERROR(lease);
   if (!content) {

@@ -52,8 +52,9 @@ class Volume final : public BlockDevice {
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
     return read(offset, size, nullptr);
   }
-  // Finishes `lookup` as soon as no later write can change the result.
-  Task<Result<Buffer>> read(uint64_t offset, uint64_t size, ReadLookup* lookup);
+  // Finishes `lookup` as soon as no later write can change the result. See VolumeReader::read.
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t size, ReadLookup* lookup,
+                            ScatterList output = {});
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId connection_id) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush,

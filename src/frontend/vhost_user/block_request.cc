@@ -80,7 +80,7 @@ BlockRequest parse_operation(const virtio_blk_outhdr& header, DescriptorChain& c
     case VIRTIO_BLK_T_FLUSH:
       return {.operation = device.is_read_only() ? BlockOperation::None : BlockOperation::Flush};
     case VIRTIO_BLK_T_GET_ID:
-      return {.operation = BlockOperation::GetSerial};
+      return {.operation = BlockOperation::GetSerial, .size = sum_sizes(chain.writable)};
     case VIRTIO_BLK_T_DISCARD:
     case VIRTIO_BLK_T_WRITE_ZEROES:
       return parse_zeroing(header.type, chain, device);

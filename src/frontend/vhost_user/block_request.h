@@ -14,7 +14,8 @@ struct BlockRequest {
   // None if `status` already answers the request.
   BlockOperation operation = BlockOperation::None;
   uint8_t status = VIRTIO_BLK_S_OK;
-  // Valid for the device. Empty unless the operation accesses sectors.
+  // Valid for the device. Empty unless the operation accesses sectors. With GetSerial, `size` is
+  // that of the writable buffers.
   uint64_t offset = 0;
   uint64_t size = 0;
   uint8_t* status_byte = nullptr;

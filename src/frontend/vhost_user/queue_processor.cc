@@ -1,9 +1,6 @@
 #include "frontend/vhost_user/queue_processor.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
-#include <mutex>
 
 #include "frontend/vhost_user/peer_event.h"
 
@@ -15,8 +12,6 @@ constexpr uint64_t kRequestCountMax = 512;
 constexpr uint64_t kReadBytesInFlightMax = kRequestBytesMax;
 // Requests that start in one iteration of the event loop, and share their interrupts.
 constexpr size_t kBatchRequestCount = 16;
-// Copying less takes no longer than handing it to another thread.
-constexpr size_t kJobBytesMin = 64 * kKiB;
 constexpr Duration kLogTagPollInterval = 2ms;
 
 // After any other error the attachment has ended. The guest then waits, as QEMU makes it do with
@@ -26,15 +21,10 @@ bool is_media_error(const Error& error) {
          error.code != ErrorCode::Unavailable;
 }
 
-uint32_t copy_to_guest(ByteSpan data, const DescriptorChain& chain, const GuestMemory& memory) {
-  uint32_t copied_bytes = 0;
-  for (const std::span<uint8_t> segment : chain.writable) {
-    const size_t size = std::min(segment.size(), data.size() - copied_bytes);
-    copy_bytes(data.subspan(copied_bytes, size), segment.data());
-    memory.mark_dirty(segment.first(size));
-    copied_bytes += size;
+void mark_dirty(ScatterList bytes, const GuestMemory& memory) {
+  if (memory.is_logging()) {
+    bytes.visit_prefix(bytes.size(), [&memory](ByteSpan part) { memory.mark_dirty(part); });
   }
-  return copied_bytes;
 }
 
 // Removes the first `size` bytes from `segments`, which has at least as many, and returns them.
@@ -229,19 +219,17 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
   if (request->operation == BlockOperation::Read) {
     const uint64_t part_bytes_max = std::min(request->size, kRequestBytesMax);
     read_bytes_ += part_bytes_max;
-    while (data_bytes < request->size && request->status == VIRTIO_BLK_S_OK) {
-      if (data_bytes != 0) {
-        split_segments(chain.writable, part_bytes_max);
-      }
-      const uint64_t size = std::min(request->size - data_bytes, part_bytes_max);
+    ScatterList remainder(chain.writable, request->size);
+    while (!remainder.empty() && request->status == VIRTIO_BLK_S_OK) {
+      const ScatterList output = remainder.take_prefix(std::min(remainder.size(), part_bytes_max));
       const Result<Buffer> data =
-          co_await device_.read_in_order(request->offset + data_bytes, size, this);
-      if (data && data->size() >= kJobBytesMin) {
-        Task<> copying = copy_in_job(*data, chain);
-        co_await copying;
-        data_bytes += data->size();
-      } else if (data) {
-        data_bytes += copy_to_guest(data->get_span(), chain, memory_);
+          co_await device_.read_in_order(request->offset + data_bytes, output.size(), this, output);
+      if (data) {
+        ScatterList(output).write_bytes(data->get_span());
+      }
+      mark_dirty(output, memory_);
+      if (data) {
+        data_bytes += output.size();
       } else if (is_media_error(data.error())) {
         request->status = VIRTIO_BLK_S_IOERR;
       } else {
@@ -253,7 +241,10 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
   } else if (request->operation == BlockOperation::GetSerial) {
     std::string serial = options_.serial;
     serial.resize(VIRTIO_BLK_ID_BYTES);
-    data_bytes = copy_to_guest(as_byte_span(serial), chain, memory_);
+    data_bytes = std::min<uint64_t>(serial.size(), request->size);
+    const ScatterList output(chain.writable, data_bytes);
+    ScatterList(output).write_bytes(as_byte_span(serial).first(data_bytes));
+    mark_dirty(output, memory_);
   } else if (request->operation != BlockOperation::None) {
     if (modification_order_.is_held() || modification_order_.has_waiters() ||
         overlaps_modification(modification)) {
@@ -324,27 +315,6 @@ Task<Result<void>> QueueProcessor::write_in_parts(BlockRequest request, Descript
     co_return co_await writing;
   };
   co_return co_await run_in_parallel(part_count, part_count, write_part);
-}
-
-// A job outlives its cancellation, but must not change the guest's memory after that.
-Task<> QueueProcessor::copy_in_job(Buffer data, const DescriptorChain& chain) {
-  struct Permission {
-    std::mutex mutex;
-    bool is_revoked = false;
-  };
-  const auto permission = std::make_shared<Permission>();
-  const absl::Cleanup revoke_permission = [&permission] {
-    const std::scoped_lock lock(permission->mutex);
-    permission->is_revoked = true;
-  };
-  auto job = [permission, data, &chain, &memory = memory_] {
-    const std::scoped_lock lock(permission->mutex);
-    if (!permission->is_revoked) {
-      copy_to_guest(data.get_span(), chain, memory);
-    }
-  };
-  Task<> copying = runtime_.run_job(std::move(job));
-  co_await copying;
 }
 
 // The zeros that replace faulted memory cause other errors, which would hide the cause.

@@ -81,7 +81,6 @@ class QueueProcessor final : private PollSource, private DeviceConnection {
   Task<> wait_for_earlier_modifications(const Modification& modification);
   Task<Result<void>> start_modification(const BlockRequest& request, const DescriptorChain& chain);
   Task<Result<void>> write_in_parts(BlockRequest request, DescriptorChain chain, bool flush);
-  Task<> copy_in_job(Buffer data, const DescriptorChain& chain);
   void fail(const Error& error);
 
   Runtime& runtime_;

@@ -3,6 +3,8 @@
 #include <future>
 #include <thread>
 
+#include "runtime/uring/processor_exclusion.h"
+
 namespace firn {
 namespace {
 
@@ -28,13 +30,16 @@ class WorkerThread final : public WorkerLoop {
     return result.get();
   }
 
-  void post_to_worker(Function function) override { worker_->post(std::move(function)); }
+  void post_to_worker(Function function) override {
+    exclusion_.exclude_current_processor(thread_.native_handle());
+    worker_->post(std::move(function));
+  }
   void post_to_owner(Function function) override { owner_.post(std::move(function)); }
   Runtime& get_runtime() override { return *worker_; }
 
  private:
   void run_thread(const UringOptions& options, std::promise<Result<void>> started) {
-    ::pthread_setname_np(::pthread_self(), "firn-io");
+    ::pthread_setname_np(::pthread_self(), "firn-read");
     const auto runtime = UringRuntime::create(options);
     if (!runtime) {
       started.set_value(forward_error(runtime));
@@ -50,6 +55,7 @@ class WorkerThread final : public WorkerLoop {
   UringRuntime& owner_;
   UringRuntime* worker_ = nullptr;
   Condition stop_requested_;  // Belongs to the worker.
+  ProcessorExclusion exclusion_;
   std::jthread thread_;
 };
 

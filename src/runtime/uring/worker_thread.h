@@ -1,8 +1,8 @@
 // A WorkerLoop on a thread of its own.
 #pragma once
 
-#include "runtime/offload/worker_loop.h"
 #include "runtime/uring/uring_runtime.h"
+#include "runtime/worker_loop.h"
 
 namespace firn {
 

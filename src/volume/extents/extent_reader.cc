@@ -23,6 +23,7 @@ constexpr Duration kRepairRefreshInterval = 100ms;
 // A larger batch would leave the other members idle, and delay the parts that are read first.
 constexpr Threshold kBatchBytesMax(256 * kKiB, kBlockBytes);
 constexpr uint64_t kLightLoadBytesMax = 256 * kKiB;
+constexpr int kHeavyHedgeDelayFactor = 2;
 constexpr Duration kHedgeDelayMax = 250ms;
 // A request that follows another this soon shares its send and its wake-up of the server, which is
 // worth this much imbalance between members.
@@ -31,6 +32,8 @@ constexpr uint64_t kSharedSendBytes = 192 * kKiB;
 // Among equally loaded members, one that was used this recently wins: its server's core and caches
 // are still warm. A member that answers more slowly than this loses the preference.
 constexpr Duration kRecentUseInterval = 1ms;
+// The client of a lone read that starts this soon after the previous one does little but wait.
+constexpr Duration kSerialReadGapMax = 250us;
 
 uint32_t get_end_block(const StoredRange& range) {
   return get_record_block_count(uint64_t{range.offset} + range.size);
@@ -59,7 +62,7 @@ bool ExtentReader::Read::may_combine_members() const {
          std::ranges::count_if(attempts, has_damaged_block) > 1;
 }
 
-Task<Result<void>> ExtentReader::read(StoredRange range, std::span<uint8_t> output) {
+Task<Result<void>> ExtentReader::read(StoredRange range, ScatterList output) {
   return is_inherited(range) ? inherited_read_({{range, output}})
                              : execute_read(range, output, std::nullopt);
 }
@@ -106,15 +109,24 @@ Task<Result<void>> ExtentReader::read_own_parts(std::span<const ReadPart> parts)
   while (!remaining_parts.empty()) {
     environment_.disks.start_read(batches.emplace_back(take_batch(remaining_parts)).read);
   }
-  // Under a heavy load, a slow read waits in the volume's own queues, which a hedge would lengthen.
+  // Under a heavy load, a slow read may wait in the volume's own queues, which a hedge lengthens.
   const bool is_light_load = outstanding_part_bytes_ <= kLightLoadBytesMax;
   HedgePolicy& policy = is_light_load ? light_hedge_policy_ : heavy_hedge_policy_;
-  const Duration hedge_delay = std::max(std::min(policy.get_delay(), kHedgeDelayMax),
-                                        is_light_load ? 0ns : columns_.get_deadline());
+  Duration hedge_delay =
+      std::min(policy.get_delay() * (is_light_load ? 1 : kHeavyHedgeDelayFactor), kHedgeDelayMax);
+  hedge_budget_.record_read(part_bytes);
   const TimePoint start_time = environment_.runtime.get_time();
+  if (outstanding_part_bytes_ == part_bytes && start_time < read_end_time_ + kSerialReadGapMax) {
+    environment_.runtime.expect_completion(policy.get_median());
+  }
   for (const Batch& batch : batches) {
     BlockRead& read = *batch.read;
     if (!read.is_finished) {
+      co_await environment_.runtime.wait_until(read.finished, start_time + hedge_delay);
+    }
+    if (!read.is_finished && !is_light_load && hedge_delay < columns_.get_deadline() &&
+        !hedge_budget_.try_hedge(part_bytes)) {
+      hedge_delay = columns_.get_deadline();
       co_await environment_.runtime.wait_until(read.finished, start_time + hedge_delay);
     }
     if (!read.is_finished || !read.has_filled_outputs) {
@@ -122,7 +134,8 @@ Task<Result<void>> ExtentReader::read_own_parts(std::span<const ReadPart> parts)
       break;
     }
   }
-  policy.record_latency(environment_.runtime.get_time() - start_time);
+  read_end_time_ = environment_.runtime.get_time();
+  policy.record_latency(read_end_time_ - start_time);
   co_return Result<void>{};
 }
 
@@ -173,7 +186,7 @@ Task<Result<void>> ExtentReader::finish_batches(std::span<const Batch> batches,
   co_return co_await run_in_parallel(unread_parts.size(), unread_parts.size(), read_part);
 }
 
-Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8_t> output,
+Task<Result<void>> ExtentReader::execute_read(StoredRange range, ScatterList output,
                                               std::optional<FirstAttempt> first_attempt) {
   Runtime& runtime = environment_.runtime;
   Read read{range, output};
@@ -228,15 +241,16 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, std::span<uint8
   co_return Result<void>{};
 }
 
-Task<Result<void>> ExtentReader::read_halves(StoredRange range, std::span<uint8_t> output) {
+Task<Result<void>> ExtentReader::read_halves(StoredRange range, ScatterList output) {
   const uint32_t middle_block = ((range.offset / kBlockDataBytes) + get_end_block(range)) / 2;
   StoredRange first_half = range;
   first_half.size = (middle_block * kBlockDataBytes) - range.offset;
   StoredRange second_half = range;
   second_half.offset += first_half.size;
   second_half.size -= first_half.size;
-  FIRN_CO_RETURN_IF_ERROR(co_await read(first_half, output.first(first_half.size)));
-  co_return co_await read(second_half, output.subspan(first_half.size));
+  const ScatterList first_output = output.take_prefix(first_half.size);
+  FIRN_CO_RETURN_IF_ERROR(co_await read(first_half, first_output));
+  co_return co_await read(second_half, output);
 }
 
 std::optional<DiskId> ExtentReader::select_member(Read& read) {

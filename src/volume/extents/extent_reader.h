@@ -14,7 +14,7 @@ namespace firn {
 
 struct ReadPart {
   StoredRange range;
-  std::span<uint8_t> output;  // Has `range.size` bytes.
+  ScatterList output;  // Has `range.size` bytes.
 };
 
 class ExtentReader {
@@ -23,7 +23,7 @@ class ExtentReader {
 
   // Fills `output`, which has `range.size` bytes. Waits while a member that may have the bytes is
   // unreachable. Fails with ErrorCode::DataLoss if no member has a valid copy of some block.
-  Task<Result<void>> read(StoredRange range, std::span<uint8_t> output);
+  Task<Result<void>> read(StoredRange range, ScatterList output);
   // Like read() for each of at most kReadBatchCountMax parts. Parts that one disk can serve share
   // their first request; each is hedged and retried by itself. Another thread may write the outputs
   // until the task has ended or is destroyed.
@@ -68,7 +68,7 @@ class ExtentReader {
   };
   struct Read {
     StoredRange range;
-    std::span<uint8_t> output;
+    ScatterList output;
     absl::InlinedVector<Attempt, 3> attempts;
     bool succeeded = false;
     Condition attempt_finished;
@@ -86,10 +86,10 @@ class ExtentReader {
   // Reads each part that its batch has not filled by itself.
   Task<Result<void>> finish_batches(std::span<const Batch> batches, TimePoint start_time,
                                     Duration hedge_delay);
-  Task<Result<void>> execute_read(StoredRange range, std::span<uint8_t> output,
+  Task<Result<void>> execute_read(StoredRange range, ScatterList output,
                                   std::optional<FirstAttempt> first_attempt);
   // Splits `range`, which covers at least two blocks, at a block boundary.
-  Task<Result<void>> read_halves(StoredRange range, std::span<uint8_t> output);
+  Task<Result<void>> read_halves(StoredRange range, ScatterList output);
   bool is_inherited(const StoredRange& range) const {
     return range.column_index >= columns_.size();
   }
@@ -118,9 +118,11 @@ class ExtentReader {
   std::map<ExtentId, uint32_t> in_flight_offsets_;
   HedgePolicy light_hedge_policy_;
   HedgePolicy heavy_hedge_policy_;
+  HedgeBudget hedge_budget_;
   uint32_t rotation_ = 0;
   uint64_t hedged_read_count_ = 0;
   uint64_t outstanding_part_bytes_ = 0;
+  TimePoint read_end_time_ = TimePoint::min();  // Of the latest successful read_parts().
   Semaphore repair_permits_{16};
   Semaphore refresh_mutex_{1};
   uint64_t started_refresh_count_ = 0;

@@ -47,6 +47,9 @@ constexpr double kPricedFreeFractionMax = 0.5;
 constexpr double kPriceFactorMax = 1.15;
 // Keeps the price of a full disk finite.
 constexpr double kPriceFreeFractionOffset = 0.01;
+// An awaited log entry that starts this soon after the previous one was stored prefers its column,
+// whose servers are still awake.
+constexpr Duration kSerialEntryGapMax = 250us;
 // One for the map, one for cold records, and one that has just been filled.
 constexpr size_t kPackedOpenExtentCountMax = 3;
 
@@ -373,8 +376,10 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
   const bool conserves_slots = should_conserve_slots(now);
   std::optional<Selection> best;
   uint64_t lacking_bytes = 0;
-  for (uint32_t step = 0; step < columns_.size() && best_rank != kBestRank; ++step) {
-    const uint32_t index = layout_.get_column(position, step);
+  const uint32_t first_step = is_awaited && now < serial_end_time_ ? 0 : 1;
+  for (uint32_t step = first_step; step <= columns_.size() && best_rank != kBestRank; ++step) {
+    const uint32_t index =
+        step == 0 ? serial_column_index_ : layout_.get_column(position, step - 1);
     const Destination destination{index, columns_.get_membership(index).version};
     ColumnGrade grade = columns_.get_grade(index, now);
     if (conserves_slots && grade == ColumnGrade::Full && !needs_slot(destination, record) &&
@@ -625,6 +630,10 @@ Task<> RecordWriter::append_copy(const OutgoingRecord& record, uint32_t column_i
 
   const TimePoint send_time = environment_.runtime.get_time();
   append_rate_.add_amount(uint64_t{block_count} * kBlockBytes, send_time);
+  if (record.kind == ExtentKind::Log) {
+    serial_column_index_ = column_index;
+    serial_end_time_ = TimePoint::min();
+  }
   const uint32_t normal_count = columns_.get_lane(send_time) == RpcLane::Normal ? 1 : 0;
   normal_append_counts_[column_index] += normal_count;
   // Also runs for a copy that another one has overtaken.
@@ -639,6 +648,9 @@ Task<> RecordWriter::append_copy(const OutgoingRecord& record, uint32_t column_i
   } else {
     if (measurement) {
       measurement->complete(uint64_t{block_count} * kBlockBytes);
+    }
+    if (record.kind == ExtentKind::Log && column_index == serial_column_index_) {
+      serial_end_time_ = environment_.runtime.get_time() + kSerialEntryGapMax;
     }
     columns_.record_append_latency(environment_.runtime.get_time() - send_time);
     extents_.extend_stored_blocks(extent_index, request.first_block + block_count);

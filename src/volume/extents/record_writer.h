@@ -161,6 +161,9 @@ class RecordWriter {
   ColumnBalance balance_;
   DecayingRate append_rate_{250ms};
   std::optional<TimePoint> credited_backlog_time_;
+  // The column of the latest log entry, and until when the next one counts as its direct successor.
+  uint32_t serial_column_index_ = 0;
+  TimePoint serial_end_time_ = TimePoint::min();
   uint32_t payload_bytes_max_;
   std::vector<std::array<std::optional<OpenExtent>, kStreamCount>> open_extents_;  // By column.
   std::vector<uint32_t> normal_append_counts_;  // By column: those in flight in RpcLane::Normal.

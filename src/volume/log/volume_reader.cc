@@ -1,7 +1,6 @@
 #include "volume/log/volume_reader.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace firn {
 namespace {
@@ -34,10 +33,6 @@ constexpr uint64_t kScanWindowBytesMax = kScanPartCountMax * kSectorBytes;
 
 // Buffered data that a pinned read overlaps is usually stored within this time.
 constexpr Duration kLookupRetryInterval = 10ms;
-
-uint64_t get_memory_bytes(uint64_t read_bytes) {
-  return read_bytes + (read_bytes / kPartListDivisor);
-}
 
 // Splits the range into buffered, stored and zero parts, and visits them in ascending order.
 template <typename BufferedVisitor, typename StoredVisitor, typename ZeroVisitor>
@@ -115,10 +110,11 @@ const PendingIndex& VolumeReader::get_pending_index() {
 
 // A client that takes no replies holds the memory for as long as it likes.
 Task<MemoryPool::Reservation> VolumeReader::wait_for_memory(
-    ByteRange range, ReadLookup& lookup, std::unique_ptr<PinnedContent>& content) {
+    ByteRange range, uint64_t memory_bytes, ReadLookup& lookup,
+    std::unique_ptr<PinnedContent>& content) {
   std::optional<MemoryPool::Reservation> memory;
   TaskScope scope;
-  scope.spawn(store_result(memory_.reserve(get_memory_bytes(range.size)), memory, lookup.changed_));
+  scope.spawn(store_result(memory_.reserve(memory_bytes), memory, lookup.changed_));
   while (!memory) {
     if (content || !lookup.is_awaited_) {
       co_await lookup.changed_.wait();
@@ -158,12 +154,14 @@ Task<std::unique_ptr<VolumeReader::PinnedContent>> VolumeReader::pin_content(Byt
   co_return content;
 }
 
-Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size, ReadLookup* lookup) {
+Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size, ReadLookup* lookup,
+                                        ScatterList output) {
+  const uint64_t memory_bytes = (output.empty() ? size : 0) + (size / kPartListDivisor);
   std::unique_ptr<PinnedContent> pinned;
   Task<MemoryPool::Reservation> reserving =
-      lookup != nullptr && memory_.must_wait(get_memory_bytes(size))
-          ? wait_for_memory({offset, size}, *lookup, pinned)
-          : memory_.reserve(get_memory_bytes(size));
+      lookup != nullptr && memory_.must_wait(memory_bytes)
+          ? wait_for_memory({offset, size}, memory_bytes, *lookup, pinned)
+          : memory_.reserve(memory_bytes);
   MemoryPool::Reservation memory = co_await reserving;
   if (work_.must_wait()) {
     co_await work_.wait_for_slice();
@@ -175,25 +173,25 @@ Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size, ReadLook
     FIRN_CO_RETURN_IF_ERROR(pages);
   }
 
-  Buffer content = std::move(memory).allocate_buffer(size);
-  uint8_t* output = content.data();
-  absl::InlinedVector<ReadPart, 2> parts;
+  Buffer content;
+  if (output.empty()) {
+    content = std::exchange(memory, {}).allocate_buffer(size);
+    output = content.get_span();
+  }
+  absl::InlinedVector<ReadPart, 4> parts;
   // A read can therefore never race with a deletion.
-  absl::InlinedVector<ExtentTable::Pin, 2> pins;
-  absl::InlinedVector<std::span<uint8_t>, 2> holes;
+  absl::InlinedVector<ExtentTable::Pin, 4> pins;
+  absl::InlinedVector<ScatterList, 2> holes;
   uint64_t buffered_bytes = 0;
   const auto copy_buffered_part = [&](const uint8_t* data, uint64_t part_size) {
-    std::memcpy(std::exchange(output, output + part_size), data, part_size);
+    output.write_bytes({data, part_size});
     buffered_bytes += part_size;
   };
   const auto add_stored_part = [&](Location location, uint64_t part_size) {
-    parts.push_back({store_.extents.get_range(location, part_size),
-                     {std::exchange(output, output + part_size), part_size}});
+    parts.push_back({store_.extents.get_range(location, part_size), output.take_prefix(part_size)});
     pins.emplace_back(store_.extents, location.extent_index);
   };
-  const auto add_hole = [&](uint64_t part_size) {
-    holes.emplace_back(std::exchange(output, output + part_size), part_size);
-  };
+  const auto add_hole = [&](uint64_t part_size) { holes.push_back(output.take_prefix(part_size)); };
   if (pinned) {
     for (const PinnedContent::Part& part : pinned->parts) {
       part.location ? add_stored_part(*part.location, part.size) : add_hole(part.size);
@@ -209,14 +207,13 @@ Task<Result<Buffer>> VolumeReader::read(uint64_t offset, uint64_t size, ReadLook
                  Duration(buffered_bytes / kBytesPerNanosecond));
 
   const bool is_large = size > kSmallReadBytesMax || parts.size() > kSmallReadPartCountMax;
-  for (std::span<uint8_t> hole : holes) {
+  for (ScatterList hole : holes) {
     while (!hole.empty()) {
       if (is_large && work_.must_wait()) {
         co_await work_.wait_for_slice();
       }
       const size_t zeroed_size = std::min<size_t>(hole.size(), kSmallReadBytesMax);
-      std::memset(hole.data(), 0, zeroed_size);
-      hole = hole.subspan(zeroed_size);
+      hole.write_zeros(zeroed_size);
       work_.add_cost(Duration(zeroed_size / kBytesPerNanosecond));
     }
   }

@@ -39,8 +39,10 @@ class VolumeReader {
   void set_log(LogWriter& log) { log_ = &log; }
   // Returns the content of the range at one instant during the call. The result holds memory for
   // which other reads may wait, so the caller must not keep it while it awaits another read.
-  // `lookup` is finished at that instant, unless it is null.
-  Task<Result<Buffer>> read(uint64_t offset, uint64_t size, ReadLookup* lookup = nullptr);
+  // `lookup` is finished at that instant, unless it is null. If `output` is not empty, it receives
+  // the content, and the result is empty.
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t size, ReadLookup* lookup = nullptr,
+                            ScatterList output = {});
   // See get_allocation_runs().
   Task<Result<std::vector<AllocationRun>>> get_allocation(uint64_t offset, uint64_t size,
                                                           size_t run_count_max);
@@ -58,7 +60,8 @@ class VolumeReader {
 
   const PendingIndex& get_pending_index();
   // Sets `content` and finishes `lookup` if a write awaits that before the memory is reserved.
-  Task<MemoryPool::Reservation> wait_for_memory(ByteRange range, ReadLookup& lookup,
+  Task<MemoryPool::Reservation> wait_for_memory(ByteRange range, uint64_t memory_bytes,
+                                                ReadLookup& lookup,
                                                 std::unique_ptr<PinnedContent>& content);
   // Returns null if a page is unreadable, or a part of the range is only in the write buffer.
   Task<std::unique_ptr<PinnedContent>> pin_content(ByteRange range);

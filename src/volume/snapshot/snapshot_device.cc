@@ -69,11 +69,13 @@ void SnapshotDevice::update_map_allowance(ReadAccess store, uint64_t offset, uin
   }
 }
 
-Task<Result<Buffer>> SnapshotDevice::read(uint64_t offset, uint64_t size) {
+Task<Result<Buffer>> SnapshotDevice::read_in_order(uint64_t offset, uint64_t size,
+                                                   ConnectionId /*connection_id*/,
+                                                   ScatterList output) {
   Result<Buffer> content;
   const SnapshotReader::Operation read_view = [&](SnapshotView& view) -> Task<Result<void>> {
     update_map_allowance(view.store, offset, size);
-    content = co_await view.reader.read(offset, size);
+    content = co_await view.reader.read(offset, size, nullptr, output);
     FIRN_CO_RETURN_IF_ERROR(content);
     co_return Result<void>{};
   };

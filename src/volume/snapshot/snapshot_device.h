@@ -57,7 +57,11 @@ class SnapshotDevice final : public BlockDevice, public DirtyBitmap {
   DirtyBitmap* get_dirty_bitmap() override { return base_ ? this : nullptr; }
   std::string get_bitmap_name() const override { return base_->name; }
   Task<Result<std::vector<AllocationRun>>> get_dirty_runs(uint64_t offset, uint64_t size) override;
-  Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override;
+  Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
+    return read_in_order(offset, size, kSoleConnectionId, {});
+  }
+  Task<Result<Buffer>> read_in_order(uint64_t offset, uint64_t size, ConnectionId connection_id,
+                                     ScatterList output) override;
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId connection_id) override;
   Task<Result<void>> write_zeroes(uint64_t offset, uint64_t size, bool flush,

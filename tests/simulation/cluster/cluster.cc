@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/sim/worker_loop.h"
+
 namespace firn::sim {
 namespace {
 
@@ -197,7 +199,9 @@ AgentOptions Cluster::get_agent_options(const Node& node) const {
           .buffer_directory = "/dev/shm/firn",
           .socket_directory = "/run/firn",
           .client_directory = "/dev/shm/firn-clients",
-          .volume = options_.volume};
+          .volume = options_.volume,
+          .read_workers = {options_.read_worker_count,
+                           [&process = node.process] { return create_worker_loop(process); }}};
 }
 
 Task<> Cluster::run_agent(Node& node) {

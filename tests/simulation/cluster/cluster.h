@@ -35,6 +35,7 @@ struct ClusterOptions {
   StorageServerOptions server;
   ControllerOptions controller;
   VolumeOptions volume;
+  size_t read_worker_count = 0;     // Of each agent.
   double send_job_probability = 0;  // Of each agent. See Process::enable_job_threads.
 };
 

@@ -108,6 +108,7 @@ RandomOptions draw_options(World& world, bool has_default_extents) {
   cluster.agent_count = draw_choice(world, {2, 2, 3});
   cluster.controller_count = draw_choice(world, {1, 1, 2});
   cluster.send_job_probability = draw_choice(world, {0.0, 0.1, 0.9});
+  cluster.read_worker_count = draw_choice(world, {0, 1, 3});
   cluster.server = draw_server_options(world);
   if (has_default_extents) {
     cluster.server.extent_blocks = StorageServerOptions().extent_blocks;

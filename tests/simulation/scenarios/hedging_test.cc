@@ -1,5 +1,6 @@
 // Reads are hedged when one member is slow, and not when all are.
 #include "simulation/scenarios/scenario.h"
+#include "volume/extents/hedge_policy.h"
 
 namespace firn::sim {
 namespace {
@@ -51,6 +52,37 @@ TEST_F(HedgingTest, ASmallReadAvoidsAPausedServerBeforeTheRedirectDeadline) {
   }
   EXPECT_GT(hedge_count, 0U);
   EXPECT_LT(guest.take_latency_max(), VolumeOptions().redirect_deadline_min);
+}
+
+TEST_F(HedgingTest, ADeepQueueAvoidsAPausedServerBeforeTheRedirectDeadline) {
+  const auto read_at_depth = [this] {
+    for (uint32_t index = 0; index < 32; ++index) {
+      guest.submit_request({nbd::Command::Read, index * 32, 32});
+    }
+    EXPECT_TRUE(world.run(guest.wait_until_idle(10s)));
+  };
+  for (int count = 0; count < 100; ++count) {
+    read_at_depth();
+  }
+  guest.take_latency_max();
+  for (size_t index = 0; index < 4; ++index) {
+    scenario.get_server(index).process.pause();
+    read_at_depth();
+    scenario.get_server(index).process.resume();
+    world.run_for(100ms);
+  }
+  EXPECT_LT(guest.take_latency_max(), 10ms);
+}
+
+TEST(HedgeBudgetTest, AllowsABurstAndThenAFixedFraction) {
+  HedgeBudget budget;
+  EXPECT_TRUE(budget.try_hedge(2 * kMiB));
+  int hedge_count = 0;
+  for (int count = 0; count < 3200; ++count) {
+    budget.record_read(16 * kKiB);
+    hedge_count += budget.try_hedge(16 * kKiB) ? 1 : 0;
+  }
+  EXPECT_EQ(hedge_count, 100);
 }
 
 }  // namespace

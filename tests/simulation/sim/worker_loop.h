@@ -1,7 +1,7 @@
 // The simulator's WorkerLoop, which shares the process of its owner.
 #pragma once
 
-#include "runtime/offload/worker_loop.h"
+#include "runtime/worker_loop.h"
 
 namespace firn::sim {
 

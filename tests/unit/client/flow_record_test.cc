@@ -132,6 +132,20 @@ TEST(LaneStatisticsTest, StallTimeoutCoversFrequentDelaysButNotRareOnes) {
   }
 }
 
+TEST(LaneStatisticsTest, FastReadsShortenTheStallTimeoutOnlyWithoutAppends) {
+  LaneStatistics statistics;
+  TimePoint now;
+  for (int count = 0; count < 40000; ++count) {
+    const bool is_append = count % 200 == 0;
+    statistics.record_reply(is_append ? 100ms : 1ms, is_append, false, now += 100us);
+  }
+  EXPECT_GT(statistics.get_stall_timeout(), 250ms);
+  for (int count = 0; count < 40000; ++count) {
+    statistics.record_reply(1ms, false, false, now += 100us);
+  }
+  EXPECT_LT(statistics.get_stall_timeout(), 10ms);
+}
+
 TEST(WindowClaimTest, HoldsBackOnlyFasterVolumesUntilAnAppendOrItsExpiry) {
   FlowRecord record;
   const TimePoint now(1s);

@@ -26,6 +26,11 @@ class MemoryDevice : public BlockDevice {
     co_return Buffer::copy_from(std::span(bytes).subspan(offset, size));
   }
 
+  Task<Result<Buffer>> read_in_order(uint64_t offset, uint64_t size, ConnectionId /*connection_id*/,
+                                     ScatterList output) override {
+    return fills_outputs ? fill_output(offset, output) : read(offset, size);
+  }
+
   Task<Result<void>> write(uint64_t offset, WritePayload payload, bool flush,
                            ConnectionId /*connection_id*/) override {
     co_await admit_operation(describe_operation("write", offset, payload.size(), flush));
@@ -77,6 +82,7 @@ class MemoryDevice : public BlockDevice {
   size_t started_read_count = 0;
   bool holds_writes = false;
   bool holds_reads = false;
+  bool fills_outputs = false;
   Result<void> result;                       // Of every operation.
   std::function<bool(uint64_t)> drop_write;  // Takes the offset. The write is still acknowledged.
 
@@ -84,6 +90,12 @@ class MemoryDevice : public BlockDevice {
   static std::string describe_operation(std::string_view name, uint64_t offset, uint64_t size,
                                         bool flush) {
     return fmt::format("{} {}+{}{}", name, offset, size, flush ? " fua" : "");
+  }
+
+  Task<Result<Buffer>> fill_output(uint64_t offset, ScatterList output) {
+    output.write_bytes(std::span(bytes).subspan(offset, output.size()));
+    FIRN_CO_RETURN_IF_ERROR(result);
+    co_return Buffer();
   }
 
   Task<> admit_operation(std::string description) {

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "runtime/fault/fault_runtime.h"
 #include "runtime/uring/uring_runtime.h"
 #include "unit/frontend/memory_device.h"
 #include "unit/frontend/virtio_guest.h"
@@ -203,45 +202,26 @@ TEST_F(QueueProcessorTest, LogsEveryPageThatItChanges) {
   EXPECT_EQ(std::ranges::count(log->get_bytes(), 0), 4095);
 }
 
-TEST_F(QueueProcessorTest, ACopyJobChangesNoMemoryAfterTheProcessorHasEnded) {
-  struct DeferringRuntime final : FaultRuntime {
-    using FaultRuntime::FaultRuntime;
-    Task<> run_job(std::move_only_function<void()> job) override {
-      jobs.push_back(std::move(job));
-      co_await std::suspend_always();
-    }
-    std::vector<std::move_only_function<void()>> jobs;
-  };
-  const FaultControl control;
-  DeferringRuntime deferring_runtime(*runtime, control);
-  MemoryDevice large_device(64 * kKiB);
-  std::ranges::fill(large_device.bytes, 9);
-  // 64 descriptors name the same buffer. Their table replaces the data of another request.
-  auto& request = guest.add_request(0, 0, VIRTIO_BLK_T_IN, 0, 1024);
-  std::array<vring_desc, 66> table{};
-  for (size_t index = 0; index < table.size(); ++index) {
-    table[index] = request.descriptors[index == 0 ? 0 : 1];
-    table[index].next = index + 1;
-  }
-  table.back() = request.descriptors[2];
-  auto* table_bytes = reinterpret_cast<uint8_t*>(&guest.get_queue().requests[1]);
-  copy_bytes(get_object_bytes(table), table_bytes);
-  guest.get_queue().descriptors[0].addr = guest.get_address(table_bytes);
-  guest.get_queue().descriptors[0].len = sizeof(table);
-
-  for (const bool has_ended : {true, false}) {
-    processor.emplace(deferring_runtime, large_device, guest.backend_memory, guest.list_queues(),
-                      QueueProcessor::Options{VirtioGuest::kFeatures, "serial", nullptr});
+TEST_F(QueueProcessorTest, LogsThePagesThatADeviceFillsItselfAlsoAfterAnError) {
+  const FileDescriptor file(::memfd_create("log", MFD_CLOEXEC));
+  ASSERT_EQ(::ftruncate(file.get(), 4096), 0);
+  const auto log = PeerMapping::create(file, 0, 4096).value();
+  ASSERT_TRUE(guest.backend_memory.set_log(file, {4096, 0}));
+  guest.backend_memory.set_logging(true);
+  device.fills_outputs = true;
+  std::ranges::fill(device.bytes, 9);
+  const uint64_t data_address = VirtioGuest::kBaseAddress + (4 * 4096) - 512;
+  for (const uint8_t status : {VIRTIO_BLK_S_OK, VIRTIO_BLK_S_IOERR}) {
+    std::ranges::fill(log->get_bytes(), 0);
+    auto& request = guest.add_request(0, 7, VIRTIO_BLK_T_IN, 0, 1024);
+    request.descriptors[1].addr = data_address;
     run_event_loop();
-    if (has_ended) {
-      processor.reset();
-    }
-    for (auto& job : std::exchange(deferring_runtime.jobs, {})) {
-      job();
-    }
-    EXPECT_EQ(request.data[0], has_ended ? 0 : 9);
+    EXPECT_EQ(request.status, status);
+    EXPECT_EQ(log->get_bytes()[256 / 8], 0b11101);
+    EXPECT_EQ(std::ranges::count(guest.backend_memory.find_guest_range(data_address, 1024), 9),
+              1024);
+    device.result = make_error(ErrorCode::DataLoss, "injected");
   }
-  processor.reset();
 }
 
 TEST_F(QueueProcessorTest, SurvivesAMemoryFileThatShrinksDuringARead) {

@@ -119,6 +119,16 @@ TEST_F(DiskSchedulerTest, QuietVolumeWaitsForAtMostOneWindowOfItsOwnCleaning) {
   EXPECT_GT(cleaning.bytes, 1'900'000'000);
 }
 
+TEST_F(DiskSchedulerTest, ASmallReadPassesTheQueuedWritesOfItsVolume) {
+  start_load({1}, kMiB, 16);
+  start_load({2}, kMiB, 16);
+  world_.run_for(100ms);
+  const TimePoint start_time = process_.get_time();
+  EXPECT_TRUE(world_.run(scheduler_->read({1}, 0, bytes_.slice(0, 16 * kKiB))));
+  EXPECT_LE(process_.get_time() - start_time,
+            kAccessTime + Duration((kWindowBytes + 16 * kKiB) / 2));
+}
+
 TEST_F(DiskSchedulerTest, QuietVolumeWaitsForWholeBacklogWithoutWindow) {
   scheduler_.emplace(process_, monitored_file_, 0);
   start_load({1}, kMiB, 16);

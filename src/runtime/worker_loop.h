@@ -15,8 +15,8 @@ class WorkerLoop {
  public:
   using Function = std::move_only_function<void()>;
 
-  // Waits until the worker has run the functions that were posted to it. The owner's loop must not
-  // run afterwards.
+  // Waits until the worker has run the functions that were posted to it. Those that the worker has
+  // posted may still run afterwards.
   virtual ~WorkerLoop() = default;
   // Only the owner calls this one.
   virtual void post_to_worker(Function function) = 0;
@@ -24,5 +24,8 @@ class WorkerLoop {
   virtual void post_to_owner(Function function) = 0;
   virtual Runtime& get_runtime() = 0;
 };
+
+// Fails at a resource limit of the process.
+using WorkerLoopFactory = std::function<Result<std::unique_ptr<WorkerLoop>>()>;
 
 }  // namespace firn
