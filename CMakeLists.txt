@@ -33,8 +33,8 @@ enable_testing()
 # Layers, lowest first. A layer imports only layers that precede it.
 foreach(directory
     src/base src/runtime src/format src/rpc src/metadata src/client src/frontend src/volume
-    src/storage src/controller src/agent src/transfer src/bench src/support src/config
-    src/operations src/mapping src/api src/monitoring src/daemon src/dev src/cli
+    src/storage src/controller src/agent src/transfer src/mirror src/bench src/support
+    src/config src/operations src/mapping src/api src/monitoring src/daemon src/dev src/cli
     bench/synthetic_map tests/simulation tests/unit tests/fuzz packaging)
   add_subdirectory(${directory})
 endforeach()

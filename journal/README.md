@@ -68,6 +68,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Read workers, and a scan beside writes](read-workers.md)
 - [Reads beside the volume's thread](read-threads.md)
 - [Real guests](real-guests.md)
+- [Mirroring by snapshot differences](mirroring.md)
 - [Moving columns without eroding the copysets](rebalancing.md)
 - [A receive thread, and what sat at p99.9](receive-thread.md)
 - [Three limits on redirects, measured apart](redirect-limits.md)

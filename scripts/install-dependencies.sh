@@ -8,7 +8,7 @@ packages=(
   libabsl-dev libboost-dev libcli11-dev libcurl4-openssl-dev libfmt-dev libgmock-dev libgtest-dev
   libisal-dev libjemalloc-dev libnbd-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev
   dpkg-dev file libsystemd-dev nlohmann-json3-dev
-  libgcrypt20-dev libmicrohttpd-dev libnl-genl-3-dev libprotozero-dev prometheus-cpp-dev
+  libgcrypt20-dev libmicrohttpd-dev libnl-genl-3-dev libprotozero-dev libzstd-dev prometheus-cpp-dev
   etcd-server jq qemu-utils
 )
 test_packages=(

@@ -82,6 +82,9 @@ SCENARIOS = [
           model="witness.pml"),
     Check("disk_host", "", model="disk_host.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
+    Check("mirror_roles", "COMMAND_COUNT=4", model="mirror_roles.pml"),
+    Check("mirror_roles_with_force", "WITH_FORCE", model="mirror_roles.pml"),
+    Check("mirror_transfer", "", model="mirror_transfer.pml"),
     Check("recovery_during_absence_and_rejoin", "WITH_CONTROLLER CHANGE_COUNT=3"),
     Check("recovery_during_rejoin_of_third_member", REJOIN),
     Check("recovery_during_rejoin_without_state_copy", f"{REJOIN} WITHOUT_STATE_COPY"),
@@ -104,6 +107,31 @@ SCENARIOS = [
 ]
 
 MUTATIONS = [
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()} {definitions}", violation,
+              "mirror_roles.pml")
+        for rule, definitions, violation in (
+            ("role_before_query", "", "switch_loses_nothing"),
+            ("other_role_check", "", "one_site_is_primary"),
+            ("revision_check", "COMMAND_COUNT=4", "one_site_is_primary"),
+            ("snapshot_after_mark", "", "every_write_remains"),
+            ("diverged_snapshot", "WITH_FORCE", "every_write_remains"),
+            ("standby_check", "WITH_FORCE", "every_write_remains"),
+        )
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", violation, "mirror_transfer.pml")
+        for rule, violation in (
+            ("rollback_to_base", "snapshot_is_exact"),
+            ("rollback_at_promotion", "promoted_state_is_a_snapshot"),
+            ("claim_in_rollback", "promoted_state_is_a_snapshot"),
+            ("attachment_in_write", "promoted_state_is_a_snapshot"),
+            ("attachment_in_snapshot", "snapshot_is_exact"),
+            ("sync_before_progress", "snapshot_is_exact"),
+            ("progress_reset", "snapshot_is_exact"),
+            ("commit_before_deletion", "standby_has_a_snapshot"),
+        )
+    ),
     *(
         Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", violation, "guest_migration.pml")
         for rule, violation in (

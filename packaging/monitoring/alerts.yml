@@ -94,6 +94,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Writes of volume {{ $labels.volume }} stay unsaved for over a second.
+      - alert: FirnMirrorBehind
+        expr: max by (code) (firn_problems{code=~"mirror_behind|mirror_split_brain"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A standby does not follow its primary: {{ $labels.code }}. `firn mirror list` names it."
       - alert: FirnWritesWaiting
         expr: max by (volume, reason) (firn_volume_backpressure) > 0
         for: 5m

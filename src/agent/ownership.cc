@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "metadata/mirror_records.h"
 #include "metadata/outdated_record.h"
 #include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
@@ -93,6 +94,7 @@ Result<void> check_attachable(const VolumeRecord& record, bool force, uint64_t t
                       record.lifecycle == VolumeLifecycle::Creating ? "created" : "deleted");
   }
   if (record.is_importing() && (transfer_id == 0 || transfer_id != record.import->transfer_id)) {
+    FIRN_RETURN_IF_ERROR(check_not_standby(record));
     if (is_unverified(record)) {
       return make_error(ErrorCode::Conflict,
                         "volume {0} was imported from an rbd diff, and is unverified; run `firn "

@@ -2,23 +2,21 @@
 
 #include "base/checksum.h"
 #include "base/threshold.h"
+#include "volume/snapshot/chunk_reader.h"
 
 namespace firn {
 namespace {
 
 constexpr Threshold kOperationsInFlightMax(32);
-// Per range listing and per zeroing.
+// Per zeroing.
 constexpr uint64_t kOperationBytesMax = 4 * kGiB - kMiB;
-constexpr Threshold kListingQueryCountMax(64);
-constexpr uint64_t kComparedBytesPerQuery = 64 * kMiB;
 constexpr size_t kOpenSnapshotCountMax = 64;
 constexpr Duration kSnapshotIdleTimeout = 10s;
 
 // Returns the volume of a transfer's attachment, and keeps that attachment alive.
-Result<std::shared_ptr<BlockDevice>> find_transfer_volume(const AttachmentManager& attachments,
-                                                          const std::string& name,
-                                                          AttachmentId attachment_id,
-                                                          bool is_writer) {
+Result<std::shared_ptr<Volume>> find_transfer_volume(const AttachmentManager& attachments,
+                                                     const std::string& name,
+                                                     AttachmentId attachment_id, bool is_writer) {
   const auto attachment = attachments.find_attachment(name, attachment_id);
   FIRN_RETURN_IF_ERROR(attachment);
   if ((*attachment)->get_record().transfer_id == 0) {
@@ -33,7 +31,7 @@ Result<std::shared_ptr<BlockDevice>> find_transfer_volume(const AttachmentManage
   if (!(*attachment)->is_serving()) {
     return make_error(ErrorCode::Unavailable, "volume {} has stopped serving", name);
   }
-  return std::shared_ptr<BlockDevice>(*attachment, &(*attachment)->get_volume());
+  return std::shared_ptr<Volume>(*attachment, &(*attachment)->get_volume());
 }
 
 // Returns the part of `data` that belongs to each of `ranges`.
@@ -44,45 +42,6 @@ std::vector<Buffer> split_data(const std::vector<ChangedRange>& ranges, Buffer d
     data = data.slice(parts.back().size());
   }
   return parts;
-}
-
-Task<Result<ListVolumeRangesRequest::Reply>> list_allocated_ranges(BlockDevice& device,
-                                                                   uint64_t offset) {
-  ListVolumeRangesRequest::Reply reply;
-  for (size_t query_count = 0;
-       query_count < kListingQueryCountMax.get() && offset < device.get_size() &&
-       reply.ranges.size() < kChunkRangeCountMax;
-       ++query_count) {
-    const auto runs = co_await device.get_allocation(
-        offset, std::min(device.get_size() - offset, kOperationBytesMax), kChunkRangeCountMax);
-    FIRN_CO_RETURN_IF_ERROR(runs);
-    for (const AllocationRun& run : *runs) {
-      if (run.allocated) {
-        reply.ranges.push_back({offset, run.size, true});
-      }
-      offset += run.size;
-    }
-  }
-  reply.end_offset = offset;
-  co_return reply;
-}
-
-Task<Result<ListVolumeRangesRequest::Reply>> list_changed_ranges(SnapshotDevice& device,
-                                                                 uint64_t offset) {
-  ListVolumeRangesRequest::Reply reply{.end_offset = offset};
-  for (size_t query_count = 0;
-       query_count < kListingQueryCountMax.get() && reply.end_offset < device.get_size() &&
-       reply.ranges.size() < kChunkRangeCountMax;
-       ++query_count) {
-    const uint64_t size = std::min(device.get_size() - reply.end_offset, kComparedBytesPerQuery);
-    const auto ranges = co_await device.list_changed_ranges(reply.end_offset, size);
-    FIRN_CO_RETURN_IF_ERROR(ranges);
-    for (const ChangedRange& range : *ranges) {
-      append_changed_range(reply.ranges, range);
-    }
-    reply.end_offset += size;
-  }
-  co_return reply;
 }
 
 Task<Result<void>> write_range(BlockDevice& device, ChangedRange range, Buffer data) {
@@ -111,6 +70,8 @@ void TransferService::add_handlers(RpcServer& server) {
       [this](WriteVolumeChunkRequest request, Buffer payload) {
         return write_chunk(std::move(request), std::move(payload));
       });
+  server.add_handler<ChangeStandbySnapshotsRequest>(
+      std::bind_front(&TransferService::change_standby_snapshots, this));
 }
 
 Task<Result<std::shared_ptr<BlockDevice>>> TransferService::open_source(ExportSource source) {
@@ -174,21 +135,9 @@ Task<Result<Message<ReadVolumeChunkRequest::Reply>>> TransferService::read_chunk
   FIRN_CO_RETURN_IF_ERROR(device);
   const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
   FIRN_CO_RETURN_IF_ERROR(data_bytes);
-  std::erase_if(request.ranges, [](const ChangedRange& range) { return !range.allocated; });
-  BufferChain parts(request.ranges.size());
-  const auto read_range = [&](size_t index) -> Task<Result<void>> {
-    const ChangedRange& range = request.ranges[index];
-    Result<Buffer> content = co_await (*device)->read(range.offset, range.size);
-    FIRN_CO_RETURN_IF_ERROR(content);
-    // `content` holds memory that the other reads may be waiting for.
-    parts[index] = parts.size() == 1 ? std::move(*content) : Buffer::copy_from(content->get_span());
-    co_return Result<void>();
-  };
-  const Result<void> result =
-      co_await run_in_parallel(parts.size(), kOperationsInFlightMax.get(), read_range);
-  FIRN_CO_RETURN_IF_ERROR(result);
-  const Buffer data = parts.size() == 1 ? parts[0] : concatenate_buffers(parts);
-  Message<ReadVolumeChunkRequest::Reply> reply{{compute_checksum(data.get_span())}, data};
+  const Result<Buffer> data = co_await read_allocated_ranges(**device, request.ranges);
+  FIRN_CO_RETURN_IF_ERROR(data);
+  Message<ReadVolumeChunkRequest::Reply> reply{{compute_checksum(data->get_span())}, *data};
   co_return reply;
 }
 
@@ -211,6 +160,15 @@ Task<Result<Message<EmptyReply>>> TransferService::write_chunk(WriteVolumeChunkR
       co_await run_in_parallel(parts.size(), kOperationsInFlightMax.get(), write_part);
   FIRN_CO_RETURN_IF_ERROR(result);
   co_return Message<EmptyReply>();
+}
+
+Task<Result<SnapshotState>> TransferService::change_standby_snapshots(
+    ChangeStandbySnapshotsRequest request) const {
+  const auto volume = find_transfer_volume(attachments_, request.volume_name, request.attachment_id,
+                                           /*is_writer=*/true);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  request.change.is_by_importer = true;
+  co_return co_await (*volume)->change_snapshots(std::move(request.change));
 }
 
 }  // namespace firn

@@ -36,6 +36,7 @@ class TransferService {
   Task<Result<ListVolumeRangesRequest::Reply>> list_ranges(ListVolumeRangesRequest request);
   Task<Result<Message<ReadVolumeChunkRequest::Reply>>> read_chunk(ReadVolumeChunkRequest request);
   Task<Result<Message<EmptyReply>>> write_chunk(WriteVolumeChunkRequest request, Buffer data) const;
+  Task<Result<SnapshotState>> change_standby_snapshots(ChangeStandbySnapshotsRequest request) const;
 
   VolumeEnvironment environment_;
   AttachmentManager& attachments_;

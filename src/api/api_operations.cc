@@ -7,6 +7,7 @@
 #include "metadata/project_records.h"
 #include "metadata/volume_identity.h"
 #include "operations/attachment.h"
+#include "operations/mirrors.h"
 #include "operations/projects.h"
 #include "operations/reports.h"
 #include "operations/snapshots.h"
@@ -401,6 +402,54 @@ ApiTask serve_roll_back_volume(ApiCall& call) {
   co_return describe_snapshot(call.volume.name, call.snapshot);
 }
 
+ApiTask serve_enable_mirror(ApiCall& call) {
+  const std::vector<std::string> volume_ids = call.body.at("volume_ids");
+  std::vector<VolumeRecord> volumes;
+  for (const std::string& volume_id : volume_ids) {
+    const auto volume = co_await resolve_volume(call, volume_id, /*accepts_shared=*/false);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    volumes.push_back(*volume);
+  }
+  const std::string site = call.body.at("site");
+  const Duration interval = 1s * call.body.value("interval_seconds", kMirrorIntervalDefault / 1s);
+  const Result<MirrorRecord> mirror = co_await enable_mirror(call.client, volumes, site, interval);
+  FIRN_CO_RETURN_IF_ERROR(mirror);
+  co_return describe_mirror(*mirror, call.client.runtime->get_unix_time());
+}
+
+ApiTask serve_get_mirror(ApiCall& call) {
+  const Result<MirrorRecord> mirror = co_await get_volume_mirror(call.client, call.volume);
+  FIRN_CO_RETURN_IF_ERROR(mirror);
+  co_return describe_mirror(*mirror, call.client.runtime->get_unix_time());
+}
+
+ApiTask serve_mirror_command(ApiCall& call, MirrorCommand command) {
+  call.is_error_final = true;
+  Result<MirrorRecord> mirror = co_await get_volume_mirror(call.client, call.volume);
+  FIRN_CO_RETURN_IF_ERROR(mirror);
+  mirror->revision = call.body.at("revision");
+  if (command == MirrorCommand::Disable) {
+    const Result<void> removed = co_await remove_mirror(call.client, call.volume, *mirror);
+    co_return describe_deletion(removed);
+  }
+  mirror = co_await change_mirror_role(call.client, *mirror, command);
+  FIRN_CO_RETURN_IF_ERROR(mirror);
+  co_return describe_mirror(*mirror, call.client.runtime->get_unix_time());
+}
+
+ApiTask serve_demote_mirror(ApiCall& call) {
+  return serve_mirror_command(call, MirrorCommand::Demote);
+}
+
+ApiTask serve_promote_mirror(ApiCall& call) {
+  const bool force = call.body.value("force", false);
+  return serve_mirror_command(call, force ? MirrorCommand::ForcePromote : MirrorCommand::Promote);
+}
+
+ApiTask serve_disable_mirror(ApiCall& call) {
+  return serve_mirror_command(call, MirrorCommand::Disable);
+}
+
 ApiTask serve_operation(const std::string& operation_id, ApiCall& call) {
   static const std::map<std::string, ApiTask (*)(ApiCall&)> handlers = {
       {"getHealth", serve_get_health},
@@ -425,6 +474,11 @@ ApiTask serve_operation(const std::string& operation_id, ApiCall& call) {
       {"createSnapshotGroup", serve_create_snapshot_group},
       {"deleteSnapshot", serve_delete_snapshot},
       {"rollBackVolume", serve_roll_back_volume},
+      {"enableMirror", serve_enable_mirror},
+      {"getMirror", serve_get_mirror},
+      {"demoteMirror", serve_demote_mirror},
+      {"promoteMirror", serve_promote_mirror},
+      {"disableMirror", serve_disable_mirror},
   };
   return handlers.at(operation_id)(call);
 }

@@ -18,6 +18,8 @@ void add_command_tree(CLI::App& app, CommandContext& context) {
   CLI::App& snapshot = add_command_group(app, "snapshot", "Keep and restore states of volumes");
   add_snapshot_commands(snapshot, volume, context);
   add_diff_command(snapshot, context);
+  add_mirror_commands(app, context);
+  add_site_commands(app, context);
 
   CLI::App& cluster = add_command_group(app, "cluster", "Set up a cluster and manage its keys");
   add_setup_commands(cluster, context);

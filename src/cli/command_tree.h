@@ -18,6 +18,8 @@ void add_salvage_command(CLI::App& volume_group, CommandContext& context);
 void add_snapshot_commands(CLI::App& snapshot_group, CLI::App& volume_group,
                            CommandContext& context);
 void add_diff_command(CLI::App& snapshot_group, CommandContext& context);
+void add_mirror_commands(CLI::App& app, CommandContext& context);
+void add_site_commands(CLI::App& app, CommandContext& context);
 void add_setup_commands(CLI::App& cluster, CommandContext& context);
 void add_key_commands(CLI::App& cluster, CommandContext& context);
 void add_project_commands(CLI::App& app, CLI::App& cluster, CommandContext& context);

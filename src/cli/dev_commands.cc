@@ -7,6 +7,7 @@
 #include "cli/config_flags.h"
 #include "dev/dev_cluster.h"
 #include "dev/faults.h"
+#include "dev/site_link.h"
 #include "dev/supervisor.h"
 
 namespace firn {
@@ -91,6 +92,16 @@ Result<CommandOutput> run_down(const Path& directory) {
   FIRN_RETURN_IF_ERROR(stop_dev_cluster(*layout));
   return CommandOutput{{{"directory", layout->directory.string()}, {"running", false}},
                        fmt::format("Stopped. The data stays in {}.\n", layout->directory.string())};
+}
+
+Result<CommandOutput> run_link(const Path& directory, const Path& other_directory) {
+  const auto layout = DevLayout::load(directory);
+  FIRN_RETURN_IF_ERROR(layout);
+  const auto other = DevLayout::load(other_directory);
+  FIRN_RETURN_IF_ERROR(other);
+  FIRN_RETURN_IF_ERROR(link_dev_clusters(*layout, *other));
+  return CommandOutput{{{"site", kDevSiteName}, {"directory", other->directory.string()}},
+                       fmt::format("Each cluster is now the other's site '{}'.\n", kDevSiteName)};
 }
 
 Result<Json> add_empty_details(const Result<void>& result) {
@@ -235,9 +246,14 @@ void add_dev_commands(CLI::App& app, CommandContext& context) {
     add_directory_option(command, *arguments);
     set_action(command, context,
                [=, &context] { return action(get_directory(context, *arguments)); });
+    return &command;
   };
   add_command("ps", "List the processes", run_ps);
   add_command("down", "Stop all processes and keep the data", run_down);
+  add_command("link", "Make this and another cluster each other's site for mirrors",
+              [arguments](const Path& directory) { return run_link(directory, arguments->target); })
+      ->add_option("OTHER_DIR", arguments->target, "The directory of the other cluster")
+      ->required();
   add_fault_commands(dev, context, arguments);
 }
 

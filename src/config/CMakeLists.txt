@@ -1,5 +1,5 @@
 find_package(tomlplusplus REQUIRED GLOBAL)
-firn_add_library(config firn_support firn_controller firn_storage firn_volume
+firn_add_library(config firn_support firn_controller firn_mirror firn_storage firn_volume
                  tomlplusplus::tomlplusplus)
 
 # With sanitizers, g++ 12 reports uninitialized values inside <regex>.

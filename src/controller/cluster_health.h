@@ -12,6 +12,7 @@
 #include "controller/project_usage.h"
 #include "controller/space_usage.h"
 #include "metadata/metadata_store.h"
+#include "metadata/mirror_records.h"
 #include "metadata/records.h"
 #include "rpc/admin_messages.h"
 #include "rpc/control_messages.h"
@@ -90,6 +91,8 @@ struct ClusterHealth {
   ClusterSpace space;
   std::map<std::string, AgentLinks> agent_links;  // By agent. Only probe_links() fills it.
   std::vector<ProjectReport> projects;
+  std::vector<MirrorRecord> mirrors;
+  Duration unix_time{};  // When `mirrors` were read.
 };
 
 // Reads the records, then queries all disks, agents and the controller in parallel, each for at

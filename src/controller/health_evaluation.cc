@@ -88,6 +88,14 @@ constexpr ProblemType kComparisonPending{
     "restarted disks have not compared their columns with a working member, so the loss of the "
     "third "
     "would stop I/O; if this lasts, check the link between their servers"};
+constexpr ProblemType kMirrorBehind{
+    Health::Degraded, "mirror_behind",
+    "the standby of a mirror lags by more than three intervals, or has no copy; `firn mirror "
+    "status` at the primary's site shows the cause"};
+constexpr ProblemType kMirrorSplitBrain{
+    Health::Degraded, "mirror_split_brain",
+    "both sites of a mirror are primary; run `firn mirror demote` at the site whose writes are to "
+    "be set aside"};
 constexpr ProblemType kNoController{
     Health::Degraded, "no_controller",
     "no controller responds, so repair and volume creation wait; start `firn controller`"};
@@ -171,6 +179,13 @@ class HealthEvaluator {
       add_problem({Health::Error, "record_unreadable", error.message}, {}, {name});
     }
     evaluate_projects();
+    for (const MirrorRecord& mirror : cluster_.mirrors) {
+      if (mirror.is_split_brain || mirror.is_behind(cluster_.unix_time)) {
+        const std::vector<std::string> names = mirror.list_volume_names();
+        add_problem(mirror.is_split_brain ? kMirrorSplitBrain : kMirrorBehind, {},
+                    {names.begin(), names.end()});
+      }
+    }
     if (!cluster_.controller_name) {
       add_problem(kNoController, {}, {});
     }

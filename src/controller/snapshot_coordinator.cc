@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/snapshot_metadata.h"
+#include "metadata/mirror_records.h"
 
 namespace firn {
 
@@ -13,7 +14,7 @@ Task<Result<VolumeRecord>> SnapshotCoordinator::check_request(ChangeSnapshotsReq
     co_return make_error(ErrorCode::InvalidArgument, "snapshot action {} is internal",
                          std::to_underlying(change.action));
   }
-  if (change.action == SnapshotAction::Create) {
+  if (change.action == SnapshotAction::Create && !is_mirror_snapshot_name(change.snapshot_name)) {
     FIRN_CO_RETURN_IF_ERROR(validate_name("snapshot", change.snapshot_name));
   }
   const auto record =

@@ -6,6 +6,7 @@
 
 #include "client/record_confirmation.h"
 #include "controller/snapshot_metadata.h"
+#include "metadata/mirror_records.h"
 
 namespace firn {
 namespace {
@@ -218,7 +219,9 @@ Task<Result<VolumeRecord>> SnapshotDispatcher::claim_generation(WriterSlot& slot
       current.add_ended_attachment(get_rollback_id(change), 0).has_saved_writes = true;
       current.record_content_change();
       // From here on the content may be that of no import, and none may continue on it.
-      current.import = current.is_importing() ? std::optional(kRollbackImport) : std::nullopt;
+      if (!is_standby(current)) {
+        current.import = current.is_importing() ? std::optional(kRollbackImport) : std::nullopt;
+      }
     }
     return {};
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "metadata/mirror_records.h"
 #include "metadata/outdated_record.h"
 #include "metadata/rebuild_state.h"
 #include "metadata/unverified_import.h"
@@ -26,6 +27,18 @@ AttachmentId get_rollback_id(const SnapshotChange& rollback) {
 
 Result<void> check_change(const VolumeRecord& record, const SnapshotChange& change) {
   FIRN_RETURN_IF_ERROR(check_volume_project(record, change.required_project));
+  const bool is_creation = change.action == SnapshotAction::Create;
+  // A mirror takes the last snapshots of a demoted volume, and rolls a standby back.
+  const bool is_by_mirror =
+      has_mirror_mark(record, is_creation ? MirrorMark::Demoted : MirrorMark::Standby) &&
+      change.request_id != 0 && change.request_id == record.import->transfer_id;
+  if ((is_creation || change.action == SnapshotAction::Rollback) && !is_by_mirror) {
+    FIRN_RETURN_IF_ERROR(check_not_standby(record));
+  }
+  if (change.action == SnapshotAction::Rollback && !is_by_mirror &&
+      is_mirror_snapshot_name(change.snapshot_name)) {
+    return make_error(ErrorCode::Conflict, "volume '{}' is no longer a standby", record.name);
+  }
   if (change.action == SnapshotAction::Rollback && record.attachment) {
     return make_error(ErrorCode::Conflict,
                       "volume '{0}' is attached to agent '{1}'; run `firn volume detach {0}` first",
@@ -40,7 +53,7 @@ Result<void> check_change(const VolumeRecord& record, const SnapshotChange& chan
         "command, with the current last_attachment_id, to discard that content too",
         record.name);
   }
-  if (change.action == SnapshotAction::Create && record.is_importing()) {
+  if (is_creation && record.is_importing() && !is_by_mirror) {
     return make_error(ErrorCode::Conflict, "volume '{}' holds {}", record.name,
                       is_unverified(record) ? "an unverified import; run `firn volume verify` first"
                                             : "an incomplete import; repeat the import first");

@@ -1,6 +1,7 @@
 #include "controller/volume_size.h"
 
 #include "format/root.h"
+#include "metadata/mirror_records.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -27,6 +28,7 @@ Task<Result<VolumeRecord>> resize_volume(MetadataStore& metadata, std::string na
                         "volume '{}' is being created or deleted; see `firn volume list`",
                         record.name);
     }
+    FIRN_RETURN_IF_ERROR(check_not_standby(record));
     if (record.is_importing()) {
       return make_error(ErrorCode::Conflict,
                         "volume '{}' has an incomplete import; complete it first", record.name);

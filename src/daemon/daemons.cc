@@ -21,6 +21,7 @@
 #include "controller/controller.h"
 #include "daemon/added_disks.h"
 #include "daemon/disk_id_locks.h"
+#include "daemon/mirror_shard.h"
 #include "operations/cluster_client.h"
 #include "operations/diagnosis.h"
 #include "storage/storage_server.h"
@@ -65,8 +66,10 @@ class AgentShard : public Shard {
 
 class ControllerShard : public Shard {
  public:
-  ControllerShard(const ShardContext& context, ControllerOptions options)
+  ControllerShard(const ShardContext& context, ControllerOptions options,
+                  std::atomic<bool>& is_leader)
       : controller_(context.runtime, context.metadata, std::move(options)) {
+    tasks_.spawn(publish_leadership(context.runtime, is_leader));
     tasks_.spawn(warn_if_unavailable(context.metadata));
   }
   Task<Result<void>> start() override { return controller_.start(); }
@@ -77,6 +80,13 @@ class ControllerShard : public Shard {
     const Result<KeyValue> entry = co_await metadata.get(std::string(ControllerRecord::kPrefix));
     if (!entry) {
       spdlog::warn("{}", entry.error().message);
+    }
+  }
+
+  Task<> publish_leadership(Clock& clock, std::atomic<bool>& is_leader) const {
+    while (true) {
+      is_leader = controller_.is_leader();
+      co_await clock.sleep_for(250ms);
     }
   }
 
@@ -339,8 +349,12 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
 
 Result<void> run_controller(const Config& config, const DevelopmentOptions& development) {
   FIRN_RETURN_IF_ERROR(begin_daemon(config, "controller", config.controller, 1));
-  return run_shards(config, development, {"controller", config.controller.name}, 1, {},
-                    [&](const ShardContext& context) {
+  std::atomic<bool> is_leader = false;
+  return run_shards(config, development, {"controller", config.controller.name}, 2, {},
+                    [&](const ShardContext& context) -> std::unique_ptr<Shard> {
+                      if (context.index == 1) {
+                        return create_mirror_shard(context, config, is_leader);
+                      }
                       ControllerOptions options = config.control;
                       options.name = config.controller.name;
                       options.credentials = context.credentials;
@@ -348,7 +362,8 @@ Result<void> run_controller(const Config& config, const DevelopmentOptions& deve
                       options.address = config.controller.get_advertised_address(0);
                       options.undurable_bytes_max = config.volume.undurable_bytes_max;
                       options.volume = config.volume;
-                      return std::make_unique<ControllerShard>(context, std::move(options));
+                      return std::make_unique<ControllerShard>(context, std::move(options),
+                                                               is_leader);
                     });
 }
 

@@ -71,7 +71,8 @@ class ShardGroup {
     if (is_server()) {
       std::ignore = ensure_directory(config_.state_directory);  // Each write reports a failure.
     }
-    if (shard_count > 1 || is_server()) {
+    // A controller needs current listings of the disks, which a shared watch does not give.
+    if ((shard_count > 1 && daemon_.role != "controller") || is_server()) {
       disk_watch_.emplace(std::string(DiskRecord::kPrefix));
       watch_thread_ = std::jthread([this](const std::stop_token& stop_token) {
         ::pthread_setname_np(::pthread_self(), "firn-watch");

@@ -13,6 +13,7 @@
 #include "base/checksum.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "metadata/mirror_records.h"
 #include "metadata/provisioning_records.h"
 #include "metadata/snapshot_group_record.h"
 
@@ -36,6 +37,14 @@ constexpr auto get_enumerator_names(FrontendProtocol /*tag*/) {
 }
 constexpr auto get_enumerator_names(MemberState /*tag*/) {
   return std::to_array<std::string_view>({"active", "joining", "absent"});
+}
+constexpr auto get_enumerator_names(MirrorRole /*tag*/) {
+  return std::to_array<std::string_view>(
+      {"primary", "demoting", "standby", "promoting", "disabling"});
+}
+constexpr auto get_enumerator_names(MirrorCommand /*tag*/) {
+  return std::to_array<std::string_view>(
+      {"enable", "demote", "promote", "force_promote", "disable"});
 }
 constexpr auto get_enumerator_names(DiskState /*tag*/) {
   return std::to_array<std::string_view>({"up", "missing", "failed", "lost"});
@@ -195,6 +204,34 @@ void visit_fields(T& record, Visitor visit) {
   } else if constexpr (std::is_same_v<Record, SnapshotGroupRecord>) {
     visit("request_id", Hexadecimal{record.request_id});
     visit("members", record.members);
+  } else if constexpr (std::is_same_v<Record, MirrorMember>) {
+    visit("name", record.name);
+    visit("id", Hexadecimal{record.id});
+    visit("origin_id", Hexadecimal{record.origin_id});
+  } else if constexpr (std::is_same_v<Record, MirrorProgress>) {
+    visit("base_name", record.base_name);
+    visit("target_name", record.target_name);
+    visit("offsets", record.offsets);
+  } else if constexpr (std::is_same_v<Record, MirrorRecord>) {
+    visit("volumes", record.volumes);
+    visit("site", record.site);
+    visit("interval_ms", record.interval_ms);
+    visit("role", record.role);
+    visit("revision", record.revision);
+    visit("command", record.command);
+    visit("command_unix_ms", record.command_unix_ms);
+    visit("transfer_id", Hexadecimal{record.transfer_id});
+    visit("progress", record.progress);
+    visit("snapshot_name", record.snapshot_name);
+    visit("copied_unix_ms", record.copied_unix_ms);
+    visit("transfer_bytes", record.transfer_bytes);
+    visit("transfer_compressed_bytes", record.transfer_compressed_bytes);
+    visit("diverged_snapshot_name", record.diverged_snapshot_name);
+    visit("refusal", record.refusal);
+    visit("has_reached_site", record.has_reached_site);
+    visit("is_split_brain", record.is_split_brain);
+    visit("error", record.error);
+    visit("is_error_permanent", record.is_error_permanent);
   } else if constexpr (std::is_same_v<Record, DefaultsRecord>) {
     visit("flush_mode", record.flush_mode);
     visit("rate_limits", record.rate_limits);
@@ -391,6 +428,8 @@ template std::string encode_record(const ProjectRecord&);
 template std::string encode_record(const DefaultsRecord&);
 template std::string encode_record(const SnapshotGroupRecord&);
 template Result<SnapshotGroupRecord> decode_record(std::string_view);
+template std::string encode_record(const MirrorRecord&);
+template Result<MirrorRecord> decode_record(std::string_view);
 template Result<ProjectRecord> decode_record(std::string_view);
 template Result<DefaultsRecord> decode_record(std::string_view);
 template Result<VolumeRecord> decode_record(std::string_view);
@@ -476,6 +515,10 @@ std::string_view format_disk_state(DiskState state) {
 
 std::string_view format_member_state(MemberState state) {
   return get_enumerator_names(state).at(std::to_underlying(state));
+}
+
+std::string_view format_mirror_role(MirrorRole role) {
+  return get_enumerator_names(role).at(std::to_underlying(role));
 }
 
 std::string get_retired_name(VolumeId volume_id) {

@@ -218,6 +218,18 @@ void add_project_metrics(MetricSet& metrics, const ProjectReport& project) {
                     labels, project.get_used_bytes());
 }
 
+void add_mirror_metrics(MetricSet& metrics, const MirrorRecord& mirror, Duration unix_time) {
+  for (const MirrorMember& member : mirror.volumes) {
+    const Labels labels{{"volume", member.name}, {"site", mirror.site}};
+    metrics.add_gauge("mirror_info", "The state of a mirror at this site.",
+                      add_label(labels, "state", format_mirror_role(mirror.role)), 1);
+    if (const std::optional<Duration> lag = mirror.get_lag(unix_time)) {
+      metrics.add_gauge("mirror_lag_seconds", "Age of the standby. Absent before its first copy.",
+                        labels, to_seconds(*lag));
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<MetricFamily> build_metrics(const Result<ClusterHealth>& cluster,
@@ -239,6 +251,9 @@ std::vector<MetricFamily> build_metrics(const Result<ClusterHealth>& cluster,
     }
     for (const ProjectReport& project : cluster->projects) {
       add_project_metrics(metrics, project);
+    }
+    for (const MirrorRecord& mirror : cluster->mirrors) {
+      add_mirror_metrics(metrics, mirror, cluster->unix_time);
     }
   }
   return metrics.take_families();

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "client/record_confirmation.h"
+#include "metadata/mirror_records.h"
 #include "metadata/unverified_import.h"
 #include "operations/attachment.h"
 #include "operations/diagnosis.h"
@@ -353,7 +354,8 @@ Json describe_volume_settings(const VolumeRecord& record) {
       {"name", record.name},
       {"id", format_id(record.id)},
       {"lifecycle", format_lifecycle(record.lifecycle)},
-      {"importing", record.is_importing()},
+      {"importing", record.is_importing() && !is_standby(record)},
+      {"standby", is_standby(record)},
       {"unverified", is_unverified(record)},
       {"size_bytes", record.size_bytes},
       {"stripe_width", record.stripe_width},

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "controller/snapshot_metadata.h"
+#include "metadata/mirror_records.h"
 #include "metadata/volume_identity.h"
 #include "operations/attachment.h"
 #include "operations/daemon_query.h"
@@ -53,6 +54,40 @@ Task<Result<void>> store_changed_label(ClusterClient& client, VolumeRecord volum
   co_return Result<void>();
 }
 
+Task<Result<ListSnapshotsRequest::Reply>> list_all_snapshots(ClusterClient& client,
+                                                             std::string volume_name,
+                                                             bool measure_usage) {
+  const auto volume = co_await get_volume(*client.metadata, volume_name);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  const auto agents = co_await list_records<AgentRecord>(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(agents);
+  if (agents->empty()) {
+    co_return make_error(ErrorCode::Unavailable, "no agent is registered; start `firn agent`");
+  }
+  const auto local =
+      std::ranges::find(*agents, get_local_agent_name(client.config), &AgentRecord::name);
+  const std::string first_name = (local != agents->end() ? *local : agents->front()).name;
+  const ListSnapshotsRequest request{volume_name, measure_usage};
+  auto reply = co_await call_agent(client, first_name, volume_name, request);
+  if (reply || !is_transient(reply.error())) {
+    co_return reply;
+  }
+  auto others = co_await query_daemons(client, "agent");
+  FIRN_CO_RETURN_IF_ERROR(others);
+  std::erase_if(*others, [&](const QueriedDaemon& agent) {
+    return !agent.version || agent.name == first_name;
+  });
+  // The disks may be what does not respond, and then every agent fails in the same way.
+  constexpr size_t kRetryCountMax = 2;
+  for (size_t index = 0; index < std::min(others->size(), kRetryCountMax); ++index) {
+    reply = co_await call_agent(client, (*others)[index].name, volume_name, request);
+    if (reply || !is_transient(reply.error())) {
+      break;
+    }
+  }
+  co_return reply;
+}
+
 }  // namespace
 
 Result<SnapshotName> parse_snapshot_name(std::string_view text) {
@@ -86,35 +121,23 @@ Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord
 Task<Result<ListSnapshotsRequest::Reply>> list_snapshots(ClusterClient& client,
                                                          std::string volume_name,
                                                          bool measure_usage) {
-  const auto volume = co_await get_volume(*client.metadata, volume_name);
-  FIRN_CO_RETURN_IF_ERROR(volume);
-  const auto agents = co_await list_records<AgentRecord>(*client.metadata);
-  FIRN_CO_RETURN_IF_ERROR(agents);
-  if (agents->empty()) {
-    co_return make_error(ErrorCode::Unavailable, "no agent is registered; start `firn agent`");
-  }
-  const auto local =
-      std::ranges::find(*agents, get_local_agent_name(client.config), &AgentRecord::name);
-  const std::string first_name = (local != agents->end() ? *local : agents->front()).name;
-  const ListSnapshotsRequest request{volume_name, measure_usage};
-  auto reply = co_await call_agent(client, first_name, volume_name, request);
-  if (reply || !is_transient(reply.error())) {
-    co_return reply;
-  }
-  auto others = co_await query_daemons(client, "agent");
-  FIRN_CO_RETURN_IF_ERROR(others);
-  std::erase_if(*others, [&](const QueriedDaemon& agent) {
-    return !agent.version || agent.name == first_name;
-  });
-  // The disks may be what does not respond, and then every agent fails in the same way.
-  constexpr size_t kRetryCountMax = 2;
-  for (size_t index = 0; index < std::min(others->size(), kRetryCountMax); ++index) {
-    reply = co_await call_agent(client, (*others)[index].name, volume_name, request);
-    if (reply || !is_transient(reply.error())) {
-      break;
+  const auto all = co_await list_all_snapshots(client, volume_name, measure_usage);
+  FIRN_CO_RETURN_IF_ERROR(all);
+  ListSnapshotsRequest::Reply visible;
+  uint64_t hidden_bytes = 0;  // Counted for the next snapshot, which may hold them too.
+  for (size_t index = 0; index < all->snapshots.size(); ++index) {
+    if (is_mirror_snapshot_name(all->snapshots[index].name)) {
+      hidden_bytes += index < all->usages.size() ? all->usages[index].used_bytes : 0;
+      continue;
+    }
+    visible.snapshots.push_back(all->snapshots[index]);
+    if (index < all->usages.size()) {
+      SnapshotUsage& usage = visible.usages.emplace_back(all->usages[index]);
+      usage.used_bytes =
+          std::min(usage.used_bytes + std::exchange(hidden_bytes, 0), usage.referenced_bytes);
     }
   }
-  co_return reply;
+  co_return visible;
 }
 
 Task<Result<SnapshotInfo>> find_snapshot(ClusterClient& client, SnapshotName name) {
@@ -129,6 +152,8 @@ Task<Result<SnapshotInfo>> find_snapshot(ClusterClient& client, SnapshotName nam
 
 Task<Result<SnapshotInfo>> create_snapshot(ClusterClient& client, VolumeRecord volume,
                                            std::string snapshot_name, uint64_t request_id) {
+  // The controller also accepts the names of mirror snapshots.
+  FIRN_CO_RETURN_IF_ERROR(validate_name("snapshot", snapshot_name));
   const SnapshotChange change{.action = SnapshotAction::Create,
                               .snapshot_name = snapshot_name,
                               .request_id = request_id,
@@ -140,6 +165,9 @@ Task<Result<SnapshotInfo>> create_snapshot(ClusterClient& client, VolumeRecord v
 
 Task<Result<std::vector<SnapshotInfo>>> create_snapshot_group(
     ClusterClient& client, std::vector<SnapshotGroupMember> members, uint64_t request_id) {
+  for (const SnapshotGroupMember& member : members) {
+    FIRN_CO_RETURN_IF_ERROR(validate_name("snapshot", member.snapshot_name));
+  }
   const CreateSnapshotGroupRequest request{std::move(members), request_id, get_unix_seconds(client),
                                            client.required_project};
   const auto reply = co_await call_controller(client, request);

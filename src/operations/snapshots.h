@@ -32,7 +32,7 @@ Result<SnapshotName> parse_snapshot_name(std::string_view text);
 Task<Result<SnapshotState>> change_snapshots(ClusterClient& client, VolumeRecord volume,
                                              SnapshotChange change);
 
-// Asks the local agent, or any other if this host has none that responds.
+// Asks the local agent, or any other if this host has none that responds. Omits mirror snapshots.
 Task<Result<ListSnapshotsRequest::Reply>> list_snapshots(ClusterClient& client,
                                                          std::string volume_name,
                                                          bool measure_usage = false);

@@ -7,6 +7,7 @@
 #include "controller/volume_manager.h"
 #include "controller/volume_rename.h"
 #include "controller/volume_size.h"
+#include "metadata/mirror_records.h"
 #include "metadata/outdated_record.h"
 #include "metadata/volume_identity.h"
 #include "operations/attachment.h"
@@ -256,6 +257,7 @@ Task<Result<VolumeRecord>> change_volume_size(ClusterClient& client, VolumeRecor
 
 Task<Result<VolumeRecord>> change_volume_name(ClusterClient& client, VolumeRecord volume,
                                               std::string new_name) {
+  FIRN_CO_RETURN_IF_ERROR(co_await check_not_mirrored(*client.metadata, volume.name));
   FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
   const auto record =
       co_await rename_volume(*client.metadata, volume, new_name, client.required_project);
@@ -266,6 +268,7 @@ Task<Result<VolumeRecord>> change_volume_name(ClusterClient& client, VolumeRecor
 }
 
 Task<Result<void>> delete_volume(ClusterClient& client, VolumeRecord volume) {
+  FIRN_CO_RETURN_IF_ERROR(co_await check_not_mirrored(*client.metadata, volume.name));
   // A store that was just rolled back may have an earlier name or project of the volume.
   const Result<void> labeled = co_await store_volume_label(client, volume);
   if (has_error_code(labeled, ErrorCode::Fenced)) {

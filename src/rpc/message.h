@@ -69,6 +69,7 @@ enum class RpcMethod : uint16_t {
   ListVolumeRanges = 92,
   ReadVolumeChunk,
   WriteVolumeChunk,
+  ChangeStandbySnapshots,
   // Agent, for live migration.
   OpenIncoming = 72,
   ForwardRead,
@@ -95,6 +96,11 @@ enum class RpcMethod : uint16_t {
   InjectFault = 128,
   // Every daemon.
   ListKeys = 136,
+  // Controller, for another site.
+  QueryMirror = 144,
+  BeginMirrorTransfer,
+  WriteMirrorChunk,
+  CommitMirrorTransfer,
 };
 
 struct EmptyReply {

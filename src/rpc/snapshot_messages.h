@@ -64,6 +64,8 @@ struct SnapshotChange {
   // These two are for the steps of a group. Encoded likewise.
   uint64_t attempt_id = 0;
   uint64_t hold_timeout_us = 0;
+  // Lets Create proceed during an import. Not encoded: see ChangeStandbySnapshotsRequest.
+  bool is_by_importer = false;
   FIRN_FIELDS(action, snapshot_id, snapshot_name, request_id, created_unix_seconds, clone_ids,
               last_attachment_id)
 };

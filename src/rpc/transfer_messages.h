@@ -63,4 +63,15 @@ struct WriteVolumeChunkRequest {
   FIRN_FIELDS(volume_name, attachment_id, ranges, data_checksum)
 };
 
+// Creates or deletes a snapshot of a mirror's standby. Unlike ChangeSnapshotsRequest, it has no
+// effect once the attachment of that transfer has ended.
+struct ChangeStandbySnapshotsRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::ChangeStandbySnapshots;
+  using Reply = SnapshotState;
+  std::string volume_name;
+  AttachmentId attachment_id = 0;
+  SnapshotChange change;
+  FIRN_FIELDS(volume_name, attachment_id, change)
+};
+
 }  // namespace firn

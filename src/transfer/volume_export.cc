@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "metadata/volume_identity.h"
 #include "runtime/concurrency.h"
+#include "transfer/chunk_planner.h"
 
 namespace firn {
 namespace {
@@ -60,6 +61,7 @@ class Export {
       const Result<void> attached = co_await attach_volume();
       FIRN_CO_RETURN_IF_ERROR(attached);
     }
+    ChunkPlanner planner(std::bind_front(&Export::list_ranges, this), 0, image_.size_bytes);
     std::deque<std::optional<Result<Chunk>>> window;
     Condition chunk_read;
     TaskScope reads;
@@ -70,8 +72,8 @@ class Export {
         FIRN_CO_RETURN_IF_ERROR(sink_(*chunk));
         transfer_.add_progress(*chunk);
         window.pop_front();
-      } else if (window.size() < kChunksInFlightMax && planned_offset_ < image_.size_bytes) {
-        Result<Chunk> chunk = co_await plan_chunk();
+      } else if (window.size() < kChunksInFlightMax && !planner.has_ended()) {
+        Result<Chunk> chunk = co_await planner.plan_chunk();
         FIRN_CO_RETURN_IF_ERROR(chunk);
         reads.spawn(store_result(read_chunk(std::move(*chunk)), window.emplace_back(), chunk_read));
       } else {
@@ -81,43 +83,11 @@ class Export {
     co_return Result<void>();
   }
 
-  Task<Result<void>> list_more_ranges() {
-    const ListVolumeRangesRequest request{source_, listed_offset_};
-    const auto reply = co_await transfer_.call_agent(request);
+  Task<Result<ListVolumeRangesRequest::Reply>> list_ranges(uint64_t offset) {
+    const ListVolumeRangesRequest request{source_, offset};
+    auto reply = co_await transfer_.call_agent(request);
     FIRN_CO_RETURN_IF_ERROR(reply);
-    listed_ranges_.assign(reply->fields.ranges.begin(), reply->fields.ranges.end());
-    listed_offset_ = reply->fields.end_offset;
-    co_return Result<void>();
-  }
-
-  // Returns the next chunk without its data.
-  Task<Result<Chunk>> plan_chunk() {
-    Chunk chunk{.offset = planned_offset_};
-    uint64_t free_bytes = kChunkDataBytesMax;
-    while (free_bytes != 0 && chunk.ranges.size() < kChunkRangeCountMax &&
-           planned_offset_ < image_.size_bytes) {
-      if (listed_ranges_.empty() && planned_offset_ == listed_offset_) {
-        const Result<void> listed = co_await list_more_ranges();
-        FIRN_CO_RETURN_IF_ERROR(listed);
-      }
-      if (listed_ranges_.empty()) {
-        planned_offset_ = listed_offset_;
-        continue;
-      }
-      ChangedRange& next = listed_ranges_.front();
-      const uint64_t size = next.allocated ? std::min(next.size, free_bytes) : next.size;
-      chunk.ranges.push_back({next.offset, size, next.allocated});
-      free_bytes -= next.allocated ? size : 0;
-      next.offset += size;
-      next.size -= size;
-      planned_offset_ = next.offset;
-      if (next.size == 0) {
-        listed_ranges_.pop_front();
-      }
-    }
-    // The volume may have grown during the export, but nothing can have written there.
-    chunk.end_offset = std::min(planned_offset_, image_.size_bytes);
-    co_return chunk;
+    co_return std::move(reply->fields);
   }
 
   Task<Result<Chunk>> read_chunk(Chunk chunk) {
@@ -143,9 +113,6 @@ class Export {
   ChunkSink sink_;
   std::optional<VolumeId> volume_id_;
   ExportPreparation prepare_;
-  std::deque<ChangedRange> listed_ranges_;  // Those in [planned_offset_, listed_offset_).
-  uint64_t planned_offset_ = 0;
-  uint64_t listed_offset_ = 0;
 };
 
 }  // namespace

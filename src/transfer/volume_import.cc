@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "client/project_growth_store.h"
+#include "metadata/mirror_records.h"
 #include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
 #include "runtime/concurrency.h"
@@ -236,6 +237,7 @@ bool holds_snapshot(const VolumeRecord& volume, SnapshotId snapshot_id) {
 Result<void> check_importable(const VolumeRecord& volume, const ImportOptions& options) {
   const ImageDescription& image = options.image;
   const bool replaces_all = options.replaces_content && image.base_snapshot_id == 0;
+  FIRN_RETURN_IF_ERROR(check_not_standby(volume));
   if (volume.lifecycle == VolumeLifecycle::Deleting) {
     return make_error(ErrorCode::Conflict, "volume '{}' is being deleted", volume.name);
   }

@@ -364,7 +364,8 @@ Task<Result<void>> Volume::drain() {
 
 Task<Result<SnapshotState>> Volume::change_snapshots(SnapshotChange change) {
   const bool is_creation = change.action == SnapshotAction::Create;
-  if (store_.import && (is_creation || change.action == SnapshotAction::PrepareGroup)) {
+  if (store_.import && !change.is_by_importer &&
+      (is_creation || change.action == SnapshotAction::PrepareGroup)) {
     co_return make_error(ErrorCode::Conflict, "volume {} is being imported", store_.name);
   }
   if (is_creation) {

@@ -2,6 +2,7 @@
 #include "daemon/fault_service.h"
 #include "fuzz/support/fuzzer.h"
 #include "fuzz/support/inputs.h"
+#include "mirror/mirror_messages.h"
 #include "rpc/admin_messages.h"
 #include "rpc/compaction_messages.h"
 #include "rpc/control_messages.h"
@@ -76,7 +77,9 @@ constexpr auto kMessageTypes = describe_methods<
     ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest, ProbeControllerRequest,
     InjectFaultRequest, ListMissingRangesRequest, ProbePeerAgentRequest,
     ListPendingComparisonsRequest, ProbeDiskLinksRequest, ConfirmHistoryRequest,
-    ProveReplicaRequest, ListWitnessRequest, CompareWitnessRequest>();
+    ProveReplicaRequest, ListWitnessRequest, CompareWitnessRequest, ChangeStandbySnapshotsRequest,
+    QueryMirrorRequest, BeginMirrorTransferRequest, WriteMirrorChunkRequest,
+    CommitMirrorTransferRequest>();
 
 }  // namespace
 

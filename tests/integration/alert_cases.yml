@@ -34,6 +34,7 @@ tests:
       - {series: 'firn_problems{code="column_lost", severity="error"}', values: 1x70}
       - {series: 'firn_problems{code="attachment_lost", severity="degraded"}', values: 1x70}
       - {series: 'firn_problems{code="metadata_member_down", severity="degraded"}', values: 1x70}
+      - {series: 'firn_problems{code="mirror_behind", severity="degraded"}', values: 1x70}
       - {series: 'firn_disk_up{disk="a"}', values: 0x70}
       - {series: 'firn_disk_live_bytes{disk="a"}', values: 52x70}
       - {series: 'firn_disk_open_bytes{disk="a"}', values: 40x70}
@@ -51,4 +52,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 70m
-        exp_samples: [{labels: "{}", value: 16}]
+        exp_samples: [{labels: "{}", value: 17}]

@@ -45,6 +45,9 @@ call_operation('listSnapshots', {%volume, usage => 'true'});
 call_operation('detachVolume', \%attachment);
 call_operation('rollBackVolume', \%snapshot,
   {last_attachment_id => call_operation('getVolume', \%volume)->{last_attachment_id}});
+call_operation('enableMirror', {}, {site => 'remote', volume_ids => [$volume{volume_id}], interval_seconds => 1});
+call_operation($_, \%volume, {revision => call_operation('getMirror', \%volume)->{revision}})
+  for qw(demoteMirror promoteMirror disableMirror);
 my %clone = (volume_id => call_operation('createVolume', {}, {name => 'child', source => \%snapshot})->{id});
 call_operation('renameVolume', \%volume, {name => 'renamed-parent'});
 call_operation('flattenVolume', \%clone);

@@ -159,6 +159,8 @@ def test_tokens_are_refused_everything_outside_their_scope(api):
         "attachVolume": {"agent": "agent0"}, "createSnapshot": {"name": "other"},
         "rollBackVolume": {"last_attachment_id": None}, "putProject": {"quota_bytes": 1},
         "createSnapshotGroup": {"name": "other", "volume_ids": [volume["id"]]},
+        "enableMirror": {"site": "remote", "volume_ids": [volume["id"]]},
+        **{f"{verb}Mirror": {"revision": 1} for verb in ("demote", "promote", "disable")},
     }
     requests = {
         operation["operationId"]: (
@@ -172,7 +174,9 @@ def test_tokens_are_refused_everything_outside_their_scope(api):
     missing = (404, {"error": f"volume {volume['id']} does not exist", "code": "not_found"})
     for operation_id, request in requests.items():
         assert api.get_refusal("firn_unknown", *request) == (401, "unauthenticated")
-        assert api.send_request(reader, *request)[0] == (200 if request[0] == "GET" else 403)
+        read_status = 404 if operation_id == "getMirror" else 200  # The volume has no mirror.
+        assert api.send_request(reader, *request)[0] == (
+            read_status if request[0] == "GET" else 403)
         status, document = api.send_request(tenant, *request)
         if operation_id in ("listProjects", "listImages", "listVolumes"):
             assert status == 200 and not {"owner", "private"} & {row["name"] for row in document}
@@ -274,7 +278,15 @@ def test_invalid_and_oversize_requests_are_refused(api):
     assert api.call_operation(api.administrator, "GET", "/volumes?name=a") == []
 
 
-def test_generated_client_calls_every_operation(api):
+def test_generated_client_calls_every_operation(api, cluster):
+    token_path = cluster.directory / "token"
+    token_path.write_text(cluster.run_command("site", "token")["token"])
+    token_path.chmod(0o644)
+    cluster.directory.chmod(0o755)
+    addresses = [f"127.0.0.1:{api.host.free_ports.pop()}" for _ in range(2)]
+    for site, (own, other) in ((api.host, addresses), (cluster, reversed(addresses))):
+        site.run_command("site", "add", "remote", "--listen", own, "--address", other,
+                         "--token-file", token_path)
     document_path = api.host.prefix / "share/firn/openapi.json"
     assert json.loads(document_path.read_text()) == api.call_operation("", "GET", "/openapi.json")
     script_path = Path(__file__).with_name("generated_client.pl")

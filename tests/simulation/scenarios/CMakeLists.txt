@@ -1,1 +1,1 @@
-firn_add_test(scenario firn_simulated_cluster SHARDS 24)
+firn_add_test(scenario firn_simulated_cluster firn_mirror SHARDS 24)

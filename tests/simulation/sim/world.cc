@@ -4,8 +4,14 @@
 
 namespace firn::sim {
 
-World::World(uint64_t seed)
-    : Scheduler(seed), network_(*this), metadata_service_(add_host("metadata")) {}
+World::World(uint64_t seed) : Scheduler(seed), network_(*this) {
+  add_site("");
+}
+
+void World::add_site(const std::string& prefix) {
+  site_prefix_ = prefix;
+  metadata_services_.emplace_back(add_host(prefix + "metadata"));
+}
 
 World::~World() {
   for (Host& host : hosts_) {

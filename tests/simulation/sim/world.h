@@ -27,17 +27,23 @@ class World : public Scheduler {
 
   Host& add_host(std::string name);
   // Adds a host and one process, both called `name`.
-  Process& add_process(const std::string& name) { return add_host(name).add_process(name); }
+  Process& add_process(const std::string& name) {
+    return add_host(site_prefix_ + name).add_process(site_prefix_ + name);
+  }
+  // Later processes have another metadata service, which get_metadata_service() then returns, and
+  // their names start with `prefix`.
+  void add_site(const std::string& prefix);
   // Returns null if no host is called `name`.
   Host* find_host(const std::string& name);
   std::deque<Host>& get_hosts() { return hosts_; }
   Network& get_network() { return network_; }
-  MetadataService& get_metadata_service() { return metadata_service_; }
+  MetadataService& get_metadata_service() { return metadata_services_.back(); }
 
  private:
   Network network_;
   std::deque<Host> hosts_;
-  MetadataService metadata_service_;
+  std::deque<MetadataService> metadata_services_;
+  std::string site_prefix_;
 };
 
 }  // namespace firn::sim

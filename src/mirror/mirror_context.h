@@ -1,0 +1,76 @@
+// What the mirrors of a leading controller share: access to their own cluster.
+#pragma once
+
+#include <optional>
+
+#include "metadata/mirror_records.h"
+#include "metadata/record_cache.h"
+#include "rpc/rpc_client.h"
+#include "runtime/concurrency.h"
+#include "volume/snapshot/snapshot_reader.h"
+
+namespace firn {
+
+class MirrorContext {
+ public:
+  // Limits each request to an agent or the controller, and each read of a chunk.
+  static constexpr Duration kRequestTimeout = 60s;
+
+  MirrorContext(Runtime& owner_runtime, MetadataStore& store, const RpcCredentials& credentials,
+                std::string controller_address, VolumeOptions volume_options)
+      : runtime(owner_runtime),
+        metadata(store),
+        rpc(runtime, credentials),
+        controller_address_(std::move(controller_address)),
+        options_(std::move(volume_options)),
+        data_rpc_(runtime, credentials) {}
+
+  uint64_t get_unix_ms() const { return runtime.get_unix_time() / 1ms; }
+  uint64_t generate_id() const { return std::max<uint64_t>(runtime.generate_random(), 1); }
+
+  // For reading snapshots in this process, so that no agent's thread does that.
+  Task<VolumeEnvironment> get_volume_environment();
+  // Fails if a volume of `mirror` does not exist any more.
+  Task<Result<std::vector<VolumeRecord>>> get_volumes(MirrorRecord mirror);
+
+  // The address may be outdated. Every request that changes a volume names its attachment or id.
+  Task<Result<std::string>> find_agent_address(std::string agent_name, std::string volume_name);
+
+  // None of the following repeats a request.
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_controller(Request request) {
+    return run_with_timeout(runtime, kRequestTimeout,
+                            rpc.call(controller_address_, std::move(request)));
+  }
+  template <typename Request>
+  Task<Result<typename Request::Reply>> call_agent(std::string agent_name, std::string volume_name,
+                                                   Request request) {
+    const auto address = co_await find_agent_address(agent_name, volume_name);
+    FIRN_CO_RETURN_IF_ERROR(address);
+    auto reply = co_await run_with_timeout(runtime, kRequestTimeout, rpc.call(*address, request));
+    if (!reply) {
+      reply.error().message.insert(0, fmt::format("agent '{}': ", agent_name));
+    }
+    co_return reply;
+  }
+
+  Runtime& runtime;
+  MetadataStore& metadata;
+  RpcClient rpc;
+
+ private:
+  std::string controller_address_;
+  VolumeOptions options_;
+  RpcClient data_rpc_;
+  std::optional<RecordCache<AgentRecord>> agents_;  // Created with the first request.
+  std::optional<DiskClient> disks_;                 // Created with the first reader.
+  WorkScheduler scheduler_{runtime, options_.work_slice, options_.simulated_time_factor};
+};
+
+// Runs `function` for all volumes of a mirror at once.
+inline Task<Result<void>> run_for_volumes(const std::vector<VolumeRecord>& volumes,
+                                          std::function<Task<Result<void>>(size_t)> function) {
+  return run_in_parallel(volumes.size(), kMirrorVolumeCountMax, std::move(function));
+}
+
+}  // namespace firn

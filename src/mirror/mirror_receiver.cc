@@ -1,0 +1,279 @@
+#include "mirror/mirror_receiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "format/root.h"
+#include "metadata/provisioning_records.h"
+
+namespace firn {
+namespace {
+
+// Each opening recovers its volumes three times.
+constexpr uint64_t kOpeningCountMax = 16;
+
+Result<void> validate_volumes(const std::vector<MirroredVolume>& volumes) {
+  if (volumes.empty() || volumes.size() > kMirrorVolumeCountMax ||
+      std::ranges::adjacent_find(volumes, std::greater_equal(), &MirroredVolume::name) !=
+          volumes.end()) {
+    return make_error(ErrorCode::InvalidArgument, "expected 1 to {} volumes in name order",
+                      kMirrorVolumeCountMax);
+  }
+  for (const MirroredVolume& volume : volumes) {
+    FIRN_RETURN_IF_ERROR(validate_name("volume", volume.name));
+    FIRN_RETURN_IF_ERROR(validate_rate_limits(volume.rate_limits));
+    if (volume.size_bytes == 0 || volume.size_bytes % kSectorBytes != 0 ||
+        volume.size_bytes > kVolumeBytesMax) {
+      return make_error(ErrorCode::InvalidArgument, "volume '{}' has the invalid size_bytes={}",
+                        volume.name, volume.size_bytes);
+    }
+  }
+  return {};
+}
+
+std::unexpected<Error> make_name_conflict_error(const std::string& name) {
+  return make_error(ErrorCode::AlreadyExists,
+                    "the name '{0}' belongs to another volume or mirror; at that site, run `firn "
+                    "mirror disable {0}`, and delete or rename the volume",
+                    name);
+}
+
+// The volume is either new and empty, or a standby whose mirror has lost its record.
+bool is_adoptable(const VolumeRecord& volume, const MirroredVolume& source) {
+  return (volume.generation == 0 && volume.import == ImportRecord()) ||
+         (has_mirror_mark(volume, MirrorMark::Standby) &&
+          volume.import->snapshot_id == source.origin_id);
+}
+
+}  // namespace
+
+MirrorReceiver::MirrorReceiver(MirrorContext& context, const Site& site)
+    : context_(context),
+      site_(site),
+      opening_permits_(kOpeningCountMax),
+      server_(context.runtime, site.connection.make_credentials()) {
+  server_.add_handler<QueryMirrorRequest>(std::bind_front(&MirrorReceiver::query_mirror, this));
+  server_.add_handler<BeginMirrorTransferRequest>(
+      std::bind_front(&MirrorReceiver::begin_transfer, this));
+  server_.add_payload_handler<WriteMirrorChunkRequest>(
+      std::bind_front(&MirrorReceiver::write_chunk, this));
+  server_.add_handler<CommitMirrorTransferRequest>(
+      std::bind_front(&MirrorReceiver::commit_transfer, this));
+}
+
+Result<void> MirrorReceiver::listen() {
+  if (!is_listening_) {
+    const SiteConnection& connection = site_.connection;
+    FIRN_RETURN_IF_ERROR(server_.listen(connection.listen_address, connection.advertised_address));
+    spdlog::info("accepting site '{}' at {}", site_.name, connection.advertised_address);
+    is_listening_ = true;
+  }
+  return {};
+}
+
+uint64_t MirrorReceiver::subtract_age(uint64_t age_ms) const {
+  const uint64_t unix_ms = context_.get_unix_ms();
+  return unix_ms - std::min(unix_ms, age_ms);
+}
+
+Task<Result<MirrorRecord>> MirrorReceiver::get_mirror(std::vector<MirroredVolume> volumes) {
+  FIRN_CO_RETURN_IF_ERROR(validate_volumes(volumes));
+  const std::string& name = volumes.front().name;
+  const auto mirror = co_await find_record<MirrorRecord>(context_.metadata, name);
+  FIRN_CO_RETURN_IF_ERROR(mirror);
+  if (!*mirror) {
+    co_return make_error(ErrorCode::NotFound, "volume '{}' is not mirrored", name);
+  }
+  const auto is_same_volume = [](const MirrorMember& member, const MirroredVolume& volume) {
+    return member.name == volume.name && member.origin_id == volume.origin_id;
+  };
+  if ((*mirror)->site != site_.name ||
+      !std::ranges::equal((*mirror)->volumes, volumes, is_same_volume)) {
+    co_return make_name_conflict_error(name);
+  }
+  co_return **mirror;
+}
+
+auto MirrorReceiver::lock_standby(std::vector<MirroredVolume> volumes)
+    -> Task<Result<LockedStandby>> {
+  if (volumes.empty() || !standbys_.contains(volumes.front().name)) {
+    const Result<MirrorRecord> existing = co_await get_mirror(volumes);
+    FIRN_CO_RETURN_IF_ERROR(existing);
+  }
+  Standby& standby = standbys_[volumes.front().name];
+  LockedStandby locked{&standby};
+  locked.permit = co_await standby.permits.acquire(Standby::kPermitCount);
+  const Result<MirrorRecord> mirror = co_await get_mirror(volumes);
+  FIRN_CO_RETURN_IF_ERROR(mirror);
+  locked.mirror = *mirror;
+  if (std::exchange(standby.has_failed, false) ||
+      (standby.writer && !check_mirror_unchanged(*mirror, standby.writer->get_mirror()))) {
+    standby.writer.reset();
+  }
+  co_return locked;
+}
+
+auto MirrorReceiver::lock_stream(std::string mirror_name, uint64_t stream_id, uint64_t permit_count)
+    -> Task<Result<LockedStandby>> {
+  if (const auto entry = standbys_.find(mirror_name); entry != standbys_.end()) {
+    Standby& standby = entry->second;
+    LockedStandby locked{&standby};
+    locked.permit = co_await standby.permits.acquire(permit_count);
+    if (standby.writer && !standby.has_failed && standby.writer->has_stream(stream_id)) {
+      co_return locked;
+    }
+  }
+  co_return make_error(ErrorCode::Unavailable, "stream {} has ended", format_id(stream_id));
+}
+
+Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
+  std::vector<std::string> names;
+  std::vector<CreateVolumeRequest> creations;
+  for (const MirroredVolume& source : request.volumes) {
+    names.push_back(source.name);
+    const auto volume = co_await find_record<VolumeRecord>(context_.metadata, source.name);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    if (!*volume) {
+      creations.push_back(
+          {.name = source.name, .size_bytes = source.size_bytes, .importing = true});
+    } else if (!is_adoptable(**volume, source)) {
+      co_return make_name_conflict_error(source.name);
+    }
+  }
+  for (CreateVolumeRequest& creation : creations) {
+    if (!site_.project.empty()) {
+      const auto project = co_await find_record<ProjectRecord>(context_.metadata, site_.project);
+      FIRN_CO_RETURN_IF_ERROR(project);
+      if (!*project) {
+        co_return make_error(ErrorCode::Conflict, "project '{}' does not exist", site_.project);
+      }
+      creation.project = site_.project;
+      creation.project_id = (*project)->id;
+    }
+    const Result<EmptyReply> created = co_await context_.call_controller(creation);
+    FIRN_CO_RETURN_IF_ERROR(created);
+  }
+  const auto add_mirror = [&](MirrorState& state) -> Result<void> {
+    if (state.mirror) {
+      return {};
+    }
+    state.mirror = {.site = site_.name,
+                    .interval_ms = request.interval_ms,
+                    .role = MirrorRole::Standby,
+                    .revision = context_.get_unix_ms(),
+                    .has_reached_site = true};
+    for (size_t index = 0; index < names.size(); ++index) {
+      VolumeRecord& volume = state.volumes[index];
+      const MirroredVolume& source = request.volumes[index];
+      if (volume.lifecycle != VolumeLifecycle::Ready) {
+        return make_error(ErrorCode::Unavailable, "volume '{}' is not ready", volume.name);
+      }
+      if (!is_adoptable(volume, source)) {
+        return make_name_conflict_error(volume.name);
+      }
+      volume.import = make_mirror_mark(MirrorMark::Standby, source.origin_id, 0);
+      state.mirror->volumes.push_back({volume.name, volume.id, source.origin_id});
+    }
+    return {};
+  };
+  const auto state = co_await update_mirror_state(context_.metadata, names, add_mirror);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  spdlog::info("site '{}' has created the standby of mirror '{}'", site_.name, names.front());
+  co_return Result<void>();
+}
+
+Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirrorRequest request) {
+  request.interval_ms =
+      std::clamp<uint64_t>(request.interval_ms, kMirrorIntervalMin / 1ms, kMirrorIntervalMax / 1ms);
+  const uint64_t copied_unix_ms = subtract_age(request.age_ms);
+  Result<LockedStandby> locked = co_await lock_standby(request.volumes);
+  if (has_error_code(locked, ErrorCode::NotFound) && request.creates_standby) {
+    const Result<void> created = co_await create_standby(request);
+    FIRN_CO_RETURN_IF_ERROR(created);
+    locked = co_await lock_standby(request.volumes);
+  }
+  FIRN_CO_RETURN_IF_ERROR(locked);
+  const MirrorRecord& mirror = locked->mirror;
+  QueryMirrorRequest::Reply reply{mirror.role};
+  if (mirror.role != MirrorRole::Standby) {
+    co_return reply;
+  }
+  reply.recorded_snapshot_name = mirror.snapshot_name;
+  if (const StandbyWriter* writer = locked->standby->writer.get()) {
+    reply.snapshot_names = writer->get_catalog().list_complete_names();
+    reply.is_current = !mirror.snapshot_name.empty() &&
+                       mirror.snapshot_name == request.current_snapshot_name &&
+                       !writer->is_restore_point_due(site_.restore_rules);
+  } else {
+    const auto volumes = co_await context_.get_volumes(mirror);
+    FIRN_CO_RETURN_IF_ERROR(volumes);
+    const Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context_, *volumes);
+    FIRN_CO_RETURN_IF_ERROR(catalog);
+    reply.snapshot_names = catalog->list_complete_names();
+  }
+  if (reply.is_current || (request.creates_standby && request.interval_ms != mirror.interval_ms)) {
+    const auto record_query = [&](MirrorRecord& current) {
+      current.interval_ms = request.interval_ms;
+      if (reply.is_current) {
+        current.copied_unix_ms = copied_unix_ms;
+      }
+    };
+    const auto updated = co_await update_mirror(context_.metadata, mirror, record_query);
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  co_return reply;
+}
+
+Task<Result<BeginMirrorTransferRequest::Reply>> MirrorReceiver::begin_transfer(
+    BeginMirrorTransferRequest request) {
+  if (!is_mirror_snapshot_name(request.target_name) ||
+      !(request.base_name.empty() || is_mirror_snapshot_name(request.base_name))) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "base_name and target_name must name mirror snapshots");
+  }
+  const Result<LockedStandby> locked = co_await lock_standby(request.volumes);
+  FIRN_CO_RETURN_IF_ERROR(locked);
+  if (locked->mirror.role != MirrorRole::Standby) {
+    co_return make_error(ErrorCode::Unavailable, "mirror '{}' has the role {}",
+                         locked->mirror.get_name(), format_mirror_role(locked->mirror.role));
+  }
+  std::unique_ptr<StandbyWriter>& writer = locked->standby->writer;
+  if (!writer || !writer->try_begin(request)) {
+    writer.reset();
+    const Semaphore::Permit permit = co_await opening_permits_.acquire();
+    auto opened = co_await StandbyWriter::open(context_, locked->mirror, request);
+    FIRN_CO_RETURN_IF_ERROR(opened);
+    writer = std::move(*opened);
+  }
+  co_return writer->get_position();
+}
+
+Task<Result<Message<EmptyReply>>> MirrorReceiver::write_chunk(WriteMirrorChunkRequest request,
+                                                              Buffer frame) {
+  const auto locked = co_await lock_stream(request.mirror_name, request.stream_id, 1);
+  FIRN_CO_RETURN_IF_ERROR(locked);
+  Standby& standby = *locked->standby;
+  auto task = standby.writer->write_chunk(std::move(request), std::move(frame));
+  const Result<void> written = co_await task;
+  standby.has_failed |= !written;
+  FIRN_CO_RETURN_IF_ERROR(written);
+  co_return Message<EmptyReply>();
+}
+
+Task<Result<EmptyReply>> MirrorReceiver::commit_transfer(CommitMirrorTransferRequest request) {
+  const uint64_t copied_unix_ms = subtract_age(request.age_ms);
+  const auto locked =
+      co_await lock_stream(request.mirror_name, request.stream_id, Standby::kPermitCount);
+  FIRN_CO_RETURN_IF_ERROR(locked);
+  Standby& standby = *locked->standby;
+  Result<void> result = co_await standby.writer->commit_transfer(copied_unix_ms);
+  if (result) {
+    result = co_await standby.writer->apply_schedule(site_.restore_rules, copied_unix_ms);
+  }
+  standby.has_failed |= !result;
+  FIRN_CO_RETURN_IF_ERROR(result);
+  co_return EmptyReply();
+}
+
+}  // namespace firn

@@ -1,0 +1,57 @@
+// Answers one other site. That site reaches only the mirrors that name it, and changes a volume
+// only while it is a standby.
+#pragma once
+
+#include <map>
+
+#include "mirror/site.h"
+#include "mirror/standby_writer.h"
+#include "rpc/rpc_server.h"
+
+namespace firn {
+
+class MirrorReceiver {
+ public:
+  MirrorReceiver(MirrorContext& context, const Site& site);
+
+  // Does nothing once it has succeeded.
+  Result<void> listen();
+
+ private:
+  struct Standby {
+    // A chunk takes one permit, and any other request all of them.
+    static constexpr uint64_t kPermitCount = 16;
+    Semaphore permits{kPermitCount};
+    std::unique_ptr<StandbyWriter> writer;
+    bool has_failed = false;  // `writer` has.
+  };
+  struct LockedStandby {
+    Standby* standby = nullptr;
+    Semaphore::Permit permit;
+    MirrorRecord mirror;  // Read under the lock. The writer, if any, belongs to it.
+  };
+
+  Task<Result<QueryMirrorRequest::Reply>> query_mirror(QueryMirrorRequest request);
+  Task<Result<BeginMirrorTransferRequest::Reply>> begin_transfer(
+      BeginMirrorTransferRequest request);
+  Task<Result<Message<EmptyReply>>> write_chunk(WriteMirrorChunkRequest request, Buffer frame);
+  Task<Result<EmptyReply>> commit_transfer(CommitMirrorTransferRequest request);
+
+  // Fails with ErrorCode::NotFound if there is no such mirror.
+  Task<Result<MirrorRecord>> get_mirror(std::vector<MirroredVolume> volumes);
+  Task<Result<LockedStandby>> lock_standby(std::vector<MirroredVolume> volumes);
+  // Fails unless `stream_id` is the current stream of the mirror.
+  Task<Result<LockedStandby>> lock_stream(std::string mirror_name, uint64_t stream_id,
+                                          uint64_t permit_count);
+  Task<Result<void>> create_standby(QueryMirrorRequest request);
+  uint64_t subtract_age(uint64_t age_ms) const;
+
+  MirrorContext& context_;
+  const Site& site_;
+  std::map<std::string, Standby> standbys_;  // By the name of a mirror that has existed.
+  Semaphore opening_permits_;
+  bool is_listening_ = false;
+  RpcServer server_;
+};
+
+}  // namespace firn

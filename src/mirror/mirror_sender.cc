@@ -1,0 +1,289 @@
+#include "mirror/mirror_sender.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "mirror/restore_points.h"
+#include "rpc/snapshot_group_messages.h"
+
+namespace firn {
+namespace {
+
+// Only a faulty site reports a higher one.
+constexpr uint64_t kSequenceMax = uint64_t{1} << 62;
+const std::string kNoSnapshot;
+
+// Returns the newest snapshot that both sites have, or an empty string.
+std::string find_base_name(const MirrorCatalog& catalog,
+                           const std::vector<std::string>& standby_names) {
+  std::string base_name;
+  for (const std::string& name : catalog.list_complete_names()) {
+    if (std::ranges::count(standby_names, name) != 0) {
+      base_name = name;
+    }
+  }
+  return base_name;
+}
+
+}  // namespace
+
+Task<Result<void>> delete_mirror_snapshots(MirrorContext& context,
+                                           std::vector<VolumeRecord> volumes,
+                                           MirrorCatalog& catalog,
+                                           std::function<bool(const std::string&)> is_selected) {
+  const auto is_deleted = [&](const std::string& name) {
+    return is_mirror_snapshot_name(name) && is_selected(name);
+  };
+  // The controller would update the volume's record five times, in order to exclude attachments of
+  // the snapshot and to supervise the sweep. Nobody can attach this one, and an agent sweeps
+  // itself.
+  const auto delete_snapshot = [&](size_t index, SnapshotChange change) -> Task<Result<void>> {
+    const VolumeRecord& volume = volumes[index];
+    const ChangeSnapshotsRequest request{volume.name, volume.id, change, volume.generation};
+    auto task = volume.is_attached()
+                    ? context.call_agent(volume.attachment->agent_name, volume.name, request)
+                    : context.call_controller(request);
+    const Result<SnapshotState> state = co_await task;
+    FIRN_CO_RETURN_IF_ERROR(state);
+    co_return Result<void>();
+  };
+  co_return co_await catalog.delete_snapshots(is_deleted, delete_snapshot);
+}
+
+Task<Result<bool>> MirrorSender::run_round(MirrorRecord mirror, SiteClient& site) {
+  std::optional<Memory> memory = std::exchange(memory_, std::nullopt);
+  mirror_ = std::move(mirror);
+  start_unix_ms_ = context_.get_unix_ms();
+  auto volumes = co_await context_.get_volumes(mirror_);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  volumes_ = std::move(*volumes);
+  if (!memory || memory->revision != mirror_.revision) {
+    Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context_, volumes_);
+    FIRN_CO_RETURN_IF_ERROR(catalog);
+    memory = Memory{mirror_.revision, std::move(*catalog)};
+  }
+  // The catalog then has no snapshot of a later role, which this round might send or delete.
+  const auto current = co_await find_record<MirrorRecord>(context_.metadata, mirror_.get_name());
+  FIRN_CO_RETURN_IF_ERROR(current);
+  FIRN_CO_RETURN_IF_ERROR(check_mirror_unchanged(*current, mirror_));
+  mirror_ = **current;
+  const Result<bool> is_current = co_await update_standby(site, *memory);
+  if (is_current) {
+    memory_ = std::move(memory);
+  }
+  co_return is_current;
+}
+
+Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory) {
+  MirrorCatalog& catalog = memory.catalog;
+  uint64_t copied_unix_ms = start_unix_ms_;
+  const std::optional<ContentVersion> version = co_await read_content_version();
+  QueryMirrorRequest query{describe_mirrored_volumes(mirror_, volumes_), mirror_.interval_ms, true};
+  if (version && version == memory.version && mirror_.role == MirrorRole::Primary) {
+    query.current_snapshot_name = memory.snapshot_name;
+    query.age_ms = std::max(context_.get_unix_ms(), copied_unix_ms) - copied_unix_ms;
+  }
+  const auto standby = co_await site.query_mirror(query);
+  FIRN_CO_RETURN_IF_ERROR(standby);
+  if (standby->role != MirrorRole::Standby) {
+    co_return co_await handle_writable_site(standby->role, catalog);
+  }
+  if (is_final_snapshot(standby->recorded_snapshot_name)) {
+    co_return co_await finish_demotion(standby->recorded_snapshot_name, kNoSnapshot);
+  }
+  const bool is_unchanged = standby->is_current && !query.current_snapshot_name.empty();
+  const auto record_contact = [&](MirrorRecord& mirror) {
+    mirror.has_reached_site = true;
+    mirror.is_split_brain = false;
+    if (is_unchanged) {
+      mirror.copied_unix_ms = copied_unix_ms;
+    }
+    mirror.error.clear();
+  };
+  // Otherwise the recorded error may recur in this round.
+  if (is_unchanged || !mirror_.has_reached_site || mirror_.is_split_brain) {
+    const auto updated = co_await update_mirror(context_.metadata, mirror_, record_contact);
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  if (is_unchanged) {
+    co_return true;
+  }
+
+  const std::string standby_name =
+      standby->snapshot_names.empty() ? "" : standby->snapshot_names.back();
+  BeginMirrorTransferRequest request{query.volumes,
+                                     find_base_name(catalog, standby->snapshot_names),
+                                     catalog.get_newest_complete_name()};
+  const auto is_outdated = [&](const std::string& name) {
+    return name <= standby_name && name != request.base_name;
+  };
+  const auto pruned = co_await delete_mirror_snapshots(context_, volumes_, catalog, is_outdated);
+  FIRN_CO_RETURN_IF_ERROR(pruned);
+  const bool is_resuming = request.target_name > standby_name;
+  if (is_resuming) {
+    copied_unix_ms = catalog.find_snapshot(0, request.target_name)->created_unix_seconds * 1000;
+  } else {
+    copied_unix_ms = context_.get_unix_ms();
+    const Result<std::string> name = co_await take_snapshot(catalog, standby_name);
+    FIRN_CO_RETURN_IF_ERROR(name);
+    request.target_name = *name;
+  }
+  const auto totals =
+      co_await stream_snapshot(context_, site, volumes_, catalog, request, copied_unix_ms);
+  FIRN_CO_RETURN_IF_ERROR(totals);
+  memory.snapshot_name = request.target_name;
+  memory.version = is_resuming ? std::nullopt : version;
+  const auto record_transfer = [&](MirrorRecord& mirror) {
+    mirror.snapshot_name = request.target_name;
+    mirror.copied_unix_ms = copied_unix_ms;
+    mirror.transfer_bytes = totals->data_bytes;
+    mirror.transfer_compressed_bytes = totals->compressed_bytes;
+    mirror.error.clear();
+  };
+  const auto updated = co_await update_mirror(context_.metadata, mirror_, record_transfer);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  const auto is_older = [&](const std::string& name) { return name < request.target_name; };
+  const auto deleted = co_await delete_mirror_snapshots(context_, volumes_, catalog, is_older);
+  FIRN_CO_RETURN_IF_ERROR(deleted);
+  if (is_final_snapshot(request.target_name)) {
+    co_return co_await finish_demotion(request.target_name, kNoSnapshot);
+  }
+  co_return !is_resuming;
+}
+
+auto MirrorSender::read_content_version() -> Task<std::optional<ContentVersion>> {
+  ContentVersion version;
+  for (const VolumeRecord& volume : volumes_) {
+    version.push_back(volume.settings_version);
+    version.push_back(volume.get_last_attachment_id());
+    if (volume.is_attached()) {
+      const GetVolumeStatusRequest request{volume.name};
+      const auto status =
+          co_await context_.call_agent(volume.attachment->agent_name, volume.name, request);
+      if (!status || status->generation != volume.generation) {
+        co_return std::nullopt;
+      }
+      version.push_back(volume.generation);
+      version.push_back(status->written_bytes + status->zeroed_bytes);
+    }
+  }
+  co_return version;
+}
+
+Task<Result<bool>> MirrorSender::handle_writable_site(MirrorRole role, MirrorCatalog& catalog) {
+  const bool has_diverged = role == MirrorRole::Primary || role == MirrorRole::Demoting;
+  if (mirror_.role == MirrorRole::Demoting && has_diverged) {
+    const Result<std::string> name = co_await take_snapshot(catalog, kNoSnapshot);
+    FIRN_CO_RETURN_IF_ERROR(name);
+    const std::string diverged_name =
+        make_timed_snapshot_name("diverged", mirror_.command_unix_ms / 1000);
+    const auto created = co_await create_snapshots(diverged_name);
+    FIRN_CO_RETURN_IF_ERROR(created);
+    co_return co_await finish_demotion(*name, diverged_name);
+  }
+  if (role != MirrorRole::Primary) {
+    co_return make_error(ErrorCode::Unavailable, "the mirror has the role {} at site '{}'",
+                         format_mirror_role(role), mirror_.site);
+  }
+  const auto record_split = [](MirrorRecord& mirror) { mirror.is_split_brain = true; };
+  const auto updated = co_await update_mirror(context_.metadata, mirror_, record_split);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return make_error(ErrorCode::Conflict,
+                       "site '{}' is primary too; run `firn mirror demote {}` at the site whose "
+                       "writes are to be set aside",
+                       mirror_.site, mirror_.get_name());
+}
+
+// It was taken after the volumes were marked, so it has all of their writes.
+bool MirrorSender::is_final_snapshot(const std::string& name) const {
+  return mirror_.role == MirrorRole::Demoting &&
+         get_mirror_snapshot_id(name) == mirror_.transfer_id;
+}
+
+// The result is newer than `standby_name`, and than every snapshot in `catalog`.
+Task<Result<std::string>> MirrorSender::take_snapshot(MirrorCatalog& catalog,
+                                                      std::string standby_name) {
+  std::string name = catalog.get_newest_name();
+  // Repeated attempts of a demotion complete the same snapshot.
+  if (!is_final_snapshot(name) || name <= standby_name) {
+    const uint64_t sequence =
+        std::max(get_mirror_snapshot_sequence(name), get_mirror_snapshot_sequence(standby_name));
+    if (sequence >= kSequenceMax ||
+        !(standby_name.empty() || is_mirror_snapshot_name(standby_name))) {
+      co_return make_error(ErrorCode::Corrupt, "site '{}' reports an invalid snapshot",
+                           mirror_.site);
+    }
+    const bool is_final = mirror_.role == MirrorRole::Demoting;
+    name = make_mirror_snapshot_name(sequence + 1,
+                                     is_final ? mirror_.transfer_id : context_.generate_id());
+  }
+  const auto snapshots = co_await create_snapshots(name);
+  FIRN_CO_RETURN_IF_ERROR(snapshots);
+  for (size_t index = 0; index < volumes_.size(); ++index) {
+    if (catalog.find_snapshot(index, name) == nullptr) {
+      catalog.snapshots[index].push_back(snapshots->at(index));
+    }
+  }
+  co_return name;
+}
+
+Task<Result<std::vector<SnapshotInfo>>> MirrorSender::create_snapshots(std::string name) {
+  is_creating_snapshot_ = true;
+  const absl::Cleanup end_creation = [this] { is_creating_snapshot_ = false; };
+  const bool is_demoting = mirror_.role == MirrorRole::Demoting;
+  const uint64_t request_id = is_demoting ? mirror_.transfer_id : context_.generate_id();
+  const uint64_t unix_seconds = context_.get_unix_ms() / 1000;
+  if (volumes_.size() > 1 && !is_demoting) {
+    CreateSnapshotGroupRequest request{{}, request_id, unix_seconds};
+    for (const VolumeRecord& volume : volumes_) {
+      request.members.push_back({volume.name, volume.id, name});
+    }
+    auto reply = co_await context_.call_controller(request);
+    FIRN_CO_RETURN_IF_ERROR(reply);
+    co_return std::move(reply->snapshots);
+  }
+  // Demoted volumes have no writer, so their snapshots need no common instant.
+  std::vector<SnapshotInfo> snapshots;
+  for (const VolumeRecord& volume : volumes_) {
+    ChangeSnapshotsRequest request{volume.name, volume.id};
+    request.change = {.action = SnapshotAction::Create,
+                      .snapshot_name = name,
+                      .request_id = request_id,
+                      .created_unix_seconds = unix_seconds};
+    const Result<SnapshotState> state = co_await context_.call_controller(request);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    snapshots.push_back(state->snapshot.value_or(SnapshotInfo()));
+  }
+  co_return snapshots;
+}
+
+Task<Result<bool>> MirrorSender::finish_demotion(std::string snapshot_name,
+                                                 std::string diverged_name) {
+  const auto become_standby = [&](MirrorState& state) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, mirror_));
+    MirrorRecord& mirror = *state.mirror;
+    mirror.role = MirrorRole::Standby;
+    mirror.transfer_id = 0;
+    mirror.snapshot_name = snapshot_name;
+    mirror.diverged_snapshot_name = diverged_name;
+    mirror.copied_unix_ms =
+        diverged_name.empty() ? std::optional(context_.get_unix_ms()) : std::nullopt;
+    mirror.is_split_brain = false;
+    mirror.error.clear();
+    for (size_t index = 0; index < state.volumes.size(); ++index) {
+      if (VolumeRecord& volume = state.volumes[index]; is_standby(volume)) {
+        volume.import = make_mirror_mark(MirrorMark::Standby, mirror.volumes[index].origin_id, 0);
+      }
+    }
+    return {};
+  };
+  const auto state =
+      co_await update_mirror_state(context_.metadata, mirror_.list_volume_names(), become_standby);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  spdlog::info("mirror '{}' is now a standby", mirror_.get_name());
+  co_return true;
+}
+
+}  // namespace firn

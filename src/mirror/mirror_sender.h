@@ -1,0 +1,56 @@
+// The work of a mirror whose role is Primary or Demoting.
+//
+// A snapshot is taken only when the standby has answered and has the previous one. So a site that
+// is slow or down pins two snapshots at most.
+#pragma once
+
+#include "mirror/snapshot_stream.h"
+
+namespace firn {
+
+class MirrorSender {
+ public:
+  explicit MirrorSender(MirrorContext& context) : context_(context) {}
+
+  // Brings the standby one snapshot forward, and completes a demotion if that was the last one.
+  // Returns false if a newer state is known to be waiting.
+  Task<Result<bool>> run_round(MirrorRecord mirror, SiteClient& site);
+  // A round that is cancelled meanwhile would leave a snapshot that no later listing is sure to
+  // show.
+  bool is_creating_snapshot() const { return is_creating_snapshot_; }
+
+ private:
+  // Changes with every write, rollback, import and setting of the volumes.
+  using ContentVersion = std::vector<uint64_t>;
+  // What a successful round leaves to the next one.
+  struct Memory {
+    uint64_t revision = 0;  // Of the mirror.
+    MirrorCatalog catalog;
+    std::string snapshot_name;
+    std::optional<ContentVersion> version;  // Read before that snapshot was taken.
+  };
+
+  Task<Result<bool>> update_standby(SiteClient& site, Memory& memory);
+  Task<std::optional<ContentVersion>> read_content_version();
+  Task<Result<bool>> handle_writable_site(MirrorRole role, MirrorCatalog& catalog);
+  Task<Result<std::string>> take_snapshot(MirrorCatalog& catalog, std::string standby_name);
+  Task<Result<std::vector<SnapshotInfo>>> create_snapshots(std::string name);
+  Task<Result<bool>> finish_demotion(std::string snapshot_name, std::string diverged_name);
+  bool is_final_snapshot(const std::string& name) const;
+
+  MirrorContext& context_;
+  std::optional<Memory> memory_;
+  bool is_creating_snapshot_ = false;
+  // Of the current round.
+  MirrorRecord mirror_;
+  uint64_t start_unix_ms_ = 0;  // `volumes_` shows every attachment that has written before it.
+  std::vector<VolumeRecord> volumes_;
+};
+
+// Deletes the selected mirror snapshots of `volumes`, which `catalog` lists.
+Task<Result<void>> delete_mirror_snapshots(MirrorContext& context,
+                                           std::vector<VolumeRecord> volumes,
+                                           MirrorCatalog& catalog,
+                                           std::function<bool(const std::string&)> is_selected);
+
+}  // namespace firn

@@ -1,0 +1,202 @@
+#include "mirror/mirror_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "metadata/record_cache.h"
+#include "mirror/mirror_receiver.h"
+#include "mirror/mirror_sender.h"
+#include "mirror/standby_release.h"
+#include "rpc/transient_error.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kLeadershipPollInterval = 250ms;
+constexpr Duration kSiteReloadInterval = 1s;
+constexpr Duration kCommandPollInterval = 100ms;
+constexpr Duration kRoundRetryDelay = 1s;
+
+struct SiteLink {
+  SiteLink(MirrorContext& context, Site settings)
+      : site(std::move(settings)), client(context.runtime, site), receiver(context, site) {}
+
+  Site site;
+  SiteClient client;
+  MirrorReceiver receiver;
+  std::string listen_error;
+};
+
+// Everything that runs during one term of the controller. Destroying it cancels all of it.
+class MirrorDriver {
+ public:
+  MirrorDriver(Runtime& runtime, MetadataStore& metadata, const MirrorServiceOptions& options)
+      : options_(options),
+        context_(runtime, metadata, options.credentials, options.controller_address,
+                 options.volume),
+        mirrors_(runtime, metadata),
+        subscription_(mirrors_, std::bind_front(&MirrorDriver::notice_change, this)) {}
+
+  // Returns when the term has ended, or when a site's connection has changed.
+  Task<> run() {
+    while (options_.is_leader() && update_sites()) {
+      std::erase_if(workers_, [](const auto& entry) { return entry.second.task.empty(); });
+      for (const auto& [name, mirror] : mirrors_.get_records()) {
+        if (Worker& worker = workers_[name]; worker.task.empty()) {
+          worker.task.spawn(run_mirror(name, worker));
+        }
+      }
+      co_await context_.runtime.wait_for(mirror_added_, kSiteReloadInterval);
+    }
+  }
+
+ private:
+  struct Worker {
+    Condition command_issued;
+    TaskScope task;
+  };
+
+  bool update_sites() {
+    const std::vector<Site> sites = options_.load_sites();
+    for (const auto& [name, link] : links_) {
+      const auto site = std::ranges::find(sites, name, &Site::name);
+      if (site == sites.end() || site->connection != link.site.connection) {
+        return false;
+      }
+    }
+    for (const Site& site : sites) {
+      SiteLink& link = links_.try_emplace(site.name, context_, site).first->second;
+      link.site.bandwidth_limit = site.bandwidth_limit;
+      link.site.restore_rules = site.restore_rules;
+      link.site.project = site.project;
+      if (const Result<void> listening = link.receiver.listen();
+          !listening && listening.error().message != link.listen_error) {
+        link.listen_error = listening.error().message;
+        spdlog::warn("cannot accept site '{}': {}", site.name, link.listen_error);
+      }
+    }
+    return true;
+  }
+
+  void notice_change(const MirrorRecord* previous, const MirrorRecord* current) {
+    if (previous == nullptr) {
+      mirror_added_.notify_all();
+    } else if (const auto worker = workers_.find(previous->get_name());
+               worker != workers_.end() &&
+               (current == nullptr || !is_same_task(*current, *previous))) {
+      worker->second.command_issued.notify_all();
+    }
+  }
+
+  static bool is_same_task(const MirrorRecord& first, const MirrorRecord& second) {
+    return first.revision == second.revision && first.role == second.role;
+  }
+
+  const MirrorRecord* find_cached_mirror(const std::string& name) const {
+    const auto entry = mirrors_.get_records().find(name);
+    return entry == mirrors_.get_records().end() ? nullptr : &entry->second;
+  }
+
+  bool is_current_task(const MirrorRecord& mirror) const {
+    const MirrorRecord* cached = find_cached_mirror(mirror.get_name());
+    return cached != nullptr && is_same_task(*cached, mirror);
+  }
+
+  Task<> run_mirror(std::string name, Worker& worker) {
+    Runtime& runtime = context_.runtime;
+    MirrorSender sender(context_);
+    // Spreads the rounds of all mirrors over their interval.
+    const uint64_t phase = runtime.generate_random();
+    while (const MirrorRecord* cached = find_cached_mirror(name)) {
+      const MirrorRecord mirror = *cached;
+      if (mirror.role == MirrorRole::Standby) {
+        co_await worker.command_issued.wait();
+        continue;
+      }
+      const Duration interval = std::max(mirror.get_interval(), kMirrorIntervalMin);
+      const TimePoint start_time = runtime.get_time();
+      const auto start_ns = static_cast<uint64_t>(start_time.time_since_epoch().count());
+      TimePoint next_time =
+          start_time + interval - Duration((start_ns + phase / 2) % interval.count());
+      std::optional<Result<bool>> is_current;
+      {
+        Condition finished;
+        TaskScope step;
+        step.spawn(store_result(run_step(mirror, sender), is_current, finished));
+        while (!is_current && (is_current_task(mirror) || sender.is_creating_snapshot())) {
+          co_await runtime.wait_for(finished, kCommandPollInterval);
+        }
+      }
+      if (is_current && !*is_current) {
+        co_await report_error(mirror, is_current->error());
+        next_time = runtime.get_time() + kRoundRetryDelay;
+      } else if (is_current && !**is_current) {
+        continue;
+      }
+      if (is_current_task(mirror)) {
+        co_await runtime.wait_until(worker.command_issued, next_time);
+      }
+    }
+  }
+
+  // Returns false if the next step is due at once.
+  Task<Result<bool>> run_step(MirrorRecord mirror, MirrorSender& sender) {
+    const auto link = links_.find(mirror.site);
+    SiteClient* const site = link == links_.end() ? nullptr : &link->second.client;
+    if (mirror.role == MirrorRole::Promoting || mirror.role == MirrorRole::Disabling) {
+      auto task = mirror.role == MirrorRole::Promoting ? promote_mirror(context_, mirror, site)
+                                                       : disable_mirror(context_, mirror);
+      const Result<void> finished = co_await task;
+      FIRN_CO_RETURN_IF_ERROR(finished);
+      co_return true;
+    }
+    if (site == nullptr) {
+      co_return make_error(ErrorCode::NotFound,
+                           "the leading controller does not know site '{0}'; run `firn site add "
+                           "{0}` on the host of each controller",
+                           mirror.site);
+    }
+    co_return co_await sender.run_round(mirror, *site);
+  }
+
+  Task<> report_error(MirrorRecord mirror, Error error) {
+    const RecordMutation<MirrorRecord> set_error = [&](std::optional<MirrorRecord>& current) {
+      if (current && is_same_task(*current, mirror) && current->error != error.message) {
+        spdlog::warn("mirror '{}': {}", mirror.get_name(), error.message);
+        current->error = error.message;
+        current->is_error_permanent = !is_transient(error) && error.code != ErrorCode::Fenced;
+      }
+      return Result<void>();
+    };
+    co_await update_record(context_.metadata, mirror.get_name(), set_error);
+  }
+
+  const MirrorServiceOptions& options_;
+  MirrorContext context_;
+  std::map<std::string, SiteLink> links_;
+  RecordCache<MirrorRecord> mirrors_;
+  Condition mirror_added_;
+  std::map<std::string, Worker> workers_;
+  RecordCache<MirrorRecord>::Subscription subscription_;
+};
+
+}  // namespace
+
+MirrorService::MirrorService(Runtime& runtime, MetadataStore& metadata,
+                             MirrorServiceOptions options)
+    : runtime_(runtime), metadata_(metadata), options_(std::move(options)) {
+  tasks_.spawn(run_terms());
+}
+
+Task<> MirrorService::run_terms() {
+  while (true) {
+    if (options_.is_leader()) {
+      MirrorDriver driver(runtime_, metadata_, options_);
+      co_await driver.run();
+    }
+    co_await runtime_.sleep_for(kLeadershipPollInterval);
+  }
+}
+
+}  // namespace firn

@@ -1,0 +1,48 @@
+// The exclusive right to change the volumes of a standby. A later claim fences every request that
+// was made under an earlier one.
+#pragma once
+
+#include "mirror/mirror_catalog.h"
+
+namespace firn {
+
+struct StandbyAttachment {
+  std::string agent_name;
+  AttachmentId id = 0;
+};
+
+class StandbyClaim {
+ public:
+  // Gives the marked volumes of `mirror` a new transfer id, and ends their attachments. Keeps the
+  // recorded progress only if it has the names of `resumable`.
+  static Task<Result<StandbyClaim>> acquire(MirrorContext& context, MirrorRecord mirror,
+                                            MirrorProgress resumable);
+  // Discards the recorded progress. g++ 12 would miscompile a default argument in a co_await.
+  static Task<Result<StandbyClaim>> acquire(MirrorContext& context, MirrorRecord mirror) {
+    return acquire(context, std::move(mirror), MirrorProgress());
+  }
+
+  const MirrorRecord& get_mirror() const { return mirror_; }
+  // Those with MirrorMark::Standby, as of the claim. May be empty.
+  const std::vector<VolumeRecord>& get_volumes() const { return volumes_; }
+
+  // Gives each detached volume the content of the snapshot `name`, which `catalog` lists.
+  Task<Result<void>> roll_back(const MirrorCatalog& catalog, std::string name) const;
+  // On any agent that responds.
+  Task<Result<StandbyAttachment>> attach_volume(size_t index) const;
+
+ private:
+  StandbyClaim(MirrorContext& context, MirrorRecord mirror)
+      : context_(&context), mirror_(std::move(mirror)) {}
+
+  Task<Result<VolumeRecord>> get_claimed_volume(size_t index) const;
+  Task<bool> is_agent_responding(std::string agent_name, std::string volume_name) const;
+  Task<Result<StandbyAttachment>> replace_attachment(size_t index, AttachmentId replaced_id) const;
+  Task<Result<void>> end_attachment(size_t index) const;
+
+  MirrorContext* context_;
+  MirrorRecord mirror_;
+  std::vector<VolumeRecord> volumes_;
+};
+
+}  // namespace firn

@@ -1,0 +1,162 @@
+#include "mirror/standby_release.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "mirror/mirror_sender.h"
+#include "mirror/standby_claim.h"
+
+namespace firn {
+namespace {
+
+constexpr Duration kPromotionQueryTimeout = 20s;
+
+// Each site records the role Promoting before it reads the other's role, so at most one passes.
+Task<Result<void>> check_other_site(MirrorContext& context, MirrorRecord mirror,
+                                    std::vector<VolumeRecord> volumes, MirrorCatalog catalog,
+                                    SiteClient* site) {
+  if (site == nullptr) {
+    co_return make_error(ErrorCode::NotFound, "site '{}' is unknown", mirror.site);
+  }
+  const QueryMirrorRequest query{describe_mirrored_volumes(mirror, volumes)};
+  const auto reply =
+      co_await run_with_timeout(context.runtime, kPromotionQueryTimeout, site->query_mirror(query));
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  if (reply->role != MirrorRole::Standby) {
+    co_return make_error(ErrorCode::Conflict, "the mirror has the role {} at site '{}'",
+                         format_mirror_role(reply->role), mirror.site);
+  }
+  if (!catalog.is_complete(reply->recorded_snapshot_name)) {
+    co_return make_error(ErrorCode::Conflict, "site '{}' has writes that this site lacks",
+                         mirror.site);
+  }
+  co_return Result<void>();
+}
+
+// Returns false if the standby has no complete copy.
+Task<Result<bool>> discard_partial_transfer(MirrorContext& context, const StandbyClaim& claim) {
+  if (claim.get_volumes().empty()) {
+    co_return true;
+  }
+  const auto catalog = co_await MirrorCatalog::load(context, claim.get_volumes());
+  FIRN_CO_RETURN_IF_ERROR(catalog);
+  const std::string name = catalog->get_newest_complete_name();
+  if (name.empty()) {
+    co_return false;
+  }
+  const Result<void> rolled_back = co_await claim.roll_back(*catalog, name);
+  FIRN_CO_RETURN_IF_ERROR(rolled_back);
+  co_return true;
+}
+
+// Volumes without a complete copy keep an incomplete import, and so can only be deleted.
+void remove_marks(MirrorState& state, bool has_copy) {
+  for (size_t index = 0; index < state.volumes.size(); ++index) {
+    VolumeRecord& volume = state.volumes[index];
+    if (volume.id == state.mirror->volumes[index].id && is_standby(volume)) {
+      volume.import = has_copy ? std::nullopt : std::optional(ImportRecord());
+      ++volume.generation;  // Replaces a writer in the controller, whose roots have the mark.
+    }
+  }
+  state.mirror->transfer_id = 0;
+}
+
+Task<Result<void>> refuse_promotion(MirrorContext& context, MirrorRecord mirror,
+                                    std::string reason) {
+  const auto return_to_standby = [&](MirrorRecord& current) {
+    current.role = MirrorRole::Standby;
+    current.refusal = reason;
+    current.error.clear();
+  };
+  const auto updated = co_await update_mirror(context.metadata, mirror, return_to_standby);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return Result<void>();
+}
+
+}  // namespace
+
+Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, SiteClient* site) {
+  const auto volumes = co_await context.get_volumes(mirror);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  // No unforced promotion of the other site succeeds during a demotion, so undoing one is safe.
+  const auto is_demoted = [](const VolumeRecord& volume) {
+    return has_mirror_mark(volume, MirrorMark::Demoted);
+  };
+  if (mirror.command != MirrorCommand::ForcePromote && !std::ranges::all_of(*volumes, is_demoted)) {
+    const Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, *volumes);
+    FIRN_CO_RETURN_IF_ERROR(catalog);
+    const auto checked = co_await check_other_site(context, mirror, *volumes, *catalog, site);
+    if (!checked) {
+      const std::string reason = fmt::format(
+          "{}; complete `firn mirror demote` there, or pass --force to lose its latest writes",
+          checked.error().message);
+      co_return co_await refuse_promotion(context, mirror, reason);
+    }
+  }
+  const Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
+  FIRN_CO_RETURN_IF_ERROR(claim);
+  const Result<bool> has_copy = co_await discard_partial_transfer(context, *claim);
+  FIRN_CO_RETURN_IF_ERROR(has_copy);
+  if (!*has_copy) {
+    const std::string reason = "the standby has not received its first complete copy";
+    co_return co_await refuse_promotion(context, claim->get_mirror(), reason);
+  }
+  const auto become_primary = [&](MirrorState& state) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, claim->get_mirror()));
+    remove_marks(state, /*has_copy=*/true);
+    state.mirror->role = MirrorRole::Primary;
+    state.mirror->error.clear();
+    if (mirror.command == MirrorCommand::ForcePromote) {
+      state.mirror->copied_unix_ms.reset();
+    }
+    return {};
+  };
+  const auto state =
+      co_await update_mirror_state(context.metadata, mirror.list_volume_names(), become_primary);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  spdlog::info("mirror '{}' is now primary", mirror.get_name());
+  co_return Result<void>();
+}
+
+Task<Result<void>> disable_mirror(MirrorContext& context, MirrorRecord mirror) {
+  const Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
+  FIRN_CO_RETURN_IF_ERROR(claim);
+  const Result<bool> has_copy = co_await discard_partial_transfer(context, *claim);
+  FIRN_CO_RETURN_IF_ERROR(has_copy);
+  const auto release_volumes = [&](MirrorState& state) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, claim->get_mirror()));
+    remove_marks(state, *has_copy);
+    return {};
+  };
+  const std::vector<std::string> names = mirror.list_volume_names();
+  const auto released = co_await update_mirror_state(context.metadata, names, release_volumes);
+  FIRN_CO_RETURN_IF_ERROR(released);
+  std::vector<VolumeRecord> volumes;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const VolumeRecord& volume = released->volumes[index];
+    if (volume.id == mirror.volumes[index].id && volume.lifecycle == VolumeLifecycle::Ready) {
+      volumes.push_back(volume);
+    }
+  }
+  Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, volumes);
+  FIRN_CO_RETURN_IF_ERROR(catalog);
+  // The catalog then has no snapshot of a later mirror of these volumes.
+  const auto keep_record = [](MirrorRecord& /*mirror*/) {};
+  const auto current = co_await update_mirror(context.metadata, *released->mirror, keep_record);
+  FIRN_CO_RETURN_IF_ERROR(current);
+  const auto is_selected = [](const std::string& /*name*/) { return true; };
+  const auto deleted = co_await delete_mirror_snapshots(context, volumes, *catalog, is_selected);
+  FIRN_CO_RETURN_IF_ERROR(deleted);
+  const auto remove_record = [&](MirrorState& state) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, *current));
+    state.mirror.reset();
+    return {};
+  };
+  const auto removed = co_await update_mirror_state(context.metadata, names, remove_record);
+  FIRN_CO_RETURN_IF_ERROR(removed);
+  spdlog::info("mirror '{}' is disabled", mirror.get_name());
+  co_return Result<void>();
+}
+
+}  // namespace firn

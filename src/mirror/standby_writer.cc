@@ -1,0 +1,305 @@
+#include "mirror/standby_writer.h"
+
+#include <spdlog/spdlog.h>
+#include <zstd.h>
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "client/project_growth_store.h"
+
+namespace firn {
+namespace {
+
+// A transfer that is interrupted repeats at most the chunks of about this time.
+constexpr Duration kProgressSaveInterval = 2s;
+constexpr size_t kLaterChunkCountMax = 65536;
+
+Result<Buffer> decompress_chunk(const Buffer& frame, uint64_t data_bytes) {
+  Buffer data = Buffer::allocate(data_bytes);
+  if (ZSTD_decompress(data.data(), data.size(), frame.data(), frame.size()) != data_bytes) {
+    return make_error(ErrorCode::Corrupt, "a frame of {} bytes does not hold data_bytes={}",
+                      frame.size(), data_bytes);
+  }
+  return data;
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<StandbyWriter>>> StandbyWriter::open(
+    MirrorContext& context, MirrorRecord mirror, BeginMirrorTransferRequest request) {
+  const MirrorProgress resumable{request.base_name, request.target_name};
+  Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror, resumable);
+  FIRN_CO_RETURN_IF_ERROR(claim);
+  // The volumes' records come back from the disks after a rollback of etcd, unlike the mirror's.
+  if (claim->get_volumes().size() != mirror.volumes.size()) {
+    co_return make_error(ErrorCode::Conflict,
+                         "a volume of mirror '{0}' is no standby; run `firn mirror promote {0} "
+                         "--force` or `firn mirror disable {0}` there",
+                         mirror.get_name());
+  }
+  auto writer = std::make_unique<StandbyWriter>(context, std::move(*claim), std::move(request));
+  const Result<void> prepared = co_await writer->prepare_volumes();
+  FIRN_CO_RETURN_IF_ERROR(prepared);
+  co_return writer;
+}
+
+Task<Result<void>> StandbyWriter::prepare_volumes() {
+  const std::vector<VolumeRecord>& volumes = claim_.get_volumes();
+  Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context_, volumes);
+  FIRN_CO_RETURN_IF_ERROR(catalog);
+  catalog_ = std::move(*catalog);
+  const std::string& base_name = transfer_.base_name;
+  if (transfer_.target_name <= catalog_.get_newest_complete_name() ||
+      (!base_name.empty() && !catalog_.is_complete(base_name))) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "the standby has snapshot '{}', and cannot go from '{}' to '{}'",
+                         catalog_.get_newest_complete_name(), base_name, transfer_.target_name);
+  }
+  const std::optional<MirrorProgress>& progress = get_mirror().progress;
+  if (!progress && !base_name.empty()) {
+    const Result<void> rolled_back = co_await claim_.roll_back(catalog_, base_name);
+    FIRN_CO_RETURN_IF_ERROR(rolled_back);
+  }
+  attachments_.resize(volumes.size());
+  agent_addresses_.resize(volumes.size());
+  const auto prepare_volume = [&](size_t index) -> Task<Result<void>> {
+    const Result<void> applied = co_await apply_settings(index);
+    FIRN_CO_RETURN_IF_ERROR(applied);
+    const Result<StandbyAttachment> attachment = co_await claim_.attach_volume(index);
+    FIRN_CO_RETURN_IF_ERROR(attachment);
+    attachments_[index] = *attachment;
+    const auto address =
+        co_await context_.find_agent_address(attachment->agent_name, volumes[index].name);
+    FIRN_CO_RETURN_IF_ERROR(address);
+    agent_addresses_[index] = *address;
+    if (progress || !base_name.empty()) {
+      co_return Result<void>();
+    }
+    WriteVolumeChunkRequest zeroing{.data_checksum = compute_checksum(ByteSpan())};
+    zeroing.ranges.push_back({0, volumes[index].size_bytes, false});
+    const Buffer no_data;
+    co_return co_await write_ranges(index, zeroing, no_data);
+  };
+  const Result<void> prepared = co_await run_for_volumes(volumes, prepare_volume);
+  FIRN_CO_RETURN_IF_ERROR(prepared);
+  start_stream(progress ? progress->offsets : std::vector<uint64_t>());
+  co_return Result<void>();
+}
+
+Task<Result<void>> StandbyWriter::apply_settings(size_t index) {
+  const VolumeRecord& claimed = claim_.get_volumes()[index];
+  const MirroredVolume& source = transfer_.volumes[index];
+  const auto copy_settings = [&](VolumeRecord& volume) -> Result<void> {
+    if (volume.import != claimed.import) {
+      return make_error(ErrorCode::Fenced, "standby '{}' has a later claim", volume.name);
+    }
+    volume.size_bytes = std::max(volume.size_bytes, source.size_bytes);
+    volume.flush_mode = source.flush_mode;
+    volume.rate_limits = source.rate_limits;
+    return {};
+  };
+  ProjectGrowthStore store(context_.runtime, context_.metadata, context_.rpc);
+  const Result<VolumeRecord> updated = co_await update_volume(store, claimed.name, copy_settings);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return Result<void>();
+}
+
+void StandbyWriter::start_stream(std::vector<uint64_t> offsets) {
+  stream_id_ = context_.generate_id();
+  offsets_ = std::move(offsets);
+  offsets_.resize(attachments_.size());
+  later_chunks_.assign(attachments_.size(), {});
+  data_bytes_ = compressed_bytes_ = 0;
+  next_save_time_ = context_.runtime.get_time() + kProgressSaveInterval;
+}
+
+bool StandbyWriter::try_begin(const BeginMirrorTransferRequest& request) {
+  if (request.volumes != transfer_.volumes) {
+    return false;
+  }
+  if (stream_id_ != 0) {
+    return request.base_name == transfer_.base_name && request.target_name == transfer_.target_name;
+  }
+  if (request.base_name != transfer_.target_name || request.target_name <= request.base_name) {
+    return false;
+  }
+  transfer_ = request;
+  start_stream({});
+  return true;
+}
+
+Task<Result<void>> StandbyWriter::write_ranges(size_t index, WriteVolumeChunkRequest request,
+                                               Buffer data) {
+  request.volume_name = transfer_.volumes[index].name;
+  request.attachment_id = attachments_[index].id;
+  const BufferChain payload{std::move(data)};
+  auto call = context_.rpc.call_with_payload(agent_addresses_[index], request, payload);
+  const auto reply =
+      co_await run_with_timeout(context_.runtime, MirrorContext::kRequestTimeout, std::move(call));
+  FIRN_CO_RETURN_IF_ERROR(reply);
+  co_return Result<void>();
+}
+
+Task<Result<void>> StandbyWriter::write_chunk(WriteMirrorChunkRequest request, Buffer frame) {
+  const size_t index = request.volume_index;
+  if (index >= offsets_.size() || request.offset >= request.end_offset ||
+      request.end_offset > transfer_.volumes[index].size_bytes ||
+      request.end_offset % kSectorBytes != 0 || request.ranges.size() > kChunkRangeCountMax ||
+      later_chunks_[index].size() >= kLaterChunkCountMax) {
+    co_return make_error(ErrorCode::InvalidArgument,
+                         "invalid chunk: volume_index={} offset={} end_offset={} range_count={}",
+                         index, request.offset, request.end_offset, request.ranges.size());
+  }
+  const auto data_bytes = validate_chunk_ranges(request.ranges, request.offset, request.end_offset);
+  FIRN_CO_RETURN_IF_ERROR(data_bytes);
+  if (!request.ranges.empty()) {
+    const Result<Buffer> data = decompress_chunk(frame, *data_bytes);
+    FIRN_CO_RETURN_IF_ERROR(data);
+    data_bytes_ += *data_bytes;
+    compressed_bytes_ += std::exchange(frame, {}).size();
+    const WriteVolumeChunkRequest write{.ranges = std::move(request.ranges),
+                                        .data_checksum = request.data_checksum};
+    const Result<void> written = co_await write_ranges(index, write, *data);
+    FIRN_CO_RETURN_IF_ERROR(written);
+  }
+  std::map<uint64_t, uint64_t>& chunks = later_chunks_[index];
+  chunks[request.offset] = std::max(chunks[request.offset], request.end_offset);
+  while (!chunks.empty() && chunks.begin()->first <= offsets_[index]) {
+    offsets_[index] = std::max(offsets_[index], chunks.begin()->second);
+    chunks.erase(chunks.begin());
+  }
+  if (context_.runtime.get_time() < next_save_time_) {
+    co_return Result<void>();
+  }
+  co_return co_await save_progress();
+}
+
+Task<Result<void>> StandbyWriter::save_progress() {
+  next_save_time_ = TimePoint::max();
+  const MirrorProgress progress{transfer_.base_name, transfer_.target_name, offsets_};
+  const auto sync_volume = [&](size_t index) -> Task<Result<void>> {
+    const StandbyAttachment& attachment = attachments_[index];
+    const SyncVolumeRequest request{transfer_.volumes[index].name, attachment.id};
+    const auto reply = co_await context_.call_agent(attachment.agent_name, request.name, request);
+    FIRN_CO_RETURN_IF_ERROR(reply);
+    co_return Result<void>();
+  };
+  const Result<void> synced = co_await run_for_volumes(claim_.get_volumes(), sync_volume);
+  FIRN_CO_RETURN_IF_ERROR(synced);
+  const auto set_progress = [&](MirrorRecord& mirror) { mirror.progress = progress; };
+  const auto updated = co_await update_mirror(context_.metadata, get_mirror(), set_progress);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  next_save_time_ = context_.runtime.get_time() + kProgressSaveInterval;
+  co_return Result<void>();
+}
+
+Task<Result<SnapshotState>> StandbyWriter::change_snapshots(size_t index, SnapshotChange change) {
+  const std::string& name = transfer_.volumes[index].name;
+  const ChangeStandbySnapshotsRequest request{name, attachments_[index].id, std::move(change)};
+  return context_.call_agent(attachments_[index].agent_name, name, request);
+}
+
+Task<Result<void>> StandbyWriter::create_snapshot(size_t index, std::string name,
+                                                  uint64_t copied_unix_ms) {
+  const SnapshotChange change{.action = SnapshotAction::Create,
+                              .snapshot_name = name,
+                              .request_id = context_.generate_id(),
+                              .created_unix_seconds = copied_unix_ms / 1000};
+  const Result<SnapshotState> state = co_await change_snapshots(index, change);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  catalog_.snapshots[index].push_back(state->snapshot.value_or(SnapshotInfo()));
+  co_return Result<void>();
+}
+
+Task<Result<void>> StandbyWriter::commit_transfer(uint64_t copied_unix_ms) {
+  if (!std::ranges::equal(offsets_, transfer_.volumes, {}, {}, &MirroredVolume::size_bytes)) {
+    co_return make_error(ErrorCode::InvalidArgument, "the transfer of mirror '{}' lacks chunks",
+                         get_mirror().get_name());
+  }
+  stream_id_ = 0;
+  const std::string& target_name = transfer_.target_name;
+  // An earlier writer may have committed some of the volumes.
+  const auto create_target = [&](size_t index) -> Task<Result<void>> {
+    if (catalog_.find_snapshot(index, target_name) != nullptr) {
+      co_return Result<void>();
+    }
+    co_return co_await create_snapshot(index, target_name, copied_unix_ms);
+  };
+  const Result<void> created = co_await run_for_volumes(claim_.get_volumes(), create_target);
+  FIRN_CO_RETURN_IF_ERROR(created);
+  const auto record_commit = [&](MirrorRecord& mirror) {
+    mirror.progress.reset();
+    mirror.snapshot_name = target_name;
+    mirror.copied_unix_ms = copied_unix_ms;
+    mirror.transfer_bytes = data_bytes_;
+    mirror.transfer_compressed_bytes = compressed_bytes_;
+    mirror.error.clear();
+  };
+  const auto updated = co_await update_mirror(context_.metadata, get_mirror(), record_commit);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  const auto is_older = [&](const std::string& name) {
+    return is_mirror_snapshot_name(name) && name < target_name;
+  };
+  const auto delete_snapshot = [&](size_t index, SnapshotChange change) -> Task<Result<void>> {
+    const Result<SnapshotState> state = co_await change_snapshots(index, change);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    co_return Result<void>();
+  };
+  co_return co_await catalog_.delete_snapshots(is_older, delete_snapshot);
+}
+
+// Those that every volume has.
+std::set<uint64_t> StandbyWriter::list_restore_points() const {
+  std::set<uint64_t> times;
+  for (const SnapshotInfo& snapshot : catalog_.snapshots.front()) {
+    if (const auto time = parse_restore_point_name(snapshot.name);
+        time && catalog_.is_complete(snapshot.name)) {
+      times.insert(*time);
+    }
+  }
+  return times;
+}
+
+bool StandbyWriter::is_restore_point_due(const std::vector<RestoreRule>& rules) const {
+  return firn::is_restore_point_due(rules, list_restore_points(), context_.get_unix_ms() / 1000);
+}
+
+Task<Result<void>> StandbyWriter::apply_schedule(std::vector<RestoreRule> rules,
+                                                 uint64_t copied_unix_ms) {
+  if (!is_restore_point_due(rules)) {
+    co_return Result<void>();
+  }
+  // One volume after the other: if an interrupted attempt has left this name, the first one fails.
+  const std::string new_name = make_restore_point_name(context_.get_unix_ms() / 1000);
+  for (size_t index = 0; index < attachments_.size(); ++index) {
+    const Result<void> created = co_await create_snapshot(index, new_name, copied_unix_ms);
+    FIRN_CO_RETURN_IF_ERROR(created);
+  }
+  // The operator may have deleted some.
+  const auto volumes = co_await context_.get_volumes(get_mirror());
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context_, *volumes);
+  FIRN_CO_RETURN_IF_ERROR(catalog);
+  catalog_ = std::move(*catalog);
+  const std::set<uint64_t> times = list_restore_points();
+  const std::set<uint64_t> kept_times = select_kept_restore_points(rules, times);
+  // One that only some volumes have remains until it is the oldest.
+  const auto is_expired = [&](const std::string& name) {
+    const std::optional<uint64_t> time = parse_restore_point_name(name);
+    return time && !kept_times.empty() && !kept_times.contains(*time) &&
+           (times.contains(*time) || *time < *kept_times.begin());
+  };
+  // The controller refuses while the restore point is attached. A later round deletes it.
+  const auto delete_snapshot = [&](size_t index, SnapshotChange change) -> Task<Result<void>> {
+    const ChangeSnapshotsRequest request{(*volumes)[index].name, (*volumes)[index].id, change};
+    const auto state = co_await context_.call_controller(request);
+    if (!state) {
+      spdlog::warn("cannot delete an expired restore point: {}", state.error().message);
+    }
+    co_return Result<void>();
+  };
+  co_return co_await catalog_.delete_snapshots(is_expired, delete_snapshot);
+}
+
+}  // namespace firn

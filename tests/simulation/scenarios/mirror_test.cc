@@ -1,0 +1,401 @@
+// Two sites that switch roles under faults. A guest writes two volumes of one mirror, and flushes
+// each write before the next, so the states that it can have produced are the prefixes of one list.
+#include <gmock/gmock.h>
+
+#include "mirror/mirror_commands.h"
+#include "mirror/mirror_messages.h"
+#include "mirror/mirror_service.h"
+#include "simulation/cluster/nbd_connection.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+constexpr size_t kVolumeCount = 2;
+constexpr size_t kBlockCount = 48;
+constexpr uint32_t kGuestBlockBytes = 64 * kKiB;
+constexpr size_t kServiceCount = 2;
+constexpr Duration kSettleTimeout = 3min;
+
+// By volume and block: the seed of its content, or 0 for zeros.
+using GuestState = std::array<std::array<uint64_t, kBlockCount>, kVolumeCount>;
+
+std::string get_volume_name(size_t index) {
+  return fmt::format("volume{}", index);
+}
+
+Buffer make_block(uint64_t seed) {
+  Buffer block = Buffer::allocate_zeroed(kGuestBlockBytes);
+  SeededRandom random(seed);
+  for (size_t offset = 0; seed != 0 && offset < block.size(); offset += sizeof(uint64_t)) {
+    encode_into(offset == 0 ? seed : random.generate(), block.data() + offset);
+  }
+  return block;
+}
+
+// A cluster, and two processes that each run a MirrorService, possibly at the same time.
+struct SimulatedSite {
+  SimulatedSite(World& world, const std::string& own_prefix, const std::string& other_prefix)
+      : metadata_service((world.add_site(own_prefix), world.get_metadata_service())),
+        cluster(world, Scenario::get_default_options(4)) {
+    site = {.name = "remote", .bandwidth_limit = 1'000'000, .restore_rules = {{20, 3}}};
+    site.connection.token = std::string(32, 't');
+    for (size_t index = 0; index < kServiceCount; ++index) {
+      services.push_back(&world.add_process(fmt::format("mirror{}", index)));
+      site.connection.addresses.push_back(fmt::format("{}mirror{}:7420", other_prefix, index));
+    }
+    for (size_t index = 0; index < kServiceCount; ++index) {
+      start_service(index);
+    }
+    world.run(cluster.wait_until_registered());
+  }
+
+  void start_service(size_t index) {
+    Process& process = *services[index];
+    process.kill();
+    const auto load_sites = [this, &process] {
+      std::vector<Site> sites{site};
+      sites[0].connection.listen_address = process.get_name() + ":7420";
+      return sites;
+    };
+    process.create_object<MirrorService>(
+        process, process.get_metadata_store(),
+        MirrorServiceOptions{
+            cluster.get_client_credentials(), cluster.get_node(Role::Controller, 0).get_address(),
+            cluster.get_options().volume, [this, index] { return leads[index]; }, load_sites});
+  }
+
+  MetadataStore& get_store() const { return cluster.get_client().get_metadata_store(); }
+  std::optional<MirrorRecord> read_mirror() const {
+    const std::string key = get_record_key<MirrorRecord>(get_volume_name(0));
+    return decode_optional_record<MirrorRecord>(metadata_service.get_value(key)).value();
+  }
+  bool has_role(MirrorRole role) const { return read_mirror() && read_mirror()->role == role; }
+
+  MetadataService& metadata_service;
+  Cluster cluster;
+  Site site;
+  std::vector<Process*> services;
+  std::array<bool, kServiceCount> leads{true, false};
+};
+
+// Has both volumes attached to agent0 of one site.
+class MirroredGuest {
+ public:
+  MirroredGuest(World& world, SimulatedSite& site) : world_(world), site_(site) {
+    Node& agent = site.cluster.get_node(Role::Agent, 0);
+    agent.guest_process->act_as_process(fmt::format("guest-{}", world.get_event_count()));
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      const AttachVolumeRequest request{get_volume_name(index)};
+      const auto reply = world.run(site.cluster.call(agent, request));
+      EXPECT_TRUE(is_success(reply));
+      connections_[index] =
+          world
+              .run(NbdConnection::connect(*agent.guest_process, reply.value().socket_path,
+                                          reply->export_name))
+              .value();
+    }
+    states_.push_back(read_state());
+  }
+
+  // Starts with the state at the attach.
+  const std::vector<GuestState>& get_states() const { return states_; }
+  void start_writes() { writes_.spawn(write_blocks()); }
+
+  void detach_volumes() {
+    is_stopping_ = true;
+    ASSERT_TRUE(world_.run_until([this] { return writes_.empty(); }, kSettleTimeout));
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      connections_[index].reset();
+      const DetachVolumeRequest request{get_volume_name(index), true};
+      EXPECT_TRUE(is_success(
+          world_.run(site_.cluster.call(site_.cluster.get_node(Role::Agent, 0), request))));
+    }
+  }
+
+ private:
+  Task<Buffer> run_request(size_t volume_index, nbd::Request request, Buffer payload = {}) {
+    connections_[volume_index]->send_request(request, std::move(payload));
+    const Result<NbdReply> reply = co_await connections_[volume_index]->receive_reply();
+    FIRN_CHECK(reply && reply->status == nbd::Status::Ok);
+    co_return reply->data;
+  }
+
+  GuestState read_state() {
+    GuestState state{};
+    for (size_t volume = 0; volume < kVolumeCount; ++volume) {
+      for (size_t block = 0; block < kBlockCount; ++block) {
+        const nbd::Request request{nbd::Command::Read, 0, 1, block * kGuestBlockBytes,
+                                   kGuestBlockBytes};
+        const Buffer data = world_.run(run_request(volume, request));
+        state[volume][block] = decode_value<uint64_t>(data.get_span()).value();
+        EXPECT_TRUE(
+            std::ranges::equal(data.get_span(), make_block(state[volume][block]).get_span()));
+      }
+    }
+    return state;
+  }
+
+  Task<> write_blocks() {
+    while (!is_stopping_) {
+      const size_t volume = world_.draw_integer(0, kVolumeCount - 1);
+      const size_t block = world_.draw_integer(0, kBlockCount - 1);
+      const uint64_t seed = world_.draw_boolean(0.25) ? 0 : world_.get_random().generate();
+      states_.emplace_back(states_.back())[volume][block] = seed;
+      const nbd::Request write{seed == 0 ? nbd::Command::Trim : nbd::Command::Write, 0, 1,
+                               block * kGuestBlockBytes, kGuestBlockBytes};
+      const Buffer payload = seed == 0 ? Buffer() : make_block(seed);
+      co_await run_request(volume, write, payload);
+      const nbd::Request flush{nbd::Command::Flush};
+      const Buffer no_payload;
+      co_await run_request(volume, flush, no_payload);
+      const Duration pause = world_.draw_boolean(0.01) ? 4s : world_.draw_delay({0ms, 100ms});
+      co_await site_.cluster.get_client().sleep_for(pause);
+    }
+  }
+
+  World& world_;
+  SimulatedSite& site_;
+  std::array<std::unique_ptr<NbdConnection>, kVolumeCount> connections_;
+  std::vector<GuestState> states_;
+  bool is_stopping_ = false;
+  TaskScope writes_;
+};
+
+class MirrorTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    std::vector<VolumeRecord> volumes;
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      const CreateVolumeRequest request{get_volume_name(index), kBlockCount * kGuestBlockBytes};
+      ASSERT_TRUE(is_success(world_.run(first_.cluster.call_controller(request))));
+      volumes.push_back(world_.run(get_volume(first_.get_store(), request.name)).value());
+    }
+    ASSERT_TRUE(is_success(world_.run(record_new_mirror(
+        first_.cluster.get_client(), first_.get_store(), volumes, "remote", 1s))));
+    ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+  }
+
+  static uint64_t get_seed() {
+    const char* text = std::getenv("FIRN_SCENARIO_SEED");
+    return GetParam() + (text != nullptr ? 100 * std::stoull(text) : 0);
+  }
+
+  // The hosts' clocks differ. The third round from now has begun after the call.
+  void wait_for_copy() {
+    const auto read_time = [this] {
+      return standby_->read_mirror().value_or(MirrorRecord()).copied_unix_ms;
+    };
+    for (int count = 0; count < 3; ++count) {
+      const std::optional<uint64_t> time = read_time();
+      ASSERT_TRUE(wait_until([&] { return read_time() != time; }))
+          << primary_->read_mirror()->error;
+    }
+  }
+
+  bool wait_until(const std::function<bool()>& predicate) {
+    const Duration deadline = world_.get_elapsed_time() + kSettleTimeout;
+    while (!predicate() && world_.get_elapsed_time() < deadline) {
+      world_.run_for(50ms);
+    }
+    return predicate();
+  }
+
+  // Affects neither the guest's agent nor more than one server of a site.
+  void inject_fault() {
+    SimulatedSite& site = world_.draw_boolean(0.5) ? *primary_ : *standby_;
+    const size_t index = world_.draw_integer(0, kServiceCount - 1);
+    const auto restart_node = [&](Node& node) {
+      Cluster::cut_power(node);
+      world_.run_for(world_.draw_delay({0s, 2s}));
+      site.cluster.start_node(node);
+    };
+    switch (world_.draw_integer(0, 7)) {
+      case 0:
+        site.start_service(index);
+        break;
+      case 1:
+        site.leads[index] = !site.leads[index];
+        site.leads[1 - index] |= !site.leads[index];
+        break;
+      case 2:
+        site.services[index]->pause();
+        site.services[1 - index]->resume();
+        site.leads[1 - index] = true;
+        break;
+      case 3:
+        site.services[index]->resume();
+        world_.get_network().heal_partitions();
+        break;
+      case 4:
+        world_.get_network().reset_connections(site.services[index]->get_host(), 0.5);
+        break;
+      case 5:
+        world_.get_network().isolate_host(site.services[index]->get_host());
+        site.leads[1 - index] = true;
+        break;
+      case 6:
+        restart_node(
+            site.cluster.get_node(world_.draw_boolean(0.5) ? Role::Controller : Role::Server, 0));
+        break;
+      default:
+        restart_node(site.has_role(MirrorRole::Primary) ? site.cluster.get_node(Role::Agent, 1)
+                                                        : site.cluster.draw_node(Role::Agent));
+    }
+  }
+
+  void run_faults(size_t count) {
+    for (SimulatedSite* site : {primary_, standby_}) {
+      site->metadata_service.get_conditions().unknown_outcome_probability = 0.02;
+    }
+    for (size_t index = 0; index < count; ++index) {
+      world_.run_for(world_.draw_delay({0s, count > 3 ? 3s : 200ms}));
+      inject_fault();
+    }
+    for (SimulatedSite* site : {primary_, standby_}) {
+      site->metadata_service.get_conditions().unknown_outcome_probability = 0;
+    }
+  }
+
+  // The former leader continues for a moment.
+  void end_faults(SimulatedSite& site) {
+    world_.get_network().heal_partitions();
+    std::ranges::for_each(site.services, &Process::resume);
+    site.leads = {true, false};
+  }
+
+  // Repeats a refused promotion, whose query a fault may have hit.
+  void run_command(SimulatedSite& site, MirrorCommand command, MirrorRole expected_role) {
+    for (int attempt = 0; attempt < 10 && !site.has_role(expected_role); ++attempt) {
+      ASSERT_TRUE(is_success(world_.run(record_mirror_command(
+          site.cluster.get_client(), site.get_store(), *site.read_mirror(), command))));
+      run_faults(attempt == 0 ? 2 : 0);
+      end_faults(*primary_);
+      end_faults(*standby_);
+      ASSERT_TRUE(wait_until([&] {
+        return site.has_role(MirrorRole::Primary) || site.has_role(MirrorRole::Standby);
+      })) << site.read_mirror()->error;
+      world_.run_for(site.has_role(expected_role) ? 0s : 1s);
+    }
+    ASSERT_TRUE(site.has_role(expected_role)) << site.read_mirror()->refusal;
+  }
+
+  World world_{get_seed()};
+  SimulatedLog log_{world_, std::getenv("FIRN_TEST_LOG") != nullptr ? spdlog::level::debug
+                                                                    : spdlog::level::critical};
+  SimulatedSite first_{world_, "a-", "b-"};
+  SimulatedSite second_{world_, "b-", "a-"};
+  SimulatedSite* primary_ = &first_;
+  SimulatedSite* standby_ = &second_;
+};
+
+TEST_P(MirrorTest, PromotionsUnderFaultsYieldPrefixes) {
+  auto guest = std::make_unique<MirroredGuest>(world_, *primary_);
+  for (int round = 0; round < 4; ++round) {
+    guest->start_writes();
+    world_.run_for(1s);
+    const size_t copied_count = guest->get_states().size() - 1;
+    ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+    run_faults(12);
+    const bool is_forced = world_.draw_boolean(0.6);
+    if (is_forced) {
+      ASSERT_NO_FATAL_FAILURE(
+          run_command(*standby_, MirrorCommand::ForcePromote, MirrorRole::Primary));
+    }
+    guest->detach_volumes();
+    ASSERT_NO_FATAL_FAILURE(run_command(*primary_, MirrorCommand::Demote, MirrorRole::Standby));
+    ASSERT_NO_FATAL_FAILURE(run_command(*standby_, MirrorCommand::Promote, MirrorRole::Primary));
+    EXPECT_EQ(primary_->read_mirror()->diverged_snapshot_name.empty(), !is_forced);
+    std::swap(primary_, standby_);
+    // The agent may just have restarted.
+    world_.run_for(6s);
+    const std::vector<GuestState> states = guest->get_states();
+    guest = std::make_unique<MirroredGuest>(world_, *primary_);
+    const auto first =
+        is_forced ? states.begin() + std::max<ptrdiff_t>(copied_count - 1, 0) : states.end() - 1;
+    ASSERT_NE(std::find(first, states.end(), guest->get_states().front()), states.end())
+        << "round=" << round << " is_forced=" << is_forced;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, testing::Range<uint64_t>(1, 7));
+
+// The test is the primary, and has the token.
+class MirrorProtocolTest : public testing::Test {
+ protected:
+  void SetUp() override { world_.run_for(1s); }
+
+  template <typename Request>
+  Result<typename Request::Reply> call_standby(Request request) {
+    return world_.run(rpc_.call("b-mirror0:7420", std::move(request)));
+  }
+
+  Result<QueryMirrorRequest::Reply> create_standby(std::vector<MirroredVolume> volumes) {
+    return call_standby(QueryMirrorRequest{std::move(volumes), 1000, true});
+  }
+
+  World world_;
+  SimulatedLog log_{world_, spdlog::level::critical};
+  SimulatedSite standby_{world_, "b-", "a-"};
+  RpcClient rpc_{world_.add_process("primary"), standby_.site.connection.make_credentials()};
+  const std::vector<MirroredVolume> volumes_{{get_volume_name(0), 7, kMiB}};
+};
+
+TEST_F(MirrorProtocolTest, TokenReachesOnlyItsStandbys) {
+  ASSERT_TRUE(world_.run(standby_.cluster.call_controller(CreateVolumeRequest{"local", kMiB})));
+  EXPECT_TRUE(has_error_code(create_standby({{"local", 7, kMiB}}), ErrorCode::AlreadyExists));
+  const std::string target_name = make_mirror_snapshot_name(1, 1);
+  EXPECT_FALSE(call_standby(BeginMirrorTransferRequest{{{"local", 7, kMiB}}, "", target_name}));
+  EXPECT_TRUE(
+      has_error_code(call_standby(DeleteVolumeRequest{"local"}), ErrorCode::UnsupportedVersion));
+  const std::string controller = standby_.cluster.get_node(Role::Controller, 0).get_address();
+  EXPECT_FALSE(world_.run(rpc_.call(controller, DeleteVolumeRequest{"local"})));
+  EXPECT_FALSE(world_.run(get_volume(standby_.get_store(), "local")).value().import);
+
+  ASSERT_TRUE(is_success(create_standby(volumes_)));
+  EXPECT_TRUE(
+      has_error_code(create_standby({{get_volume_name(0), 8, kMiB}}), ErrorCode::AlreadyExists));
+  EXPECT_FALSE(create_standby({{"other", 8, kMiB}, volumes_[0]}));
+  standby_.site.name = "third";
+  world_.run_for(3s);
+  EXPECT_TRUE(has_error_code(create_standby(volumes_), ErrorCode::AlreadyExists));
+}
+
+TEST_F(MirrorProtocolTest, RefusesInvalidRequests) {
+  for (const std::vector<MirroredVolume>& volumes :
+       std::vector<std::vector<MirroredVolume>>{{},
+                                                {{"../a", 1, kMiB}},
+                                                {{"a", 1, 0}},
+                                                {{"a", 1, 513}},
+                                                {{"b", 1, kMiB}, {"a", 1, kMiB}}}) {
+    EXPECT_TRUE(has_error_code(create_standby(volumes), ErrorCode::InvalidArgument));
+  }
+  ASSERT_TRUE(is_success(create_standby(volumes_)));
+  const std::string target_name = make_mirror_snapshot_name(2, 1);
+  const std::string restore_name = make_restore_point_name(0);
+  EXPECT_FALSE(call_standby(BeginMirrorTransferRequest{volumes_, "", restore_name}));
+  EXPECT_FALSE(call_standby(BeginMirrorTransferRequest{volumes_, restore_name, target_name}));
+  const std::string name = get_volume_name(0);
+  const auto begin_stream = [&] {
+    return call_standby(BeginMirrorTransferRequest{volumes_, "", target_name}).value().stream_id;
+  };
+  EXPECT_FALSE(call_standby(WriteMirrorChunkRequest{name, begin_stream(), 1, 0, kMiB}));
+  EXPECT_FALSE(call_standby(WriteMirrorChunkRequest{name, begin_stream(), 0, 0, 2 * kMiB}));
+  EXPECT_FALSE(
+      call_standby(WriteMirrorChunkRequest{name, begin_stream(), 0, 0, kMiB, {{0, 512, true}}}));
+  uint64_t stream_id = begin_stream();
+  EXPECT_TRUE(call_standby(WriteMirrorChunkRequest{name, stream_id, 0, 512, kMiB}));
+  EXPECT_FALSE(call_standby(CommitMirrorTransferRequest{name, stream_id}));
+  EXPECT_TRUE(create_standby(volumes_).value().snapshot_names.empty());
+
+  stream_id = begin_stream();
+  EXPECT_TRUE(call_standby(WriteMirrorChunkRequest{name, stream_id, 0, 0, kMiB}));
+  EXPECT_TRUE(is_success(call_standby(CommitMirrorTransferRequest{name, stream_id})));
+  EXPECT_FALSE(call_standby(WriteMirrorChunkRequest{name, stream_id, 0, 0, kMiB}));
+  EXPECT_FALSE(
+      call_standby(BeginMirrorTransferRequest{volumes_, "", make_mirror_snapshot_name(1, 1)}));
+  EXPECT_THAT(create_standby(volumes_).value().snapshot_names, testing::ElementsAre(target_name));
+}
+
+}  // namespace
+}  // namespace firn::sim

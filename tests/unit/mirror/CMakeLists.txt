@@ -1,0 +1,1 @@
+firn_add_test(mirror firn_mirror)
