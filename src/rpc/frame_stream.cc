@@ -89,8 +89,9 @@ void FrameStream::reserve_buffer(size_t size) {
 // Receives until `size` bytes are buffered, without writing beyond `end_max`.
 Task<Result<void>> FrameStream::fill_buffer(size_t size, size_t end_max) {
   while (get_buffered_size() < size) {
+    const size_t pending_size = receives_batches_ ? size - get_buffered_size() : 0;
     const Result<size_t> received_size =
-        co_await stream_->receive(buffer_.slice(end_, end_max - end_));
+        co_await stream_->receive_batch(buffer_.slice(end_, end_max - end_), pending_size);
     FIRN_CO_RETURN_IF_ERROR(received_size);
     end_ += *received_size;
     last_receive_time_ = clock_.get_time();

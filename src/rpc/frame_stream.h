@@ -36,6 +36,10 @@ class FrameStream {
   // `allocator` provides the buffers of large frames, of exactly the size that it is passed.
   void set_allocator(std::function<Buffer(size_t)> allocator) { allocator_ = std::move(allocator); }
 
+  // Uses Stream::receive_batch for the rest of a frame. That saves CPU time, and delays the frame
+  // by the time to copy and decrypt it (journal/server-data-path.md).
+  void enable_batches() { receives_batches_ = true; }
+
   // Replaces the stream with `wrap(stream)`, and returns the wrapper.
   template <typename Wrap>
   auto& wrap_stream(Wrap wrap) {
@@ -67,6 +71,7 @@ class FrameStream {
   size_t begin_ = 0;
   size_t end_ = 0;
   bool previous_frame_was_large_ = false;
+  bool receives_batches_ = false;
   TimePoint last_receive_time_;
   std::function<void()> receive_callback_ = [] {};
   std::function<Buffer(size_t)> allocator_ = Buffer::allocate;

@@ -15,6 +15,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       : clock_(clock), table_(table), stream_(std::move(stream)), session_(std::move(session)) {
     stream_->set_receive_callback([this] { send_pong_if_silent(); });
     stream_->set_allocator(table.request_allocator);
+    stream_->enable_batches();
   }
 
   Task<> run() {

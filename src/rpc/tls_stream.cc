@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/saturating.h"
 #include "rpc/ocb_records.h"
 
 namespace firn {
@@ -89,7 +90,11 @@ class OpensslStream final : public TlsStream {
   }
 
   Task<Result<size_t>> receive(Buffer destination) override {
-    return decrypter_ ? receive_ocb_records(std::move(destination))
+    return receive_batch(std::move(destination), 0);
+  }
+
+  Task<Result<size_t>> receive_batch(Buffer destination, size_t pending_size) override {
+    return decrypter_ ? receive_ocb_records(std::move(destination), pending_size)
                       : receive_tls_records(std::move(destination));
   }
 
@@ -221,7 +226,7 @@ class OpensslStream final : public TlsStream {
     ssl_.reset();
   }
 
-  Task<Result<size_t>> receive_ocb_records(Buffer destination) {
+  Task<Result<size_t>> receive_ocb_records(Buffer destination, size_t pending_size) {
     while (!failure_) {
       const Result<size_t> size = decrypter_->decrypt_records(destination.get_span());
       if (!size) {
@@ -231,7 +236,10 @@ class OpensslStream final : public TlsStream {
       if (*size != 0) {
         co_return size;
       }
-      const Result<size_t> received_size = co_await base_->receive(decrypter_->reserve_input());
+      // The pending bytes start with those of an incomplete record.
+      const size_t missing_size = subtract_saturating(pending_size, kOcbRecordBytesMax);
+      const Result<size_t> received_size =
+          co_await base_->receive_batch(decrypter_->reserve_input(), missing_size);
       FIRN_CO_RETURN_IF_ERROR(received_size);
       decrypter_->commit_input(*received_size);
     }

@@ -30,6 +30,11 @@ class Stream {
   // Fills a prefix of `destination` and returns its size, at least 1. Returns ErrorCode::Closed at
   // the end of the stream. One receive at a time; after cancelling one, destroy the stream.
   virtual Task<Result<size_t>> receive(Buffer destination) = 0;
+  // Like receive(), while the peer is known to be sending at least `pending_size` more bytes. It
+  // may wait a short time for all of them, which saves a wake-up per packet.
+  virtual Task<Result<size_t>> receive_batch(Buffer destination, size_t /*pending_size*/) {
+    return receive(std::move(destination));
+  }
   // Queues `bytes`, which must not change afterwards. Bytes queued in one event loop iteration are
   // sent together. After a send error the queue is discarded and receive() fails. The kernel gets
   // a copy, because it may deliver the bytes after this process has ended.

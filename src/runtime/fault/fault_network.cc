@@ -38,7 +38,11 @@ class FaultNetwork::FaultStream final : public Stream {
   }
 
   Task<Result<size_t>> receive(Buffer destination) override {
-    Task<Result<size_t>> task = base_->receive(std::move(destination));
+    return receive_batch(std::move(destination), 0);
+  }
+
+  Task<Result<size_t>> receive_batch(Buffer destination, size_t pending_size) override {
+    Task<Result<size_t>> task = base_->receive_batch(std::move(destination), pending_size);
     Result<size_t> result = co_await task;
     if (control_.is_partitioned()) {
       co_await wait_until_healed(runtime_, control_);

@@ -39,14 +39,15 @@ class DiskPollPolicy {
   // Returns the time until which the loop polls; not after `now` if it should sleep.
   TimePoint get_poll_end_time(TimePoint now) {
     if (std::exchange(has_new_transfer_, false)) {
-      poll_end_time_ = now + duration_;
+      poll_end_time_ = polled_count_ <= kPolledCountMax ? now + duration_ : now;
     }
-    return polled_count_ > 0 && polled_count_ <= kPolledCountMax ? poll_end_time_ : now;
+    return polled_count_ > 0 ? poll_end_time_ : now;
   }
 
  private:
   static constexpr size_t kTransferBytesMax = 128 * kKiB;
-  // With more in flight, one wake-up serves several completions.
+  // With more in flight, one wake-up serves several completions. Nor does the loop poll for the
+  // last ones of such a burst, which is mostly a compaction, for which no client waits.
   static constexpr int kPolledCountMax = 4;
   static constexpr int kScoreMax = 8;
 

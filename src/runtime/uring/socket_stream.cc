@@ -11,6 +11,7 @@
 #include <climits>
 
 #include "runtime/close_detector.h"
+#include "runtime/concurrency.h"
 #include "runtime/send_queue.h"
 #include "runtime/uring/peer_process.h"
 #include "runtime/uring/socket_address.h"
@@ -28,6 +29,13 @@ constexpr size_t kJobBytesMin = 96 * kKiB;
 constexpr Duration kBulkSendDuration = 5ms;
 // After a job, this many receives expect another one.
 constexpr int kGuardedReceiveCount = 16;
+// Fewer bytes mostly arrive with one interrupt. The kernel grows its buffer to hold a whole batch.
+constexpr size_t kBatchBytesMin = 32 * kKiB;
+constexpr size_t kBatchBytesMax = kMiB;
+// On a slow link, the caller must still see that bytes arrive.
+constexpr Duration kBatchTimeout = 20ms;
+// Other tasks run after this many bytes of a batch, which take about 0.1 ms with their decryption.
+constexpr size_t kBatchBytesPerIterationMax = 512 * kKiB;
 
 // A SendQueue::Writer.
 ssize_t write_to_socket(const std::shared_ptr<FileDescriptor>& socket,
@@ -86,6 +94,7 @@ class SocketStream final : public Stream, public CloseDetector {
   Task<Result<size_t>> receive(Buffer destination) override {
     FIRN_CHECK(!destination.empty());
     destination = destination.slice(0, std::min(destination.size(), kReceiveBytesMax));
+    iteration_bytes_ = 0;
     int result = -EAGAIN;
     while ((result == -EAGAIN || result == -EINTR) && (send_error_number_ == 0 || is_local_) &&
            !is_receiving_suspended_) {
@@ -109,6 +118,12 @@ class SocketStream final : public Stream, public CloseDetector {
       co_return make_error(ErrorCode::Closed, "the peer closed the connection");
     }
     co_return make_connection_error(send_error_number_ != 0 ? send_error_number_ : -result);
+  }
+
+  Task<Result<size_t>> receive_batch(Buffer destination, size_t pending_size) override {
+    return pending_size < kBatchBytesMin || is_local_
+               ? receive(std::move(destination))
+               : receive_or_wait_for_batch(std::move(destination), pending_size);
   }
 
   void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) override {
@@ -141,10 +156,36 @@ class SocketStream final : public Stream, public CloseDetector {
   // The peer of a Unix socket is a client.
   void record_transfer() {
     if (is_local_) {
-      ring_.record_client_event();
+      ring_.record_client_event(activity_);
     }
   }
   void shut_down() { ::shutdown(get_socket(), SHUT_RDWR); }
+
+  Task<Result<size_t>> receive_or_wait_for_batch(Buffer destination, size_t pending_size) {
+    if (iteration_bytes_ < kBatchBytesPerIterationMax && !is_job_running_ &&
+        !is_receiving_suspended_ && send_error_number_ == 0) {
+      const ssize_t size = ::recv(get_socket(), destination.data(), destination.size(), 0);
+      if (size > 0) {
+        iteration_bytes_ += size;
+        co_return static_cast<size_t>(size);
+      }
+      if (size < 0 && errno != EAGAIN && errno != EINTR) {
+        co_return make_connection_error(errno);
+      }
+      Task<Result<void>> waiting = run_with_timeout(
+          runtime_, kBatchTimeout, wait_for_bytes(std::min(pending_size, kBatchBytesMax)));
+      std::ignore = co_await waiting;
+    }
+    co_return co_await receive(std::move(destination));
+  }
+
+  // Also returns at the end of the stream, and when the receive window closes.
+  Task<Result<void>> wait_for_bytes(size_t size) {
+    set_socket_option(*socket_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size));
+    const absl::Cleanup reset = [this] { set_socket_option(*socket_, SOL_SOCKET, SO_RCVLOWAT, 1); };
+    co_await ring_.wait_for_poll_events(socket_, get_socket(), POLLIN);
+    co_return Result<void>{};
+  }
 
   // Empty if this thread sends the queued bytes.
   std::optional<JobLength> select_job_length() {
@@ -222,8 +263,10 @@ class SocketStream final : public Stream, public CloseDetector {
   std::shared_ptr<CloseOrder> close_order_;
   std::shared_ptr<FileDescriptor> socket_;  // Operations in flight share it.
   SendQueue send_queue_;
+  ClientActivity activity_;
   bool is_job_running_ = false;
   int guarded_receive_count_ = 0;
+  size_t iteration_bytes_ = 0;  // Received in batches since the last suspension.
   int send_error_number_ = 0;
   Ring::Operation* receive_operation_ = nullptr;
   bool is_receiving_suspended_ = false;

@@ -41,6 +41,18 @@ TEST_F(DiskPollPolicyTest, StalledTransferIsPolledOnce) {
   EXPECT_LE(policy.get_poll_end_time(now + 1s), now + 1s);
 }
 
+TEST_F(DiskPollPolicyTest, DoesNotPollForTheEndOfABurst) {
+  for (int count = 0; count < 12; ++count) {
+    ASSERT_TRUE(policy.start_transfer(history, kSmallBytes));
+  }
+  for (int count = 0; count < 11; ++count) {
+    EXPECT_EQ(policy.get_poll_end_time(now), now);
+    policy.end_transfer(true);
+  }
+  ASSERT_TRUE(policy.start_transfer(history, kSmallBytes));
+  EXPECT_EQ(policy.get_poll_end_time(now), now + 200us);
+}
+
 TEST_F(DiskPollPolicyTest, ZeroDurationDisablesPolling) {
   policy = DiskPollPolicy(0ns);
   EXPECT_FALSE(run_transfer(1us));

@@ -38,6 +38,52 @@ TEST_P(UringStreamTest, SendsOfOneIterationArriveTogether) {
   EXPECT_EQ(runtime->run(pair.server->receive(Buffer::allocate(1000))).value(), 100);
 }
 
+class BatchTest : public UringTest {
+ protected:
+  // Sends the parts in separate iterations.
+  Task<Result<void>> send_parts(size_t count, size_t size) {
+    for (size_t index = 0; index < count; ++index) {
+      co_await runtime->yield();
+      pair.client->send(Buffer::allocate_zeroed(size));
+      FIRN_CO_RETURN_IF_ERROR(co_await pair.client->wait_until_sent(0));
+    }
+    co_return Result<void>{};
+  }
+
+  Result<size_t> receive_batch(size_t pending_size) {
+    return runtime->run(pair.server->receive_batch(Buffer::allocate(kMiB), pending_size));
+  }
+
+  StreamPair pair = connect_pair(*runtime, *runtime, "127.0.0.1:0");
+};
+
+TEST_F(BatchTest, WaitsForAllPendingBytes) {
+  // A pause of the test can exceed the timeout, and then ends a batch early.
+  int whole_batch_count = 0;
+  for (int round = 0; round < 20; ++round) {
+    const BackgroundTask sending(send_parts(8, 5000));
+    size_t size = receive_batch(40'000).value();
+    whole_batch_count += size == 40'000 ? 1 : 0;
+    while (size < 40'000) {
+      size += receive_batch(0).value();
+    }
+  }
+  EXPECT_GT(whole_batch_count, 0);
+}
+
+TEST_F(BatchTest, ReturnsAPartAfterATimeoutAndDoesNotDelayLaterReceives) {
+  const BackgroundTask first_part(send_parts(1, 100));
+  EXPECT_EQ(receive_batch(kMiB).value(), 100);
+  const BackgroundTask second_part(send_parts(1, 1));
+  EXPECT_EQ(runtime->run(pair.server->receive(Buffer::allocate(10))).value(), 1);
+}
+
+TEST_F(BatchTest, ReportsTheEndOfTheStream) {
+  BackgroundTask receiving(pair.server->receive_batch(Buffer::allocate(kMiB), kMiB));
+  pair.client.reset();
+  EXPECT_TRUE(has_error_code(runtime->run(receiving.take_result()), ErrorCode::Closed));
+}
+
 TEST_P(UringStreamTest, SendToClosedPeerFailsWithoutSignal) {
   pair.server.reset();
   pair.client->send(Buffer::allocate_zeroed(32 * kMiB));
