@@ -8,7 +8,8 @@ namespace firn {
 
 inline constexpr uint32_t kFrameMagic = 0x4e524946;  // "FIRN"
 inline constexpr size_t kFrameHeaderBytes = 32;
-// A checksummed frame belongs to a handshake. In all other frames, a FrameTag follows the header.
+// A checksummed frame belongs to a handshake, or is protected by TLS. In all other frames, a
+// FrameTag follows the header.
 inline constexpr uint16_t kChecksummedFrameVersion = 1;
 inline constexpr uint16_t kTaggedFrameVersion = 2;
 // In FrameHeader::flags: the tag does not cover the payload.

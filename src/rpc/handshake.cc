@@ -27,8 +27,9 @@ struct Hello {
   uint64_t nonce_extension = 0;
   std::string server_address;
   uint64_t boot_id = 0;  // See get_address_scope().
+  bool omits_tags_in_tls = false;
   FIRN_FIELDS(cluster_id, client_nonce, version_marker, requires_tls)
-  FIRN_ADDED_FIELDS(nonce_extension, server_address, boot_id)
+  FIRN_ADDED_FIELDS(nonce_extension, server_address, boot_id, omits_tags_in_tls)
 };
 
 struct Challenge {
@@ -36,8 +37,9 @@ struct Challenge {
   uint64_t nonce_extension = 0;
   bool requires_tls = false;
   uint16_t version = 1;  // A server of that version does not send this field.
+  bool omits_tags_in_tls = false;
   FIRN_FIELDS(server_nonce, nonce_extension, requires_tls)
-  FIRN_ADDED_FIELDS(version)
+  FIRN_ADDED_FIELDS(version, omits_tags_in_tls)
 };
 
 // A message and its body on the wire, which may have fields of a later release.
@@ -57,9 +59,11 @@ uint64_t get_address_scope(const Runtime& runtime, const std::string& address) {
 
 HandshakeTranscript make_transcript(const EncodedMessage<Hello>& hello,
                                     const EncodedMessage<Challenge>& challenge) {
+  const bool uses_tls = hello.fields.requires_tls || challenge.fields.requires_tls;
   // An encoded Buffer starts with its size, so no byte can move from one body to the other.
   return {concatenate_buffers({encode_value(hello.body), encode_value(challenge.body)}),
-          hello.fields.requires_tls || challenge.fields.requires_tls};
+          uses_tls,
+          !(uses_tls && hello.fields.omits_tags_in_tls && challenge.fields.omits_tags_in_tls)};
 }
 
 Buffer compute_hmac(const std::string& key, Purpose purpose,
@@ -127,15 +131,22 @@ Task<Result<EncodedMessage<Fields>>> receive_fields(FrameStream& stream, FrameTy
   co_return message;
 }
 
-// Starts the tags and TLS, with keys that only this connection has.
-Task<Result<void>> protect_stream(FrameStream& stream, TlsRole role, const std::string& key,
-                                  const HandshakeTranscript& transcript) {
+void start_tags(FrameStream& stream, TlsRole role, const std::string& key,
+                const HandshakeTranscript& transcript) {
   Buffer send_key = compute_hmac(key, Purpose::ClientTagKey, transcript);
   Buffer receive_key = compute_hmac(key, Purpose::ServerTagKey, transcript);
   if (role == TlsRole::Server) {
     std::swap(send_key, receive_key);
   }
   stream.enable_tags(send_key.get_span(), receive_key.get_span());
+}
+
+// Starts the tags, TLS or both, with keys that only this connection has.
+Task<Result<void>> protect_stream(FrameStream& stream, TlsRole role, const std::string& key,
+                                  const HandshakeTranscript& transcript) {
+  if (transcript.uses_tags) {
+    start_tags(stream, role, key, transcript);
+  }
   if (!transcript.uses_tls) {
     co_return Result<void>{};
   }
@@ -202,8 +213,11 @@ Task<Result<ProvenClient>> challenge_client(Runtime& runtime, FrameStream& strea
   }
   FIRN_CO_RETURN_IF_ERROR(check_protocol_version(
       "client", hello->fields.version_marker == kVersion2Marker ? kRpcProtocolVersion : 1));
-  const Challenge challenge{runtime.generate_random(), runtime.generate_random(),
-                            credentials.requires_tls, kRpcProtocolVersion};
+  const Challenge challenge{.server_nonce = runtime.generate_random(),
+                            .nonce_extension = runtime.generate_random(),
+                            .requires_tls = credentials.requires_tls,
+                            .version = kRpcProtocolVersion,
+                            .omits_tags_in_tls = true};
   const HandshakeTranscript transcript =
       make_transcript(*hello, send_fields(stream, FrameType::Challenge, challenge));
   const Result<Buffer> proofs = co_await receive_message(stream, FrameType::ClientProof);
@@ -255,6 +269,7 @@ Task<Result<RpcSession>> authenticate_to_server(Runtime& runtime, FrameStream& s
   fields.nonce_extension = runtime.generate_random();
   fields.server_address = server_address;
   fields.boot_id = get_address_scope(runtime, server_address);
+  fields.omits_tags_in_tls = true;
   const EncodedMessage<Hello> hello = send_fields(stream, FrameType::Hello, fields);
   const auto challenge = co_await receive_fields<Challenge>(stream, FrameType::Challenge);
   FIRN_CO_RETURN_IF_ERROR(challenge);

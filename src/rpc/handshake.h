@@ -13,6 +13,7 @@ inline constexpr uint16_t kRpcProtocolVersion = 2;
 struct HandshakeTranscript {
   Buffer bytes;
   bool uses_tls = false;
+  bool uses_tags = true;  // TLS authenticates every byte, but commit 77667fd also requires tags.
 };
 
 // Keeps one side of a connection authenticated while the cluster keys change.
@@ -42,8 +43,8 @@ class RpcSession {
 // Both fail with ErrorCode::Unauthenticated if the peer has another cluster id or no common key,
 // with ErrorCode::UnsupportedVersion if it has another protocol version, and with
 // ErrorCode::Unavailable if the two sides differ in `server_address`, the address that the server
-// advertises. Neither has a timeout. On return, `stream` tags its frames, and is
-// encrypted if either side requires TLS. `runtime` supplies the nonce.
+// advertises. Neither has a timeout. On return, `stream` is encrypted if either side requires
+// TLS, and otherwise tags its frames. `runtime` supplies the nonce.
 Task<Result<RpcSession>> authenticate_to_server(Runtime& runtime, FrameStream& stream,
                                                 const RpcCredentials& credentials,
                                                 const std::string& server_address);

@@ -67,6 +67,9 @@ TEST_F(TlsTest, SelectsOcbRecords) {
   const std::string rest = sent_bytes.substr(finished_position + 5 + 0x35);
   EXPECT_EQ(decode_value<uint32_t>(as_byte_span(rest)).value(),
             rest.size() - kOcbHeaderBytes - kOcbTagBytes);
+  // The frame has no tag of its own.
+  EXPECT_EQ(rest.size() - kOcbHeaderBytes - kOcbTagBytes,
+            kFrameHeaderBytes + std::string_view("body").size() + kSecret.size());
 }
 
 TEST_F(TlsTest, ClearedRequirementFailsAuthentication) {
