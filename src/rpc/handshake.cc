@@ -61,8 +61,7 @@ HandshakeTranscript make_transcript(const EncodedMessage<Hello>& hello,
                                     const EncodedMessage<Challenge>& challenge) {
   const bool uses_tls = hello.fields.requires_tls || challenge.fields.requires_tls;
   // An encoded Buffer starts with its size, so no byte can move from one body to the other.
-  return {concatenate_buffers({encode_value(hello.body), encode_value(challenge.body)}),
-          uses_tls,
+  return {concatenate_buffers({encode_value(hello.body), encode_value(challenge.body)}), uses_tls,
           !(uses_tls && hello.fields.omits_tags_in_tls && challenge.fields.omits_tags_in_tls)};
 }
 

@@ -43,13 +43,15 @@ def list_versions(cluster):
     return {daemon["name"]: daemon["version"] for daemon in daemons}
 
 
-@pytest.mark.parametrize("server_count", [3, 4])
-def test_rolling_upgrade_under_load(previous_binary, start_cluster, monkeypatch, server_count):
+@pytest.mark.parametrize("server_count, settings", [
+    (3, {}), (4, {}), (3, {"cluster.tls": "true", "agent.replication": "relay"})])
+def test_rolling_upgrade_under_load(previous_binary, start_cluster, monkeypatch, server_count,
+                                    settings):
     old_version, new_version = get_version(previous_binary), get_version(get_binary_path())
     assert old_version != new_version
     with monkeypatch.context() as patch:
         patch.setenv("FIRN_BINARY", str(previous_binary))
-        cluster = start_cluster(server_count=server_count)
+        cluster = start_cluster(server_count=server_count, settings=settings)
     names = ["controller0", *cluster.server_names, *cluster.agent_names]
     expected_versions = dict.fromkeys(names, old_version)
 
