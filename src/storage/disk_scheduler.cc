@@ -164,6 +164,12 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
       read_cost(reads ? cost : 0),
       start_tag(std::max(scheduler.virtual_time_, flow.finish_tag)) {
   const bool is_foreground = source.io_class == IoClass::Foreground;
+  if (is_foreground) {
+    // Credited operations start ahead of their tags. A flow that had to make up for all of them
+    // would later get nothing for seconds.
+    start_tag = std::min(
+        start_tag, scheduler.virtual_time_ + flow.outstanding_cost + (scheduler.window_bytes_ / 2));
+  }
   flow.outstanding_cost += cost;
   flow.outstanding_read_cost += read_cost;
   // An append is stored only after the earlier ones of its extent, so those inherit its priority.

@@ -176,6 +176,17 @@ TEST_F(DiskSchedulerTest, OverdueCreditedOperationsGetSevenEighthsOfTheBytes) {
   EXPECT_NEAR(get_ratio(large, credited) + get_ratio(small, credited), 1.0 / 7, 0.02);
 }
 
+TEST_F(DiskSchedulerTest, AVolumeDoesNotStarveAfterItsCreditedOperationsHadPriority) {
+  const LoadResult& other = start_load({2}, 256 * kKiB, 4);
+  const auto write_credited = [&](size_t /*index*/) {
+    return scheduler_->write({.volume_id = 1, .is_credited = true}, 0, bytes_.slice(0, kMiB));
+  };
+  ASSERT_TRUE(world_.run(run_in_parallel(2000, 2000, write_credited)));
+  const LoadResult& uncredited = start_load({1}, 256 * kKiB, 4);
+  measure_loads();
+  EXPECT_NEAR(get_ratio(uncredited, other), 1, 0.02);
+}
+
 TEST_F(DiskSchedulerTest, CancelledOperationsReleaseTheirWindow) {
   start_load({1}, kMiB, 16);
   start_load({2}, 16 * kKiB, 64);
