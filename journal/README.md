@@ -104,6 +104,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Growing a volume](volume-resize.md)
 - [Widening volumes and growing disks](widening.md)
 - [One scheduler per thread, and one memory budget](work-scheduler.md)
+- [Many moderate volumes](density.md)
 - [Even delays under overload](overload.md)
 - [Zero blocks in writes](zero-blocks.md)
 - [What the correctness fixes cost in speed](cost-of-fixes.md)

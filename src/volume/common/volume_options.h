@@ -64,8 +64,8 @@ struct VolumeOptions {
   uint64_t record_payload_bytes_max = 256 * kKiB;
   // Payload limit of a log entry, which may exceed that of other records. Reduced likewise.
   uint64_t entry_bytes_max = 1 * kMiB;
-  // How long a log entry stays open for further writes.
-  Duration entry_delay = 1ms;
+  // How long a log entry stays open for further writes; see compute_entry_deadline().
+  Duration entry_delay = 16ms;
   ReplicationMode replication = ReplicationMode::Auto;
   uint64_t relay_backlog_bytes_min = 128 * kKiB;
   uint64_t durable_relay_backlog_bytes_min = 1 * kMiB;  // For volumes whose flushes wait.

@@ -52,6 +52,11 @@ constexpr double kPriceFreeFractionOffset = 0.01;
 constexpr Duration kSerialEntryGapMax = 250us;
 // One for the map, one for cold records, and one that has just been filled.
 constexpr size_t kPackedOpenExtentCountMax = 3;
+// For a smaller entry, the sends and wake-ups cost more than the payload.
+constexpr uint64_t kSharingEntryBytesMax = 96 * kKiB;
+// Covers the event loop iteration in which the volumes of a thread send their entries.
+constexpr Duration kSharedSendInterval = 500us;
+constexpr uint64_t kSharedDiskBytesMax = 512 * kKiB;
 
 // Whether other volumes of the thread have requests outstanding at the disks of `columns`.
 bool has_competitor(DiskClient& disks, const ColumnSet& columns) {
@@ -91,6 +96,29 @@ bool has_queued_member(const ColumnSet& columns, uint32_t column_index, TimePoin
   return std::ranges::any_of(columns.get_write_set(column_index), [&](const auto& replica) {
     return replica.health->get_longest_wait(now) >= columns.get_deadline();
   });
+}
+
+// Returns the first column of `layout` with the most members on servers to which the thread is
+// about to send anyway, or nothing if no column has such a member.
+std::optional<uint32_t> find_shared_column(const ColumnSet& columns, Layout& layout,
+                                           uint64_t position, TimePoint now) {
+  const auto shares_send = [now](const ColumnSet::Replica& replica) {
+    const TimePoint time =
+        replica.health->get_server_record(RpcLane::Normal).get_oldest_send_time();
+    return time <= now && now - time < kSharedSendInterval &&
+           replica.health->outstanding_bytes < kSharedDiskBytesMax;
+  };
+  std::optional<uint32_t> best_index;
+  ptrdiff_t best_count = 0;
+  for (uint32_t step = 0; step < columns.size(); ++step) {
+    const uint32_t index = layout.get_column(position, step);
+    const ptrdiff_t count = std::ranges::count_if(columns.get_write_set(index), shares_send);
+    if (count > best_count) {
+      best_index = index;
+      best_count = count;
+    }
+  }
+  return best_index;
 }
 
 // Whether a full column can still store three copies of a record in an open extent.
@@ -180,8 +208,11 @@ Task<std::optional<uint32_t>> RecordWriter::wait_for_redirect(const OutgoingReco
         co_return selection->column_index;
       }
     }
+    // No notification reports that a silent member has become absent.
+    const bool expects_absence = runtime.get_time() - start_time < kStalledColumnDelay;
+    const Duration poll_interval = expects_absence ? deadline / 4 : deadline;
     co_await runtime.wait_for(attempts.finished,
-                              time_until_stall > 0ns ? time_until_stall : deadline);
+                              time_until_stall > 0ns ? time_until_stall : poll_interval);
   }
   co_return std::nullopt;
 }
@@ -376,10 +407,16 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
   const bool conserves_slots = should_conserve_slots(now);
   std::optional<Selection> best;
   uint64_t lacking_bytes = 0;
-  const uint32_t first_step = is_awaited && now < serial_end_time_ ? 0 : 1;
-  for (uint32_t step = first_step; step <= columns_.size() && best_rank != kBestRank; ++step) {
-    const uint32_t index =
-        step == 0 ? serial_column_index_ : layout_.get_column(position, step - 1);
+  std::optional<uint32_t> preferred_index;
+  if (is_awaited && now < serial_end_time_) {
+    preferred_index = serial_column_index_;
+  } else if (is_log && !is_awaited && !record.bytes.empty() &&
+             get_total_size(record.bytes) <= kSharingEntryBytesMax) {
+    preferred_index = find_shared_column(columns_, layout_, position, now);
+  }
+  for (uint32_t step = preferred_index ? 0 : 1; step <= columns_.size() && best_rank != kBestRank;
+       ++step) {
+    const uint32_t index = step == 0 ? *preferred_index : layout_.get_column(position, step - 1);
     const Destination destination{index, columns_.get_membership(index).version};
     ColumnGrade grade = columns_.get_grade(index, now);
     if (conserves_slots && grade == ColumnGrade::Full && !needs_slot(destination, record) &&

@@ -1,16 +1,17 @@
 #include "volume/log/log_view.h"
 
-#include "volume/common/idle_time.h"
+#include "volume/log/entry_deadline.h"
 
 namespace firn {
 namespace {
 
-constexpr Duration kBusyPollInterval = 5ms;
+// The polls of all volumes share the wake-ups at which their entries are sent.
+constexpr Duration kBusyPollInterval = 4ms;
 constexpr Duration kBusyDuration = 100ms;
 // Other volumes can use up less than this between two checks, which no notification reports.
 constexpr uint64_t kAmpleHeadroomBytes = 1 * kGiB;
 // In bytes per second. Below it, entries are stored less often than a poll would occur.
-constexpr double kPolledWriteRateMin = 4e6;
+constexpr double kPolledWriteRateMin = 200e6;
 
 }  // namespace
 
@@ -23,7 +24,8 @@ Task<> LogView::wait_for_writes(VolumeEnvironment environment, const ColumnSet& 
       (now - log_->get_last_append_time() < kBusyDuration &&
        (has_pending_work || log_->get_current_write_rate(now) >= kPolledWriteRateMin ||
         columns.get_space_offer().get_headroom_bytes() < kAmpleHeadroomBytes))) {
-    co_await clock.wait_for(progressed, kBusyPollInterval);
+    const Duration offset = get_tick_offset(environment);
+    co_await clock.wait_until(progressed, get_next_tick(now + offset, kBusyPollInterval) - offset);
   } else {
     co_await clock.wait_until(log_->get_durable_condition(), options.idle_delay < 1s
                                                                  ? now + options.idle_delay

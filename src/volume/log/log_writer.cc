@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "base/checksum.h"
-#include "volume/common/idle_time.h"
+#include "volume/log/entry_deadline.h"
 
 namespace firn {
 namespace {
@@ -14,13 +14,8 @@ constexpr uint32_t kPayloadBytesPerPiece = 256;
 // Paced writes arrive one at a time, and an entry for each would fill the disks with padding.
 constexpr double kPacedEntryBytes = 256 * kKiB;
 constexpr Duration kPacedEntryDelayMax = 40ms;
-// Below this rate in bytes per second, volumes send their entries at common multiples of this many
-// entry delays, and so share sends and wake-ups (journal/work-scheduler.md).
-constexpr double kLightWriteRateMax = 4e6;
-constexpr int kLightEntryPeriodFactor = 4;
-// An entry of this size has only the usual delay. It may start a burst, whose credit grows once it
-// is stored.
-constexpr uint64_t kBurstEntryBytes = 256 * kKiB;
+// After a request has waited for an entry, further ones are expected to wait for this long.
+constexpr Duration kAwaitedDuration = 1s;
 // The first credit of a burst returns when its first entry is stored, which takes 0.1 s for 1 MiB
 // on a slow disk. So an entry is full at this size, or at what the volume has lately written in
 // this time.
@@ -72,18 +67,17 @@ void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_c
     // An entry that did not fit would leave the rest of its extent unused, up to an eighth of it.
     const uint64_t free_bytes = store_.writer.get_free_log_bytes(appended_.entry_index);
     open_extent_bytes_ = estimate_entry_bytes() <= free_bytes ? free_bytes : UINT64_MAX;
-    const std::chrono::duration<double> fill_time(kPacedEntryBytes / get_write_rate_limit());
-    open_entry_deadline_ = append_time + std::max(store_.environment.options.entry_delay,
-                                                  std::min(std::chrono::ceil<Duration>(fill_time),
-                                                           kPacedEntryDelayMax));
     const double write_rate = current_write_rate_.get_rate(append_time);
+    const std::chrono::duration<double> fill_time(kPacedEntryBytes / get_write_rate_limit());
+    const Duration offset = get_tick_offset(store_.environment);
+    open_entry_deadline_ = std::max(
+        compute_entry_deadline(append_time + offset, store_.environment.options.entry_delay,
+                               write_rate, /*is_awaited=*/append_time < awaited_end_time_) -
+            offset,
+        append_time + std::min(std::chrono::ceil<Duration>(fill_time), kPacedEntryDelayMax));
     open_entry_bytes_max_ = std::min<uint64_t>(
         entry_bytes_max_,
         std::llround(std::max(kFirstEntryBytes, write_rate * to_seconds(kFullEntryDuration))));
-    if (const Duration period = kLightEntryPeriodFactor * store_.environment.options.entry_delay;
-        period > 0ns && write_rate < kLightWriteRateMax) {
-      open_entry_deadline_ = get_next_tick(open_entry_deadline_, period);
-    }
     open_entry_changed_.notify_all();
   }
   open_payload_bytes_ += payload_bytes;
@@ -104,17 +98,11 @@ void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_c
   if (open_payload_bytes_ >= open_entry_bytes_max_ ||
       open_piece_count_ >= entry_bytes_max_ / kPayloadBytesPerPiece) {
     send_open_entry();
-  } else if (open_payload_bytes_ >= kBurstEntryBytes) {
-    const TimePoint deadline = pieces_[pieces_.size() - open_piece_count_].append_time +
-                               store_.environment.options.entry_delay;
-    if (deadline < open_entry_deadline_) {
-      open_entry_deadline_ = deadline;
-      open_entry_changed_.notify_all();
-    }
   }
 }
 
 void LogWriter::request_send() {
+  awaited_end_time_ = store_.environment.runtime.get_time() + kAwaitedDuration;
   open_entry_deadline_ = TimePoint::min();
   open_entry_changed_.notify_all();
 }

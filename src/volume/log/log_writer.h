@@ -160,6 +160,7 @@ class LogWriter {
   uint64_t open_entry_bytes_max_ = 0;
   uint64_t open_extent_bytes_ = UINT64_MAX;  // What remains in the extent of the open entry.
   TimePoint open_entry_deadline_;
+  TimePoint awaited_end_time_ = TimePoint::min();  // Follows the latest request_send().
   PendingIndex pending_index_;
 
   // The entries from durable_.entry_index on. The pieces of a prefix of them are located.

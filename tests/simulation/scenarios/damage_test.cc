@@ -137,6 +137,7 @@ class IncompleteTailTest : public testing::Test, protected Scenario {
     ClusterOptions options = get_default_options(server_count);
     options.volume.replication = ReplicationMode::FanOut;
     options.volume.redirect_deadline_min = 1s;
+    options.volume.entry_delay = 1ms;  // Each write of write_tail() gets an entry.
     return options;
   }
 
