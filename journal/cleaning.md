@@ -167,7 +167,7 @@ stored, and 1.32, 1.32 and 1.34 for uniform writes (48 disks, 3 GiB).
 
 ## Full has no better policy either
 
-Full at a third of its size, 15,000 writes/s, 6 s per load: 1.40 for uniform writes, and 1.51 and 1.52 for Zipf, with 1.77 to 1.79 times the live data stored. The reserve is then 5.7% of a disk instead of 3.9%, and more at a quarter of the size, so a scaled-down cluster overstates the amplification.
+Full at a third of its size, 15,000 writes/s, 6 s per load: 1.40 for uniform writes, and 1.51 and 1.52 for Zipf, with 1.77 to 1.79 times the live data stored. The reserve is then 5.7% of a disk instead of 3.9%, and more at a quarter of the size, so a scaled-down cluster overstates the amplification. At its full size on a quiet machine, one run of 12 s gave 1.46 for Zipf and 1.24 for uniform writes.
 
 Zipf costs more than uniform writes, because half of each log extent dies at once, and the other half must be copied to free it. Take that half as uniform, keep log extents for a time t in units of its turnover, and clean the copies in FIFO order.
 At 1.9 times the space, the amplification is 1.65 for t = 0, 1.52 for 0.3, 1.51 for 0.4 and 1.53 for 0.5. The optimum is flat, and the cleaner is at it. Only separate log extents for hot writes would do better, about 1.15 in this model, and they need [another log format](cleaning-cost.md#the-three-designs).

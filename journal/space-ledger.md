@@ -60,6 +60,25 @@ Real processes on tmpfs with default extents: six disks of 4 GiB, two volumes th
 No copy started, and the six columns were reported as `column_waits_for_space`. The live share still rose, because writes prefer columns with three copies. With eight disks of 400 MiB at 86%, it stayed between 90% and 92.5% for 80 s:
 once the whole columns are full, writes go to the others.
 
+## Beyond the limit
+
+Eight disks of 700 MiB with extents of 1 MiB, filled to 85% by four volumes that are offered 2,400 overwrites/s. A fifth writes new data until it waits. It took every byte that the cleaners could free,
+and the rule that makes room for a waiting write also held the overwrites to half of the cleaners' rate. Now a busy volume keeps a floor of garbage, and that rule applies only above 1.5 times its allowance.
+The figures are for the second of two phases of 7 s, or 8 s in the first row. Each is one run.
+
+| Floor | Writes/s | Appended per written byte | Live data, of the usable space | Copied per byte in the scenario, 20 draws |
+|---|---|---|---|---|
+| None | 930 | 21, and 28 in the first phase | 98.9% | 14.8 to 17.9 |
+| 0.05 | 1,530 | 15.5 | 97.0% | 9.1 to 13.8 |
+| **0.06** | 1,840 and 2,300 | 13.8 and 12.5 | 96.1% and 95.4% | 9.4 to 12.2 |
+| 0.07 | 2,190 | 11.6 | 95.1% | |
+
+A floor of 0.07 exceeds the 6.4% of garbage that fit at 90% of the raw space. With 0.06, the run of the previous section, in phases of 7 and 14 s, had a longest write of 6 ms, and 11.4 instead of 16.4 after the server's death.
+The floor and the condition on the rule were not measured apart.
+
+**Still missed:** the overwrites slow down. New data takes each peak of the free space, so the disks stay at their reserve, and most copies go through the agent. The cure is probably a margin that only overwrites
+may allocate, like [that of a copy](space-accounts.md#what-a-copy-reserves). It needs another field in the grant, and was not built.
+
 ## A waiting write asks more often
 
 `LargeWriteGetsSpaceBesideABusyNeighbour` missed its 2 s in 1 of 45 draws. A waiting write learns of free space only from the replies to its own requests, which were 0.5 s apart, while the free space beside a busy volume

@@ -21,6 +21,7 @@ constexpr double kDemandRateDivisor = 2;
 constexpr Duration kShortRetryInterval = 5ms;
 constexpr Duration kRetryInterval = 100ms;
 constexpr uint64_t kDeadAllowanceDivisor = 16;
+constexpr uint64_t kSurplusAllowanceDivisor = 2;
 
 // The headroom is shared, so the dead extents of many small volumes could each stay below their
 // part of it and together fill the disks.
@@ -28,6 +29,13 @@ bool has_excess_dead_bytes(SpaceView store, LogView log) {
   return store.columns.get_space_offer().mean_free_fraction < kScarceFreeFraction &&
          store.extents.get_dead_bytes() >
              SpacePolicy(store, log).get_garbage_allowance() / kDeadAllowanceDivisor;
+}
+
+// Whether the cleaner can free space beyond what the volume's own overwrites need.
+bool has_surplus_garbage(SpaceView store, LogView log) {
+  const uint64_t allowance_bytes = SpacePolicy(store, log).get_movable_allowance();
+  return get_movable_garbage_bytes(store) >
+         allowance_bytes + (allowance_bytes / kSurplusAllowanceDivisor);
 }
 
 }  // namespace
@@ -86,7 +94,8 @@ double Maintenance::get_write_rate_limit(TimePoint now) const {
   const double limit = static_cast<double>(get_headroom()) / reclaim_seconds;
   // The disks are full, or a write or a copy waits for their free space. That grows only if this
   // volume leaves a part of what its cleaner frees.
-  if (store_.columns.get_space_offer().mean_free_fraction == 0 && cleaner_.is_running()) {
+  if (store_.columns.get_space_offer().mean_free_fraction == 0 && cleaner_.is_running() &&
+      has_surplus_garbage(store_, LogView(log_))) {
     const double rate_min = static_cast<double>(store_.extents.get_slot_bytes()) / reclaim_seconds;
     return std::min(limit, std::max(cleaner_.get_freeing_rate(now), rate_min) / kDemandRateDivisor);
   }

@@ -8,6 +8,9 @@ namespace {
 
 // Garbage per live byte and per free fraction of the disks. An idle volume has 1.
 constexpr double kBusyWeight = 32;
+// With the whole weight, a volume keeps this much garbage per live byte even while new data waits.
+// With less, each overwrite would copy over ten times its size.
+constexpr double kBusyRatioMin = 0.06;
 // A volume has the whole weight if it writes its live bytes within this time.
 constexpr Duration kBusyTurnoverTime = 1000s;
 // Reclaiming takes several requests in series, which queue behind the undurable writes.
@@ -68,8 +71,10 @@ SpacePolicy::SpacePolicy(SpaceView store, LogView log)
 }
 
 double SpacePolicy::get_garbage_ratio(uint32_t column_index) const {
-  return std::min(ratio_max_,
-                  spare_share_ * weight_ * store_.columns.get_free_fraction(column_index));
+  const double ratio_min = kBusyRatioMin * std::min((weight_ - 1) / (kBusyWeight - 1), 1.0);
+  return std::min(
+      ratio_max_,
+      spare_share_ * std::max(weight_ * store_.columns.get_free_fraction(column_index), ratio_min));
 }
 
 double SpacePolicy::get_nominal_ratio(uint32_t column_index) const {

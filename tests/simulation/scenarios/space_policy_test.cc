@@ -525,6 +525,28 @@ TEST(SpacePolicyTest, ScatteredOverwritesContinueOnAFullCluster) {
   }
 }
 
+TEST(SpacePolicyTest, WaitingGrowthLeavesABusyVolumeSpaceForItsCleaner) {
+  ClusterOptions options = get_full_cluster_options(3);
+  options.server.extent_blocks = 64;
+  const uint64_t size_bytes = get_volume_bytes(3, 70, 1);
+  Scenario scenario(options, size_bytes);
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  ASSERT_TRUE(overwrite_randomly(world, scenario.guest, size_bytes / 4, 1s));
+  VolumeClient runaway(scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes});
+  Guest& runaway_guest = scenario.attach_new_volume(runaway);
+  TaskScope load;
+  load.spawn(overwrite_continually(scenario.cluster, scenario.guest, 20ms));
+  ASSERT_FALSE(world.run(runaway_guest.write_sequentially(2s)));
+  load.cancel();
+  const VolumeStatus before = world.run(scenario.guest.get_status()).value();
+  ASSERT_TRUE(overwrite_randomly(world, scenario.guest, 2 * kMiB, 1s));
+  const VolumeStatus after = world.run(scenario.guest.get_status()).value();
+  // The cleaner copies about 11 bytes per byte, and 16 if the growth takes all that it can free.
+  EXPECT_LT(after.cleaned_bytes - before.cleaned_bytes, 14 * (2 * kMiB));
+  EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+}
+
 TEST(SpacePolicyTest, GrowthIsHeldBackBeforeOverwrites) {
   ClusterOptions options = get_full_cluster_options(3);
   Scenario scenario(options, 256 * kKiB);
