@@ -14,9 +14,10 @@
 namespace firn {
 namespace {
 
+constexpr size_t kLineBytes = 64;
+
 // memcmp() may read a byte again after a mismatch, so its result is unreliable if `bytes` change.
 bool is_zero(ByteSpan bytes) {
-  constexpr size_t kLineBytes = 64;
   for (; bytes.size() >= kLineBytes; bytes = bytes.subspan(kLineBytes)) {
     uint64_t bits = 0;
 #pragma GCC unroll 8
@@ -31,6 +32,23 @@ bool is_zero(ByteSpan bytes) {
   }
   return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
 }
+
+#ifdef __x86_64__
+// Reads each byte of `source` once, and stores it to `cached`, which may be the same address, and
+// past the cache to `destination`. Prefetches as much of `next_source`.
+void stream_bytes(ByteSpan source, uint8_t* cached, uint8_t* destination, ByteSpan next_source) {
+  for (size_t line = 0; line < source.size(); line += kLineBytes) {
+    __builtin_prefetch(&next_source[std::min(line, next_source.size() - 1)]);
+#pragma GCC unroll 4
+    for (size_t offset = 0; offset < kLineBytes; offset += sizeof(__m128i)) {
+      __m128i value = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&source[line + offset]));
+      asm("" : "+x"(value));  // Keeps the compiler from loading it for each store.
+      _mm_store_si128(reinterpret_cast<__m128i*>(&cached[line + offset]), value);
+      _mm_stream_si128(reinterpret_cast<__m128i*>(&destination[line + offset]), value);
+    }
+  }
+}
+#endif
 
 }  // namespace
 
@@ -105,27 +123,25 @@ void WritePayload::copy_to(std::span<uint8_t> destination) {
 }
 
 // Other cores last used source and destination, so a cached store would first have to take each
-// line from them. Each chunk passes through a private copy in the L1 cache. While that is
-// checksummed, its stores and the loads of the next chunk are in flight.
+// line from them. The checksum is computed from a private copy of each chunk in the L1 cache.
 uint32_t WritePayload::copy_with_checksum(std::span<uint8_t> destination) {
 #ifdef __x86_64__
   constexpr size_t kChunkBytes = 4096;
-  constexpr size_t kLineBytes = 64;
   if (destination.size() >= kChunkBytes) {
     alignas(kLineBytes) std::array<uint8_t, kChunkBytes> storage;  // NOLINT(*-member-init)
     uint32_t checksum = 0;
     while (!destination.empty()) {
       const std::span chunk(storage.data(), std::min(kChunkBytes, destination.size()));
-      copy_to(chunk);
-      const ByteSpan next_bytes = size_ > 0 ? cursor_.get_next_bytes() : chunk;
-      for (size_t line = 0; line < chunk.size(); line += kLineBytes) {
-        __builtin_prefetch(&next_bytes[std::min(line, next_bytes.size() - 1)]);
-#pragma GCC unroll 4
-        for (size_t offset = 0; offset < kLineBytes; offset += sizeof(__m128i)) {
-          _mm_stream_si128(reinterpret_cast<__m128i*>(&destination[line + offset]),
-                           _mm_load_si128(reinterpret_cast<const __m128i*>(&chunk[line + offset])));
-        }
+      ByteSpan source = cursor_.get_next_bytes();
+      if (source.size() >= chunk.size()) {
+        source = source.first(chunk.size());
+        skip_bytes(chunk.size());
+      } else {
+        copy_to(chunk);
+        source = chunk;
       }
+      stream_bytes(source, chunk.data(), destination.data(),
+                   size_ > 0 ? cursor_.get_next_bytes() : chunk);
       checksum = extend_checksum(checksum, chunk);
       destination = destination.subspan(chunk.size());
     }

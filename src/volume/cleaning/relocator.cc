@@ -19,7 +19,11 @@ constexpr Duration kReadCost = 5us;
 
 Task<> remap_ranges(BlockMap& map, std::span<const MappedRange> ranges, Location location,
                     WorkQueue& work) {
-  for (const MappedRange& range : ranges) {
+  for (size_t index = 0, prefetched_count = 0; index < ranges.size(); ++index) {
+    while (prefetched_count < std::min(index + BlockMap::kPrefetchDistance, ranges.size())) {
+      map.prefetch_sector(ranges[prefetched_count++].sector);
+    }
+    const MappedRange& range = ranges[index];
     map.remap(range, location);
     location = location.skip_sectors(range.sector_count);
     if (work.add_cost(kRemapCost)) {

@@ -273,7 +273,12 @@ void LogWriter::advance_watermark() {
     durable_.write_unix_us = entry.write_unix_us;
     Location location = entry.stored->location;
     location.offset += entry.header_bytes;
+    mark_entry_durable(entry);
     for (uint32_t index = 0; index < entry.piece_count; ++index) {
+      if (const size_t ahead = located_piece_count_ + BlockMap::kPrefetchDistance;
+          ahead < pieces_.size()) {
+        store_.map.prefetch_sector(pieces_[ahead].buffered.piece.sector);
+      }
       PendingPiece& pending = pieces_[located_piece_count_++];
       pending.location = location;
       location.offset += pending.buffered.payload.size();
@@ -297,8 +302,13 @@ void LogWriter::advance_watermark() {
   }
 }
 
+// `entry` is the first one that is not located. Its last operation may continue in the next.
+void LogWriter::mark_entry_durable(const SentEntry& entry) {
+  const OperationPiece& last = pieces_[located_piece_count_ + entry.piece_count - 1].buffered.piece;
+  buffer_.set_durable_sequence(last.ends_operation ? last.sequence : last.sequence - 1);
+}
+
 void LogWriter::apply_first_operation() {
-  buffer_.set_durable_sequence(pieces_.front().buffered.piece.sequence);
   for (; located_piece_count_ > 0; --located_piece_count_) {
     const PendingPiece& pending = pieces_.front();
     const OperationPiece& piece = pending.buffered.piece;

@@ -133,6 +133,7 @@ class LogWriter {
   void advance_watermark();
   Task<> continue_advance();
   Task<> pass_barrier();
+  void mark_entry_durable(const SentEntry& entry);
   void apply_first_operation();
 
   Access store_;

@@ -86,6 +86,13 @@ class BlockMap {
   // Adds unmapped sectors. `volume_bytes` is at least the current size.
   void grow(uint64_t volume_bytes);
 
+  // A change mostly waits for memory. Call this kPrefetchDistance changes ahead of one at `sector`.
+  static constexpr size_t kPrefetchDistance = 4;
+  void prefetch_sector(uint64_t sector) const {
+    if (const MapPage* page = pages_[sector / kPageSectors].get()) {
+      page->fragments.prefetch_sector(sector % kPageSectors);
+    }
+  }
   // Points the range at consecutive bytes from `location`, or unmaps it.
   void assign(uint64_t sector, uint64_t sector_count, std::optional<Location> location);
   // Applies a logged piece whose payload, if it has one, is at `location`.

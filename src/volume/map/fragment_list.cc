@@ -8,6 +8,8 @@ namespace {
 // More than a page has after writes of 16 to 64 KiB.
 constexpr size_t kSegmentFragmentCountMax = 1024;
 constexpr size_t kSplitFragmentCount = 256;
+constexpr size_t kFragmentsPerCacheLine = 64 / sizeof(Fragment);
+constexpr size_t kPrefetchFragmentCount = 24;  // On each side.
 
 }  // namespace
 
@@ -24,6 +26,17 @@ std::vector<Fragment> FragmentList::copy_fragments() const {
     fragments.insert(fragments.end(), segment.fragments.begin(), segment.fragments.end());
   }
   return fragments;
+}
+
+// Covers the first steps of find_first_overlap().
+void FragmentList::prefetch_sector(uint32_t sector) const {
+  const auto& [range, fragments] = segments_[find_segment(sector)];
+  const size_t expected_index = fragments.size() * (sector - range.start) / (range.end - range.start);
+  const size_t end_index = std::min(expected_index + kPrefetchFragmentCount + 1, fragments.size());
+  for (size_t index = expected_index - std::min(expected_index, kPrefetchFragmentCount);
+       index < end_index; index += kFragmentsPerCacheLine) {
+    __builtin_prefetch(&fragments[index]);
+  }
 }
 
 void FragmentList::apply_change(Fragment change, ReplacementVisitor visit) {

@@ -33,6 +33,8 @@ class FragmentList {
     }
   }
 
+  // Starts to load the fragments around `sector` into the cache.
+  void prefetch_sector(uint32_t sector) const;
   void apply_change(Fragment change, ReplacementVisitor visit);
   // Frees the memory of a list that has become much shorter.
   void release_excess_capacity();
