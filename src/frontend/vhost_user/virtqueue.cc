@@ -1,5 +1,6 @@
 #include "frontend/vhost_user/virtqueue.h"
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 
@@ -26,6 +27,10 @@ constexpr uint16_t kLogTagMask = 0x7ffe;
 // A driver that has not negotiated a segment limit may use as many buffers as its queue has
 // entries. One further descriptor refers to the indirect table.
 constexpr size_t kChainLengthMax = kQueueSizeMax + 1;
+
+constexpr size_t kPrefetchLineBytes = 64;
+constexpr size_t kGuestPageBytes = 4096;
+constexpr size_t kPrefetchCountMax = 64;
 
 // One instruction accesses it, so SIGKILL cannot tear a store.
 struct [[gnu::packed, gnu::may_alias]] UnalignedWord {
@@ -61,6 +66,13 @@ uint16_t compute_log_tag(const GuestMemory& memory, const QueueAddresses& addres
 vring_desc load_descriptor(ByteSpan table, size_t index) {
   const uint8_t* address = &table[index * sizeof(vring_desc)];
   return std::bit_cast<vring_desc>(std::array{load_word(address), load_word(address + 8)});
+}
+
+void prefetch_bytes(ByteSpan bytes, size_t stride) {
+  const size_t size = std::min(bytes.size(), kPrefetchCountMax * stride);
+  for (size_t offset = 0; offset < size; offset += stride) {
+    __builtin_prefetch(&bytes[offset]);
+  }
 }
 
 vring_used_elem encode_pending_request(PendingRequest request) {
@@ -241,7 +253,41 @@ Result<uint16_t> Virtqueue::take_request(uint32_t arrival_number) {
   FIRN_RETURN_IF_ERROR(add_pending_request(taken_index_, request));
   store_used_element(taken_index_++, encode_pending_request(request));
   store_taken_index();
+  prefetch_next_requests();
   return request.head;
+}
+
+// The guest's processor has just written a request, so its descriptor, its indirect table and its
+// buffers are three cache misses in series. Each of the next three requests advances by one.
+void Virtqueue::prefetch_next_requests() const {
+  const uint16_t count = available_index_ - taken_index_;
+  const auto get_head = [this](int distance) {
+    return load_available_head(taken_index_ + distance) & (size_ - 1);
+  };
+  if (count > 2) {
+    __builtin_prefetch(&descriptor_table_[get_head(2) * sizeof(vring_desc)]);
+  }
+  if (count > 1) {
+    const vring_desc descriptor = load_descriptor(descriptor_table_, get_head(1));
+    if ((descriptor.flags & VRING_DESC_F_INDIRECT) != 0) {
+      prefetch_bytes(memory_->find_guest_range(descriptor.addr, descriptor.len),
+                     kPrefetchLineBytes);
+    }
+  }
+  if (DescriptorChain chain; count > 0 && read_chain(get_head(0), chain)) {
+    // The copy prefetches all but the first page, and the test for zeros reads the start of each.
+    size_t offset = 0;
+    for (const ByteSpan bytes : chain.readable) {
+      if (offset < kGuestPageBytes) {
+        prefetch_bytes(bytes.first(std::min(bytes.size(), kGuestPageBytes)), kPrefetchLineBytes);
+      }
+      prefetch_bytes(bytes, kGuestPageBytes);
+      offset += bytes.size();
+    }
+    if (!chain.writable.empty()) {
+      __builtin_prefetch(&chain.writable.back().back(), /*rw=*/1);
+    }
+  }
 }
 
 Result<void> Virtqueue::read_chain(uint16_t head, DescriptorChain& chain) const {

@@ -95,6 +95,7 @@ class Virtqueue {
   Result<void> recover_pending_requests();
   Result<void> add_pending_request(uint16_t index, PendingRequest request);
   Result<void> append_buffer(const vring_desc& descriptor, DescriptorChain& chain) const;
+  void prefetch_next_requests() const;
   uint32_t get_slot(uint16_t index) const { return index & (size_ - 1); }
   uint16_t load_available_index() const;
   uint16_t load_available_head(uint16_t index) const;

@@ -31,7 +31,8 @@ std::vector<Fragment> FragmentList::copy_fragments() const {
 // Covers the first steps of find_first_overlap().
 void FragmentList::prefetch_sector(uint32_t sector) const {
   const auto& [range, fragments] = segments_[find_segment(sector)];
-  const size_t expected_index = fragments.size() * (sector - range.start) / (range.end - range.start);
+  const size_t expected_index =
+      fragments.size() * (sector - range.start) / (range.end - range.start);
   const size_t end_index = std::min(expected_index + kPrefetchFragmentCount + 1, fragments.size());
   for (size_t index = expected_index - std::min(expected_index, kPrefetchFragmentCount);
        index < end_index; index += kFragmentsPerCacheLine) {
