@@ -373,6 +373,7 @@ class HealthEvaluator {
                         const std::vector<DiskId>& working_ids) {
     if (!copy_space_) {
       std::vector<const VolumeRecord*> volumes;
+      volumes.reserve(cluster_.volumes.size());
       for (const VolumeReport& volume : cluster_.volumes) {
         volumes.push_back(&volume.record);
       }
