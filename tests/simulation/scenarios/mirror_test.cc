@@ -2,6 +2,7 @@
 // each write before the next, so the states that it can have produced are the prefixes of one list.
 #include <gmock/gmock.h>
 
+#include "metadata/record_store.h"
 #include "mirror/mirror_commands.h"
 #include "mirror/mirror_messages.h"
 #include "mirror/mirror_service.h"
