@@ -84,6 +84,16 @@ may allocate, like [that of a copy](space-accounts.md#what-a-copy-reserves). It 
 `LargeWriteGetsSpaceBesideABusyNeighbour` missed its 2 s in 1 of 45 draws. A waiting write learns of free space only from the replies to its own requests, which were 0.5 s apart, while the free space beside a busy volume
 rises and falls with each checkpoint. The interval now starts at 20 ms, and grows by a quarter each time.
 
+## Fresh draws
+
+Each draw ran 62 to 64 space scenarios with a new `FIRN_SCENARIO_SEED` and new parameters. It omitted the slowest: two of `LiveBytesTest`, and `IdleNeighbourTest`. The goal was 400 draws, which take about ten processor hours.
+
+| Version | Draws | Failures |
+|---|---|---|
+| Before [the space accounts](space-accounts.md) | 46 | 5 of `DetachWithoutWritesTakesNoSpace`, 1 of `LargeWriteGetsSpaceBesideABusyNeighbour` |
+| With them, the shorter interval and the fix of N357 | 26, and 91 of the latter test | None |
+| Also with the floor | 16, and 45 of the former test, `RenewedSweepTest` and the two new ones | None |
+
 ## Costs and limits
 
 - The reserve of a disk is 3.9% of it, and at least 16 extents, however few columns it has. A large disk with few volumes had less.
