@@ -37,6 +37,14 @@ constexpr Duration kBatchTimeout = 20ms;
 // Other tasks run after this many bytes of a batch, which take about 0.1 ms with their decryption.
 constexpr size_t kBatchBytesPerIterationMax = 512 * kKiB;
 
+// The last third of a large message arrives while the receiver copies and decrypts the rest, if the
+// link has at least about 10 Gbit/s.
+size_t get_batch_size(size_t pending_size) {
+  constexpr size_t kWholeBatchBytesMax = 256 * kKiB;
+  return std::min(pending_size <= kWholeBatchBytesMax ? pending_size : pending_size / 3 * 2,
+                  kBatchBytesMax);
+}
+
 // A SendQueue::Writer.
 ssize_t write_to_socket(const std::shared_ptr<FileDescriptor>& socket,
                         std::span<const ByteSpan> parts) {
@@ -172,8 +180,8 @@ class SocketStream final : public Stream, public CloseDetector {
       if (size < 0 && errno != EAGAIN && errno != EINTR) {
         co_return make_connection_error(errno);
       }
-      Task<Result<void>> waiting = run_with_timeout(
-          runtime_, kBatchTimeout, wait_for_bytes(std::min(pending_size, kBatchBytesMax)));
+      Task<Result<void>> waiting =
+          run_with_timeout(runtime_, kBatchTimeout, wait_for_bytes(get_batch_size(pending_size)));
       std::ignore = co_await waiting;
     }
     co_return co_await receive(std::move(destination));
