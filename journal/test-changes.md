@@ -626,3 +626,43 @@ No random fault keeps two members of a column down for good, so only scenarios c
 It hides no loss: a clone confirmed before the rollback is exempt, a later one is not `creating`, and one that a guest attaches during the deletion stays in the audit. Liveness now allows one more manual step, an ordinary deletion, within the same 4 min.
 The refusal is right, since a `creating` record may be outdated; `check_deletion_allowed` refuses the deletion until the disks confirm that the clone is unused.
 Open: the error also advises deleting a `ready` clone, without a warning of data loss; `operations.md` lacks the step; no directed test or counter covers it.
+
+## Changes after 0d25320
+
+This covers 0d25320 to 52cdc20e, and the earlier 1bb4947, 221fa88, 55b9c2b, 67e4051 and 4d778ca. The reviewer is a model that wrote none of them.
+It read them, checked that each mutation of the table still matches the source, and ran no test, mutation or model. Each new test asserts its subject.
+
+### Weaker
+
+| Test | Finding | State |
+|---|---|---|
+| All random seeds | Their text was unchanged, but `entry_delay` has another meaning since fcadc52. An entry stayed open for at most 11 ms instead of 50, and no seed had the default of 16 ms | Reported |
+| `ACopyJobChangesNoMemoryAfterTheProcessorHasEnded` | Deleted with the copy job. `ReadWorkersTest` revokes an output itself, so no test required that the cancellation of a read does so | Reported |
+
+### Accepted
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `stream_offload_test.cc`, `DetachedStreamOutlivesItsNetwork` | Deleted with the migration of streams | Ported. `SendJobTest` has the order of bytes, the lifetime of buffers and the choice of thread. `test_kept_connections.py` has the suspension within a request and under load. Receiving ahead and the assignment to workers no longer exist |
+| The simulator's sockets and workers | Send jobs and read workers replace moved streams | As strict: the same delays, in two thirds of the seeds each, through the production `SendQueue` |
+| The fault `disable_two_members` | New, so seeds draw differently | Stricter. Random runs now cover a single survivor |
+| `OneOfTwoActiveMembersIsCopied` | It kills the second server instead of stalling its disk | Accepted: that disk is now a witness, which `WitnessTest` covers. The fixture moved unchanged |
+| `RebuildCompletesIfTheActiveMembersDiffer`, `RenewedSweepTest`, the copy's test in `SpaceLedgerTest`, `test_rolling_upgrade.py` | An expected failure is enforced; more cases; an exact bound | Stricter |
+| `FullClusterCheckpointTest` | Its setup also fills the last chunks | The test was wrong: in 9 of 70 draws the disks were not full. The assertions are unchanged |
+| `IncompleteTailTest`, `HealthEvaluationTest` | The former `entry_delay`; disks with a capacity | As strict. Both keep the state that the assertions assume |
+| `guest/order.pml` | Each cut is fixed at its hold, which can expire or end in a crash | Stricter: more behaviours, the same property, and two more mutations |
+| `test_api.py`, `alert_cases.yml`, the fuzzers, the mutation of a snapshot's drain | New operations, messages and signatures | As strict. A reader's `getMirror` expects 404, because the volume has no mirror |
+| `.ci/run`, the migration ports, the text fuzzer's sources | Stages overlap differently; signals are reset by `env` | As strict. A run still passes only if every stage has passed |
+
+### Reproducers whose setup no longer applies
+
+These scripts are not in the repository. Their testers ran adapted copies, and the reviewer read the differences.
+
+| Bug | Verdict |
+|---|---|
+| N21, N25, N32, K7 | Accepted. A larger quota, a refusal at the second connection, a restart on a timer and a refused attach keep each promise |
+| N22, N75 | Obsolete: they need 0.1.0, which cannot communicate with this release. Other scripts for 0.1.0 ran against 77667fd, and show nothing about it |
+| N531 | The copy no longer fills the tmpfs, and ran before idle buffers kept 32 MiB. Only `LightWriterReturnsItsBufferToAFullFileSystem` covers the promise |
+| N522 with a restart | Accepted for the number of TRIM commands. The commit rate fell to a fifth in one of three runs on a busy machine, which was not traced |
+
+`AHungDiskIsDroppedAfterFourSeconds` is unchanged, but exceeds its limit in 7 of 120 draws. In the traced one, it counted from the stall, and the product from the first unanswered request.
