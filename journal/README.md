@@ -82,6 +82,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Salvage without a readable directory](salvage-without-a-directory.md)
 - [Extents in chunks](chunks.md)
 - [What a write costs the servers, and what a disk delivers](server-cost.md)
+- [The servers' CPU time per write](server-data-path.md)
 - [A server's memory grew under overwrites](server-memory-growth.md)
 - [One guest, several volumes](several-volumes.md)
 - [Write order across a guest's volumes, with early flushes](guest-order.md)
