@@ -23,6 +23,7 @@ struct TopArguments {
   const CommandContext& context;
   std::string interval = "2s";
   std::string order = "rate";
+  std::string group_key = "volume";
   size_t row_count_max = 8;
   bool once = false;
 };
@@ -70,9 +71,11 @@ CommandTask run_top(ClusterClient& client, const TopArguments& arguments) {
           describe_activity(*earlier, *cluster, start_time - earlier_time,
                             get_volume_orders().at(arguments.order), arguments.row_count_max);
       if (!repeats) {
-        co_return CommandOutput{activity, format_activity(activity, get_terminal_width())};
+        co_return CommandOutput{
+            activity, format_activity(activity, arguments.group_key, get_terminal_width())};
       }
-      fmt::print("{}{}", kClearScreen, format_activity(activity, get_terminal_width()));
+      fmt::print("{}{}", kClearScreen,
+                 format_activity(activity, arguments.group_key, get_terminal_width()));
     }
     earlier = std::move(*cluster);
     earlier_time = start_time;
@@ -95,6 +98,9 @@ void add_monitoring_commands(CLI::App& app, CommandContext& context) {
   top.add_option("--interval", arguments->interval, "Between samples")->capture_default_str();
   top.add_option("--sort", arguments->order, "Order of the volumes")
       ->check(CLI::IsMember(get_volume_orders()))
+      ->capture_default_str();
+  top.add_option("--by", arguments->group_key, "One row for each")
+      ->check(CLI::IsMember({"volume", "project"}))
       ->capture_default_str();
   top.add_option("--rows", arguments->row_count_max, "Of each table")
       ->check(CLI::Range(1, 1'000'000))

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <map>
 
 #include "base/quantities.h"
 
@@ -46,32 +47,56 @@ double rank_latency(const RequestStatistics& first, const RequestStatistics& sec
   return std::max(rank_requests(first), rank_requests(second));
 }
 
-RankedRow describe_volume(const VolumeReport& volume, const VolumeStatus& earlier,
-                          Duration interval, VolumeOrder order) {
-  const VolumeStatus& status = *volume.status;
-  const RequestStatistics reads = status.reads.subtract(earlier.reads);
-  const RequestStatistics writes = status.writes.subtract(earlier.writes);
-  const RequestStatistics flushes = status.flushes.subtract(earlier.flushes);
-  const RequestStatistics lags = summarize_lag(status).subtract(summarize_lag(earlier));
+// What one volume, or all of a project, did in an interval.
+struct VolumeActivity {
+  void add_volume(const VolumeStatus& status, const VolumeStatus& earlier) {
+    add_statistics(reads, status.reads.subtract(earlier.reads));
+    add_statistics(writes, status.writes.subtract(earlier.writes));
+    add_statistics(flushes, status.flushes.subtract(earlier.flushes));
+    add_statistics(lags, summarize_lag(status).subtract(summarize_lag(earlier)));
+    lag_seconds = std::max(lag_seconds, status.durability_lag_seconds);
+    backpressure_reason = std::max(backpressure_reason, status.backpressure_reason);
+  }
+
+  static void add_statistics(RequestStatistics& sum, const RequestStatistics& added) {
+    sum.completed_count += added.completed_count;
+    sum.completed_bytes += added.completed_bytes;
+    sum.pending_count += added.pending_count;
+    sum.latency_sum_seconds += added.latency_sum_seconds;
+    sum.latency_counts.resize(std::max(sum.latency_counts.size(), added.latency_counts.size()));
+    std::transform(added.latency_counts.begin(), added.latency_counts.end(),
+                   sum.latency_counts.begin(), sum.latency_counts.begin(), std::plus());
+  }
+
+  RequestStatistics reads;
+  RequestStatistics writes;
+  RequestStatistics flushes;
+  RequestStatistics lags;
+  double lag_seconds = 0;
+  std::string backpressure_reason;
+};
+
+// Adds the figures to `row`.
+RankedRow describe_volumes(Json row, const VolumeActivity& activity, Duration interval,
+                           VolumeOrder order) {
+  const auto& [reads, writes, flushes, lags, lag_seconds, backpressure_reason] = activity;
   const uint64_t request_count =
       reads.completed_count + std::max(writes.completed_count, flushes.completed_count);
   const std::array ranks{static_cast<double>(request_count),
                          std::max(rank_latency(reads, writes), rank_latency(flushes, flushes)),
-                         std::max(lags.get_mean_seconds(), status.durability_lag_seconds)};
-  return {ranks[std::to_underlying(order)],
-          {{"volume", volume.record.name},
-           {"agent", volume.record.attachment->agent_name},
-           {"read_iops", compute_rate(reads.completed_count, interval)},
-           {"write_iops", compute_rate(writes.completed_count, interval)},
-           {"flush_iops", compute_rate(flushes.completed_count, interval)},
-           {"read_rate_bytes", compute_rate(reads.completed_bytes, interval)},
-           {"write_rate_bytes", compute_rate(writes.completed_bytes, interval)},
-           {"read_ms", kMillisecondsPerSecond * reads.get_mean_seconds()},
-           {"write_ms", kMillisecondsPerSecond * writes.get_mean_seconds()},
-           {"flush_ms", kMillisecondsPerSecond * flushes.get_mean_seconds()},
-           {"lag_p99_ms", std::max(get_p99_milliseconds(lags),
-                                   kMillisecondsPerSecond * status.durability_lag_seconds)},
-           {"backpressure", status.backpressure_reason}}};
+                         std::max(lags.get_mean_seconds(), lag_seconds)};
+  row.update(Json{
+      {"read_iops", compute_rate(reads.completed_count, interval)},
+      {"write_iops", compute_rate(writes.completed_count, interval)},
+      {"flush_iops", compute_rate(flushes.completed_count, interval)},
+      {"read_rate_bytes", compute_rate(reads.completed_bytes, interval)},
+      {"write_rate_bytes", compute_rate(writes.completed_bytes, interval)},
+      {"read_ms", kMillisecondsPerSecond * reads.get_mean_seconds()},
+      {"write_ms", kMillisecondsPerSecond * writes.get_mean_seconds()},
+      {"flush_ms", kMillisecondsPerSecond * flushes.get_mean_seconds()},
+      {"lag_p99_ms", std::max(get_p99_milliseconds(lags), kMillisecondsPerSecond * lag_seconds)},
+      {"backpressure", backpressure_reason}});
+  return {ranks[std::to_underlying(order)], std::move(row)};
 }
 
 RankedRow describe_disk(const DiskReport& disk, const DiskStatus& earlier, Duration interval) {
@@ -127,24 +152,27 @@ std::string format_fitted_table(Json rows, std::vector<std::string> keys,
 
 }  // namespace
 
-std::string format_activity(const Json& activity, size_t width) {
+std::string format_activity(const Json& activity, const std::string& group_key, size_t width) {
+  const Json& rows = activity[group_key + "s"];
   std::vector<std::string> optional_keys{"agent",      "flush_ms",   "read_ms",
                                          "flush_iops", "lag_p99_ms", "write_ms"};
-  if (std::ranges::all_of(activity["volumes"], [](const Json& row) {
+  if (std::ranges::all_of(rows, [](const Json& row) {
         return row["backpressure"].get_ref<const std::string&>().empty();
       })) {
     optional_keys.insert(optional_keys.begin(), "backpressure");
+  }
+  std::vector<std::string> keys{
+      group_key,          "agent",   "read_iops", "write_iops", "flush_iops", "read_rate_bytes",
+      "write_rate_bytes", "read_ms", "write_ms",  "flush_ms",   "lag_p99_ms", "backpressure"};
+  if (group_key != "volume") {
+    std::erase(keys, "agent");
   }
   const std::string text = fmt::format(
       "health: {}   read: {}/s, {}/s   write: {}/s, {}/s\n\n{}\n{}",
       activity["health"].get<std::string>(), activity["read_iops"].get<uint64_t>(),
       format_size(activity["read_rate_bytes"]), activity["write_iops"].get<uint64_t>(),
       format_size(activity["write_rate_bytes"]),
-      format_fitted_table(
-          activity["volumes"],
-          {"volume", "agent", "read_iops", "write_iops", "flush_iops", "read_rate_bytes",
-           "write_rate_bytes", "read_ms", "write_ms", "flush_ms", "lag_p99_ms", "backpressure"},
-          optional_keys, width),
+      format_fitted_table(rows, keys, optional_keys, width),
       format_fitted_table(
           activity["disks"],
           {"disk", "read_iops", "append_iops", "read_ms", "append_ms", "p99_ms", "pending"},
@@ -169,12 +197,18 @@ Json describe_activity(const ClusterHealth& earlier, const ClusterHealth& later,
   Json activity{{"health", format_health(later.health)},
                 {"interval_seconds", to_seconds(interval)}};
   std::vector<RankedRow> volumes;
+  std::map<std::string, VolumeActivity> project_activities;
   for (const VolumeReport& volume : later.volumes) {
     const VolumeStatus* status = find_status(
         earlier.volumes, volume,
         [](const VolumeReport& report) -> std::string_view { return report.record.name; });
     if (status != nullptr && volume.status) {
-      volumes.push_back(describe_volume(volume, *status, interval, order));
+      VolumeActivity volume_activity;
+      volume_activity.add_volume(*volume.status, *status);
+      volumes.push_back(describe_volumes(
+          {{"volume", volume.record.name}, {"agent", volume.record.attachment->agent_name}},
+          volume_activity, interval, order));
+      project_activities[volume.record.project].add_volume(*volume.status, *status);
     }
   }
   for (const char* key : {"read_iops", "write_iops", "read_rate_bytes", "write_rate_bytes"}) {
@@ -193,6 +227,12 @@ Json describe_activity(const ClusterHealth& earlier, const ClusterHealth& later,
     }
   }
   activity["volumes"] = take_top_rows(std::move(volumes), row_count_max);
+  std::vector<RankedRow> projects;
+  projects.reserve(project_activities.size());
+  for (const auto& [name, project_activity] : project_activities) {
+    projects.push_back(describe_volumes({{"project", name}}, project_activity, interval, order));
+  }
+  activity["projects"] = take_top_rows(std::move(projects), row_count_max);
   activity["disks"] = take_top_rows(std::move(disks), row_count_max);
   return activity;
 }

@@ -3,6 +3,7 @@
 #include <limits>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "monitoring/activity.h"
 
@@ -67,6 +68,44 @@ class MetricSet {
 
   std::map<std::string_view, MetricFamily> families_;
 };
+
+Labels get_owner_labels(const VolumeRecord& record) {
+  return {{"agent", record.attachment ? record.attachment->agent_name : ""},
+          {"project", record.project}};
+}
+
+// A problem that names disks is not also listed for the volumes on them.
+void add_problem_subjects(MetricSet& metrics, const ClusterHealth& cluster) {
+  std::map<std::string_view, const VolumeRecord*> records;
+  for (const VolumeReport& volume : cluster.volumes) {
+    records[volume.record.name] = &volume.record;
+  }
+  std::set<Labels> subjects;
+  for (const ClusterProblem& problem : cluster.problems) {
+    const Labels labels =
+        add_label({{"code", problem.code}}, "severity", format_health(problem.severity));
+    bool has_subject = !problem.disks.empty();
+    for (const std::string& disk : problem.disks) {
+      subjects.insert(add_label(labels, "disk", disk.substr(0, disk.rfind(" ("))));
+    }
+    for (const std::string& name : problem.volumes) {
+      if (const auto record = records.find(name);
+          problem.disks.empty() && record != records.end()) {
+        Labels subject = labels;
+        std::ranges::copy(get_owner_labels(*record->second), std::back_inserter(subject));
+        subjects.insert(subject);
+        has_subject = true;
+      }
+    }
+    if (!has_subject) {
+      subjects.insert(labels);
+    }
+  }
+  for (const Labels& subject : subjects) {
+    metrics.add_gauge("problem_subject", "A disk, or an agent and project, that has a problem.",
+                      subject, 1);
+  }
+}
 
 void add_cluster_metrics(MetricSet& metrics, const ClusterHealth& cluster) {
   metrics.add_gauge("health_status", "0 is ok, 1 degraded and 2 error.", {},
@@ -188,6 +227,8 @@ void add_attachment_metrics(MetricSet& metrics, const Labels& labels, const Volu
 void add_volume_metrics(MetricSet& metrics, const VolumeReport& volume) {
   const VolumeRecord& record = volume.record;
   const Labels labels{{"volume", record.name}};
+  metrics.add_gauge("volume_info", "The agent and the project of a volume.",
+                    add_label(get_owner_labels(record), "volume", record.name), 1);
   metrics.add_gauge("volume_size_bytes", "Size as the guest sees it.", labels, record.size_bytes);
   if (record.is_attached()) {
     metrics.add_gauge("volume_up", "Whether the agent of an attached volume answered.",
@@ -241,6 +282,7 @@ std::vector<MetricFamily> build_metrics(const Result<ClusterHealth>& cluster,
                     to_seconds(collection_duration));
   if (cluster) {
     add_cluster_metrics(metrics, *cluster);
+    add_problem_subjects(metrics, *cluster);
     for (const DiskReport& disk : cluster->disks) {
       if (disk.record.state != DiskState::Lost) {
         add_disk_metrics(metrics, disk);

@@ -87,6 +87,30 @@ def test_alert_rules_fire_for_faults_only():
     run_tool("promtool", "test", "rules", Path(__file__).with_name("alert_cases.yml"))
 
 
+def test_every_alert_links_to_a_section_of_the_manual():
+    rules = (MONITORING_DIRECTORY / "alerts.yml").read_text()
+    runbooks = re.findall(r"runbook: (\S+)#(\S+)", rules)
+    assert len(runbooks) == rules.count("- alert:")
+    for name, anchor in runbooks:
+        headings = re.findall(r"^#+ (.+)", (REPOSITORY_DIRECTORY / "docs" / name).read_text(), re.M)
+        assert anchor in [text.lower().replace("`", "").replace(" ", "-") for text in headings]
+
+
+def test_top_sums_the_volumes_of_a_project(cluster):
+    wait_until(lambda: cluster.start_command("project", "create", "acme").wait_for_output()[0] == 0,
+               "every daemon has recorded its version")
+    uris = [cluster.attach_new_volume(name, "64M", "--project", "acme")["uri"] for name in "ab"]
+    cluster.attach_new_volume("idle", "64M")
+    with run_load(uris[0]), run_load(uris[1]):
+        activity = cluster.run_command("top", "--by", "project", "--interval", "1s")
+    assert [row["project"] for row in activity["projects"]] == ["acme", ""]
+    assert abs(activity["projects"][0]["write_iops"] - activity["write_iops"]) <= 1
+    assert activity["write_iops"] > activity["volumes"][0]["write_iops"]
+    text = run_tool(get_binary_path(), "--config", cluster.config_path, "top", "--by", "project",
+                    "--interval", "100ms")
+    assert re.search(r"^PROJECT +READ_IOPS", text, re.M) and re.search(r"^acme ", text, re.M)
+
+
 def test_metrics_count_requests_and_follow_faults(cluster):
     uri = cluster.attach_new_volume("mail", "64M")["uri"]
     with open_export(uri) as handle:
@@ -109,6 +133,8 @@ def test_metrics_count_requests_and_follow_faults(cluster):
         cluster.inject_fault("kill", "agent0")
         text = wait_for_metrics(address, 'firn_volume_up{volume="mail",agent="agent0"} 0')
         assert 'firn_problems{code="agent_unreachable",severity="error"} 1' in text.splitlines()
+        assert ('firn_problem_subject{code="agent_unreachable",severity="error",agent="agent0",'
+                'project=""} 1') in text.splitlines()
         cluster.inject_fault("kill", "etcd0")
         wait_for_metrics(address, "firn_metadata_up 0")
         exporter.terminate()
@@ -133,9 +159,9 @@ def test_dashboard_and_alerts_query_real_prometheus(cluster, tmp_path):
     expressions = [target["expr"].replace("$__rate_interval", "1m").replace("$volume", "mail")
                    for panel in dashboard["panels"] for target in panel["targets"]]
     rules = (MONITORING_DIRECTORY / "alerts.yml").read_text()
-    # These two exist only during a problem.
-    expressions += set(re.findall(r"firn_\w+", rules)) - {"firn_problems",
-                                                          "firn_volume_backpressure"}
+    # These exist only during a problem.
+    expressions += set(re.findall(r"(?:project:)?firn_[\w:]+", rules)) - {
+        "firn_problems", "firn_problem_subject", "firn_volume_backpressure"}
     with (run_load(cluster.attach_new_volume("mail", "64M")["uri"]),
           run_exporter(cluster, exporter_address),
           run_process("prometheus", f"--config.file={tmp_path / 'prometheus.yml'}",
