@@ -31,6 +31,9 @@ Now one client's own events must follow closely, and only the thread that gets a
 | No polling, and ticks of 16 ms below 4 MB/s, both by settings | 1.8 + 3.1 | 1.3 + 2.3 |
 | Entries of 16 ms at every rate, and polling per client | 1.1 + 2.1 | |
 
+**Volumes below 4 MB/s share one tick per 16 ms**, and faster ones spread over four. With the limit at 1 MB/s, 100 volumes at 60 requests/s in `fast` mode took 1.38 + 2.19 cores, and at 4 MB/s 1.14 + 1.86 and 1.15 + 1.89.
+The typical longest write of a volume and second rose from 0.3 to 0.46 ms.
+
 **Small entries prefer servers to which the thread is sending anyway.** With 128 of 600 volumes at 20 commits/s on 48 server threads, two runs each:
 
 | | Cores | Wake-ups of server loops per second |
@@ -44,6 +47,11 @@ Now one client's own events must follow closely, and only the thread that gets a
   1.2 to 1.6. The servers' gain needs agents with one clock, so it exists only on one machine. Each thread now has a random offset.
 - **One thread for all light volumes.** I expected it to halve the agent's cost. With 100 volumes it took 0.91 cores instead of 1.05, the servers gained nothing, and the p99 of reads rose from 3.6 to 12 ms.
   Most wake-ups are for and by the guests, and no placement shares those.
+
+## Not built: moving a volume to another thread
+
+A volume's objects refer to its thread's connections, health records and credits, and every client finds the thread by the name's hash. So a move is a renewal of the generation on another thread, with a pause for recovery, plus forwarding of all
+requests to the agent. Light volumes would gain 13%. Two busy volumes still share a thread with a probability of one in `agent.threads`: two of 15,000 writes/s each saturated it, on the loaded VM and with first touches of tmpfs.
 
 ## Costs
 

@@ -98,8 +98,6 @@ class Ring {
   // A request has arrived or a reply has left. Polling pays only while these follow each other
   // closely, because no client waits for the loop's other events.
   void record_client_event(ClientActivity& client) { client_poll_policy_.record_event(client); }
-  // Counts all Unix sockets of the loop as one client.
-  void record_client_event() { record_client_event(socket_activity_); }
 
  private:
   Ring(const io_uring& ring, const UringOptions& options);
@@ -116,7 +114,6 @@ class Ring {
   DiskPollPolicy disk_poll_policy_{options_.disk_poll_duration};
   std::atomic<Duration> poll_time_{0ns};
   ClientPollPolicy client_poll_policy_{options_.poll_duration};
-  ClientActivity socket_activity_;
   std::deque<Request> requests_;
   std::vector<Request*> free_requests_;
   Condition iteration_ended_;

@@ -21,10 +21,9 @@ inline Duration get_tick_offset(const VolumeEnvironment& environment) {
 // Only light volumes share one period per delay, because all others together would be a burst.
 inline TimePoint compute_entry_deadline(TimePoint open_time, Duration entry_delay,
                                         double write_rate, bool is_awaited) {
-  constexpr double kLightWriteRateMax = 1e6;
-  constexpr double kModerateWriteRateMax = 4e6;
+  constexpr double kLightWriteRateMax = 4e6;
   const Duration delay_min = entry_delay / 16;
-  if (delay_min == 0ns || (is_awaited && write_rate >= kModerateWriteRateMax)) {
+  if (delay_min == 0ns || (is_awaited && write_rate >= kLightWriteRateMax)) {
     return open_time + delay_min;
   }
   const Duration delay = is_awaited ? entry_delay / 4 : entry_delay;

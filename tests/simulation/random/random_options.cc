@@ -31,7 +31,7 @@ VolumeOptions draw_volume_options(World& world, uint64_t write_bytes_max) {
   options.buffer_segment_bytes = draw_choice(world, {8, 16, 64}) * kKiB;
   options.record_payload_bytes_max = draw_choice(world, {1, 4, 4, 16, 16, 16, 256, 256}) * kKiB;
   options.entry_bytes_max = draw_choice(world, {1, 1, 4}) * options.record_payload_bytes_max;
-  options.entry_delay = draw_choice(world, {50us, 1000us, 10000us});
+  options.entry_delay = draw_choice(world, {50us, 1000us, 16000us, 50000us});
   options.replication =
       draw_choice(world, {ReplicationMode::FanOut, ReplicationMode::Relay, ReplicationMode::Auto});
   options.relay_backlog_bytes_min = draw_choice(world, {2, 8, 128}) * kKiB;
