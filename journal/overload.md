@@ -37,3 +37,20 @@ four have a write of 50 to 90 ms, and four reach 93 to 95% of the capacity. No d
 - A device whose operations take over 10 ms, but whose fastest write is quick, has only 128 KiB of queued operations in flight. That may cost hard disks some reordering, and was not measured.
 
 The pacer, windows, claims and lanes all remain. Nothing here ran on separate machines.
+
+## Many volumes
+
+`FleetOverloadTest` starts 10 to 50 volumes on one to four agents at once, at depths of 1 to 32, on disks that store 30 to 60 MB/s together. It found [N931](bugs/N931-credited-entry-overtaken.md), and enforces the age limit. The other goals are missed.
+In the other 17 of its first 18 draws, the lag was 1.1 to 1.6 s, the longest write 0.2 to 5.3 s, and the utilization 88 to 96%. Shares were within 20% in three draws, and at worst 0.2 to 4.5 times the mean.
+
+The pacer's target is per volume: at 2 MB/s, its extra bytes alone are 0.7 s of writes. With more than about ten volumes the targets together exceed the credit, so the credit decides, in bursts, and whoever holds it has priority at the disks.
+
+I expected that scaling the extra bytes and the least drain rate by the thread's unused credit would return control to the pacer. On six draws:
+
+| Scale | Longest write | Lag | Shares | Utilization |
+|---|---|---|---|---|
+| None (kept) | 0.2 to 5.3 s | 1.1 to 1.4 s | 0.21 to 4.0; 0.96 to 1.05 at best | 92 to 95% |
+| Unused credit over that of the other volumes | 0.2 to 3.0 s | 1.1 to 1.6 s | 0.33 to 3.8; 0.81 to 1.42 at best | 91 to 94% |
+| 0.3 times that | 0.2 to 2.4 s | 1.1 to 1.5 s | 0.39 to 3.3; 0.69 to 1.49 at best | 91 to 95% |
+
+Pauses shrank, but the draws with even shares lost them. No run without the windows, claims, lanes or pacers was made, so all of them remain.

@@ -23,6 +23,9 @@ constexpr Duration kClosedWindowWaitMin = 1s;
 // Credited entries pass the windows, and could keep them closed for good. While an entry without
 // credit has waited this long for one, the thread's volumes get no further credit.
 constexpr Duration kUncreditedWaitMax = 500ms;
+// Likewise for an entry that passes the windows. The credit of fast disks exceeds their capacity
+// for appends in flight, which the entries of other volumes could then keep exhausted.
+constexpr Duration kUrgentWaitMax = 100ms;
 constexpr uint64_t kBlockingCreditBytes = kTiB;
 // See ColumnSet::is_log_overdue().
 constexpr Duration kOverdueLogAge = 600ms;
@@ -506,8 +509,10 @@ Task<uint32_t> RecordWriter::wait_for_column(const OutgoingRecord& record, uint6
     if (credited_backlog_time_ && now - *credited_backlog_time_ >= kOverdueLogAge) {
       columns_.report_overdue_log();
     }
-    const bool is_starved = selection && record.kind == ExtentKind::Log &&
-                            !credited_backlog_time_ && now - start_time >= kUncreditedWaitMax &&
+    const bool has_waited_long = credited_backlog_time_
+                                     ? ignores_window && now - start_time >= kUrgentWaitMax
+                                     : now - start_time >= kUncreditedWaitMax;
+    const bool is_starved = selection && record.kind == ExtentKind::Log && has_waited_long &&
                             has_competitor(environment_.disks, columns_);
     link_credit.release(blocking_bytes);
     blocking_bytes = is_starved ? kBlockingCreditBytes : 0;

@@ -16,7 +16,7 @@ SlowDiskOptions draw_slow_disk_options(World& world) {
       std::min<size_t>(options.volume_count, draw_choice(world, {1, 1, 2, 4, 10}));
   options.replication =
       draw_choice(world, {ReplicationMode::FanOut, ReplicationMode::Relay, ReplicationMode::Auto});
-  options.disk.write_bytes_per_second = draw_choice(world, {1, 2, 3, 5, 6, 10, 20}) * 1'000'000;
+  options.disk.write_bytes_per_second = draw_choice(world, {1, 2, 3, 5, 6, 10, 20, 45}) * 1'000'000;
   if (world.draw_boolean(0.5)) {
     const Duration latency = draw_choice(world, {5ms, 20ms, 50ms, 150ms, 300ms, 400ms, 700ms});
     options.disk.latency = {latency, latency * 11 / 10};

@@ -77,6 +77,15 @@ TEST(AgeLimitTest, HasAMarginWhenEntriesWaitForAWindowAndThenForADisk) {
                           .lag_max = 1600ms});
 }
 
+// The credit of each disk exceeds the 16 MiB that a thread may have in flight there.
+TEST(AgeLimitTest, HoldsWhenCreditedEntriesExhaustTheCapacityForAppendsInFlight) {
+  expect_age_limit_holds({.server_count = 4,
+                          .volume_count = 26,
+                          .disk = {.write_bytes_per_second = 45'000'000},
+                          .idle_duration = 5s,
+                          .queue_depth = 1});
+}
+
 VolumeStatus get_status(Scenario& scenario) {
   return scenario.world.run(scenario.guest.get_status()).value();
 }
