@@ -71,14 +71,6 @@ void JobPool::submit_job(JobLength length, Job job) {
   unlock_and_wake(lock);
 }
 
-JobPool::Reservation JobPool::try_reserve_thread() {
-  Reservation reservation(this, [](JobPool* pool) { --pool->reservation_count_; });
-  if (++reservation_count_ > workers_.size() / 2) {
-    reservation.reset();
-  }
-  return reservation;
-}
-
 void JobPool::unlock_and_wake(std::unique_lock<AdaptiveMutex>& lock) {
   if (idle_workers_.empty() || jobs_.size() <= available_count_ * kQueuedJobCountMax) {
     lock.unlock();

@@ -1,7 +1,6 @@
 // Threads that run the jobs of all event loops of a process. See Runtime::run_job.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -23,8 +22,6 @@ enum class JobLength : uint8_t { Short, Long };
 class JobPool {
  public:
   using Job = std::move_only_function<void()>;
-  // Must not outlive the pool.
-  using Reservation = std::unique_ptr<JobPool, void (*)(JobPool*)>;
 
   // Starts the threads at once, or fewer at a resource limit of the process.
   JobPool(std::string thread_name, size_t thread_count);
@@ -35,9 +32,6 @@ class JobPool {
   // Jobs start in the order of the calls, and run concurrently. Without threads, runs `job` at
   // once.
   void submit_job(JobLength length, Job job);
-  // The right to one job at a time that runs indefinitely. Null if half of the threads are
-  // reserved.
-  Reservation try_reserve_thread();
 
  private:
   struct Worker;
@@ -52,7 +46,6 @@ class JobPool {
   void run_worker(Worker& worker);
 
   std::string thread_name_;
-  std::atomic<size_t> reservation_count_ = 0;
   AdaptiveMutex mutex_;  // Guards the following four members.
   std::deque<QueuedJob> jobs_;
   std::vector<Worker*> idle_workers_;

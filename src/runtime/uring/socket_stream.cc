@@ -14,7 +14,6 @@
 #include "runtime/concurrency.h"
 #include "runtime/send_queue.h"
 #include "runtime/uring/peer_process.h"
-#include "runtime/uring/read_ahead.h"
 #include "runtime/uring/socket_address.h"
 
 namespace firn {
@@ -82,7 +81,6 @@ class SocketStream final : public Stream, public CloseDetector {
 
   void suspend_receiving() override {
     is_receiving_suspended_ = true;
-    read_ahead_.stop();
     if (receive_operation_ != nullptr) {
       receive_operation_->interrupt();
     }
@@ -106,11 +104,6 @@ class SocketStream final : public Stream, public CloseDetector {
     destination = destination.slice(0, std::min(destination.size(), kReceiveBytesMax));
     iteration_bytes_ = 0;
     int result = -EAGAIN;
-    if (read_ahead_.is_active()) {
-      Task<size_t> receiving = read_ahead_.receive(destination);
-      const size_t size = co_await receiving;
-      result = size != 0 ? static_cast<int>(size) : -EAGAIN;
-    }
     while ((result == -EAGAIN || result == -EINTR) && (send_error_number_ == 0 || is_local_) &&
            !is_receiving_suspended_) {
       if (guarded_receive_count_ > 0) {
@@ -126,9 +119,6 @@ class SocketStream final : public Stream, public CloseDetector {
       result = co_await operation;
     }
     if (result > 0) {
-      if (is_local_) {
-        read_ahead_.record_receive(result);
-      }
       record_transfer();
       co_return static_cast<size_t>(result);
     }
@@ -280,7 +270,6 @@ class SocketStream final : public Stream, public CloseDetector {
   bool is_local_;
   std::shared_ptr<CloseOrder> close_order_;
   std::shared_ptr<FileDescriptor> socket_;  // Operations in flight share it.
-  ReadAhead read_ahead_{runtime_, socket_};
   SendQueue send_queue_;
   ClientActivity activity_;
   bool is_job_running_ = false;

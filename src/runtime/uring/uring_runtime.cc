@@ -64,8 +64,8 @@ struct UringRuntime::State {
   std::array<uint64_t, 64> random_values{};
   size_t random_value_count = 0;
   std::shared_ptr<FileDescriptor> post_event;
-  std::shared_ptr<JobPool> job_pool;  // Outlives the reservations of finished jobs.
   Mailbox mailbox{post_event->get()};
+  std::shared_ptr<JobPool> job_pool;
   std::atomic<size_t> job_count = 0;  // Those that may still post to `mailbox`.
   TimePoint bulk_send_time;
   TaskScope tasks;
