@@ -94,6 +94,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [A ledger per disk: only writers hold space, and jobs reserve theirs](space-ledger.md)
 - [Sharing spare space: a price instead of two ratios](space-policy.md)
 - [One hand-off for a saturated loop](stream-offload.md)
+- [One thread acknowledges, and others carry the bytes](thread-roles.md)
 - [Review of changed tests](test-changes.md)
 - [TLS between hosts, and key rotation](tls-and-key-rotation.md)
 - [A record layer of AES-128-OCB](record-layer.md)

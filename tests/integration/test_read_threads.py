@@ -1,22 +1,13 @@
 """The read threads of an agent, through both front ends."""
 
-import re
-from pathlib import Path
-
 import pytest
+
+from support.threads import count_thread_wakeups
 
 LOAD = (
     "--yes", "--verify", "--expect-filled", "--bytes", "96M", "--sizes", "512,16K,64K,1M",
     "--read-percent", 80, "--flush-interval", 8, "--segment-size", "4K",
 )
-
-
-def count_read_thread_wakeups(process_id: int) -> list[int]:
-    statuses = [path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/status")]
-    return [
-        int(re.findall(r"\bvoluntary_ctxt_switches:\s+(\d+)", status)[0])
-        for status in statuses if status.startswith("Name:\tfirn-read\n")
-    ]
 
 
 @pytest.mark.parametrize("protocol", ["nbd", "vhost-user-blk"])
@@ -27,13 +18,13 @@ def test_reads_are_correct_while_servers_pause_and_end(start_cluster, protocol):
     uri = cluster.run_command("volume", "attach", "volume", "--protocol", protocol)["uri"]
     cluster.run_command("bench", uri, "--yes", "--fill")
     process_id = cluster.list_processes()["agent0"]["pid"]
-    initial_counts = count_read_thread_wakeups(process_id)
+    initial_counts = count_thread_wakeups(process_id, "firn-read")
     assert len(initial_counts) == 2
 
     cluster.run_command("bench", uri, *LOAD)
     for fault in ("pause", "resume", "kill"):
         cluster.inject_fault(fault, "server0")
         cluster.run_command("bench", uri, *LOAD)
-    counts = count_read_thread_wakeups(process_id)
+    counts = count_thread_wakeups(process_id, "firn-read")
     assert all(count > initial + 10 for count, initial in zip(counts, initial_counts))
     cluster.terminate_process("agent0")
