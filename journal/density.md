@@ -41,6 +41,21 @@ The typical longest write of a volume and second rose from 0.3 to 0.46 ms.
 | The layout's column | 1.29 + 3.14, 1.20 + 2.80 | 17,800, 14,800 |
 | The column with most shared servers | 1.12 + 2.73, 1.10 + 2.38 | 13,700, 10,900 |
 
+## Result
+
+A separate Zen 3 VM, one run of 12 s each, before the limit of 4 MB/s. All other changes between the two commits count too. Its host was noisy during the fleet's runs.
+
+| Cores | `77667fd` | `fcadc52` | Target |
+|---|---|---|---|
+| 32 × 300 writes, `fast` | 4.97 + 5.86 | 1.40 + 2.36 | 3.7 on Zen 5 |
+| 100 × 60 requests, `fast` | 1.78 + 2.80 | 1.54 + 2.34 | 2.1 on Zen 5 |
+| The same, `durable` | 3.04 + 3.36 | 1.60 + 2.66 | 4.2 on Zen 5 |
+| Fleet, busy | 5.83 + 18.1, below the rate | 3.56 + 7.56 | A third |
+| Fleet, light | 4.24 + 10.7 | 2.53 + 5.25 | A third |
+
+No run met its target for the p99.9. On the Zen 5 VM, the longest requests fell into the first and last second, when a hundred clients start or end.
+600 idle volumes took 0.06 cores of the agents and 0.25 of the 24 servers before these changes, so their timers were left alone.
+
 ## What failed
 
 - **One tick for all threads.** With ticks at multiples of the host's clock, that load took only 0.95 + 1.7 cores. But 64 threads then woke at once on 18 cores, and the p99 of an acknowledgement was 1.7 to 2.4 ms instead of
