@@ -31,11 +31,18 @@ The log would be an addition to this mechanism, not a replacement. It is worth t
 | Expiry of restore points | By age; or by count of periods | By count. By age, an outage would delete all of them |
 | Deleting the primary's old snapshot | Through the controller; or directly at the agent | Directly. The controller's path writes the volume's record five times, and labels six disks each time |
 
+## A full primary
+
+Two pinned snapshots are a bound, but it is twice the volume's size. With a dead site, a well-filled cluster reaches it, and then every overwrite waits, because it is growth.
+So the controller asks each attached primary for its status once a second. If a write has waited for space for 1 s, it deletes the mirror's snapshots. The standby keeps its state, and later gets a full copy.
+That copy pins a snapshot again, so the pause before it doubles from 30 s to an hour. A fixed limit on the pinned bytes was rejected: it would cost a full copy also where space is ample.
+
 ## What went wrong
 
 - The first design bound the standby's snapshot only to the transfer id. A request that is delayed past a promotion would then give the new primary a snapshot with the
   other site's name and different content, and failback would use it as its base. It now names the attachment (`without_attachment_in_snapshot`).
 - A retry of a chunk inside one attachment is unsafe: the first attempt can land during the next transfer. So nothing is repeated on the standby's side, and any failure ends the attachment.
+- The first run on small disks stopped every guest: [N970](bugs/N970-rolling-snapshots-stall-small-volumes.md).
 - g++ 12 destroyed a defaulted aggregate argument in a `co_await` twice. It corrupted the controller's heap at each promotion.
 - The first model of the roles had over 41 million states. Running one of its two controllers without interruption leaves 4 million, and still finds each mutation.
 

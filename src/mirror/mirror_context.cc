@@ -16,6 +16,14 @@ Task<VolumeEnvironment> MirrorContext::get_volume_environment() {
   co_return VolumeEnvironment{runtime, metadata, *disks_, options_, scheduler_};
 }
 
+const VolumeRecord* MirrorContext::find_cached_volume(const std::string& name) {
+  if (!volumes_) {
+    volumes_.emplace(runtime, metadata);
+  }
+  const auto volume = volumes_->get_records().find(name);
+  return volume == volumes_->get_records().end() ? nullptr : &volume->second;
+}
+
 Task<Result<std::string>> MirrorContext::find_agent_address(std::string agent_name,
                                                             std::string volume_name) {
   if (!agents_) {

@@ -33,6 +33,8 @@ class MirrorContext {
   // Fails if a volume of `mirror` does not exist any more.
   Task<Result<std::vector<VolumeRecord>>> get_volumes(MirrorRecord mirror);
 
+  // Returns null for an unknown volume. The record may be outdated, and lasts until a suspension.
+  const VolumeRecord* find_cached_volume(const std::string& name);
   // The address may be outdated. Every request that changes a volume names its attachment or id.
   Task<Result<std::string>> find_agent_address(std::string agent_name, std::string volume_name);
 
@@ -62,8 +64,9 @@ class MirrorContext {
   std::string controller_address_;
   VolumeOptions options_;
   RpcClient data_rpc_;
-  std::optional<RecordCache<AgentRecord>> agents_;  // Created with the first request.
-  std::optional<DiskClient> disks_;                 // Created with the first reader.
+  std::optional<RecordCache<AgentRecord>> agents_;  // These two are created with their first use.
+  std::optional<RecordCache<VolumeRecord>> volumes_;
+  std::optional<DiskClient> disks_;  // Created with the first reader.
   WorkScheduler scheduler_{runtime, options_.work_slice, options_.simulated_time_factor};
 };
 

@@ -27,8 +27,6 @@ std::string find_base_name(const MirrorCatalog& catalog,
   return base_name;
 }
 
-}  // namespace
-
 Task<Result<void>> delete_mirror_snapshots(MirrorContext& context,
                                            std::vector<VolumeRecord> volumes,
                                            MirrorCatalog& catalog,
@@ -50,6 +48,18 @@ Task<Result<void>> delete_mirror_snapshots(MirrorContext& context,
     co_return Result<void>();
   };
   co_return co_await catalog.delete_snapshots(is_deleted, delete_snapshot);
+}
+
+}  // namespace
+
+Task<Result<void>> delete_all_mirror_snapshots(MirrorContext& context, MirrorRecord mirror,
+                                               std::vector<VolumeRecord> volumes,
+                                               MirrorCatalog catalog) {
+  const auto current = co_await find_record<MirrorRecord>(context.metadata, mirror.get_name());
+  FIRN_CO_RETURN_IF_ERROR(current);
+  FIRN_CO_RETURN_IF_ERROR(check_mirror_unchanged(*current, mirror));
+  const auto is_selected = [](const std::string& /*name*/) { return true; };
+  co_return co_await delete_mirror_snapshots(context, volumes, catalog, is_selected);
 }
 
 Task<Result<bool>> MirrorSender::run_round(MirrorRecord mirror, SiteClient& site) {

@@ -18,6 +18,8 @@ class MirrorSender {
   // A round that is cancelled meanwhile would leave a snapshot that no later listing is sure to
   // show.
   bool is_creating_snapshot() const { return is_creating_snapshot_; }
+  // For when something else has changed the snapshots.
+  void forget_snapshots() { memory_.reset(); }
 
  private:
   // Changes with every write, rollback, import and setting of the volumes.
@@ -47,10 +49,10 @@ class MirrorSender {
   std::vector<VolumeRecord> volumes_;
 };
 
-// Deletes the selected mirror snapshots of `volumes`, which `catalog` lists.
-Task<Result<void>> delete_mirror_snapshots(MirrorContext& context,
-                                           std::vector<VolumeRecord> volumes,
-                                           MirrorCatalog& catalog,
-                                           std::function<bool(const std::string&)> is_selected);
+// Deletes the mirror snapshots that `catalog` lists for `volumes`, unless `mirror` has changed
+// since that was loaded: a snapshot of a later role may be all that a standby has.
+Task<Result<void>> delete_all_mirror_snapshots(MirrorContext& context, MirrorRecord mirror,
+                                               std::vector<VolumeRecord> volumes,
+                                               MirrorCatalog catalog);
 
 }  // namespace firn

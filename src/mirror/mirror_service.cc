@@ -7,6 +7,7 @@
 #include "metadata/record_cache.h"
 #include "mirror/mirror_receiver.h"
 #include "mirror/mirror_sender.h"
+#include "mirror/space_guard.h"
 #include "mirror/standby_release.h"
 #include "rpc/transient_error.h"
 
@@ -53,7 +54,7 @@ class MirrorDriver {
 
  private:
   struct Worker {
-    Condition command_issued;
+    Condition interrupted;
     TaskScope task;
   };
 
@@ -85,7 +86,7 @@ class MirrorDriver {
     } else if (const auto worker = workers_.find(previous->get_name());
                worker != workers_.end() &&
                (current == nullptr || !is_same_task(*current, *previous))) {
-      worker->second.command_issued.notify_all();
+      worker->second.interrupted.notify_all();
     }
   }
 
@@ -106,12 +107,13 @@ class MirrorDriver {
   Task<> run_mirror(std::string name, Worker& worker) {
     Runtime& runtime = context_.runtime;
     MirrorSender sender(context_);
+    SpaceGuard guard(context_);
     // Spreads the rounds of all mirrors over their interval.
     const uint64_t phase = runtime.generate_random();
     while (const MirrorRecord* cached = find_cached_mirror(name)) {
       const MirrorRecord mirror = *cached;
       if (mirror.role == MirrorRole::Standby) {
-        co_await worker.command_issued.wait();
+        co_await worker.interrupted.wait();
         continue;
       }
       const Duration interval = std::max(mirror.get_interval(), kMirrorIntervalMin);
@@ -119,12 +121,20 @@ class MirrorDriver {
       const auto start_ns = static_cast<uint64_t>(start_time.time_since_epoch().count());
       TimePoint next_time =
           start_time + interval - Duration((start_ns + phase / 2) % interval.count());
+      TaskScope watch;
+      const bool is_watched = mirror.role == MirrorRole::Primary && !guard.is_triggered();
+      if (is_watched) {
+        watch.spawn(watch_space(mirror, guard, worker));
+      }
+      const auto is_interrupted = [&] {
+        return !is_current_task(mirror) || (is_watched && guard.is_triggered());
+      };
       std::optional<Result<bool>> is_current;
       {
         Condition finished;
         TaskScope step;
-        step.spawn(store_result(run_step(mirror, sender), is_current, finished));
-        while (!is_current && (is_current_task(mirror) || sender.is_creating_snapshot())) {
+        step.spawn(store_result(run_step(mirror, sender, guard), is_current, finished));
+        while (!is_current && (!is_interrupted() || sender.is_creating_snapshot())) {
           co_await runtime.wait_for(finished, kCommandPollInterval);
         }
       }
@@ -134,14 +144,19 @@ class MirrorDriver {
       } else if (is_current && !**is_current) {
         continue;
       }
-      if (is_current_task(mirror)) {
-        co_await runtime.wait_until(worker.command_issued, next_time);
+      if (!is_interrupted()) {
+        co_await runtime.wait_until(worker.interrupted, next_time);
       }
     }
   }
 
+  static Task<> watch_space(MirrorRecord mirror, SpaceGuard& guard, Worker& worker) {
+    co_await guard.watch_volumes(mirror);
+    worker.interrupted.notify_all();
+  }
+
   // Returns false if the next step is due at once.
-  Task<Result<bool>> run_step(MirrorRecord mirror, MirrorSender& sender) {
+  Task<Result<bool>> run_step(MirrorRecord mirror, MirrorSender& sender, SpaceGuard& guard) {
     const auto link = links_.find(mirror.site);
     SiteClient* const site = link == links_.end() ? nullptr : &link->second.client;
     if (mirror.role == MirrorRole::Promoting || mirror.role == MirrorRole::Disabling) {
@@ -150,6 +165,13 @@ class MirrorDriver {
       const Result<void> finished = co_await task;
       FIRN_CO_RETURN_IF_ERROR(finished);
       co_return true;
+    }
+    if (mirror.role == MirrorRole::Primary) {
+      if (guard.is_triggered()) {
+        sender.forget_snapshots();
+      }
+      const Result<void> checked = co_await guard.check_space(mirror);
+      FIRN_CO_RETURN_IF_ERROR(checked);
     }
     if (site == nullptr) {
       co_return make_error(ErrorCode::NotFound,

@@ -141,15 +141,11 @@ Task<Result<void>> disable_mirror(MirrorContext& context, MirrorRecord mirror) {
   }
   Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, volumes);
   FIRN_CO_RETURN_IF_ERROR(catalog);
-  // The catalog then has no snapshot of a later mirror of these volumes.
-  const auto keep_record = [](MirrorRecord& /*mirror*/) {};
-  const auto current = co_await update_mirror(context.metadata, *released->mirror, keep_record);
-  FIRN_CO_RETURN_IF_ERROR(current);
-  const auto is_selected = [](const std::string& /*name*/) { return true; };
-  const auto deleted = co_await delete_mirror_snapshots(context, volumes, *catalog, is_selected);
+  mirror = *released->mirror;
+  const auto deleted = co_await delete_all_mirror_snapshots(context, mirror, volumes, *catalog);
   FIRN_CO_RETURN_IF_ERROR(deleted);
   const auto remove_record = [&](MirrorState& state) -> Result<void> {
-    FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, *current));
+    FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, mirror));
     state.mirror.reset();
     return {};
   };

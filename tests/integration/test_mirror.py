@@ -217,6 +217,22 @@ def test_revoked_site_is_reported_pins_bounded_space_and_catches_up(sites, tmp_p
     assert read_volume(second, "disk") == data
 
 
+def test_guest_continues_when_pinned_snapshot_fills_disks(start_cluster):
+    first = start_cluster(server_count=3, disks_per_server=1, disk_size="512M")
+    second = start_cluster(server_count=3, disks_per_server=1, disk_size="4G")
+    first.run_command("dev", "link", second.directory)
+    first.run_command("volume", "create", "disk", "--size", "256M")
+    write_volume(first, "disk", b"old." * 64 * MIB)
+    enable_mirror(first, "disk")
+    wait_for_copy(second, "disk")
+    second.inject_fault("kill", "controller0")
+    write_volume(first, "disk", b"new." * 64 * MIB)
+    assert "released its snapshots" in get_mirror(first, "disk")["last_error"]
+    second.inject_fault("restart", "controller0")
+    switch_sites(first, second, "disk")
+    assert read_volume(second, "disk") == b"new." * 64 * MIB
+
+
 def test_limited_first_copy_resumes_after_restart_of_both_controllers(sites):
     first, second = sites
     first.run_command("site", "set", "remote", "--bandwidth-limit", "2MiB")

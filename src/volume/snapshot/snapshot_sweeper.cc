@@ -6,6 +6,7 @@
 
 #include "base/backoff.h"
 #include "volume/checkpoint/checkpoint_writer.h"
+#include "volume/cleaning/compactor.h"
 #include "volume/cleaning/space_policy.h"
 #include "volume/columns/space_reserver.h"
 #include "volume/snapshot/snapshot_mover.h"
@@ -26,6 +27,20 @@ constexpr Duration kExtentCost = 40ns;
 constexpr Duration kRetryIntervalMin = 1s;
 constexpr Duration kRetryIntervalMax = 16s;
 constexpr Duration kDamageRetryIntervalMax = 10min;
+
+// An open extent with this fraction of garbage is closed while space is scarce.
+constexpr uint64_t kOpenGarbageDivisor = 4;
+
+// All data of a small volume can be in open extents, whose garbage no pass frees.
+bool is_sparse_open_extent(const ExtentTable& extents, const Extent& extent) {
+  if (!extent.exists || !extent.open || extent.retained_bytes == 0) {
+    return false;
+  }
+  const uint64_t occupied_bytes = extents.get_occupied_bytes(extent);
+  return occupied_bytes >=
+         std::max(extent.live_bytes, extent.retained_bytes) +
+             std::max(occupied_bytes / kOpenGarbageDivisor, extents.get_unit_bytes());
+}
 
 bool has_inherited_references(const ExtentTable& extents,
                               std::span<const ExtentReferences> references) {
@@ -206,6 +221,8 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_reference_scan(
   // Such a page may become readable again, for example when an absent disk returns.
   const ExtentId horizon = find_reference_horizon(extents, unreadable.chunks);
   references->resize(extents.get_extents().size());
+  const bool is_space_scarce =
+      store_.columns.get_space_offer().mean_free_fraction < kScarceFreeFraction;
   for (uint32_t index = 0; index < references->size(); ++index) {
     const ExtentReferences& counted = (*references)[index];
     const Extent& extent = extents.get(index);
@@ -221,6 +238,9 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_reference_scan(
     }
     if (extent.retained_bytes > 0) {
       extents.set_retained_bytes(index, size);
+    }
+    if (is_space_scarce && is_sparse_open_extent(extents, extent)) {
+      extents.abandon(index);
     }
     if (work_.add_cost(kExtentCost)) {
       co_await work_.wait_for_slice();

@@ -199,7 +199,9 @@ Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
     freed_bytes += victim->freed_bytes;
     copied_bytes += victim->copied_bytes;
   }
-  if (freed_bytes < store_.extents.get_slot_bytes()) {
+  // A small volume may never have a whole slot of garbage.
+  if (freed_bytes < std::clamp(policy.get_live_bytes() / kPassSizeDivisor,
+                               store_.extents.get_unit_bytes(), store_.extents.get_slot_bytes())) {
     co_return SweepPass{.lacks_space = pass.lacks_space};
   }
   pass.copied_bytes = copied_bytes;
