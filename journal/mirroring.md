@@ -43,19 +43,21 @@ That copy pins a snapshot again, so the pause before it doubles from 30 s to an 
   other site's name and different content, and failback would use it as its base. It now names the attachment (`without_attachment_in_snapshot`).
 - A retry of a chunk inside one attachment is unsafe: the first attempt can land during the next transfer. So nothing is repeated on the standby's side, and any failure ends the attachment.
 - The first run on small disks stopped every guest: [N970](bugs/N970-rolling-snapshots-stall-small-volumes.md).
+- Two things were trusted from etcd alone, although it can be an old copy: the position of a transfer ([N990](bugs/N990-mirror-resumes-at-stale-position.md)), and the role ([N991](bugs/N991-promotion-trusts-old-role.md)).
 - g++ 12 destroyed a defaulted aggregate argument in a `co_await` twice. It corrupted the controller's heap at each promotion.
-- The first model of the roles had over 41 million states. Running one of its two controllers without interruption leaves 4 million, and still finds each mutation.
+- The first model of the roles had over 41 million states. Running one of its two controllers without interruption leaves 6.5 million, and still finds each mutation.
 
 ## Measurements
 
 `bench/run_mirror.py --volume-mib 16 --disk-mib 3600 --seconds 14`: 100 filled volumes on one agent take 3,000 random writes/s of 16 to 64 KiB in all, each with a flush. Each site has six servers on tmpfs,
-with TLS. A proxy adds a round trip of 50 ms. One run on 18 vCPUs of a busy Zen 5 machine:
+with TLS. A proxy adds a round trip of 50 ms. Three runs on 18 vCPUs of a busy Zen 5 machine, without → with mirrors. Latency is of a write and its flush, in ms:
 
-| | Without mirrors | With mirrors |
-|---|---|---|
-| Highest lag | | 5.3 s |
-| Write and flush, p50 and p99 of the median volume | 0.26, 0.71 ms | 0.26, 2.3 ms |
-| The same, p99.9 | 2.4 ms | 5.1 ms |
-| Cores of the primary's agent, servers, controller and etcd | 0.85, 1.29, 0.01, 0.05 | 0.91, 1.72, 0.33, 0.72 |
+| Run | Highest lag | Median volume: p50 | p99 | p99.9 | Worst volume: p99.9 |
+|---|---|---|---|---|---|
+| 1 | 5.3 s | 0.26 → 0.26 | 0.71 → 2.3 | 2.4 → 5.1 | 8.3 → 18.6 |
+| 2 | 5.2 s | 0.25 → 0.30 | 0.75 → 1.9 | 1.95 → 3.8 | 9.1 → 10.8 |
+| 3 | 5.2 s | 0.29 → 0.42 | 1.1 → 5.0 | 9.4 → 9.1 | 25.5 → 22.2 |
 
-The first copy of 1.6 GB took 6.3 s, and the forced promotion of all 100 standbys 1.8 s.
+The p99.9 about doubles, and run 1 misses the target of at most twice. A volume has only about 420 samples in a run, so its p99.9 is its slowest write. `perf` sampled runs 2 and 3.
+The primary's agent, servers, controller and etcd use 0.85, 1.3, 0.01 and 0.05 cores without mirrors, and 0.9 to 1.2, 1.7 to 2.0, 0.3 to 0.4 and 0.7 with them.
+The first copy of 1.6 GB took 6.3 to 6.6 s, and the forced promotion of all 100 standbys 1.8 to 2.2 s.

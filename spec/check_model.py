@@ -127,8 +127,7 @@ MUTATIONS = [
             ("claim_in_rollback", "promoted_state_is_a_snapshot"),
             ("attachment_in_write", "promoted_state_is_a_snapshot"),
             ("attachment_in_snapshot", "snapshot_is_exact"),
-            ("sync_before_progress", "snapshot_is_exact"),
-            ("progress_reset", "snapshot_is_exact"),
+            ("rollback_to_partial", "snapshot_is_exact"),
             ("commit_before_deletion", "standby_has_a_snapshot"),
         )
     ),

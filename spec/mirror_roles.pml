@@ -90,8 +90,8 @@ inline run_round() {
 #endif
   }
   if
-  :: own_role == promoting && (is_forced[site] || is_demoted[site]) -> goto release
-  :: own_role != promoting || !(is_forced[site] || is_demoted[site]) ->
+  :: own_role == promoting && is_forced[site] -> goto release
+  :: own_role != promoting || !is_forced[site] ->
      atomic { other_role = role[OTHER(site)]; other_newest = newest[OTHER(site)];
               other_recorded = recorded[OTHER(site)] }
   fi;
@@ -104,7 +104,7 @@ inline run_round() {
 #else
      :: other_role == standby && HAS(site, other_recorded) -> goto release
 #endif
-     :: atomic { IS_UNCHANGED && !is_demoted[site] -> role[site] = standby; goto finish }
+     :: atomic { IS_UNCHANGED -> role[site] = (is_demoted[site] -> demoting : standby); goto finish }
      :: goto finish
      fi
   :: own_role == demoting && (other_role == primary || other_role == demoting) ->

@@ -15,11 +15,12 @@ byte source; /* The primary's snapshots. A block may return to an earlier value.
 /* The records. */
 byte transfer_id;
 bool is_promoting;
-byte progress_base, progress_target, progress_mask;
+byte progress_base, progress_target, progress_mask; /* Never cleared, as after a restore of etcd. */
 byte attachment[2];
 
 /* The disks, and the agents' buffers. */
 bit saved[2], current[2];
+bit partial[2]; /* The snapshot that the recorded progress names. */
 byte catalog[2] = 1;
 
 inline end_attachment(volume) {
@@ -28,47 +29,38 @@ inline end_attachment(volume) {
   attachment[volume] = 0
 }
 
-inline roll_back(volume, snapshot) {
+inline roll_back(volume, snapshot, value) {
 #ifdef WITHOUT_CLAIM_IN_ROLLBACK
   attachment[volume] == 0 && (catalog[volume] & (1 << snapshot)) ->
 #else
   transfer_id == id && attachment[volume] == 0 && (catalog[volume] & (1 << snapshot)) ->
 #endif
-  saved[volume] = SOURCE(snapshot, volume); current[volume] = saved[volume]
-}
-
-inline claim(base, target) {
-  transfer_id = id;
-#ifndef WITHOUT_PROGRESS_RESET
-  if
-  :: progress_base != base || progress_target != target ->
-     progress_base = 0; progress_target = 0; progress_mask = 0
-  :: else
-  fi
-#endif
+  saved[volume] = value; current[volume] = saved[volume]
 }
 
 proctype writer(byte id) {
   byte base, target, written_mask, volume;
   bool is_resuming;
+  bit start[2];
   atomic {
     !is_promoting ->
     if :: base = 0 :: base = 1 fi;
     if :: base == 0 -> target = 1 :: target = 2 fi;
-    claim(base, target);
+    transfer_id = id;
     is_resuming = progress_base == base && progress_target == target;
-    written_mask = (is_resuming -> progress_mask : 0)
+    written_mask = (is_resuming -> progress_mask : 0);
+    start[0] = (is_resuming -> partial[0] : SOURCE(base, 0));
+    start[1] = (is_resuming -> partial[1] : SOURCE(base, 1))
   }
   for (volume : 0 .. 1) {
     atomic { attachment[volume] <= id -> end_attachment(volume) }
   }
   IS_COMPLETE(base) && target > NEWEST;
   for (volume : 0 .. 1) {
-#ifndef WITHOUT_ROLLBACK_TO_BASE
-    if
-    :: is_resuming
-    :: !is_resuming -> atomic { roll_back(volume, base) }
-    fi;
+#if defined(WITHOUT_ROLLBACK_TO_PARTIAL)
+    if :: is_resuming :: !is_resuming -> atomic { roll_back(volume, base, start[volume]) } fi;
+#elif !defined(WITHOUT_ROLLBACK_TO_BASE)
+    atomic { roll_back(volume, base, start[volume]); start[volume] = 0 }
 #endif
     atomic { transfer_id == id && attachment[volume] == 0 -> attachment[volume] = id }
   }
@@ -88,12 +80,11 @@ transfer:
     written_mask = written_mask | (1 << volume);
     if
     :: skip
-    :: skip;
-#ifndef WITHOUT_SYNC_BEFORE_PROGRESS
-       atomic { attachment[0] == id && attachment[1] == id -> saved[0] = current[0]; saved[1] = current[1] }
-#endif
-       atomic { transfer_id == id ->
-                progress_base = base; progress_target = target; progress_mask = written_mask }
+    :: atomic {
+         attachment[0] == id && attachment[1] == id && transfer_id == id ->
+         saved[0] = current[0]; saved[1] = current[1]; partial[0] = saved[0]; partial[1] = saved[1];
+         progress_base = base; progress_target = target; progress_mask = written_mask
+       }
     fi
   }
   for (volume : 0 .. 1) {
@@ -112,7 +103,7 @@ transfer:
     catalog[volume] = catalog[volume] & ~((1 << target) - 1)
 #endif
   }
-  atomic { transfer_id == id -> progress_base = 0; progress_target = 0; progress_mask = 0 }
+  transfer_id == id;
   for (volume : 0 .. 1) {
     atomic { attachment[volume] == id -> catalog[volume] = catalog[volume] & ~((1 << target) - 1) }
   }
@@ -125,7 +116,7 @@ transfer:
 proctype promoter() {
   byte id = PROMOTER;
   byte volume, snapshot;
-  atomic { is_promoting = true; claim(0, 0) }
+  atomic { is_promoting = true; transfer_id = id }
   for (volume : 0 .. 1) {
     atomic { end_attachment(volume) }
   }
@@ -136,7 +127,7 @@ proctype promoter() {
   }
 #ifndef WITHOUT_ROLLBACK_AT_PROMOTION
   for (volume : 0 .. 1) {
-    atomic { roll_back(volume, snapshot) }
+    atomic { roll_back(volume, snapshot, SOURCE(snapshot, volume)) }
   }
 #endif
   /* At any later time. */
@@ -156,7 +147,8 @@ init {
     if :: source = 28 :: source = 36 fi;
     /* An earlier writer may have saved the first volume's part of snapshot 1. */
     if
-    :: progress_target = 1; progress_mask = 1; saved[0] = SOURCE(1, 0); current[0] = saved[0]
+    :: progress_target = 1; progress_mask = 1; partial[0] = SOURCE(1, 0);
+       saved[0] = partial[0]; current[0] = saved[0]
     :: skip
     fi;
     run promoter()

@@ -35,11 +35,13 @@ struct MirrorMember {
   bool operator==(const MirrorMember&) const = default;
 };
 
-// The standby's volumes hold `base_name` and, saved up to `offsets`, the changes to `target_name`.
+// The standby's snapshot `partial_name` holds `base_name` and, at least up to `offsets`, the
+// changes to `target_name`. That stays true whatever happens to the volumes, or to this record.
 struct MirrorProgress {
   std::string base_name;
   std::string target_name;
   std::vector<uint64_t> offsets;
+  std::string partial_name;
   bool operator==(const MirrorProgress&) const = default;
 };
 
@@ -93,7 +95,7 @@ bool is_standby(const VolumeRecord& volume);
 Result<void> check_not_standby(const VolumeRecord& volume);
 
 // No user can name a mirror snapshot. Its name identifies its content at both sites, and names sort
-// by their sequence numbers.
+// by their sequence numbers. One with the sequence number 0 is partial: see MirrorProgress.
 std::string make_mirror_snapshot_name(uint64_t sequence, uint64_t id);
 bool is_mirror_snapshot_name(std::string_view name);
 // These two return 0 for any other name.

@@ -212,6 +212,7 @@ void visit_fields(T& record, Visitor visit) {
     visit("base_name", record.base_name);
     visit("target_name", record.target_name);
     visit("offsets", record.offsets);
+    visit("partial_name", Added{record.partial_name});
   } else if constexpr (std::is_same_v<Record, MirrorRecord>) {
     visit("volumes", record.volumes);
     visit("site", record.site);

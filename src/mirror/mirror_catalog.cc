@@ -35,7 +35,7 @@ bool MirrorCatalog::is_complete(std::string_view name) const {
 std::vector<std::string> MirrorCatalog::list_complete_names() const {
   std::vector<std::string> names;
   for (const SnapshotInfo& snapshot : snapshots.front()) {
-    if (is_mirror_snapshot_name(snapshot.name) && is_complete(snapshot.name)) {
+    if (get_mirror_snapshot_sequence(snapshot.name) != 0 && is_complete(snapshot.name)) {
       names.push_back(snapshot.name);
     }
   }

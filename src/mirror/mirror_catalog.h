@@ -15,7 +15,7 @@ struct MirrorCatalog {
   // Returns null for a missing snapshot.
   const SnapshotInfo* find_snapshot(size_t volume_index, std::string_view name) const;
   bool is_complete(std::string_view name) const;  // Whether every volume has it.
-  // The complete mirror snapshots, oldest first.
+  // The complete mirror snapshots, oldest first, without partial ones.
   std::vector<std::string> list_complete_names() const;
   // Returns the last of those, or an empty string.
   std::string get_newest_complete_name() const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/record_confirmation.h"
 #include "format/root.h"
 #include "metadata/provisioning_records.h"
 
@@ -39,9 +40,10 @@ std::unexpected<Error> make_name_conflict_error(const std::string& name) {
                     name);
 }
 
-// The volume is either new and empty, or a standby whose mirror has lost its record.
-bool is_adoptable(const VolumeRecord& volume, const MirroredVolume& source) {
-  return (volume.generation == 0 && volume.import == ImportRecord()) ||
+// The volume is either new, empty and in `project`, or a standby whose mirror has lost its record.
+bool is_adoptable(const VolumeRecord& volume, const MirroredVolume& source,
+                  const std::string& project) {
+  return (volume.generation == 0 && volume.import == ImportRecord() && volume.project == project) ||
          (has_mirror_mark(volume, MirrorMark::Standby) &&
           volume.import->snapshot_id == source.origin_id);
 }
@@ -137,7 +139,7 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
     if (!*volume) {
       creations.push_back(
           {.name = source.name, .size_bytes = source.size_bytes, .importing = true});
-    } else if (!is_adoptable(**volume, source)) {
+    } else if (!is_adoptable(**volume, source, site_.project)) {
       co_return make_name_conflict_error(source.name);
     }
   }
@@ -169,7 +171,7 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
       if (volume.lifecycle != VolumeLifecycle::Ready) {
         return make_error(ErrorCode::Unavailable, "volume '{}' is not ready", volume.name);
       }
-      if (!is_adoptable(volume, source)) {
+      if (!is_adoptable(volume, source, site_.project)) {
         return make_name_conflict_error(volume.name);
       }
       volume.import = make_mirror_mark(MirrorMark::Standby, source.origin_id, 0);
@@ -199,6 +201,16 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
   if (mirror.role != MirrorRole::Standby) {
     co_return reply;
   }
+  // A promotion relies on this answer, so the disks must confirm it: etcd may be an old copy.
+  for (size_t index = 0; index < mirror.volumes.size() && !request.creates_standby; ++index) {
+    const auto volume = co_await get_confirmed_volume(context_.runtime, context_.metadata,
+                                                      context_.rpc, mirror.volumes[index].name);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    if (!has_mirror_mark(*volume, MirrorMark::Standby)) {
+      reply.role = MirrorRole::Primary;
+      co_return reply;
+    }
+  }
   reply.recorded_snapshot_name = mirror.snapshot_name;
   if (const StandbyWriter* writer = locked->standby->writer.get()) {
     reply.snapshot_names = writer->get_catalog().list_complete_names();
@@ -227,8 +239,8 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
 
 Task<Result<BeginMirrorTransferRequest::Reply>> MirrorReceiver::begin_transfer(
     BeginMirrorTransferRequest request) {
-  if (!is_mirror_snapshot_name(request.target_name) ||
-      !(request.base_name.empty() || is_mirror_snapshot_name(request.base_name))) {
+  if (get_mirror_snapshot_sequence(request.target_name) == 0 ||
+      (!request.base_name.empty() && get_mirror_snapshot_sequence(request.base_name) == 0)) {
     co_return make_error(ErrorCode::InvalidArgument,
                          "base_name and target_name must name mirror snapshots");
   }

@@ -7,6 +7,7 @@
 #include "metadata/record_cache.h"
 #include "mirror/mirror_receiver.h"
 #include "mirror/mirror_sender.h"
+#include "mirror/role_repair.h"
 #include "mirror/space_guard.h"
 #include "mirror/standby_release.h"
 #include "rpc/transient_error.h"
@@ -113,7 +114,10 @@ class MirrorDriver {
     while (const MirrorRecord* cached = find_cached_mirror(name)) {
       const MirrorRecord mirror = *cached;
       if (mirror.role == MirrorRole::Standby) {
-        co_await worker.interrupted.wait();
+        co_await repair_mirror_role(context_, mirror);
+        if (is_current_task(mirror)) {
+          co_await runtime.wait_for(worker.interrupted, kRoundRetryDelay);
+        }
         continue;
       }
       const Duration interval = std::max(mirror.get_interval(), kMirrorIntervalMin);
@@ -165,6 +169,10 @@ class MirrorDriver {
       const Result<void> finished = co_await task;
       FIRN_CO_RETURN_IF_ERROR(finished);
       co_return true;
+    }
+    if (mirror.role == MirrorRole::Primary || mirror.role == MirrorRole::Demoting) {
+      const Result<void> repaired = co_await repair_mirror_role(context_, mirror);
+      FIRN_CO_RETURN_IF_ERROR(repaired);
     }
     if (mirror.role == MirrorRole::Primary) {
       if (guard.is_triggered()) {

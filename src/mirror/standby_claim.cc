@@ -10,8 +10,7 @@ constexpr Duration kAgentProbeTimeout = 1s;
 
 }  // namespace
 
-Task<Result<StandbyClaim>> StandbyClaim::acquire(MirrorContext& context, MirrorRecord mirror,
-                                                 MirrorProgress resumable) {
+Task<Result<StandbyClaim>> StandbyClaim::acquire(MirrorContext& context, MirrorRecord mirror) {
   const uint64_t transfer_id = context.generate_id();
   const auto replace_transfer_id = [&](MirrorState& state) -> Result<void> {
     if (state.mirror && state.mirror->transfer_id == transfer_id) {
@@ -19,11 +18,6 @@ Task<Result<StandbyClaim>> StandbyClaim::acquire(MirrorContext& context, MirrorR
     }
     FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, mirror));
     state.mirror->transfer_id = transfer_id;
-    if (auto& progress = state.mirror->progress;
-        progress && (progress->base_name != resumable.base_name ||
-                     progress->target_name != resumable.target_name)) {
-      progress.reset();
-    }
     for (size_t index = 0; index < state.volumes.size(); ++index) {
       if (VolumeRecord& volume = state.volumes[index];
           volume.id == mirror.volumes[index].id && has_mirror_mark(volume, MirrorMark::Standby)) {

@@ -13,14 +13,8 @@ struct StandbyAttachment {
 
 class StandbyClaim {
  public:
-  // Gives the marked volumes of `mirror` a new transfer id, and ends their attachments. Keeps the
-  // recorded progress only if it has the names of `resumable`.
-  static Task<Result<StandbyClaim>> acquire(MirrorContext& context, MirrorRecord mirror,
-                                            MirrorProgress resumable);
-  // Discards the recorded progress. g++ 12 would miscompile a default argument in a co_await.
-  static Task<Result<StandbyClaim>> acquire(MirrorContext& context, MirrorRecord mirror) {
-    return acquire(context, std::move(mirror), MirrorProgress());
-  }
+  // Gives the marked volumes of `mirror` a new transfer id, and ends their attachments.
+  static Task<Result<StandbyClaim>> acquire(MirrorContext& context, MirrorRecord mirror);
 
   const MirrorRecord& get_mirror() const { return mirror_; }
   // Those with MirrorMark::Standby, as of the claim. May be empty.

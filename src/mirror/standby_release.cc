@@ -27,7 +27,8 @@ Task<Result<void>> check_other_site(MirrorContext& context, MirrorRecord mirror,
     co_return make_error(ErrorCode::Conflict, "the mirror has the role {} at site '{}'",
                          format_mirror_role(reply->role), mirror.site);
   }
-  if (!catalog.is_complete(reply->recorded_snapshot_name)) {
+  if (!reply->recorded_snapshot_name.empty() &&
+      !catalog.is_complete(reply->recorded_snapshot_name)) {
     co_return make_error(ErrorCode::Conflict, "site '{}' has writes that this site lacks",
                          mirror.site);
   }
@@ -64,13 +65,23 @@ void remove_marks(MirrorState& state, bool has_copy) {
 
 Task<Result<void>> refuse_promotion(MirrorContext& context, MirrorRecord mirror,
                                     std::string reason) {
-  const auto return_to_standby = [&](MirrorRecord& current) {
-    current.role = MirrorRole::Standby;
-    current.refusal = reason;
-    current.error.clear();
+  const uint64_t transfer_id = context.generate_id();
+  const auto return_to_previous_role = [&](MirrorState& state) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, mirror));
+    state.mirror->role = MirrorRole::Standby;
+    state.mirror->refusal = reason;
+    state.mirror->error.clear();
+    for (VolumeRecord& volume : state.volumes) {
+      if (has_mirror_mark(volume, MirrorMark::Demoted)) {
+        state.mirror->role = MirrorRole::Demoting;
+        state.mirror->transfer_id = volume.import->transfer_id = transfer_id;
+      }
+    }
+    return {};
   };
-  const auto updated = co_await update_mirror(context.metadata, mirror, return_to_standby);
-  FIRN_CO_RETURN_IF_ERROR(updated);
+  const auto state = co_await update_mirror_state(context.metadata, mirror.list_volume_names(),
+                                                  return_to_previous_role);
+  FIRN_CO_RETURN_IF_ERROR(state);
   co_return Result<void>();
 }
 
@@ -79,17 +90,13 @@ Task<Result<void>> refuse_promotion(MirrorContext& context, MirrorRecord mirror,
 Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, SiteClient* site) {
   const auto volumes = co_await context.get_volumes(mirror);
   FIRN_CO_RETURN_IF_ERROR(volumes);
-  // No unforced promotion of the other site succeeds during a demotion, so undoing one is safe.
-  const auto is_demoted = [](const VolumeRecord& volume) {
-    return has_mirror_mark(volume, MirrorMark::Demoted);
-  };
-  if (mirror.command != MirrorCommand::ForcePromote && !std::ranges::all_of(*volumes, is_demoted)) {
+  if (mirror.command != MirrorCommand::ForcePromote) {
     const Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, *volumes);
     FIRN_CO_RETURN_IF_ERROR(catalog);
     const auto checked = co_await check_other_site(context, mirror, *volumes, *catalog, site);
     if (!checked) {
       const std::string reason = fmt::format(
-          "{}; complete `firn mirror demote` there, or pass --force to lose its latest writes",
+          "{}; complete `firn mirror demote` there, or pass --force, which ignores that site",
           checked.error().message);
       co_return co_await refuse_promotion(context, mirror, reason);
     }

@@ -6,7 +6,7 @@
 
 namespace firn {
 
-// Makes the mirror a primary, or returns it to the role Standby with the reason. `site` is null if
+// Makes the mirror a primary, or returns it to its previous role with the reason. `site` is null if
 // this controller does not know the mirror's site.
 Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, SiteClient* site);
 

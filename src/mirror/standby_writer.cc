@@ -11,8 +11,10 @@
 namespace firn {
 namespace {
 
-// A transfer that is interrupted repeats at most the chunks of about this time.
+// A transfer that is interrupted repeats the chunks of at most this time, or of this fraction of
+// its duration so far.
 constexpr Duration kProgressSaveInterval = 2s;
+constexpr int kProgressSaveDivisor = 16;
 constexpr size_t kLaterChunkCountMax = 65536;
 
 Result<Buffer> decompress_chunk(const Buffer& frame, uint64_t data_bytes) {
@@ -28,8 +30,7 @@ Result<Buffer> decompress_chunk(const Buffer& frame, uint64_t data_bytes) {
 
 Task<Result<std::unique_ptr<StandbyWriter>>> StandbyWriter::open(
     MirrorContext& context, MirrorRecord mirror, BeginMirrorTransferRequest request) {
-  const MirrorProgress resumable{request.base_name, request.target_name};
-  Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror, resumable);
+  Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
   FIRN_CO_RETURN_IF_ERROR(claim);
   // The volumes' records come back from the disks after a rollback of etcd, unlike the mirror's.
   if (claim->get_volumes().size() != mirror.volumes.size()) {
@@ -56,9 +57,13 @@ Task<Result<void>> StandbyWriter::prepare_volumes() {
                          "the standby has snapshot '{}', and cannot go from '{}' to '{}'",
                          catalog_.get_newest_complete_name(), base_name, transfer_.target_name);
   }
-  const std::optional<MirrorProgress>& progress = get_mirror().progress;
-  if (!progress && !base_name.empty()) {
-    const Result<void> rolled_back = co_await claim_.roll_back(catalog_, base_name);
+  const MirrorProgress progress = get_mirror().progress.value_or(MirrorProgress());
+  const bool is_resuming = progress.base_name == base_name &&
+                           progress.target_name == transfer_.target_name &&
+                           catalog_.is_complete(progress.partial_name);
+  const std::string start_name = is_resuming ? progress.partial_name : base_name;
+  if (!start_name.empty()) {
+    const Result<void> rolled_back = co_await claim_.roll_back(catalog_, start_name);
     FIRN_CO_RETURN_IF_ERROR(rolled_back);
   }
   attachments_.resize(volumes.size());
@@ -73,7 +78,7 @@ Task<Result<void>> StandbyWriter::prepare_volumes() {
         co_await context_.find_agent_address(attachment->agent_name, volumes[index].name);
     FIRN_CO_RETURN_IF_ERROR(address);
     agent_addresses_[index] = *address;
-    if (progress || !base_name.empty()) {
+    if (!start_name.empty()) {
       co_return Result<void>();
     }
     WriteVolumeChunkRequest zeroing{.data_checksum = compute_checksum(ByteSpan())};
@@ -83,7 +88,7 @@ Task<Result<void>> StandbyWriter::prepare_volumes() {
   };
   const Result<void> prepared = co_await run_for_volumes(volumes, prepare_volume);
   FIRN_CO_RETURN_IF_ERROR(prepared);
-  start_stream(progress ? progress->offsets : std::vector<uint64_t>());
+  start_stream(is_resuming ? progress.offsets : std::vector<uint64_t>());
   co_return Result<void>();
 }
 
@@ -111,7 +116,8 @@ void StandbyWriter::start_stream(std::vector<uint64_t> offsets) {
   offsets_.resize(attachments_.size());
   later_chunks_.assign(attachments_.size(), {});
   data_bytes_ = compressed_bytes_ = 0;
-  next_save_time_ = context_.runtime.get_time() + kProgressSaveInterval;
+  start_time_ = context_.runtime.get_time();
+  next_save_time_ = start_time_ + kProgressSaveInterval;
 }
 
 bool StandbyWriter::try_begin(const BeginMirrorTransferRequest& request) {
@@ -177,21 +183,38 @@ Task<Result<void>> StandbyWriter::write_chunk(WriteMirrorChunkRequest request, B
 
 Task<Result<void>> StandbyWriter::save_progress() {
   next_save_time_ = TimePoint::max();
-  const MirrorProgress progress{transfer_.base_name, transfer_.target_name, offsets_};
-  const auto sync_volume = [&](size_t index) -> Task<Result<void>> {
-    const StandbyAttachment& attachment = attachments_[index];
-    const SyncVolumeRequest request{transfer_.volumes[index].name, attachment.id};
-    const auto reply = co_await context_.call_agent(attachment.agent_name, request.name, request);
-    FIRN_CO_RETURN_IF_ERROR(reply);
-    co_return Result<void>();
+  const MirrorProgress progress{transfer_.base_name, transfer_.target_name, offsets_,
+                                make_mirror_snapshot_name(0, context_.generate_id())};
+  const auto create_partial = [&](size_t index) {
+    return create_snapshot(index, progress.partial_name, context_.get_unix_ms());
   };
-  const Result<void> synced = co_await run_for_volumes(claim_.get_volumes(), sync_volume);
-  FIRN_CO_RETURN_IF_ERROR(synced);
+  const Result<void> created = co_await run_for_volumes(claim_.get_volumes(), create_partial);
+  FIRN_CO_RETURN_IF_ERROR(created);
   const auto set_progress = [&](MirrorRecord& mirror) { mirror.progress = progress; };
   const auto updated = co_await update_mirror(context_.metadata, get_mirror(), set_progress);
   FIRN_CO_RETURN_IF_ERROR(updated);
-  next_save_time_ = context_.runtime.get_time() + kProgressSaveInterval;
+  const auto is_outdated = [&](const std::string& name) {
+    return get_mirror_snapshot_sequence(name) == 0 && name != progress.partial_name;
+  };
+  const Result<void> deleted = co_await delete_mirror_snapshots(is_outdated);
+  FIRN_CO_RETURN_IF_ERROR(deleted);
+  const TimePoint now = context_.runtime.get_time();
+  next_save_time_ =
+      now + std::max(kProgressSaveInterval, (now - start_time_) / kProgressSaveDivisor);
   co_return Result<void>();
+}
+
+Task<Result<void>> StandbyWriter::delete_mirror_snapshots(
+    std::function<bool(const std::string&)> is_selected) {
+  const auto is_deleted = [&](const std::string& name) {
+    return is_mirror_snapshot_name(name) && is_selected(name);
+  };
+  const auto delete_snapshot = [&](size_t index, SnapshotChange change) -> Task<Result<void>> {
+    const Result<SnapshotState> state = co_await change_snapshots(index, change);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    co_return Result<void>();
+  };
+  co_return co_await catalog_.delete_snapshots(is_deleted, delete_snapshot);
 }
 
 Task<Result<SnapshotState>> StandbyWriter::change_snapshots(size_t index, SnapshotChange change) {
@@ -238,15 +261,8 @@ Task<Result<void>> StandbyWriter::commit_transfer(uint64_t copied_unix_ms) {
   };
   const auto updated = co_await update_mirror(context_.metadata, get_mirror(), record_commit);
   FIRN_CO_RETURN_IF_ERROR(updated);
-  const auto is_older = [&](const std::string& name) {
-    return is_mirror_snapshot_name(name) && name < target_name;
-  };
-  const auto delete_snapshot = [&](size_t index, SnapshotChange change) -> Task<Result<void>> {
-    const Result<SnapshotState> state = co_await change_snapshots(index, change);
-    FIRN_CO_RETURN_IF_ERROR(state);
-    co_return Result<void>();
-  };
-  co_return co_await catalog_.delete_snapshots(is_older, delete_snapshot);
+  const auto is_older = [&](const std::string& name) { return name < target_name; };
+  co_return co_await delete_mirror_snapshots(is_older);
 }
 
 // Those that every volume has.

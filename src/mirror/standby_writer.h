@@ -43,6 +43,7 @@ class StandbyWriter {
   Task<Result<void>> save_progress();
   Task<Result<SnapshotState>> change_snapshots(size_t index, SnapshotChange change);
   Task<Result<void>> create_snapshot(size_t index, std::string name, uint64_t copied_unix_ms);
+  Task<Result<void>> delete_mirror_snapshots(std::function<bool(const std::string&)> is_selected);
   std::set<uint64_t> list_restore_points() const;
 
   MirrorContext& context_;
@@ -57,6 +58,7 @@ class StandbyWriter {
   std::vector<std::map<uint64_t, uint64_t>> later_chunks_;
   uint64_t data_bytes_ = 0;
   uint64_t compressed_bytes_ = 0;
+  TimePoint start_time_;
   TimePoint next_save_time_;
 };
 

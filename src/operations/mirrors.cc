@@ -50,8 +50,9 @@ Task<Result<std::optional<MirrorRecord>>> wait_for_mirror(
 // Returns the record after the transition that `requested` has begun, if any.
 Task<Result<std::optional<MirrorRecord>>> wait_for_transition(ClusterClient& client,
                                                               MirrorRecord requested) {
-  const auto is_settled = [](const MirrorRecord& mirror) {
-    return mirror.role == MirrorRole::Primary || mirror.role == MirrorRole::Standby;
+  const auto is_settled = [&](const MirrorRecord& mirror) {
+    return mirror.role != requested.role || mirror.role == MirrorRole::Primary ||
+           mirror.role == MirrorRole::Standby;
   };
   const auto is_finished = [&](const MirrorRecord& mirror, Duration error_duration) {
     return is_settled(mirror) || error_duration >= kMirrorErrorTimeout;
@@ -133,8 +134,8 @@ Task<Result<MirrorRecord>> change_mirror_role(ClusterClient& client, MirrorRecor
     co_return make_not_mirrored_error(mirror.get_name());
   }
   if (command != MirrorCommand::Demote && (*changed)->role != MirrorRole::Primary) {
-    co_return make_error(ErrorCode::Conflict, "volume '{}' remains a standby: {}",
-                         mirror.get_name(), (*changed)->refusal);
+    co_return make_error(ErrorCode::Conflict, "volume '{}' is not promoted: {}", mirror.get_name(),
+                         (*changed)->refusal);
   }
   const Result<void> published = co_await publish_labels(client, mirror);
   FIRN_CO_RETURN_IF_ERROR(published);

@@ -271,8 +271,10 @@ def test_demotion_without_other_site_can_be_undone(sites):
     demotion = first.start_command("mirror", "demote", "disk")
     wait_until(lambda: get_mirror(first, "disk")["state"] == "demoting", "the demotion has begun")
     assert "standby" in first.run_refused_command("volume", "attach", "disk")
-    first.run_command("mirror", "promote", "disk", "--yes")
+    assert "--force" in first.run_refused_command("mirror", "promote", "disk", "--yes")
     assert "another command" in demotion.wait_for_output()[2]
+    assert get_mirror(first, "disk")["state"] == "demoting"
+    first.run_command("mirror", "promote", "disk", "--force", "--yes")
     assert read_volume(first, "disk") == b"late" * KIB + data[4 * KIB:]
 
 
