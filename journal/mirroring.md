@@ -61,3 +61,8 @@ with TLS. A proxy adds a round trip of 50 ms. Three runs on 18 vCPUs of a busy Z
 The p99.9 about doubles, and run 1 misses the target of at most twice. A volume has only about 420 samples in a run, so its p99.9 is its slowest write. `perf` sampled runs 2 and 3.
 The primary's agent, servers, controller and etcd use 0.85, 1.3, 0.01 and 0.05 cores without mirrors, and 0.9 to 1.2, 1.7 to 2.0, 0.3 to 0.4 and 0.7 with them.
 The first copy of 1.6 GB took 6.3 to 6.6 s, and the forced promotion of all 100 standbys 1.8 to 2.2 s.
+
+## Checked by hand, and not checked
+
+The mirror's integration, fault and regression tests pass under ThreadSanitizer without a report. The export runbook ran once as written, with an rclone remote that is a local
+directory, not S3. Not measured: volumes larger than 16 MiB under load (each round scans the whole map), and runs longer than 14 s.
