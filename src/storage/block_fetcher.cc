@@ -61,7 +61,8 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
   FIRN_CO_RETURN_IF_ERROR(disk_.check_writable(column_));
   Piece piece{range, disk_.allocate_blocks(range.get_block_count()), BlockSet(range)};
   std::vector<DiskId> partly_readable_sources;
-  for (const DiskId source : missing.sources) {
+  const std::vector<DiskId> sources = sort_sources(missing.sources);
+  for (const DiskId source : sources) {
     const bool readable = co_await read_from_source(missing, source, range, piece);
     if (!readable) {
       partly_readable_sources.push_back(source);
@@ -109,6 +110,13 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
   co_return Result<void>();
 }
 
+std::vector<DiskId> BlockFetcher::sort_sources(std::vector<DiskId> sources) {
+  std::ranges::stable_sort(sources, {}, [this](DiskId source) {
+    return std::pair(!column_.is_active_member(source), read_counts_[source]);
+  });
+  return sources;
+}
+
 Task<bool> BlockFetcher::read_from_source(MissingBlocks& missing, DiskId source, BlockRange range,
                                           Piece& piece) {
   if (piece.missing_blocks.empty()) {
@@ -118,8 +126,10 @@ Task<bool> BlockFetcher::read_from_source(MissingBlocks& missing, DiskId source,
     missing.source_error = entry->second;
     co_return true;
   }
+  ++read_counts_[source];
   const Result<Buffer> bytes = co_await peers_.read_blocks(source, column_.id, missing.identity.id,
                                                            range, throttle_.get_io_class());
+  --read_counts_[source];
   if (!bytes) {
     const ErrorCode code = bytes.error().code;
     if (code != ErrorCode::Io && code != ErrorCode::NotFound && code != ErrorCode::UnknownColumn) {

@@ -14,7 +14,7 @@ namespace firn::storage {
 struct MissingBlocks {
   ExtentIdentity identity;
   BlockSet blocks;
-  std::vector<DiskId> sources;  // In the order in which they are tried.
+  std::vector<DiskId> sources;
   // Set if a source could not be asked, so it may have a valid copy of `blocks`.
   std::optional<Error> source_error;
 };
@@ -44,6 +44,9 @@ class BlockFetcher {
   // Sets `extent` when it first writes, and adds the written blocks to `written_blocks`.
   Task<Result<void>> fetch_range(MissingBlocks& missing, BlockRange range,
                                  std::shared_ptr<Extent>& extent, BlockSet& written_blocks);
+  // Active members come first, and among them the one with the fewest reads in flight, so each
+  // source supplies blocks in proportion to its speed.
+  std::vector<DiskId> sort_sources(std::vector<DiskId> sources);
   // Returns false if the source reported a read error within `range`.
   Task<bool> read_from_source(MissingBlocks& missing, DiskId source, BlockRange range,
                               Piece& piece);
@@ -56,6 +59,7 @@ class BlockFetcher {
   bool may_use_reserve_ = false;
   bool is_using_reserve_ = false;
   std::map<DiskId, Error> unresponsive_sources_;
+  std::map<DiskId, uint32_t> read_counts_;  // In flight.
   uint64_t fetched_block_count_ = 0;
   TimePoint allocation_time_ = TimePoint::min();  // When a range last got its destination.
 };
