@@ -1,9 +1,9 @@
-"""The time from the loss of a stopped server to full redundancy."""
+"""The time from the loss of stopped servers to full redundancy."""
 
 import time
 from argparse import Namespace
 
-from fleet.client import Client, map_in_parallel
+from fleet.client import Client
 from targets.processes import BenchmarkError, Json, wait_until
 
 
@@ -13,8 +13,8 @@ def rebuild_server(client: Client, arguments: Namespace) -> Json:
     if not missing_ids:
         raise BenchmarkError("no disk is missing; stop a server first")
     start_time = time.time()
-    map_in_parallel(lambda disk_id: client.run_command("disk", "declare-lost", disk_id, "--yes"),
-                    missing_ids, len(missing_ids))
+    # Each command surveys all disks, so one per disk would saturate this host.
+    client.run_command("disk", "replace", *missing_ids, "--yes")
     wait_until(lambda: client.run_command("status")["degraded_column_count"] == 0,
                "full redundancy", arguments.timeout)
     end_time = time.time()
