@@ -81,6 +81,7 @@ SCENARIOS = [
     Check("witness_in_any_role", f"{FORK_REBUILD} SURVIVOR_SET=5 WITNESS_SET=7 TARGET_SET=15",
           model="witness.pml"),
     Check("disk_host", "", model="disk_host.pml"),
+    Check("lease", "", model="lease.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
     Check("mirror_roles", "COMMAND_COUNT=4", model="mirror_roles.pml"),
     Check("mirror_roles_with_force", "WITH_FORCE", model="mirror_roles.pml"),
@@ -150,6 +151,11 @@ MUTATIONS = [
             "second_claim_read",
             "write_drain",
         )
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "earlier_lease_has_expired",
+              "lease.pml")
+        for rule in ("least_silence", "membership_silence_reset", "restart_silence_reset")
     ),
     create_migration_mutation("handover_pause", "source_has_stopped_answering"),
     create_migration_mutation("handover_drain", "destination_has_acknowledged_writes"),

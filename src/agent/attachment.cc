@@ -5,13 +5,16 @@
 #include <array>
 
 #include "agent/client_connections.h"
-#include "agent/lease_wait.h"
 #include "agent/ownership.h"
+#include "runtime/elapsed_time_counter.h"
 
 namespace firn {
 namespace {
 
 constexpr Duration kShortGracePeriod = 30ms;
+constexpr Duration kLeaseWaitDuration = kLeaseDuration + kLeaseMargin;
+constexpr ElapsedTimeCounter::Options kLeaseWaitOptions{
+    .sample_interval = 20ms, .counted_interval_max = 50ms, .elapsed_time_max = kLeaseWaitDuration};
 constexpr Duration kMigrationPollInterval = 1s;
 // Shorter waits for another volume are part of normal operation.
 constexpr Duration kReportedOrderWaitMin = 100ms;
@@ -46,7 +49,7 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
   }
   Runtime& runtime = environment_.runtime;
   const TimePoint start_time = runtime.get_time();
-  LeaseWait lease_wait(runtime);
+  ElapsedTimeCounter lease_wait(runtime, kLeaseWaitOptions);  // Must precede the fence.
   const Result<Volume::Recovery> recovery =
       co_await volume_.recover(std::move(hints.preloaded_map));
   FIRN_CO_RETURN_IF_ERROR(recovery);
@@ -58,7 +61,8 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
     reply_.recovered_write_unix_us = volume_.get_committed_root().predecessor_write_unix_us;
   }
   if (recovery->is_lease_wait_pending) {
-    co_await lease_wait.wait_until_expired(recovery->fence_time);
+    const Duration remaining_time = kLeaseWaitDuration - recovery->fence.writer_silence;
+    co_await lease_wait.wait_until_elapsed(recovery->fence.time, remaining_time);
     const Result<void> cleared =
         co_await clear_lease_wait(environment_.metadata, claimed_record_, recovered);
     FIRN_CO_RETURN_IF_ERROR(cleared);

@@ -274,8 +274,11 @@ struct FenceRequest {
     std::optional<StampedRoot> root;
     std::optional<WriterBinding> writer;  // Synced. Empty if the server stores no bindings.
     SettingsStamp settings_stamp;         // Of the column's label, if it has one.
+    // For at least this long, the replica has had its current membership and has accepted no
+    // request of a lower generation.
+    uint32_t writer_silence_ms = 0;
     FIRN_FIELDS(status, root)
-    FIRN_ADDED_FIELDS(writer, settings_stamp)
+    FIRN_ADDED_FIELDS(writer, settings_stamp, writer_silence_ms)
   };
   ReplicaTarget target;
   std::optional<uint64_t> writer_id;  // Empty for a caller that only reads.

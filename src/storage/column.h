@@ -99,6 +99,8 @@ struct Column {
   std::vector<DiskId> list_uncompared_members(DiskId disk_id) const;
   // Returns when all appends that were admitted before the call have ended.
   Task<> drain_appends();
+  // For a replica that does not know which requests an earlier writer has completed until `now`.
+  void reset_request_times(TimePoint now) { request_time = earlier_generation_request_time = now; }
   void clear_damage(ExtentId extent_id, const BlockSet& valid_blocks);
   std::vector<DamagedRange> list_damaged_ranges(size_t range_count_max) const;
   void append_snapshot_records(std::vector<uint8_t>& output) const;
@@ -106,6 +108,10 @@ struct Column {
   ColumnId id;
   ColumnState state;
   JournalSequence state_sequence = 0;
+  // Upper bounds for the latest accepted request, and for the latest one of a generation below that
+  // of `state`. Not in the journal.
+  TimePoint request_time;
+  TimePoint earlier_generation_request_time;
   uint64_t reserve_bytes = 0;
   uint64_t used_bytes = 0;              // The chunks that its extents use.
   Generation reserving_generation = 0;  // Its writer reserves space for jobs. Not in the journal.

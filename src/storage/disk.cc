@@ -163,6 +163,7 @@ Result<std::shared_ptr<Column>> Disk::create_column(ColumnId column_id, const Co
   auto column = std::make_shared<Column>();
   column->id = column_id;
   column->state = state;
+  column->reset_request_times(runtime_.get_time());
   column->reserve_bytes = std::min(reserve_bytes, superblock_.get_capacity_bytes());
   column->state_sequence =
       journal_.add_record(ColumnStateRecord{column_id, state, column->reserve_bytes});
@@ -185,11 +186,15 @@ void Disk::drop_column(Column& column) {
 
 void Disk::install_state(Column& column, const ColumnState& state) {
   if (check_writable(column) && is_newer_state(state, column.state)) {
-    column.state.generation = state.generation;
+    if (std::exchange(column.state.generation, state.generation) != state.generation) {
+      column.earlier_generation_request_time = column.request_time;
+    }
     // Only a metadata store that was lost or rolled back can yield a lower version, or other
     // members in the same one.
     if (state.membership.version > column.state.membership.version) {
       column.state.membership = state.membership;
+      // A writer may have renewed its lease under the previous membership, without this disk.
+      column.reset_request_times(runtime_.get_time());
     }
     column.state_sequence =
         journal_.add_record(ColumnStateRecord{column.id, column.state, column.reserve_bytes});

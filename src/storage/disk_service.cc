@@ -33,8 +33,10 @@ std::unexpected<Error> make_stamp_conflict(const Column& column, std::string_vie
 }  // namespace
 
 DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClient& peers,
+                         const ElapsedTimeCounter& time_counter,
                          const StorageServerOptions& options)
     : clock_(runtime),
+      time_counter_(time_counter),
       disk_(std::move(disk)),
       peers_(peers),
       report_metadata_change_(options.report_metadata_change),
@@ -56,6 +58,7 @@ void DiskService::set_saved_states(std::unique_ptr<SavedColumnStates> saved_stat
 
 void DiskService::start_catch_up() {
   for (const auto& [column_id, column] : disk_->get_columns()) {
+    column->reset_request_times(clock_.get_time());
     repairer_.restart_catch_up(column);
   }
 }
@@ -100,6 +103,7 @@ Result<DiskService::ColumnPointer> DiskService::admit_target(const ReplicaTarget
     report_metadata_change_();
   }
   disk_->install_state(**column, target.state);
+  (*column)->request_time = clock_.get_time();
   repairer_.update_catch_up(*column);
   if (policy == CatchUpPolicy::Reject && (*column)->rejects_requests(disk_->get_id())) {
     return make_error(ErrorCode::Unavailable,
@@ -268,6 +272,8 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, FenceReq
     disk_->bind_writer(*column, {request.target.state.generation, *request.writer_id});
     disk_->record_writer(*column, request.credit_holder_id);
   }
+  reply.writer_silence_ms = static_cast<uint32_t>(
+      time_counter_.get_elapsed_time(column->earlier_generation_request_time) / 1ms);
   reply.writer = column->writer;
   reply.settings_stamp =
       column->label ? decode_settings_stamp(column->label->record) : SettingsStamp();

@@ -12,6 +12,7 @@
 #include "rpc/reachability_messages.h"
 #include "rpc/read_batch_messages.h"
 #include "rpc/survivor_messages.h"
+#include "runtime/elapsed_time_counter.h"
 #include "storage/repairer.h"
 #include "storage/saved_column_states.h"
 
@@ -22,7 +23,7 @@ class DiskService {
  public:
   // `disk` is open. Starts the restart comparison of its columns.
   DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClient& peers,
-              const StorageServerOptions& options);
+              const ElapsedTimeCounter& time_counter, const StorageServerOptions& options);
 
   // Discards the results of earlier comparisons.
   void start_catch_up();
@@ -119,6 +120,7 @@ class DiskService {
   Outcome commit_column(const Column& column);
 
   Clock& clock_;
+  const ElapsedTimeCounter& time_counter_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<SavedColumnStates> saved_states_;
   bool has_saved_states_ = false;  // See reload_saved_states().

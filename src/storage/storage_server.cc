@@ -17,6 +17,10 @@ namespace {
 
 using storage::Disk;
 using storage::DiskService;
+
+// See FenceRequest::Reply::writer_silence_ms. The maximum exceeds a writer's lease.
+constexpr ElapsedTimeCounter::Options kWriterSilenceOptions{
+    .sample_interval = 100ms, .counted_interval_max = 125ms, .elapsed_time_max = 3s};
 using storage::LastHost;
 using storage::OpenObstacle;
 
@@ -325,8 +329,8 @@ struct StorageServer::State {
                             .extent_blocks = disk->get_superblock().extent_blocks};
     ids_by_name[name] = record.id;
     claimed_files[record.id] = opened.claimed_file;
-    services.emplace(record.id,
-                     std::make_unique<DiskService>(runtime, std::move(disk), peers, options));
+    services.emplace(record.id, std::make_unique<DiskService>(runtime, std::move(disk), peers,
+                                                              time_counter, options));
     auto loaded = loaded_states.extract(record.id);
     services.at(record.id)->set_saved_states(loaded ? std::move(loaded.mapped())
                                                     : make_saved_states(record.id));
@@ -467,6 +471,7 @@ struct StorageServer::State {
   RpcClient rpc_client;
   DiskClient disk_client;
   storage::PeerClient peers;
+  ElapsedTimeCounter time_counter{runtime, kWriterSilenceOptions};
   std::map<DiskId, storage::DiskRegistration> foreign_disks;  // Of check_address_vacant().
   std::map<DiskId, std::unique_ptr<storage::SavedColumnStates>> loaded_states;  // Until add_disk().
   std::map<DiskId, std::unique_ptr<DiskService>> services;

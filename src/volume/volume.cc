@@ -87,7 +87,7 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   Result<RecoveredState> state = co_await recover_store(store_, RecoveryMode::Exact);
   FIRN_CO_RETURN_IF_ERROR(state);
   FIRN_CO_RETURN_IF_ERROR(state->replay.completeness);
-  recovery.fence_time = state->fence_time;
+  recovery.fence = state->fence;
   recovery.is_lease_wait_pending = store_.columns.is_lease_wait_pending();
 
   // Sequence numbers and epochs continue only within an attachment.

@@ -12,6 +12,7 @@
 #include "volume/log/late_acknowledgements.h"
 #include "volume/log/volume_reader.h"
 #include "volume/maintenance.h"
+#include "volume/recovery/fence_timing.h"
 #include "volume/snapshot/snapshot_manager.h"
 #include "volume/volume_memory.h"
 
@@ -22,7 +23,7 @@ class Volume final : public BlockDevice {
  public:
   struct Recovery {
     std::optional<RecoveredEpoch> predecessor;  // The same each time an attachment resumes.
-    TimePoint fence_time;
+    FenceTiming fence;
     bool is_lease_wait_pending = false;
   };
 

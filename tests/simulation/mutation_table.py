@@ -411,8 +411,8 @@ MUTATIONS = (
         (
             Substitution(
                 "src/agent/attachment.cc",
-                "co_await lease_wait.wait_until_expired(recovery->fence_time);",
-                "",
+                "kLeaseWaitDuration - recovery->fence.writer_silence;",
+                "0s;",
             ),
         ),
     ),

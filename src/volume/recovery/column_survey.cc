@@ -410,8 +410,15 @@ Task<uint64_t> request_repairs(VolumeStore& store,
 Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode,
                                          HistoryPolicy history_policy) {
   FIRN_CO_RETURN_IF_ERROR(store.columns.check_health());
-  const MemberQuery<FenceRequest::Reply> send_fence = [&](uint32_t index, DiskId disk_id) {
-    return store.columns.fence_member(index, disk_id);
+  FenceTiming fence{.writer_silence = Duration::max()};
+  const MemberQuery<FenceRequest::Reply> send_fence =
+      [&](uint32_t index, DiskId disk_id) -> Task<Result<FenceRequest::Reply>> {
+    Result<FenceRequest::Reply> reply = co_await store.columns.fence_member(index, disk_id);
+    if (reply) {
+      const Duration silence = std::chrono::milliseconds(reply->writer_silence_ms);
+      fence = {store.environment.runtime.get_time(), std::min(fence.writer_silence, silence)};
+    }
+    co_return reply;
   };
   const auto columns = co_await survey_columns(
       store, mode, kSalvageTimeout, send_fence,
@@ -456,7 +463,7 @@ Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode,
   FIRN_CO_RETURN_IF_ERROR(required);
   SurveyedRoot surveyed{
       std::move(*root),
-      std::ranges::all_of(*columns, &ColumnAnswers<FenceRequest::Reply>::has_quorum)};
+      std::ranges::all_of(*columns, &ColumnAnswers<FenceRequest::Reply>::has_quorum), fence};
   co_return surveyed;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "format/root.h"
+#include "volume/recovery/fence_timing.h"
 #include "volume/store/volume_store.h"
 
 namespace firn {
@@ -28,6 +29,7 @@ struct SurveyedRoot : Root {
   // Whether every column had a quorum. If not, which only a salvage accepts, a later root may
   // exist.
   bool has_quorum = false;
+  FenceTiming fence;
 };
 
 struct TailListing {

@@ -12,7 +12,7 @@ namespace firn {
 Task<Result<RecoveredState>> recover_store(VolumeStore& store, RecoveryMode mode) {
   const Result<SurveyedRoot> root = co_await fence_columns(store, mode);
   FIRN_CO_RETURN_IF_ERROR(root);
-  RecoveredState state{root->attachment_id, store.environment.runtime.get_time()};
+  RecoveredState state{root->attachment_id, root->fence};
 
   std::optional<Result<std::vector<ColumnTail>>> tails;
   Condition listed;

@@ -7,7 +7,7 @@ namespace firn {
 
 struct RecoveredState {
   AttachmentId attachment_id = 0;  // Whose history was recovered; 0 for a new volume.
-  TimePoint fence_time;            // No earlier writer can renew its lease after this.
+  FenceTiming fence;
   ReplayOutcome replay;
   Root root;  // From which the log was replayed.
 

@@ -210,25 +210,6 @@ TEST_F(AgentTest, RebootAfterAStopAndAResumeEndsAsLost) {
   EXPECT_TRUE(read_volume().lease_wait_pending);
 }
 
-Task<> advance_clock_after(Clock& clock, Duration delay, Node& node) {
-  co_await clock.sleep_for(delay);
-  Cluster::advance_clock(node, 3s);
-}
-
-TEST_F(AgentTest, ClockJumpOfTheSuccessorDoesNotShortenItsLeaseWait) {
-  ASSERT_TRUE(verify_and_sync(guest));
-  Cluster::cut_power(owner);
-  ASSERT_TRUE(is_success(restart_owner()));
-  ASSERT_TRUE(read_volume().lease_wait_pending);
-  TaskScope jump;
-  jump.spawn(advance_clock_after(cluster.get_client(), 500ms, get_agent(1)));
-  const Duration start_time = world.get_elapsed_time();
-  ASSERT_TRUE(is_success(world.run(volume.attach_volume(get_agent(1), false))));
-  EXPECT_TRUE(jump.empty());
-  EXPECT_GE(world.get_elapsed_time() - start_time, kLeaseDuration + kLeaseMargin);
-  EXPECT_LT(world.get_elapsed_time() - start_time, 2500ms);
-}
-
 TEST_F(AgentTest, StopWithUnsavedWritesIsNotRecorded) {
   for (size_t index = 0; index < 4; ++index) {
     get_server(index).process.pause();

@@ -142,10 +142,12 @@ TEST_F(MetadataRollbackTest, OldMembershipIsRefusedUnderANewGeneration) {
 
 // Attaches that reach no disk can raise the generation past that of a running writer.
 TEST_F(MetadataRollbackTest, UnrecordedWriterCausesALeaseWait) {
-  attach_and_write(get_agent(0));
+  Guest& writer = attach_and_write(get_agent(0));
   roll_back_store();
-  change_record([](VolumeRecord& record) { record.generation += 10; });
   const Duration start_time = world.get_elapsed_time();
+  writer.submit_request({nbd::Command::Write, 0, 64});  // Its append renews the lease.
+  ASSERT_TRUE(verify_and_sync(writer));
+  change_record([](VolumeRecord& record) { record.generation += 10; });
   ASSERT_TRUE(is_success(world.run(volume.attach_volume(get_agent(1), false))));
   EXPECT_GE(world.get_elapsed_time() - start_time, kLeaseDuration);
   EXPECT_TRUE(verify_and_sync(*volume.get_guest()));
