@@ -36,3 +36,5 @@ The servers are even: the least busy used 0.48 cores, the median 0.52 and the bu
 A spinning thread on the same machine saw no gap above 0.17 ms. Beside reads, a queue of 36 ms formed in two of ten seconds. Neither cause is traced yet.
 
 **What follows.** The agent needs shorter steps on the acknowledging thread, and reads off it. The servers need less work: 25% of their time is wake-ups, and most of the rest is passes over the payload.
+
+**Question for separate machines:** which share of the hypervisor's link does the main job reach with each of Full's 12 servers on its own machine and disk? Loopback has no link, and tmpfs no sync.

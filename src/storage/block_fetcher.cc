@@ -60,19 +60,12 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
       co_await throttle_.acquire(uint64_t{range.get_block_count()} * kBlockBytes);
   FIRN_CO_RETURN_IF_ERROR(disk_.check_writable(column_));
   Piece piece{range, disk_.allocate_blocks(range.get_block_count()), BlockSet(range)};
-  std::vector<DiskId> partly_readable_sources;
-  const std::vector<DiskId> sources = sort_sources(missing.sources);
-  for (const DiskId source : sources) {
-    const bool readable = co_await read_from_source(missing, source, range, piece);
-    if (!readable) {
-      partly_readable_sources.push_back(source);
-    }
-  }
-  for (const DiskId source : partly_readable_sources) {
-    const std::vector<BlockRange> single_blocks = piece.missing_blocks.split_ranges(1);
-    for (const BlockRange& block : single_blocks) {
-      co_await read_from_source(missing, source, block, piece);
-    }
+  Task<bool> read = read_piece(missing, piece);
+  if (throttle_.get_io_class() == IoClass::Repair) {
+    Task<> limited_read = peers_.get_repair_window().run_read(piece.bytes.size(), std::move(read));
+    co_await limited_read;
+  } else {
+    co_await read;
   }
   BlockSet valid_blocks(range);
   valid_blocks.remove(piece.missing_blocks);
@@ -108,6 +101,24 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
   }
   written_blocks.add(valid_blocks);
   co_return Result<void>();
+}
+
+Task<bool> BlockFetcher::read_piece(MissingBlocks& missing, Piece& piece) {
+  std::vector<DiskId> partly_readable_sources;
+  const std::vector<DiskId> sources = sort_sources(missing.sources);
+  for (const DiskId source : sources) {
+    const bool readable = co_await read_from_source(missing, source, piece.range, piece);
+    if (!readable) {
+      partly_readable_sources.push_back(source);
+    }
+  }
+  for (const DiskId source : partly_readable_sources) {
+    const std::vector<BlockRange> single_blocks = piece.missing_blocks.split_ranges(1);
+    for (const BlockRange& block : single_blocks) {
+      co_await read_from_source(missing, source, block, piece);
+    }
+  }
+  co_return piece.missing_blocks.empty();
 }
 
 std::vector<DiskId> BlockFetcher::sort_sources(std::vector<DiskId> sources) {

@@ -44,6 +44,8 @@ class BlockFetcher {
   // Sets `extent` when it first writes, and adds the written blocks to `written_blocks`.
   Task<Result<void>> fetch_range(MissingBlocks& missing, BlockRange range,
                                  std::shared_ptr<Extent>& extent, BlockSet& written_blocks);
+  // Returns whether the sources have supplied all of its blocks.
+  Task<bool> read_piece(MissingBlocks& missing, Piece& piece);
   // Active members come first, and among them the one with the fewest reads in flight, so each
   // source supplies blocks in proportion to its speed.
   std::vector<DiskId> sort_sources(std::vector<DiskId> sources);

@@ -173,6 +173,7 @@ Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, B
     reply.fields.status.newer_state = (*column)->state;
   } else {
     disk_->record_writer(**column, request.credit_holder_id);
+    peers_.get_repair_window().record_append();
     FIRN_CO_RETURN_IF_ERROR(co_await disk_->append(**column, request, std::move(payload), form));
   }
   describe_replica(column->get(), reply.fields.status);

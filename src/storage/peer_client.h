@@ -8,6 +8,7 @@
 #include "client/disk_client.h"
 #include "storage/column.h"
 #include "storage/disk_scheduler.h"
+#include "storage/repair_window.h"
 
 namespace firn::storage {
 
@@ -75,6 +76,8 @@ class PeerClient {
   // joining member or, for a request with a root, a member of a volume that is being created.
   Task<Result<void>> check_creation(const CreateColumnRequest& request);
 
+  RepairWindow& get_repair_window() { return repair_window_; }
+
  private:
   bool is_disk_lost(DiskId disk_id) const;
   Task<> list_replica(const ListingQuery& query, DiskId disk_id, PeerListings& output,
@@ -89,6 +92,7 @@ class PeerClient {
   DiskClient& disks_;
   Duration timeout_;
   uint32_t page_row_count_;
+  RepairWindow repair_window_{runtime_};
   Semaphore volumes_lock_{1};
   std::optional<TimePoint> volumes_time_;
   Result<std::map<VolumeId, VolumeRecord>> volumes_;

@@ -1,0 +1,125 @@
+// Guests' writes during the loss and the rebuild of a rack, on servers whose links are the
+// limit.
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "controller/copysets.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+class RebuildLoadTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr size_t kServerCount = 16;
+  static constexpr size_t kRackCount = 8;
+  static constexpr size_t kAgentCount = 4;
+  static constexpr size_t kVolumeCount = 8;
+  static constexpr uint64_t kLinkBytesPerSecond = 30'000'000;
+  static constexpr double kCapacityBytesPerSecond = kLinkBytesPerSecond * kServerCount / 3.0;
+  static constexpr double kLoadFraction = 0.7;
+  static constexpr Duration kGracePeriod = 2s;  // Follows the 4 s until a disk is missing.
+
+  static ClusterOptions get_options() {
+    ClusterOptions options{.server_count = kServerCount,
+                           .disks_per_server = 2,
+                           .rack_count = kRackCount,
+                           .agent_count = kAgentCount,
+                           .disk_bytes = 64 * kGiB};
+    options.volume.space_slack_bytes = 4 * kGiB;
+    options.volume.replication = ReplicationMode::Relay;
+    options.controller.lost_grace_period = options.controller.rack_lost_grace_period = kGracePeriod;
+    return options;
+  }
+
+  void SetUp() override {
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      const CreateVolumeRequest request{.name = fmt::format("volume{}", index),
+                                        .size_bytes = 8 * kMiB};
+      VolumeClient& volume = volumes_.emplace_back(cluster_, request);
+      Node& agent = cluster_.get_node(Role::Agent, index % kAgentCount);
+      ASSERT_TRUE(is_success(world_.run(volume.create_volume())));
+      ASSERT_TRUE(is_success(world_.run(volume.attach_volume(agent, false))));
+      ASSERT_TRUE(is_success(world_.run(volume.get_guest()->wait_until_idle(1s))));
+    }
+    for (size_t index = 0; index < kServerCount; ++index) {
+      const Host& host = cluster_.get_node(Role::Server, index).get_host();
+      world_.get_network().set_send_rate(host, kLinkBytesPerSecond);
+      world_.get_network().set_receive_rate(host, kLinkBytesPerSecond);
+    }
+  }
+
+  Task<> write_at_rate(Guest& guest, double bytes_per_second) {
+    constexpr uint32_t kSectorCount = 128;
+    const std::chrono::duration<double> interval(kSectorCount * kSectorBytes / bytes_per_second);
+    for (uint32_t sector = 0;; sector = (sector + kSectorCount) % guest.get_sector_count()) {
+      guest.submit_request({nbd::Command::Write, sector, kSectorCount});
+      co_await cluster_.get_client().sleep_for(std::chrono::ceil<Duration>(interval));
+    }
+  }
+
+  size_t count_degraded_columns() const {
+    size_t column_count = 0;
+    for (const VolumeRecord& record : cluster_.list_records<VolumeRecord>()) {
+      column_count += std::ranges::count_if(record.columns, [](const ColumnMembership& column) {
+        return column.count_members(MemberState::Active) < kReplicaCount;
+      });
+    }
+    return column_count;
+  }
+
+  void start_load() {
+    for (VolumeClient& volume : volumes_) {
+      writers_.spawn(write_at_rate(*volume.get_guest(),
+                                   kLoadFraction * kCapacityBytesPerSecond / kVolumeCount));
+    }
+  }
+
+  // Returns the longest write since the previous call in milliseconds, and records it as `phase`.
+  int take_latency_max_ms(const std::string& phase) {
+    Duration latency_max{};
+    for (VolumeClient& volume : volumes_) {
+      latency_max = std::max(latency_max, volume.get_guest()->take_latency_max());
+    }
+    const auto latency_ms = static_cast<int>(latency_max / 1ms);
+    RecordProperty(phase, latency_ms);
+    return latency_ms;
+  }
+
+  World world_{static_cast<uint64_t>(GetParam())};
+  SimulatedLog log_{world_, spdlog::level::critical};
+  Cluster cluster_{world_, get_options()};
+  std::deque<VolumeClient> volumes_;
+  TaskScope writers_;
+};
+
+TEST_P(RebuildLoadTest, RebuildOfARackDelaysNoWriteBy50Ms) {
+  start_load();
+  world_.run_for(4s);
+  take_latency_max_ms("start");
+  for (size_t index = 0; index < kServerCount; index += kRackCount) {
+    Cluster::cut_power(cluster_.get_node(Role::Server, index));
+  }
+  world_.run_for(5s);
+  take_latency_max_ms("loss");
+  ASSERT_EQ(count_degraded_columns(), 0);
+  world_.run_for(kGracePeriod);
+  ASSERT_GT(count_degraded_columns(), 0);
+  for (int second = 0; second < 15 && count_degraded_columns() > 0; ++second) {
+    world_.run_for(1s);
+  }
+  EXPECT_EQ(count_degraded_columns(), 0);
+  EXPECT_LE(take_latency_max_ms("rebuild"), 50);
+  EXPECT_THAT(cluster_.get_report().get_violations(), testing::IsEmpty());
+}
+
+int get_seed_count() {
+  const char* text = std::getenv("FIRN_REBUILD_SEED_COUNT");
+  return text != nullptr ? std::stoi(text) : 1;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RebuildLoadTest, testing::Range(0, get_seed_count()));
+
+}  // namespace
+}  // namespace firn::sim
