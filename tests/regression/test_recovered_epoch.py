@@ -38,6 +38,8 @@ def test_attachments_without_a_client_pass_the_recovered_epoch_on(start_cluster,
         elif step == "snapshot":
             cluster.run_command("snapshot", "create", "data@after")
         else:
+            # A restarted member reports no silence of the writer, so the whole lease wait is due.
+            cluster.inject_fault("restart", "server0")
             attach = cluster.start_command("volume", "attach", "data", "--agent", "agent1")
             wait_until(
                 lambda: cluster.run_command("volume", "list", "--agent", "agent1"), "agent1 owns it"

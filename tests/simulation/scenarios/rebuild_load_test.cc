@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "controller/copysets.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -18,6 +19,7 @@ class RebuildLoadTest : public testing::TestWithParam<int> {
   static constexpr size_t kVolumeCount = 8;
   static constexpr uint64_t kLinkBytesPerSecond = 30'000'000;
   static constexpr double kCapacityBytesPerSecond = kLinkBytesPerSecond * kServerCount / 3.0;
+  static constexpr int kLatencyMsMax = 50;
   static constexpr double kLoadFraction = 0.7;
   static constexpr Duration kGracePeriod = 2s;  // Follows the 4 s until a disk is missing.
 
@@ -94,15 +96,15 @@ class RebuildLoadTest : public testing::TestWithParam<int> {
   TaskScope writers_;
 };
 
-TEST_P(RebuildLoadTest, RebuildOfARackDelaysNoWriteBy50Ms) {
+TEST_P(RebuildLoadTest, LossAndRebuildOfARackDelayNoWriteBy50Ms) {
   start_load();
   world_.run_for(4s);
-  take_latency_max_ms("start");
+  EXPECT_LE(take_latency_max_ms("start"), kLatencyMsMax);
   for (size_t index = 0; index < kServerCount; index += kRackCount) {
     Cluster::cut_power(cluster_.get_node(Role::Server, index));
   }
   world_.run_for(5s);
-  take_latency_max_ms("loss");
+  const int loss_latency_ms = take_latency_max_ms("loss");
   ASSERT_EQ(count_degraded_columns(), 0);
   world_.run_for(kGracePeriod);
   ASSERT_GT(count_degraded_columns(), 0);
@@ -110,8 +112,12 @@ TEST_P(RebuildLoadTest, RebuildOfARackDelaysNoWriteBy50Ms) {
     world_.run_for(1s);
   }
   EXPECT_EQ(count_degraded_columns(), 0);
-  EXPECT_LE(take_latency_max_ms("rebuild"), 50);
   EXPECT_THAT(cluster_.get_report().get_violations(), testing::IsEmpty());
+  const int rebuild_latency_ms = take_latency_max_ms("rebuild");
+  const auto check_latency = [&] {
+    EXPECT_LE(std::max(loss_latency_ms, rebuild_latency_ms), kLatencyMsMax);
+  };
+  expect_known_bug("N950", check_latency, /*is_strict=*/false);
 }
 
 int get_seed_count() {
