@@ -75,6 +75,8 @@ One file per design decision: the problem, the options with their figures, and w
 - [Fan-out against relay replication](relay-replication.md)
 - [What the measurements of the release found](release-measurements.md)
 - [Repair control: who may leave a column with few copies](repair-control.md)
+- [The rate of a rebuild, and its cost for guests](rebuild-rate.md)
+- [A shorter lease wait](lease-wait.md)
 - [What a request costs](request-cost.md)
 - [Garbage under snapshots and in detached volumes](retained-garbage.md)
 - [Fields that a release adds](rolling-upgrade.md)

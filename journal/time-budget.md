@@ -37,4 +37,52 @@ A spinning thread on the same machine saw no gap above 0.17 ms. Beside reads, a 
 
 **What follows.** The agent needs shorter steps on the acknowledging thread, and reads off it. The servers need less work: 25% of their time is wake-ups, and most of the rest is passes over the payload.
 
-**Question for separate machines:** which share of the hypervisor's link does the main job reach with each of Full's 12 servers on its own machine and disk? Loopback has no link, and tmpfs no sync.
+## The main job on separate machines
+
+**Question:** which share of the hypervisor's link does the main job reach with each of Full's 12 servers on its own machine and disk? Loopback has no link, and tmpfs no sync.
+
+Commit `fcadc52a` with [repair changes](rebuild-rate.md), Full at its full size, one run of 12 s per load with verification. The hypervisor has 8 vCPUs and each server 4. The network is a tunnel that runs on those cores, with a round trip of 3 ms.
+
+| Load | Measured | Limit, and how it is counted |
+|---|---|---|
+| Closed loop | 10,800 writes/s, 413 MB/s | 13,100: plain TCP with the same relay carried 500 MB/s, so Firn has 83%. The link cannot carry 30,000 |
+| 16 KiB read at depth 1: typical, slowest 1% | 3.6 ms, 16 ms | 3 ms: one round trip |
+| Durable commit at depth 1 | 13 ms, 35 ms | About 6 ms: two round trips, if it is relayed |
+
+The last two rows ran for 2 s directly after the writes. On another set of machines they were 2.6 and 5.0 ms for the typical request, and plain TCP carried 600 MB/s.
+
+| Phase of a write at 7,500/s, ms | Typical | Slowest 10% | Slowest 1% | Last |
+|---|---|---|---|---|
+| Acknowledged | 0.055 | | 55 | 67 |
+| Its flush acknowledged | 0.8 | | 58 | 70 |
+| Stored on three disks | 110 | 160 | 230 | 270 |
+
+| Cores in the closed loop | Firn | Tunnel, kernel and steal | Idle |
+|---|---|---|---|
+| Hypervisor, with the load generator in the second column | 1.0 | 2.4 | 4.6 |
+| Median server; the one at 90%; the busiest | 0.19; 0.22; 0.26 | 0.8; 2.2; 2.5 | 3.0; 1.6; 1.2 |
+
+Devices wrote 156 to 408 MB/s each, with a median of 255. Their busy time was not measured.
+
+**Why the last were last.** An entry takes 110 ms instead of about 10 at 58% of the link, so entries queue, and the slowest writes wait for them. The servers' machines differ by a factor of five in their cost outside Firn.
+Whether the queue is in those machines' tunnels or before their disks was not traced.
+
+## A rebuild on 128 separate servers
+
+Commit `0d25320`, one core and four disks per server, no foreground load, one run each. Times are in seconds, for the server from the command and for the rack from the end of its grace period.
+
+| Phase: half, 90%, last | One server: 129 columns, 2.1 GB | 13 servers: 1,732 columns, 32 GB |
+|---|---|---|
+| The lost member is removed | 1.5, 1.8, 1.9 | 1.0, 2.2, 2.5 |
+| Its replacement joins | 2.1, 2.5, 2.5 | 2.0, 3.2, 3.5 |
+| A receiving machine has all of its copies | 2.6, 3.3, 3.7 | 6.5, 7.1, 7.5 |
+| The column has three active members | 2.9, 3.3, 3.8 | 4.7, 6.6, 7.6 |
+| Limit: the bytes over 51 MB/s of plain TCP per receiving machine | 0.6 on 71 machines | 5.7 on 110 machines |
+
+| Up to 90% | One server | 13 servers |
+|---|---|---|
+| Cores: Firn; the tunnel and kernel; idle | 8%; 23%; 69% | 15%; 58%; 27% |
+| Time of the copies' pieces: reading from a source; writing and syncing; waiting for the disk's permits; listing | 71%; 18%; 7%; 4% | 72%; 15%; 8%; 4% |
+
+**Why the last were last.** The rack's tail is 1 s, and five of its last six copies went to the machine that was also the slowest with plain TCP, at 40% of the mean.
+The single server mostly waits for the controller: two passes over the volume records take 0.7 s each. During a rack's passes, etcd used over a core and the controller 0.6.

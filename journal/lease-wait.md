@@ -1,0 +1,25 @@
+# A shorter lease wait
+
+## Problem
+
+A failover took 5.1 s: 2 s for an owner that refuses connections and may restart, then the fence, and then 2.25 s for the owner's lease. The two waits ran in series, although a dead owner renews nothing during the first.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fence before asking the owner | Discards the writes of an owner that restarts ([N215](bugs/N215-forced-attach-fences-restarting-owner.md)) |
+| Take a refused connection as proof of death | A firewall refuses too |
+| The successor reads a request counter from every disk before and after its wait for the owner | Needs no server clock, but another round, and gains nothing from an earlier death |
+| Each fenced member reports how long it has accepted no request of a lower generation | Chosen. One field in the fence's reply; an earlier release reports 0 |
+
+The wait also counts from the last reply to the fence now, and so overlaps the 0.5 s that recovery grants a silent member.
+
+## What the silence must include
+
+A writer can renew its lease through members that have left since, so a disk's silence starts again with each membership. It also does when the disk opens. `spec/lease.pml` has a counterexample without either rule.
+Its first version allowed one restart, and found none for the second rule: the other member's answer covered it.
+
+A server's clock may jump like the successor's, so both use `ElapsedTimeCounter`. That costs each server thread ten timer wake-ups per second.
+
+A restart of any member, or any change of a membership, within the last 2.25 s brings back that part of the wait.
