@@ -2,31 +2,35 @@
 // differ in size and slow columns are skipped, so the permutation alone fills disks unevenly.
 #pragma once
 
-#include <cstdint>
+#include <algorithm>
 #include <vector>
+
+#include "base/units.h"
 
 namespace firn {
 
-// A column that has fallen behind catches up at a quarter above the others' rate. Otherwise all
-// volumes would send everything to a server that has just returned.
 class ColumnBalance {
  public:
-  explicit ColumnBalance(uint32_t column_count) : columns_(column_count) {}
+  explicit ColumnBalance(uint32_t column_count) : column_bytes_(column_count) {}
 
   // Returns 0 for a column within the tolerance.
-  int64_t get_excess_bytes(uint32_t index) const;
-  void add_bytes(uint32_t index, int64_t size);
+  int64_t get_excess_bytes(uint32_t index) const {
+    return std::max<int64_t>(column_bytes_[index] - mean_bytes_ - kToleranceBytes, 0);
+  }
+
+  void add_bytes(uint32_t index, int64_t size) {
+    mean_bytes_ += size / std::ssize(column_bytes_);
+    column_bytes_[index] = size + std::clamp(column_bytes_[index], mean_bytes_ - kDeviationBytesMax,
+                                             mean_bytes_ + kDeviationBytesMax);
+  }
 
  private:
-  struct ColumnBytes {
-    int64_t counted_bytes = 0;  // Includes `deficit_bytes`.
-    int64_t deficit_bytes = 0;  // Counted, but not received yet.
-  };
+  static constexpr int64_t kToleranceBytes = 512 * kKiB;
+  // Bounds the burst that a column receives when it returns after an outage.
+  static constexpr int64_t kDeviationBytesMax = 16 * kMiB;
 
-  int64_t get_mean_bytes() const { return total_bytes_ / std::ssize(columns_); }
-
-  int64_t total_bytes_ = 0;
-  std::vector<ColumnBytes> columns_;
+  int64_t mean_bytes_ = 0;
+  std::vector<int64_t> column_bytes_;
 };
 
 }  // namespace firn

@@ -12,30 +12,26 @@ uint32_t send_entry(ColumnBalance& balance) {
   return index;
 }
 
-// Returns how many of them the second column has received.
-int send_entries(ColumnBalance& balance, int entry_count) {
-  int second_column_count = 0;
-  for (int count = 0; count < entry_count; ++count) {
-    second_column_count += static_cast<int>(send_entry(balance));
-  }
-  return second_column_count;
-}
-
 TEST(ColumnBalanceTest, SkippedColumnCatchesUp) {
   ColumnBalance balance(2);
   balance.add_bytes(0, 10 * kMiB);
-  EXPECT_NEAR(send_entries(balance, 200), 105, 1);
+  int second_column_count = 0;
+  for (int count = 0; count < 20; ++count) {
+    second_column_count += static_cast<int>(send_entry(balance));
+  }
+  EXPECT_NEAR(second_column_count, 15, 1);
 }
 
-TEST(ColumnBalanceTest, ColumnReceivesNoBurstAfterALongOutage) {
+TEST(ColumnBalanceTest, BurstAfterLongOutageIsBounded) {
   ColumnBalance balance(2);
   for (int count = 0; count < 10'000; ++count) {
     balance.add_bytes(0, kMiB);
   }
-  EXPECT_LE(send_entries(balance, 6), 5);
-  EXPECT_NEAR(send_entries(balance, 90), 50, 1);
-  send_entries(balance, 200);
-  EXPECT_NEAR(send_entries(balance, 100), 50, 1);
+  int burst_count = 0;
+  while (send_entry(balance) == 1) {
+    ++burst_count;
+  }
+  EXPECT_NEAR(burst_count, 33, 1);
 }
 
 }  // namespace
