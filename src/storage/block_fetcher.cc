@@ -118,7 +118,8 @@ Task<bool> BlockFetcher::read_piece(MissingBlocks& missing, Piece& piece) {
       co_await read_from_source(missing, source, block, piece);
     }
   }
-  co_return piece.missing_blocks.empty();
+  const bool is_complete = piece.missing_blocks.empty();
+  co_return is_complete;
 }
 
 std::vector<DiskId> BlockFetcher::sort_sources(std::vector<DiskId> sources) {
