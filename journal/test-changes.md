@@ -629,14 +629,14 @@ Open: the error also advises deleting a `ready` clone, without a warning of data
 
 ## Changes after 0d25320
 
-This covers 0d25320 to 52cdc20e, and the earlier 1bb4947, 221fa88, 55b9c2b, 67e4051 and 4d778ca. The reviewer is a model that wrote none of them.
+This covers 0d25320 to f245169, and the earlier 1bb4947, 221fa88, 55b9c2b, 67e4051 and 4d778ca. The reviewer is a model that wrote none of them.
 It read them, checked that each mutation of the table still matches the source, and ran no test, mutation or model. Each new test asserts its subject.
 
 ### Weaker
 
 | Test | Finding | State |
 |---|---|---|
-| All random seeds | Their text was unchanged, but `entry_delay` has another meaning since fcadc52. An entry stayed open for at most 11 ms instead of 50, and no seed had the default of 16 ms | Reported |
+| All random seeds | Their text was unchanged, but `entry_delay` has another meaning since fcadc52. An entry stayed open for at most 11 ms instead of 50, and no seed had the default of 16 ms | Restored: seeds also draw 16 and 50 ms |
 | `ACopyJobChangesNoMemoryAfterTheProcessorHasEnded` | Deleted with the copy job. `ReadWorkersTest` revokes an output itself, so no test required that the cancellation of a read does so | Reported |
 
 ### Accepted
@@ -652,6 +652,10 @@ It read them, checked that each mutation of the table still matches the source, 
 | `IncompleteTailTest`, `HealthEvaluationTest` | The former `entry_delay`; disks with a capacity | As strict. Both keep the state that the assertions assume |
 | `guest/order.pml` | Each cut is fixed at its hold, which can expire or end in a crash | Stricter: more behaviours, the same property, and two more mutations |
 | `test_api.py`, `alert_cases.yml`, the fuzzers, the mutation of a snapshot's drain | New operations, messages and signatures | As strict. A reader's `getMirror` expects 404, because the volume has no mirror |
+| `test_demotion_without_other_site_can_be_undone`, `mirror_roles.pml` | Undoing a demotion asks the other site ([N991](bugs/N991-promotion-trusts-old-role.md)) | Accepted. The test also requires the refusal without `--force` |
+| `mirror_transfer.pml` | One mutation replaces the two of the recorded progress ([N990](bugs/N990-mirror-resumes-at-stale-position.md)) | Stricter: the progress is never cleared, and the properties are the same |
+| `test_monitoring.py`, the seeds on slow disks | Alerts use `firn_problem_subject`; disks of 45 MB/s too | As strict. The new series is exempt from the query of a healthy cluster, and has its own assertion |
+| `FleetOverloadTest` | New | It enforces the age limit and a utilization of 80%. Its other goals are an expected failure that may also pass |
 | `.ci/run`, the migration ports, the text fuzzer's sources | Stages overlap differently; signals are reset by `env` | As strict. A run still passes only if every stage has passed |
 
 ### Reproducers whose setup no longer applies
