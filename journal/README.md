@@ -67,6 +67,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Reads, and the servers' share of a write](read-path.md)
 - [Read workers, and a scan beside writes](read-workers.md)
 - [Reads beside the volume's thread](read-threads.md)
+- [Durable commits and reads at depth 1](commit-latency.md)
 - [Real guests](real-guests.md)
 - [Mirroring by snapshot differences](mirroring.md)
 - [Moving columns without eroding the copysets](rebalancing.md)

@@ -52,7 +52,16 @@ The first two columns ran under a profiler, and the second beside another job. A
 
 With more than 256 KiB in flight, a read was hedged only at the redirect deadline of 20 ms or more. The mixed job and a queue of 32 small reads are both above that size.
 Such a read is now hedged after twice the usual delay, within a budget of 2 MiB plus 1/32 of the bytes read. Without the factor of two, the ordinary slowest 6% would use up the budget.
+The delay is at most eight medians: in the simulator, the hedged reads of four pauses in a row otherwise raised it above 10 ms for 2 of 12 seeds.
 
 ## On the server
 
 A read passed a disk's queue only while its volume had at most 128 KiB outstanding, appends included, so the reads of a busy writer waited for its whole backlog. Reads now count by themselves.
+
+While one server paused for 2 s and another was killed, the longest read took 5.6 ms at depth 32 and 1.9 ms at depth 1, in one run of 5 s each.
+
+## What remains
+
+The mixed job's p99.9 was 10 to 50 ms on this loaded machine, where the writes alone had 6 to 24 ms, so its target is not shown. On a Zen 3 VM it ran at 28,600 writes/s, against 24,600 for commit 0d25320,
+with the volume's thread still saturated. A read costs that thread about 10 µs. The largest parts are waking a worker (3.4% of the thread), hedges, the copy of buffered data and the index of pending writes (1 to 2% each).
+Leaving a worker with requests in flight to be woken by its next reply could save most of the first; that was not built.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/connection_limits.h"
+#include "rpc/serial_client_detector.h"
 
 namespace firn {
 namespace {
@@ -10,9 +11,9 @@ namespace {
 // Shared with its running handlers.
 class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
  public:
-  ServerConnection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream,
+  ServerConnection(Runtime& runtime, HandlerTable& table, std::unique_ptr<FrameStream> stream,
                    RpcSession session)
-      : clock_(clock), table_(table), stream_(std::move(stream)), session_(std::move(session)) {
+      : runtime_(runtime), table_(table), stream_(std::move(stream)), session_(std::move(session)) {
     stream_->set_receive_callback([this] { send_pong_if_silent(); });
     stream_->set_allocator(table.request_allocator);
     stream_->enable_batches();
@@ -24,9 +25,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     TimePoint previous_receive_time = stream_->get_last_receive_time();
     uint64_t previous_sent_bytes = stream_->get_sent_bytes();
     while (!failed_) {
-      co_await clock_.wait_for(failure_, kRpcServerIdleTimeout);
+      co_await runtime_.wait_for(failure_, kRpcServerIdleTimeout);
       // After a pause of this process, pending input counts.
-      co_await clock_.yield();
+      co_await runtime_.yield();
       if (stream_->get_last_receive_time() == previous_receive_time &&
           stream_->get_sent_bytes() == previous_sent_bytes) {
         break;
@@ -97,7 +98,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       if (!sent || !is_at_handler_limit()) {
         co_return sent;
       }
-      co_await clock_.wait_for(handler_finished_, kRpcKeepaliveInterval);
+      co_await runtime_.wait_for(handler_finished_, kRpcKeepaliveInterval);
       if (is_at_handler_limit()) {
         send_pong();
       }
@@ -128,6 +129,8 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
   Task<> run_handler([[maybe_unused]] std::shared_ptr<ServerConnection> self, FrameHeader header,
                      Task<Result<Message<Buffer>>> handler) {
+    serial_client_.record_request(header.get_frame_size(), running_handler_count_ == 0,
+                                  stream_->get_last_receive_time());
     ++running_handler_count_;
     ++table_.running_count;
     running_request_bytes_ += header.get_frame_size();
@@ -138,6 +141,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     handler_finished_.notify_all();
     if (stream_ != nullptr) {
       send_reply(header, std::move(reply));
+      if (running_handler_count_ == 0 && serial_client_.record_reply(runtime_.get_time())) {
+        runtime_.expect_completion(SerialClientDetector::kGapMax);
+      }
     }
   }
 
@@ -163,7 +169,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     }
   }
 
-  Clock& clock_;
+  Runtime& runtime_;
   HandlerTable& table_;
   std::unique_ptr<FrameStream> stream_;  // Null once the connection is closed.
   RpcSession session_;
@@ -171,6 +177,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   size_t running_request_bytes_ = 0;
   // When the first bytes arrived since a frame was last sent.
   std::optional<TimePoint> unanswered_input_time_;
+  SerialClientDetector serial_client_;
   bool failed_ = false;
   Condition failure_;
   Condition handler_finished_;
@@ -178,10 +185,10 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
 
 }  // namespace
 
-Task<> serve_connection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream,
+Task<> serve_connection(Runtime& runtime, HandlerTable& table, std::unique_ptr<FrameStream> stream,
                         RpcSession session) {
   const auto connection =
-      std::make_shared<ServerConnection>(clock, table, std::move(stream), std::move(session));
+      std::make_shared<ServerConnection>(runtime, table, std::move(stream), std::move(session));
   co_await connection->run();
 }
 

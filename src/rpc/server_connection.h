@@ -19,7 +19,7 @@ struct HandlerTable {
 };
 
 // Serves requests until the connection fails or its client has vanished, then closes it.
-Task<> serve_connection(Clock& clock, HandlerTable& table, std::unique_ptr<FrameStream> stream,
+Task<> serve_connection(Runtime& runtime, HandlerTable& table, std::unique_ptr<FrameStream> stream,
                         RpcSession session);
 
 }  // namespace firn

@@ -40,6 +40,7 @@ void DiskScheduler::set_window_limit(uint64_t limit_bytes) {
 }
 
 Task<Result<void>> DiskScheduler::read(IoSource source, uint64_t offset, Buffer destination) {
+  source.is_read = true;
   return transfer_pieces(&DiskFile::read, source, offset, std::move(destination));
 }
 
@@ -110,7 +111,7 @@ Task<Result<void>> DiskScheduler::transfer_pieces(Transfer transfer, IoSource so
 
 Task<Result<void>> DiskScheduler::transfer_piece(Transfer transfer, IoSource source,
                                                  uint64_t offset, Buffer bytes) {
-  Operation operation(*this, source, bytes.size(), transfer == &DiskFile::read);
+  Operation operation(*this, source, bytes.size());
   while (operation.window_cost == nullptr) {
     co_await operation.started.wait();
   }
@@ -155,13 +156,12 @@ void DiskScheduler::start_queued_operations() {
   }
 }
 
-DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint64_t size,
-                                    bool reads)
+DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint64_t size)
     : scheduler(owner),
       key(get_flow_key(source)),
       flow(scheduler.flows_[key]),
       cost(std::max(size, kOperationCostMin)),
-      read_cost(reads ? cost : 0),
+      read_cost(source.is_read ? cost : 0),
       start_tag(std::max(scheduler.virtual_time_, flow.finish_tag)) {
   const bool is_foreground = source.io_class == IoClass::Foreground;
   if (is_foreground) {
@@ -194,7 +194,7 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
   }
   // A guest waits for its reads, but usually not for its appends.
   if (is_foreground &&
-      (reads ? flow.outstanding_read_cost : flow.outstanding_cost) <= flow_cost_max &&
+      (source.is_read ? flow.outstanding_read_cost : flow.outstanding_cost) <= flow_cost_max &&
       scheduler.bypassing_cost_ + cost <= bypassing_cost_max) {
     prioritize_flow();
     scheduler.bypassing_cost_ += cost;

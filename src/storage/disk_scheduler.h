@@ -24,6 +24,7 @@ struct IoSource {
   IoClass io_class = IoClass::Foreground;
   // See AppendRequest. After a long wait, such an operation precedes those of all other volumes.
   bool is_credited = false;
+  bool is_read = false;  // Set by the scheduler.
 };
 
 // Must outlive its operations, which may be cancelled. They are unordered, as those of DiskFile.
@@ -59,7 +60,7 @@ class DiskScheduler {
 
   // Holds a position in the queue, and then a part of a window.
   struct Operation : QueueHook, ListHook {
-    Operation(DiskScheduler& owner, IoSource source, uint64_t size, bool reads = false);
+    Operation(DiskScheduler& owner, IoSource source, uint64_t size);
     Operation(const Operation&) = delete;
     Operation& operator=(const Operation&) = delete;
     ~Operation();

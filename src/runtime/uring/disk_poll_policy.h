@@ -36,12 +36,17 @@ class DiskPollPolicy {
     }
   }
 
+  // The next request of a client will probably arrive within `delay`.
+  void expect_request(TimePoint now, Duration delay) {
+    request_end_time_ = now + std::min(delay, duration_);
+  }
+
   // Returns the time until which the loop polls; not after `now` if it should sleep.
   TimePoint get_poll_end_time(TimePoint now) {
     if (std::exchange(has_new_transfer_, false)) {
       poll_end_time_ = polled_count_ <= kPolledCountMax ? now + duration_ : now;
     }
-    return polled_count_ > 0 ? poll_end_time_ : now;
+    return std::max(request_end_time_, polled_count_ > 0 ? poll_end_time_ : now);
   }
 
  private:
@@ -55,6 +60,7 @@ class DiskPollPolicy {
   int polled_count_ = 0;
   bool has_new_transfer_ = false;
   TimePoint poll_end_time_;
+  TimePoint request_end_time_;
 };
 
 }  // namespace firn

@@ -207,7 +207,9 @@ uint64_t UringRuntime::get_boot_id() const {
 }
 
 void UringRuntime::expect_completion(Duration latency) {
-  state_->ring->expect_completion(get_time(), latency);
+  const TimePoint now = get_time();
+  state_->ring->expect_completion(now, latency);
+  state_->ring->get_disk_poll_policy().expect_request(now, latency);
 }
 
 Task<> UringRuntime::wait_until_readable(std::shared_ptr<void> owner, int descriptor) {

@@ -24,6 +24,8 @@ constexpr Duration kRepairRefreshInterval = 100ms;
 constexpr Threshold kBatchBytesMax(256 * kKiB, kBlockBytes);
 constexpr uint64_t kLightLoadBytesMax = 256 * kKiB;
 constexpr int kHeavyHedgeDelayFactor = 2;
+// The many reads that wait for one paused server each raise the estimate of the tail.
+constexpr int kHeavyHedgeMedianFactorMax = 8;
 constexpr Duration kHedgeDelayMax = 250ms;
 // A request that follows another this soon shares its send and its wake-up of the server, which is
 // worth this much imbalance between members.
@@ -112,8 +114,9 @@ Task<Result<void>> ExtentReader::read_own_parts(std::span<const ReadPart> parts)
   // Under a heavy load, a slow read may wait in the volume's own queues, which a hedge lengthens.
   const bool is_light_load = outstanding_part_bytes_ <= kLightLoadBytesMax;
   HedgePolicy& policy = is_light_load ? light_hedge_policy_ : heavy_hedge_policy_;
-  Duration hedge_delay =
-      std::min(policy.get_delay() * (is_light_load ? 1 : kHeavyHedgeDelayFactor), kHedgeDelayMax);
+  const Duration heavy_delay = std::min(kHeavyHedgeDelayFactor * policy.get_delay(),
+                                        kHeavyHedgeMedianFactorMax * policy.get_median());
+  Duration hedge_delay = std::min(is_light_load ? policy.get_delay() : heavy_delay, kHedgeDelayMax);
   hedge_budget_.record_read(part_bytes);
   const TimePoint start_time = environment_.runtime.get_time();
   if (outstanding_part_bytes_ == part_bytes && start_time < read_end_time_ + kSerialReadGapMax) {

@@ -51,8 +51,11 @@ constexpr double kPriceFactorMax = 1.15;
 // Keeps the price of a full disk finite.
 constexpr double kPriceFreeFractionOffset = 0.01;
 // An awaited log entry that starts this soon after the previous one was stored prefers its column,
-// whose servers are still awake.
+// whose servers are still awake (journal/commit-latency.md).
 constexpr Duration kSerialEntryGapMax = 250us;
+// That column may exceed its share by this much more than another. All columns exceed theirs while
+// a slow one is avoided.
+constexpr int64_t kSerialExcessBytes = 512 * kKiB;
 // One for the map, one for cold records, and one that has just been filled.
 constexpr size_t kPackedOpenExtentCountMax = 3;
 // For a smaller entry, the sends and wake-ups cost more than the payload.
@@ -429,10 +432,11 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
     const WindowState window = get_window_state(index, now);
     const bool is_packed =
         conserves_slots || (!is_log && (is_packing_ || grade == ColumnGrade::Full));
-    const Rank rank(grade, is_packed && needs_slot(destination, record), window,
-                    get_space_price(index) > price_max,
-                    is_awaited && should_avoid_for_latency(index, now),
-                    is_log ? balance_.get_excess_bytes(index) : 0);
+    const int64_t allowed_bytes = is_awaited && step == 0 ? kSerialExcessBytes : 0;
+    const Rank rank(
+        grade, is_packed && needs_slot(destination, record), window,
+        get_space_price(index) > price_max, is_awaited && should_avoid_for_latency(index, now),
+        is_log ? std::max<int64_t>(balance_.get_excess_bytes(index) - allowed_bytes, 0) : 0);
     if (rank < best_rank && std::ranges::count(attempts.destinations, destination) == 0) {
       if (const uint64_t added_bytes = get_added_bytes(destination, record);
           added_bytes > 0 && grade != ColumnGrade::Unusable &&

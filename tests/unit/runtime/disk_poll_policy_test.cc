@@ -53,8 +53,16 @@ TEST_F(DiskPollPolicyTest, DoesNotPollForTheEndOfABurst) {
   EXPECT_EQ(policy.get_poll_end_time(now), now + 200us);
 }
 
+TEST_F(DiskPollPolicyTest, PollsForAnExpectedRequestForAtMostItsDuration) {
+  policy.expect_request(now, 1s);
+  EXPECT_EQ(policy.get_poll_end_time(now), now + 200us);
+  EXPECT_LE(policy.get_poll_end_time(now + 1ms), now + 1ms);
+}
+
 TEST_F(DiskPollPolicyTest, ZeroDurationDisablesPolling) {
   policy = DiskPollPolicy(0ns);
+  policy.expect_request(now, 1s);
+  EXPECT_EQ(policy.get_poll_end_time(now), now);
   EXPECT_FALSE(run_transfer(1us));
 }
 
