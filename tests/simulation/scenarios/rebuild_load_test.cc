@@ -11,7 +11,8 @@
 namespace firn::sim {
 namespace {
 
-class RebuildLoadTest : public testing::TestWithParam<int> {
+// The parameters are the seed, and whether `entry_delay` is 1 ms instead of the default.
+class RebuildLoadTest : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
   static constexpr size_t kServerCount = 16;
   static constexpr size_t kRackCount = 8;
@@ -23,6 +24,8 @@ class RebuildLoadTest : public testing::TestWithParam<int> {
   static constexpr double kLoadFraction = 0.7;
   static constexpr Duration kGracePeriod = 2s;  // Follows the 4 s until a disk is missing.
 
+  static bool has_short_entry_delay() { return std::get<bool>(GetParam()); }
+
   static ClusterOptions get_options() {
     ClusterOptions options{.server_count = kServerCount,
                            .disks_per_server = 2,
@@ -32,6 +35,9 @@ class RebuildLoadTest : public testing::TestWithParam<int> {
     options.volume.space_slack_bytes = 4 * kGiB;
     options.volume.replication = ReplicationMode::Relay;
     options.controller.lost_grace_period = options.controller.rack_lost_grace_period = kGracePeriod;
+    if (has_short_entry_delay()) {
+      options.volume.entry_delay = 1ms;
+    }
     return options;
   }
 
@@ -89,7 +95,7 @@ class RebuildLoadTest : public testing::TestWithParam<int> {
     return latency_ms;
   }
 
-  World world_{static_cast<uint64_t>(GetParam())};
+  World world_{static_cast<uint64_t>(std::get<int>(GetParam()))};
   SimulatedLog log_{world_, spdlog::level::critical};
   Cluster cluster_{world_, get_options()};
   std::deque<VolumeClient> volumes_;
@@ -117,7 +123,11 @@ TEST_P(RebuildLoadTest, LossAndRebuildOfARackDelayNoWriteBy50Ms) {
   const auto check_latency = [&] {
     EXPECT_LE(std::max(loss_latency_ms, rebuild_latency_ms), kLatencyMsMax);
   };
-  expect_known_bug("N950", check_latency, /*is_strict=*/false);
+  if (has_short_entry_delay()) {
+    check_latency();
+  } else {
+    expect_known_bug("N950", check_latency, /*is_strict=*/false);
+  }
 }
 
 int get_seed_count() {
@@ -125,7 +135,8 @@ int get_seed_count() {
   return text != nullptr ? std::stoi(text) : 1;
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RebuildLoadTest, testing::Range(0, get_seed_count()));
+INSTANTIATE_TEST_SUITE_P(Seeds, RebuildLoadTest,
+                         testing::Combine(testing::Range(0, get_seed_count()), testing::Bool()));
 
 }  // namespace
 }  // namespace firn::sim
