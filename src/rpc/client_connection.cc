@@ -9,6 +9,9 @@ namespace {
 
 // Lets a process that was itself paused receive what arrived meanwhile.
 constexpr Duration kPendingInputDelay = 50ms;
+// A burst of writes uses up its credit in less time than a relay needs for its handshakes. So such
+// a connection stays open for this many idle timeouts, an hour (journal/thread-roles.md).
+constexpr int kRelayIdleTimeoutCount = 120;
 
 }  // namespace
 
@@ -39,6 +42,7 @@ Result<void> ClientConnection::start_call(Call& call, RpcMethod method, Buffer b
   if (calls_.empty()) {
     first_call_time_ = runtime_.get_time();
   }
+  has_relayed_ |= method == RpcMethod::ForwardPayload;
   if (std::exchange(idle_, false)) {
     state_changed_.notify_all();
   }
@@ -80,11 +84,24 @@ Task<> ClientConnection::run() {
       co_await wait_for_activity();
       continue;
     }
-    idle_ = true;
-    co_await runtime_.wait_for(state_changed_, kRpcClientIdleTimeout);
-    if (idle_) {
+    if (!co_await wait_for_call()) {
       break;
     }
+  }
+}
+
+// Pings keep the server from closing the connection. One without an answer ends it.
+Task<bool> ClientConnection::wait_for_call() {
+  idle_ = true;
+  TimePoint ping_time = TimePoint::min();
+  for (int count = 1;; ++count) {
+    co_await runtime_.wait_for(state_changed_, kRpcClientIdleTimeout);
+    if (!idle_ || failure_ || !has_relayed_ || !authenticated_ || count == kRelayIdleTimeoutCount ||
+        stream_->get_last_receive_time() < ping_time) {
+      co_return !idle_;
+    }
+    ping_time = runtime_.get_time();
+    stream_->send_frame({.type = FrameType::Ping});
   }
 }
 

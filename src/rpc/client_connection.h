@@ -59,6 +59,8 @@ class ClientConnection {
   Task<Result<void>> connect();
   Task<Result<void>> receive_replies();
   Task<> wait_for_activity();
+  // Returns false if the connection should be closed instead.
+  Task<bool> wait_for_call();
   TimePoint get_silence_start_time() const;
   void record_failure(const Error& error);
   static void finish_call(Call& call, Result<Message<Buffer>> reply);
@@ -76,6 +78,7 @@ class ClientConnection {
   uint64_t next_call_id_ = 1;
   TimePoint first_call_time_;  // When calls_ last became nonempty.
   bool idle_ = false;
+  bool has_relayed_ = false;
   std::optional<Error> failure_;
   Condition state_changed_;
 };

@@ -77,6 +77,26 @@ TEST_F(KeepaliveTest, IdleConnectionCausesNoEvents) {
   EXPECT_TRUE(world.run(call_echo(1)));
 }
 
+TEST_F(KeepaliveTest, ARelayConnectionStaysOpenForAnHourWhileItsPeerAnswers) {
+  world.get_network().set_extra_delay(server_process.get_host(), {100ms, 100ms});
+  const auto needs_handshake_after = [&](Duration idle_time) {
+    world.run_for(idle_time);
+    const Duration start_time = world.get_elapsed_time();
+    bool connection_failed = true;
+    std::ignore = world.run(
+        client.call_encoded(address, RpcMethod::ForwardPayload, {}, {}, &connection_failed));
+    EXPECT_FALSE(connection_failed);
+    return world.get_elapsed_time() - start_time > 300ms;
+  };
+  EXPECT_TRUE(needs_handshake_after(0s));
+  EXPECT_FALSE(needs_handshake_after(55min));
+  EXPECT_TRUE(needs_handshake_after(65min));
+  server_process.pause();
+  world.run_for((2 * kRpcClientIdleTimeout) + 1s);
+  server_process.resume();
+  EXPECT_TRUE(needs_handshake_after(0s));
+}
+
 TEST_F(KeepaliveTest, ServerDropsSilentClient) {
   const auto stream = open_authenticated_stream();
   const Duration start_time = world.get_elapsed_time();
