@@ -21,7 +21,8 @@ for over 25 µs. "Quiet" figures are single runs of 8 s at full size, on a Zen 3
 | The last `munmap` or `unlink` of a write buffer freed its pages | Longest write beside a detach of 128 MB: 47, 49 ms | Memory threads do both | 0.42, 0.45 ms |
 | After a stall, the watermark passed all entries in one step | By reading the code | Steps of about one entry | Not measured alone |
 | An iteration ran all ready tasks before it looked at the guest | Likewise | Guest queues are polled between tasks | Not measured alone |
-| An idle buffer gave up its memory after a minute | First 100 ms of a new volume: 2.6 to 3.6 ms, against 0.4 with a grown buffer | It keeps 32 MiB, within a budget | Not measured after idling |
+| An idle buffer gave up its memory after a minute | First 100 ms of a new volume: 2.6 to 3.6 ms, against 0.4 with a grown buffer | It keeps 32 MiB, within a budget | Not measured alone |
+| After 30 s without writes, the servers had closed their relay connections, and a burst used up its credit during the handshakes | Longest write after 12 and 25 s of idling: 0.7, 0.5 ms. After 36 to 78 s: 8 to 21 ms, with a wait for credit in all three traced runs | Such connections are pinged for an hour | A wait for credit in one of three traced runs. Preemptions by compilers hid the latency: 3 to 18 ms in five runs |
 
 Afterwards the longest regular steps are 60 to 160 µs: a batch of requests, the cleaner's selection and a wake-up.
 On this VM, waking a sleeping processor costs the waker 10 to 60 µs, and rarely 400.
