@@ -109,7 +109,23 @@ Task<Result<void>> StandbyClaim::end_attachment(size_t index) const {
   co_return Result<void>();
 }
 
-Task<Result<void>> StandbyClaim::roll_back(const MirrorCatalog& catalog, std::string name) const {
+Task<Result<void>> StandbyClaim::roll_back(
+    MirrorCatalog& catalog, std::string name,
+    std::function<bool(const std::string&)> is_discarded) const {
+  const auto is_deleted = [&](const std::string& other) {
+    return is_mirror_snapshot_name(other) && other != name &&
+           (get_mirror_snapshot_sequence(other) == 0 || (is_discarded && is_discarded(other)));
+  };
+  const auto delete_snapshot = [&](size_t index, SnapshotChange change) -> Task<Result<void>> {
+    const Result<VolumeRecord> volume = co_await get_claimed_volume(index);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    const ChangeSnapshotsRequest request{volume->name, volume->id, change};
+    const auto state = co_await context_->call_controller(request);
+    FIRN_CO_RETURN_IF_ERROR(state);
+    co_return Result<void>();
+  };
+  const Result<void> deleted = co_await catalog.delete_snapshots(is_deleted, delete_snapshot);
+  FIRN_CO_RETURN_IF_ERROR(deleted);
   const auto roll_back_volume = [&](size_t index) -> Task<Result<void>> {
     const Result<VolumeRecord> volume = co_await get_claimed_volume(index);
     FIRN_CO_RETURN_IF_ERROR(volume);

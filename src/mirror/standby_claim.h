@@ -20,8 +20,11 @@ class StandbyClaim {
   // Those with MirrorMark::Standby, as of the claim. May be empty.
   const std::vector<VolumeRecord>& get_volumes() const { return volumes_; }
 
-  // Gives each detached volume the content of the snapshot `name`, which `catalog` lists.
-  Task<Result<void>> roll_back(const MirrorCatalog& catalog, std::string name) const;
+  // Gives each detached volume the content of the snapshot `name`, which `catalog` lists. First
+  // deletes the other partial snapshots, and the mirror snapshots that `is_discarded` selects,
+  // because full disks refuse a rollback that frees nothing.
+  Task<Result<void>> roll_back(MirrorCatalog& catalog, std::string name,
+                               std::function<bool(const std::string&)> is_discarded = {}) const;
   // On any agent that responds.
   Task<Result<StandbyAttachment>> attach_volume(size_t index) const;
 

@@ -40,13 +40,14 @@ Task<Result<bool>> discard_partial_transfer(MirrorContext& context, const Standb
   if (claim.get_volumes().empty()) {
     co_return true;
   }
-  const auto catalog = co_await MirrorCatalog::load(context, claim.get_volumes());
+  auto catalog = co_await MirrorCatalog::load(context, claim.get_volumes());
   FIRN_CO_RETURN_IF_ERROR(catalog);
   const std::string name = catalog->get_newest_complete_name();
   if (name.empty()) {
     co_return false;
   }
-  const Result<void> rolled_back = co_await claim.roll_back(*catalog, name);
+  const auto is_incomplete = [&](const std::string& other) { return other > name; };
+  const Result<void> rolled_back = co_await claim.roll_back(*catalog, name, is_incomplete);
   FIRN_CO_RETURN_IF_ERROR(rolled_back);
   co_return true;
 }

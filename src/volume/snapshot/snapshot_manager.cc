@@ -138,7 +138,7 @@ Result<std::shared_ptr<SnapshotManager::Call>> SnapshotManager::start_call(Snaps
             : cut.release_flushes());
     return *prepared;
   }
-  const auto call = std::make_shared<Call>(std::move(change));
+  auto call = std::make_shared<Call>(std::move(change));
   if (call->change.action == SnapshotAction::PrepareGroup) {
     call->cut.emplace(store_.environment.runtime, log_);
     group_calls_.push_back(call);

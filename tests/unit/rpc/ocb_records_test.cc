@@ -15,6 +15,7 @@ constexpr OcbSecret kTestSecret{1, 2, 3};
 
 std::string encrypt_text(OcbEncrypter& encrypter, const std::vector<std::string>& pieces) {
   std::vector<ByteSpan> chain;
+  chain.reserve(pieces.size());
   for (const std::string& piece : pieces) {
     chain.push_back(as_byte_span(piece));
   }
