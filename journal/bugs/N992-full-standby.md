@@ -8,4 +8,5 @@
 
 **Fix:** Every rollback of a standby first deletes the partial snapshots that it does not return to. A promotion or disabling also deletes a target that only some volumes have.
 
-**Test:** `tests/regression/test_full_standby.py`. The hang depends on the time of the last partial snapshot, and that test has not been seen to fail without the fix. The tester's script hung twice before the fix, and passed after it.
+**Test:** `tests/regression/test_full_standby.py`. The hang depends on the time of the last partial snapshot, and occurred in one of four runs. So the test requires its cause to be gone:
+after the promotion, no snapshot holds the transfer's data. Both of its cases fail without the fix.
