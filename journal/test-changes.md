@@ -629,7 +629,7 @@ Open: the error also advises deleting a `ready` clone, without a warning of data
 
 ## Changes after 0d25320
 
-This covers 0d25320 to f245169, and the earlier 1bb4947, 221fa88, 55b9c2b, 67e4051 and 4d778ca. The reviewer is a model that wrote none of them.
+This covers 0d25320 to cda8a7b, and the earlier 1bb4947, 221fa88, 55b9c2b, 67e4051 and 4d778ca. The reviewer is a model that wrote none of them.
 It read them, checked that each mutation of the table still matches the source, and ran no test, mutation or model. Each new test asserts its subject.
 
 ### Weaker
@@ -637,7 +637,8 @@ It read them, checked that each mutation of the table still matches the source, 
 | Test | Finding | State |
 |---|---|---|
 | All random seeds | Their text was unchanged, but `entry_delay` has another meaning since fcadc52. An entry stayed open for at most 11 ms instead of 50, and no seed had the default of 16 ms | Restored: seeds also draw 16 and 50 ms |
-| `ACopyJobChangesNoMemoryAfterTheProcessorHasEnded` | Deleted with the copy job. `ReadWorkersTest` revokes an output itself, so no test required that the cancellation of a read does so | Reported |
+| `ACopyJobChangesNoMemoryAfterTheProcessorHasEnded` | Deleted with the copy job. `ReadWorkersTest` revokes an output itself, so no test required that the cancellation of a read does so | Restored by `ACancelledReadChangesNoMemory`, which fails without the revocation in its author's run |
+| `test_standby_that_a_slow_transfer_has_filled_is_promoted` | It gained the assertion that fails without the fix, but lost the 8 s in which the writes in flight take the last space | Reported |
 
 ### Accepted
 
@@ -655,7 +656,8 @@ It read them, checked that each mutation of the table still matches the source, 
 | `test_demotion_without_other_site_can_be_undone`, `mirror_roles.pml` | Undoing a demotion asks the other site ([N991](bugs/N991-promotion-trusts-old-role.md)) | Accepted. The test also requires the refusal without `--force` |
 | `mirror_transfer.pml` | One mutation replaces the two of the recorded progress ([N990](bugs/N990-mirror-resumes-at-stale-position.md)) | Stricter: the progress is never cleared, and the properties are the same |
 | `test_monitoring.py`, the seeds on slow disks | Alerts use `firn_problem_subject`; disks of 45 MB/s too | As strict. The new series is exempt from the query of a healthy cluster, and has its own assertion |
-| `FleetOverloadTest` | New | It enforces the age limit and a utilization of 80%. Its other goals are an expected failure that may also pass |
+| `FleetOverloadTest`, `RebuildLoadTest` | New | The first enforces the age limit and a utilization of 80%. The second enforces 50 ms only with an `entry_delay` of 1 ms, which is not the default. Their other goals are expected failures that may also pass |
+| `ClockJumpOfTheSuccessorDoesNotShortenIt`, `UnrecordedWriterCausesALeaseWait`, `test_recovered_epoch.py`, the mutation `lease_wait` | The lease wait counts from the earlier writer's last request | As strict: the same lower bounds, from that request. `LeaseWaitTest` adds jumps of the servers' clocks and their restarts |
 | `.ci/run`, the migration ports, the text fuzzer's sources | Stages overlap differently; signals are reset by `env` | As strict. A run still passes only if every stage has passed |
 
 ### Reproducers whose setup no longer applies
