@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -18,6 +19,14 @@ class ColumnBalance {
     return std::max<int64_t>(column_bytes_[index] - mean_bytes_ - kToleranceBytes, 0);
   }
 
+  // A few columns can fall far behind without raising any other above the tolerance.
+  std::optional<uint32_t> find_lagging_column() const {
+    const auto lowest = std::ranges::min_element(column_bytes_);
+    return *lowest < mean_bytes_ - kLagBytesMax
+               ? std::optional<uint32_t>(lowest - column_bytes_.begin())
+               : std::nullopt;
+  }
+
   void add_bytes(uint32_t index, int64_t size) {
     mean_bytes_ += size / std::ssize(column_bytes_);
     column_bytes_[index] = size + std::clamp(column_bytes_[index], mean_bytes_ - kDeviationBytesMax,
@@ -26,6 +35,7 @@ class ColumnBalance {
 
  private:
   static constexpr int64_t kToleranceBytes = 512 * kKiB;
+  static constexpr int64_t kLagBytesMax = 3 * kMiB / 2;
   // Bounds the burst that a column receives when it returns after an outage.
   static constexpr int64_t kDeviationBytesMax = 16 * kMiB;
 

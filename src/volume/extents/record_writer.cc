@@ -63,6 +63,8 @@ constexpr uint64_t kSharingEntryBytesMax = 96 * kKiB;
 // Covers the event loop iteration in which the volumes of a thread send their entries.
 constexpr Duration kSharedSendInterval = 500us;
 constexpr uint64_t kSharedDiskBytesMax = 512 * kKiB;
+// Only every Nth log entry prefers a lagging column, which may have just returned.
+constexpr uint64_t kCatchUpEntryInterval = 4;
 
 // Whether other volumes of the thread have requests outstanding at the disks of `columns`.
 bool has_competitor(DiskClient& disks, const ColumnSet& columns) {
@@ -419,6 +421,8 @@ std::optional<RecordWriter::Selection> RecordWriter::select_column(const Outgoin
   } else if (is_log && !is_awaited && !record.bytes.empty() &&
              get_total_size(record.bytes) <= kSharingEntryBytesMax) {
     preferred_index = find_shared_column(columns_, layout_, position, now);
+  } else if (is_log && position % kCatchUpEntryInterval == 0) {
+    preferred_index = balance_.find_lagging_column();
   }
   for (uint32_t step = preferred_index ? 0 : 1; step <= columns_.size() && best_rank != kBestRank;
        ++step) {
