@@ -1,5 +1,7 @@
 """A transfer that fills the disks of the standby."""
 
+import time
+
 import pytest
 
 from support.block_io import open_export, verify_pattern, write_pattern
@@ -36,6 +38,7 @@ def test_standby_that_a_slow_transfer_has_filled_is_promoted(start_cluster, name
     primary.inject_fault("restart", "controller0")
     wait_until(lambda: "cluster_full" in get_values("backpressure_reason"),
                "the transfer has filled the standby")
+    time.sleep(8)  # The writes in flight take the remaining space.
     primary.cut_all_power()
     standby.run_command("mirror", "promote", "data", "--force", "--yes")
     uris = [standby.run_command("volume", "attach", name)["uri"] for name in names]
