@@ -629,7 +629,7 @@ Open: the error also advises deleting a `ready` clone, without a warning of data
 
 ## Changes after 0d25320
 
-This covers 0d25320 to cda8a7b, and the earlier 1bb4947, 221fa88, 55b9c2b, 67e4051 and 4d778ca. The reviewer is a model that wrote none of them.
+This covers 0d25320 to 6148835, and the earlier 1bb4947, 221fa88, 55b9c2b, 67e4051 and 4d778ca. The reviewer is a model that wrote none of them.
 It read them, checked that each mutation of the table still matches the source, and ran no test, mutation or model. Each new test asserts its subject.
 
 ### Weaker
@@ -638,7 +638,7 @@ It read them, checked that each mutation of the table still matches the source, 
 |---|---|---|
 | All random seeds | Their text was unchanged, but `entry_delay` has another meaning since fcadc52. An entry stayed open for at most 11 ms instead of 50, and no seed had the default of 16 ms | Restored: seeds also draw 16 and 50 ms |
 | `ACopyJobChangesNoMemoryAfterTheProcessorHasEnded` | Deleted with the copy job. `ReadWorkersTest` revokes an output itself, so no test required that the cancellation of a read does so | Restored by `ACancelledReadChangesNoMemory`, which fails without the revocation in its author's run |
-| `test_standby_that_a_slow_transfer_has_filled_is_promoted` | It gained the assertion that fails without the fix, but lost the 8 s in which the writes in flight take the last space | Reported |
+| `test_standby_that_a_slow_transfer_has_filled_is_promoted` | It gained the assertion that fails without the fix, but lost the 8 s in which the writes in flight take the last space | Restored: it has both |
 
 ### Accepted
 
