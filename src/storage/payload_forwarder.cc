@@ -33,7 +33,7 @@ void PayloadForwarder::forward_payload(const ForwardPayloadRequest& request, Buf
   }
   follower.reservations.emplace_back(queue_, bytes);
   follower.reservations.emplace_back(follower.queue, bytes);
-  const BufferChain chain{std::move(payload)};
+  BufferChain chain{std::move(payload)};
   const uint64_t counted_bytes = std::max(bytes, kNotificationBytesMin);
   if (clock_.get_time() < follower.notification_deadline &&
       follower.notified_bytes + counted_bytes <=
