@@ -672,3 +672,15 @@ These scripts are not in the repository. Their testers ran adapted copies, and t
 | N522 with a restart | Accepted for the number of TRIM commands. The commit rate fell to a fifth in one of three runs on a busy machine, which was not traced |
 
 `AHungDiskIsDroppedAfterFourSeconds` is unchanged, but exceeds its limit in 7 of 120 draws. In the traced one, it counted from the stall, and the product from the first unanswered request.
+
+## Changes after 6148835
+
+This covers 6148835 to ccb164b, in which only e1c9240 changes a test, and nothing changes `spec/` or `.ci/`. The reviewer is a model that did not write the change.
+
+`test_replace_names_the_missing_member_that_it_waits_for`: **accepted, at least as strict.** It keeps its assertions and also requires that the command still runs after 5 s. An absent member blocks the move without a race.
+
+The test's new comment, that a move does not wait for an active member, is wrong in general: `MoveScheduler::is_movable` also requires every member to be `Healthy`.
+In one run of each version both passed, and the old one still waited after 5 s, with three active members and no move. This test no longer covers that case.
+
+The CI failure was not reproduced. Its probable cause, from reading: `disk list` reports `missing` before the controller's next probe (every 0.5 s) fails, and a move can start in that interval.
+That is no product defect: the move copies from a working member, and the result equals a failure of the member just after the replacement.
