@@ -684,3 +684,5 @@ In one run of each version both passed, and the old one still waited after 5 s, 
 
 The CI failure was not reproduced. Its probable cause, from reading: `disk list` reports `missing` before the controller's next probe (every 0.5 s) fails, and a move can start in that interval.
 That is no product defect: the move copies from a working member, and the result equals a failure of the member just after the replacement.
+
+After that review, its author restored the original scenario of that test. It differs from 0d25320 only by a wait until the controller has seen the failure, and by the added assertion. That last edit has no review of its own.

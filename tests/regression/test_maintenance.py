@@ -37,10 +37,9 @@ def test_replace_names_the_missing_member_that_it_waits_for(cluster):
     source_name, missing_name, _ = list_volume_servers(cluster, "data")
     cluster.inject_fault("kill", missing_name)
     cluster.wait_for_disk(f"{missing_name}/disk0", "missing")
-    # The writer marks the member absent. A move does not wait for one that is still active.
-    with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
-        write_pattern(handle, 2, MIB)
-    cluster.detach_volume("data")
+    # `disk list` can notice the failure before the controller, which would then start the move.
+    log_path = cluster.directory / "logs/controller0.log"
+    wait_until(lambda: "is missing" in log_path.read_text(), "the controller misses the disk")
     replace = cluster.start_command("disk", "replace", f"{source_name}/disk0", "--yes")
     wait_until(lambda: "draining" in str(cluster.list_disks()), "the drain starts")
     time.sleep(5)  # Progress is printed every 2 s.
