@@ -23,3 +23,8 @@ Its first version allowed one restart, and found none for the second rule: the o
 A server's clock may jump like the successor's, so both use `ElapsedTimeCounter`. That costs each server thread ten timer wake-ups per second.
 
 A restart of any member, or any change of a membership, within the last 2.25 s brings back that part of the wait.
+
+## Result
+
+A failover with the longest tail took 4.2 s on a quiet Zen 3 VM, in one run. It **misses the target of 3 s**, and the lease is no longer a part: 2 s are the wait for an owner that refuses connections, 0.5 s the grace period of the
+dead server, and 1.7 s the recovery, as in a restart. A silent host costs 1 s instead of 2. With a tail of 1 GiB, a loaded Zen 5 VM took 3.2 s. The next step is to read the checkpoint and the tail during the wait for the owner.

@@ -37,6 +37,42 @@ A spinning thread on the same machine saw no gap above 0.17 ms. Beside reads, a 
 
 **What follows.** The agent needs shorter steps on the acknowledging thread, and reads off it. The servers need less work: 25% of their time is wake-ups, and most of the rest is passes over the payload.
 
+## Commit 26be2ab, one quiet machine
+
+Full at its full size, through vhost-user-blk, on a 32-vCPU Zen 3 VM without AVX-512 that lost at most 0.03 cores to its host. So these figures do not compare with the first table's.
+`bench/run_targets.py` ran each load for 60 s and verified its data. `77667fd` ran once on the same machine, for 15 s per load.
+
+| Load, with every run | Writes/s | p99.9 of write and flush, ms | Null back end, 3 s | Cores, agent + servers | `77667fd` |
+|---|---|---|---|---|---|
+| Zipf, 30,000/s | 29,982; 29,980 | 34; 4.5 | 3.0; 3.8 | 1.7 + 5.9; 1.7 + 5.5 | 27,239/s, 1,510 ms, 2.6 + 11.4 |
+| Beside 13,000 reads/s | 29,999; 29,973 | 102; 90 | 2.2; 3.8 | 2.6 + 7.7 in both | 24,827/s, 3,076 ms, 3.4 + 10.2 |
+| A server pauses | 29,988 | 1.9 | 2.2 | 1.7 + 5.3 | 28,401/s, 879 ms, 2.5 + 10.5 |
+| A server dies, and is rebuilt in 16 s | 29,984 | 721 | 1.6 | 1.8 + 7.3 | 21,458/s, 9,932 ms, rebuilt in 24 s |
+| Closed loop | 40,908 | 5.9 | 0.6 | 2.2 + 11.0 | 26,979/s, 2.5 + 11.2 |
+
+The next two tables are from a further Zipf run of 5 s, except the last row of the first.
+
+| Phase of a request, µs | Typical | Slowest 1% | Slowest 0.1% | Limit |
+|---|---|---|---|---|
+| Write acknowledged | 21 | 1,573 | 4,391 | 3.4 on Zen 5, as above |
+| Its flush acknowledged | 160 | 2,359 | 5,374 | 120 typical, 240 at most |
+| Stored on three disks | | 13,000 and 17,000 | | About 1,300 |
+
+| Threads | Running, cores | Waiting for a processor |
+|---|---|---|
+| The volume's, which polls | 0.99 | 0 |
+| The agent's send threads | 0.66 | 0.20 |
+| 12 server loops | 4.05 | 1.07 |
+| Their kernel workers, on disk | 1.84 | 2.15 |
+
+There is no profile of this machine, so computing and sending are not told apart.
+
+**Why the last were last.** In the closed loop the volume's thread is always busy, and 97% of the status samples show no backpressure. It takes 24 µs per write, so 30,000 writes/s use 73% of it, and a pause drains slowly.
+The p99.9 of the median half second is 1.1 ms, and 3.9 to 8.7 ms beside reads. The runs' figures come from a few episodes of 10 to 100 ms, which were not traced. During the rebuild, a queue of 0.7 s formed and drained within 20 s,
+and 22 of 699 samples show `cleaner_backlog`; no sample of the other open loops shows any reason. NBD takes 34 µs per write, and saturates at 29,200 writes/s on a quarter of the size.
+
+**What stands in the way.** On Zen 3 the volume's thread is the limit, and the null back end alone exceeds the latency target. The servers' kernel workers wait for a processor longer than they run, although most of the 32 are idle.
+
 ## The main job on separate machines
 
 **Question:** which share of the hypervisor's link does the main job reach with each of Full's 12 servers on its own machine and disk? Loopback has no link, and tmpfs no sync.
