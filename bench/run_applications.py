@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times applications on ext4 on Firn and its peers. Needs root. See docs/bench.md."""
+"""Times applications on ext4 on Firn and its peers. Needs root. See docs/internals/bench.md."""
 
 import os
 import sqlite3

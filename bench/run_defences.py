@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plots three failures over time, each with its defence on and off. See docs/bench.md."""
+"""Plots three failures over time, each with its defence on and off. See docs/internals/bench.md."""
 
 import sys
 from argparse import Namespace
@@ -112,7 +112,8 @@ def parse_arguments() -> Namespace:
         validate_common_arguments(arguments)
         if "jitter" in arguments.scenarios:
             if arguments.serial_epoch_firn is None:
-                raise ValueError("the jitter scenario needs --serial-epoch-firn; see docs/bench.md")
+                raise ValueError(
+                    "the jitter scenario needs --serial-epoch-firn; see docs/internals/bench.md")
             validate_executable("--serial-epoch-firn", arguments.serial_epoch_firn)
     except ValueError as error:
         parser.error(str(error))

@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Times the recovery of volumes with full-size synthetic block maps. See docs/bench.md."""
+"""Times the recovery of volumes with full-size synthetic block maps.
+
+See docs/internals/bench.md.
+"""
 
 import errno
 import json

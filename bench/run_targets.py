@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Runs the workloads of the performance targets on Firn and its peers. See docs/bench.md."""
+"""Runs the workloads of the performance targets on Firn and its peers.
+
+See docs/internals/bench.md.
+"""
 
 import shlex
 import sys

@@ -11,7 +11,7 @@ Only stored copies were available, and most of them only as an excerpt.
 | System | Opened | Not opened |
 |---|---|---|
 | Blizzard (Mickens et al., NSDI 2014) | [Abstract](https://usenix.org/conference/nsdi14/technical-sessions/presentation/mickens) and the first lines of the introduction | The rest of the paper, including its recovery algorithm |
-| LSVD (Hajkazemi et al., EuroSys 2022) | [Abstract](https://research.redhat.com/blog/publication/beating-the-i-o-bottleneck-a-case-for-log-structured-virtual-disks/); most of `docs/architecture.md` and `docs/design-notes.md` in `CCI-MOC/lsvd-rbd`, which mark themselves as outdated | The paper |
+| LSVD (Hajkazemi et al., EuroSys 2022) | [Abstract](https://research.redhat.com/blog/publication/beating-the-i-o-bottleneck-a-case-for-log-structured-virtual-disks/); most of `docs/internals/architecture.md` and `docs/design-notes.md` in `CCI-MOC/lsvd-rbd`, which mark themselves as outdated | The paper |
 | BookKeeper | The README of `Vanlightly/bookkeeper-tlaplus`; the beginnings of the [protocol page](https://bookkeeper.apache.org/docs/development/protocol/), of the wiki's fencing page, and of `apache/bookkeeper` issues 1067, 2612, 2614 and 2908 and pull requests 2616 and 2706 | The recovery section of the protocol page; the TLA+ source |
 | CORFU (Balakrishnan et al., TOCS 2013) | The beginnings of two summaries: [The Morning Paper](https://blog.acolyer.org/2017/05/02/corfu-a-distributed-shared-log/) and [paper notes](https://hh360.user.srcf.net/blog/2015/09/paper-notes-on-corfu-a-distributed-shared-log-tocs13) | The paper |
 | Alibaba EBS (Zhang et al., FAST 2024) | [Abstract](https://www.usenix.org/conference/fast24/presentation/zhang-weidong) | The paper |

@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, the options with their figures, and what failed. An entry describes the code of its time.
-[Architecture](../docs/architecture.md) describes the present one.
+[Architecture](../docs/internals/architecture.md) describes the present one.
 
 - [001: Prior designs](001-prior-designs.md)
 - [Where the checksums go](002-extent-blocks.md)

@@ -1,6 +1,6 @@
 # An independent check of chunks and of copies from one member
 
-The tester is a model that wrote none of the code. It recorded NBD and vhost-user-blk clients with the [history checker](../docs/testing-faults.md#the-history-checker), with TLS and relaying,
+The tester is a model that wrote none of the code. It recorded NBD and vhost-user-blk clients with the [history checker](../docs/internals/testing-faults.md#the-history-checker), with TLS and relaying,
 on one loaded machine with disks on tmpfs. In a private copy of the recorder, half of the writes contained zeros: alternate blocks, random blocks, long runs, unaligned runs or nothing else.
 The first runs used `a8a34c0` and `f599205`. The last used `846c8fc`, after the fix of N860.
 

@@ -14,7 +14,7 @@ On 128 disks, with a 500 GB volume that holds 1 GiB, for 60 s per row. 0.1.0 was
 A [device check](device-health.md) then wrote 4 KiB per disk every 5 s, and one guest was charged for 128 disks.
 These runs contain no checkpoint. The simulator's runs of 100 commits on 12 columns contain one: 4.7 on a filled volume, and
 5.1 on an empty one, whose first append to each column opens an extent. A flush that misses its write's entry adds 1.5.
-The cleaning of an aged volume comes on top, as the [space policy](../docs/architecture.md#space) decides.
+The cleaning of an aged volume comes on top, as the [space policy](../docs/internals/architecture.md#space) decides.
 
 With device checks that write nothing, and every byte counted:
 

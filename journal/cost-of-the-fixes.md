@@ -21,7 +21,7 @@ Each of three series had its own 32-vCPU AMD EPYC VM without other work, on a sh
 bench/run_targets.py --peers none --repeats 1 --duration 8 --peer-volume-gib 1 --set cluster.tls=BOOLEAN --targets WORKLOADS
 ```
 
-Cells list every run, in order. Times are in ms, memory figures are maxima, and [steal](../docs/bench.md#figures) is in cores. TLS is off unless stated. Every data check passed.
+Cells list every run, in order. Times are in ms, memory figures are maxima, and [steal](../docs/internals/bench.md#figures) is in cores. TLS is off unless stated. Every data check passed.
 
 ## Without faults
 

@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 A model that wrote none of the implementation listed the promises, built the history checker and ran it. The review is
-model-labelled. [docs/testing-faults.md](../docs/testing-faults.md) maps each promise to its tests.
+model-labelled. [docs/internals/testing-faults.md](../docs/internals/testing-faults.md) maps each promise to its tests.
 
 ## Design of the checker
 
@@ -126,7 +126,7 @@ Verdict: neither replacement was as strict as the original, and both are now tig
 ## Second check: snapshots, migration, paging, backup and administration
 
 Another model, which wrote none of these features, repeated the check on one machine. The review is model-labelled. Each
-feature had been tested alone, so the new [soak test](../docs/testing-faults.md#the-soak-test) combines them. The check on
+feature had been tested alone, so the new [soak test](../docs/internals/testing-faults.md#the-soak-test) combines them. The check on
 separate machines was not repeated.
 
 ### Further promises

@@ -23,7 +23,7 @@ Requests complete out of order, because a write must not wait for a read. So "re
 | **The unpublished elements of the used ring** | Chosen |
 
 The used ring has exactly one device-owned element per pending request, and `avail_event` can hold their end: adding 32,768 disables kicks
-without losing the index. Completing out of order takes four stores, each of which leaves a recoverable state (docs/format.md).
+without losing the index. Completing out of order takes four stores, each of which leaves a recoverable state (docs/internals/format.md).
 
 This gave one mechanism for five cases. A restart, `stop`, a migration, a new memory table and the start of dirty logging all destroy the
 `QueueProcessor`, and the next one reads the rings. No reply waits for a request, and no request refers to an unmapped region.

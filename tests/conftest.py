@@ -1,4 +1,7 @@
-"""Fixtures of the tests that run real processes. docs/testing-faults.md describes the options."""
+"""Fixtures of the tests that run real processes.
+
+docs/internals/testing-faults.md describes the options.
+"""
 
 import contextlib
 import itertools

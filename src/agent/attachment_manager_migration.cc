@@ -1,4 +1,4 @@
-// The two sides of a live migration. docs/migration.md describes the protocol.
+// The two sides of a live migration. docs/internals/migration.md describes the protocol.
 #include <spdlog/spdlog.h>
 
 #include "agent/attachment_manager.h"

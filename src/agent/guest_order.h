@@ -1,5 +1,6 @@
 // Orders the writes of a guest across its volumes: no write survives on one volume without the
-// writes that the guest had seen flushed on another. docs/architecture.md describes the protocol.
+// writes that the guest had seen flushed on another. docs/internals/architecture.md describes the
+// protocol.
 //
 // An early flush publishes its epoch in the attachment's slot. A write samples the slots of its
 // peers, and is admitted when the sample is saved. So nothing acknowledged has an unsaved

@@ -1,4 +1,5 @@
-// The workload of one `firn bench` run. Each field is the flag of the same name; see docs/bench.md.
+// The workload of one `firn bench` run. Each field is the flag of the same name; see
+// docs/internals/bench.md.
 #pragma once
 
 #include <optional>

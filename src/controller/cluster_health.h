@@ -30,7 +30,7 @@ std::string_view format_health(Health health);
 
 struct ClusterProblem {
   Health severity = Health::Degraded;
-  std::string code;                  // Listed in docs/repair.md.
+  std::string code;                  // Listed in docs/runbooks.md.
   std::string message;               // The cause and the remedy.
   std::vector<std::string> disks;    // "<name> (<id>)".
   std::vector<std::string> volumes;  // Names.

@@ -6,7 +6,8 @@
 // - A lost member is removed, unless no other active member would remain.
 // - The write set keeps at least two members.
 // - A replaced member stays in the record, and so keeps its data, until three others are active.
-//   The exception is a replacement that was never active and ran out of space (docs/repair.md).
+//   The exception is a replacement that was never active and ran out of space
+//   (docs/internals/repair.md).
 // - A joining member beside three active ones is a move. It may share a failure domain with one of
 //   them, and its promotion removes one of them, so no change makes active members share a domain.
 // - A column with a survivor gets one joining member outside the survivor's domain, at once. The

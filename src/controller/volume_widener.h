@@ -1,5 +1,6 @@
 // Adds columns to volumes that are narrower than their `stripe_width_max` allows on the usable
-// disks. docs/repair.md#widening lists the steps; a crash after any of them needs no undo.
+// disks. docs/internals/repair.md#widening lists the steps; a crash after any of them needs no
+// undo.
 #pragma once
 
 #include <map>

@@ -1,4 +1,4 @@
-// The block framing of extents. docs/format.md has the byte layout.
+// The block framing of extents. docs/internals/format.md has the byte layout.
 //
 // An extent is a sequence of 4096-byte blocks, each with 4064 data bytes and a trailer. A record
 // starts at a block boundary and fills consecutive blocks. Every block can be verified alone, given

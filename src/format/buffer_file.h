@@ -1,4 +1,4 @@
-// The layout of a write buffer file. docs/format.md has the offsets.
+// The layout of a write buffer file. docs/internals/format.md has the offsets.
 //
 // The file is a header area and then equal segments. A segment is a run of records, each a header
 // and a payload, that ends at the first invalid header.

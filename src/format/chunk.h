@@ -1,4 +1,4 @@
-// The unit in which a disk allocates space to an extent. docs/disk-format.md
+// The unit in which a disk allocates space to an extent. docs/internals/disk-format.md
 #pragma once
 
 #include <algorithm>

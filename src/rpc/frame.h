@@ -1,4 +1,4 @@
-// The wire format of RPC frames (docs/rpc.md). Decoding accepts arbitrary input.
+// The wire format of RPC frames (docs/internals/rpc.md). Decoding accepts arbitrary input.
 #pragma once
 
 #include "rpc/frame_mac.h"

@@ -1,5 +1,5 @@
 // Mutual challenge-response authentication of a connection, and its switch to tagged frames and to
-// TLS (docs/rpc.md).
+// TLS (docs/internals/rpc.md).
 #pragma once
 
 #include "rpc/frame_stream.h"

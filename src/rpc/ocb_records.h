@@ -1,5 +1,5 @@
-// The record layer that replaces that of TLS after the handshake: AES-128-OCB (docs/rpc.md). It
-// does no I/O.
+// The record layer that replaces that of TLS after the handshake: AES-128-OCB
+// (docs/internals/rpc.md). It does no I/O.
 #pragma once
 
 #include <array>

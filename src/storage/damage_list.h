@@ -1,4 +1,4 @@
-// Keeps a disk's damaged ranges across restarts. docs/disk-format.md has the byte layout.
+// Keeps a disk's damaged ranges across restarts. docs/internals/disk-format.md has the byte layout.
 //
 // The list is outside the journal, so it cannot fill that, and earlier releases ignore it.
 #pragma once

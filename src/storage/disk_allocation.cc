@@ -7,7 +7,7 @@
 namespace firn::storage {
 namespace {
 
-// Upper bounds of the records in a snapshot; see docs/disk-format.md.
+// Upper bounds of the records in a snapshot; see docs/internals/disk-format.md.
 constexpr int64_t kColumnRecordBytes = 4032;  // Without the label and the manifest rows.
 constexpr int64_t kExtentRecordBytes = 66;    // With two block ranges, without run addresses.
 constexpr int64_t kManifestRowBytes = 21;

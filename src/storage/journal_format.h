@@ -1,4 +1,4 @@
-// The encoding of a disk's metadata journal. docs/disk-format.md has the byte layout.
+// The encoding of a disk's metadata journal. docs/internals/disk-format.md has the byte layout.
 #pragma once
 
 #include <variant>

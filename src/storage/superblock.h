@@ -1,4 +1,4 @@
-// The identity and layout of a disk. docs/disk-format.md has the byte layout.
+// The identity and layout of a disk. docs/internals/disk-format.md has the byte layout.
 #pragma once
 
 #include <array>

@@ -1,4 +1,5 @@
-// The file format of full and incremental backups. docs/backup.md gives the byte layout.
+// The file format of full and incremental backups. docs/internals/backup-format.md gives the byte
+// layout.
 #pragma once
 
 #include "format/envelope.h"

@@ -1,4 +1,4 @@
-"""Edits stored structures and their checksums, following docs/format.md and docs/disk-format.md."""
+"""Edits stored structures and their checksums, following the formats in docs/internals."""
 
 import struct
 from typing import Iterator

@@ -1,4 +1,4 @@
-"""The frames and the handshake of docs/rpc.md, implemented from that page."""
+"""The frames and the handshake of docs/internals/rpc.md, implemented from that page."""
 
 import hmac
 import os

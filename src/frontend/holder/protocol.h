@@ -1,5 +1,6 @@
 // The messages between an agent and its holder, on a SOCK_SEQPACKET socket. A holder outlives
-// upgrades of its agent, so a release may only add message types. docs/format.md has the layout.
+// upgrades of its agent, so a release may only add message types. docs/internals/format.md has the
+// layout.
 #pragma once
 
 #include <compare>

@@ -1,5 +1,5 @@
 // Makes a step of a connection atomic against SIGKILL: a change of its state, the consumption of
-// the peeked bytes that caused it, and a reply. docs/format.md has the layout.
+// the peeked bytes that caused it, and a reply. docs/internals/format.md has the layout.
 //
 // One store switches between two slots. The kernel itself records the consumption and the reply in
 // the current slot, because recvmmsg() and sendmmsg() write `msg_len` before they return.

@@ -3,7 +3,8 @@
 // The queue keeps its whole state in guest memory, so that another agent process, or the
 // destination of a migration, can continue it. A request is *pending* from take_request() until
 // complete_request(). The used ring has one unpublished element per pending request, and those
-// elements name the pending requests. `avail_event` gives their end. docs/format.md has the layout.
+// elements name the pending requests. `avail_event` gives their end. docs/internals/format.md has
+// the layout.
 //
 // QEMU 7.2 discards the dirty log of a connection that closes, but still copies the used ring. So
 // the ring has a *log tag* while the log may have entries that QEMU has not read. The tag

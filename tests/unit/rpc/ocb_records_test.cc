@@ -54,7 +54,7 @@ OcbSecret compute_hmac(const OcbSecret& key, std::string_view label) {
   return result;
 }
 
-// The ciphertext and tag as docs/rpc.md defines them, from another library.
+// The ciphertext and tag as docs/internals/rpc.md defines them, from another library.
 std::string encrypt_with_openssl(uint64_t key_index, uint64_t record_index, std::string_view text) {
   OcbSecret secret = kTestSecret;
   for (uint64_t index = 0; index < key_index; ++index) {
