@@ -13,8 +13,7 @@ install(FILES 90-firn.rules DESTINATION lib/udev/rules.d)
 install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION share/firn)
 install(FILES firn.8 DESTINATION share/man/man8)
 install(FILES firn.toml DESTINATION share/doc/firn/examples)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/firn)
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/firn)
+install(SCRIPT install_manual.cmake)
 
 install(FILES proxmox/FirnPlugin.pm DESTINATION share/perl5/PVE/Storage/Custom COMPONENT proxmox)
 
