@@ -74,4 +74,4 @@ A checkpoint that is running at the switchover adds its remainder, so the source
 My first plan was the opposite, frequent checkpoints to keep the last one small; with delta pages the
 last one is bounded by the page count anyway. A silent server cost recovery's grace period of 500 ms; the
 destination now probes the disks during the migration, and waits 30 ms if one is silent.
-[docs/migration.md](../docs/migration.md#pause) has the result.
+[docs/internals/migration.md](../docs/internals/migration.md#pause) has the result.

@@ -62,7 +62,7 @@ rollback and clone bases; the handover's reuse of a directory; cancelled handove
 
 | Area | Result |
 |---|---|
-| NBD | No mismatch beyond the departures that `docs/nbd.md` lists |
+| NBD | No mismatch beyond the departures that `docs/internals/frontends.md` lists |
 | etcd errors | The gateway of etcd 3.6 has no `error` field, so a full database or a compacted listing read as an invalid response. Both forms are decoded now. Checked against the bodies in etcd's issue 21100, not against a 3.6 server |
 | etcd limits | A transaction has one comparison and one operation. Listings are paged at one revision. A new test shows that an 8 MiB watch backlog arrives, and that a value of 1.5 MiB is refused |
 | io_uring | A poster aborted on `EAGAIN` or `EINTR`, and never saw a failed `MSG_RING`; it now repeats both. No test produces these |
