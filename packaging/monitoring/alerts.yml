@@ -140,5 +140,9 @@ groups:
           * on (instance, volume) group_left (project) firn_volume_info)
       - record: project:firn_late_acknowledgements:rate5m
         expr: >-
-          sum by (instance, project) (rate(firn_volume_late_acknowledgements_total[5m])
+          sum by (instance, project, reason) (rate(firn_volume_late_acknowledgements_total[5m])
           * on (instance, volume) group_left (project) firn_volume_info)
+      - record: project:firn_late_acknowledgements:ratio5m
+        expr: >-
+          project:firn_late_acknowledgements:rate5m / on (instance, project) group_left
+          sum by (instance, project) (project:firn_requests:rate5m{operation=~"write|flush"})

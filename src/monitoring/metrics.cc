@@ -209,9 +209,11 @@ void add_attachment_metrics(MetricSet& metrics, const Labels& labels, const Volu
   metrics.add_counter("volume_appended_bytes_total",
                       "Written to one replica, with cleaning and checkpoints.", labels,
                       status.appended_bytes);
-  metrics.add_counter("volume_late_acknowledgements_total",
-                      "Operations that waited until they were stored, for lack of credit or space.",
-                      labels, status.late_acknowledgement_count);
+  for (const LateOperationCount& late : status.late_operation_counts) {
+    metrics.add_counter("volume_late_acknowledgements_total",
+                        "Writes and flushes that were acknowledged only once they were stored.",
+                        add_label(labels, "reason", late.reason), late.operation_count);
+  }
   metrics.add_counter("volume_redirects_total", "Records sent again to another column.", labels,
                       status.redirect_count);
   metrics.add_counter("volume_hedged_reads_total", "Reads sent to a further replica.", labels,

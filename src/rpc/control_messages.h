@@ -107,6 +107,13 @@ struct LagBucket {
   bool operator==(const LagBucket&) const = default;
 };
 
+// The operations that were acknowledged only once they were stored, for one reason.
+struct LateOperationCount {
+  std::string reason;
+  uint64_t operation_count = 0;
+  FIRN_FIELDS(reason, operation_count)
+};
+
 struct VolumeStatus {
   AttachmentId attachment_id = 0;
   Generation generation = 0;
@@ -172,6 +179,7 @@ struct VolumeStatus {
   // space, and whether there was one in the last few seconds.
   uint64_t late_acknowledgement_count = 0;
   bool acknowledges_late = false;
+  std::vector<LateOperationCount> late_operation_counts;  // One for each LateReason.
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
@@ -183,7 +191,7 @@ struct VolumeStatus {
                     backpressure_seconds, snapshot_bytes, slow_disk_ids, used_bytes,
                     recovered_write_unix_us, flush_mode, closed_volume_flushes,
                     unreachable_disk_ids, column_allocated_bytes, column_live_bytes,
-                    late_acknowledgement_count, acknowledges_late)
+                    late_acknowledgement_count, acknowledges_late, late_operation_counts)
 };
 
 // Like the following agent requests, fails with ErrorCode::NotFound if the agent does not have the

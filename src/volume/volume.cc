@@ -237,7 +237,8 @@ Task<Result<void>> Volume::submit(Operation& operation) {
   request.is_query = false;
   const RequestTimer timer(runtime_, operation.kind == OperationKind::Flush ? flushes_ : writes_,
                            operation.payload.size());
-  bool must_drain = operation.is_buffered || (operation.flush && flush_mode_ == FlushMode::Durable);
+  const bool is_durable_flush = operation.flush && flush_mode_ == FlushMode::Durable;
+  bool must_drain = operation.is_buffered;
   if (!operation.is_buffered) {
     OperationPiece piece{.sector = operation.offset / kSectorBytes,
                          .sector_count = static_cast<uint32_t>(operation.size / kSectorBytes),
@@ -255,14 +256,22 @@ Task<Result<void>> Volume::submit(Operation& operation) {
                            operation.offset, operation.size);
     }
     operation.is_buffered = true;
-    if (!must_drain && !(decision->has_credit && decision->has_reserved_space)) {
-      must_drain = true;
-      late_acknowledgements_.record_operation(log_->get_appended_position().watermark.sequence,
-                                              decision->time);
+    std::optional<LateReason> late_reason;
+    if (is_durable_flush) {
+      late_reason = LateReason::DurableMode;
+    } else if (!decision->has_reserved_space) {
+      late_reason = LateReason::Space;
+    } else if (!decision->has_credit) {
+      late_reason = LateReason::Credit;
+    } else if (operation.flush && early_flush_handler_ &&
+               last_write_.sequence > log_->get_durable_position().watermark.sequence &&
+               !early_flush_handler_(last_write_.epoch)) {
+      late_reason = LateReason::OtherVolume;
     }
-    if (operation.flush && !must_drain && early_flush_handler_ &&
-        last_write_.sequence > log_->get_durable_position().watermark.sequence) {
-      must_drain = !early_flush_handler_(last_write_.epoch);
+    if (late_reason) {
+      must_drain = true;
+      late_acknowledgements_.record_operation(
+          *late_reason, log_->get_appended_position().watermark.sequence, decision->time);
     }
   }
   if (must_drain) {
@@ -565,6 +574,7 @@ VolumeStatus Volume::get_status() const {
         write_set.size() >= 3 && std::ranges::none_of(write_set, is_silent) ? 1 : 0;
   }
   status.late_acknowledgement_count = late_acknowledgements_.get_count();
+  status.late_operation_counts = late_acknowledgements_.list_counts();
   status.acknowledges_late =
       late_acknowledgements_.is_recent(log_->get_durable_position().watermark.sequence, now);
   status.unreachable_disk_ids = list_unreachable_disks(store_, now);

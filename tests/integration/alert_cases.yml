@@ -64,7 +64,14 @@ tests:
       - {series: 'firn_volume_info{volume="b", project="acme"}', values: 1x10}
       - {series: 'firn_volume_request_bytes_total{volume="a", operation="write"}', values: 0+60x10}
       - {series: 'firn_volume_request_bytes_total{volume="b", operation="write"}', values: 0+120x10}
+      - {series: 'firn_volume_request_duration_seconds_count{volume="a", operation="write"}', values: 0+180x10}
+      - {series: 'firn_volume_request_duration_seconds_count{volume="b", operation="flush"}', values: 0+60x10}
+      - {series: 'firn_volume_request_duration_seconds_count{volume="b", operation="read"}', values: 0+600x10}
+      - {series: 'firn_volume_late_acknowledgements_total{volume="a", reason="credit"}', values: 0+60x10}
     promql_expr_test:
+      - expr: sum by (project, reason) (project:firn_late_acknowledgements:ratio5m)
+        eval_time: 10m
+        exp_samples: [{labels: '{project="acme", reason="credit"}', value: 0.25}]
       - expr: sum by (project) (project:firn_request_bytes:rate5m)
         eval_time: 10m
         exp_samples: [{labels: '{project="acme"}', value: 3}]

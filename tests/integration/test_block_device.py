@@ -101,3 +101,12 @@ def test_device_with_file_system_is_refused_and_unchanged(create_device, start_c
         assert "is in use" in run_server(cluster, device)
     finally:
         run_tool("umount", tmp_path / "mount")
+
+
+def test_device_with_large_sectors_is_refused_with_their_size(create_device, start_cluster):
+    try:
+        device = create_device("image", sector_bytes=16384)
+    except AssertionError:
+        pytest.skip("a loop device with sectors above the page size needs Linux 6.15")
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    assert "has sectors of 16384 bytes" in run_server(cluster, device)

@@ -14,12 +14,16 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
+import pytest
+
 from support.block_io import open_export, run_tool
 from support.command_line import REPOSITORY_DIRECTORY, get_binary_path
 from support.polling import wait_until
 
 MONITORING_DIRECTORY = REPOSITORY_DIRECTORY / "packaging/monitoring"
 REQUEST_BYTES = 16384
+IO_URING_ENTER = "426"
+IORING_ENTER_NO_IOWAIT = 1 << 7
 CLEAR_SCREEN = b"\x1b[H\x1b[2J"
 
 
@@ -109,6 +113,34 @@ def test_top_sums_the_volumes_of_a_project(cluster):
     text = run_tool(get_binary_path(), "--config", cluster.config_path, "top", "--by", "project",
                     "--interval", "100ms")
     assert re.search(r"^PROJECT +READ_IOPS", text, re.M) and re.search(r"^acme ", text, re.M)
+
+
+def test_metrics_count_late_acknowledgements_by_reason(cluster):
+    uri = cluster.attach_new_volume("mail", "64M", "--flush-mode", "durable")["uri"]
+    with open_export(uri) as handle:
+        for _ in range(3):
+            handle.pwrite(b"W" * REQUEST_BYTES, 0)
+            handle.flush()
+    address = find_free_address()
+    with run_exporter(cluster, address):
+        line = 'firn_volume_late_acknowledgements_total{{volume="mail",reason="{}"}} {}'
+        text = wait_for_metrics(address, line.format("durable_mode", 3))
+        assert line.format("other_volume", 0) in text.splitlines()
+
+
+def test_idle_server_does_not_count_as_io_wait(cluster):
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 15):
+        pytest.skip("IORING_ENTER_NO_IOWAIT needs Linux 6.15")
+    pid = cluster.list_processes()["server0"]["pid"]
+
+    def list_enter_flags():
+        """Each file has the number of a blocked system call, and then its arguments."""
+        calls = [path.read_text().split() for path in Path(f"/proc/{pid}/task").glob("*/syscall")]
+        return [int(call[4], 16) for call in calls
+                if call[0] == IO_URING_ENTER and call[3] != "0x0"]
+
+    flags = wait_until(list_enter_flags, "a thread of the server sleeps in io_uring_enter")
+    assert all(value & IORING_ENTER_NO_IOWAIT for value in flags)
 
 
 def test_metrics_count_requests_and_follow_faults(cluster):

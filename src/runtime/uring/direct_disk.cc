@@ -237,6 +237,18 @@ Result<FileDescriptor> open_exclusively(const std::string& path, bool create,
                     "disk {} is in use; stop the process that has it open, or unmount it", path);
 }
 
+// The request fails for a regular file, which has no sectors.
+Result<void> check_sector_size(const FileDescriptor& file, const std::string& path) {
+  unsigned sector_bytes = 0;
+  if (::ioctl(file.get(), BLKSSZGET, &sector_bytes) == 0 && sector_bytes > kAlignmentBytes) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "disk {} has sectors of {} bytes, but at most {} are supported; reformat the "
+                      "device with smaller sectors",
+                      path, sector_bytes, kAlignmentBytes);
+  }
+  return {};
+}
+
 Result<void> initialize_file(const FileDescriptor& file, const std::string& path, uint64_t size) {
   if (::ftruncate(file.get(), static_cast<off_t>(size)) != 0 || ::fsync(file.get()) != 0) {
     return make_system_error(errno, "set the size of disk", path);
@@ -255,6 +267,7 @@ Result<std::unique_ptr<DiskFile>> open_disk_blocking(Ring& ring, const std::stri
                                                      const LockWait& wait_for_lock) {
   Result<FileDescriptor> file = open_exclusively(path, create_size != 0, wait_for_lock);
   FIRN_RETURN_IF_ERROR(file);
+  FIRN_RETURN_IF_ERROR(check_sector_size(*file, path));
   const off_t end_offset = ::lseek(file->get(), 0, SEEK_END);
   if (end_offset < 0) {
     return make_system_error(errno, "get the size of disk", path);

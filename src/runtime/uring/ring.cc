@@ -19,6 +19,27 @@ constexpr Duration kSourcePollInterval = 20us;
 // Held by the thread that polls. A hypervisor's other cores belong to its guests.
 std::mutex polling_mutex;
 
+// IORING_FEAT_NO_IOWAIT and IORING_ENTER_NO_IOWAIT of Linux 6.15, which liburing 2.3 cannot pass.
+constexpr unsigned kNoIowaitFeature = 1U << 17U;
+constexpr unsigned kNoIowaitFlag = 1U << 7U;
+
+// Like io_uring_submit_and_wait_timeout() for one completion. The sleep does not count as I/O wait,
+// as which the pending receives of an idle daemon would otherwise appear.
+int submit_and_sleep(io_uring& ring, std::optional<Duration> timeout) {
+  __kernel_timespec relative_time{};
+  io_uring_getevents_arg argument{};
+  if (timeout) {
+    relative_time = {.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
+    argument.ts = reinterpret_cast<uintptr_t>(&relative_time);
+  }
+  ring.sq.sqe_head = ring.sq.sqe_tail;
+  io_uring_smp_store_release(ring.sq.ktail, ring.sq.sqe_tail);
+  const unsigned flags = IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG |
+                         ((ring.features & kNoIowaitFeature) != 0 ? kNoIowaitFlag : 0);
+  return io_uring_enter2(ring.ring_fd, io_uring_sq_ready(&ring), 1, flags,
+                         reinterpret_cast<sigset_t*>(&argument), sizeof(argument));
+}
+
 }  // namespace
 
 Ring::Operation::Operation(Ring& ring, CancelPolicy policy, std::shared_ptr<void> resources,
@@ -122,16 +143,10 @@ void Ring::finish_iteration() {
 
 void Ring::submit_and_wait(std::optional<Duration> timeout) {
   int result = 0;
-  if (!timeout) {
-    result = io_uring_submit_and_wait(&ring_, 1);
-  } else if (*timeout <= 0ns) {
-    if (io_uring_sq_ready(&ring_) != 0 || has_completions()) {
-      result = io_uring_submit_and_get_events(&ring_);
-    }
-  } else {
-    __kernel_timespec relative_time{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
-    io_uring_cqe* completion = nullptr;
-    result = io_uring_submit_and_wait_timeout(&ring_, &completion, 1, &relative_time, nullptr);
+  if (!timeout || *timeout > 0ns) {
+    result = submit_and_sleep(ring_, timeout);
+  } else if (io_uring_sq_ready(&ring_) != 0 || has_completions()) {
+    result = io_uring_submit_and_get_events(&ring_);
   }
   // After each of these errors, the next call submits the remaining entries.
   FIRN_CHECK(result >= 0 || result == -ETIME || result == -EINTR || result == -EAGAIN ||

@@ -133,6 +133,9 @@ TEST(LateAcknowledgementTest, IsPipelinedAndReportedAndEndsWithItsCause) {
   ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(2s))));
   EXPECT_EQ(get_status(scenario).undurable_bytes, 0);
   EXPECT_EQ(get_status(scenario).late_acknowledgement_count, kWriteCount);
+  const LateOperationCount late = get_status(scenario).late_operation_counts.at(0);
+  EXPECT_EQ(late.reason, "credit");
+  EXPECT_EQ(late.operation_count, kWriteCount);
 
   set_disk_latency(scenario, DiskConditions().latency);
   ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1s))));
