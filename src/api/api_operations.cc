@@ -275,6 +275,10 @@ ApiTask serve_attach_volume(ApiCall& call) {
   if (call.body.contains("guest")) {
     FIRN_CO_RETURN_IF_ERROR(validate_name("guest", call.body.value("guest", "")));
   }
+  const Result<QemuVersion> qemu_version =
+      call.body.contains("qemu_version") ? parse_qemu_version(call.body.value("qemu_version", ""))
+                                         : QemuVersion();
+  FIRN_CO_RETURN_IF_ERROR(qemu_version);
   std::optional<uint64_t> takeover_after_ms;
   if (call.body.contains("takeover_after_seconds")) {
     if (*replaced_id != 0 || *source_id != 0) {
@@ -310,7 +314,7 @@ ApiTask serve_attach_volume(ApiCall& call) {
                          "attachment; detach that with force=true, then attach",
                          agent_name);
   }
-  co_return describe_attachment(*reply, agent_name, /*is_read_only=*/false, "vda");
+  co_return describe_attachment(*reply, agent_name, /*is_read_only=*/false, "vda", *qemu_version);
 }
 
 ApiTask serve_detach_volume(ApiCall& call) {

@@ -33,6 +33,7 @@ struct AttachmentArguments {
   std::optional<std::string> epoch;
   std::optional<std::string> timeout;
   std::optional<std::string> takeover_after;
+  std::optional<std::string> qemu_version;
   bool force = false;
   bool discards_writes = false;
   bool forbids_restore = false;
@@ -52,6 +53,9 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
   AttachVolumeRequest request{arguments.name, arguments.force, arguments.max_connections,
                               arguments.export_alias};
   request.protocol = find_protocol(arguments.protocol_name);
+  Result<QemuVersion> qemu_version =
+      arguments.qemu_version ? parse_qemu_version(*arguments.qemu_version) : QemuVersion();
+  FIRN_CO_RETURN_IF_ERROR(qemu_version);
   if (arguments.takeover_after) {
     const Result<Duration> silence = parse_duration(*arguments.takeover_after);
     FIRN_CO_RETURN_IF_ERROR(silence);
@@ -120,8 +124,11 @@ CommandTask run_attach(ClusterClient& client, const AttachmentArguments& argumen
                          *source_id ? "its source does" : "its agent needs an upgrade",
                          quote_shell_word(arguments.name), format_id(reply->attachment_id));
   }
+  if (!arguments.qemu_version && reply->protocol == FrontendProtocol::VhostUserBlk) {
+    qemu_version = get_installed_qemu_version();
+  }
   const Json document = describe_attachment(*reply, agent_name, is_snapshot_name(arguments.name),
-                                            arguments.disk_target);
+                                            arguments.disk_target, *qemu_version);
   Json fields = document;
   for (const char* key :
        {"socket_path", "export_name", "protocol", "qemu_arguments", "libvirt_xml"}) {
@@ -335,6 +342,10 @@ void add_attachment_commands(CLI::App& volume_group, CommandContext& context) {
       ->excludes("--migrate-from");
   command->add_option("--format", arguments->output_format, "Print QEMU arguments or disk XML")
       ->check(CLI::IsMember({"text", "qemu", "libvirt"}));
+  command
+      ->add_option("--qemu-version", arguments->qemu_version,
+                   "The QEMU that takes the printed arguments (default: that of this host)")
+      ->type_name("MAJOR.MINOR");
   add_disk_options(command);
   add_disk_options(
       add_command("libvirt-xml", "Print disk XML for the libvirt hook", run_libvirt_xml));

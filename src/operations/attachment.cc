@@ -394,7 +394,8 @@ Task<Result<AttachVolumeRequest::Reply>> attach_snapshot(ClusterClient& client, 
 }
 
 Json describe_attachment(const AttachVolumeRequest::Reply& reply, const std::string& agent_name,
-                         bool is_read_only, std::string_view disk_target) {
+                         bool is_read_only, std::string_view disk_target,
+                         QemuVersion qemu_version) {
   // The export name of a volume ends with the attachment id.
   const GuestDisk disk{reply.export_name, reply.socket_path, is_read_only, reply.protocol,
                        reply.export_name.substr(0, reply.export_name.rfind('-'))};
@@ -412,7 +413,7 @@ Json describe_attachment(const AttachVolumeRequest::Reply& reply, const std::str
   document["export_name"] = reply.export_name;
   document["protocol"] = get_protocol_name(reply.protocol);
   document["qemu_arguments"] =
-      format_qemu_arguments(disk, "firn-" + format_id(reply.attachment_id));
+      format_qemu_arguments(disk, "firn-" + format_id(reply.attachment_id), qemu_version);
   document["libvirt_xml"] = format_libvirt_disk(disk, disk_target);
   return document;
 }

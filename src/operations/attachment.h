@@ -8,6 +8,7 @@
 #include "operations/volume_label.h"
 #include "rpc/control_messages.h"
 #include "support/output.h"
+#include "support/qemu_version.h"
 
 namespace firn {
 
@@ -72,7 +73,8 @@ Task<Result<size_t>> detach_snapshot(ClusterClient& client, std::string name,
 
 // `disk_target` is the device name in the libvirt XML.
 Json describe_attachment(const AttachVolumeRequest::Reply& reply, const std::string& agent_name,
-                         bool is_read_only, std::string_view disk_target);
+                         bool is_read_only, std::string_view disk_target,
+                         QemuVersion qemu_version = {});
 
 // Calls publish_volume_label() after the agent has answered `request`. Succeeds without it if etcd
 // was down before the request, so that it has no `volume_id`, and still is: the agent has then

@@ -10,6 +10,8 @@ namespace firn {
 namespace {
 
 constexpr int kReconnectDelaySeconds = 60;
+// This version added the chardev option `reconnect-ms`, and 10.2 removed `reconnect`.
+constexpr QemuVersion kReconnectMsVersion{9, 2};
 // Equals LINK_DIRECTORY in packaging/libvirt/firn_libvirt.py.
 constexpr std::string_view kHookLinkDirectory = "/run/firn-libvirt";
 
@@ -39,11 +41,12 @@ std::string format_disk_uri(const GuestDisk& disk) {
                                                 : format_vhost_user_uri(disk.socket_path);
 }
 
-std::vector<std::string> format_qemu_arguments(const GuestDisk& disk, std::string_view node_name) {
+std::vector<std::string> format_qemu_arguments(const GuestDisk& disk, std::string_view node_name,
+                                               QemuVersion qemu_version) {
   if (disk.protocol == FrontendProtocol::VhostUserBlk) {
     return {"-chardev",
-            fmt::format("socket,id={},path={},reconnect=1", node_name,
-                        escape_qemu_option(disk.socket_path)),
+            fmt::format("socket,id={},path={},{}", node_name, escape_qemu_option(disk.socket_path),
+                        qemu_version < kReconnectMsVersion ? "reconnect=1" : "reconnect-ms=1000"),
             "-device", fmt::format("vhost-user-blk-pci,chardev={}", node_name)};
   }
   return {"-blockdev",

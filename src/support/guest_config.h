@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/frontend_protocol.h"
+#include "support/qemu_version.h"
 
 namespace firn {
 
@@ -25,7 +26,8 @@ GuestDisk get_hook_disk(const std::string& volume_name, FrontendProtocol protoco
 FrontendProtocol find_protocol(std::string_view name);
 
 std::string format_disk_uri(const GuestDisk& disk);
-std::vector<std::string> format_qemu_arguments(const GuestDisk& disk, std::string_view node_name);
+std::vector<std::string> format_qemu_arguments(const GuestDisk& disk, std::string_view node_name,
+                                               QemuVersion qemu_version);
 // Returns a <disk> element. `target` is a device name such as "vda".
 std::string format_libvirt_disk(const GuestDisk& disk, std::string_view target);
 

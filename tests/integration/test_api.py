@@ -246,6 +246,9 @@ def test_repeated_changes_have_no_second_effect(api):
     attach = ("POST", f"{successor_path}/attachments")
     options = {"agent": "agent0", "protocol": "vhost-user-blk"}
     assert api.get_refusal(token, *attach, options | {"guest": ""})[0] == 400
+    assert api.get_refusal(token, *attach, options | {"qemu_version": "new"})[0] == 400
+    attachment = call_twice(*attach, options | {"qemu_version": "10.2"})
+    assert attachment["qemu_arguments"][1].endswith(",reconnect-ms=1000")
     call_twice(*attach, options | {"guest": "database"})
     assert api.host.run_command("volume", "status", "repeated")["guest"] == "database"
     assert api.get_refusal(token, *attach, options | {"guest": "other"}) == (409, "conflict")

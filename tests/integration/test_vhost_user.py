@@ -85,3 +85,22 @@ def test_attachments_of_volumes_and_snapshots(cluster):
         assert handle.pread(len(data), 512) == data
     with pytest.raises(FileNotFoundError), open_device(socket_path):
         pass
+
+
+def test_qemu_arguments_follow_the_version(cluster, tmp_path, monkeypatch):
+    def get_reconnect_option(*options):
+        attachment = cluster.run_command("volume", "attach", "volume", *PROTOCOL, *options)
+        return attachment["qemu_arguments"][1].rsplit(",", 1)[1]
+
+    cluster.run_command("volume", "create", "volume", "--size", "16M")
+    assert "MAJOR.MINOR" in cluster.run_refused_command(
+        "volume", "attach", "volume", "--qemu-version", "10")
+    assert get_reconnect_option("--qemu-version", "9.1.3") == "reconnect=1"
+    assert get_reconnect_option("--qemu-version", "9.2") == "reconnect-ms=1000"
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(tmp_path))
+        assert get_reconnect_option() == "reconnect=1"
+        program = tmp_path / f"qemu-system-{os.uname().machine}"
+        program.write_text("#!/bin/sh\necho 'QEMU emulator version 10.2.0 (Debian 1:10.2.0+ds-1)'")
+        program.chmod(0o755)
+        assert get_reconnect_option() == "reconnect-ms=1000"
