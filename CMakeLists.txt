@@ -34,7 +34,8 @@ enable_testing()
 foreach(directory
     src/base src/runtime src/format src/rpc src/metadata src/client src/frontend src/volume
     src/storage src/controller src/agent src/transfer src/mirror src/bench src/support
-    src/config src/operations src/mapping src/api src/monitoring src/daemon src/dev src/cli
+    src/config src/operations src/mapping src/api src/monitoring src/saved_metadata src/daemon
+    src/dev src/cli
     bench/synthetic_map tests/simulation tests/unit tests/fuzz packaging)
   add_subdirectory(${directory})
 endforeach()

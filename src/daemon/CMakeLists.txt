@@ -1,1 +1,1 @@
-firn_add_library(daemon firn_operations firn_monitoring PkgConfig::systemd)
+firn_add_library(daemon firn_operations firn_monitoring firn_saved_metadata PkgConfig::systemd)

@@ -13,15 +13,15 @@
 
 #include "config/cluster_key.h"
 #include "daemon/fault_service.h"
-#include "daemon/rollback_monitor.h"
 #include "daemon/rpc_version_key.h"
-#include "daemon/saved_disk_records.h"
 #include "metadata/records.h"
 #include "metadata/shared_watch.h"
 #include "runtime/fault/fault_runtime.h"
 #include "runtime/fault/fault_worker_loop.h"
 #include "runtime/uring/uring_runtime.h"
 #include "runtime/uring/worker_thread.h"
+#include "saved_metadata/rollback_monitor.h"
+#include "saved_metadata/saved_disk_records.h"
 #include "support/daemon_process.h"
 
 namespace firn {

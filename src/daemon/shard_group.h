@@ -8,11 +8,11 @@
 
 #include "base/ids.h"
 #include "config/config.h"
-#include "daemon/rollback_monitor_link.h"
 #include "metadata/metadata_store.h"
 #include "rpc/message.h"
 #include "runtime/runtime.h"
 #include "runtime/worker_loop.h"
+#include "saved_metadata/rollback_monitor_link.h"
 
 namespace firn {
 

@@ -1,8 +1,8 @@
-#include "daemon/rollback_monitor_link.h"
+#include "saved_metadata/rollback_monitor_link.h"
 
 #include <absl/cleanup/cleanup.h>
 
-#include "daemon/rollback_monitor.h"
+#include "saved_metadata/rollback_monitor.h"
 
 namespace firn {
 namespace {

@@ -1,4 +1,4 @@
-#include "daemon/saved_keys.h"
+#include "saved_metadata/saved_keys.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/saved_disk_records.h"
+#include "saved_metadata/saved_disk_records.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,4 +1,4 @@
-#include "daemon/rollback_monitor.h"
+#include "saved_metadata/rollback_monitor.h"
 
 #include <algorithm>
 

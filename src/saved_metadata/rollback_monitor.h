@@ -4,10 +4,10 @@
 #include <functional>
 #include <vector>
 
-#include "daemon/saved_disk_inventory.h"
-#include "daemon/saved_keys.h"
-#include "daemon/state_directory_files.h"
 #include "runtime/runtime.h"
+#include "saved_metadata/saved_disk_inventory.h"
+#include "saved_metadata/saved_keys.h"
+#include "saved_metadata/state_directory_files.h"
 
 namespace firn {
 

@@ -1,4 +1,4 @@
-#include "daemon/saved_disk_inventory.h"
+#include "saved_metadata/saved_disk_inventory.h"
 
 #include <spdlog/spdlog.h>
 

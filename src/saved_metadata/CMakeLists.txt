@@ -1,0 +1,1 @@
+firn_add_library(saved_metadata firn_config)
