@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Measures a guest with two volumes. Prints one JSON line per result. See docs/guarantees.md."""
+"""Measures a guest with two volumes. Prints one JSON line per result.
+
+See docs/internals/architecture.md.
+"""
 
 import json
 import os

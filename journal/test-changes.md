@@ -10,7 +10,7 @@ Each section describes the tests at its own commit. Later sections take preceden
 | Test | Finding | Change |
 |---|---|---|
 | `StalledColumnIsCleanedThroughAgent` | The equality was wrong, because a victim below one block always goes through the agent. But 62a62c7 then raised the bound from 4 to 16 KiB to fit one schedule. On 1548417, 0 of 11.9 MB go through the agent before the stall, and 1.47 MB after it | The bound is below one block again, and compaction must have run. The test passes |
-| `audit_deleted_volumes` | The exemption is right for a rolled-back disk: random runs keep no tombstone, and [repair.md](../docs/repair.md#deleted-volumes) states that such an image keeps its columns. But it also covered the server's other disk | Only the rolled-back disk is exempt. Seeds 1 to 3,000 pass, 418 of them with a rollback |
+| `audit_deleted_volumes` | The exemption is right for a rolled-back disk: random runs keep no tombstone, and [repair.md](../docs/internals/repair.md#deleted-volumes) states that such an image keeps its columns. But it also covered the server's other disk | Only the rolled-back disk is exempt. Seeds 1 to 3,000 pass, 418 of them with a rollback |
 
 The first bound still depends on the schedule, since several small victims can exceed it. A counter of fallbacks by cause
 would make the check exact. The rolled-back disk is exempt even for volumes that were deleted after the rollback.
@@ -616,7 +616,7 @@ The reviewer is a model that wrote none of these changes. It read them and ran s
 | `EarlierSourceTest` | The source is 77667fd instead of 5078e2d, and a write waits instead of being refused | Accepted. It checks the order itself, in more cases |
 | `LaterGuestIsIndependent*`, `cancellation.pml` | The later guest is independent only after a detach | Accepted: it waits in more cases, which a new test requires. The model now matches the code |
 | `CreatesAsSoonAsASecondServerIsBack`, the test of N452 | Two domains suffice. The detach needs `--discard-writes` | Accepted. Both refusals are tested |
-| `SurvivorTest`, `test_double_faults.py`, `survivor.pml` | A copy from one member waits for a second member or `declare-lost` | Accepted: its automatic promotion lost a write (N860), and the model had assumed that case away. **No test salvages that copy after the loss of its source**, which [repair.md](../docs/repair.md#one-working-member) promises |
+| `SurvivorTest`, `test_double_faults.py`, `survivor.pml` | A copy from one member waits for a second member or `declare-lost` | Accepted: its automatic promotion lost a write (N860), and the model had assumed that case away. **No test salvages that copy after the loss of its source**, which [repair.md](../docs/internals/repair.md#one-working-member) promises |
 | The simulated operator | It releases moved disks, and cancels automatic drains | Accepted. The final audit then needs no such drain to finish; `UnreliableDiskTest` covers that |
 
 The expected failures of K35, K36, K43, K65, N197, N203, N363 and N402 are enforced with their workloads and limits.

@@ -415,7 +415,7 @@ class HealthEvaluator {
       const std::optional<BackpressureReason> known_reason = parse_backpressure_reason(reason);
       const bool is_blocked = known_reason && requires_operator(*known_reason);
       const std::string message =
-          fmt::format("writes wait: {}; repair.md in the manual explains each reason", reason);
+          fmt::format("writes wait: {}; runbooks.md in the manual explains each reason", reason);
       add_problem({is_blocked ? Health::Error : Health::Degraded, "backpressure", message}, {},
                   {volume_name});
     }

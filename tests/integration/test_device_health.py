@@ -1,4 +1,4 @@
-"""Devices that disappear or hang, and copies of disks. docs/repair.md describes the reactions."""
+"""Devices that disappear or hang, and copies of disks. See docs/internals/repair.md."""
 
 import contextlib
 import os

@@ -1,5 +1,6 @@
-"""The link checker, and the links of the installed manual."""
+"""The link checker, the links of the installed manual, and the coverage of the runbooks."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -37,3 +38,21 @@ def test_installed_manual_has_the_readme_and_no_dead_link(tmp_path):
     assert "](install.md)" in readme and "(`journal" in readme
     result = check_links(manual_directory, *manual_directory.rglob("*.md"))
     assert (result.returncode, result.stdout) == (0, "")
+
+
+def read_source(path):
+    return (REPOSITORY_DIRECTORY / path).read_text()
+
+
+def test_runbooks_name_every_alert_problem_code_and_backpressure_reason():
+    reason_names = read_source("src/rpc/backpressure_reason.h").split("ReasonNames = ")[1]
+    name_lists = [
+        re.findall(r"- alert: (\w+)", read_source("packaging/monitoring/alerts.yml")),
+        re.findall(r'Health::\w+,\s+"(\w+)"', read_source("src/controller/health_evaluation.cc")),
+        re.findall(r'add_problem\(\s*\*?cluster, "(\w+)"',
+                   read_source("src/operations/diagnosis.cc")),
+        re.findall(r'"(\w+)"', reason_names.split(";")[0]),
+    ]
+    runbooks = read_source("docs/runbooks.md")
+    for names in name_lists:
+        assert names and [name for name in names if f"`{name}`" not in runbooks] == []

@@ -1,4 +1,4 @@
-// Expected failures of the bugs that the README lists as known issues.
+// Expected failures of the bugs that the README and docs/known-issues.md list.
 #pragma once
 
 #include <gtest/gtest-spi.h>
