@@ -11,6 +11,7 @@
 #include "cli/command_tree.h"
 #include "mapping/mapper.h"
 #include "operations/activation.h"
+#include "operations/constant_path.h"
 #include "operations/snapshots.h"
 
 namespace firn {
@@ -22,6 +23,7 @@ struct HostArguments {
   std::string guest_id;
   std::string export_alias;
   std::optional<std::string> takeover_after;
+  bool has_constant_path = false;
 };
 
 CommandTask run_activate(ClusterClient& client, const HostArguments& arguments) {
@@ -36,7 +38,8 @@ CommandTask run_activate(ClusterClient& client, const HostArguments& arguments) 
     request.takeover_after_ms = std::chrono::ceil<std::chrono::milliseconds>(*silence).count();
   }
   const std::string agent_name = get_local_agent_name(client.config);
-  const auto reply = co_await activate_volume(client, agent_name, request);
+  const auto activate = arguments.has_constant_path ? activate_with_constant_path : activate_volume;
+  const auto reply = co_await activate(client, agent_name, request);
   FIRN_CO_RETURN_IF_ERROR(reply);
   const Json document = describe_attachment(*reply, agent_name, /*is_read_only=*/false, "vda");
   co_return CommandOutput{document, document["uri"].get<std::string>() + "\n"};
@@ -54,6 +57,7 @@ CommandTask run_deactivate(ClusterClient& client, const HostArguments& arguments
   } else {
     const auto ended = co_await deactivate_volume(client, agent_name, arguments.name);
     FIRN_CO_RETURN_IF_ERROR(ended);
+    FIRN_CO_RETURN_IF_ERROR(remove_constant_path(client, arguments.name));
     was_lost = *ended && (*ended)->lost;
   }
   co_return CommandOutput{
@@ -138,7 +142,13 @@ void add_host_commands(CLI::App& volume_group, CommandContext& context) {
   CLI::App* command =
       add_command("activate", "Attach, migrate or take over, as the owner's state requires");
   command->add_option("--guest", arguments->guest_id, "The same id on every host")->required();
-  command->add_option("--export-alias", arguments->export_alias, "A second NBD export name");
+  CLI::Option* alias_option =
+      command->add_option("--export-alias", arguments->export_alias, "A second NBD export name");
+  command
+      ->add_flag("--constant-path", arguments->has_constant_path,
+                 "Print a URI that is the same for every attachment, and serves only this one "
+                 "until `volume deactivate`")
+      ->excludes(alias_option);
   command->add_option("--takeover-after", arguments->takeover_after, "As for `volume attach`")
       ->type_name("DURATION");
   set_cluster_action(*command, context, arguments, run_activate);
