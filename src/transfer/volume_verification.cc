@@ -18,12 +18,14 @@ namespace {
 // Hashes the first `source_bytes` of a full image, with zeros for what its chunks leave out.
 class ImageDigest {
  public:
-  explicit ImageDigest(uint64_t source_bytes) : unhashed_bytes_(source_bytes) {
+  explicit ImageDigest(uint64_t source_bytes)
+      : source_bytes_(source_bytes), unhashed_bytes_(source_bytes) {
     EVP_DigestInit_ex(context_.get(), EVP_sha256(), nullptr);
   }
 
-  // Calls `check_progress` between the pieces of a long gap.
-  Result<void> add_chunk(const Chunk& chunk, const std::function<Result<void>()>& check_progress) {
+  // Passes the offset that it has reached to `report_offset` between the pieces of a long gap.
+  Result<void> add_chunk(const Chunk& chunk,
+                         const std::function<Result<void>(uint64_t)>& report_offset) {
     ByteSpan data = chunk.data.get_span();
     for (const ChangedRange& range : fill_gaps(chunk)) {
       if (range.allocated) {
@@ -35,7 +37,7 @@ class ImageDigest {
         const ByteSpan zeros = ByteSpan(zeros_).first(std::min<uint64_t>(size, zeros_.size()));
         add_bytes(zeros);
         size -= zeros.size();
-        FIRN_RETURN_IF_ERROR(check_progress());
+        FIRN_RETURN_IF_ERROR(report_offset(source_bytes_ - unhashed_bytes_));
       }
     }
     return {};
@@ -61,6 +63,7 @@ class ImageDigest {
   std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context_{EVP_MD_CTX_new(),
                                                                    EVP_MD_CTX_free};
   std::vector<uint8_t> zeros_ = std::vector<uint8_t>(kMiB);
+  uint64_t source_bytes_;
   uint64_t unhashed_bytes_;
   bool has_data_after_source_ = false;
 };
@@ -99,7 +102,8 @@ Task<Result<void>> verify_volume(TransferEnvironment environment, VolumeRecord v
   };
   ImageDigest digest(source_bytes);
   const ChunkSink sink = [&](const Chunk& chunk) {
-    return digest.add_chunk(chunk, [&] { return environment.report_progress({chunk.offset}); });
+    return digest.add_chunk(chunk,
+                            [&](uint64_t offset) { return environment.report_progress({offset}); });
   };
   const ImageDescription image{.size_bytes = volume.size_bytes, .volume_name = volume.name};
   FIRN_CO_RETURN_IF_ERROR(
