@@ -535,7 +535,7 @@ VolumeStatus Volume::get_status() const {
       .unreadable_ranges = unreadable_ranges_,
       .written_bytes = written_bytes_,
       .zeroed_bytes = zeroed_bytes_,
-      .appended_bytes = store_.writer.get_appended_bytes(),
+      .appended_bytes = store_.writer.get_allocator().get_appended_bytes(),
       .relayed_bytes = store_.writer.get_relayed_bytes(),
       .cleaned_bytes = maintenance_->get_cleaner().get_cleaned_bytes(),
       .compacted_bytes = maintenance_->get_cleaner().get_compacted_bytes(),

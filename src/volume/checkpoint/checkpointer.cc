@@ -95,7 +95,7 @@ Task<> Checkpointer::write_checkpoint(Options options) {
     store_.extents.set_immovable_extents(ImmovableExtents::All);
   }
   const uint64_t release_count = store_.extents.get_release_count();
-  const ExtentId horizon = store_.writer.get_next_extent_id();
+  const ExtentId horizon = store_.writer.get_allocator().get_next_extent_id();
   Directory map{.live_bytes = store_.map.get_live_bytes()};
   const auto job = store_.columns.get_reserver().declare_job(
       SpaceUse::Checkpoint, kCheckpointBoundFactor * estimate_checkpoint_bytes());
@@ -233,7 +233,7 @@ uint64_t Checkpointer::estimate_journal_bytes() const {
 Task<std::vector<uint32_t>> Checkpointer::classify_extents(Root& root) {
   const uint64_t release_count = store_.extents.get_release_count();
   root.tail_extent_counters.assign(store_.columns.size(),
-                                   store_.writer.get_next_extent_id().counter);
+                                   store_.writer.get_allocator().get_next_extent_id().counter);
   std::vector<uint32_t> deleted_extents;
   const std::vector<Extent>& extents = store_.extents.get_extents();
   for (uint32_t index = 0; index < extents.size(); ++index) {

@@ -30,7 +30,7 @@ bool is_member_awaited(const ColumnSet& columns, uint32_t column_index, DiskId d
 
 Task<> ManifestPublisher::publish(GenerationStamp stamp) {
   const ExtentTable::ManifestChanges table_changes = store_.extents.take_manifest_changes();
-  const ExtentId horizon = store_.writer.get_next_extent_id();
+  const ExtentId horizon = store_.writer.get_allocator().get_next_extent_id();
   std::vector<ColumnChanges> changes(columns_.size());
   for (const ExtentTable::RemovedExtent& extent : table_changes.removed_extents) {
     changes[extent.column_index].removed_ids.push_back(extent.id);

@@ -190,7 +190,7 @@ bool Cleaner::can_keep_open_extents(uint32_t count) const {
 
 bool Cleaner::uses_compaction() const {
   const CleaningMode mode = store_.environment.options.cleaning;
-  return !store_.writer.is_packing() &&
+  return !store_.writer.get_allocator().is_packing() &&
          (mode == CleaningMode::Server || (mode == CleaningMode::Auto && can_keep_open_extents(1)));
 }
 
@@ -216,13 +216,13 @@ uint64_t Cleaner::get_copy_budget() const {
 // agent, which needs no open extent per column.
 void Cleaner::update_packing() {
   if (!has_victims_ && batches_.empty() && store_.columns.is_full() &&
-      store_.writer.close_surplus_extents()) {
-    store_.writer.set_packing(true);
+      store_.writer.get_allocator().close_surplus_extents()) {
+    store_.writer.get_allocator().set_packing(true);
     has_victims_ = true;
   } else if (store_.columns.get_space_offer().free_bytes >= kUnpackedFreeSlotsPerColumn *
                                                                 store_.columns.size() *
                                                                 store_.extents.get_unit_bytes()) {
-    store_.writer.set_packing(false);
+    store_.writer.get_allocator().set_packing(false);
   }
 }
 
@@ -422,15 +422,15 @@ Task<> Cleaner::clean_extent(SourceExtent victim, Relocator& relocator,
   }
   const auto job = store_.columns.get_reserver().declare_job(
       SpaceUse::Reclamation, uint64_t{get_record_block_count(extent.live_bytes) + 1} * kBlockBytes);
-  const bool separates_tiers = options.cleaning_policy == CleaningPolicy::CostBenefit &&
-                               can_keep_open_extents(2) && !store_.writer.is_packing() &&
-                               !store_.columns.is_full();
+  const bool separates_tiers =
+      options.cleaning_policy == CleaningPolicy::CostBenefit && can_keep_open_extents(2) &&
+      !store_.writer.get_allocator().is_packing() && !store_.columns.is_full();
   const ColdTier tier =
       separates_tiers && extent.kind == ExtentKind::Cold ? ColdTier::Old : ColdTier::Young;
   // Compaction pads each victim to whole blocks. The relocator packs small victims together.
   if (extent.live_bytes >= kBlockDataBytes &&
-      (uses_compaction() ||
-       (compactor_.must_keep_two_copies(extent.column_index) && !store_.writer.is_packing()))) {
+      (uses_compaction() || (compactor_.must_keep_two_copies(extent.column_index) &&
+                             !store_.writer.get_allocator().is_packing()))) {
     std::ranges::sort(victim.ranges, {},
                       [](const MappedRange& range) { return range.location.offset; });
     co_await compactor_.compact_extent(victim, tier);

@@ -49,7 +49,8 @@ Task<> Compactor::compact_extent(SourceExtent& source, ColdTier tier) {
   std::vector<MappedRange> failed_ranges;
   std::span<MappedRange> remainder = source.ranges;
   while (!remainder.empty() && failed_ranges.empty() && is_column_suitable(column_index)) {
-    const uint32_t free_blocks = store_.writer.get_free_compaction_blocks(column_index, tier);
+    const uint32_t free_blocks =
+        store_.writer.get_allocator().get_free_compaction_blocks(column_index, tier);
     std::vector<MappedRange> ranges =
         take_record_ranges(remainder, free_blocks * kBlockDataBytes, record_bytes_max);
     const Result<void> result = co_await compact_ranges(ranges, tier);
@@ -110,8 +111,8 @@ Task<Result<void>> Compactor::compact_ranges(std::span<const MappedRange> ranges
     size += range.sector_count * kSectorBytes;
   }
   const uint32_t block_count = get_record_block_count(size);
-  const RecordWriter::ReservedBlocks blocks =
-      store_.writer.reserve_compaction_blocks(origin.column_index, tier, size);
+  const BlockAllocator::ReservedBlocks blocks =
+      store_.writer.get_allocator().reserve_compaction_blocks(origin.column_index, tier, size);
   const auto allocation = store_.columns.track_allocation(origin.column_index, blocks.added_bytes);
   request.extent_id = extents.get(blocks.extent_index).id;
   request.nonce = extents.get(blocks.extent_index).nonce;

@@ -66,7 +66,7 @@ float VictimQueue::compute_cost(const Victim& victim) const {
     return static_cast<float>(cost);
   }
   // In extents created since. The order of earlier generations is not recorded.
-  const ExtentId horizon = store_.writer.get_next_extent_id();
+  const ExtentId horizon = store_.writer.get_allocator().get_next_extent_id();
   const uint64_t age = extent.id.generation == horizon.generation
                            ? horizon.counter - extent.id.counter
                            : horizon.counter + store_.extents.get_extent_count();

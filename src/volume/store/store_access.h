@@ -35,7 +35,7 @@ struct SpaceView {
   std::vector<uint64_t> list_column_garbage() const {
     return map.has_uncounted_pages()
                ? std::vector<uint64_t>()
-               : writer.add_packable_bytes(extents.get_column_garbage_bytes());
+               : writer.get_allocator().add_packable_bytes(extents.get_column_garbage_bytes());
   }
 
   VolumeEnvironment environment;

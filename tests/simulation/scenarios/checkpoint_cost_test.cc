@@ -182,7 +182,7 @@ class LargeDirectoryTest : public CheckpointCostTest {
 
   // Deletes dead extents as a checkpoint does, and returns the appended bytes.
   uint64_t write_directory(bool may_reuse = true) {
-    const uint64_t earlier_bytes = store_->writer.get_appended_bytes();
+    const uint64_t earlier_bytes = store_->writer.get_allocator().get_appended_bytes();
     writer_->release_previous(may_reuse, /*log_advanced=*/true);
     for (uint32_t index = 0; index < store_->extents.get_extents().size(); ++index) {
       if (store_->extents.get(index).is_dead()) {
@@ -190,7 +190,7 @@ class LargeDirectoryTest : public CheckpointCostTest {
       }
     }
     world.run(writer_->write_directory(directory_, root_));
-    return store_->writer.get_appended_bytes() - earlier_bytes;
+    return store_->writer.get_allocator().get_appended_bytes() - earlier_bytes;
   }
 
   bool matches_stored_directory() {
