@@ -13,6 +13,13 @@
 namespace firn::bench {
 namespace {
 
+// A `timeout` of 0 never expires.
+bool set_socket_timeout(int descriptor, Duration timeout) {
+  const timeval limit = absl::ToTimeval(absl::FromChrono(timeout));
+  return setsockopt(descriptor, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof(limit)) == 0 &&
+         setsockopt(descriptor, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof(limit)) == 0;
+}
+
 constexpr uint32_t kOptionReplyCountMax = 64;
 constexpr uint32_t kOptionReplyBytesMax = 64 * kKiB;
 
@@ -25,10 +32,8 @@ SocketResult connect_address(const sockaddr* address, socklen_t address_size,
     return make_system_error("socket");
   }
   FileDescriptor socket(descriptor);
-  const timeval limit = absl::ToTimeval(absl::FromChrono(timeout));
   const int enabled = 1;
-  if (setsockopt(descriptor, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof(limit)) != 0 ||
-      setsockopt(descriptor, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof(limit)) != 0 ||
+  if (!set_socket_timeout(descriptor, timeout) ||
       (address->sa_family != AF_UNIX &&
        setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled)) != 0)) {
     return make_system_error("setsockopt");
@@ -83,6 +88,13 @@ Result<std::unique_ptr<NbdSocket>> NbdSocket::connect(const NbdUri& uri, Duratio
   auto client = std::make_unique<NbdSocket>(std::move(*socket));
   FIRN_RETURN_IF_ERROR(client->negotiate_export(uri.export_name));
   return client;
+}
+
+Result<void> NbdSocket::clear_timeout() const {
+  if (!set_socket_timeout(socket_.get(), 0s)) {
+    return make_system_error("setsockopt");
+  }
+  return {};
 }
 
 Result<void> NbdSocket::disconnect() const {

@@ -24,6 +24,7 @@ class NbdSocket {
 
   int get_descriptor() const { return socket_.get(); }
   const nbd::ExportInfo& get_export_info() const { return export_info_; }
+  Result<void> clear_timeout() const;
   // Sends NBD_CMD_DISC. No request may be partly sent.
   Result<void> disconnect() const;
 

@@ -129,9 +129,13 @@ class Mapper {
  private:
   // The export's name has the attachment's id, so the device never reaches a later attachment.
   Result<std::unique_ptr<bench::NbdSocket>> connect_export() const {
-    return bench::NbdSocket::connect(
+    auto socket = bench::NbdSocket::connect(
         {.socket_path = attachment_.socket_path, .export_name = attachment_.export_name},
         kHandshakeTimeout);
+    FIRN_RETURN_IF_ERROR(socket);
+    // The kernel closes an idle connection when its receive times out.
+    FIRN_RETURN_IF_ERROR((*socket)->clear_timeout());
+    return socket;
   }
 
   Result<void> reconnect_device() {

@@ -48,8 +48,12 @@ firn volume resize data --size 48M --reconnect
 firn volume map data
 test "$(blockdev --getsize64 "$device")" = 50331648
 
-echo "STEP restart of the mapper"
+echo "STEP idleness for longer than the handshake's timeout, without the mapper"
 killall -KILL firn-map
+sleep 17
+firn volume status data --json | grep -q '"connection_count": 1,'
+
+echo "STEP restart of the mapper"
 firn dev fault kill agent0
 firn dev fault restart agent0
 test "$(firn volume map data)" = "$device"
