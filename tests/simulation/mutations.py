@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Removes one safety rule at a time from a copy of the source, and simulates the result.
 
-Prints a Markdown table with the first seed that detects each removal. Exits with status 1 if a
-removal is not detected, or if the seed also fails without it.
+Prints a Markdown table with the first seed, or the named test, that detects each removal. Exits
+with status 1 if a removal is not detected, or if that seed or test also fails without it.
 """
 
 import argparse
@@ -18,6 +18,19 @@ from pathlib import Path
 from mutation_table import MUTATIONS, Mutation, Substitution
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+# The executable and the GoogleTest filter for each rule that random runs rarely depend on.
+DETECTING_TESTS = {
+    "compare_under_current_membership": (
+        "storage_test", "CatchUpTest.ComparisonUnderAnObsoleteMembershipIsRepeated"),
+    "check_record_before_creation": ("storage_test", "StaleCreationTest.*"),
+    "rewrite_partial_copies": (
+        "scenario_test", "IncompleteTailTest.CorruptEntriesAreReportedAndRewritten"),
+    "mark_silent_absent": ("scenario_test", "WideIncompleteTailTest.*"),
+    "handover_pause_until_outcome": (
+        "scenario_test", "MigrationTest.SourceStaysPausedWhileTheOutcomeOfTheTransferIsUnknown"),
+    "compare_through_moves": (
+        "scenario_test", "SnapshotTest.ChangedRangesAreExactForASnapshotDuringASweepPass"),
+}
 
 
 def apply_substitution(text: str, substitution: Substitution) -> str:
@@ -68,7 +81,7 @@ class Workspace:
             "-DCMAKE_BUILD_TYPE=Release",
             "-DCMAKE_CXX_FLAGS=-w",
         )
-        shutil.copy(self.build_simulator(), self.baseline_program)
+        shutil.copy(self.build_target("firn_simulate"), self.baseline_program)
 
     @staticmethod
     def run_cmake(*arguments: str) -> None:
@@ -76,19 +89,17 @@ class Workspace:
         if result.returncode != 0:
             sys.exit(f"cmake {' '.join(arguments)} failed:\n{result.stdout}{result.stderr}")
 
-    def build_simulator(self) -> Path:
-        self.run_cmake(
-            "--build", str(self.build_directory), "-t", "firn_simulate", f"-j{self.job_count}"
-        )
-        return self.build_directory / "firn_simulate"
+    def build_target(self, target: str) -> Path:
+        self.run_cmake("--build", str(self.build_directory), "-t", target, f"-j{self.job_count}")
+        return self.build_directory / target
 
-    def build_mutation(self, mutation: Mutation) -> Path:
+    def build_mutation(self, mutation: Mutation, target: str) -> Path:
         files = compute_mutated_files(self.source_directory, mutation)
         originals = {path: path.read_text() for path in files}
         try:
             for path, text in files.items():
                 path.write_text(text)
-            return self.build_simulator()
+            return self.build_target(target)
         finally:
             for path, text in originals.items():
                 path.write_text(text)
@@ -106,8 +117,28 @@ class Workspace:
         return min(((int(seed), message) for seed, message in failures), default=None)
 
 
+def check_with_test(workspace: Workspace, mutation: Mutation) -> bool:
+    target, test_filter = DETECTING_TESTS[mutation.name]
+
+    def run_test(program: Path) -> int:
+        command = [str(program), f"--gtest_filter={test_filter}"]
+        return subprocess.run(command, capture_output=True).returncode
+
+    if run_test(workspace.build_target(target)) != 0:
+        outcome = "FAILS WITHOUT THE MUTATION"
+    elif run_test(workspace.build_mutation(mutation, target)) == 0:
+        outcome = "NOT DETECTED"
+    else:
+        outcome = "The test fails"
+    print(f"| `{mutation.name}` | {mutation.rule} | `{test_filter}` | {outcome} |", flush=True)
+    return outcome == "The test fails"
+
+
 def check_mutation(workspace: Workspace, mutation: Mutation, seed_count: int) -> bool:
-    failure = workspace.find_first_failure(workspace.build_mutation(mutation), 1, seed_count)
+    if mutation.name in DETECTING_TESTS:
+        return check_with_test(workspace, mutation)
+    program = workspace.build_mutation(mutation, "firn_simulate")
+    failure = workspace.find_first_failure(program, 1, seed_count)
     if failure is None:
         seed, outcome = f"none of {seed_count}", mutation.redundancy or "NOT DETECTED"
         is_expected = bool(mutation.redundancy)
@@ -136,7 +167,7 @@ def main() -> int:
         return 0
     with tempfile.TemporaryDirectory(prefix="firn-mutations-") as temporary_directory:
         workspace = Workspace(arguments.work_directory or Path(temporary_directory), arguments.jobs)
-        print("| Mutation | Removed rule | First failing seed | Violation |\n|---|---|---|---|")
+        print("| Mutation | Removed rule | Failing seed or test | Violation |\n|---|---|---|---|")
         results = [check_mutation(workspace, mutation, arguments.seeds) for mutation in mutations]
     return 0 if all(results) else 1
 
