@@ -20,7 +20,7 @@ _CONNECT_SCRIPT = "import socket, sys; sys.exit(socket.socket(fileno=0).connect_
 def _connect_socket(uri: str) -> socket.socket:
     """A child process connects the socket, so that the agent sees a client with one volume.
 
-    The flushes of a process that writes to several volumes would all wait, also in `fast` mode.
+    The writes of a process with several volumes would wait for its flushes of the others.
     """
     socket_path = urllib.parse.parse_qs(urllib.parse.urlparse(uri).query)["socket"][0]
     connection = socket.socket(socket.AF_UNIX)

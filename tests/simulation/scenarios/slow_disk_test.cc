@@ -174,6 +174,9 @@ TEST(SlowDiskTest, AHungDiskIsDroppedWithinTheAgeLimitAfterAShortStallOfAllDisks
 TEST(SlowClusterTest, AHungDiskIsDroppedAfterFourSeconds) {
   SlowClusterScenario scenario(0ms);
   ASSERT_EQ(scenario.write_for_duration(10s).version, 1);
+  // The four seconds begin with the next append. A write that only waits for another disk would
+  // delay it.
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(10s))));
   scenario.get_server(1).disks[0]->stall(1h);
   EXPECT_EQ(scenario.write_for_duration(4500ms).count_members(MemberState::Absent), 1);
 }
