@@ -478,6 +478,11 @@ void Session::record_first_start() {
       is_new_frontend && std::ranges::any_of(list_ring_progress(), [](RingProgress ring) {
         return ring.driver_fields[0] != 0;
       });
+  // Its guest may have been saved before a resize. QEMU 10 passes on a notification even if it has
+  // read the current size itself.
+  if (state_.waits_for_other_devices) {
+    state_.frontend_size.reset();
+  }
   other_devices_deadline_ = runtime_.get_time() + kDeviceStartTimeout;
   --frontend_->unstarted_count;
   commit_state();
