@@ -9,12 +9,13 @@ packages=(
   libisal-dev libjemalloc-dev libnbd-dev libspdlog-dev libssl-dev libtomlplusplus-dev liburing-dev
   dpkg-dev file libsystemd-dev nlohmann-json3-dev
   libgcrypt20-dev libmicrohttpd-dev libnl-genl-3-dev libprotozero-dev libzstd-dev prometheus-cpp-dev
-  etcd-server jq qemu-utils
+  etcd-server jq python3-libvirt qemu-utils
 )
 test_packages=(
   busybox-static cpio e2fsprogs etcd-client fio fuse3 kmod libnbd-bin nbdkit openssl qemu-system-x86
   curl libopenapi-client-perl libio-socket-ssl-perl libvirt-clients libvirt-daemon-system prometheus sqlite3
-  python3-cryptography python3-libnbd python3-numpy python3-pytest python3-pytest-xdist
+  python3-cryptography python3-libnbd python3-markdown-it python3-numpy
+  python3-pytest python3-pytest-xdist
   ccache clang-19 clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mold mypy shellcheck spin
 )
 benchmark_packages=(

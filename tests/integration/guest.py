@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import functools
 import re
 import shutil
 import subprocess
@@ -24,6 +25,12 @@ SHARED_MEMORY_ARGUMENTS = [
 _MODULE_NAMES = ["virtio_pci", "virtio_blk", "crc32c_generic", "ext4", "nbd"]
 _CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/test-guest" / "-".join(_MODULE_NAMES)
 _RECONNECT_SECONDS = 20
+
+
+@functools.cache
+def get_qemu_major_version() -> int:
+    """scripts/with-backports.sh changes it from 7 to 10."""
+    return int(re.findall(r"version (\d+)", run_tool("qemu-system-x86_64", "--version"))[0])
 
 
 def _download_kernel(directory: Path) -> None:

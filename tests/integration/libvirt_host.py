@@ -1,10 +1,13 @@
 """A private libvirtd with the Firn hook. It runs as root, and its QEMU processes do not."""
 
 import contextlib
+import fcntl
+import functools
 import grp
 import os
 import shlex
 import shutil
+import socket
 import subprocess
 import tempfile
 import uuid
@@ -18,9 +21,10 @@ from support.polling import TIMEOUT_SECONDS, wait_until
 
 QEMU_USER, QEMU_GROUP = "nobody", "nogroup"
 _HOOK_PATH = REPOSITORY_DIRECTORY / "packaging/libvirt/firn_libvirt.py"
-# Parallel test processes must not probe the same ports. These lie below the ephemeral range
-# and below the blocks of development clusters, which start at 10240.
-_FIRST_MIGRATION_PORT = 3072 + 32 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0")[2:])
+_INTERCEPTION_DIRECTORY = Path(__file__).resolve().with_name("libvirt_interception")
+_CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/test-libvirt"
+# These lie below the ephemeral range and below the blocks of development clusters.
+_FIRST_MIGRATION_PORTS = range(6144, 10240, 32)
 _QEMU_CONFIG = f"""
 user = "{QEMU_USER}"
 group = "{QEMU_GROUP}"
@@ -29,8 +33,6 @@ stdio_handler = "file"
 cgroup_controllers = []
 namespaces = []
 remember_owner = 0
-migration_port_min = {_FIRST_MIGRATION_PORT}
-migration_port_max = {_FIRST_MIGRATION_PORT + 31}
 """
 _SHARED_MEMORY_XML = "<memoryBacking><source type='memfd'/><access mode='shared'/></memoryBacking>"
 # libvirt rounds the size of memory to MiB.
@@ -50,6 +52,8 @@ mount --bind run /run
 for path in /var/lib /var/log /var/cache /sys/fs/cgroup; do
   mount -t tmpfs -o mode=755 none $path
 done
+mkdir -p /var/cache/libvirt/qemu/capabilities
+mount --bind capabilities /var/cache/libvirt/qemu/capabilities
 until "$0" resume-guests; do sleep 1; done &  # Restarts it, as systemd does.
 /usr/sbin/libvirtd &
 wait
@@ -62,6 +66,47 @@ def admit_qemu_group(socket_directory: Path) -> None:
     socket_directory.chmod(0o2710)
     for parent in socket_directory.parents[:-3]:
         parent.chmod(0o711)
+
+
+@contextlib.contextmanager
+def _reserve_migration_ports() -> Iterator[range]:
+    """libvirt probes a port before QEMU binds it, so concurrent hosts must not share ports."""
+    with socket.socket(socket.AF_UNIX) as lock_socket:
+        for port in _FIRST_MIGRATION_PORTS:
+            with contextlib.suppress(OSError):
+                lock_socket.bind(f"\0firn-test-migration-ports-{port}")
+                break
+        else:
+            raise RuntimeError(f"all blocks of ports in {_FIRST_MIGRATION_PORTS} are reserved")
+        yield range(port, port + _FIRST_MIGRATION_PORTS.step)
+
+
+@functools.cache
+def get_libvirt_major_version() -> int:
+    """scripts/with-backports.sh changes it from 9 to 11."""
+    return int(run_tool("virsh", "--version").split(".")[0])
+
+
+@contextlib.contextmanager
+def _share_capabilities(directory: Path) -> Iterator[None]:
+    """Creates `directory` with the results of earlier probes of QEMU, which take seconds each.
+
+    libvirt validates each file against its own executable and that of QEMU.
+    """
+    def copy_files(source: Path, destination: Path) -> None:
+        with (_CACHE_DIRECTORY / "lock").open("w") as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+            for path in source.glob("*.xml"):
+                # Any other emulator is a script of one test.
+                if "<emulator>/usr/" in path.read_text():
+                    shutil.copy(path, destination)
+
+    shared_directory = _CACHE_DIRECTORY / str(get_libvirt_major_version())
+    shared_directory.mkdir(parents=True, exist_ok=True)
+    directory.mkdir()
+    copy_files(shared_directory, directory)
+    yield
+    copy_files(directory, shared_directory)
 
 
 class LibvirtHost:
@@ -111,6 +156,17 @@ class LibvirtHost:
             f'#!/bin/sh\nPATH=${{PATH#*:}}\n{script}\nexec {program_name} "$@"\n'
         )
         wrapper_path.chmod(0o755)
+
+    def intercept_libvirt_calls(self, script: str) -> None:
+        """The hook then runs the shell commands `script` before and after calls of libvirt.
+
+        Their arguments are `before` or `after`, the function's name and its arguments. A nonzero
+        exit status fails the call. libvirt_interception/sitecustomize.py lists the functions.
+        """
+        path = self.directory / "bin/intercept-libvirt-call"
+        path.with_suffix(".new").write_text(f"#!/bin/sh\n{script}\nexit 0\n")
+        path.with_suffix(".new").chmod(0o755)
+        path.with_suffix(".new").rename(path)
 
     def wrap_hook(self, script: str) -> None:
         """The hook then runs the shell commands `script` first."""
@@ -164,7 +220,11 @@ def run_libvirt(
     cluster: CommandLine, previous_host: Optional[LibvirtHost] = None
 ) -> Iterator[LibvirtHost]:
     """Starts with the domain definitions of `previous_host`, like that host after a reboot."""
-    with tempfile.TemporaryDirectory(prefix="firn-libvirt-") as name:
+    with (
+        tempfile.TemporaryDirectory(prefix="firn-libvirt-") as name,
+        _reserve_migration_ports() as ports,
+        _share_capabilities(Path(name, "capabilities")),
+    ):
         directory = Path(name)
         directory.chmod(0o755)
         (directory / "run").mkdir()
@@ -174,13 +234,15 @@ def run_libvirt(
             shutil.copytree(
                 previous_host.directory / "etc/qemu", directory / "etc/qemu", symlinks=True
             )
-        (directory / "etc/qemu.conf").write_text(_QEMU_CONFIG)
+        (directory / "etc/qemu.conf").write_text(
+            f"{_QEMU_CONFIG}migration_port_min = {ports[0]}\nmigration_port_max = {ports[-1]}\n"
+        )
         (directory / "etc/libvirtd.conf").write_text(
             f'auth_unix_rw = "none"\nhost_uuid = "{uuid.uuid4()}"'
         )
         hook_path = directory / "etc/hooks/qemu.d/firn"
         command = shlex.join([
-            "env", f"FIRN_CONFIG={cluster.config_path}",
+            "env", f"FIRN_CONFIG={cluster.config_path}", f"PYTHONPATH={_INTERCEPTION_DIRECTORY}",
             f"PATH={directory}/bin:{get_binary_path().parent}:/usr/bin", str(_HOOK_PATH),
         ])
         hook_path.write_text(f'#!/bin/sh\nexec {command} "$@"\n')

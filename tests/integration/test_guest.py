@@ -2,11 +2,14 @@
 
 import time
 
+import pytest
+
 from integration.guest import run_guest
 from support.block_io import open_export
 from support.polling import wait_until
 
 
+@pytest.mark.backports
 def test_guest_survives_agent_crash_and_never_reconnects_after_loss(cluster, tmp_path):
     attachment = cluster.attach_new_volume("volume", "64M")
     with run_guest(attachment["uri"], tmp_path) as console_path:

@@ -15,6 +15,7 @@ from support.units import GIB
 pytestmark = pytest.mark.root
 
 
+@pytest.mark.backports
 def test_hook_follows_the_life_cycle_of_a_domain(cluster):
     admit_qemu_group(Path(cluster.attach_new_volume("probe", "1M")["socket_path"]).parent)
     with run_libvirt(cluster) as host:

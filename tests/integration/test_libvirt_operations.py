@@ -79,6 +79,7 @@ def test_restore_requires_the_content_that_the_guest_last_saw(cluster, host):
     host.run_virsh("restore", image_path, "--xml", xml_path)
 
 
+@pytest.mark.backports
 def test_memory_file_of_a_snapshot_is_refused_after_a_later_write(second_command_line, host):
     memory_path, image_path = host.directory / "guest.memory", host.directory / "guest.save"
     host.run_virsh("start", "guest")
@@ -99,6 +100,7 @@ def test_memory_file_of_a_snapshot_is_refused_after_a_later_write(second_command
     host.run_virsh("restore", image_path)
 
 
+@pytest.mark.backports
 def test_migrations_leave_the_volumes_with_the_running_guest(cluster, second_command_line, host):
     def get_agents(volume_name):
         status = cluster.get_volume_status(volume_name)

@@ -167,6 +167,7 @@ def test_snapshot_is_read_rolled_back_and_deleted(cluster, nodes):
     assert cluster.run_command("snapshot", "list", f"{STORAGE_ID}.{disk}") == []
 
 
+@pytest.mark.backports
 def test_running_guest_sees_the_new_size(nodes):
     node = nodes[0]
     disk = node.create_disk(100, seed=1)

@@ -27,6 +27,7 @@ class VhostUserQemu(Qemu):
             wait_for_lines(self.console_path, f"VERIFIED_{processor_index}", 3)
 
 
+@pytest.mark.backports
 def test_guest_survives_restart_resize_and_migration_with_pending_requests(cluster, tmp_path):
     boot_files = build_boot_files(tmp_path, "guest_queues.sh", ["fallocate"])
     cluster.run_command("volume", "create", "volume", "--size", "64M", "--flush-mode", "durable")
@@ -87,6 +88,7 @@ def test_guest_survives_restart_resize_and_migration_with_pending_requests(clust
 
 
 @pytest.mark.root
+@pytest.mark.backports
 def test_libvirt_runs_migrates_and_recovers_a_database_guest(cluster):
     with run_libvirt(cluster) as first, run_libvirt(configure_second_host(cluster)) as second:
         import_file_system(cluster, "volume", first.directory)

@@ -34,6 +34,7 @@ def check_guest_continues(console_path):
     assert "MISMATCH" not in console_path.read_text()
 
 
+@pytest.mark.backports
 def test_migration_succeeds_although_the_agent_is_down_at_its_switchover(cluster):
     second_command_line = configure_second_host(cluster)
     with run_libvirt(cluster) as host, run_libvirt(second_command_line) as second:

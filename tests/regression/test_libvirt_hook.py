@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from integration.guest import build_boot_files
-from integration.libvirt_host import run_libvirt
+from integration.libvirt_host import get_libvirt_major_version, run_libvirt
 from integration.test_migration import configure_second_host, wait_for_lines
 from support.block_io import open_export
 from support.etcd_gate import READ_PATH, EtcdGate
@@ -149,6 +149,7 @@ def test_copied_memory_file_is_refused_after_a_write_in_a_later_second(host, is_
     host.run_virsh("restore", copy_path)
 
 
+@pytest.mark.backports
 def test_copied_memory_file_is_refused_after_a_later_save(host):
     """K6. One copy follows the last write and precedes the save, and one follows the save."""
     memory_path = save_memory_and_write(host)
@@ -160,6 +161,7 @@ def test_copied_memory_file_is_refused_after_a_later_save(host):
     host.run_virsh("restore", save_path)
 
 
+@pytest.mark.backports
 def test_memory_file_from_a_pipe_is_refused(host):
     memory_path = save_memory_and_write(host)
     host.run_virsh("save", "guest", host.directory / "guest.save")
@@ -167,7 +169,9 @@ def test_memory_file_from_a_pipe_is_refused(host):
     with subprocess.Popen(["dd", f"if={memory_path}", f"of={pipe_path}", "status=none"]) as writer:
         result = host.try_virsh("restore", pipe_path)
         writer.kill()
-    assert "from a regular file" in result.stderr
+    # libvirt 11 reads the header twice, and so fails before it calls the hook.
+    expected_error = "from a regular file" if get_libvirt_major_version() < 11 else "image magic"
+    assert expected_error in result.stderr
 
 
 def test_save_after_an_offline_migration_detaches_the_volume(cluster, second_command_line, host):
@@ -180,19 +184,20 @@ def test_save_after_an_offline_migration_detaches_the_volume(cluster, second_com
         host.run_virsh("start", "guest")
 
 
-def test_save_right_after_a_start_names_the_attachment_although_virsh_starts_late(host):
-    host.wrap_program("virsh", "sleep 3")
+def test_save_right_after_a_start_names_the_attachment_although_the_hook_connects_late(host):
+    host.intercept_libvirt_calls('[ "$1 $2" = "before open" ] && sleep 3')
     host.run_virsh("start guest; managedsave guest")
     host.run_virsh("start", "guest")
 
 
+@pytest.mark.backports
 def test_autostart_does_not_wait_for_libvirtd_and_records_the_attachment(cluster, host):
     """N412. The modification times of two files bound the start, without the probing of QEMU."""
     host.run_virsh("autostart", "guest")
     with run_libvirt(cluster, host) as rebooted:
         attach_time = (rebooted.directory / "run/firn-libvirt/volume.owner").stat().st_mtime
         launch_time = (rebooted.directory / "run/libvirt/qemu/guest.pid").stat().st_mtime
-        assert launch_time - attach_time < 20  # The hook's timeout for a connection of virsh.
+        assert launch_time - attach_time < 20  # The hook's timeout for a connection.
         attachment_id = cluster.get_volume_status("volume")["attachment_id"]
         wait_until(
             lambda: attachment_id in rebooted.try_virsh(

@@ -105,6 +105,11 @@ def test_start_replaces_an_unused_attachment_that_was_hot_plugged(cluster, host)
 
 
 def test_another_domain_starts_with_a_volume_that_was_unplugged_and_detached(cluster, host):
+    def is_disk_removed():
+        # The call times out while the disk's final flush waits for <reconnect>.
+        result = host.try_virsh("domblklist", "first")
+        return result.returncode == 0 and "vda" not in result.stdout
+
     start_with_own_volume(cluster, host, "first")
     host.define_empty_domain("second", get_disk_xml(cluster, "first"))
     cluster.run_command("volume", "detach", "first", "--force")
@@ -112,7 +117,7 @@ def test_another_domain_starts_with_a_volume_that_was_unplugged_and_detached(clu
     # Without an operating system, only the reset completes the removal.
     host.run_virsh("detach-disk", "first", "vda", "--live")
     host.run_virsh("reset", "first")
-    wait_until(lambda: "vda" not in host.run_virsh("domblklist", "first"), "the disk is removed")
+    wait_until(is_disk_removed, "the disk is removed")
     host.run_virsh("start", "second")
     host.run_virsh("destroy", "first")
     assert cluster.get_volume_status("first")["connection_count"] == 1
@@ -142,6 +147,7 @@ def test_service_resumes_a_guest_while_the_monitor_of_another_blocks(cluster, ho
     wait_until(lambda: host.run_virsh("domstate", other_name) == "running", "it resumes", 60)
 
 
+@pytest.mark.backports
 def test_service_resumes_a_guest_whose_save_failed_while_its_agent_was_down(cluster, host):
     start_with_own_volume(cluster, host, "guest")
     cause_io_error(cluster, host)

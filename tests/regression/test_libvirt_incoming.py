@@ -53,7 +53,7 @@ def migrate_live(cluster, source, destination):
 
 def delay_background_cancellation(host):
     """An incoming attachment then outlives its offline migration, as with a slow process."""
-    host.wrap_program("virsh", "grep -q cancel-unprepared /proc/$PPID/cmdline && exit 1")
+    host.intercept_libvirt_calls("grep -q cancel-unprepared /proc/$PPID/cmdline && exit 1")
 
 
 def check_refused_before_launch(cluster, host, expected_error, *arguments):
@@ -104,6 +104,7 @@ def fail_offline_migration(source, destination):
     assert "guest.xml.new" in result.stderr
 
 
+@pytest.mark.backports
 def test_offline_migration_cancels_its_incoming_attachment_at_once(cluster, hosts):
     """N413."""
     source, destination = hosts
@@ -113,6 +114,7 @@ def test_offline_migration_cancels_its_incoming_attachment_at_once(cluster, host
     check_refused_before_launch(cluster, destination, "agent0", "start", "guest")
 
 
+@pytest.mark.backports
 def test_start_without_a_stored_definition_cannot_take_the_volume(cluster, hosts):
     """N413. The `started` hook is late, so the second guest writes before it is refused."""
     source, destination = hosts

@@ -40,6 +40,7 @@ def start_and_write(host):
     (r"printf 'etcd <is>\033 down' >&2; exit 1", "etcd <is>  down"),
     ("exit 0", "cannot check the image"),  # It prints no JSON.
 ])
+@pytest.mark.backports
 def test_refused_restore_keeps_the_managed_image(host, script, message):
     """N501. libvirt 11.3 deletes the image if the `restore` hook fails, instead of `prepare`."""
     start_and_write(host)

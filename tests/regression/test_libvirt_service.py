@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from integration.guest import build_boot_files
-from integration.libvirt_host import run_libvirt
+from integration.libvirt_host import get_libvirt_major_version, run_libvirt
 from integration.test_migration import configure_second_host, wait_for_lines
 from regression.test_libvirt_hook import VHOST_USER, get_disk_xml, plug_new_volume
 from support.known_bugs import check_promise, mark_known_bug
@@ -113,10 +113,11 @@ def test_migration_that_overtakes_a_resume_is_aborted(cluster, host, second_host
     start_empty_guest(host, get_disk_xml(cluster, "volume"))
     waiting_path, continue_path = block_hook(second_host)
     resuming_path = host.directory / "resuming"
-    host.wrap_program("virsh", f"""
-        case "$*" in
-          *resume*) touch {resuming_path}; until [ -e {waiting_path} ]; do sleep 0.1; done;;
-          *domjobabort*) virsh "$@" && touch {continue_path}; exit;;
+    host.intercept_libvirt_calls(f"""
+        case "$1 $2" in
+          "before suspend" | "before resume")
+            touch {resuming_path}; until [ -e {waiting_path} ]; do sleep 0.1; done;;
+          "after abortJob") touch {continue_path};;
         esac""")
     if has_io_error:
         cause_io_error(cluster, host)
@@ -138,15 +139,15 @@ def test_migration_that_overtakes_a_resume_is_aborted(cluster, host, second_host
 
 @pytest.mark.parametrize("is_service_killed", [False, True])
 def test_migration_fails_while_a_resume_is_pending(cluster, host, second_host, is_service_killed):
-    """N257. No abort reaches libvirt, and a new service must wait for the earlier virsh."""
+    """N257. No abort reaches libvirt, and a new service must allow for a queued resume."""
     start_empty_guest(host, get_disk_xml(cluster, "volume"))
     resuming_path, continue_path = host.directory / "resuming", host.directory / "continue"
     restart = "kill $PPID" if is_service_killed else ""
-    host.wrap_program("virsh", f"""
-        case "$*" in
-          *resume*) if mkdir {resuming_path}; then {restart}
+    host.intercept_libvirt_calls(f"""
+        case "$1 $2" in
+          "before resume") if mkdir {resuming_path}; then {restart}
             until [ -e {continue_path} ]; do sleep 0.1; done; fi;;
-          *domjobabort*) exit 1;;
+          "before abortJob") exit 1;;
         esac""")
     cause_io_error(cluster, host)
     cluster.inject_fault("restart", "agent0")
@@ -197,15 +198,16 @@ def test_idle_guest_migrates_after_an_agent_restart(cluster, host, second_host, 
     assert second_host.run_virsh("domstate", "guest") == ("paused" if is_paused else "running")
 
 
-@pytest.mark.parametrize(
-    "has_crashed", [False, pytest.param(True, marks=mark_known_bug("N253", False))]
-)
+@pytest.mark.parametrize("has_crashed", [False, pytest.param(True, marks=[
+    mark_known_bug("N253", False, is_present=get_libvirt_major_version() < 11),
+    pytest.mark.backports,
+])])
 def test_idle_guest_migrates_before_the_service_has_reconnected_it(
     cluster, host, second_host, has_crashed
 ):
     start_empty_guest(host, get_disk_xml(cluster, "volume"))
     # Extends the second until the service's next read over the whole migration.
-    host.wrap_program("virsh", 'case "$*" in *qemu-io*) exit 1;; esac')
+    host.intercept_libvirt_calls('case "$*" in *qemu-io*) exit 1;; esac')
     if not has_crashed:
         cluster.terminate_process("agent0")
     cluster.inject_fault("restart", "agent0")
@@ -232,9 +234,9 @@ def test_service_sends_no_monitor_command_to_a_starting_domain(cluster, host, op
     emulator_path.chmod(0o755)
     devices = f"<emulator>{emulator_path}</emulator>{get_disk_xml(cluster, 'volume', *options)}"
     host.define_empty_domain("guest", devices, True)
-    host.wrap_program("virsh", f'echo "$@" >> {host.directory}/commands')
+    host.intercept_libvirt_calls(f'echo "$@" >> {host.directory}/commands')
     host.run_virsh("start", "guest")
-    assert "qemu-monitor-command" not in (host.directory / "commands").read_text()
+    assert "qemuMonitorCommand" not in (host.directory / "commands").read_text()
 
 
 def test_paused_guest_survives_a_migration_during_which_its_agent_returns_and_ends(

@@ -129,7 +129,9 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
 
 
 @pytest.mark.root
+@pytest.mark.backports
 def test_libvirt_guest_stays_on_its_source_if_the_migration_lost_pages(start_cluster):
+    """N541. libvirt 11 calls no hook for the destination that the service destroys."""
     cluster = start_cluster(server_count=3, disks_per_server=1)
     cluster.kill_holders()
     second_command_line = configure_second_host(cluster)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from integration.guest import SHARED_MEMORY_ARGUMENTS, build_boot_files
+from integration.guest import SHARED_MEMORY_ARGUMENTS, build_boot_files, get_qemu_major_version
 from integration.libvirt_host import admit_qemu_group, run_libvirt
 from integration.test_migration import Qemu, wait_for_lines
 from support.known_bugs import check_promise, mark_known_bug
@@ -16,6 +16,8 @@ from support.units import GIB, MIB
 
 PROTOCOL = ("--protocol", "vhost-user-blk")
 DEVICE_PATH = "/machine/peripheral-anon/device[0]/virtio-backend"
+# QEMU 7.2 reconnects only the socket of a stopped device, and QEMU 10 the device as well.
+IS_QEMU_7 = get_qemu_major_version() == 7
 
 
 class PausableQemu(Qemu):
@@ -106,6 +108,13 @@ def wait_for_log(cluster, text):
     wait_until(lambda: text in path.read_text(), f"the agent logs '{text}'", 30)
 
 
+def wait_for_paused_reconnection(cluster):
+    if IS_QEMU_7:
+        wait_for_log(cluster, "has not started its device")
+    else:
+        wait_until(lambda: cluster.get_volume_status("volume")["connection_count"], "it reconnects")
+
+
 def kill_agent_with_open_request(cluster, guest):
     """Returns the status of the queue that has the request."""
     for _ in range(5):
@@ -145,7 +154,8 @@ def test_guest_that_is_saved_across_an_agent_restart_is_restored(
     wait_for_lines(restored.console_path, "VERIFIED", 3)
 
 
-@mark_known_bug("N113", is_deterministic=True)
+@mark_known_bug("N113", is_deterministic=True, is_present=IS_QEMU_7)
+@pytest.mark.backports
 def test_restored_guest_sees_a_resize_during_its_save(stack, cluster, tmp_path):
     boot_files = build_boot_files(tmp_path, "guest_queues.sh", ["fallocate"])
     attachment = cluster.run_command("volume", "attach", "volume", *PROTOCOL)
@@ -161,11 +171,12 @@ def test_restored_guest_sees_a_resize_during_its_save(stack, cluster, tmp_path):
     check_promise(f"sectors={GIB // 512}" in restored.console_path.read_text(), "the size is old")
 
 
-@mark_known_bug("N62", is_deterministic=True)
+@mark_known_bug("N62", is_deterministic=True, is_present=IS_QEMU_7)
+@pytest.mark.backports
 def test_guest_continues_after_a_restart_during_its_pause_and_a_later_one(cluster, guest):
     guest.run_command("stop")
     cluster.inject_fault("restart", "agent0")
-    wait_for_log(cluster, "has not started its device")
+    wait_for_paused_reconnection(cluster)
     guest.run_command("cont")
     wait_for_lines(guest.console_path, "VERIFIED", 3)
     cluster.inject_fault("restart", "agent0")
@@ -175,7 +186,8 @@ def test_guest_continues_after_a_restart_during_its_pause_and_a_later_one(cluste
     check_promise(cluster.get_volume_status("volume")["written_bytes"], "the guest's disk hangs")
 
 
-@mark_known_bug("N256", is_deterministic=False)
+@mark_known_bug("N256", is_deterministic=False, is_present=IS_QEMU_7)
+@pytest.mark.backports
 def test_guest_survives_a_disconnection_during_the_handshake(cluster, guest):
     socket_path = guest.attachment["socket_path"]
     cluster.inject_fault("kill", "agent0")
@@ -191,19 +203,28 @@ def test_guest_survives_a_disconnection_during_the_handshake(cluster, guest):
 
 
 def reconnect_only_the_socket(cluster, guest):
-    """Leaves a running guest whose QEMU takes its device as started, without telling the agent."""
+    """Leaves a running guest whose QEMU takes its device as started, without telling the agent.
+
+    With QEMU 10, checks that the same steps leave a working device.
+    """
     marker_path = Path(f"{guest.attachment['socket_path']}.silent")
     guest.run_command("stop")
     cluster.inject_fault("restart", "agent0")
-    wait_until(marker_path.exists, "the connection is marked as silent")
+    wait_for_paused_reconnection(cluster)
+    wait_until(lambda: marker_path.exists() == IS_QEMU_7, "only QEMU 7 is marked as silent")
     guest.run_command("cont")
     wait_for_lines(guest.console_path, "VERIFIED", 3)
     wait_until(lambda: not marker_path.exists(), "the marker is removed")
     cluster.inject_fault("restart", "agent0")
-    wait_until(marker_path.exists, "the next connection is marked as silent")
+    if IS_QEMU_7:
+        wait_until(marker_path.exists, "the next connection is marked as silent")
+    else:
+        wait_for_lines(guest.console_path, "VERIFIED", 3)
+        assert not marker_path.exists()
     return marker_path
 
 
+@pytest.mark.backports
 def test_guest_that_is_saved_with_a_silent_device_is_restored(stack, cluster, boot_files, guest):
     reconnect_only_the_socket(cluster, guest)
     guest.run_command("stop")
@@ -225,7 +246,9 @@ def test_device_stays_marked_as_silent_through_a_cancelled_migration(cluster, gu
     wait_until(lambda: guest.run_command("query-migrate")["status"] in ("cancelled", "failed"),
                "the migration has ended")
     with pytest.raises(TimeoutError):
-        wait_until(lambda: not marker_path.exists(), "the marker is removed", 1)
+        wait_until(lambda: marker_path.exists() != IS_QEMU_7, "the marker changes", 1)
+    if not IS_QEMU_7:
+        wait_for_lines(guest.console_path, "VERIFIED", 3)
 
 
 @pytest.mark.root
@@ -240,7 +263,7 @@ def test_service_starts_the_device_of_a_libvirt_guest_again(cluster):
         wait_for_lines(console_path, "VERIFIED", 1)
         host.run_virsh("suspend", "guest")
         cluster.inject_fault("restart", "agent0")
-        wait_for_log(cluster, "has not started its device")
+        wait_for_paused_reconnection(cluster)
         assert host.run_virsh("domstate", "guest") == "paused"
         host.run_virsh("resume", "guest")
         wait_for_lines(console_path, "VERIFIED", 3)

@@ -12,8 +12,10 @@ def check_promise(is_kept: object, message: str) -> None:
         raise PromiseViolation(message)
 
 
-def mark_known_bug(bug_id: str, is_deterministic: bool) -> pytest.MarkDecorator:
-    """Expects a PromiseViolation. A test that is deterministic also fails if it passes."""
+def mark_known_bug(
+    bug_id: str, is_deterministic: bool, is_present: bool = True
+) -> pytest.MarkDecorator:
+    """Expects a PromiseViolation if `is_present`. A deterministic test then fails if it passes."""
     return pytest.mark.xfail(
-        reason=f"known issue {bug_id}", raises=PromiseViolation, strict=is_deterministic
+        is_present, reason=f"known issue {bug_id}", raises=PromiseViolation, strict=is_deterministic
     )

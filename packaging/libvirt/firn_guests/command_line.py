@@ -18,12 +18,13 @@ import sys
 import threading
 
 from firn_guests.attachments import repeat_failed_detaches
+from firn_guests.forgotten_domains import release_forgotten_domains
 from firn_guests.hook import run_hook
 from firn_guests.images import publish_save_records
-from firn_guests.live_metadata import make_record_arguments
+from firn_guests.live_metadata import record_attachments
 from firn_guests.migration import cancel_unprepared_later, repeat_failed_handovers
 from firn_guests.migration_blocks import remove_abandoned_blocks
-from firn_guests.programs import HookError, run_virsh
+from firn_guests.programs import HookError
 from firn_guests.reconnection import (
     abort_disconnected_migrations, destroy_outdated_guests, reconnect_devices, reconnect_nbd_disks,
 )
@@ -43,6 +44,7 @@ def main(arguments: list[str]) -> int:
             (publish_save_records, DETACH_RETRY_INTERVAL_SECONDS),
             (remove_abandoned_blocks, RESUME_INTERVAL_SECONDS),
             (destroy_outdated_guests, RESUME_INTERVAL_SECONDS),
+            (release_forgotten_domains, RESUME_INTERVAL_SECONDS),
             (abort_disconnected_migrations, RESUME_INTERVAL_SECONDS),
             (reconnect_devices, 0),
             (reconnect_nbd_disks, RESUME_INTERVAL_SECONDS),
@@ -51,7 +53,7 @@ def main(arguments: list[str]) -> int:
         repeat_step(functools.partial(resume_guests, set()), RESUME_INTERVAL_SECONDS)
     try:
         if len(arguments) == 2 and arguments[0] == "record-attachments":
-            run_virsh(*make_record_arguments(arguments[1]))
+            record_attachments(arguments[1])
         elif len(arguments) == 2 and arguments[0] == "cancel-unprepared":
             cancel_unprepared_later(arguments[1])
         elif len(arguments) == 4:

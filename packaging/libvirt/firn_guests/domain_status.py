@@ -1,6 +1,7 @@
 """libvirt's status files, which a hook can read while libvirtd answers no call."""
 
 import contextlib
+import os
 from pathlib import Path
 from typing import Optional
 from xml.etree import ElementTree
@@ -17,14 +18,34 @@ START_JOBS = ("start", INCOMING_MIGRATION_JOB)  # Monitor commands wait until th
 SAVE_JOBS = ("save", "snapshot")  # A snapshot stops the domain with --halt.
 
 
-def list_active_domains() -> list[Domain]:
-    """Their disks include those that were hot-plugged, for which libvirt calls no hook."""
+def has_process_ended(process_id: int) -> bool:
+    with contextlib.suppress(PermissionError):  # A security policy may deny the signal.
+        try:
+            os.kill(process_id, 0)
+        except ProcessLookupError:
+            return True
+    return False
+
+
+def read_domains(has_ended: bool) -> list[Domain]:
     domains = []
     for path in STATUS_DIRECTORY.glob("*.xml"):
         with contextlib.suppress(FileNotFoundError):
-            if (element := ElementTree.parse(path).find("domain")) is not None:
+            root = ElementTree.parse(path).getroot()
+            element = root.find("domain")
+            if element is not None and has_process_ended(int(root.attrib["pid"])) == has_ended:
                 domains.append(parse_domain(ElementTree.tostring(element)))
     return domains
+
+
+def list_active_domains() -> list[Domain]:
+    """Their disks include those that were hot-plugged, for which libvirt calls no hook."""
+    return read_domains(has_ended=False)
+
+
+def list_ended_domains() -> list[Domain]:
+    """Their status files have outlasted their QEMU processes."""
+    return read_domains(has_ended=True)
 
 
 def find_other_user(domain: Domain, socket_path: str) -> Optional[Domain]:

@@ -3,25 +3,33 @@
 import contextlib
 import os
 import select
-import shlex
 import subprocess
 from pathlib import Path
 from xml.etree import ElementTree
 
-from firn_guests.domain_xml import METADATA_NAMESPACE, Domain
-from firn_guests.links import list_domain_owners
-from firn_guests.programs import VIRSH_COMMAND, start_in_background
+import libvirt
 
-VIRSH_START_TIMEOUT_SECONDS = 20
+from firn_guests.domain_xml import METADATA_NAMESPACE, Domain
+from firn_guests.libvirt_client import open_connection
+from firn_guests.links import list_domain_owners
+from firn_guests.programs import start_in_background
+
+CONNECTION_TIMEOUT_SECONDS = 20
 INITIALIZATION_THREAD_NAME = b"daemon-init"  # In libvirtd.
 
 
-def make_record_arguments(uuid: str) -> list[str]:
+def record_attachments(uuid: str) -> None:
     root = ElementTree.Element("attachments")
     for volume_name, owner in list_domain_owners(uuid).items():
         ElementTree.SubElement(root, "attachment", volume=volume_name, id=owner.attachment_id)
-    return ["metadata", uuid, METADATA_NAMESPACE, "--live", "--key", "firn",
-            "--set", ElementTree.tostring(root, encoding="unicode")]
+    with open_connection() as connection:
+        # record_attachments_later() waits for this line, or has closed the pipe.
+        with contextlib.suppress(BrokenPipeError):
+            print(f"Recording the attachments of domain {uuid}.", flush=True)
+        connection.lookupByUUIDString(uuid).setMetadata(
+            libvirt.VIR_DOMAIN_METADATA_ELEMENT, ElementTree.tostring(root, encoding="unicode"),
+            "firn", METADATA_NAMESPACE, libvirt.VIR_DOMAIN_AFFECT_LIVE,
+        )
 
 
 def is_libvirtd_initializing() -> bool:
@@ -35,9 +43,8 @@ def is_libvirtd_initializing() -> bool:
 
 
 def record_attachments_later(domain: Domain) -> None:
-    """libvirt would deadlock if the hook waited for the call, so it waits until virsh connects."""
+    """libvirt would deadlock if the hook waited for the call, so it waits for the connection."""
     if any(not owner.is_incoming for owner in list_domain_owners(domain.uuid).values()):
-        script = f"uri; {shlex.join(make_record_arguments(domain.uuid))}"
-        process = start_in_background(*VIRSH_COMMAND, script, output=subprocess.PIPE)
+        process = start_in_background("record-attachments", domain.uuid, output=subprocess.PIPE)
         if not is_libvirtd_initializing():
-            select.select([process.stdout], [], [], VIRSH_START_TIMEOUT_SECONDS)
+            select.select([process.stdout], [], [], CONNECTION_TIMEOUT_SECONDS)

@@ -7,6 +7,8 @@ import time
 from pathlib import Path
 from typing import Optional
 
+import libvirt
+
 from firn_guests.attachments import (
     attach_volume, detach_volume, release_unplugged_link, repeat_failed_detach,
 )
@@ -14,11 +16,12 @@ from firn_guests.domain_status import INCOMING_MIGRATION_JOB, find_other_user, r
 from firn_guests.domain_xml import (
     Disk, Domain, parse_domain, replace_metadata, replace_text, resolve_unnamed_disks,
 )
+from firn_guests.libvirt_client import open_domain
 from firn_guests.links import (
     LINK_DIRECTORY, Owner, list_domain_owners, make_in_use_error, read_owner,
 )
 from firn_guests.programs import (
-    HookError, get_volume_status, run_virsh, run_volume_command, start_in_background,
+    HookError, get_volume_status, run_volume_command, start_in_background,
 )
 
 DEFINITION_POLL_INTERVAL_SECONDS = 0.1
@@ -26,7 +29,7 @@ DEFINITION_POLL_INTERVAL_SECONDS = 0.1
 # It may probe QEMU between the two hooks, which takes 10 s on a loaded host.
 PREPARE_TIMEOUT_SECONDS = 60
 DEFINITION_DIRECTORY = Path("/etc/libvirt/qemu")
-COPY_STORAGE_FLAGS = 0x40 | 0x80  # VIR_MIGRATE_NON_SHARED_DISK and VIR_MIGRATE_NON_SHARED_INC.
+COPY_STORAGE_FLAGS = libvirt.VIR_MIGRATE_NON_SHARED_DISK | libvirt.VIR_MIGRATE_NON_SHARED_INC
 
 
 def complete_migration(domain: Domain) -> None:
@@ -155,7 +158,7 @@ def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
         raise
     if disks:
         xml = mark_incoming(xml, list_domain_owners(domain.uuid))
-        start_in_background(sys.executable, sys.argv[0], "cancel-unprepared", domain.uuid)
+        start_in_background("cancel-unprepared", domain.uuid)
     return xml
 
 
@@ -166,8 +169,8 @@ def cancel_unprepared(owners: dict[str, Owner]) -> None:
 
 
 def query_migration_tokens(uuid: str) -> list[str]:
-    with contextlib.suppress(HookError):  # libvirt does not know the domain yet.
-        return parse_domain(run_virsh("dumpxml", uuid).encode()).migration_tokens
+    with contextlib.suppress(HookError), open_domain(uuid) as handle:  # It may not exist yet.
+        return parse_domain(handle.XMLDesc().encode()).migration_tokens
     return []
 
 

@@ -27,7 +27,7 @@ def lock_resumes(uuid: str) -> contextlib.AbstractContextManager[TextIO]:
 
 
 def remove_blocks(uuid: str) -> None:
-    """Requires lock_resumes(), which proves that no virsh process can still send a resume."""
+    """Requires lock_resumes(), which proves that no process can still send a resume."""
     if not (path := get_block_path(uuid)).exists():
         return
     record = json.loads(path.read_text())
@@ -44,10 +44,10 @@ def remove_blocks(uuid: str) -> None:
 
 
 @contextlib.contextmanager
-def block_migration(domain: Domain) -> Iterator[int]:
+def block_migration(domain: Domain) -> Iterator[None]:
     """Fails if a migration has opened a volume of `domain`, and otherwise makes each one fail.
 
-    Yields a descriptor that virsh must inherit. The blocks outlast an exception and this process.
+    The blocks outlast an exception and this process.
     """
     domain = copy.deepcopy(domain)  # Other threads read it.
     resolve_unnamed_disks(domain)
@@ -61,14 +61,14 @@ def block_migration(domain: Domain) -> Iterator[int]:
             "attachment_ids": attachment_ids, "may_have_queued_resume": may_have_queued_resume,
         })
 
-    with lock_resumes(domain.uuid) as lock:
+    with lock_resumes(domain.uuid):
         # A delayed earlier removal could otherwise end a block that was still in place.
         remove_blocks(domain.uuid)
         write_record(False)
         for volume_name, attachment_id in attachment_ids.items():
             run_volume_command("block-migration", volume_name, "--attachment", attachment_id)
         write_record(True)
-        yield lock.fileno()
+        yield
         write_record(False)
         remove_blocks(domain.uuid)
 

@@ -1,25 +1,25 @@
-"""Calls of `firn` and `virsh`."""
+"""Calls of `firn`, and of this program in the background."""
 
 import json
 import subprocess
+import sys
 import time
-from typing import Any, Sequence
+from typing import Any
 
 COMMAND_TIMEOUT_SECONDS = 120
 STATUS_TIMEOUT_SECONDS = 30
 STATUS_POLL_INTERVAL_SECONDS = 1
-VIRSH_COMMAND = ("env", "LC_ALL=C", "virsh", "--connect", "qemu:///system")
 
 
 class HookError(Exception):
     pass
 
 
-def run_program(*command: str, descriptors: Sequence[int] = ()) -> str:
+def run_program(*command: str) -> str:
     try:
         result = subprocess.run(
             command, stdin=subprocess.DEVNULL, capture_output=True, text=True,
-            timeout=COMMAND_TIMEOUT_SECONDS, pass_fds=descriptors,
+            timeout=COMMAND_TIMEOUT_SECONDS,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise HookError(str(error)) from error
@@ -42,12 +42,11 @@ def get_volume_status(volume_name: str) -> dict[str, Any]:
     return status
 
 
-def start_in_background(*command: str, output: int = subprocess.DEVNULL) -> subprocess.Popen[bytes]:
+def start_in_background(
+    *arguments: str, output: int = subprocess.DEVNULL
+) -> subprocess.Popen[bytes]:
+    """Runs this program with `arguments`."""
     return subprocess.Popen(
-        command, start_new_session=True, restore_signals=False,  # The pipe may close first.
+        [sys.executable, sys.argv[0], *arguments], start_new_session=True,
         stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.DEVNULL,
     )
-
-
-def run_virsh(*arguments: str, descriptors: Sequence[int] = ()) -> str:
-    return run_program(*VIRSH_COMMAND, *arguments, descriptors=descriptors)

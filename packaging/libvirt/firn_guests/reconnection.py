@@ -14,15 +14,18 @@ import sys
 import time
 from pathlib import Path
 
+import libvirt
+
 from firn_guests.domain_status import (
     OUTGOING_MIGRATION_JOB, STATUS_DIRECTORY, list_active_domains, list_started_domains,
     parse_status,
 )
 from firn_guests.domain_xml import ATTACHMENT_SOCKET_PATTERN, Domain, list_socket_paths
+from firn_guests.libvirt_client import open_domain
 from firn_guests.monitor import (
     MIGRATION_POLL_INTERVAL_SECONDS, abort_migration, is_monitor_occupied, run_monitor_command,
 )
-from firn_guests.programs import HookError, run_virsh
+from firn_guests.programs import HookError
 from firn_guests.steps import run_domain_steps
 
 RECONNECT_DELAY_SECONDS = 2  # Exceeds the interval of QEMU's own reconnection.
@@ -30,7 +33,6 @@ RECONNECT_SAMPLE_COUNT = 40
 RECONNECT_REQUEST_COUNT = 2  # QEMU's NBD client notices the disconnection, and then connects.
 PIDFD_GETFD_SYSCALL_NUMBER = 438
 TEMPORARY_CHARDEV_NAME = "firn-reconnect"
-PAUSED_MIGRATION_FLAG = 0x20  # VIR_MIGRATE_PAUSED.
 
 
 def list_marker_paths(domain: Domain, suffix: str) -> list[Path]:
@@ -42,7 +44,8 @@ def destroy_outdated_guests() -> None:
     def destroy_if_outdated(domain: Domain) -> None:
         if any(path.exists() for path in list_marker_paths(domain, "outdated")):
             print(f"destroying domain {domain.uuid}, which has outdated pages", file=sys.stderr)
-            run_virsh("destroy", domain.uuid)
+            with open_domain(domain.uuid) as handle:
+                handle.destroy()
 
     run_domain_steps(destroy_if_outdated, list_active_domains())
 
@@ -66,7 +69,7 @@ def is_migrating_paused(domain: Domain) -> bool:
         root = parse_status(domain)
         if (job := root.find(f"job[@async='{OUTGOING_MIGRATION_JOB}']")) is not None:
             # For a guest that is already paused, libvirt passes the flag only to the destination.
-            return bool(int(job.get("flags", "0"), 16) & PAUSED_MIGRATION_FLAG) or (
+            return bool(int(job.get("flags", "0"), 16) & libvirt.VIR_MIGRATE_PAUSED) or (
                 root.get("state") == "paused" and root.get("reason") != "migration"
             )
     return False
