@@ -115,6 +115,7 @@ Json describe_volume(const VolumeReport& volume, bool has_metadata) {
     const AttachmentId last_id = volume.record.get_last_attachment_id();
     document["guest"] =
         attachment && !attachment->guest_id.empty() ? Json(attachment->guest_id) : Json();
+    document["max_connections"] = attachment ? Json(attachment->max_connections) : Json();
     document["last_attachment_id"] = last_id != 0 ? Json(format_id(last_id)) : Json();
     document["incoming_attachment_id"] = incoming ? Json(format_id(incoming->id)) : Json();
     document["incoming_agent"] = incoming ? Json(incoming->agent_name) : Json();

@@ -5,7 +5,6 @@ import pytest
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import configure_second_host
 from support.block_io import open_export, run_tool
-from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 
 pytestmark = pytest.mark.root
@@ -159,17 +158,28 @@ def start_guest_with_readonly_disk(cluster, host):
     return attachment
 
 
-@mark_known_bug("N419", is_deterministic=True)
 def test_hot_plugged_readonly_volume_migrates(cluster, hosts):
     """N419."""
     source, destination = hosts
     start_guest_with_readonly_disk(cluster, source)
-    result = source.try_migration("guest", destination, "--persistent")
-    check_promise(result.returncode == 0, result.stderr)
-    wait_until(lambda: get_agents(cluster) == ("agent1", None), "the source detaches")
+    migrate_live(cluster, source, destination)
     destination.run_virsh("managedsave", "guest")
     destination.run_virsh("start", "guest")
     assert cluster.get_volume_status("volume")["connection_count"] == 1
+
+
+def test_hot_plugged_readonly_volume_migrates_back_and_is_detached_at_the_stop(cluster, hosts):
+    """N419."""
+    source, destination = hosts
+    start_guest_with_readonly_disk(cluster, source)
+    migrate_live(cluster, source, destination)
+    result = destination.try_migration("guest", source)
+    assert result.returncode == 0, result.stderr
+    wait_until(lambda: get_agents(cluster) == ("agent0", None), "the volume has returned")
+    source.run_disk_command("guest", 0, "read 0 512")
+    assert cluster.get_volume_status("volume")["connection_count"] == 1
+    source.run_virsh("destroy", "guest")
+    assert get_agents(cluster) == (None, None)
 
 
 def test_restore_is_refused_after_a_write_to_a_hot_plugged_readonly_volume(cluster, hosts):
@@ -204,6 +214,20 @@ def test_stop_of_a_readonly_user_leaves_the_volume_with_its_migrated_writer(clus
     assert "agent1" in get_agents(cluster)
     destination.run_disk_command("guest", 0, "write 0 4096")
     wait_until(lambda: get_agents(cluster) == ("agent1", None), "the source detaches")
+
+
+def test_migration_of_a_reader_leaves_a_shared_attachment_with_its_writer(cluster, hosts):
+    """N419. Both hosts reach the socket here, so the migration's result says nothing."""
+    source, destination = hosts
+    for name, disk_xml in zip(("guest", "reader"), attach_shared_volume(cluster)):
+        source.define_empty_domain(name, disk_xml)
+        source.run_virsh("start", name)
+    attachment_id = cluster.get_volume_status("volume")["attachment_id"]
+    source.try_migration("reader", destination)
+    assert get_agents(cluster) == ("agent0", None)
+    source.run_disk_command("guest", 0, "write 0 4096")
+    status = cluster.get_volume_status("volume")
+    assert (status["attachment_id"], status["written_bytes"]) == (attachment_id, 4096)
 
 
 def test_domains_start_and_are_restored_with_a_shared_readonly_volume(cluster, hosts):

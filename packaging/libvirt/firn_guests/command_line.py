@@ -22,7 +22,7 @@ from firn_guests.forgotten_domains import release_forgotten_domains
 from firn_guests.hook import run_hook
 from firn_guests.images import publish_save_records
 from firn_guests.live_metadata import record_attachments
-from firn_guests.migration import cancel_unprepared_later, repeat_failed_handovers
+from firn_guests.migration import cancel_unprepared_later, complete_queued_handovers
 from firn_guests.migration_blocks import remove_abandoned_blocks
 from firn_guests.programs import HookError
 from firn_guests.reconnection import (
@@ -40,7 +40,7 @@ def main(arguments: list[str]) -> int:
         # A step can wait for an agent or for a blocked QEMU, which must not delay the others.
         for step_and_interval in (
             (repeat_failed_detaches, DETACH_RETRY_INTERVAL_SECONDS),
-            (repeat_failed_handovers, DETACH_RETRY_INTERVAL_SECONDS),
+            (complete_queued_handovers, DETACH_RETRY_INTERVAL_SECONDS),
             (publish_save_records, DETACH_RETRY_INTERVAL_SECONDS),
             (remove_abandoned_blocks, RESUME_INTERVAL_SECONDS),
             (destroy_outdated_guests, RESUME_INTERVAL_SECONDS),

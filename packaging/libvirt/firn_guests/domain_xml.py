@@ -41,8 +41,8 @@ class Domain:
     nbd_device_paths: dict[str, Path] = dataclasses.field(default_factory=dict)
     runtime_id: str = ""  # Changes with each start.
     migration_tokens: list[str] = dataclasses.field(default_factory=list)  # From the metadata.
-    # Of read-only NBD disks without a link, which may be volumes or snapshots. Only a restore
-    # checks them: other domains may share their attachments, which must not move or end.
+    # Of read-only NBD disks that the hook has not attached, which may be volumes or snapshots.
+    # Other domains may share their attachments, which then must not move or end.
     readonly_socket_paths: list[str] = dataclasses.field(default_factory=list)
     restore_error: str = ""  # From the `restore` hook, for the `prepare` hook to report.
 
@@ -74,7 +74,7 @@ def parse_domain(xml: bytes) -> Domain:
                 disks[path.stem] = make_linked_disk(path.stem, False)
             elif not export or path.name != f"{export[2]}.sock":
                 continue
-            elif is_writable:
+            elif is_writable or attachments.get(export[1], {}).get("id") == export[2]:
                 disks[export[1]] = Disk(export[1], export[2], socket_path)
             else:
                 readonly_socket_paths.append(socket_path)

@@ -1,8 +1,8 @@
 """The operations for which libvirt calls the hook."""
 
-import contextlib
 import dataclasses
 import sys
+from pathlib import Path
 
 from firn_guests.attachments import (
     attach_volume, check_socket_unused, detach_plugged_volume, detach_volume,
@@ -17,13 +17,12 @@ from firn_guests.domain_xml import (
 )
 from firn_guests.images import publish_save_records, queue_save_record
 from firn_guests.links import (
-    LINK_DIRECTORY, create_link_directory, list_domain_owners, lock_volume, read_owner,
-    update_owner, write_owner,
+    LINK_DIRECTORY, list_domain_owners, lock_volume, read_owner, update_owner, write_owner,
 )
 from firn_guests.live_metadata import record_attachments_later
 from firn_guests.migration import (
     cancel_migration, check_socket_not_incoming, check_start, complete_migration,
-    is_arriving_by_migration, open_incoming_volumes,
+    complete_queued_handovers, is_arriving_by_migration, open_incoming_volumes, queue_handover,
 )
 from firn_guests.programs import HookError
 from firn_guests.restore import annotate_restore, attach_restored_volume
@@ -48,6 +47,9 @@ def record_stop(domain: Domain) -> None:
         source_ids.update({name: owner.attachment_id for name, owner in owners.items()})
         for volume_name, source_id in source_ids.items():
             cancel_migration(volume_name, source_id)
+    else:  # A reader never takes its volume with a write.
+        for socket_path in domain.readonly_socket_paths:
+            queue_handover(Path(socket_path))
 
 
 def detach_volumes(domain: Domain) -> None:
@@ -71,11 +73,11 @@ def detach_volumes(domain: Domain) -> None:
     except HookError as error:
         is_handover_complete = False
         errors.append(f"a hot-plugged volume may still be attached: {error}")
-        create_link_directory()
         for path in list_socket_paths(domain):
             if path.parent != LINK_DIRECTORY:
-                with contextlib.suppress(FileExistsError):
-                    (LINK_DIRECTORY / f"{path.stem}.released").symlink_to(path)
+                queue_handover(path)
+    if domain.readonly_socket_paths:
+        complete_queued_handovers()
     for disk in domain.disks:
         if disk.socket_path and not find_other_user(domain, disk.socket_path):
             release_plugged_volume(disk)

@@ -18,7 +18,7 @@ from firn_guests.domain_xml import (
 )
 from firn_guests.libvirt_client import open_domain
 from firn_guests.links import (
-    LINK_DIRECTORY, Owner, list_domain_owners, make_in_use_error, read_owner,
+    LINK_DIRECTORY, Owner, create_link_directory, list_domain_owners, make_in_use_error, read_owner,
 )
 from firn_guests.programs import (
     HookError, get_volume_status, run_volume_command, start_in_background,
@@ -44,8 +44,14 @@ def complete_migration(domain: Domain) -> None:
                 run_volume_command("detach", disk.volume_name, "--attachment", source_id)
 
 
-def repeat_failed_handovers() -> None:
-    """Each ATTACHMENT_ID.released links to a socket for which complete_migration() has failed."""
+def queue_handover(socket_path: Path) -> None:
+    create_link_directory()
+    with contextlib.suppress(FileExistsError):
+        (LINK_DIRECTORY / f"{socket_path.stem}.released").symlink_to(socket_path)
+
+
+def complete_queued_handovers() -> None:
+    """Calls complete_migration() for each socket of queue_handover(), until it has succeeded."""
     for path in LINK_DIRECTORY.glob("*.released"):
         try:
             with contextlib.suppress(FileNotFoundError):  # The hook and the service both repeat it.
@@ -135,11 +141,25 @@ def needs_incoming_attachment(disk: Disk) -> bool:
     )
 
 
+def list_exclusive_readonly_disks(domain: Domain) -> list[Disk]:
+    """No other domain can be connected to their attachments, so those may move with `domain`."""
+    def is_exclusive(disk: Disk) -> bool:
+        status = get_volume_status(disk.volume_name)
+        return (status["attachment_id"], status["max_connections"]) == (disk.attachment_id, 1)
+
+    readers = Domain(
+        unnamed_socket_paths=list(domain.readonly_socket_paths), nbd_paths=domain.nbd_paths
+    )
+    resolve_unnamed_disks(readers)
+    return list(filter(is_exclusive, readers.disks))
+
+
 def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
     """Returns `xml` with the new attachments."""
     resolve_unnamed_disks(domain)
+    domain.disks += list_exclusive_readonly_disks(domain)
     if any(disk.socket_path for disk in domain.disks):
-        repeat_failed_handovers()
+        complete_queued_handovers()
     for disk in domain.disks:
         repeat_failed_detach(disk.volume_name)
         release_unplugged_link(disk.volume_name)
