@@ -1,7 +1,6 @@
 """A private libvirtd with the Firn hook. It runs as root, and its QEMU processes do not."""
 
 import contextlib
-import fcntl
 import functools
 import grp
 import os
@@ -22,7 +21,6 @@ from support.polling import TIMEOUT_SECONDS, wait_until
 QEMU_USER, QEMU_GROUP = "nobody", "nogroup"
 _HOOK_PATH = REPOSITORY_DIRECTORY / "packaging/libvirt/firn_libvirt.py"
 _INTERCEPTION_DIRECTORY = Path(__file__).resolve().with_name("libvirt_interception")
-_CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/test-libvirt"
 # These lie below the ephemeral range and below the blocks of development clusters.
 _FIRST_MIGRATION_PORTS = range(6144, 10240, 32)
 _QEMU_CONFIG = f"""
@@ -52,8 +50,11 @@ mount --bind run /run
 for path in /var/lib /var/log /var/cache /sys/fs/cgroup; do
   mount -t tmpfs -o mode=755 none $path
 done
-mkdir -p /var/cache/libvirt/qemu/capabilities
-mount --bind capabilities /var/cache/libvirt/qemu/capabilities
+# If only root can open /dev/kvm, libvirt probes QEMU again for each use of its capabilities.
+if [ -e /dev/kvm ]; then
+  install -m 0 /dev/null kvm
+  mount --bind kvm /dev/kvm
+fi
 until "$0" resume-guests; do sleep 1; done &  # Restarts it, as systemd does.
 /usr/sbin/libvirtd &
 wait
@@ -85,28 +86,6 @@ def _reserve_migration_ports() -> Iterator[range]:
 def get_libvirt_major_version() -> int:
     """scripts/with-backports.sh changes it from 9 to 11."""
     return int(run_tool("virsh", "--version").split(".")[0])
-
-
-@contextlib.contextmanager
-def _share_capabilities(directory: Path) -> Iterator[None]:
-    """Creates `directory` with the results of earlier probes of QEMU, which take seconds each.
-
-    libvirt validates each file against its own executable and that of QEMU.
-    """
-    def copy_files(source: Path, destination: Path) -> None:
-        with (_CACHE_DIRECTORY / "lock").open("w") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            for path in source.glob("*.xml"):
-                # Any other emulator is a script of one test.
-                if "<emulator>/usr/" in path.read_text():
-                    shutil.copy(path, destination)
-
-    shared_directory = _CACHE_DIRECTORY / str(get_libvirt_major_version())
-    shared_directory.mkdir(parents=True, exist_ok=True)
-    directory.mkdir()
-    copy_files(shared_directory, directory)
-    yield
-    copy_files(directory, shared_directory)
 
 
 class LibvirtHost:
@@ -223,7 +202,6 @@ def run_libvirt(
     with (
         tempfile.TemporaryDirectory(prefix="firn-libvirt-") as name,
         _reserve_migration_ports() as ports,
-        _share_capabilities(Path(name, "capabilities")),
     ):
         directory = Path(name)
         directory.chmod(0o755)
