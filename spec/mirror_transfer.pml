@@ -17,11 +17,33 @@ byte transfer_id;
 bool is_promoting;
 byte progress_base, progress_target, progress_mask; /* Never cleared, as after a restore of etcd. */
 byte attachment[2];
+bool is_deletion_recorded; /* Of the incomplete snapshot. */
 
 /* The disks, and the agents' buffers. */
 bit saved[2], current[2];
 bit partial[2]; /* The snapshot that the recorded progress names. */
 byte catalog[2] = 1;
+bool has_incomplete_snapshot; /* The first volume's snapshot 1 of the initial state. */
+
+/* A deletion names a snapshot id, so it does not affect a later snapshot of the same name. */
+inline apply_deletion() {
+  if
+  :: is_deletion_recorded && has_incomplete_snapshot ->
+     catalog[0] = catalog[0] & ~2; has_incomplete_snapshot = false
+  :: else
+  fi
+}
+
+/* A promotion that was replaced and then refused. Its claim has the id 0. */
+proctype replaced_promoter() {
+  atomic {
+#ifndef WITHOUT_CLAIM_IN_DELETION
+    transfer_id == 0 ->
+#endif
+    is_deletion_recorded = true
+  }
+  atomic { apply_deletion() }
+}
 
 inline end_attachment(volume) {
   /* The agent may have lost its buffer. */
@@ -47,6 +69,9 @@ proctype writer(byte id) {
     if :: base = 0 :: base = 1 fi;
     if :: base == 0 -> target = 1 :: target = 2 fi;
     transfer_id = id;
+#ifndef WITHOUT_DELETION_AT_CLAIM
+    apply_deletion();
+#endif
     is_resuming = progress_base == base && progress_target == target;
     written_mask = (is_resuming -> progress_mask : 0);
     start[0] = (is_resuming -> partial[0] : SOURCE(base, 0));
@@ -116,7 +141,12 @@ transfer:
 proctype promoter() {
   byte id = PROMOTER;
   byte volume, snapshot;
-  atomic { is_promoting = true; transfer_id = id }
+  atomic {
+    is_promoting = true; transfer_id = id;
+#ifndef WITHOUT_DELETION_AT_CLAIM
+    apply_deletion()
+#endif
+  }
   for (volume : 0 .. 1) {
     atomic { end_attachment(volume) }
   }
@@ -145,10 +175,11 @@ init {
   atomic {
     /* Two bits for each snapshot: 0, 3, 1 and 0, 1, 2. */
     if :: source = 28 :: source = 36 fi;
-    /* An earlier writer may have saved the first volume's part of snapshot 1. */
+    /* An earlier writer may have saved the first volume's part of snapshot 1, or committed it. */
     if
     :: progress_target = 1; progress_mask = 1; partial[0] = SOURCE(1, 0);
        saved[0] = partial[0]; current[0] = saved[0]
+    :: catalog[0] = 3; has_incomplete_snapshot = true; run replaced_promoter()
     :: skip
     fi;
     run promoter()

@@ -11,4 +11,4 @@
 **Test:** `tests/regression/test_full_standby.py`. The hang depends on the time of the last partial snapshot, and occurred in one of four runs. So the test requires its cause to be gone:
 after the promotion, no snapshot holds the transfer's data. Both of its cases fail without the fix.
 
-**Open:** The claim does not fence the deletion of an incomplete target. By reading, a deletion that arrives after the promotion was replaced and refused could leave a group without a complete snapshot until the next round. It was not reproduced, and the model lacks this step.
+The deletion was not fenced at first: [N1010](N1010-unfenced-deletion-of-a-target.md).

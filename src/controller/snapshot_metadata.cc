@@ -28,7 +28,8 @@ AttachmentId get_rollback_id(const SnapshotChange& rollback) {
 Result<void> check_change(const VolumeRecord& record, const SnapshotChange& change) {
   FIRN_RETURN_IF_ERROR(check_volume_project(record, change.required_project));
   const bool is_creation = change.action == SnapshotAction::Create;
-  // A mirror takes the last snapshots of a demoted volume, and rolls a standby back.
+  // A mirror takes the last snapshots of a demoted volume. It rolls a standby back, and deletes its
+  // incomplete snapshots.
   const bool is_by_mirror =
       has_mirror_mark(record, is_creation ? MirrorMark::Demoted : MirrorMark::Standby) &&
       change.request_id != 0 && change.request_id == record.import->transfer_id;
@@ -38,6 +39,11 @@ Result<void> check_change(const VolumeRecord& record, const SnapshotChange& chan
   if (change.action == SnapshotAction::Rollback && !is_by_mirror &&
       is_mirror_snapshot_name(change.snapshot_name)) {
     return make_error(ErrorCode::Conflict, "volume '{}' is no longer a standby", record.name);
+  }
+  if (change.action == SnapshotAction::Delete && change.request_id != 0 && !is_by_mirror &&
+      is_mirror_snapshot_name(change.snapshot_name)) {
+    return make_error(ErrorCode::Conflict, "volume '{}' is no longer a standby with transfer_id={}",
+                      record.name, format_id(change.request_id));
   }
   if (change.action == SnapshotAction::Rollback && record.attachment) {
     return make_error(ErrorCode::Conflict,

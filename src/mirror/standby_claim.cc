@@ -38,6 +38,9 @@ Task<Result<StandbyClaim>> StandbyClaim::acquire(MirrorContext& context, MirrorR
   const auto end_attachment = [&](size_t index) { return claim.end_attachment(index); };
   const Result<void> ended = co_await run_for_volumes(claim.volumes_, end_attachment);
   FIRN_CO_RETURN_IF_ERROR(ended);
+  const auto complete_deletions = [&](size_t index) { return claim.complete_deletions(index); };
+  const Result<void> completed = co_await run_for_volumes(claim.volumes_, complete_deletions);
+  FIRN_CO_RETURN_IF_ERROR(completed);
   co_return claim;
 }
 
@@ -109,6 +112,28 @@ Task<Result<void>> StandbyClaim::end_attachment(size_t index) const {
   co_return Result<void>();
 }
 
+// A recorded deletion can take effect at any later time, so no transfer may rely on its snapshot.
+Task<Result<void>> StandbyClaim::complete_deletions(size_t index) const {
+  for (const SnapshotId snapshot_id : volumes_[index].deleting_snapshot_ids) {
+    const SnapshotChange deletion{SnapshotAction::Delete, snapshot_id};
+    const Result<void> deleted = co_await change_snapshots(index, deletion);
+    FIRN_CO_RETURN_IF_ERROR(deleted);
+  }
+  co_return Result<void>();
+}
+
+// The controller compares the transfer id in the transaction that records the change.
+Task<Result<void>> StandbyClaim::change_snapshots(size_t index, SnapshotChange change) const {
+  const Result<VolumeRecord> volume = co_await get_claimed_volume(index);
+  FIRN_CO_RETURN_IF_ERROR(volume);
+  change.request_id = mirror_.transfer_id;
+  change.last_attachment_id = volume->get_last_attachment_id();
+  const ChangeSnapshotsRequest request{volume->name, volume->id, change};
+  const auto state = co_await context_->call_controller(request);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return Result<void>();
+}
+
 Task<Result<void>> StandbyClaim::roll_back(
     MirrorCatalog& catalog, std::string name,
     std::function<bool(const std::string&)> is_discarded) const {
@@ -116,28 +141,12 @@ Task<Result<void>> StandbyClaim::roll_back(
     return is_mirror_snapshot_name(other) && other != name &&
            (get_mirror_snapshot_sequence(other) == 0 || (is_discarded && is_discarded(other)));
   };
-  const auto delete_snapshot = [&](size_t index, SnapshotChange change) -> Task<Result<void>> {
-    const Result<VolumeRecord> volume = co_await get_claimed_volume(index);
-    FIRN_CO_RETURN_IF_ERROR(volume);
-    const ChangeSnapshotsRequest request{volume->name, volume->id, change};
-    const auto state = co_await context_->call_controller(request);
-    FIRN_CO_RETURN_IF_ERROR(state);
-    co_return Result<void>();
-  };
+  const auto delete_snapshot = std::bind_front(&StandbyClaim::change_snapshots, this);
   const Result<void> deleted = co_await catalog.delete_snapshots(is_deleted, delete_snapshot);
   FIRN_CO_RETURN_IF_ERROR(deleted);
-  const auto roll_back_volume = [&](size_t index) -> Task<Result<void>> {
-    const Result<VolumeRecord> volume = co_await get_claimed_volume(index);
-    FIRN_CO_RETURN_IF_ERROR(volume);
-    ChangeSnapshotsRequest request{volume->name, volume->id};
-    request.change = {.action = SnapshotAction::Rollback,
-                      .snapshot_id = catalog.find_snapshot(index, name)->id,
-                      .snapshot_name = name,
-                      .request_id = mirror_.transfer_id,
-                      .last_attachment_id = volume->get_last_attachment_id()};
-    const auto state = co_await context_->call_controller(request);
-    FIRN_CO_RETURN_IF_ERROR(state);
-    co_return Result<void>();
+  const auto roll_back_volume = [&](size_t index) {
+    return change_snapshots(
+        index, {SnapshotAction::Rollback, catalog.find_snapshot(index, name)->id, name});
   };
   co_return co_await run_for_volumes(volumes_, roll_back_volume);
 }

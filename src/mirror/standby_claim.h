@@ -13,7 +13,8 @@ struct StandbyAttachment {
 
 class StandbyClaim {
  public:
-  // Gives the marked volumes of `mirror` a new transfer id, and ends their attachments.
+  // Gives the marked volumes of `mirror` a new transfer id, ends their attachments, and completes
+  // the deletions of snapshots that their records list.
   static Task<Result<StandbyClaim>> acquire(MirrorContext& context, MirrorRecord mirror);
 
   const MirrorRecord& get_mirror() const { return mirror_; }
@@ -36,6 +37,8 @@ class StandbyClaim {
   Task<bool> is_agent_responding(std::string agent_name, std::string volume_name) const;
   Task<Result<StandbyAttachment>> replace_attachment(size_t index, AttachmentId replaced_id) const;
   Task<Result<void>> end_attachment(size_t index) const;
+  Task<Result<void>> complete_deletions(size_t index) const;
+  Task<Result<void>> change_snapshots(size_t index, SnapshotChange change) const;
 
   MirrorContext* context_;
   MirrorRecord mirror_;

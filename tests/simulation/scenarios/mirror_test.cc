@@ -6,6 +6,8 @@
 #include "mirror/mirror_commands.h"
 #include "mirror/mirror_messages.h"
 #include "mirror/mirror_service.h"
+#include "mirror/standby_claim.h"
+#include "rpc/rpc_server.h"
 #include "simulation/cluster/nbd_connection.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -396,6 +398,90 @@ TEST_F(MirrorProtocolTest, RefusesInvalidRequests) {
   EXPECT_FALSE(
       call_standby(BeginMirrorTransferRequest{volumes_, "", make_mirror_snapshot_name(1, 1)}));
   EXPECT_THAT(create_standby(volumes_).value().snapshot_names, testing::ElementsAre(target_name));
+}
+
+// Only the first of two volumes has the snapshot `target_name_`, as after an interrupted commit.
+class IncompleteTargetTest : public MirrorProtocolTest {
+ protected:
+  void SetUp() override {
+    MirrorProtocolTest::SetUp();
+    ASSERT_TRUE(is_success(create_standby(group_)));
+    transfer_snapshot("", base_name_);
+    const StandbyClaim claim = world_.run(StandbyClaim::acquire(context_, read_mirror())).value();
+    const StandbyAttachment attachment = world_.run(claim.attach_volume(0)).value();
+    const ChangeStandbySnapshotsRequest creation{
+        group_[0].name, attachment.id, {SnapshotAction::Create, 0, target_name_, 1}};
+    target_id_ = world_.run(context_.call_agent(attachment.agent_name, group_[0].name, creation))
+                     .value()
+                     .snapshot->id;
+  }
+
+  MirrorRecord read_mirror() const { return standby_.read_mirror().value(); }
+
+  MirrorCatalog load_catalog() {
+    const auto volumes = world_.run(context_.get_volumes(read_mirror())).value();
+    return world_.run(MirrorCatalog::load(context_, volumes)).value();
+  }
+
+  void transfer_snapshot(const std::string& base_name, const std::string& target_name) {
+    const uint64_t stream_id =
+        call_standby(BeginMirrorTransferRequest{group_, base_name, target_name}).value().stream_id;
+    const std::string& name = group_[0].name;
+    for (uint32_t index = 0; index < group_.size(); ++index) {
+      EXPECT_TRUE(call_standby(WriteMirrorChunkRequest{name, stream_id, index, 0, kMiB}));
+    }
+    EXPECT_TRUE(is_success(call_standby(CommitMirrorTransferRequest{name, stream_id})));
+  }
+
+  MirrorContext make_context(const std::string& controller_address) {
+    return {process_, process_.get_metadata_store(), standby_.cluster.get_client_credentials(),
+            controller_address, standby_.cluster.get_options().volume};
+  }
+
+  const std::vector<MirroredVolume> group_{volumes_[0], {get_volume_name(1), 8, kMiB}};
+  const std::string base_name_ = make_mirror_snapshot_name(1, 1);
+  const std::string target_name_ = make_mirror_snapshot_name(2, 1);
+  SnapshotId target_id_ = 0;
+  Process& process_ = standby_.cluster.get_client();
+  MirrorContext context_ =
+      make_context(standby_.cluster.get_node(Role::Controller, 0).get_address());
+};
+
+TEST_F(IncompleteTargetTest, DelayedDeletionKeepsACompletedTarget) {
+  const std::string proxy_address = process_.get_name() + ":7430";
+  std::optional<ChangeSnapshotsRequest> delayed;
+  const auto delay_request = [&](ChangeSnapshotsRequest request) -> Task<Result<SnapshotState>> {
+    delayed = request;
+    co_return make_error(ErrorCode::Timeout, "the request is delayed");
+  };
+  RpcServer proxy(process_, standby_.cluster.get_client_credentials());
+  proxy.add_handler<ChangeSnapshotsRequest>(delay_request);
+  ASSERT_TRUE(is_success(proxy.listen(proxy_address, proxy_address)));
+  MirrorContext deposed = make_context(proxy_address);
+  const StandbyClaim claim = world_.run(StandbyClaim::acquire(deposed, read_mirror())).value();
+  MirrorCatalog catalog = load_catalog();
+  const auto is_target = [&](const std::string& name) { return name == target_name_; };
+  ASSERT_FALSE(world_.run(claim.roll_back(catalog, base_name_, is_target)));
+  ASSERT_EQ(delayed.value().change.snapshot_id, target_id_);
+
+  transfer_snapshot(base_name_, target_name_);
+  EXPECT_TRUE(has_error_code(world_.run(context_.call_controller(*delayed)), ErrorCode::Conflict));
+  EXPECT_THAT(load_catalog().list_complete_names(), testing::ElementsAre(target_name_));
+}
+
+// The controller has recorded the deletion under the earlier claim, and applies it late.
+TEST_F(IncompleteTargetTest, RecordedDeletionKeepsACompletedTarget) {
+  const auto record_deletion = [&](VolumeRecord& record) -> Result<void> {
+    record.deleting_snapshot_ids.push_back(target_id_);
+    return {};
+  };
+  world_.run_for(10s);  // No request for the SpaceReclaimer remains.
+  const VolumeRecord volume =
+      world_.run(update_volume(standby_.get_store(), group_[0].name, record_deletion)).value();
+  transfer_snapshot(base_name_, target_name_);
+  const ChangeSnapshotsRequest deletion{volume.name, volume.id, {SnapshotAction::Delete, target_id_}};
+  ASSERT_TRUE(is_success(world_.run(context_.call_controller(deletion))));
+  EXPECT_THAT(load_catalog().list_complete_names(), testing::ElementsAre(target_name_));
 }
 
 }  // namespace
