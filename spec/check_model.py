@@ -129,7 +129,7 @@ MUTATIONS = [
             ("attachment_in_write", "promoted_state_is_a_snapshot"),
             ("attachment_in_snapshot", "snapshot_is_exact"),
             ("rollback_to_partial", "snapshot_is_exact"),
-            ("commit_before_deletion", "standby_has_a_snapshot"),
+            ("target_before_deletion", "standby_has_a_snapshot"),
             ("claim_in_deletion", "standby_has_a_snapshot"),
             ("deletion_at_claim", "standby_has_a_snapshot"),
         )

@@ -124,7 +124,7 @@ transfer:
       saved[volume] = current[volume];
       catalog[volume] = catalog[volume] | (1 << target)
     }
-#ifdef WITHOUT_COMMIT_BEFORE_DELETION
+#ifdef WITHOUT_TARGET_BEFORE_DELETION
     catalog[volume] = catalog[volume] & ~((1 << target) - 1)
 #endif
   }
