@@ -102,8 +102,8 @@ bool MirrorRecord::is_behind(Duration unix_time) const {
              : !error.empty();
 }
 
-ImportRecord make_mirror_mark(MirrorMark mark, VolumeId origin_id, uint64_t transfer_id) {
-  return {transfer_id, std::to_underlying(mark), origin_id};
+ImportRecord make_mirror_mark(MirrorMark mark, VolumeId remote_id, uint64_t transfer_id) {
+  return {transfer_id, std::to_underlying(mark), remote_id};
 }
 
 bool has_mirror_mark(const VolumeRecord& volume, MirrorMark mark) {
@@ -157,6 +157,14 @@ Task<Result<void>> check_not_mirrored(MetadataStore& store, std::string volume_n
                          volume_name);
   }
   co_return Result<void>();
+}
+
+void copy_remote_ids_from_marks(MirrorState& state) {
+  for (size_t index = 0; index < state.volumes.size(); ++index) {
+    if (has_mirror_mark(state.volumes[index], MirrorMark::Standby)) {
+      state.mirror->volumes[index].remote_id = state.volumes[index].import->snapshot_id;
+    }
+  }
 }
 
 Task<Result<MirrorState>> update_mirror_state(MetadataStore& store,

@@ -31,7 +31,7 @@ enum class MirrorCommand : uint8_t { Enable, Demote, Promote, ForcePromote, Disa
 struct MirrorMember {
   std::string name;
   VolumeId id = 0;
-  VolumeId origin_id = 0;  // Its id at the site that enabled the mirror. Equal at both sites.
+  VolumeId remote_id = 0;  // Its id at the other site, or 0 until that site has answered.
   bool operator==(const MirrorMember&) const = default;
 };
 
@@ -82,13 +82,13 @@ struct MirrorRecord {
 std::string_view format_mirror_role(MirrorRole role);
 
 // A volume that must not be written has an incomplete import with one of these values as its
-// `base_snapshot_id`, and MirrorMember::origin_id as its `snapshot_id`. So the mark is also in its
+// `base_snapshot_id`, and MirrorMember::remote_id as its `snapshot_id`. So the mark is also in its
 // root, and earlier releases observe it.
 enum class MirrorMark : uint64_t {
   Demoted = UINT64_MAX - 2,  // It still has the content that its last writer left.
   Standby = UINT64_MAX - 1,  // It may hold a part of a transfer.
 };
-ImportRecord make_mirror_mark(MirrorMark mark, VolumeId origin_id, uint64_t transfer_id);
+ImportRecord make_mirror_mark(MirrorMark mark, VolumeId remote_id, uint64_t transfer_id);
 bool has_mirror_mark(const VolumeRecord& volume, MirrorMark mark);
 // True for both marks.
 bool is_standby(const VolumeRecord& volume);
@@ -111,6 +111,9 @@ struct MirrorState {
   std::optional<MirrorRecord> mirror;
   std::vector<VolumeRecord> volumes;  // That of a missing volume has the id 0.
 };
+
+// For a mirror whose record is older than the marks of its volumes.
+void copy_remote_ids_from_marks(MirrorState& state);
 
 // Like update_record() for the mirror of the sorted `volume_names` and for the records of those
 // volumes, in one transaction. Fails with ErrorCode::Conflict if one belongs to another mirror.

@@ -207,7 +207,7 @@ void visit_fields(T& record, Visitor visit) {
   } else if constexpr (std::is_same_v<Record, MirrorMember>) {
     visit("name", record.name);
     visit("id", Hexadecimal{record.id});
-    visit("origin_id", Hexadecimal{record.origin_id});
+    visit("origin_id", Hexadecimal{record.remote_id});
   } else if constexpr (std::is_same_v<Record, MirrorProgress>) {
     visit("base_name", record.base_name);
     visit("target_name", record.target_name);

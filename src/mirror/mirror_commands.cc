@@ -34,6 +34,7 @@ Result<void> begin_demotion(MirrorState& state, uint64_t transfer_id) {
   };
   if (std::ranges::all_of(state.volumes, is_marked)) {
     mirror.role = MirrorRole::Standby;
+    copy_remote_ids_from_marks(state);
     return {};
   }
   for (size_t index = 0; index < state.volumes.size(); ++index) {
@@ -49,7 +50,7 @@ Result<void> begin_demotion(MirrorState& state, uint64_t transfer_id) {
                         volume.name, volume.attachment->agent_name);
     }
     volume.import =
-        make_mirror_mark(MirrorMark::Demoted, mirror.volumes[index].origin_id, transfer_id);
+        make_mirror_mark(MirrorMark::Demoted, mirror.volumes[index].remote_id, transfer_id);
     ++volume.generation;  // Replaces a writer in the controller, whose roots lack the mark.
   }
   mirror.role = MirrorRole::Demoting;
@@ -108,7 +109,7 @@ Task<Result<MirrorRecord>> record_new_mirror(Runtime& runtime, MetadataStore& me
   MirrorRecord created{.site = site,
                        .revision = static_cast<uint64_t>(runtime.get_unix_time() / 1ms)};
   for (const VolumeRecord& volume : volumes) {
-    created.volumes.push_back({volume.name, volume.id, volume.id});
+    created.volumes.push_back({volume.name, volume.id});
   }
   const auto add_mirror = [&](MirrorState& state) -> Result<void> {
     for (size_t index = 0; index < volumes.size(); ++index) {

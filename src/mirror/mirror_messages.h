@@ -11,11 +11,11 @@ namespace firn {
 
 struct MirroredVolume {
   std::string name;
-  VolumeId origin_id = 0;
+  VolumeId id = 0;  // At the sender's site.
   uint64_t size_bytes = 0;
   FlushMode flush_mode = FlushMode::Fast;
   RateLimits rate_limits;
-  FIRN_FIELDS(name, origin_id, size_bytes, flush_mode, rate_limits)
+  FIRN_FIELDS(name, id, size_bytes, flush_mode, rate_limits)
   FIRN_ADDED_FIELDS()
   bool operator==(const MirroredVolume&) const = default;
 };
@@ -25,11 +25,12 @@ struct QueryMirrorRequest {
   static constexpr RpcMethod kMethod = RpcMethod::QueryMirror;
   struct Reply {
     MirrorRole role = MirrorRole::Standby;
+    std::vector<VolumeId> volume_ids;  // At the receiver's site.
     // The remaining fields are set by a standby.
     std::string recorded_snapshot_name;       // MirrorRecord::snapshot_name.
     std::vector<std::string> snapshot_names;  // Those that all volumes have, oldest first.
     bool is_current = false;                  // It has accepted `current_snapshot_name`.
-    FIRN_FIELDS(role, recorded_snapshot_name, snapshot_names, is_current)
+    FIRN_FIELDS(role, volume_ids, recorded_snapshot_name, snapshot_names, is_current)
   };
   std::vector<MirroredVolume> volumes;  // In name order.
   uint64_t interval_ms = 0;

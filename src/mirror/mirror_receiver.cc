@@ -44,8 +44,7 @@ std::unexpected<Error> make_name_conflict_error(const std::string& name) {
 bool is_adoptable(const VolumeRecord& volume, const MirroredVolume& source,
                   const std::string& project) {
   return (volume.generation == 0 && volume.import == ImportRecord() && volume.project == project) ||
-         (has_mirror_mark(volume, MirrorMark::Standby) &&
-          volume.import->snapshot_id == source.origin_id);
+         (has_mirror_mark(volume, MirrorMark::Standby) && volume.import->snapshot_id == source.id);
 }
 
 }  // namespace
@@ -88,7 +87,7 @@ Task<Result<MirrorRecord>> MirrorReceiver::get_mirror(std::vector<MirroredVolume
     co_return make_error(ErrorCode::NotFound, "volume '{}' is not mirrored", name);
   }
   const auto is_same_volume = [](const MirrorMember& member, const MirroredVolume& volume) {
-    return member.name == volume.name && member.origin_id == volume.origin_id;
+    return member.name == volume.name && member.remote_id == volume.id;
   };
   if ((*mirror)->site != site_.name ||
       !std::ranges::equal((*mirror)->volumes, volumes, is_same_volume)) {
@@ -174,8 +173,8 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
       if (!is_adoptable(volume, source, site_.project)) {
         return make_name_conflict_error(volume.name);
       }
-      volume.import = make_mirror_mark(MirrorMark::Standby, source.origin_id, 0);
-      state.mirror->volumes.push_back({volume.name, volume.id, source.origin_id});
+      volume.import = make_mirror_mark(MirrorMark::Standby, source.id, 0);
+      state.mirror->volumes.push_back({volume.name, volume.id, source.id});
     }
     return {};
   };
@@ -198,6 +197,7 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
   FIRN_CO_RETURN_IF_ERROR(locked);
   const MirrorRecord& mirror = locked->mirror;
   QueryMirrorRequest::Reply reply{mirror.role};
+  std::ranges::transform(mirror.volumes, std::back_inserter(reply.volume_ids), &MirrorMember::id);
   if (mirror.role != MirrorRole::Standby) {
     co_return reply;
   }

@@ -97,6 +97,8 @@ Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory
   }
   const auto standby = co_await site.query_mirror(query);
   FIRN_CO_RETURN_IF_ERROR(standby);
+  const Result<void> recorded = co_await record_remote_ids(standby->volume_ids);
+  FIRN_CO_RETURN_IF_ERROR(recorded);
   if (standby->role != MirrorRole::Standby) {
     co_return co_await handle_writable_site(standby->role, catalog);
   }
@@ -161,6 +163,26 @@ Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory
     co_return co_await finish_demotion(request.target_name, kNoSnapshot);
   }
   co_return !is_resuming;
+}
+
+// After a switch of the roles, this site accepts transfers only from the volumes with these ids.
+Task<Result<void>> MirrorSender::record_remote_ids(std::vector<VolumeId> remote_ids) {
+  if (remote_ids.size() != mirror_.volumes.size()) {
+    co_return make_error(ErrorCode::Corrupt, "site '{}' reports {} volume ids instead of {}",
+                         mirror_.site, remote_ids.size(), mirror_.volumes.size());
+  }
+  if (std::ranges::equal(mirror_.volumes, remote_ids, {}, &MirrorMember::remote_id)) {
+    co_return Result<void>();
+  }
+  const auto set_remote_ids = [&](MirrorRecord& mirror) {
+    for (size_t index = 0; index < remote_ids.size(); ++index) {
+      mirror.volumes[index].remote_id = remote_ids[index];
+    }
+  };
+  const auto updated = co_await update_mirror(context_.metadata, mirror_, set_remote_ids);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  mirror_ = *updated;
+  co_return Result<void>();
 }
 
 auto MirrorSender::read_content_version() -> Task<std::optional<ContentVersion>> {
@@ -284,7 +306,7 @@ Task<Result<bool>> MirrorSender::finish_demotion(std::string snapshot_name,
     mirror.error.clear();
     for (size_t index = 0; index < state.volumes.size(); ++index) {
       if (VolumeRecord& volume = state.volumes[index]; is_standby(volume)) {
-        volume.import = make_mirror_mark(MirrorMark::Standby, mirror.volumes[index].origin_id, 0);
+        volume.import = make_mirror_mark(MirrorMark::Standby, mirror.volumes[index].remote_id, 0);
       }
     }
     return {};

@@ -34,6 +34,7 @@ class MirrorSender {
 
   Task<Result<bool>> update_standby(SiteClient& site, Memory& memory);
   Task<std::optional<ContentVersion>> read_content_version();
+  Task<Result<void>> record_remote_ids(std::vector<VolumeId> remote_ids);
   Task<Result<bool>> handle_writable_site(MirrorRole role, MirrorCatalog& catalog);
   Task<Result<std::string>> take_snapshot(MirrorCatalog& catalog, std::string standby_name);
   Task<Result<std::vector<SnapshotInfo>>> create_snapshots(std::string name);

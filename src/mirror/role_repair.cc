@@ -37,6 +37,7 @@ Task<Result<void>> repair_mirror_role(MirrorContext& context, MirrorRecord mirro
     current.progress.reset();
     current.copied_unix_ms.reset();
     current.error.clear();
+    copy_remote_ids_from_marks(state);
     return {};
   };
   const auto state =

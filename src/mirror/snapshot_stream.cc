@@ -90,7 +90,7 @@ std::vector<MirroredVolume> describe_mirrored_volumes(const MirrorRecord& mirror
   std::vector<MirroredVolume> descriptions;
   for (size_t index = 0; index < volumes.size(); ++index) {
     const VolumeRecord& volume = volumes[index];
-    descriptions.push_back({volume.name, mirror.volumes[index].origin_id, volume.size_bytes,
+    descriptions.push_back({volume.name, mirror.volumes[index].id, volume.size_bytes,
                             volume.flush_mode, volume.rate_limits});
   }
   return descriptions;

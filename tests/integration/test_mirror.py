@@ -297,6 +297,73 @@ def test_standby_survives_loss_of_its_etcd(sites):
     assert read_volume(second, "disk") == b"more" * KIB + data[4 * KIB:]
 
 
+def test_mirror_is_enabled_again_after_each_switch(sites):
+    primary, standby = sites
+    data = create_filled_volume(primary, "disk")
+    enable_mirror(primary, "disk")
+    for marker in (b"next", b"last"):
+        switch_sites(primary, standby, "disk")
+        primary, standby = standby, primary
+        standby_id = standby.get_volume_status("disk")["id"]
+        primary.run_command("mirror", "disable", "disk")
+        write_volume(primary, "disk", marker * KIB)
+        enable_mirror(primary, "disk")
+        wait_for_copy(primary, "disk")
+        assert standby.get_volume_status("disk")["id"] == standby_id
+    switch_sites(primary, standby, "disk")
+    assert read_volume(standby, "disk") == b"last" * KIB + data[4 * KIB:]
+
+
+def test_failback_follows_a_mirror_that_was_disabled_during_the_outage(sites):
+    first, second = sites
+    data = create_filled_volume(first, "disk")
+    enable_mirror(first, "disk")
+    wait_for_copy(second, "disk")
+    first.inject_fault("kill", "controller0")
+    write_volume(first, "disk", b"lost" * KIB)
+    second.run_command("mirror", "promote", "disk", "--force", "--yes")
+    second.run_command("mirror", "disable", "disk")
+    write_volume(second, "disk", b"kept" * KIB)
+    first.inject_fault("restart", "controller0")
+    enable_mirror(second, "disk")
+    for site in sites:
+        wait_until(lambda: get_mirror(site, "disk")["split_brain"], "the split shows")
+    snapshot_name = first.run_command("mirror", "demote", "disk")["diverged_snapshot"]
+    wait_for_copy(second, "disk")
+    switch_sites(second, first, "disk")
+    assert read_volume(first, "disk") == b"kept" * KIB + data[4 * KIB:]
+    assert read_volume(first, f"disk@{snapshot_name}") == b"lost" * KIB + data[4 * KIB:]
+
+
+def test_new_primary_is_enabled_again_after_loss_of_both_etcds(sites):
+    first, second = sites
+    data = create_filled_volume(first, "disk")
+    enable_mirror(first, "disk")
+    switch_sites(first, second, "disk")
+    for site in sites:
+        site.stop()
+        shutil.rmtree(site.directory / "etcd0")
+        site.start()
+        site.run_command("metadata", "rebuild", "--yes")
+    write_volume(second, "disk", b"more" * KIB)
+    enable_mirror(second, "disk")
+    switch_sites(second, first, "disk")
+    assert read_volume(first, "disk") == b"more" * KIB + data[4 * KIB:]
+
+
+def test_released_standby_is_not_overwritten(sites):
+    first, second = sites
+    data = create_filled_volume(first, "disk")
+    enable_mirror(first, "disk")
+    switch_sites(first, second, "disk")
+    for site in sites:
+        site.run_command("mirror", "disable", "disk", "--yes")
+    write_volume(first, "disk", b"mine" * KIB)
+    message = second.run_refused_command("mirror", "enable", "disk", "--site", "remote")
+    assert "delete or rename" in message
+    assert read_volume(first, "disk") == b"mine" * KIB + data[4 * KIB:]
+
+
 def test_invalid_arguments_and_quota_are_refused(sites):
     first, second = sites
     for name in ("a", "b"):

@@ -479,7 +479,8 @@ TEST_F(IncompleteTargetTest, RecordedDeletionKeepsACompletedTarget) {
   const VolumeRecord volume =
       world_.run(update_volume(standby_.get_store(), group_[0].name, record_deletion)).value();
   transfer_snapshot(base_name_, target_name_);
-  const ChangeSnapshotsRequest deletion{volume.name, volume.id, {SnapshotAction::Delete, target_id_}};
+  const ChangeSnapshotsRequest deletion{
+      volume.name, volume.id, {SnapshotAction::Delete, target_id_}};
   ASSERT_TRUE(is_success(world_.run(context_.call_controller(deletion))));
   EXPECT_THAT(load_catalog().list_complete_names(), testing::ElementsAre(target_name_));
 }
