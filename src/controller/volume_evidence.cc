@@ -177,6 +177,10 @@ void VolumeEvidence::settle_column_count() {
   replicas.erase(replicas.lower_bound(label->column_count), replicas.end());
 }
 
+VolumeRecord VolumeEvidence::get_labeled_record() const {
+  return decode_record<VolumeRecord>(label.value_or(VolumeLabel()).record).value_or(VolumeRecord());
+}
+
 std::vector<uint32_t> VolumeEvidence::list_missing_columns() const {
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; label && index < label->column_count && index < kColumnCountMax;
@@ -239,9 +243,7 @@ Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailabili
     return make_error(ErrorCode::Corrupt, "the label has column_count={}",
                       evidence.label->column_count);
   }
-  const uint32_t version_min = decode_record<VolumeRecord>(evidence.label->record)
-                                   .value_or(VolumeRecord())
-                                   .column_version_min;
+  const uint32_t version_min = evidence.get_labeled_record().column_version_min;
   for (uint32_t index = 0; index < evidence.label->column_count; ++index) {
     const auto membership = evidence.memberships.find(index);
     if (membership == evidence.memberships.end()) {

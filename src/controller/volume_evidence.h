@@ -38,6 +38,8 @@ struct VolumeEvidence {
   // Makes the label count the columns that were added after it and have been used, and forgets the
   // others beyond it, which an unfinished widening has left.
   void settle_column_count();
+  // Returns an empty record without a valid label.
+  VolumeRecord get_labeled_record() const;
   // Returns the indexes of the labeled columns that have no entry in `memberships`.
   std::vector<uint32_t> list_missing_columns() const;
 

@@ -1,0 +1,207 @@
+#include "controller/rebuild_restoration.h"
+
+#include <algorithm>
+
+#include "base/threshold.h"
+#include "controller/placeholder_disk.h"
+#include "controller/rebuild_survey.h"
+#include "metadata/outdated_record.h"
+#include "rpc/peer_messages.h"
+
+namespace firn {
+namespace {
+
+constexpr Threshold kVolumeConcurrency(16);
+constexpr size_t kNamePrefixLengthMax = 40;
+constexpr GenerationStamp kLastStamp{UINT32_MAX, UINT32_MAX};
+
+// Whether `merged` has the generation and version of another membership, and already includes it.
+bool includes_fork(const ColumnState& merged, const ColumnState& fork) {
+  return merged.generation == fork.generation &&
+         are_contradictory(merged.membership, fork.membership) &&
+         merge_forks(merged.membership, fork.membership) == merged.membership;
+}
+
+// Changes since the rollback are in no label, and their order among the lost changes is unknown.
+// `durable` may be the later choice, and is the safe one.
+void keep_recorded_settings(VolumeRecord& restored, const VolumeRecord& recorded) {
+  restored.merge_settings(recorded);
+  if (recorded.flush_mode == FlushMode::Durable && restored.flush_mode != FlushMode::Durable) {
+    restored.flush_mode = FlushMode::Durable;
+    ++restored.flush_mode_version;
+    ++restored.settings_version;
+  }
+}
+
+// Disks that were lost together still agree on the membership of that time, and a member that is
+// lost or has dropped its column cannot contradict them. Requires that no active member is
+// silent.
+bool may_have_left_members(const RebuildPass& pass, const VolumeEvidence& evidence) {
+  return std::ranges::any_of(evidence.memberships, [&](const auto& column) {
+    const auto replicas = evidence.replicas.find(column.first);
+    return std::ranges::any_of(column.second.members, [&](const ColumnMember& member) {
+      const auto saved = pass.inventory.disks.find(member.disk_id);
+      const bool was_lost =
+          saved != pass.inventory.disks.end() && saved->second.state == DiskState::Lost;
+      const bool lacks_column =
+          replicas == evidence.replicas.end() || !replicas->second.contains(member.disk_id);
+      return member.state == MemberState::Active && (was_lost || lacks_column);
+    });
+  });
+}
+
+// Only its own disks know a column's members. It counts as lost if the lost disks can have held a
+// write set, which spans two servers, and all other known disks respond.
+void add_lost_columns(RebuildPass& pass, VolumeEvidence& evidence) {
+  const std::vector<uint32_t> indexes = evidence.list_missing_columns();
+  std::vector<DiskRecord> lost_disks;
+  lost_disks.reserve(pass.availability.lost_ids.size());
+  for (const DiskId disk_id : pass.availability.lost_ids) {
+    lost_disks.push_back(pass.disks.at(disk_id));
+  }
+  if (indexes.empty() || count_servers(lost_disks) < 2) {
+    return;
+  }
+  pass.report.required_disk_ids.insert(pass.report.silent_disk_ids.begin(),
+                                       pass.report.silent_disk_ids.end());
+  if (pass.report.silent_disk_ids.empty()) {
+    for (const uint32_t index : indexes) {
+      evidence.memberships[index] = {.version = kUnknownColumnVersion};
+    }
+  }
+}
+
+// A disk that has a higher version keeps it and rejects the request. Unlike Fence, ListReplica is
+// answered while the disk compares the column with members that may be down.
+Task<Result<void>> fence_replica(RebuildPass& pass, ReplicaTarget target,
+                                 VolumeEvidence& evidence) {
+  const ListReplicaRequest request{target, kLastStamp, kLastStamp};
+  const auto reply = co_await pass.call_disk(target.disk_id, request);
+  if (!reply) {
+    if (reply.error().code != ErrorCode::UnknownColumn && reply.error().code != ErrorCode::Busy) {
+      pass.report.required_disk_ids.insert(target.disk_id);
+    }
+    co_return make_error(reply.error().code, "disk {}: {}", pass.disks.at(target.disk_id).name,
+                         reply.error().message);
+  }
+  if (const std::optional<ColumnState>& state = reply->status.newer_state) {
+    if (includes_fork(target.state, *state)) {
+      target.state = *state;
+      co_return co_await fence_replica(pass, std::move(target), evidence);
+    }
+    co_return make_error(ErrorCode::Conflict, "column {} changed during the rebuild",
+                         target.column_id.index);
+  }
+  if (reply->root) {
+    const Result<Root> root = decode_envelope<Root>(reply->root->bytes.get_span());
+    FIRN_CO_RETURN_IF_ERROR(root);
+    evidence.add_root(*root);
+  }
+  co_return {};
+}
+
+Task<Result<VolumeRecord>> fence_volume(RebuildPass& pass, VolumeId volume_id,
+                                        VolumeEvidence& evidence) {
+  add_lost_columns(pass, evidence);
+  FIRN_CO_RETURN_IF_ERROR(
+      check_evidence(evidence, pass.availability, pass.report.required_disk_ids));
+  if (may_have_left_members(pass, evidence) && require_silent_disks(pass)) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "a member was declared lost or lacks its column, so the silent disks "
+                         "may have a later state");
+  }
+  const Result<Generation> generation = skip_rebuild_margin(evidence.generation);
+  FIRN_CO_RETURN_IF_ERROR(generation);
+  std::vector<ReplicaTarget> targets;
+  for (const auto& [index, replicas] : evidence.replicas) {
+    for (const DiskId disk_id : replicas) {
+      const ColumnMembership& latest = evidence.memberships.at(index);
+      if (const ColumnMember* member = latest.find_member(disk_id);
+          member != nullptr && member->is_in_write_set()) {
+        targets.push_back({disk_id, {volume_id, index}, {*generation, latest}});
+      }
+    }
+  }
+  const auto fence = [&](size_t index) { return fence_replica(pass, targets[index], evidence); };
+  FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(targets.size(), targets.size(), fence));
+  Result<VolumeRecord> record = derive_volume_record(evidence, *generation);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  if (!record->is_retired()) {
+    FIRN_CO_RETURN_IF_ERROR(validate_name("volume", record->name));
+  }
+  record->has_had_clones |= pass.parent_ids.contains(volume_id);
+  // The label may miss a request. This one also keeps the tombstones of discarded clones.
+  record->reclaim_request_count += record->has_had_clones ? 1 : 0;
+  if (record->id != volume_id) {
+    co_return make_error(ErrorCode::Corrupt, "the label belongs to volume {}",
+                         format_id(record->id));
+  }
+  co_return record;
+}
+
+Task<Result<void>> write_record(RebuildPass& pass, VolumeRecord record) {
+  if (pass.outdated_names.contains(record.id)) {
+    record.name = pass.outdated_names[record.id];
+  } else if (pass.name_owners[record.name] != record.id) {
+    record.name =
+        fmt::format("{}-{}", record.name.substr(0, kNamePrefixLengthMax), format_id(record.id));
+  }
+  const RecordMutation<VolumeRecord> write =
+      [&](std::optional<VolumeRecord>& stored) -> Result<void> {
+    if (stored && stored->id != record.id) {
+      return make_error(ErrorCode::Conflict,
+                        "volume '{}' was created during the rebuild; repeat the command",
+                        record.name);
+    }
+    if (!stored || stored->generation < record.generation) {
+      if (stored) {
+        keep_recorded_settings(record, *stored);
+      }
+      stored = record;
+    }
+    return {};
+  };
+  const auto stored = co_await update_record(pass.metadata, record.name, write, QuotaCheck::Skip);
+  FIRN_CO_RETURN_IF_ERROR(stored);
+  pass.report.restored_volumes.push_back(**stored);
+  co_return {};
+}
+
+Task<Result<void>> restore_or_defer_volume(RebuildPass& pass, VolumeId volume_id) {
+  VolumeEvidence& evidence = pass.volumes.at(volume_id);
+  const Result<VolumeRecord> record = co_await fence_volume(pass, volume_id, evidence);
+  if (record) {
+    if (evidence.get_labeled_record().incoming) {
+      pass.report.ended_migration_ids.insert(volume_id);
+    }
+    co_return co_await write_record(pass, *record);
+  }
+  pass.report.deferred_volumes.push_back(
+      {volume_id, evidence.get_labeled_record().name, record.error().message});
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<void>> restore_volumes(RebuildPass& pass) {
+  std::vector<VolumeId> volume_ids;
+  volume_ids.reserve(pass.volumes.size());
+  for (const auto& [volume_id, evidence] : pass.volumes) {
+    volume_ids.push_back(volume_id);
+  }
+  // Of two volumes with one name, the later one keeps it.
+  std::ranges::stable_sort(volume_ids, std::greater{}, [&](VolumeId volume_id) {
+    const VolumeEvidence& evidence = pass.volumes[volume_id];
+    return std::pair(!has_dropped_latest_column(evidence, pass.availability),
+                     evidence.label ? evidence.label->revision : 0);
+  });
+  for (const VolumeId volume_id : volume_ids) {
+    pass.name_owners.try_emplace(pass.volumes[volume_id].get_labeled_record().name, volume_id);
+  }
+  const auto restore = [&](size_t index) {
+    return restore_or_defer_volume(pass, volume_ids[index]);
+  };
+  co_return co_await run_in_parallel(volume_ids.size(), kVolumeConcurrency.get(), restore);
+}
+
+}  // namespace firn
