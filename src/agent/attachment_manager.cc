@@ -325,6 +325,10 @@ Task<Result<void>> AttachmentManager::start_attachment(VolumeRecord record,
 Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest request,
                                                       VolumeRecord record, Slot& slot) {
   Runtime& runtime = environment_.runtime;
+  if (request.requires_import && !record.is_importing()) {
+    co_return make_error(ErrorCode::Conflict, "volume {} has no import with transfer_id={}",
+                         record.name, format_id(request.transfer_id));
+  }
   if (request.replaced_attachment_id) {
     request.force &= has_live_attachment(record, *request.replaced_attachment_id);
   }

@@ -132,6 +132,10 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
       return make_error(ErrorCode::Unavailable, "volume {} changed its project during the attach",
                         record.name);
     }
+    if (expected.is_importing() && !record.is_importing()) {
+      return make_error(ErrorCode::Conflict, "the import of volume {} ended during the attach",
+                        record.name);
+    }
     FIRN_RETURN_IF_ERROR(check_attachable(record, force, attachment.transfer_id));
     // Only the expected attachment was asked for a clean detach.
     if (record.is_attached() &&

@@ -78,7 +78,8 @@ Task<Result<StandbyAttachment>> StandbyClaim::replace_attachment(size_t index,
                                     .force = replaced_id != 0,
                                     .transfer_id = mirror_.transfer_id,
                                     .replaced_attachment_id = replaced_id,
-                                    .volume_id = volume.id};
+                                    .volume_id = volume.id,
+                                    .requires_import = true};
   for (const AgentRecord& agent : *agents) {
     const bool is_responding = co_await is_agent_responding(agent.name, volume.name);
     if (is_responding) {

@@ -59,9 +59,10 @@ struct AttachVolumeRequest {
   // Implies `force` if the owner's host has been silent for this long. 0 never does, and without a
   // value the agent's setting applies.
   std::optional<uint64_t> takeover_after_ms;
+  bool requires_import = false;  // Fails unless `transfer_id` names the volume's incomplete import.
   FIRN_FIELDS(name, force, max_connections, export_alias, transfer_id, replaced_attachment_id)
   FIRN_ADDED_FIELDS(volume_id, protocol, required_project, replaces_own_attachment, guest_id,
-                    takeover_after_ms)
+                    takeover_after_ms, requires_import)
 };
 
 // Saves every acknowledged write, then ends the attachment. `force` disconnects clients. An

@@ -2,6 +2,7 @@
 // each write before the next, so the states that it can have produced are the prefixes of one list.
 #include <gmock/gmock.h>
 
+#include "agent/ownership.h"
 #include "metadata/record_store.h"
 #include "mirror/mirror_commands.h"
 #include "mirror/mirror_messages.h"
@@ -483,6 +484,22 @@ TEST_F(IncompleteTargetTest, RecordedDeletionKeepsACompletedTarget) {
       volume.name, volume.id, {SnapshotAction::Delete, target_id_}};
   ASSERT_TRUE(is_success(world_.run(context_.call_controller(deletion))));
   EXPECT_THAT(load_catalog().list_complete_names(), testing::ElementsAre(target_name_));
+}
+
+TEST_F(IncompleteTargetTest, DelayedAttachLeavesAPromotedVolumeDetached) {
+  const StandbyClaim claim = world_.run(StandbyClaim::acquire(context_, read_mirror())).value();
+  MetadataStore& store = standby_.get_store();
+  ASSERT_TRUE(is_success(world_.run(
+      record_mirror_command(process_, store, read_mirror(), MirrorCommand::ForcePromote))));
+  ASSERT_TRUE(world_.run_until([&] { return standby_.has_role(MirrorRole::Primary); }, 1min));
+  EXPECT_FALSE(world_.run(claim.attach_volume(0)));
+  // The agent has read the record before the promotion.
+  const AttachmentRecord attachment{
+      .id = 1, .agent_name = "agent", .transfer_id = claim.get_mirror().transfer_id};
+  EXPECT_FALSE(world_.run(claim_volume(store, claim.get_volumes()[1], attachment, false)));
+  for (const MirroredVolume& volume : group_) {
+    EXPECT_FALSE(world_.run(get_volume(store, volume.name)).value().attachment);
+  }
 }
 
 }  // namespace
