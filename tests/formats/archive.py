@@ -1,7 +1,8 @@
 """A stopped development cluster in one file, and its installation into another cluster.
 
-The archive has `description.json`, `disks/SERVER/DISK`, `buffers/FILE` and `backups/FILE`. It has
-no cluster key, so clusters that are installed from it at the same time reject each other.
+The archive has `description.json`, `disks/SERVER/DISK`, and files in `buffers`, `backups` and
+`sites`. It has no cluster key, and install() omits the sites, so clusters that are installed from
+it at the same time reject each other.
 """
 
 import io

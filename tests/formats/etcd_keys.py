@@ -11,17 +11,18 @@ _PREFIX = "/firn/"
 _PREFIX_END = "/firn0"
 
 
-def _call_etcd(cluster: DevCluster, method: str, **fields: str) -> dict[str, Any]:
-    body = {name: base64.b64encode(value.encode()).decode() for name, value in fields.items()}
+def _call_etcd(cluster: DevCluster, method: str, **fields: str | int) -> dict[str, Any]:
+    body = {name: base64.b64encode(value.encode()).decode() if isinstance(value, str) else value
+            for name, value in fields.items()}
     url = f"{cluster.read_config()['etcd']['endpoints'][0]}/v3/kv/{method}"
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(url, json.dumps(body).encode()) as response:
         return json.load(response)
 
 
-def read_keys(cluster: DevCluster) -> tuple[dict[str, str], int]:
-    """Returns the values by key, and the revision of the store."""
-    reply = _call_etcd(cluster, "range", key=_PREFIX, range_end=_PREFIX_END)
+def read_keys(cluster: DevCluster, revision: int = 0) -> tuple[dict[str, str], int]:
+    """Returns the values by key, as of `revision` unless it is 0, and the current revision."""
+    reply = _call_etcd(cluster, "range", key=_PREFIX, range_end=_PREFIX_END, revision=revision)
     values = {
         base64.b64decode(entry["key"]).decode(): base64.b64decode(entry.get("value", "")).decode()
         for entry in reply.get("kvs", [])

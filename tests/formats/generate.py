@@ -4,6 +4,7 @@ A committed fixture is never replaced. A release that changes a format adds one.
 """
 
 import argparse
+import json
 import random
 import subprocess
 import tempfile
@@ -20,16 +21,18 @@ from support.api_server import ApiServer
 from support.block_io import open_export
 from support.command_line import get_binary_path
 from support.dev_cluster import DevCluster
+from support.mirrors import enable_mirror, list_snapshot_names, wait_for_copy, write_volume
 from support.polling import wait_until
-from support.units import GIB, MIB
+from support.units import GIB, KIB, MIB
 
 # Small extents keep the disks small, and cut the directory of `sparse` into parts.
 SETTINGS = {"server.extent_blocks": "16", "agent.threads": "1", "server.threads": "1"}
 CLUSTER_OPTIONS: dict[str, Any] = {
-    "server_count": 3, "disks_per_server": 2, "disk_size": "16M", "agent_count": 1,
+    "server_count": 3, "disks_per_server": 2, "disk_size": "32M", "agent_count": 1,
 }
 # With more columns per disk, the grants are too small to acknowledge an undurable write.
 NARROW = ("--stripe-width", 3)
+SITE_TOKEN = "not-a-secret-" * 4
 PAGE_SECTORS = 16 * MIB // SECTOR_BYTES
 
 
@@ -128,7 +131,55 @@ class Generator:
             api.stop()
         self.digests["clone@own"] = self.digests["clone"]
 
-    def generate_description(self) -> dict[str, Any]:
+    def add_interrupted_snapshot_group(self) -> dict[str, str]:
+        """Only `template` has the snapshot. Returns the record, from the history of etcd."""
+        first_revision = read_keys(self.cluster)[1]
+        self.cluster.run_command("snapshot", "create", "template@group", "sparse@group")
+        record = {
+            key: value
+            for revision in range(first_revision, read_keys(self.cluster)[1])
+            for key, value in read_keys(self.cluster, revision)[0].items()
+            if "/snapshot_groups/" in key
+        }
+        assert len(record) == 1
+        self.cluster.run_command("snapshot", "delete", "sparse@group", "--yes")
+        return record
+
+    def add_mirrors(self, remote: DevCluster) -> dict[str, Any]:
+        """`sent` is a primary. Both `standby-*` have a restore point, and a partial transfer."""
+        cluster = self.cluster
+        cluster.run_command("dev", "link", remote.directory)
+        with tempfile.NamedTemporaryFile("w") as token_file:
+            print(SITE_TOKEN, file=token_file, flush=True)
+            for site in (cluster, remote):
+                site.run_command("site", "set", "remote", "--token-file", token_file.name,
+                                 "--bandwidth-limit", "64K", "--restore-points", "1d:3")
+        self.checkpoint_epoch(self.create_volume("sent", 32 * MIB, *NARROW))
+        enable_mirror(cluster, "sent")
+        wait_for_copy(cluster, "sent")
+
+        source = Generator(remote, self.backup_directory)
+        for name in ["standby-data", "standby-os"]:
+            source.checkpoint_epoch(source.create_volume(name, 32 * MIB))
+        enable_mirror(remote, *source.digests)
+        restore_point, = wait_until(
+            lambda: list_snapshot_names(cluster, "standby-os"), "a restore point exists")
+        wait_for_copy(cluster, "standby-os")
+        remote.inject_fault("kill", "controller0")
+        # Each chunk of 1 MiB takes a second, and adds little to the archive.
+        write_volume(remote, "standby-data", random.Random(0).randbytes(64 * KIB) * 128)
+        remote.inject_fault("restart", "controller0")
+        key = next(key for key in read_keys(cluster)[0] if key.endswith("/mirrors/standby-data"))
+        wait_until(lambda: json.loads(read_keys(cluster)[0][key])["progress"], "progress is saved")
+        remote.inject_fault("kill", "controller0")
+        return {
+            "site": cluster.run_command("site", "list")[0],
+            "token": SITE_TOKEN,
+            "standby_digests": source.digests,
+            "restore_point": restore_point,
+        }
+
+    def generate_description(self, remote: DevCluster) -> dict[str, Any]:
         """Ends with the daemons killed. `lost` and `buffered` have a log after their checkpoint."""
         cluster = self.cluster
         cluster.run_command("disk", "exempt", "server0/disk0")
@@ -136,6 +187,8 @@ class Generator:
         self.add_project()
         cluster.run_command("volume", "record-save", "template", "--begin", 1, "--end", 2)
         self.add_sparse_volume()
+        group_record = self.add_interrupted_snapshot_group()
+        mirrors = self.add_mirrors(remote)
         cluster.run_command("volume", "delete", self.create_volume("deleted", MIB).name, "--yes")
         lost, buffered = (self.create_volume(name, 32 * MIB) for name in ["lost", "buffered"])
         for volume in [lost, buffered]:
@@ -159,7 +212,8 @@ class Generator:
         self.digests["buffered"] = buffered.get_digest()
         # The other disks keep the claims of their hosts.
         cluster.run_command("disk", "release", cluster.get_disk_path("server2/disk0"), "--yes")
-        next(cluster.get_local_buffer_directory().glob("lost.*")).unlink()
+        for name in ["lost", *mirrors["standby_digests"]]:
+            next(cluster.get_local_buffer_directory().glob(f"{name}.*")).unlink()
         # Without servers, this leaves a key under rebuild/events/.
         cluster.run_refused_command("volume", "detach", "sparse")
 
@@ -173,9 +227,10 @@ class Generator:
             "digest_without_buffer": digest_without_buffer,
             "attachment_ids": {name: status["attachment_id"] for name, status in statuses.items()},
             "lost_durable_epoch": statuses["lost"]["durable_epoch"],
+            "mirrors": mirrors,
             "first_port": get_first_port(cluster),
             "etcd_revision": etcd_revision,
-            "etcd_keys": etcd_keys,
+            "etcd_keys": etcd_keys | group_record,
         }
 
 
@@ -191,18 +246,22 @@ def main() -> None:
         settings = {**SETTINGS, "agent.idle_delay": "1h", "agent.undurable_bytes_max": "32M"}
         settings["api.token_directory"] = f"{directory}/tokens"
         cluster = DevCluster(**CLUSTER_OPTIONS, settings=settings)
+        remote = DevCluster(server_count=3, disks_per_server=1, disk_size="1G", agent_count=1)
         try:
             cluster.start()
-            description = Generator(cluster, backup_directory).generate_description()
+            remote.start()
+            description = Generator(cluster, backup_directory).generate_description(remote)
             paths = {f"disks/{name}": cluster.get_disk_path(name) for name in cluster.disk_names}
             buffer_directory = cluster.get_local_buffer_directory()
             paths |= {f"buffers/{path.name}": path for path in buffer_directory.iterdir()}
             paths |= {f"backups/{path.name}": path for path in backup_directory.iterdir()
                       if path.is_file()}
+            paths["sites/site-remote.json"] = cluster.directory / "site-remote.json"
             files = {name: path.read_bytes() for name, path in paths.items()}
             write_archive(output_path, description, files)
         finally:
             cluster.destroy(backup_directory / "logs")
+            remote.destroy(backup_directory / "remote-logs")
 
 
 if __name__ == "__main__":

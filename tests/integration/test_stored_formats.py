@@ -9,8 +9,10 @@ from formats.archive import Archive, kill_daemons, write_sparse_file
 from formats.content import read_digest
 from formats.envelopes import set_disk_version, set_envelope_version
 from formats.etcd_keys import read_keys, replace_keys
+from integration.test_monitoring import find_free_address
 from support.api_server import ApiServer
 from support.block_io import open_export, verify_pattern, write_pattern
+from support.mirrors import get_mirror, list_snapshot_names, switch_sites, wait_for_copy
 from support.polling import wait_until
 from support.units import KIB, MIB
 
@@ -21,6 +23,9 @@ REFUSAL = f"has format version {NEWER_VERSION}"
 
 only_current_version = pytest.mark.parametrize(
     "archive", FIXTURE_PATHS[1:], ids=lambda path: path.name, indirect=True
+)
+with_mirrors = pytest.mark.parametrize(
+    "archive", FIXTURE_PATHS[5:], ids=lambda path: path.name, indirect=True
 )
 
 
@@ -117,6 +122,54 @@ def test_project_of_the_fixture_keeps_its_limits(start_cluster, archive, tmp_pat
         api.stop()
 
 
+@with_mirrors
+def test_standby_of_the_fixture_is_promoted_without_its_partial_transfer(stopped_cluster, archive):
+    cluster, mirrors = stopped_cluster, archive.description["mirrors"]
+    digests = mirrors["standby_digests"]
+    cluster.start()
+    status = get_mirror(cluster, "standby-os")
+    assert (status["volumes"], status["role"]) == (list(digests), "standby")
+    assert (status["site"], status["interval_seconds"]) == ("remote", 1)
+    assert "standby" in cluster.run_refused_command("volume", "attach", "standby-os", "--force")
+    cluster.run_command("mirror", "promote", "standby-os", "--force", "--yes")
+    for name, digest in digests.items():
+        assert read_volume_digest(cluster, name) == digest
+        assert read_volume_digest(cluster, f"{name}@{mirrors['restore_point']}") == digest
+
+
+@with_mirrors
+def test_primary_of_the_fixture_reaches_its_site(stopped_cluster, archive, start_cluster, tmp_path):
+    cluster, mirrors = stopped_cluster, archive.description["mirrors"]
+    site_path = cluster.directory / "site-remote.json"
+    site_path.touch(0o600)
+    site_path.write_bytes(archive.files["sites/site-remote.json"])
+    assert cluster.run_command("site", "list") == [mirrors["site"]]
+    remote = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
+    address, remote_address = find_free_address(), find_free_address()
+    cluster.run_command("site", "set", "remote", "--address", remote_address,
+                        "--listen", address, "--advertise", address)
+    token_path = tmp_path / "token"
+    token_path.touch(0o600)
+    token_path.write_text(mirrors["token"])
+    remote.run_command("site", "add", "remote", "--token-file", token_path,
+                       "--address", address, "--listen", remote_address)
+    cluster.start()
+    wait_for_copy(cluster, "sent")
+    switch_sites(cluster, remote, "sent")
+    assert read_volume_digest(remote, "sent") == archive.description["digests"]["sent"]
+
+
+@with_mirrors
+def test_interrupted_snapshot_group_of_the_fixture_is_deleted(stopped_cluster):
+    cluster = stopped_cluster
+    cluster.inject_faults("restart", [*cluster.server_names, *cluster.agent_names])
+    assert "group" in list_snapshot_names(cluster, "template")
+    cluster.start()
+    wait_until(lambda: not any("/snapshot_groups/" in key for key in read_keys(cluster)[0]),
+               "the record is resolved")
+    assert list_snapshot_names(cluster, "template") == ["first", "second"]
+
+
 def test_last_writes_of_the_fixture_are_only_in_the_write_buffer(stopped_cluster, archive):
     next(stopped_cluster.get_local_buffer_directory().iterdir()).unlink()
     stopped_cluster.start()
@@ -136,6 +189,7 @@ def test_metadata_of_the_fixture_is_recovered(stopped_cluster, archive, tmp_path
         command = ["rebuild"]
     report = cluster.run_command("metadata", *command, "--yes")
     volume_names = {name for name in archive.description["digests"] if "@" not in name}
+    volume_names |= set(archive.description.get("mirrors", {}).get("standby_digests", {}))
     assert set(report["restored_volumes"]) == volume_names
     cluster.start()
     verify_volumes(cluster, archive, ["buffered", "clone"])
