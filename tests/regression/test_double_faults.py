@@ -1,9 +1,11 @@
 """Faults that stay in place, and the commands that concern them."""
 
+import json
 import time
 
 import pytest
 
+from support.api_server import ApiServer
 from support.block_io import open_export, verify_pattern, write_pattern
 from support.polling import wait_until
 from support.units import MIB
@@ -55,6 +57,25 @@ def test_takeover_leaves_a_hung_or_stopped_agent_its_volume(start_cluster):
         cluster.inject_fault(fault, "agent0")
         time.sleep(5)  # Two probes of the controller.
         assert "does not find its host silent" in cluster.run_refused_command(*attach)
+
+
+def test_api_takeover_leaves_a_hung_agent_its_volume(start_cluster):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=2)
+    api = ApiServer(cluster)
+    token = api.administrator
+    try:
+        api.start()
+        attach = ("POST", api.create_volume(token, "data") + "/attachments")
+        owner = api.call_operation(token, *attach, {"agent": "agent0"})
+        cluster.inject_fault("pause", "agent0")
+        body = {"agent": "agent1", "takeover_after_seconds": 1}
+        status, error = api.send_request(token, *attach, body)
+        assert status == 409 and "does not find its host silent" in json.dumps(error)
+        body["replaces"] = owner["attachment_id"]
+        status, error = api.send_request(token, *attach, body)
+        assert status == 400 and "excludes replaces" in json.dumps(error)
+    finally:
+        api.stop()
 
 
 def test_exemption_survives_a_restart_of_the_server(small_cluster):
