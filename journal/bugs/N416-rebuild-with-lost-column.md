@@ -1,4 +1,4 @@
-# N416: a rebuild never restored a volume that had lost a column (partly fixed)
+# N416: a rebuild never restored a volume that had lost a column
 
 **Found by:** An independent tester (a model), operator part.
 
@@ -18,7 +18,17 @@ The column may still exist on servers that the rebuild does not know. That is sa
 
 **Cost:** A record can have a column without members. A rebuild by an earlier release would raise its version, and a replica that appears afterwards would be kept but not used.
 
-**Remains:** The volume stays deferred if the lost disks had all of its labels, if its label lacks a lost column that was just added, or if a disk has only the remains of an aborted widening for that column.
+Three cases stayed deferred at first. Each is now a lost column under the same condition:
 
-**Test:** `LostColumnTest.AttachFailsAndSalvageCopiesTheOtherColumns` and `LostColumnTest.ColumnIsRestoredWhenItsServersAppear`.
-`regression/test_lost_column.py::test_rebuild_restores_a_volume_whose_labels_are_lost` is an expected failure. The two cases of a widening have no test, and no fix of the three was tried.
+| Case | Fix |
+|---|---|
+| The lost disks had all labels | The record is derived from the root, with the name `unlabeled-ID`. A salvage needs only the size and the column count. Its first column has no members, so nothing can write with the unknown layout seed. A label that appears later replaces it. |
+| The label lacks a lost column that was just added | The root counts the columns. |
+| A disk has only the remains of an aborted widening for that column | A replica below `column_version_min` neither counts as the column nor outdates its record. |
+
+Labels on all columns were rejected: each change of a record would cost up to 1,026 requests instead of 6, and existing volumes would lack them.
+
+A volume without a label may be a clone, and its parent would free the inherited data at once. So until it is deleted, it counts as a clone of every volume that has had one.
+A volume that no writer has fenced has nothing to salvage, and needs `--discard`.
+
+**Tests:** `LostColumnTest`, `LostAddedColumnTest`, `MetadataLossTest.DeletedParentRemainsForACloneWithoutALabel` and `tests/regression/test_lost_column.py`.

@@ -1,4 +1,4 @@
-# N472: Two memberships with one version kept a rebuild from completing (partly fixed)
+# N472: Two memberships with one version kept a rebuild from completing
 
 **Found by:** A developer (a model), with simulator seed 3687 of 0c585ee. It was not shown on real processes.
 
@@ -8,7 +8,8 @@
 
 **Fix:** The rebuild merges the memberships of one version, and fences each disk under its own. Only a member that is active in both has every write of both. The others of either write set must respond, and join again.
 
-**Still open:** If only one member is active in both, the rebuild keeps deferring the volume, because that member may be an old image. No seed showed that.
+**One common member:** The rebuild defers the volume, because that member may be an old image, and neither of the others has the writes of both histories to compare it with.
+`--accept-fork ID` is the operator's statement that it is none. The other members then copy from it. Recording the column as lost instead would have made a salvage omit intact data.
 
 **Cost:** One more request per such disk.
 

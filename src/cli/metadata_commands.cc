@@ -19,6 +19,7 @@ constexpr size_t kBackupBytesMax = 2 * kGiB;
 struct MetadataArguments {
   std::string path;  // Empty for a rebuild.
   std::vector<std::string> discarded_ids;
+  std::vector<std::string> accepted_fork_ids;
   bool assume_yes = false;
 };
 
@@ -195,6 +196,16 @@ CommandTask discard_volumes(ClusterClient& client, RebuildOptions options,
   co_return describe_rebuild(*final_report);
 }
 
+Result<std::set<VolumeId>> parse_volume_ids(const std::vector<std::string>& texts) {
+  std::set<VolumeId> volume_ids;
+  for (const std::string& text : texts) {
+    const Result<VolumeId> volume_id = parse_id(text);
+    FIRN_RETURN_IF_ERROR(volume_id);
+    volume_ids.insert(*volume_id);
+  }
+  return volume_ids;
+}
+
 CommandTask run_rebuild(ClusterClient& client, const MetadataArguments& arguments) {
   RebuildOptions options;
   if (!arguments.path.empty()) {
@@ -202,12 +213,11 @@ CommandTask run_rebuild(ClusterClient& client, const MetadataArguments& argument
     FIRN_CO_RETURN_IF_ERROR(backup);
     options.backup = std::move(*backup);
   }
-  std::set<VolumeId> discarded_ids;
-  for (const std::string& text : arguments.discarded_ids) {
-    const Result<VolumeId> volume_id = parse_id(text);
-    FIRN_CO_RETURN_IF_ERROR(volume_id);
-    discarded_ids.insert(*volume_id);
-  }
+  const Result<std::set<VolumeId>> discarded_ids = parse_volume_ids(arguments.discarded_ids);
+  FIRN_CO_RETURN_IF_ERROR(discarded_ids);
+  const Result<std::set<VolumeId>> fork_ids = parse_volume_ids(arguments.accepted_fork_ids);
+  FIRN_CO_RETURN_IF_ERROR(fork_ids);
+  options.accepted_fork_ids = *fork_ids;
   std::string consequence =
       "This fences every volume whose record is missing or outdated. An agent that still serves "
       "one disconnects its guest, so stop the agents first.";
@@ -215,12 +225,16 @@ CommandTask run_rebuild(ClusterClient& client, const MetadataArguments& argument
     consequence += fmt::format(" It destroys all data of the volumes {}.",
                                fmt::join(arguments.discarded_ids, ", "));
   }
+  if (!fork_ids->empty()) {
+    consequence += fmt::format(" The volumes {} lose the writes that their common members lack.",
+                               fmt::join(arguments.accepted_fork_ids, ", "));
+  }
   FIRN_CO_RETURN_IF_ERROR(confirm_action(consequence, arguments.assume_yes));
   const auto report =
       co_await rebuild_metadata(*client.runtime, *client.metadata, *client.rpc, options);
   FIRN_CO_RETURN_IF_ERROR(report);
-  if (!discarded_ids.empty()) {
-    co_return co_await discard_volumes(client, options, discarded_ids, *report);
+  if (!discarded_ids->empty()) {
+    co_return co_await discard_volumes(client, options, *discarded_ids, *report);
   }
   co_return describe_rebuild(*report);
 }
@@ -242,6 +256,12 @@ void add_metadata_commands(CLI::App& app, CommandContext& context) {
   set_cluster_action(backup, context, arguments, run_backup);
   for (CLI::App* command : {&restore, &rebuild}) {
     command->add_option("--discard", arguments->discarded_ids, "Delete this deferred volume's data")
+        ->type_name("ID")
+        ->allow_extra_args(false);
+    command
+        ->add_option(
+            "--accept-fork", arguments->accepted_fork_ids,
+            "Restore this deferred volume from the member that its forked memberships share")
         ->type_name("ID")
         ->allow_extra_args(false);
     add_yes_flag(*command, arguments->assume_yes);

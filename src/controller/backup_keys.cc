@@ -81,8 +81,8 @@ class BackupKeyRestorer {
 
  private:
   Task<Result<void>> restore_key(const KeyValue& entry) {
-    if (entry.key == kRebuildStateKey || entry.key == kLogOffsetKey ||
-        entry.key == kLacksBackupKey || entry.key == kStoreIdKey ||
+    if (entry.key == kRebuildStateKey || entry.key == kReservedNamesKey ||
+        entry.key == kLogOffsetKey || entry.key == kLacksBackupKey || entry.key == kStoreIdKey ||
         entry.key == kControllerRebuildKey || entry.key.starts_with(kLostKeyPrefix) ||
         entry.key.starts_with(kRestoredBackupPrefix)) {
       co_return {};

@@ -9,6 +9,7 @@
 #include "controller/placeholder_disk.h"
 #include "controller/tombstone_archive.h"
 #include "metadata/outdated_record.h"
+#include "metadata/rebuild_state.h"
 
 namespace firn {
 namespace {
@@ -63,6 +64,14 @@ std::vector<VolumeId> ColumnAuditor::list_unrecorded_volumes() const {
 }
 
 Task<Result<void>> ColumnAuditor::check_name_unused(std::string name) const {
+  const Result<bool> is_reserved = co_await is_name_reserved(context_.metadata, name);
+  FIRN_CO_RETURN_IF_ERROR(is_reserved);
+  if (*is_reserved) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "the disks may hold a volume '{}' that etcd does not record; run `firn "
+                         "metadata rebuild` until it succeeds",
+                         name);
+  }
   if (unrecorded_names_.empty()) {
     co_return {};
   }

@@ -27,7 +27,8 @@ class ColumnAuditor {
   bool may_hold_unrecorded_volume(DiskId disk_id) const;
   // The volumes on the disks that have no record and are not known to be deleted.
   std::vector<VolumeId> list_unrecorded_volumes() const;
-  // Fails with ErrorCode::Conflict if one of them has `name` in its label.
+  // Fails with ErrorCode::Conflict if one of them has `name` in its label, and with
+  // ErrorCode::Unavailable if a rebuild has reserved it.
   Task<Result<void>> check_name_unused(std::string name) const;
 
  private:

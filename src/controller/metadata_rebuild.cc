@@ -71,14 +71,19 @@ Task<Result<void>> defer_unrecorded_clones(RebuildPass& pass) {
   co_return {};
 }
 
-// The mark lets creations take any name that has no record.
-Task<Result<void>> mark_complete(RebuildPass& pass) {
+Task<Result<void>> detect_unsurveyed_disks(RebuildPass& pass) {
   const auto records = co_await list_records<DiskRecord>(pass.metadata);
   FIRN_CO_RETURN_IF_ERROR(records);
   pass.has_unsurveyed_disks = std::ranges::any_of(*records, [&](const DiskRecord& record) {
     return !pass.disks.contains(record.id) && record.server_name != kPlaceholderServerName &&
            record.state != DiskState::Lost;
   });
+  co_return {};
+}
+
+// The mark lets creations take any name that has no record.
+Task<Result<void>> mark_complete(RebuildPass& pass) {
+  FIRN_CO_RETURN_IF_ERROR(co_await detect_unsurveyed_disks(pass));
   if (pass.has_unsurveyed_disks) {
     co_return {};
   }
@@ -89,6 +94,47 @@ Task<Result<void>> mark_complete(RebuildPass& pass) {
     co_return {};
   }
   co_return co_await pass.set_incomplete(false);
+}
+
+// A pass that repeats only the deferred volumes of an earlier one does not interrupt creations.
+Task<Result<void>> reserve_selected_names(RebuildPass& pass) {
+  const Result<bool> is_incomplete = co_await is_rebuild_incomplete(pass.metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_incomplete);
+  const Result<ReservedNames> names = co_await get_reserved_names(pass.metadata);
+  FIRN_CO_RETURN_IF_ERROR(names);
+  const auto is_reserved = [&](const auto& entry) {
+    const std::string name = entry.second.get_labeled_record().name;
+    return name.empty() || (*names)->contains(name);
+  };
+  if (*is_incomplete && *names && std::ranges::all_of(pass.volumes, is_reserved)) {
+    co_return {};
+  }
+  co_return co_await pass.set_incomplete(true);
+}
+
+// Such disks may also hold further volumes.
+bool may_be_on_unknown_disks(const RebuildPass& pass, const DeferredVolume& volume) {
+  const auto entry = pass.volumes.find(volume.id);
+  const VolumeEvidence evidence = entry != pass.volumes.end() ? entry->second : VolumeEvidence();
+  return (volume.name.empty() || !evidence.list_missing_columns().empty()) &&
+         !(pass.report.silent_disk_ids.empty() &&
+           (count_lost_servers(pass) >= 2 ||
+            has_dropped_latest_column(evidence, pass.availability)));
+}
+
+// Lets creations take every name except those of the deferred volumes.
+Task<Result<void>> reserve_deferred_names(RebuildPass& pass) {
+  FIRN_CO_RETURN_IF_ERROR(co_await detect_unsurveyed_disks(pass));
+  ReservedNames names;
+  if (pass.is_survey_conclusive && !pass.has_unsurveyed_disks &&
+      std::ranges::none_of(pass.report.deferred_volumes,
+                           std::bind_front(may_be_on_unknown_disks, std::cref(pass)))) {
+    names.emplace();
+    for (const DeferredVolume& volume : pass.report.deferred_volumes) {
+      names->insert(volume.name);
+    }
+  }
+  co_return pass.record_write_conflict(co_await set_reserved_names(pass.metadata, names));
 }
 
 Task<Result<RebuildReport>> run_rebuild_pass(RebuildPass& pass) {
@@ -122,7 +168,7 @@ Task<Result<RebuildReport>> run_rebuild_pass(RebuildPass& pass) {
           pass.inventory.disks.empty() ? StoreVersion() : pass.inventory.version);
       FIRN_CO_RETURN_IF_ERROR(co_await create_key(pass.metadata, kLacksBackupKey, version));
     }
-    FIRN_CO_RETURN_IF_ERROR(co_await pass.set_incomplete(true));
+    FIRN_CO_RETURN_IF_ERROR(co_await reserve_selected_names(pass));
     FIRN_CO_RETURN_IF_ERROR(co_await register_unknown_members(pass));
   }
   FIRN_CO_RETURN_IF_ERROR(co_await restore_volumes(pass));
@@ -143,6 +189,8 @@ Task<Result<RebuildReport>> run_rebuild_pass(RebuildPass& pass) {
     FIRN_CO_RETURN_IF_ERROR(co_await mark_complete(pass));
   } else if (awaits_disks) {
     FIRN_CO_RETURN_IF_ERROR(co_await pass.set_incomplete(true));
+  } else {
+    FIRN_CO_RETURN_IF_ERROR(co_await reserve_deferred_names(pass));
   }
   co_return std::move(pass.report);
 }

@@ -26,6 +26,8 @@ struct RebuildOptions {
   std::optional<MetadataBackup> backup;
   std::set<VolumeId> discarded_ids;  // Recorded as deleted, unless their record is current.
   Duration request_timeout = 10s;
+  // The operator confirms that the members which all forks of a column call active are current.
+  std::set<VolumeId> accepted_fork_ids;
 };
 
 struct DeferredVolume {

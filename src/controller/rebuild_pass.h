@@ -18,7 +18,10 @@ struct RebuildPass {
     return written;
   }
 
+  // Also ends the reservation of single names, so that `is_incomplete` reserves all of them.
   Task<Result<void>> set_incomplete(bool is_incomplete) {
+    const ReservedNames no_names;
+    FIRN_CO_RETURN_IF_ERROR(record_write_conflict(co_await set_reserved_names(metadata, no_names)));
     co_return record_write_conflict(co_await set_rebuild_incomplete(metadata, is_incomplete));
   }
 
@@ -41,7 +44,7 @@ struct RebuildPass {
   std::set<VolumeId> parent_ids;  // The origins of clones.
   Revision survey_revision = 0;   // Of the store, before the survey.
   bool is_survey_conclusive = false;
-  // The pass would have completed, but a disk has registered since its survey.
+  // The pass would have released names, but a disk has registered since its survey.
   bool has_unsurveyed_disks = false;
   // The pass has failed because a controller or another rebuild changed a key meanwhile.
   bool has_write_conflict = false;

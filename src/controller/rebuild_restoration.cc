@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/threshold.h"
-#include "controller/placeholder_disk.h"
 #include "controller/rebuild_survey.h"
 #include "metadata/outdated_record.h"
 #include "rpc/peer_messages.h"
@@ -51,24 +50,40 @@ bool may_have_left_members(const RebuildPass& pass, const VolumeEvidence& eviden
 }
 
 // Only its own disks know a column's members. It counts as lost if the lost disks can have held a
-// write set, which spans two servers, and all other known disks respond.
+// write set, which spans two servers, and all other known disks respond. Reports those as required.
+bool confirm_column_loss(RebuildPass& pass) {
+  if (count_lost_servers(pass) < 2) {
+    return false;
+  }
+  RebuildReport& report = pass.report;
+  report.required_disk_ids.insert(report.silent_disk_ids.begin(), report.silent_disk_ids.end());
+  return report.silent_disk_ids.empty();
+}
+
 void add_lost_columns(RebuildPass& pass, VolumeEvidence& evidence) {
   const std::vector<uint32_t> indexes = evidence.list_missing_columns();
-  std::vector<DiskRecord> lost_disks;
-  lost_disks.reserve(pass.availability.lost_ids.size());
-  for (const DiskId disk_id : pass.availability.lost_ids) {
-    lost_disks.push_back(pass.disks.at(disk_id));
-  }
-  if (indexes.empty() || count_servers(lost_disks) < 2) {
-    return;
-  }
-  pass.report.required_disk_ids.insert(pass.report.silent_disk_ids.begin(),
-                                       pass.report.silent_disk_ids.end());
-  if (pass.report.silent_disk_ids.empty()) {
+  if (!indexes.empty() && confirm_column_loss(pass)) {
     for (const uint32_t index : indexes) {
       evidence.memberships[index] = {.version = kUnknownColumnVersion};
+      evidence.replicas.erase(index);
     }
   }
+}
+
+// A volume that no writer has fenced has nothing to salvage.
+void replace_lost_label(RebuildPass& pass, VolumeId volume_id, VolumeEvidence& evidence) {
+  if (evidence.label || evidence.replicas.contains(0) || evidence.generation == 0 ||
+      has_dropped_latest_column(evidence, pass.availability) || !confirm_column_loss(pass)) {
+    return;
+  }
+  uint32_t extent_blocks = UINT32_MAX;
+  for (const auto& [index, disk_ids] : evidence.replicas) {
+    for (const DiskId disk_id : disk_ids) {
+      extent_blocks = std::min(extent_blocks, pass.disks.at(disk_id).extent_blocks);
+    }
+  }
+  evidence.add_placeholder_label(volume_id, extent_blocks);
+  pass.name_owners.try_emplace(evidence.get_labeled_record().name, volume_id);
 }
 
 // A disk that has a higher version keeps it and rejects the request. Unlike Fence, ListReplica is
@@ -89,6 +104,14 @@ Task<Result<void>> fence_replica(RebuildPass& pass, ReplicaTarget target,
       target.state = *state;
       co_return co_await fence_replica(pass, std::move(target), evidence);
     }
+    if (are_contradictory(state->membership, target.state.membership)) {
+      co_return make_error(
+          ErrorCode::Conflict,
+          "column {} has two memberships of version {} with fewer than two active members in "
+          "common; --accept-fork {} keeps the content of the common member, which loses writes if "
+          "that disk was restored from an old image",
+          target.column_id.index, state->membership.version, format_id(target.column_id.volume_id));
+    }
     co_return make_error(ErrorCode::Conflict, "column {} changed during the rebuild",
                          target.column_id.index);
   }
@@ -102,6 +125,7 @@ Task<Result<void>> fence_replica(RebuildPass& pass, ReplicaTarget target,
 
 Task<Result<VolumeRecord>> fence_volume(RebuildPass& pass, VolumeId volume_id,
                                         VolumeEvidence& evidence) {
+  replace_lost_label(pass, volume_id, evidence);
   add_lost_columns(pass, evidence);
   FIRN_CO_RETURN_IF_ERROR(
       check_evidence(evidence, pass.availability, pass.report.required_disk_ids));
@@ -124,6 +148,11 @@ Task<Result<VolumeRecord>> fence_volume(RebuildPass& pass, VolumeId volume_id,
   }
   const auto fence = [&](size_t index) { return fence_replica(pass, targets[index], evidence); };
   FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(targets.size(), targets.size(), fence));
+  if (evidence.root && evidence.root->tail_extent_counters.size() > evidence.label->column_count &&
+      evidence.root->tail_extent_counters.size() <= kColumnCountMax && confirm_column_loss(pass)) {
+    evidence.add_root_columns();
+    add_lost_columns(pass, evidence);
+  }
   Result<VolumeRecord> record = derive_volume_record(evidence, *generation);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (!record->is_retired()) {

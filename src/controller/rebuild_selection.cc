@@ -16,9 +16,7 @@ bool is_behind_disks(const VolumeRecord& record, const VolumeEvidence& evidence)
   return record.is_outdated || evidence.generation > record.generation ||
          record.get_settings_stamp().lacks_change_of(evidence.settings.get_settings_stamp()) ||
          std::ranges::any_of(evidence.memberships, [&](const auto& entry) {
-           return entry.first < record.columns.size() &&
-                  (entry.second.version > record.columns[entry.first].version ||
-                   are_contradictory(entry.second, record.columns[entry.first]));
+           return is_membership_behind(record, entry.first, entry.second);
          });
 }
 
@@ -33,7 +31,11 @@ bool is_behind_label(const VolumeRecord& record, Revision record_revision, Revis
 }
 
 void add_record_evidence(VolumeEvidence& evidence, const VolumeRecord& record, Revision revision) {
-  evidence.add_recorded_label(make_volume_label(record, revision));
+  if (is_unlabeled(record) && evidence.label) {
+    evidence.generation = std::max(evidence.generation, record.generation);
+  } else {
+    evidence.add_recorded_label(make_volume_label(record, revision));
+  }
   for (uint32_t index = 0; index < record.columns.size(); ++index) {
     // Disks with a higher generation have refused every version since the rollback.
     if (evidence.column_generations[index] <= record.generation) {

@@ -26,6 +26,7 @@ Task<Result<void>> survey_disk(RebuildPass& pass, const DiskRecord& disk) {
   }
   for (const ColumnSummary& column : columns->columns) {
     VolumeEvidence& evidence = pass.volumes[column.column_id.volume_id];
+    evidence.accepts_forks = pass.options.accepted_fork_ids.contains(column.column_id.volume_id);
     evidence.add_disk_state(column.column_id.index, column.state);
     evidence.replicas[column.column_id.index].insert(disk.id);
   }
@@ -95,6 +96,15 @@ Task<Result<void>> register_unknown_members(RebuildPass& pass) {
     pass.report.silent_disk_ids.insert(disk_id);
   }
   co_return {};
+}
+
+size_t count_lost_servers(const RebuildPass& pass) {
+  std::vector<DiskRecord> lost_disks;
+  lost_disks.reserve(pass.availability.lost_ids.size());
+  for (const DiskId disk_id : pass.availability.lost_ids) {
+    lost_disks.push_back(pass.disks.at(disk_id));
+  }
+  return count_servers(lost_disks);
 }
 
 size_t count_silent_servers(const RebuildPass& pass) {

@@ -10,6 +10,7 @@ Task<Result<void>> survey_disks(RebuildPass& pass);
 // Gives a placeholder record to each member of `pass.volumes` that no server has registered.
 Task<Result<void>> register_unknown_members(RebuildPass& pass);
 
+size_t count_lost_servers(const RebuildPass& pass);
 size_t count_silent_servers(const RebuildPass& pass);
 // A write set spans two servers, so silent disks of two servers may hold a volume of which no
 // responding disk knows. Returns true in that case, and reports them as required.

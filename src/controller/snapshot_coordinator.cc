@@ -104,7 +104,7 @@ Task<Result<SnapshotState>> SnapshotCoordinator::add_clone(VolumeRecord clone) {
 // follows the change to Deleting shows every clone.
 Task<Result<bool>> SnapshotCoordinator::retire_if_needed(VolumeRecord volume) {
   if (!volume.may_have_unrecorded_clones) {
-    if (!volume.has_had_clones && !has_cached_clone(context_, volume.id)) {
+    if (!volume.has_had_clones && !has_cached_clone(context_, volume)) {
       co_return false;
     }
     FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(context_.metadata));
@@ -116,7 +116,7 @@ Task<Result<bool>> SnapshotCoordinator::retire_if_needed(VolumeRecord volume) {
                          volume.name);
   }
   if (!volume.may_have_unrecorded_clones && std::ranges::none_of(*records, [&](const auto& record) {
-        return is_clone_of(record, volume.id);
+        return may_be_clone_of(record, volume);
       })) {
     co_return false;
   }

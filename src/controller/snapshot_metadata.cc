@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "controller/volume_evidence.h"
 #include "metadata/mirror_records.h"
 #include "metadata/outdated_record.h"
 #include "metadata/rebuild_state.h"
@@ -87,13 +88,16 @@ Task<Result<void>> check_records_complete(MetadataStore& metadata) {
   co_return Result<void>();
 }
 
-bool is_clone_of(const VolumeRecord& record, VolumeId parent_id) {
-  return record.origin && record.origin->volume_id == parent_id;
+bool may_be_clone_of(const VolumeRecord& record, const VolumeRecord& parent) {
+  if (is_unlabeled(record)) {
+    return parent.has_had_clones && record.id != parent.id && !record.is_retired();
+  }
+  return record.origin && record.origin->volume_id == parent.id;
 }
 
-bool has_cached_clone(const ClusterContext& context, VolumeId parent_id) {
+bool has_cached_clone(const ClusterContext& context, const VolumeRecord& parent) {
   return std::ranges::any_of(context.volumes.get_records(), [&](const auto& entry) {
-    return is_clone_of(entry.second, parent_id);
+    return may_be_clone_of(entry.second, parent);
   });
 }
 

@@ -18,8 +18,9 @@ AttachmentId get_rollback_id(const SnapshotChange& rollback);
 // Fails while a rebuild of the metadata is incomplete.
 Task<Result<void>> check_records_complete(MetadataStore& metadata);
 
-bool is_clone_of(const VolumeRecord& record, VolumeId parent_id);
-bool has_cached_clone(const ClusterContext& context, VolumeId parent_id);
+// A volume that has lost its label may be a clone of any parent.
+bool may_be_clone_of(const VolumeRecord& record, const VolumeRecord& parent);
+bool has_cached_clone(const ClusterContext& context, const VolumeRecord& parent);
 
 // Records that the SpaceReclaimer has work on the volume.
 Task<Result<void>> request_reclaim(MetadataStore& metadata, std::string name, VolumeId volume_id);

@@ -6,6 +6,7 @@
 #include "controller/deletion_check.h"
 #include "controller/snapshot_metadata.h"
 #include "controller/tombstone_archive.h"
+#include "controller/volume_evidence.h"
 #include "metadata/outdated_record.h"
 
 namespace firn {
@@ -37,7 +38,7 @@ Task<> SpaceReclaimer::run_reconciliation() {
         [this](VolumeId volume_id) { return reclaim_tasks_.contains(volume_id); });
     for (const auto& [name, volume] : candidates.get_records()) {
       if (volume->reclaim_request_count != 0 || !volume->is_retired() ||
-          !has_cached_clone(context_, volume->id)) {
+          !has_cached_clone(context_, *volume)) {
         if (TaskScope& task = reclaim_tasks_[volume->id]; task.empty()) {
           task.spawn(run_reclaim(name, volume->id));
         }
@@ -126,7 +127,7 @@ Task<Result<bool>> SpaceReclaimer::advance_reclaim(VolumeRecord record) {
       co_return forward_error(flatten_state);
     }
   }
-  const bool is_unused = record.is_retired() && !has_cached_clone(context_, record.id);
+  const bool is_unused = record.is_retired() && !has_cached_clone(context_, record);
   if (is_unused) {
     FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(context_.metadata));
     const Result<DeletionCheck> check =
@@ -198,7 +199,7 @@ Task<Result<bool>> SpaceReclaimer::has_clone_ended(VolumeId clone_id) {
       std::ranges::find(records, clone_id, [](const auto& entry) { return entry.second.id; });
   if (cached != records.end() && cached->second.lifecycle != VolumeLifecycle::Deleting) {
     // An origin is never set again, so a stale record without one is still right.
-    co_return !cached->second.origin;
+    co_return !cached->second.origin && !is_unlabeled(cached->second);
   }
   co_return co_await is_volume_deleted(context_.metadata, clone_id);
 }

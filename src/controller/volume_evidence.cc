@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/copysets.h"
 #include "controller/membership_plan.h"
 #include "metadata/outdated_record.h"
 
@@ -95,8 +96,7 @@ bool has_quorum(const ColumnMembership& membership, const std::set<DiskId>& repl
 
 }  // namespace
 
-std::optional<ColumnMembership> merge_forks(const ColumnMembership& first,
-                                            const ColumnMembership& second) {
+ColumnMembership merge_forks(const ColumnMembership& first, const ColumnMembership& second) {
   const auto get_state = [](const ColumnMembership& membership, DiskId disk_id) {
     const ColumnMember* member = membership.find_member(disk_id);
     return member != nullptr ? member->state : MemberState::Absent;
@@ -111,11 +111,12 @@ std::optional<ColumnMembership> merge_forks(const ColumnMembership& first,
       member.state = MemberState::Joining;
     }
   }
-  const size_t active_count =
-      std::min(first.count_members(MemberState::Active), second.count_members(MemberState::Active));
-  return has_enough_sources(merged.count_members(MemberState::Active), active_count)
-             ? std::optional(merged)
-             : std::nullopt;
+  return merged;
+}
+
+bool is_unlabeled(const VolumeRecord& record) {
+  return record.layout_seed == 0 && !record.columns.empty() &&
+         record.columns.front().version == kUnknownColumnVersion;
 }
 
 void VolumeEvidence::add_label(const VolumeLabel& other) {
@@ -148,7 +149,13 @@ void VolumeEvidence::add_disk_state(uint32_t column_index, const ColumnState& st
   add_state(column_index, state);
   if (ColumnMembership& known = memberships.at(column_index);
       are_contradictory(known, state.membership)) {
-    known = merge_forks(known, state.membership).value_or(known);
+    const ColumnMembership merged = merge_forks(known, state.membership);
+    const size_t active_count = std::min(known.count_members(MemberState::Active),
+                                         state.membership.count_members(MemberState::Active));
+    if (accepts_forks ||
+        has_enough_sources(merged.count_members(MemberState::Active), active_count)) {
+      known = merged;
+    }
   }
 }
 
@@ -173,8 +180,41 @@ void VolumeEvidence::settle_column_count() {
     record->initial_column_count = labeled_count;
     label->record = encode_record(*record);
   }
-  memberships.erase(memberships.lower_bound(label->column_count), memberships.end());
+  for (auto unused = memberships.lower_bound(label->column_count); unused != memberships.end();
+       unused = memberships.erase(unused)) {
+    unused_versions[unused->first] = unused->second.version;
+  }
   replicas.erase(replicas.lower_bound(label->column_count), replicas.end());
+}
+
+// The root supplies the size. Only a writer needs the layout seed.
+void VolumeEvidence::add_placeholder_label(VolumeId volume_id, uint32_t extent_blocks) {
+  uint32_t column_count = 0;
+  for (const auto& [index, column_generation] : column_generations) {
+    column_count = column_generation != 0 ? index + 1 : column_count;
+  }
+  const VolumeRecord record{.name = fmt::format("unlabeled-{}", format_id(volume_id)),
+                            .id = volume_id,
+                            .lifecycle = VolumeLifecycle::Ready,
+                            .stripe_width = kReplicaCount,
+                            .extent_blocks = extent_blocks};
+  label = VolumeLabel{generation, 0, column_count, encode_record(record)};
+  settle_column_count();
+}
+
+void VolumeEvidence::add_root_columns() {
+  VolumeRecord record = get_labeled_record();
+  if (record.initial_column_count == 0) {
+    record.initial_column_count = label->column_count;
+  }
+  label->column_count = root->tail_extent_counters.size();
+  // An aborted widening has left these, before the one that added the columns.
+  for (const auto& [index, version] : unused_versions) {
+    if (index < label->column_count) {
+      record.column_version_min = std::max(record.column_version_min, version + 1);
+    }
+  }
+  label->record = encode_record(record);
 }
 
 VolumeRecord VolumeEvidence::get_labeled_record() const {
@@ -182,10 +222,13 @@ VolumeRecord VolumeEvidence::get_labeled_record() const {
 }
 
 std::vector<uint32_t> VolumeEvidence::list_missing_columns() const {
+  const uint32_t version_min = get_labeled_record().column_version_min;
   std::vector<uint32_t> indexes;
   for (uint32_t index = 0; label && index < label->column_count && index < kColumnCountMax;
        ++index) {
-    if (!memberships.contains(index)) {
+    if (const auto known = memberships.find(index);
+        known == memberships.end() ||
+        (known->second.version != kUnknownColumnVersion && known->second.version < version_min)) {
       indexes.push_back(index);
     }
   }
@@ -237,25 +280,19 @@ Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailabili
                       "--discard its id, and otherwise start the servers that are missing");
   }
   if (!evidence.label) {
-    return make_error(ErrorCode::NotFound, "no responding disk has the volume's label");
+    return make_error(ErrorCode::NotFound,
+                      "no responding disk has the volume's label; start its servers, or declare "
+                      "their disks lost to salvage the other columns");
   }
   if (evidence.label->column_count == 0 || evidence.label->column_count > kColumnCountMax) {
     return make_error(ErrorCode::Corrupt, "the label has column_count={}",
                       evidence.label->column_count);
   }
-  const uint32_t version_min = evidence.get_labeled_record().column_version_min;
-  for (uint32_t index = 0; index < evidence.label->column_count; ++index) {
-    const auto membership = evidence.memberships.find(index);
-    if (membership == evidence.memberships.end()) {
-      return make_error(ErrorCode::NotFound,
-                        "no responding disk has column {}; start its servers, or declare their "
-                        "disks lost to salvage the other columns",
-                        index);
-    }
-    if (membership->second.version != kUnknownColumnVersion &&
-        membership->second.version < version_min) {
-      return make_error(ErrorCode::NotFound, "no responding disk has column {}", index);
-    }
+  if (const std::vector<uint32_t> indexes = evidence.list_missing_columns(); !indexes.empty()) {
+    return make_error(ErrorCode::NotFound,
+                      "no responding disk has column {}; start its servers, or declare their "
+                      "disks lost to salvage the other columns",
+                      indexes.front());
   }
   if (incomplete_count != 0 && lacking_ids.size() == awaited_ids.size()) {
     return make_error(ErrorCode::Unavailable,
@@ -312,6 +349,11 @@ Result<VolumeRecord> derive_volume_record(const VolumeEvidence& evidence, Genera
     record->lifecycle = VolumeLifecycle::Ready;
   }
   record->size_bytes = std::max(record->size_bytes, root.settings.size_bytes);
+  if (record->size_bytes == 0) {
+    return make_error(
+        ErrorCode::NotFound,
+        "its label is lost, and no remaining column has a checkpoint; --discard its id");
+  }
   record->has_had_clones |= root.settings.has_clones;
   if (root.settings.is_retired && !record->is_retired()) {
     record->lifecycle = VolumeLifecycle::Deleting;  // The controller retires it again.

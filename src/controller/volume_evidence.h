@@ -21,10 +21,12 @@ inline constexpr uint32_t kRebuildMargin = 1U << 16;
 inline constexpr uint32_t kUnknownColumnVersion = 0;
 
 // A store that was rolled back can assign one version to two memberships. Only a member that is
-// active in both has every write of both, so the rest of their write sets becomes joining. Returns
-// nothing if that leaves one active member where both had more. spec/witness.pml is the model.
-std::optional<ColumnMembership> merge_forks(const ColumnMembership& first,
-                                            const ColumnMembership& second);
+// active in both has every write of both, so the rest of their write sets becomes joining.
+// spec/witness.pml is the model.
+ColumnMembership merge_forks(const ColumnMembership& first, const ColumnMembership& second);
+
+// Whether the rebuild has derived `record` without a label. Its origin is then unknown.
+bool is_unlabeled(const VolumeRecord& record);
 
 struct VolumeEvidence {
   // These keep what is newer.
@@ -32,15 +34,20 @@ struct VolumeEvidence {
   // Like add_label(), for a record of the metadata store or of a backup.
   void add_recorded_label(const VolumeLabel& other);
   void add_state(uint32_t column_index, const ColumnState& state);
-  // Like add_state(), but merges two memberships of one version; see merge_forks().
+  // Like add_state(), but merges two memberships of one version; see merge_forks(). Without
+  // `accepts_forks`, not if that leaves one active member, which may be an old image.
   void add_disk_state(uint32_t column_index, const ColumnState& state);
   void add_root(const Root& other);
   // Makes the label count the columns that were added after it and have been used, and forgets the
   // others beyond it, which an unfinished widening has left.
   void settle_column_count();
+  // For a volume without a label whose first column is lost, and which thus can only be salvaged.
+  void add_placeholder_label(VolumeId volume_id, uint32_t extent_blocks);
+  // Makes the label count the columns that `root` has.
+  void add_root_columns();
   // Returns an empty record without a valid label.
   VolumeRecord get_labeled_record() const;
-  // Returns the indexes of the labeled columns that have no entry in `memberships`.
+  // Returns the indexes of the labeled columns that no disk has, except from before a widening.
   std::vector<uint32_t> list_missing_columns() const;
 
   std::optional<VolumeLabel> label;
@@ -52,6 +59,8 @@ struct VolumeEvidence {
   std::map<uint32_t, Generation> column_generations;
   std::map<uint32_t, std::set<DiskId>> replicas;  // The disks that have each column.
   std::optional<Root> root;
+  std::map<uint32_t, uint32_t> unused_versions;  // Of the columns that were forgotten, by index.
+  bool accepts_forks = false;
 };
 
 struct DiskAvailability {

@@ -12,14 +12,25 @@ bool are_contradictory(const ColumnMembership& first, const ColumnMembership& se
   return first.version == second.version && first.members != second.members;
 }
 
+bool is_membership_behind(const VolumeRecord& record, uint32_t column_index,
+                          const ColumnMembership& membership) {
+  if (column_index >= record.columns.size()) {
+    return false;
+  }
+  const ColumnMembership& recorded = record.columns[column_index];
+  // What an aborted widening has left cannot replace a lost column.
+  if (recorded.members.empty() && membership.version < record.column_version_min) {
+    return false;
+  }
+  return membership.version > recorded.version || are_contradictory(membership, recorded);
+}
+
 bool is_record_behind(const VolumeRecord& record, uint32_t column_index, Generation generation,
                       const ColumnMembership& membership) {
   if (record.lifecycle == VolumeLifecycle::Deleting || column_index >= record.columns.size()) {
     return false;
   }
-  const ColumnMembership& recorded = record.columns[column_index];
-  return generation > record.generation || membership.version > recorded.version ||
-         are_contradictory(membership, recorded);
+  return generation > record.generation || is_membership_behind(record, column_index, membership);
 }
 
 bool lacks_attachment(const VolumeRecord& record, AttachmentId attachment_id) {

@@ -12,6 +12,9 @@ namespace firn {
 // True if both have the same version and other members.
 bool are_contradictory(const ColumnMembership& first, const ColumnMembership& second);
 
+// Whether `record` precedes or contradicts this membership of its column `column_index`.
+bool is_membership_behind(const VolumeRecord& record, uint32_t column_index,
+                          const ColumnMembership& membership);
 // Whether `record` precedes or contradicts this state of its column `column_index`. False for a
 // volume that is being deleted, whose retired record may have a later state.
 bool is_record_behind(const VolumeRecord& record, uint32_t column_index, Generation generation,

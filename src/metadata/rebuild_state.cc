@@ -1,4 +1,8 @@
 #include "metadata/rebuild_state.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
 #include "metadata/restore_detection.h"
 
 namespace firn {
@@ -52,6 +56,41 @@ Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incom
   co_return {};
 }
 
+Task<Result<ReservedNames>> get_reserved_names(MetadataStore& metadata) {
+  const Result<KeyValue> entry = co_await metadata.get(kReservedNamesKey);
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  if (!entry->value) {
+    co_return ReservedNames();
+  }
+  const std::set<std::string> names = absl::StrSplit(*entry->value, '\n', absl::SkipEmpty());
+  co_return names;
+}
+
+Task<Result<void>> set_reserved_names(MetadataStore& metadata, ReservedNames names) {
+  const Result<KeyValue> entry = co_await metadata.get(kReservedNamesKey);
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  std::optional<std::string> value;
+  if (names) {
+    value = fmt::format("{}\n", fmt::join(*names, "\n"));
+  }
+  if (entry->value != value) {
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await metadata.compare_and_swap(kReservedNamesKey, entry->revision, value));
+  }
+  co_return {};
+}
+
+Task<Result<bool>> is_name_reserved(MetadataStore& metadata, std::string name) {
+  const Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  if (state->value != kRebuildIncomplete) {
+    co_return false;
+  }
+  const Result<ReservedNames> names = co_await get_reserved_names(metadata);
+  FIRN_CO_RETURN_IF_ERROR(names);
+  co_return !*names || (*names)->contains(name);
+}
+
 Task<Result<void>> check_names_available(MetadataStore& metadata,
                                          std::function<Task<Result<bool>>()> have_columns) {
   const Result<bool> is_restored = co_await is_store_restored(metadata);
@@ -76,7 +115,13 @@ Task<Result<void>> check_names_available(MetadataStore& metadata,
                            kRebuildStateKey);
     }
   }
-  if (*is_restored || state->value != kRebuildComplete) {
+  bool are_names_known = state->value == kRebuildComplete;
+  if (state->value == kRebuildIncomplete) {
+    const Result<ReservedNames> names = co_await get_reserved_names(metadata);
+    FIRN_CO_RETURN_IF_ERROR(names);
+    are_names_known = names->has_value();
+  }
+  if (*is_restored || !are_names_known) {
     co_return make_error(ErrorCode::Unavailable,
                          "the disks may hold volumes that etcd does not record; run `firn metadata "
                          "rebuild` until it succeeds");

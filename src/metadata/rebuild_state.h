@@ -2,12 +2,15 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "metadata/metadata_store.h"
 
 namespace firn {
 
 inline constexpr const char* kRebuildStateKey = "rebuild/state";
+// Exists while an incomplete rebuild knows the names of all volumes that lack their records.
+inline constexpr const char* kReservedNamesKey = "rebuild/reserved_names";
 inline constexpr const char* kRebuildIncomplete = "incomplete";
 
 // True from the start of a rebuild, or a detected restoration of the store, until a rebuild has
@@ -19,8 +22,17 @@ Task<Result<bool>> is_store_complete(MetadataStore& metadata);
 // True if the store was marked as complete after `revision`, and no server has detected a rollback.
 Task<Result<bool>> was_completed_after(MetadataStore& metadata, Revision revision);
 Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incomplete);
-// Fails with ErrorCode::Unavailable if a name without a record may belong to a volume on the disks.
-// The first success marks the store as complete, and `have_columns` asks the disks only until then.
+
+// No value reserves every name.
+using ReservedNames = std::optional<std::set<std::string>>;
+Task<Result<ReservedNames>> get_reserved_names(MetadataStore& metadata);
+Task<Result<void>> set_reserved_names(MetadataStore& metadata, ReservedNames names);
+// Whether a rebuild may still write a record with `name`.
+Task<Result<bool>> is_name_reserved(MetadataStore& metadata, std::string name);
+
+// Fails with ErrorCode::Unavailable if a name that is not reserved may belong to a volume on the
+// disks. The first success marks the store as complete, and `have_columns` asks the disks only
+// until then.
 Task<Result<void>> check_names_available(MetadataStore& metadata,
                                          std::function<Task<Result<bool>>()> have_columns);
 

@@ -15,7 +15,14 @@ Task<Error> explain_missing_volume(MetadataStore& store, std::string name) {
   if (!state) {
     co_return state.error();
   }
-  if (state->value && state->value != kRebuildIncomplete) {
+  Result<bool> is_reserved = false;
+  if (state->value == kRebuildIncomplete) {
+    is_reserved = co_await is_name_reserved(store, name);
+  }
+  if (!is_reserved) {
+    co_return is_reserved.error();
+  }
+  if (state->value && !*is_reserved) {
     // The rebuild may have finished since the read.
     const Result<KeyValue> record = co_await store.get(get_record_key<VolumeRecord>(name));
     if (!record) {
@@ -27,7 +34,7 @@ Task<Error> explain_missing_volume(MetadataStore& store, std::string name) {
           fmt::format("volume '{}' has just been created or restored; try again", name)};
     }
   }
-  if (state->value == kRebuildIncomplete) {
+  if (*is_reserved) {
     co_return make_error(ErrorCode::Unavailable,
                          "volume '{}' has no record, and the rebuild of the metadata is "
                          "incomplete; repeat `firn metadata rebuild`",

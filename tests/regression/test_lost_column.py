@@ -1,12 +1,17 @@
 """Commands on a volume whose disks were declared lost."""
 
+import json
+import os
+
 import pytest
 
+from support import mirrors
 from support.api_server import write_volume
 from support.etcd_recovery import begin_recovery, finish_recovery, wait_for_labels
-from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import MIB
+
+MAP_PAGE_BYTES = 16 * MIB
 
 
 def create_volume(cluster):
@@ -55,18 +60,46 @@ def test_scrub_fails_for_a_column_without_members(start_cluster):
     assert exit_status == 1 and f"column {len(columns) - 1}: it has no active member" in stdout
 
 
-@mark_known_bug("N416", is_deterministic=False)
 def test_rebuild_restores_a_volume_whose_labels_are_lost(start_cluster):
     cluster = start_cluster(server_count=8, disks_per_server=1, agent_count=1)
     columns = create_volume(cluster)
     wait_for_labels(cluster)
     disks = columns[0] + columns[1]
+    volume_id = cluster.get_volume_status("data")["id"]
     begin_recovery(cluster, stopped_server_names=list_server_names(disks))
     cluster.start_command("metadata", "rebuild", "--yes").wait_for_output()
     declare_disks_lost(cluster, disks)
-    exit_status, stdout, _ = cluster.start_command("metadata", "rebuild", "--yes").wait_for_output()
-    check_promise("the volume's label" not in stdout, stdout)
-    assert exit_status == 0, stdout
+    report = cluster.run_command("metadata", "rebuild", "--yes")
+    assert report["incomplete_volumes"] == [f"unlabeled-{volume_id}"]
+
+
+def test_volume_whose_labels_are_lost_is_salvaged_and_deleted(start_cluster):
+    cluster = start_cluster(server_count=12, disks_per_server=1, agent_count=1,
+                            settings={"agent.recovery_timeout": "3s"})
+    cluster.run_command("volume", "create", "data", "--size", 12 * MAP_PAGE_BYTES)
+    # A map page in a lost column hides its data, so each page gets a checkpoint of its own.
+    for index in range(12):
+        mirrors.write_volume(cluster, "data", os.urandom(MIB), index * MAP_PAGE_BYTES)
+    data = mirrors.read_volume(cluster, "data")
+    columns = cluster.get_volume_status("data")["columns"]
+    disks = columns[0]["disks"] + columns[1]["disks"]
+    wait_for_labels(cluster)
+    begin_recovery(cluster, stopped_server_names=list_server_names(disks))
+    cluster.start_command("metadata", "rebuild", "--yes").wait_for_output()
+    declare_disks_lost(cluster, disks)
+    name, = cluster.run_command("metadata", "rebuild", "--yes")["incomplete_volumes"]
+    finish_recovery(cluster)
+    assert "firn volume salvage" in cluster.run_refused_command("volume", "attach", name)
+    # The exit status is 1 if the lost columns had the directory.
+    salvage = cluster.start_command("volume", "salvage", name, "copy", "--json")
+    report = json.loads(salvage.wait_for_output()[1])
+    expected = bytearray(data)
+    for missing in report["missing_ranges"]:
+        expected[missing["offset"]:missing["offset"] + missing["size"]] = bytes(missing["size"])
+    is_copy_exact = mirrors.read_volume(cluster, "copy") == expected
+    assert is_copy_exact and any(expected)
+    cluster.run_command("volume", "delete", name, "--yes")
+    assert cluster.run_command("metadata", "rebuild", "--yes")["complete"]
 
 
 def test_resuming_volume_with_a_lost_column_can_be_detached(start_cluster):

@@ -592,7 +592,7 @@ MUTATIONS = (
         (
             Substitution(
                 COORDINATOR,
-                "if (!volume.has_had_clones && !has_cached_clone(context_, volume.id)) {",
+                "if (!volume.has_had_clones && !has_cached_clone(context_, volume)) {",
                 "if (true) {",
             ),
         ),

@@ -1,5 +1,6 @@
 // A rollback of the metadata store has let one version of a column name different members.
 #include "controller/metadata_rebuild.h"
+#include "metadata/record_store.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -33,10 +34,23 @@ class ForkedMembershipTest : public testing::Test, protected Scenario {
     }
   }
 
-  RebuildReport run_rebuild() {
+  // Only the first member is active in both.
+  void install_distant_forks() {
+    ColumnMembership forked = membership;
+    forked.members[2].state = MemberState::Absent;
+    membership.members[1].state = MemberState::Absent;
+    install_memberships(forked);
+  }
+
+  RebuildReport run_rebuild(const RebuildOptions& options = {}) {
     Process& client = cluster.get_client();
-    return world.run(rebuild_metadata(client, client.get_metadata_store(), cluster.get_rpc(), {}))
+    return world
+        .run(rebuild_metadata(client, client.get_metadata_store(), cluster.get_rpc(), options))
         .value();
+  }
+
+  Result<EmptyReply> create_volume(std::string name) {
+    return world.run(cluster.call_controller(CreateVolumeRequest{std::move(name), kMiB}));
   }
 
   VolumeRecord record;
@@ -75,11 +89,60 @@ TEST_F(ForkedMembershipTest, RebuildCompletesIfTheActiveMembersDiffer) {
 }
 
 TEST_F(ForkedMembershipTest, RebuildTrustsNoSingleCommonMember) {
-  ColumnMembership forked = membership;
-  forked.members[2].state = MemberState::Absent;
-  membership.members[1].state = MemberState::Absent;
-  install_memberships(forked);
+  install_distant_forks();
   EXPECT_EQ(run_rebuild().deferred_volumes.size(), 1);
+}
+
+TEST_F(ForkedMembershipTest, OperatorCanAcceptASingleCommonMember) {
+  install_distant_forks();
+  const RebuildReport report = run_rebuild({.accepted_fork_ids = {record.id + 1}});
+  EXPECT_NE(report.deferred_volumes.at(0).reason.find("--accept-fork " + format_id(record.id)),
+            std::string::npos);
+  ASSERT_TRUE(run_rebuild({.accepted_fork_ids = {record.id}}).is_complete);
+  const ColumnMembership restored = volume.read_record().columns[0];
+  EXPECT_EQ(restored.count_members(MemberState::Active), 1);
+  EXPECT_EQ(restored.find_member(membership.members[0].disk_id)->state, MemberState::Active);
+  cluster.start_node(cluster.get_node(Role::Controller, 0));
+  EXPECT_TRUE(wait_until_repaired());
+  const Result<Guest*> successor = world.run(volume.attach_volume(get_agent(1), false));
+  ASSERT_TRUE(is_success(successor));
+  EXPECT_TRUE(verify_and_sync(**successor));
+}
+
+// The controller repeats its rebuild meanwhile.
+TEST_F(ForkedMembershipTest, OutdatedVolumeBlocksNoCreation) {
+  install_distant_forks();
+  cluster.start_node(cluster.get_node(Role::Controller, 0));
+  world.run_for(20s);
+  ASSERT_TRUE(volume.read_record().is_outdated);
+  for (int index = 0; index < 20; ++index) {
+    EXPECT_TRUE(is_success(create_volume(fmt::format("other{}", index))));
+    world.run_for(3s);
+  }
+}
+
+TEST_F(ForkedMembershipTest, UnrecordedVolumeReservesOnlyItsName) {
+  install_distant_forks();
+  world.get_metadata_service().erase_values();
+  for (Node& node : cluster.get_nodes()) {
+    Cluster::kill_node(node);
+    cluster.start_node(node);
+  }
+  world.run_for(10s);
+  EXPECT_FALSE(create_volume("other"));
+  ASSERT_EQ(run_rebuild().deferred_volumes.size(), 1);
+  MetadataStore& metadata = cluster.get_client().get_metadata_store();
+  EXPECT_TRUE(has_error_code(world.run(get_volume(metadata, "volume")), ErrorCode::Unavailable));
+  EXPECT_TRUE(has_error_code(world.run(get_volume(metadata, "other")), ErrorCode::NotFound));
+  EXPECT_FALSE(create_volume("volume"));
+  ASSERT_TRUE(is_success(create_volume("other")));
+  EXPECT_TRUE(is_success(world.run(cluster.call(get_agent(1), AttachVolumeRequest{"other"}))));
+
+  // Silent disks of two servers may hold volumes of any name.
+  Cluster::kill_node(get_server(0));
+  Cluster::kill_node(get_server(1));
+  ASSERT_FALSE(run_rebuild().is_complete);
+  EXPECT_TRUE(has_error_code(world.run(get_volume(metadata, "third")), ErrorCode::Unavailable));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // Attachments whose metadata store is lost and rebuilt.
 #include "agent/ownership.h"
 #include "controller/disk_administration.h"
+#include "controller/label_publisher.h"
 #include "controller/metadata_rebuild.h"
 #include "simulation/cluster/migration.h"
 #include "simulation/scenarios/scenario.h"
@@ -80,6 +81,37 @@ TEST_F(MetadataLossTest, SourceResumesIfTheDestinationWroteNoCheckpoint) {
   EXPECT_TRUE(verify_recovery());
 }
 
+TEST_F(MetadataLossTest, DeletedParentRemainsForACloneWithoutALabel) {
+  guest.submit_request({nbd::Command::Write, 0, kSectorsPerMiB});
+  ASSERT_TRUE(verify_and_sync(guest));
+  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+  const VolumeRecord parent = volume.read_record();
+  const ChangeSnapshotsRequest snapshot{
+      parent.name, parent.id, {SnapshotAction::Create, 0, "a", 1}};
+  Node& controller = cluster.get_node(Role::Controller, 0);
+  const SnapshotId snapshot_id = world.run(cluster.call(controller, snapshot)).value().snapshot->id;
+  CreateVolumeRequest creation{.name = "clone", .size_bytes = parent.size_bytes, .stripe_width = 3};
+  creation.origin = {
+      .volume_id = parent.id, .volume_name = parent.name, .snapshot_id = snapshot_id};
+  ASSERT_TRUE(is_success(world.run(cluster.call_controller(creation))));
+  // The record that a rebuild derives. The auditor then ignores the replicas of the first column.
+  const auto remove_label = [](VolumeRecord& record) -> Result<void> {
+    record.origin.reset();
+    record.layout_seed = 0;
+    record.column_version_min = record.columns[0].version + 1;
+    record.columns[0] = {.version = 0};
+    return {};
+  };
+  MetadataStore& metadata = cluster.get_client().get_metadata_store();
+  ASSERT_TRUE(is_success(world.run(update_volume(metadata, "clone", remove_label))));
+  ASSERT_TRUE(is_success(world.run(cluster.call_controller(DeleteVolumeRequest{parent.name}))));
+  world.run_for(1min);
+  EXPECT_TRUE(is_success(world.run(get_volume(metadata, get_retired_name(parent.id)))));
+  ASSERT_TRUE(is_success(world.run(cluster.call_controller(DeleteVolumeRequest{"clone"}))));
+  world.run_for(1min);
+  EXPECT_TRUE(cluster.list_records<VolumeRecord>().empty());
+}
+
 // The three servers of the last column are lost together with the store.
 class LostColumnTest : public testing::Test, protected Scenario {
  protected:
@@ -94,6 +126,7 @@ class LostColumnTest : public testing::Test, protected Scenario {
     world.run_for(10s);
     const ColumnMembership column = volume.read_record().columns.back();
     Cluster::kill_node(cluster.get_node(Role::Controller, 0));
+    ASSERT_NO_FATAL_FAILURE(prepare_disks());
     world.get_metadata_service().erase_values();
     for (size_t index = 0; index < 7; ++index) {
       Node& server = get_server(index);
@@ -119,6 +152,8 @@ class LostColumnTest : public testing::Test, protected Scenario {
     cluster.start_node(cluster.get_node(Role::Controller, 0));
     world.run_for(1min);
   }
+
+  virtual void prepare_disks() {}
 
   RebuildReport run_rebuild() {
     return world.run(rebuild_metadata(cluster.get_client(), metadata, cluster.get_rpc(), {}))
@@ -165,6 +200,74 @@ TEST_F(LostColumnTest, ColumnIsRestoredWhenItsServersAppear) {
   ASSERT_TRUE(wait_until_repaired());
   EXPECT_TRUE(verify_recovery());
 }
+
+struct WideningRemains {
+  bool is_label_older = false;  // It does not count the lost column.
+  bool has_unused_replica = false;
+};
+
+// A widening has added the lost column.
+class LostAddedColumnTest : public LostColumnTest,
+                            public testing::WithParamInterface<WideningRemains> {
+ protected:
+  static constexpr uint32_t kAbortedVersion = 9;
+
+  template <typename Request>
+  void call_disk(DiskId disk_id, Request request) {
+    Node& server = *std::ranges::find(cluster.get_nodes(), std::vector{disk_id}, &Node::disk_ids);
+    ASSERT_TRUE(is_success(world.run(cluster.call(server, std::move(request)))));
+  }
+
+  void prepare_disks() override {
+    VolumeRecord record = volume.read_record();
+    for (ColumnMembership& column : record.columns) {
+      column.version = record.column_version_min = kAbortedVersion + 1;
+    }
+    const ColumnId lost_id{record.id, static_cast<uint32_t>(record.columns.size() - 1)};
+    VolumeRecord labeled = record;
+    if (GetParam().is_label_older) {
+      labeled.columns.pop_back();
+      labeled.column_version_min = 0;
+    }
+    const VolumeLabel label =
+        make_volume_label(labeled, world.get_metadata_service().list_values("").revision + 1);
+    std::set<DiskId> remaining_ids;
+    for (const ReplicaTarget& target : list_replica_targets(record)) {
+      call_disk(target.disk_id, HeartbeatRequest{target});
+      if (target.column_id.index < kLabeledColumnCount) {
+        call_disk(target.disk_id, PutLabelRequest{target.disk_id, target.column_id, label});
+      }
+      if (record.columns.back().find_member(target.disk_id) == nullptr) {
+        remaining_ids.insert(target.disk_id);
+      }
+    }
+    if (GetParam().has_unused_replica) {
+      ColumnMembership aborted = record.columns.back();
+      aborted.version = kAbortedVersion;
+      const DiskId disk_id = aborted.members[0].disk_id = *remaining_ids.begin();
+      CreateColumnRequest request{{disk_id, lost_id, {0, aborted}}};
+      request.root.emplace().bytes = encode_envelope(Root());
+      call_disk(disk_id, request);
+    }
+  }
+};
+
+TEST_P(LostAddedColumnTest, SalvageCopiesTheOtherColumns) {
+  const VolumeRecord record = volume.read_record();
+  EXPECT_FALSE(record.is_outdated);
+  EXPECT_TRUE(record.columns.back().members.empty());
+  EXPECT_EQ(run_rebuild().current_volume_count, 1);
+  EXPECT_FALSE(world.run(volume.attach_volume(get_agent(1), false)));
+  const auto reply = salvage_volume();
+  ASSERT_TRUE(is_success(reply));
+  EXPECT_GT(reply->copied_bytes, 8 * kMiB);
+  EXPECT_LT(reply->copied_bytes, 16 * kMiB);
+  EXPECT_TRUE(is_success(world.run(cluster.call_controller(DeleteVolumeRequest{"volume"}))));
+}
+
+INSTANTIATE_TEST_SUITE_P(Remains, LostAddedColumnTest,
+                         testing::Values(WideningRemains{true, false}, WideningRemains{false, true},
+                                         WideningRemains{true, true}));
 
 // An agent usually closes the connection first, so this test uses the writer directly.
 TEST_F(MetadataLossTest, BufferCannotResumeAfterRefusedWrite) {

@@ -1,0 +1,15 @@
+# N1012: One deferred volume blocked the creation of all others
+
+**Found by:** An independent tester (a model), as part of [N416](N416-rebuild-with-lost-column.md).
+
+**Symptom:** While a rebuild deferred any volume, no volume could be created, and so none could be salvaged.
+
+**Cause:** One key said whether the rebuild was complete, and that reserved every name.
+
+**Fix:** An incomplete rebuild lists the names of the deferred volumes in `rebuild/reserved_names`, and all other names are free. The state stays `incomplete`, so earlier releases keep refusing.
+A pass deletes the list before it removes a record, accepts a restored store, or works on a volume with another name.
+
+**Still refused:** All names, while disks of two servers are silent, or while a deferred volume lacks its label or a column and those may be on silent or unknown disks. Such disks can hold further volumes.
+Growth in a project with a quota also waits, because its charge is unknown and the quota itself is restored only at the completion.
+
+**Tests:** `ForkedMembershipTest.OutdatedVolumeBlocksNoCreation` and `ForkedMembershipTest.UnrecordedVolumeReservesOnlyItsName`.
