@@ -1,4 +1,4 @@
-# K15: a creation took the name of an unreachable volume (partly fixed)
+# K15: a creation took the name of an unreachable volume
 
 Already recorded by the developers (models).
 
@@ -7,12 +7,20 @@ Already recorded by the developers (models).
 **Cause.** Nothing showed that etcd was old.
 
 **Fix.** A [restored snapshot is detected](K1-old-etcd-and-old-image.md), and creations are refused until a rebuild
-is complete. So is a copy of etcd's data directory, if a running server has saved a later revision. The name can
-still be taken if none has, for example if the copy is less than 5 s older than the outage. Both volumes are then kept.
-Only refusing creations while any two servers are silent would close that, and it would stop them in every rack outage.
+is complete. So is a copy of etcd's data directory, if a running server has saved a later revision.
 
-**Cost.** After a restoration, creations wait for the disks of all servers but one.
+Nothing exposes a copy that no running server recognizes, for example one that is less than 5 s older than the outage. So a creation is refused whenever such a copy could hide a volume:
 
-**Test.** `test_restored_snapshot_keeps_the_name_of_an_unreachable_volume` and
-`test_copied_etcd_keeps_the_name_of_an_unreachable_volume` in `tests/regression/test_old_etcd.py`.
-`test_undetectable_copy_keeps_the_name_of_an_unreachable_volume` is expected to fail.
+| Refuse while | Result |
+|---|---|
+| Any two servers are silent | Stops creations in every rack outage. |
+| Two disks were not audited since the controller's start or a rollback | Stops them after a failover beside a failed disk and a server in maintenance, which is routine. |
+| Such disks are on stopped servers of two failure domains | Chosen. A running server with a column of the volume would report the rollback, and a volume spans two domains. |
+
+**Cost.** After a restoration, creations wait for the disks of all servers but one. After a change of the leader while servers of two failure domains are down, they wait until
+those of all domains but one respond or have their disks declared lost.
+
+**Test.** The three tests `*_keeps_the_name_of_an_unreachable_volume` and `test_creation_waits_only_for_servers_that_the_controller_has_never_seen` in `tests/regression/test_old_etcd.py`,
+and `RackLossTest.ControllerThatHasNeverSeenTheRackCreatesVolumes`.
+
+**Not covered.** `volume rename` does not involve the controller, so it is refused only after a detection. If it takes such a name, the rebuild keeps both volumes.

@@ -63,6 +63,39 @@ std::vector<VolumeId> ColumnAuditor::list_unrecorded_volumes() const {
   return {volume_ids.begin(), volume_ids.end()};
 }
 
+// The store may be an old copy that no running server recognizes. A volume spans two failure
+// domains, and a running server with one of its columns would report the rollback.
+Result<void> ColumnAuditor::check_no_hidden_volume() const {
+  std::set<std::string_view> running_server_names;
+  std::vector<const DiskRecord*> silent_disks;
+  for (const auto& [key, record] : context_.disks.get_records()) {
+    const auto disk = disks_.find(record.id);
+    if (monitor_.find_status(record.id) != nullptr) {
+      running_server_names.insert(record.server_name);
+    } else if (record.state != DiskState::Lost &&
+               (disk == disks_.end() || !disk->second.audit_time)) {
+      silent_disks.push_back(&record);
+    }
+  }
+  std::erase_if(silent_disks, [&](const DiskRecord* record) {
+    return running_server_names.contains(record->server_name);
+  });
+  if (silent_disks.size() < 2) {
+    return {};
+  }
+  const Topology topology(context_.list_disks());
+  for (const DiskRecord* record : silent_disks) {
+    if (!topology.is_same_domain(silent_disks.front()->id, record->id)) {
+      return make_error(ErrorCode::Unavailable,
+                        "servers {} and {} have not responded to this controller, and may hold a "
+                        "volume that etcd does not record; start one of them, or declare its disks "
+                        "lost",
+                        silent_disks.front()->server_name, record->server_name);
+    }
+  }
+  return {};
+}
+
 Task<Result<void>> ColumnAuditor::check_name_unused(std::string name) const {
   const Result<bool> is_reserved = co_await is_name_reserved(context_.metadata, name);
   FIRN_CO_RETURN_IF_ERROR(is_reserved);

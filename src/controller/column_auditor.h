@@ -30,6 +30,8 @@ class ColumnAuditor {
   // Fails with ErrorCode::Conflict if one of them has `name` in its label, and with
   // ErrorCode::Unavailable if a rebuild has reserved it.
   Task<Result<void>> check_name_unused(std::string name) const;
+  // Fails with ErrorCode::Unavailable if silent servers may hold all disks of an unrecorded volume.
+  Result<void> check_no_hidden_volume() const;
 
  private:
   struct AuditedDisk {

@@ -180,6 +180,7 @@ auto VolumeManager::get_placement_snapshot() -> Task<Result<std::shared_ptr<Plac
       const auto probe = [&] { return have_columns(context_, *disks); };
       const Result<void> available = co_await check_names_available(context_.metadata, probe);
       FIRN_CO_RETURN_IF_ERROR(available);
+      FIRN_CO_RETURN_IF_ERROR(auditor_.check_no_hidden_volume());
     }
     placement_snapshot_ = std::move(snapshot);
   }

@@ -18,7 +18,7 @@ from support.etcd_recovery import (
     run_etcdctl, save_etcd_copy, save_etcd_snapshot, save_undetectable_etcd_copy, wait_for_labels,
 )
 from support.images import start_piped_command
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import MIB
 from support.volume_content import fill_volume, verify_volume
@@ -271,10 +271,28 @@ def test_copied_etcd_keeps_the_name_of_an_unreachable_volume(wide_cluster):
     check_promise(create_namesake(wide_cluster, save_etcd_copy) != 0, "a new volume took the name")
 
 
-@mark_known_bug("K15", is_deterministic=True)
 def test_undetectable_copy_keeps_the_name_of_an_unreachable_volume(wide_cluster):
     exit_status = create_namesake(wide_cluster, save_undetectable_etcd_copy)
     check_promise(exit_status != 0, "a new volume took the name")
+    wide_cluster.start()
+    assert run_rebuild(wide_cluster) == 0
+    verify_volume(wide_cluster, "db", 1)
+
+
+def test_creation_waits_only_for_servers_that_the_controller_has_never_seen(wide_cluster):
+    cluster = wide_cluster
+    create_volume(cluster, "first")
+    wait_for_labels(cluster)
+    disk_ids = [cluster.wait_for_disk(f"{name}/disk0", "up")["id"] for name in FIRST_SERVERS[:2]]
+    cluster.inject_faults("kill", FIRST_SERVERS[:2])
+    wait_for_missing_disks(cluster, FIRST_SERVERS[:2])
+    cluster.run_command("volume", "create", "second", "--size", "4M")
+    cluster.inject_fault("kill", "controller0")
+    cluster.inject_fault("restart", "controller0")
+    message = cluster.run_refused_command("volume", "create", "third", "--size", "4M")
+    assert "have not responded to this controller" in message
+    cluster.run_command("disk", "declare-lost", disk_ids[0], "--yes")
+    cluster.run_command("volume", "create", "third", "--size", "4M")
 
 
 def test_deleted_volume_does_not_take_the_name_of_its_successor(start_cluster):

@@ -114,6 +114,15 @@ TEST_F(RackLossTest, VolumeIsCreatedWhileARackIsDown) {
   expect_creation_on_two_copies();
 }
 
+TEST_F(RackLossTest, ControllerThatHasNeverSeenTheRackCreatesVolumes) {
+  isolate_domain();
+  Node& controller = cluster.get_node(Role::Controller, 0);
+  Cluster::kill_node(controller);
+  cluster.start_node(controller);
+  world.run_for(20s);
+  expect_creation_on_two_copies();
+}
+
 TEST_F(RackLossTest, ThirdCopyMovesToTheOtherRacksAndBack) {
   isolate_domain();
   ASSERT_TRUE(is_success(world.run(guest.write_sequentially(20s))));
