@@ -20,7 +20,7 @@ test_packages=(
 )
 benchmark_packages=(
   ceph-common ceph-mgr ceph-mon ceph-osd e2fsprogs fio fuse3 libnbd-bin nbdkit postgresql-15
-  python3-matplotlib qemu-block-extra qemu-system-common
+  python3-libnbd python3-matplotlib qemu-block-extra qemu-system-common
 )
 
 case "$*" in

@@ -240,6 +240,7 @@ WORKLOADS = (
     *(Workload(f"t2-{fault.value}", setup, PEAK, fault=fault)
       for fault, setup in FAULT_SETUPS.items()),
     make_comparison("t3-fast", COMMITS),
+    replace(make_comparison("t3-durable-memory", COMMITS), flush_mode="durable"),
     Workload("t3-durable", SIX_DISKS_ON_DISK, COMMITS, flush_mode="durable",
              compares_fio_peers=True),
     make_comparison("t4-memory", SATURATION),
