@@ -2,7 +2,7 @@
 """Measures a cluster on separate hosts. Each step runs on one host and prints JSON.
 
 The steps start no daemon and contact no host except through the configuration file. Run them with
-any remote execution tool. docs/scaling.md gives the order.
+any remote execution tool. docs/internals/bench.md gives the order.
 """
 
 import json

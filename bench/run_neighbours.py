@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures a quiet volume alone and beside one at full speed, and during rebuilds.
 
-See docs/scaling.md.
+See docs/internals/scaling.md.
 """
 
 import argparse

@@ -23,7 +23,7 @@ The rate rose 2.6 times, but **the rate per core hardly moved**: 4,400 to 4,600 
 on the servers were added; both spend server CPU to save the agent's link and thread. Their separate
 shares of this were not measured.
 
-The [release's comparison](../docs/performance.md#against-the-untuned-version) used the same method with runs of 10 s, `--verify`,
+The [release's comparison](earlier-figures.md#against-the-untuned-version) used the same method with runs of 10 s, `--verify`,
 and `--read-percent 100 --sizes 16K` for reads. The rate per core rose by at most a tenth: polling and more threads bought the speed.
 
 ## A cliff that only the wide stripe showed

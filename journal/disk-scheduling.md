@@ -68,7 +68,7 @@ of the journal, 81 to 86 MB above an empty server.
 ## A quiet volume during a rebuild
 
 The first figures, 2.1 to 3.3x, rested on six requests per run. With 30,000 requests per run the ratios are below 2
-([Scaling](../docs/scaling.md#neighbours)), without a change to repair. Single runs still exceed it. An earlier series of that size gave 1.9x for reads
+([The report](fleet-measurements.md#neighbours)), without a change to repair. Single runs still exceed it. An earlier series of that size gave 1.9x for reads
 (0.8, 0.6 and 0.5 ms against 2.1, 1.2 and 1.0) and 1.3x for durable writes (4.2, 2.9 and 4.2 against 5.4, 5.0 and 26).
 
 The benchmark runs `firn status` and `firn disk list` throughout a rebuild, on the cluster's cores. Those commands alone

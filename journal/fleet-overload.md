@@ -2,11 +2,11 @@
 
 A model that wrote none of the code ran these checks while the flow control changed, so each figure names its commit. Unless a range is given,
 it is one run. Servers have one core, of which the network tunnel takes most and the host withholds about a quarter; Firn uses 14%.
-Hypervisors have eight cores. [Scaling](../docs/scaling.md) has the methods.
+Hypervisors have eight cores. [The report](fleet-measurements.md) has the methods.
 
 ## Histories
 
-Each run has the faults of [the manual](../docs/scaling.md#faults-under-load) and 16 recorded volumes. None violated P1 to P6.
+Each run has the faults of [the report](fleet-measurements.md#faults-under-load) and 16 recorded volumes. None violated P1 to P6.
 
 | Commit | Writes | Reads | Unclean recoveries | Requests to a fenced writer | Largest loss | Longest write: no fault, worst fault |
 |---|---|---|---|---|---|---|
@@ -37,7 +37,7 @@ At `ae2931e`, half of the volumes took 69 MB within 100 ms and then nothing unti
 
 The first guess, an overflow in the pacer's debt, was wrong: no write was waiting in admission.
 
-Two further sets of 32 servers then ran both releases, in opposite orders. [The manual](../docs/scaling.md#overload) has the figures of `009b79d`. `447f101` stored 725 and 747 MB/s, with 95% empty windows,
+Two further sets of 32 servers then ran both releases, in opposite orders. [The report](fleet-measurements.md#overload) has the figures of `009b79d`. `447f101` stored 725 and 747 MB/s, with 95% empty windows,
 longest writes of 7.4 and 8.2 s, a lag p99 of 4.4 and 5.9 s, and shares within 15% of the mean. The quiet read p99 was 1.1 and 2.3 s, and 63 to 90 ms beside one saturated volume.
 
 ## What remains

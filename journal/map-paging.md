@@ -57,7 +57,7 @@ One tenant writing uniformly scattered 512-byte sectors to a 500 GB volume for 1
 | 60 s | 14.8 million | 118 MB | 33.6 MB | 82 MB | 198,000 | 1.24 |
 | 120 s | 27.0 million | 216 MB | 33.5 MB | 75 MB | 214,000 | 1.28 |
 
-The recovery figures are in `docs/scaling.md`.
+The recovery figures are in [the measurements of large clusters](fleet-measurements.md#recovery-on-one-machine).
 
 ## Left
 

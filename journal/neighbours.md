@@ -109,7 +109,7 @@ share 32 cores there, and the loaded host's scheduling hid delays of that size.
 
 ## Waiting for a core
 
-The next series had 16 cores of a VM whose other 16 were compiling; [Scaling](../docs/scaling.md#neighbours) has its figures.
+The next series had 16 cores of a VM whose other 16 were compiling; [The report](fleet-measurements.md#neighbours) has its figures.
 A quiet volume on *another* thread did worse than one on the same thread, where the gate slows the neighbour. Scheduler
 statistics showed why. The agent's two loops were runnable but waiting for 0.3 to 0.5 s per second, and the servers' loops for
 2 to 4 s per second.

@@ -112,3 +112,6 @@ Its vCPUs waited 130 to 965 s per run. Small, Tight, and vhost-user-blk on Wide 
   item is checksum and copy, at 12%. A priority for writes would only move the delay to the reads of the same guest.
 - A cleaning pass waits up to 250 ms for a compaction on a stalled server. A volume whose spare space lasts less than that pauses.
   Giving up sooner would abandon an extent for every brief delay.
+
+## Release 0.2.0
+

@@ -66,5 +66,5 @@ From 64 KiB on it now runs as a job, which moves to a worker while the loop is s
 
 The first guest test waited for undurable writes after it had paused the servers. When both jobs were in reads instead, it waited for good.
 
-docs/performance.md has the timings. In T4 and for writes of 1 MiB, vhost-user-blk reaches about 2 GB/s with or without polling. In a profile on a loaded
+[The earlier figures](earlier-figures.md#front-ends) have the timings. In T4 and for writes of 1 MiB, vhost-user-blk reaches about 2 GB/s with or without polling. In a profile on a loaded
 host, the front end's own code, apart from the copy, took less than a tenth of the volume's thread. What limits the rate was not traced.

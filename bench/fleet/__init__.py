@@ -1,1 +1,1 @@
-"""Measurements of a cluster on separate hosts. See docs/scaling.md."""
+"""Measurements of a cluster on separate hosts. See docs/internals/bench.md."""
