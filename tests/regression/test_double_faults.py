@@ -59,8 +59,9 @@ def test_takeover_leaves_a_hung_or_stopped_agent_its_volume(start_cluster):
         assert "does not find its host silent" in cluster.run_refused_command(*attach)
 
 
-def test_api_takeover_leaves_a_hung_agent_its_volume(start_cluster):
-    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=2)
+def test_api_takeover_leaves_a_hung_agent_its_volume(start_cluster, tmp_path):
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=2,
+                            settings={"api.token_directory": str(tmp_path / "tokens")})
     api = ApiServer(cluster)
     token = api.administrator
     try:
