@@ -94,8 +94,8 @@ def run_qemu(
     """Ends with SIGKILL, which is a power loss of the guest."""
     console_path.touch()
     command = [
-        "qemu-system-x86_64", "-accel", "tcg,thread=single", *MEMORY_ARGUMENTS, "-nodefaults",
-        "-nic", "none", "-display", "none", "-no-reboot", "-serial", f"file:{console_path}",
+        "qemu-system-x86_64", "-accel", "tcg", *MEMORY_ARGUMENTS, "-nodefaults", "-nic", "none",
+        "-display", "none", "-no-reboot", "-serial", f"file:{console_path}",
         "-kernel", str(boot_files[0]), "-initrd", str(boot_files[1]), "-append", KERNEL_ARGUMENTS,
         *arguments,
     ]
