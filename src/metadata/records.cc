@@ -378,11 +378,32 @@ bool decode_json(const Json& json, T& value, std::string& error_path) {
   }
 }
 
+// Commit 77667fd keeps only the top-level fields that it does not know when it rewrites a record.
+// This one therefore repeats the guest ids, by attachment id.
+constexpr const char* kGuestIdsKey = "guest_ids";
+
+void encode_guest_id(const std::optional<AttachmentRecord>& attachment, Json& volume) {
+  if (attachment && !attachment->guest_id.empty()) {
+    volume[kGuestIdsKey][format_id(attachment->id)] = attachment->guest_id;
+  }
+}
+
+void decode_guest_id(const Json& guest_ids, std::optional<AttachmentRecord>& attachment) {
+  const auto guest_id = attachment ? guest_ids.find(format_id(attachment->id)) : guest_ids.end();
+  if (guest_id != guest_ids.end() && guest_id->is_string()) {
+    attachment->guest_id = guest_id->get<std::string>();
+  }
+}
+
 }  // namespace
 
 template <typename Record>
 std::string encode_record(const Record& record) {
   Json json = encode_json(record);
+  if constexpr (std::is_same_v<Record, VolumeRecord>) {
+    encode_guest_id(record.attachment, json);
+    encode_guest_id(record.incoming, json);
+  }
   json["format"] = kRecordFormatVersion;
   if constexpr (requires { record.unknown_fields; }) {
     if (!record.unknown_fields.empty()) {
@@ -412,6 +433,11 @@ Result<Record> decode_record(std::string_view value) {
     return make_error(ErrorCode::Corrupt,
                       "metadata record under {}: field {} is missing or invalid", Record::kPrefix,
                       error_path);
+  }
+  if constexpr (std::is_same_v<Record, VolumeRecord>) {
+    decode_guest_id(json[kGuestIdsKey], record.attachment);
+    decode_guest_id(json[kGuestIdsKey], record.incoming);
+    json.erase(kGuestIdsKey);
   }
   if constexpr (requires { record.unknown_fields; }) {
     json.erase("format");

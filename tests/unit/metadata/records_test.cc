@@ -63,6 +63,21 @@ TEST(RecordsTest, KeepsTheStoredFormat) {
               HasSubstr(R"("columns":["3 0000000000000001 0000000000000002:joining",)"));
 }
 
+// An earlier release drops the fields of an attachment that it does not know.
+TEST(RecordsTest, GuestIdSurvivesARewriteByAnEarlierRelease) {
+  VolumeRecord volume = make_volume();
+  volume.attachment->guest_id = "mail";
+  volume.incoming = AttachmentRecord{.id = 0xabc, .guest_id = "mail"};
+  const std::string rewritten =
+      absl::StrReplaceAll(encode_record(volume), {{R"("guest_id":"mail",)", ""}});
+  ASSERT_NE(rewritten, encode_record(volume));
+  EXPECT_EQ(encode_record(decode_record<VolumeRecord>(rewritten).value()), encode_record(volume));
+
+  const std::string replaced = absl::StrReplaceAll(
+      rewritten, {{R"("id":"0000000000000abc")", R"("id":"0000000000000def")"}});
+  EXPECT_EQ(decode_record<VolumeRecord>(replaced).value().incoming->guest_id, "");
+}
+
 TEST(RecordsTest, NamesAnUnknownFormatVersion) {
   const auto record = decode_record<VolumeRecord>(R"({"format":2})");
   ASSERT_TRUE(has_error_code(record, ErrorCode::UnsupportedVersion));
