@@ -146,6 +146,10 @@ def test_libvirt_guest_stays_on_its_source_if_the_migration_lost_pages(start_clu
         host.run_virsh("start", "guest")
         wait_for_lines(console_path, "VERIFIED", 1)
         host.run_virsh("migrate-setspeed", "guest", 1)
+        # The second migration then precedes the service's release of the first one's volume.
+        second.intercept_libvirt_calls(
+            '[ "$1 $2" = "before open" ] && grep -q resume-guests /proc/$PPID/cmdline && sleep 3'
+        )
         migration = executor.submit(host.try_migration, "guest", second)
         wait_until(lambda: "Memory processed" in host.run_virsh("domjobinfo", "guest"), "it copies")
         wait_for_lines(console_path, "VERIFIED", 2)

@@ -5,6 +5,7 @@ leaves the domain's status file.
 """
 
 import sys
+import time
 
 import libvirt
 
@@ -16,6 +17,9 @@ from firn_guests.links import Owner, list_domain_owners, update_owner
 from firn_guests.migration import get_migration_token
 from firn_guests.steps import run_domain_steps
 
+RELEASE_POLL_INTERVAL_SECONDS = 0.1
+RELEASE_TIMEOUT_SECONDS = 20
+
 
 def list_unreleased_owners(domain: Domain) -> dict[str, Owner]:
     """Leaves out the owners of a later start or migration of that domain."""
@@ -23,6 +27,15 @@ def list_unreleased_owners(domain: Domain) -> dict[str, Owner]:
         volume_name: owner for volume_name, owner in list_domain_owners(domain.uuid).items()
         if not owner.is_released and get_migration_token(owner) in domain.migration_tokens
     }
+
+
+def wait_for_release(uuid: str) -> None:
+    """For the `migrate` hook, which can follow a failed migration before the service has acted."""
+    deadline = time.monotonic() + RELEASE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline and any(
+        domain.uuid == uuid and list_unreleased_owners(domain) for domain in list_ended_domains()
+    ):
+        time.sleep(RELEASE_POLL_INTERVAL_SECONDS)
 
 
 def is_forgotten(domain: Domain) -> bool:

@@ -15,6 +15,7 @@ from firn_guests.domain_status import (
 from firn_guests.domain_xml import (
     ANY_ATTACHMENT_ID, Disk, Domain, list_socket_paths, parse_domain, resolve_unnamed_disks,
 )
+from firn_guests.forgotten_domains import wait_for_release
 from firn_guests.images import publish_save_records, queue_save_record
 from firn_guests.links import (
     LINK_DIRECTORY, list_domain_owners, lock_volume, read_owner, update_owner, write_owner,
@@ -121,6 +122,7 @@ def run_hook(operation: str, xml: bytes) -> None:
     if operation == "restore":
         sys.stdout.buffer.write(annotate_restore(domain, xml))
     elif operation == "migrate":
+        wait_for_release(domain.uuid)
         sys.stdout.buffer.write(open_incoming_volumes(domain, xml))
     elif domain.restore_error:  # That start has no attachment to release.
         if operation == "prepare":
