@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/partial_copy.h"
 #include "metadata/outdated_record.h"
 
 namespace firn {
@@ -9,14 +10,6 @@ namespace {
 
 // Scans that events request are at least `reconcile_interval` divided by this value apart.
 constexpr int kScanRateFactor = 20;
-// Removal priorities. That of any other member is its fill, from 0 to 1.
-constexpr double kMaintenancePriority = -1;
-constexpr double kDrainingPriority = 2;
-constexpr double kMoveSourcePriority = 3;
-// A joining member needs this many versions to become active and then joining or absent.
-constexpr uint32_t kPromotionCycleVersionCount = 2;
-// A target is replaced after this many failures, if they span `retry_delay_max`.
-constexpr uint32_t kTargetFailureCountMin = 3;
 
 std::string describe_membership(const ClusterContext& context, const ColumnMembership& membership) {
   std::string text;
@@ -33,69 +26,6 @@ bool is_cached(const ClusterContext& context, const VolumeRecord& volume) {
   return cached == nullptr ||
          std::ranges::equal(cached->columns, volume.columns, std::greater_equal{},
                             &ColumnMembership::version, &ColumnMembership::version);
-}
-
-// Removes `disk_id` from the column if that still has `version`, and then deletes its replica.
-// Returns whether it has removed the member.
-Task<Result<bool>> drop_member(ClusterContext& context, std::string name, ColumnId column_id,
-                               DiskId disk_id, uint32_t version) {
-  bool is_removed = false;
-  const std::function<Result<void>(VolumeRecord&)> mutate = [&](VolumeRecord& volume) {
-    is_removed = volume.id == column_id.volume_id && !volume.is_outdated &&
-                 volume.lifecycle == VolumeLifecycle::Ready &&
-                 column_id.index < volume.columns.size() &&
-                 volume.columns[column_id.index].version == version;
-    if (is_removed) {
-      ColumnMembership& membership = volume.columns[column_id.index];
-      std::erase_if(membership.members,
-                    [&](const ColumnMember& member) { return member.disk_id == disk_id; });
-      ++membership.version;
-    }
-    return Result<void>();
-  };
-  const Result<VolumeRecord> volume = co_await update_volume(context.metadata, name, mutate);
-  FIRN_CO_RETURN_IF_ERROR(volume);
-  if (is_removed) {
-    spdlog::info("volume {} column {}: dropping the partial copy on disk {}", name, column_id.index,
-                 context.describe_disk(disk_id));
-    // The disk rejects the request if it has joined the column again in a later version.
-    const DropColumnRequest request{make_replica_target(*volume, column_id.index, disk_id)};
-    const Result<void> dropped =
-        co_await context.call_replica(request, context.options.request_timeout);
-    FIRN_CO_RETURN_IF_ERROR(dropped);
-  }
-  co_return is_removed;
-}
-
-// Watches `disk_id`, which was added to the column in `version`, and drops its partial copy once
-// `is_abandoned` holds. The record does not say whether an absent member has been active, so only
-// this task knows that it has not. If the task ends early, the copy stays until three are active.
-Task<> watch_replacement(ClusterContext& context, std::string name, ColumnId column_id,
-                         DiskId disk_id, uint32_t version,
-                         std::function<bool(const ColumnMembership&)> is_abandoned) {
-  while (true) {
-    co_await context.runtime.sleep_for(context.options.reconcile_interval);
-    const VolumeRecord* volume = context.find_volume(name, column_id.volume_id);
-    if (volume == nullptr || column_id.index >= volume->columns.size()) {
-      co_return;
-    }
-    const ColumnMembership& membership = volume->columns[column_id.index];
-    const ColumnMember* member = membership.find_member(disk_id);
-    if (member == nullptr || member->state == MemberState::Active || membership.version < version ||
-        membership.version >= version + kPromotionCycleVersionCount) {
-      co_return;
-    }
-    version = membership.version;
-    if (member->state == MemberState::Absent && is_abandoned(membership)) {
-      const Result<bool> dropped = co_await drop_member(context, name, column_id, disk_id, version);
-      if (!dropped) {
-        spdlog::warn("volume {} column {}: cannot drop the partial copy on disk {}: {}", name,
-                     column_id.index, context.describe_disk(disk_id), dropped.error().message);
-      } else if (*dropped) {
-        co_return;
-      }
-    }
-  }
 }
 
 }  // namespace
@@ -116,29 +46,9 @@ void RepairScheduler::verify_replica(ColumnId column_id, DiskId disk_id) {
 }
 
 void RepairScheduler::record_catch_ups(DiskId disk_id, const std::vector<ColumnSummary>& columns) {
-  const TimePoint now = context_.runtime.get_time();
-  const std::map<ColumnId, CatchUp> previous = std::move(catch_ups_[disk_id]);
-  catch_ups_.erase(disk_id);
-  for (const ColumnSummary& column : columns) {
-    if (!column.catching_up) {
-      continue;
-    }
-    CatchUp& catch_up = catch_ups_[disk_id][column.column_id];
-    catch_up = {column.state.membership.version, now};
-    if (const auto entry = previous.find(column.column_id);
-        entry != previous.end() && entry->second.version == catch_up.version) {
-      catch_up.start_time = entry->second.start_time;
-    }
-    catch_up.is_stalled = now - catch_up.start_time >= context_.options.retry_delay_max;
-    if (catch_up.is_stalled) {
-      verify_replica(column.column_id, disk_id);
-    }
+  for (const ColumnId column_id : planner_.record_catch_ups(disk_id, columns)) {
+    verify_replica(column_id, disk_id);
   }
-}
-
-bool RepairScheduler::is_catching_up(ColumnId column_id, DiskId disk_id) const {
-  const auto listed = catch_ups_.find(disk_id);
-  return listed != catch_ups_.end() && listed->second.contains(column_id);
 }
 
 void RepairScheduler::request_scan() {
@@ -155,8 +65,7 @@ Task<> RepairScheduler::run_scans() {
     if (scan.is_full) {
       scan_topology_.reset();
       update_topology_.reset();
-      domain_topology_.reset();
-      copy_space_.reset();
+      planner_.reset_caches();
       topology_expiry_time_ = now + interval;
     }
     scan_requested_ = false;
@@ -183,7 +92,7 @@ Task<> RepairScheduler::run_scans() {
 Task<> RepairScheduler::forward_column_sizes() {
   while (true) {
     co_await garbage_.get_column_sizes_condition().wait();
-    copy_space_.reset();
+    planner_.reset_copy_space();
     request_scan();
   }
 }
@@ -244,7 +153,7 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
     if (is_complete && !is_tracked) {
       continue;
     }
-    Column& column = columns_[column_id];
+    TrackedColumn& column = columns_[column_id];
     column.scan_number = scan_number_;
     track_members(membership, column);
     const bool has_work = std::ranges::any_of(column.replicas, [&](const auto& entry) {
@@ -256,15 +165,16 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
     install_state(volume, index, column);
     prove_survivor(volume, index, column);
     collect_copy(volume, index, column, scan);
-    needs_update = needs_update || (!updates_.contains(volume.id) &&
-                                    plan_column(volume, index, scan_topology_) != membership);
+    needs_update =
+        needs_update || (!updates_.contains(volume.id) &&
+                         planner_.plan_column(volume, index, scan_topology_) != membership);
   }
   if (needs_update) {
     updates_[volume.id].spawn(update_columns(volume.name, volume.id));
   }
 }
 
-void RepairScheduler::track_members(const ColumnMembership& membership, Column& column) {
+void RepairScheduler::track_members(const ColumnMembership& membership, TrackedColumn& column) {
   for (const auto& [disk_id, replica] : column.replicas) {
     const ColumnMember* member = membership.find_member(disk_id);
     if (replica.state == MemberState::Joining &&
@@ -278,7 +188,7 @@ void RepairScheduler::track_members(const ColumnMembership& membership, Column& 
   std::erase_if(column.replicas,
                 [&](const auto& entry) { return membership.find_member(entry.first) == nullptr; });
   for (const ColumnMember& member : membership.members) {
-    Replica& replica = column.replicas[member.disk_id];
+    TrackedReplica& replica = column.replicas[member.disk_id];
     if (member.state == MemberState::Absent && replica.state != MemberState::Absent) {
       replica.rejoin_time = context_.runtime.get_time() + replica.rejoin_delay;
       replica.rejoin_delay = context_.options.increase_retry_delay(replica.rejoin_delay);
@@ -310,17 +220,17 @@ void RepairScheduler::track_members(const ColumnMembership& membership, Column& 
   }
 }
 
-bool RepairScheduler::can_send(DiskId disk_id, const Replica& replica) const {
+bool RepairScheduler::can_send(DiskId disk_id, const TrackedReplica& replica) const {
   return replica.request.empty() && replica.retry_time <= context_.runtime.get_time() &&
          monitor_.get_condition(disk_id) == DiskCondition::Healthy;
 }
 
 void RepairScheduler::install_state(const VolumeRecord& volume, uint32_t column_index,
-                                    Column& column) {
+                                    TrackedColumn& column) {
   const uint32_t version = volume.columns[column_index].version;
   // Writers learn the version from the other members, and then need the column on joining ones.
   const bool is_creation_pending = std::ranges::any_of(column.replicas, [&](const auto& entry) {
-    const Replica& replica = entry.second;
+    const TrackedReplica& replica = entry.second;
     return replica.state == MemberState::Joining && replica.installed_version != version &&
            !replica.is_copying && replica.retry_delay == 0s &&
            monitor_.get_condition(entry.first) == DiskCondition::Healthy;
@@ -337,10 +247,10 @@ void RepairScheduler::install_state(const VolumeRecord& volume, uint32_t column_
 }
 
 void RepairScheduler::prove_survivor(const VolumeRecord& volume, uint32_t column_index,
-                                     Column& column) {
+                                     TrackedColumn& column) {
   const ColumnMembership& membership = volume.columns[column_index];
   const std::optional<DiskId> survivor_id = find_survivor(membership, [&](DiskId disk_id) {
-    return observe_member({volume.id, column_index}, membership, disk_id);
+    return planner_.observe_member({volume.id, column_index}, membership, disk_id);
   });
   if (!survivor_id) {
     column.survivor_proof.reset();
@@ -358,12 +268,13 @@ void RepairScheduler::prove_survivor(const VolumeRecord& volume, uint32_t column
 }
 
 void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_index,
-                                   Column& column, Scan& scan) {
+                                   TrackedColumn& column, Scan& scan) {
   const ColumnMembership& membership = volume.columns[column_index];
   CopyCandidate candidate{&volume, column_index};
   for (const ColumnMember& member : membership.members) {
     if (member.state == MemberState::Active &&
-        observe_member({volume.id, column_index}, membership, member.disk_id).is_copy_source()) {
+        planner_.observe_member({volume.id, column_index}, membership, member.disk_id)
+            .is_copy_source()) {
       candidate.source_ids.push_back(member.disk_id);
     }
   }
@@ -428,168 +339,10 @@ void RepairScheduler::start_copies(Scan& scan) {
     }
     const ReplicaTarget target =
         make_replica_target(*candidate.volume, candidate.column_index, candidate.disk_id);
-    Replica& replica = columns_[target.column_id].replicas[target.disk_id];
+    TrackedReplica& replica = columns_[target.column_id].replicas[target.disk_id];
     replica.request.spawn(
         send_copy(replica, target, candidate.survivor, candidate.permits_promotion));
   }
-}
-
-CopySpace& RepairScheduler::get_copy_space() const {
-  if (copy_space_) {
-    return *copy_space_;
-  }
-  std::vector<const VolumeRecord*> volumes;
-  for (const auto& [name, volume] : context_.volumes.get_records()) {
-    volumes.push_back(&volume);
-  }
-  return copy_space_.emplace(volumes, garbage_.get_accounts(), [this](DiskId disk_id) {
-    return monitor_.find_status(disk_id) == nullptr ? std::nullopt
-                                                    : std::optional(monitor_.get_space(disk_id));
-  });
-}
-
-// A second copy matters more than the writes that it may stop.
-bool RepairScheduler::has_space_for_copy(ColumnId column_id, const ColumnMembership& membership,
-                                         DiskId disk_id) const {
-  const ColumnMember* member = membership.find_member(disk_id);
-  const auto holds_copy = [this](const ColumnMember& other) {
-    return other.state == MemberState::Active &&
-           monitor_.get_condition(other.disk_id) < DiskCondition::Missing;
-  };
-  if ((member != nullptr && member->state == MemberState::Active) ||
-      std::ranges::count_if(membership.members, holds_copy) < 2) {
-    return true;
-  }
-  // The mean of an earlier sample may be far below the size of this column.
-  if (member == nullptr && !garbage_.has_column_sizes()) {
-    garbage_.request_column_sizes();
-    return false;
-  }
-  // Writes may be waiting for the end of a copy that has outgrown its disk.
-  if (const DiskStatus* status = monitor_.find_status(disk_id);
-      member != nullptr && member->state == MemberState::Joining && status != nullptr &&
-      status->space_state == SpaceState::Full) {
-    garbage_.request_column_sizes();
-  }
-  const auto column = columns_.find(column_id);
-  const bool is_replacement = column != columns_.end() &&
-                              column->second.replicas.contains(disk_id) &&
-                              column->second.replicas.at(disk_id).is_replacement;
-  return get_copy_space().can_hold_column(column_id, membership, disk_id, is_replacement);
-}
-
-MemberObservation RepairScheduler::observe_member(ColumnId column_id,
-                                                  const ColumnMembership& membership,
-                                                  DiskId disk_id) const {
-  const uint32_t version = membership.version;
-  MemberObservation observation{monitor_.get_condition(disk_id)};
-  const DiskRecord* disk = context_.find_disk(disk_id);
-  const auto source = move_sources_.find(column_id);
-  if (source != move_sources_.end() && source->second == disk_id) {
-    observation.removal_priority = kMoveSourcePriority;
-  } else if (disk != nullptr && disk->draining) {
-    observation.removal_priority = kDrainingPriority;
-  } else if (disk != nullptr && disk->in_maintenance) {
-    observation.removal_priority = kMaintenancePriority;
-  } else if (const DiskStatus* status = monitor_.find_status(disk_id)) {
-    observation.removal_priority =
-        static_cast<double>(monitor_.get_space(disk_id).get_occupied_bytes()) /
-        static_cast<double>(std::max<uint64_t>(status->capacity_bytes, 1));
-  }
-  observation.is_in_maintenance = disk != nullptr && disk->in_maintenance;
-  if (is_catching_up(column_id, disk_id)) {
-    const CatchUp& catch_up = catch_ups_.at(disk_id).at(column_id);
-    observation.is_catching_up = true;
-    observation.is_stalled = catch_up.is_stalled && catch_up.version == version;
-  }
-  const auto column = columns_.find(column_id);
-  if (column == columns_.end() || !column->second.replicas.contains(disk_id)) {
-    return observation;
-  }
-  const Replica& replica = column->second.replicas.at(disk_id);
-  const TimePoint now = context_.runtime.get_time();
-  if (observation.condition == DiskCondition::Healthy && replica.copied_version != version &&
-      (now < replica.no_space_time || !has_space_for_copy(column_id, membership, disk_id))) {
-    observation.condition = DiskCondition::Replaceable;
-  }
-  observation.lacks_column = replica.lacks_column;
-  const auto survivor = survivors_.find_proven_replica(column->second.survivor_proof, membership);
-  observation.is_proven = survivor && survivor->disk_id == disk_id;
-  observation.is_preparing_witness =
-      !column->second.is_promotion_prepared(version) &&
-      survivors_.find_witness(column->second.survivor_proof, membership) == disk_id;
-  // Installing a version takes a disk sync, which a stalled disk does not complete.
-  observation.may_rejoin = replica.installed_version == version && now >= replica.rejoin_time;
-  observation.copied = replica.copied_version == version;
-  // A move keeps no record of its earlier targets, so it could discard partial copies without end.
-  const FailureSeries& failures = replica.failures;
-  observation.is_failing =
-      failures.count >= kTargetFailureCountMin &&
-      failures.last_time - failures.first_time >= context_.options.retry_delay_max &&
-      !replica.is_copying &&
-      (!replica.has_column || survivor ||
-       membership.count_members(MemberState::Active) < kReplicaCount);
-  return observation;
-}
-
-bool RepairScheduler::is_same_domain(DiskId first_id, DiskId second_id) const {
-  if (!domain_topology_ || !domain_topology_->has_disk(first_id) ||
-      !domain_topology_->has_disk(second_id)) {
-    domain_topology_.emplace(monitor_.list_disks_for_repair());
-  }
-  return domain_topology_->is_same_domain(first_id, second_id);
-}
-
-ColumnMembership RepairScheduler::plan_column(const VolumeRecord& volume, uint32_t column_index,
-                                              std::optional<Topology>& topology) const {
-  const ColumnMembership& membership = volume.columns[column_index];
-  const auto get_topology = [&]() -> Topology& {
-    if (!topology) {
-      CopysetCounter copysets;
-      for (const auto& [name, record] : context_.volumes.get_records()) {
-        copysets.add_volume(record);
-      }
-      topology.emplace(monitor_.build_topology(monitor_.list_disks_for_repair()))
-          .set_copyset_count(copysets.get_count());
-    }
-    return *topology;
-  };
-  const auto choose_disk = [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids,
-                               const std::set<DiskId>& failed_ids) {
-    const auto is_accepted = [&](DiskId disk_id) {
-      return !context_.shares_server(disk_id, failed_ids) &&
-             has_space_for_copy({volume.id, column_index}, next, disk_id);
-    };
-    return get_topology().assign_replacement(volume, next, partner_ids, is_accepted);
-  };
-  const PlanEnvironment environment{
-      [&](DiskId disk_id) {
-        return observe_member({volume.id, column_index}, membership, disk_id);
-      },
-      [&](DiskId first_id, DiskId second_id) { return is_same_domain(first_id, second_id); },
-      [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids) {
-        return choose_disk(next, partner_ids, {});
-      },
-      [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids) {
-        std::set<DiskId> failed_ids;
-        for (const ColumnMember& member : next.members) {
-          if (member.state != MemberState::Active &&
-              monitor_.get_condition(member.disk_id) == DiskCondition::Healthy) {
-            failed_ids.insert(member.disk_id);
-          }
-        }
-        // A move removes its earlier targets from the membership. They are retried last.
-        if (const auto column = columns_.find({volume.id, column_index});
-            column != columns_.end() && !column->second.abandoned_target_ids.empty()) {
-          std::set<DiskId> avoided_ids = column->second.abandoned_target_ids;
-          avoided_ids.insert(failed_ids.begin(), failed_ids.end());
-          if (const std::optional<DiskId> disk_id = choose_disk(next, partner_ids, avoided_ids)) {
-            return disk_id;
-          }
-        }
-        return choose_disk(next, partner_ids, failed_ids);
-      }};
-  return plan_membership(membership, environment);
 }
 
 // Plans all columns again from a current record, and commits the changes together.
@@ -606,10 +359,8 @@ Task<> RepairScheduler::update_columns(std::string name, VolumeId volume_id) {
         previous = volume;
       }
       for (uint32_t index = 0; index < volume.columns.size(); ++index) {
-        volume.columns[index] = plan_column(volume, index, update_topology_);
-        if (copy_space_) {
-          copy_space_->add_joining_members({volume.id, index}, volume.columns[index]);
-        }
+        volume.columns[index] = planner_.plan_column(volume, index, update_topology_);
+        planner_.record_joining_members({volume.id, index}, volume.columns[index]);
       }
     }
     return Result<void>();
@@ -650,7 +401,7 @@ void RepairScheduler::handle_committed_update(const VolumeRecord& previous,
     const ColumnId column_id{volume.id, static_cast<uint32_t>(index)};
     if (membership.version >= previous.columns[index].version + kWitnessVersionMargin &&
         membership.count_members(MemberState::Active) < kReplicaCount) {
-      Column& column = columns_[column_id];
+      TrackedColumn& column = columns_[column_id];
       const bool is_consecutive = column.skipped_version == previous.columns[index].version;
       column.skip_count = is_consecutive ? column.skip_count + 1 : 1;
       column.skipped_version = membership.version;
@@ -663,13 +414,14 @@ void RepairScheduler::handle_committed_update(const VolumeRecord& previous,
       const auto is_abandoned = [this, column_id,
                                  disk_id = member.disk_id](const ColumnMembership& current) {
         const auto is_complete_source = [&](const ColumnMember& other) {
-          const MemberObservation observation = observe_member(column_id, current, other.disk_id);
+          const MemberObservation observation =
+              planner_.observe_member(column_id, current, other.disk_id);
           return other.state == MemberState::Active && observation.is_copy_source() &&
                  !observation.is_catching_up;
         };
         // A healthy disk is replaceable only for lack of space.
         return monitor_.get_condition(disk_id) == DiskCondition::Healthy &&
-               observe_member(column_id, current, disk_id).condition ==
+               planner_.observe_member(column_id, current, disk_id).condition ==
                    DiskCondition::Replaceable &&
                std::ranges::count_if(current.members, is_complete_source) >= 2;
       };
@@ -679,7 +431,7 @@ void RepairScheduler::handle_committed_update(const VolumeRecord& previous,
   }
 }
 
-Task<> RepairScheduler::send_state(Replica& replica, CreateColumnRequest creation) {
+Task<> RepairScheduler::send_state(TrackedReplica& replica, CreateColumnRequest creation) {
   const bool is_joining = replica.state == MemberState::Joining;
   const ReplicaTarget& target = creation.target;
   const HeartbeatRequest heartbeat{target};
@@ -701,10 +453,11 @@ Task<> RepairScheduler::send_state(Replica& replica, CreateColumnRequest creatio
   }
 }
 
-Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target,
+Task<> RepairScheduler::send_copy(TrackedReplica& replica, ReplicaTarget target,
                                   std::optional<ProvenReplica> survivor, bool permits_promotion) {
   const CopyColumnRequest request{
-      target, get_copy_space().needs_reserve(target.state.membership, target.disk_id), survivor};
+      target, planner_.get_copy_space().needs_reserve(target.state.membership, target.disk_id),
+      survivor};
   replica.is_copying = true;
   const TimePoint request_time = context_.runtime.get_time();
   const Result<void> result =
@@ -725,7 +478,7 @@ Task<> RepairScheduler::send_copy(Replica& replica, ReplicaTarget target,
   request_scan();
 }
 
-void RepairScheduler::handle_failure(Replica& replica, const ReplicaTarget& target,
+void RepairScheduler::handle_failure(TrackedReplica& replica, const ReplicaTarget& target,
                                      const Error& error, TimePoint request_time) {
   const TimePoint now = context_.runtime.get_time();
   if (error.code == ErrorCode::Fenced) {  // The record has changed; the cache is about to follow.

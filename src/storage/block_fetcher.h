@@ -64,6 +64,8 @@ class BlockFetcher {
   std::map<DiskId, uint32_t> read_counts_;  // In flight.
   uint64_t fetched_block_count_ = 0;
   TimePoint allocation_time_ = TimePoint::min();  // When a range last got its destination.
+  std::optional<TimePoint>
+      due_time_;  // From then on, a wait for space slows the writes of volumes.
 };
 
 }  // namespace firn::storage

@@ -47,7 +47,11 @@ DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClien
       control_queue_("control", options.queue_limits.control_request_count_max, 0,
                      &disk_->get_file()),
       listing_permits_(kListedExtentsInMemoryMax.get()),
-      repairer_(runtime, *disk_, peers, options) {
+      members_(
+          *disk_, peers,
+          [this](const std::shared_ptr<Column>& column) { catch_ups_.update_catch_up(column); }),
+      catch_ups_(runtime, *disk_, peers, members_),
+      repairer_(runtime, *disk_, peers, members_, options) {
   start_catch_up();
 }
 
@@ -59,7 +63,7 @@ void DiskService::set_saved_states(std::unique_ptr<SavedColumnStates> saved_stat
 void DiskService::start_catch_up() {
   for (const auto& [column_id, column] : disk_->get_columns()) {
     column->reset_request_times(clock_.get_time());
-    repairer_.restart_catch_up(column);
+    catch_ups_.restart_catch_up(column);
   }
 }
 
@@ -68,7 +72,7 @@ void DiskService::install_saved_states() {
   for (const auto& [column_id, state] : saved_states_->take_loaded_states()) {
     if (const Result<ColumnPointer> column = disk_->find_column(column_id)) {
       disk_->install_state(**column, state);
-      repairer_.restart_catch_up(*column);
+      catch_ups_.restart_catch_up(*column);
     }
   }
 }
@@ -104,7 +108,7 @@ Result<DiskService::ColumnPointer> DiskService::admit_target(const ReplicaTarget
   }
   disk_->install_state(**column, target.state);
   (*column)->request_time = clock_.get_time();
-  repairer_.update_catch_up(*column);
+  catch_ups_.update_catch_up(*column);
   if (policy == CatchUpPolicy::Reject && (*column)->rejects_requests(disk_->get_id())) {
     return make_error(ErrorCode::Unavailable,
                       "disk {} has restarted and is comparing column {} with another member",
@@ -339,7 +343,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, PutManif
                                   request.manifest.stamp);
   }
   FIRN_CO_RETURN_IF_ERROR(disk_->put_manifest(*column, request.manifest));
-  co_await repairer_.repeat_catch_up_if_incomplete(column, std::move(request.manifest.extents));
+  co_await catch_ups_.repeat_catch_up_if_incomplete(column, std::move(request.manifest.extents));
   co_return co_await commit_column(*column);
 }
 

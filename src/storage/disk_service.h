@@ -13,6 +13,7 @@
 #include "rpc/read_batch_messages.h"
 #include "rpc/survivor_messages.h"
 #include "runtime/elapsed_time_counter.h"
+#include "storage/catch_up_runner.h"
 #include "storage/repairer.h"
 #include "storage/saved_column_states.h"
 
@@ -133,6 +134,8 @@ class DiskService {
   RequestQueue read_queue_;
   RequestQueue control_queue_;
   Semaphore listing_permits_;
+  MemberLister members_;
+  CatchUpRunner catch_ups_;
   Repairer repairer_;
 };
 

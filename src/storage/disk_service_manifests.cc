@@ -8,8 +8,8 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column,
                                                   ManifestUpdateReply& reply) {
   FIRN_CO_RETURN_IF_ERROR(disk_->put_manifest_delta(*column, request.delta));
   reply.is_stored = column->get_manifest_stamp() >= request.delta.changes.stamp;
-  co_await repairer_.repeat_catch_up_if_incomplete(column,
-                                                   std::move(request.delta.changes.extents));
+  co_await catch_ups_.repeat_catch_up_if_incomplete(column,
+                                                    std::move(request.delta.changes.extents));
   co_return co_await commit_column(*column);
 }
 
@@ -24,7 +24,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column,
       co_return co_await disk_->wait_until_state_durable(*column);
     }
     FIRN_CO_RETURN_IF_ERROR(disk_->put_manifest(*column, **manifest));
-    co_await repairer_.repeat_catch_up_if_incomplete(column, std::move((*manifest)->extents));
+    co_await catch_ups_.repeat_catch_up_if_incomplete(column, std::move((*manifest)->extents));
   }
   reply.is_stored = true;
   co_return co_await commit_column(*column);

@@ -96,7 +96,7 @@ Task<Result<ListWitnessRequest::Reply>> DiskService::handle_request(ListWitnessR
   // A failed disk installs nothing, but must reject older states here. Its next opening has the
   // saved state.
   column.state = state;
-  repairer_.update_catch_up(*found);
+  catch_ups_.update_catch_up(*found);
   reply.listing = list_witness(column, disk_->get_health().has_value());
   FIRN_CO_RETURN_IF_ERROR(co_await saved_states_->save_state(column.id, state));
   co_return reply;

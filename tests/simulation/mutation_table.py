@@ -23,7 +23,8 @@ class Mutation:
 
 
 DISK_SERVICE = "src/storage/disk_service.cc"
-REPAIRER = "src/storage/repairer.cc"
+CATCH_UP_RUNNER = "src/storage/catch_up_runner.cc"
+MEMBER_LISTER = "src/storage/member_lister.cc"
 CHECKPOINTER = "src/volume/checkpoint/checkpointer.cc"
 MIGRATION = "src/agent/attachment_manager_migration.cc"
 OWNERSHIP = "src/agent/ownership.cc"
@@ -90,7 +91,7 @@ MUTATIONS = (
         "A copy takes the union of two active members' listings.",
         (
             Substitution(
-                REPAIRER,
+                MEMBER_LISTER,
                 "for (PeerListing& listing : answers.listings) {",
                 "if (required_count == kCopySourceCount && answers.listings.size() > 1) {"
                 " std::ranges::sort(answers.listings, {}, &PeerListing::disk_id);"
@@ -104,7 +105,7 @@ MUTATIONS = (
         "A copy includes the root.",
         (
             Substitution(
-                REPAIRER,
+                MEMBER_LISTER,
                 "if (listing.root) {",
                 "if (listing.root && column.is_active_member(disk_.get_id())) {",
             ),
@@ -232,7 +233,7 @@ MUTATIONS = (
         "A replica without space for the blocks that it lacks has not caught up.",
         (
             Substitution(
-                REPAIRER,
+                CATCH_UP_RUNNER,
                 "catch_up.accepts_requests = catch_up.lacks_blocks = true;",
                 "column.compared = true;",
             ),
@@ -243,7 +244,7 @@ MUTATIONS = (
         "A comparison with some of the active members is void under another membership.",
         (
             Substitution(
-                REPAIRER,
+                CATCH_UP_RUNNER,
                 "disk_ids.empty() ? complete_catch_up(*column, *catch_up)",
                 "!catch_up->compared_ids.empty() ? complete_catch_up(*column, *catch_up)",
             ),
