@@ -14,6 +14,11 @@ constexpr Duration kSpaceTimeout = 30s;
 // By this time, the volumes have freed their garbage.
 constexpr Duration kReserveDelay = 10s;
 constexpr Duration kSpaceRetryInterval = 5ms;
+// A copy that waits for space slows the writes of volumes only when it is behind a schedule that
+// takes this multiple of the time at the rate limit (journal/rebuild-pacing.md).
+constexpr int kScheduleTimeFactor = 4;
+// A copy starts this far ahead of that schedule, and never gets further ahead.
+constexpr Duration kScheduleLeadMax = 5s;
 
 }  // namespace
 
@@ -79,6 +84,7 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
   const auto get_wait_time = [&] {
     return clock.get_time() - std::max(start_time, allocation_time_);
   };
+  due_time_ = due_time_.value_or(start_time + kScheduleLeadMax);
   while (space_use_ == SpaceUse::Repair && has_error_code(destination, ErrorCode::NoSpace) &&
          get_wait_time() < kSpaceTimeout) {
     permit = {};
@@ -87,6 +93,9 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
       co_return Result<void>();
     }
     disk_.get_ledger().record_waiting_copy(piece.bytes.size(), get_wait_time());
+    if (clock.get_time() >= *due_time_) {
+      disk_.get_ledger().raise_urgency();
+    }
     is_using_reserve_ |= may_use_reserve_ && get_wait_time() >= kReserveDelay;
     destination = disk_.allocate_extent_space(column_, missing.identity, valid_blocks,
                                               is_using_reserve_ ? SpaceUse::Data : space_use_);
@@ -94,6 +103,9 @@ Task<Result<void>> BlockFetcher::fetch_range(MissingBlocks& missing, BlockRange 
   FIRN_CO_RETURN_IF_ERROR(destination);
   extent = *destination;
   allocation_time_ = clock.get_time();
+  const Duration piece_time = kScheduleTimeFactor * throttle_.compute_duration(piece.bytes.size());
+  due_time_ = std::min(std::max(*due_time_, allocation_time_) + piece_time,
+                       allocation_time_ + kScheduleLeadMax);
   for (const BlockRange& valid : valid_blocks.get_ranges()) {
     const Buffer bytes = slice_blocks(piece.bytes, range, valid);
     FIRN_CO_RETURN_IF_ERROR(

@@ -130,7 +130,10 @@ void Disk::describe_grant(const Column& column, ReplicaStatus& status) {
       status.space_grant.first_allowed_use = use;
     }
   }
-  const uint64_t demand_bytes = ledger_.get_demand_bytes();
+  const uint64_t demand_bytes_max =
+      ledger_.is_demand_urgent() ? UINT64_MAX
+                                 : subtract_saturating(std::min(shared_bytes, backing_bytes), 1);
+  const uint64_t demand_bytes = std::min(ledger_.get_demand_bytes(), demand_bytes_max);
   const double free_fraction = std::min(
       compute_fraction(subtract_saturating(shared_bytes, demand_bytes),
                        superblock_.get_capacity_bytes()),

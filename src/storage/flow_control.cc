@@ -37,11 +37,15 @@ BackgroundThrottle::BackgroundThrottle(Clock& clock, uint64_t bytes_per_second, 
       io_class_(io_class),
       permits_(kBackgroundConcurrency.get()) {}
 
+Duration BackgroundThrottle::compute_duration(uint64_t bytes) const {
+  return bytes_per_second_ == 0 ? 0ns : Duration(bytes * Duration(1s).count() / bytes_per_second_);
+}
+
 Task<Semaphore::Permit> BackgroundThrottle::acquire(uint64_t bytes) {
   Semaphore::Permit permit = co_await permits_.acquire();
   if (bytes_per_second_ != 0) {
     const TimePoint start_time = std::max(next_start_time_, clock_.get_time());
-    next_start_time_ = start_time + Duration(bytes * Duration(1s).count() / bytes_per_second_);
+    next_start_time_ = start_time + compute_duration(bytes);
     co_await clock_.sleep_until(start_time);
   }
   co_return permit;

@@ -49,6 +49,8 @@ class BackgroundThrottle {
   BackgroundThrottle(Clock& clock, uint64_t bytes_per_second, IoClass io_class);
 
   IoClass get_io_class() const { return io_class_; }
+  // Returns the time that `bytes` take at the rate limit, or 0 without a limit.
+  Duration compute_duration(uint64_t bytes) const;
   // Waits for the rate limit. Hold the permit during the I/O.
   Task<Semaphore::Permit> acquire(uint64_t bytes);
 

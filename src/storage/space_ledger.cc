@@ -37,10 +37,9 @@ constexpr Duration kJobStallDuration = 1s;
 
 // A copy leaves writers this fraction of the disk, beyond the reserve.
 constexpr uint64_t kMarginDivisor = 64;
-// The step that copies declare is at most this fraction of the margin. A disk then still states
-// free space, and so its writers are not slowed.
+// The step that copies declare is at most this fraction of the margin.
 constexpr uint64_t kCopyStepDivisor = 2;
-// While a copy has had no space for this long, its disk states no free space.
+// While a copy has had no space for this long, its demand covers the whole margin.
 constexpr Duration kCopyWaitTimeMax = 500ms;
 constexpr Duration kDemandDuration = 1s;
 
@@ -298,6 +297,11 @@ void SpaceLedger::open_copy(ColumnId column_id, uint64_t size_bytes) {
 // The margin covers what busy volumes allocate until the writer learns of the space.
 void SpaceLedger::record_waiting_write(uint64_t awaited_bytes) {
   raise_demand(awaited_bytes + get_margin_bytes());
+  raise_urgency();
+}
+
+void SpaceLedger::raise_urgency() {
+  urgency_end_time_ = clock_.get_time() + kDemandDuration;
 }
 
 // Garbage may have settled within the margin, or writes may use all that the cleaners free. So the

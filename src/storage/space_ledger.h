@@ -55,6 +55,10 @@ class SpaceLedger {
   void record_waiting_copy(uint64_t awaited_bytes, Duration wait_time);
   // The shared space that is not stated as free, so that volumes free their garbage.
   uint64_t get_demand_bytes() const;
+  // Makes the demand urgent for a second, as record_waiting_write() does.
+  void raise_urgency();
+  // Only an urgent demand may lower the stated free space to 0, at which volumes slow their writes.
+  bool is_demand_urgent() const { return clock_.get_time() < urgency_end_time_; }
 
   // The pools, and a partly filled unit for each account.
   uint64_t get_reserve_bytes() const;
@@ -122,6 +126,7 @@ class SpaceLedger {
   TimePoint next_expiry_time_ = TimePoint::min();
   TimePoint job_reservation_time_ = TimePoint::min();
   Reservation demand_;
+  TimePoint urgency_end_time_ = TimePoint::min();
   std::map<ColumnId, uint64_t> copy_bytes_;  // What each running copy has yet to allocate.
 };
 

@@ -66,6 +66,27 @@ TEST_F(RepairTest, CopyLeavesSpaceToWritersAndWaitsForSlots) {
   EXPECT_EQ(list_records(joining), records);
 }
 
+// Volumes halve their write rate while their disks state a free fraction of 0.
+TEST_F(RepairTest, WaitingCopyStatesNoFreeSpaceOnlyWhenItIsBehindItsSchedule) {
+  add_server(16 * kMiB);
+  create_column(1);
+  uint32_t extent_count = 0;
+  while (append(0, {extent_count++, 0, kTestExtentBlocks}).value().status.space_state !=
+         SpaceState::Full) {
+  }
+  const size_t joining = add_joining_server();
+  const auto get_free_fraction = [&] {
+    return call(joining, HeartbeatRequest{get_target(joining)}).value().status.free_fraction;
+  };
+  const auto copy = start_request(send(joining, CopyColumnRequest{get_target(joining)}));
+  world.run_for(4s);
+  ASSERT_FALSE(copy->has_value());
+  EXPECT_GT(get_free_fraction(), 0);
+  EXPECT_LT(get_free_fraction(), 1e-6) << "volumes must still free all of their garbage";
+  world.run_for(2s);
+  EXPECT_EQ(get_free_fraction(), 0);
+}
+
 TEST_F(RepairTest, CopyNeedsTwoActiveMembersUnlessOnlyOneIsActive) {
   create_column(2);
   append_to_servers({0, 1}, {1, 0});
