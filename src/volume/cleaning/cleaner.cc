@@ -320,6 +320,11 @@ Task<> Cleaner::add_victims(Selection& selection, std::vector<int64_t> column_qu
     const bool can_compact =
         store_.columns.is_responsive(index, now) && compactor_.is_column_suitable(index);
     queue.scale_column_cost(index, can_compact ? 1 : kRelocationCostFactor);
+    // Victims that wait for one saturated disk would hold all batches while the others are idle.
+    if (is_urgent_ && log_.is_busy()) {
+      queue.scale_column_cost(index,
+                              static_cast<double>(1 + compactor_.get_queued_victim_count(index)));
+    }
   }
   co_await queue.rank_extents();
 

@@ -1,5 +1,6 @@
 #include "volume/cleaning/compactor.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "volume/cleaning/relocator.h"
@@ -44,7 +45,10 @@ Task<> Compactor::compact_extent(SourceExtent& source, ColdTier tier) {
   if (!is_column_suitable(column_index)) {
     co_return;
   }
+  ++column.queued_victim_count;
+  absl::Cleanup leave_queue = [&column] { --column.queued_victim_count; };
   const Semaphore::Permit permit = co_await column.permits.acquire();
+  std::move(leave_queue).Invoke();
   const uint32_t record_bytes_max = get_record_bytes_max(store_.extents);
   std::vector<MappedRange> failed_ranges;
   std::span<MappedRange> remainder = source.ranges;

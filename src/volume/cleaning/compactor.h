@@ -42,6 +42,10 @@ class Compactor {
   bool is_column_suitable(uint32_t column_index) const;
   // Whether the column has two members, and the disks lack the space to give its data a third copy.
   bool must_keep_two_copies(uint32_t column_index) const;
+  // The victims that wait for a request slot of the column.
+  size_t get_queued_victim_count(uint32_t column_index) const {
+    return columns_[column_index].queued_victim_count;
+  }
   uint64_t get_compacted_bytes() const { return compacted_bytes_; }
 
  private:
@@ -50,6 +54,7 @@ class Compactor {
 
   struct ColumnProgress {
     Semaphore permits{kRequestsPerColumnMax};
+    size_t queued_victim_count = 0;
     TimePoint retry_time = TimePoint::min();
   };
 

@@ -120,6 +120,33 @@ TEST(CleanerBacklogTest, CopiesThroughTheAgentOverlapOnSlowLinks) {
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
+Task<> rewrite_first_sector(Scenario& scenario, Duration interval) {
+  while (true) {
+    scenario.guest.submit_request({nbd::Command::Write, 0, 1});
+    co_await scenario.cluster.get_client().sleep_for(interval);
+  }
+}
+
+TEST(CleanerBacklogTest, VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns) {
+  ClusterOptions options = get_cleaning_options(CleaningMode::Server, 12);
+  options.server.extent_blocks = 8;
+  Scenario scenario(options, 32 * kMiB);
+  fill_volume(scenario);
+  ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+  scenario.get_server(0).disks[0]->get_conditions().write_bytes_per_second = 3'000'000;
+  // Half of every extent becomes garbage at once, so cleaning is urgent.
+  for (uint32_t sector = 0; sector < scenario.guest.get_sector_count(); sector += kWriteSectors) {
+    scenario.guest.submit_request({nbd::Command::Trim, sector, kWriteSectors / 2});
+  }
+  TaskScope writer;
+  writer.spawn(rewrite_first_sector(scenario, 2ms));
+  scenario.world.run_for(700ms);
+  // If victims are selected regardless of the queues, it is 3.3 to 5.5 MiB.
+  EXPECT_GT(scenario.world.run(scenario.guest.get_status())->compacted_bytes, 6 * kMiB);
+  writer.cancel();
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
 TEST(CleaningModeTest, AutoCompactsOnlyLargeVolumesOnServers) {
   for (const uint64_t size_bytes : {1 * kMiB, 4 * kMiB}) {
     Scenario scenario(get_cleaning_options(CleaningMode::Auto), size_bytes);
