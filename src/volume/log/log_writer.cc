@@ -89,6 +89,7 @@ void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_c
     credited_bytes_ = estimate_log_bytes(payload_bytes);
   }
   undurable_bytes_ += payload_bytes;
+  unstored_bytes_ += payload_bytes;
   last_append_time_ = append_time;
   if (buffered.piece.ends_operation && buffered.piece.sector_count != 0) {
     last_write_time_ = append_time;
@@ -156,11 +157,12 @@ bool LogWriter::is_idle() const {
                                 store_.environment.options.idle_delay;
 }
 
+// Entries that are stored behind a delayed one are undurable, but in no queue that pacing shortens.
 double LogWriter::get_write_rate_limit() const {
   return drain_meter_.get_write_rate_limit(located_entry_count_ < entries_.size()
                                                ? entries_[located_entry_count_].send_reading
                                                : drain_meter_.get_reading(),
-                                           undurable_bytes_);
+                                           unstored_bytes_);
 }
 
 // Indexing on demand costs a workload without reads nothing.
@@ -244,6 +246,7 @@ Task<> LogWriter::store_entry(OutgoingRecord record) {
 void LogWriter::complete_entry(uint64_t entry_index, uint64_t payload_bytes, StoredRecord stored) {
   drain_meter_.record_stored_entry(entries_[located_entry_count_].send_reading, payload_bytes,
                                    store_.environment.runtime.get_time());
+  unstored_bytes_ -= payload_bytes;
   entries_[entry_index - durable_.entry_index].stored = std::move(stored);
   if (!is_advance_deferred_) {
     advance_watermark();

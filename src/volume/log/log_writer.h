@@ -142,6 +142,7 @@ class LogWriter {
   LogPosition durable_;
   LogPosition appended_;
   uint64_t undurable_bytes_ = 0;
+  uint64_t unstored_bytes_ = 0;  // The payload of the open entry and of those in flight.
   uint64_t credited_bytes_ = 0;
   Duration latest_lag_{};
   TimePoint last_append_time_;

@@ -130,6 +130,29 @@ TEST_P(RebuildLoadTest, LossAndRebuildOfARackDelayNoWriteBy50Ms) {
   }
 }
 
+// The entries that follow a delayed one are stored at once, so slower writes would shorten no
+// queue.
+TEST(DelayedEntryTest, EntriesThatAreStoredBehindItDoNotPaceWrites) {
+  constexpr uint32_t kSectorCount = 128;
+  ClusterOptions options{.server_count = 12};
+  options.volume.redirect_deadline_min = 600ms;
+  Scenario scenario(options, 8 * kMiB);
+  const auto write_for = [&](Duration duration) {
+    constexpr Duration kInterval = 2ms;
+    for (uint32_t index = 0; index < duration / kInterval; ++index) {
+      const uint32_t sector = index * kSectorCount % scenario.guest.get_sector_count();
+      scenario.guest.submit_request({nbd::Command::Write, sector, kSectorCount});
+      scenario.world.run_for(kInterval);
+    }
+  };
+  write_for(2s);
+  scenario.guest.take_latency_max();
+  Cluster::cut_power(scenario.get_server(0));
+  write_for(1s);
+  EXPECT_LE(scenario.guest.take_latency_max() / 1ms, 10);
+  EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+}
+
 int get_seed_count() {
   const char* text = std::getenv("FIRN_REBUILD_SEED_COUNT");
   return text != nullptr ? std::stoi(text) : 1;
