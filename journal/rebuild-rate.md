@@ -41,7 +41,7 @@ With four racks, the remaining three are at 99% of their capacity, padding inclu
 
 **Questions:** does the window keep half of the links' rate, and how long are writes at 70% of the capacity while a rack fails, returns and is rebuilt? The simulator's links have neither TCP's sharing nor a processor cost.
 
-The build was `fcadc52a` with the window's first steps and the gradual catch-up below. [The manual](../docs/scaling.md#rebuild) has the writes. There was no run without the window, so its gain on real machines is not measured.
+The build was `fcadc52a` with the window's first steps and the gradual catch-up below. [The measurements](fleet-measurements.md#rebuild) have the writes. There was no run without the window, so its gain on real machines is not measured.
 
 Without load, the window cost too much. A read of 1 MiB takes over 10 ms on these machines, so it stayed at its minimum. A rack of 58 GB ran at 35 MB/s per server instead of 59, 90% of its columns were done
 after 19 s, and the last after 36 s, while one server was busy and the others idle. **So the window applies only within 1 s of an append.** That version has not run on separate machines.

@@ -73,6 +73,26 @@ and 22 of 699 samples show `cleaner_backlog`; no sample of the other open loops 
 
 **What stands in the way.** On Zen 3 the volume's thread is the limit, and the null back end alone exceeds the latency target. The servers' kernel workers wait for a processor longer than they run, although most of the 32 are idle.
 
+### The episodes beside reads, and the rebuild
+
+[The rebuild's queue](rebuild-pacing.md) came from the space pacer. The episodes beside reads do not: three further runs of 60 s on quiet Zen 3, at `828869bf`, had a p99.9 of 18, 82 and 69 ms and no sample with backpressure.
+Of their 120 half seconds, 9, 34 and 21 had a write above 10 ms, in episodes of 1 to 2 s. In each, the write had spent that time waiting for one of the client's 32 slots, and the longest read was only 2 to 4 ms longer.
+So no request is slow inside Firn. A queue of 80 ms in 1 to 2 s means a capacity 4 to 8% below the offered load.
+
+By calculation, the limit is the volume's thread: 30,000 writes of 25 µs and 13,000 reads of about 10 µs take 88% of it. Which variation pushes it over was not traced, because the quiet machine has no profile.
+This one is from a loaded 2.1 GHz Xeon, with the same mix at 11,000 writes/s and a quarter of the size. It has 12,900 samples, without polling:
+
+| Work of the thread, inclusive | Share | Avoidable with a local change |
+|---|---|---|
+| Copy into the write buffer, with its checksum | 27% | No |
+| Starting and finishing reads | 9% | Waking a worker: 1.3% |
+| Admission, and advancing the watermark | 5% and 4% | Exponentials for the credit: 0.6% |
+| Reading the clock, within all rows | 3.7% | The largest caller has 0.9% |
+| The index of pending writes, partly within the reads | 1.8% | |
+
+In an earlier profile, no step of the thread stood out by its processor time. **Nothing was changed:** these gains add up to about 3%, which is less than the deficit. The copy would have to move to other threads ([thread roles](thread-roles.md#the-peak)).
+More slots in the client [did not help](read-threads.md#where-the-long-queues-came-from).
+
 ## The main job on separate machines
 
 **Question:** which share of the hypervisor's link does the main job reach with each of Full's 12 servers on its own machine and disk? Loopback has no link, and tmpfs no sync.

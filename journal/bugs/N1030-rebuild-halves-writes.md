@@ -1,0 +1,11 @@
+# N1030: a rebuild on a well-filled cluster halved guests' write rate
+
+**Found by** a developer (a model), in a simulation of `t2-full-rebuild`. No data was lost.
+
+**How it showed.** At 30,000 writes/s, a queue of 0.7 s formed while a server was rebuilt.
+
+**Cause.** Disks stated no free space for copies that were progressing, which slows all writes. The victims of one saturated disk also held every batch of the cleaner.
+
+**Fix.** A copy slows writes only when it is behind its schedule, and urgent cleaning avoids columns with a queue. [The journal](../rebuild-pacing.md) has the gains, the costs and the remaining delay.
+
+**Tests.** `RepairTest.WaitingCopyStatesNoFreeSpaceOnlyWhenItIsBehindItsSchedule` and `CleanerBacklogTest.VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns`.
