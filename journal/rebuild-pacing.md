@@ -41,6 +41,7 @@ Neither credits nor windows held writes back. They waited for the space pacer:
 | The schedule alone | 6, 1,116, 229 | 15.5, 17, 19 |
 | The victims' cost alone | 517, 458, 882 | 13.5, 11.5, 13 |
 | Both | 45, 6, 138 | 12.5, 11.5, 15.5 |
+| Both, on the fresh seeds 4 to 8 | 25, 18, 4, 48, 9 | 12.5, 12, 13.5, 13.5, 12.5 |
 
 Rejected, in single runs of the first version at 850 MB/s:
 
@@ -59,5 +60,5 @@ Rejected, in single runs of the first version at 850 MB/s:
 
 ## What remains
 
-**The target of 10 ms is missed in two of three seeds.** At the fitted rate the busiest disks are saturated, and the free space still runs out for moments. At 750 MB/s, the first version with both changes had 329 ms.
+**The target of 10 ms is missed in five of eight seeds.** At the fitted rate the busiest disks are saturated, and the free space still runs out for moments. At 750 MB/s, the first version with both changes had 329 ms.
 A copy keeps its share of a disk however far the cleaner is behind, and it also copies garbage. The model omits the volume's thread, which on Zen 3 is 73% busy before the cleaning doubles.
