@@ -3,7 +3,7 @@
 ## One call for a start, a migration and a restart
 
 Proxmox calls `activate_volume` in all three cases. `volume activate` tells them apart by the owner's state, which `docs/proxmox.md` lists. Only the guest id guards against a second
-start, as Proxmox's own lock on a guest does for its other shared storages. The libvirt hook still makes its own decision, because libvirt tells it about a migration.
+start, as Proxmox's own lock on a guest does for its other shared storages.
 
 | A path for QEMU | Verdict |
 |---|---|
@@ -13,6 +13,29 @@ start, as Proxmox's own lock on a guest does for its other shared storages. The 
 The exception is the cloud-init image, whose path `qemu-server` reads before it activates the volume. That volume alone has a link and an export alias; a guest only reads it.
 
 A storage without `shared` would be copied onto itself by a migration, and the source then deleted. The plugin therefore sets it.
+
+### Why the libvirt hook does not use it
+
+The hook never forces, and does not guess: libvirt calls it separately for a migration. `activate` has less information, and each of its cases for another host's attachment would remove a guard.
+
+| The other host's attachment | `activate` | The hook |
+|---|---|---|
+| Has a client | Opens an attachment whose first write takes the volume | Refuses a start. For a migration it opens a provisional attachment, because an offline migration looks the same (N413) |
+| Has been replaced | Migrates from the new one, if its guest id is the same | Names the attachment of the guest's memory, and fails |
+| Has no client | Ends it | Leaves that to the source's hook, which knows whether saved memory stays valid (K6) |
+
+With `activate` in place of `attach`, three of the four tests that were run failed. In `test_start_without_a_stored_definition_cannot_take_the_volume` the running guest lost its volume.
+Options for all three cases would make `activate` a second `attach`, so the hook keeps that command.
+
+### A constant path for other drivers
+
+| Design | Verdict |
+|---|---|
+| The agent listens on a path per volume | It cannot tell whether a connecting process has seen lost writes of an attachment on another host |
+| `activate` replaces a link | A repeated activation after a loss would let the old process reconnect |
+| `activate --constant-path` creates a link, and only `deactivate` removes it | Chosen. It is the rule of the hook, whose `release` call is the same statement that the process has ended |
+
+The link's path follows from the volume's name, so that `deactivate` needs no option and cannot forget it.
 
 ## With the real modules
 

@@ -32,7 +32,7 @@ ran both copies in 3 of 3 runs before the fix, and in 0 of 3 after it.
 Both copies still ran if the service ended or stalled until QEMU had completed the whole migration, and the client also disconnected.
 
 **Fix.** The service blocks the migration of each attachment in etcd before it resumes. That transaction fails if an incoming attachment exists, and opening one fails
-while the block exists. A file names the blocks, and virsh inherits a lock, so a new service removes them only after an orphaned virsh has ended. If the outcome is unknown,
+while the block exists. A file names the blocks, and virsh inherits a lock, so a new service removes them only after an orphaned virsh has ended. (The service has since come to [call libvirt itself](../current-versions.md), so that the lock ends with it.) If the outcome is unknown,
 it also waits 35 s, beyond the time for which libvirtd keeps a command queued. A block has no lease, because a lease can expire while virsh is stalled.
 The abort remains for domains that have only snapshots, and for destinations of an earlier release.
 

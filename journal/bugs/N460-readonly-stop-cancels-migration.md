@@ -8,6 +8,6 @@
 
 **Fix:** Only the `restore` hook resolves the socket of a read-only NBD disk.
 
-**Cost:** The migration of N419 is open again.
+**Cost:** The migration of N419 failed again. It has since been fixed for attachments that cannot be shared.
 
 **Test:** `regression/test_libvirt_incoming.py::test_stop_of_a_readonly_user_leaves_the_volume_with_its_migrated_writer`.

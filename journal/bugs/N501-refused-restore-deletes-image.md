@@ -11,5 +11,5 @@ The check itself stays in `restore`, because only that hook can replace the sock
 
 **Cost:** A refusal comes after libvirt has probed QEMU.
 
-**Test:** `test_refused_restore_keeps_the_managed_image` in `tests/regression/test_libvirt_restore.py`. With libvirt 9.0 it checks which hook fails. It was also run with libvirt 11.3.0 and QEMU 10.0.2 from Debian's backports.
+**Test:** `test_refused_restore_keeps_the_managed_image` in `tests/regression/test_libvirt_restore.py`. With libvirt 9.0 it checks which hook fails. CI also runs it with libvirt 11.3.0, where `virsh start` reports no error without the fix.
 That version refuses `snapshot-revert` for a domain with an NBD disk, so a revert does not bypass the check.

@@ -166,10 +166,13 @@ def test_memory_file_from_a_pipe_is_refused(host):
     memory_path = save_memory_and_write(host)
     host.run_virsh("save", "guest", host.directory / "guest.save")
     os.mkfifo(pipe_path := host.directory / "guest.pipe")
-    with subprocess.Popen(["dd", f"if={memory_path}", f"of={pipe_path}", "status=none"]) as writer:
+    with (
+        pipe_path.open("r+b", buffering=0),  # Otherwise a second open() can wait for a writer.
+        subprocess.Popen(["dd", f"if={memory_path}", f"of={pipe_path}", "status=none"]) as writer,
+    ):
         result = host.try_virsh("restore", pipe_path)
         writer.kill()
-    # libvirt 11 reads the header twice, and so fails before it calls the hook.
+    # libvirt 11 opens the image twice, and so fails before it calls the hook.
     expected_error = "from a regular file" if get_libvirt_major_version() < 11 else "image magic"
     assert expected_error in result.stderr
 
