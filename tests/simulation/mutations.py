@@ -20,6 +20,12 @@ from mutation_table import MUTATIONS, Mutation, Substitution
 REPOSITORY = Path(__file__).resolve().parents[2]
 # The executable and the GoogleTest filter for each rule that random runs rarely depend on.
 DETECTING_TESTS = {
+    "compact_on_every_member": (
+        "scenario_test", "CleaningModeTest.CompactionThatOneMemberDeclinesDoesNotCount"),
+    "new_process_waits": ("scenario_test", "*GuestOrderTest.*:DeclaredGuestMigrationTest.*"),
+    "handover_pause": (
+        "scenario_test", "MigrationTest.SourceStaysPausedWhileTheOutcomeOfTheTransferIsUnknown"),
+    "full_image_stays_incomplete": ("scenario_test", "FullImageTest.*"),
     "compare_under_current_membership": (
         "storage_test", "CatchUpTest.ComparisonUnderAnObsoleteMembershipIsRepeated"),
     "check_record_before_creation": ("storage_test", "StaleCreationTest.*"),

@@ -178,6 +178,24 @@ TEST(CleaningModeTest, CorruptMemberFallsBackToAgent) {
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
+TEST(CleaningModeTest, CompactionThatOneMemberDeclinesDoesNotCount) {
+  Scenario scenario(get_cleaning_options(CleaningMode::Server));
+  fill_volume(scenario);
+  ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+  scenario.get_server(0).disks[0]->get_conditions().read_error_probability = 1;
+  for (uint32_t sector = 0; sector < scenario.guest.get_sector_count();
+       sector += 4 * kWriteSectors) {
+    scenario.guest.submit_request({nbd::Command::Trim, sector, 3 * kWriteSectors});
+  }
+  VolumeStatus status;
+  for (int count = 0; count < 1000 && status.cleaned_bytes == 0; ++count) {
+    scenario.world.run_for(10ms);
+    status = scenario.world.run(scenario.guest.get_status()).value();
+  }
+  EXPECT_GT(status.cleaned_bytes, 0);
+  EXPECT_EQ(status.compacted_bytes, 0);
+}
+
 TEST(CleaningModeTest, StalledColumnIsCleanedThroughAgent) {
   Scenario scenario(get_cleaning_options(CleaningMode::Server, 6));
   fill_volume(scenario);
