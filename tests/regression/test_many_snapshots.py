@@ -1,12 +1,9 @@
 """Passes that rewrite the directories of many snapshots of a thin volume."""
 
-import contextlib
-
 import nbd
 import pytest
 
 from support.block_io import open_export, write_pattern
-from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import GIB, KIB, MIB
 
@@ -28,11 +25,14 @@ def change_map_pages(handle, first_offset):
             handle.poll(-1)
 
 
-def create_snapshots(cluster, handle, name):
-    """Their directories take tens of megabytes."""
+def create_snapshots(cluster, handle, name, are_distinct=False):
+    """Their directories take tens of megabytes. With `are_distinct`, they share no section."""
     for index in range(100):
         if index < 3:
             change_map_pages(handle, GIB + index * MIB)
+        elif are_distinct:
+            for offset in range(GIB + index * 16 * MIB, VOLUME_BYTES, 4 * GIB):
+                handle.pwrite(b"\2" * 512, offset)
         cluster.run_command("snapshot", "create", f"{name}@snapshot{index}")
 
 
@@ -52,7 +52,7 @@ def test_flatten_waits_until_the_directories_fit(start_cluster):
     cluster.run_command("snapshot", "create", "template@base")
     cluster.run_command("volume", "clone", "template@base", "clone")
     with open_export(cluster.run_command("volume", "attach", "clone")["uri"]) as handle:
-        create_snapshots(cluster, handle, "clone")
+        create_snapshots(cluster, handle, "clone", are_distinct=True)
     with open_export(cluster.attach_new_volume("neighbour", GIB)["uri"]) as handle:
         fill_cluster(cluster, handle, 12 * MIB)
         cluster.start_command("volume", "flatten", "clone").wait_for_output(5)
@@ -62,8 +62,7 @@ def test_flatten_waits_until_the_directories_fit(start_cluster):
         cluster.run_command("volume", "sync", "neighbour")
 
 
-@pytest.mark.parametrize("is_full", [
-    False, pytest.param(True, marks=mark_known_bug("N115", is_deterministic=False))])
+@pytest.mark.parametrize("is_full", [False, True])
 def test_deletion_frees_space_beside_many_snapshots(start_cluster, is_full):
     cluster = start_small_cluster(start_cluster, "256M")
     with open_export(cluster.attach_new_volume("data", VOLUME_BYTES)["uri"]) as handle:
@@ -81,9 +80,7 @@ def test_deletion_frees_space_beside_many_snapshots(start_cluster, is_full):
     def is_freed():
         return cluster.get_volume_status("data")["stored_bytes"] < stored_bytes - 16 * MIB
 
-    with contextlib.suppress(TimeoutError):
-        wait_until(is_freed, "the space is freed", 10 if is_full else 60, 0.5)
-    check_promise(is_freed(), "the deletion has freed nothing")
+    wait_until(is_freed, "the space is freed", 10 if is_full else 60, 0.5)
 
 
 def test_sweep_stays_within_the_memory_limit(start_cluster):

@@ -206,21 +206,26 @@ Task<StoredBlob> write_retained_moves(AppendAccess store, const MoveList& list, 
   co_return co_await write_blob(store, bytes, /*is_retained=*/true, work);
 }
 
-Task<> RetainedDirectoryWriter::append_chunks(std::span<const DirectoryChunk> chunks) {
-  if (chunks.empty()) {
-    co_return;
-  }
+Task<StoredChunks> write_retained_chunks(AppendAccess store, std::vector<DirectoryChunk> chunks,
+                                         WorkQueue& work) {
   const Buffer list =
       Buffer::allocate(sizeof(uint32_t) + (chunks.size() * get_encoded_size(DirectoryChunk{})));
   uint8_t* output = list.data();
   uint32_t list_checksum = 0;
-  co_await encode_rows<DirectoryChunk>(chunks, output, list_checksum, work_);
+  co_await encode_rows<DirectoryChunk>(chunks, output, list_checksum, work);
   const Buffer rows = list.slice(sizeof(uint32_t));
-  chunk_count_ += chunks.size();
-  checksum_ = extend_checksum(checksum_, rows.get_span());
-  const std::vector<StoredRange> parts =
-      co_await write_parts(store_, rows, /*is_retained=*/true, records_, work_);
-  parts_.insert(parts_.end(), parts.begin(), parts.end());
+  StoredChunks stored{.chunk_count = static_cast<uint32_t>(chunks.size()),
+                      .checksum = compute_checksum(rows.get_span())};
+  stored.parts = co_await write_parts(store, rows, /*is_retained=*/true, stored.records, work);
+  co_return stored;
+}
+
+void RetainedDirectoryWriter::append_chunks(const StoredChunks& chunks) {
+  chunks_.chunk_count += chunks.chunk_count;
+  chunks_.checksum = combine_checksums(chunks_.checksum, chunks.checksum,
+                                       chunks.chunk_count * get_encoded_size(DirectoryChunk{}));
+  std::ranges::copy(chunks.parts, std::back_inserter(chunks_.parts));
+  std::ranges::copy(chunks.records, std::back_inserter(chunks_.records));
 }
 
 // One record holds the head, which precedes the chunks, and the tail.
@@ -228,30 +233,31 @@ Task<StoredBlob> RetainedDirectoryWriter::finish_directory(uint64_t live_bytes) 
   constexpr uint32_t kCountBytes = 2 * sizeof(uint32_t);  // Of the extents and of the chunks.
   constexpr uint32_t kHeadBytes = kEnvelopeHeaderBytes + kCountBytes;
   const Buffer frame = encode_envelope(Directory{.live_bytes = live_bytes});
-  encode_into(chunk_count_, frame.data() + kHeadBytes - sizeof(uint32_t));
-  const size_t row_bytes = chunk_count_ * get_encoded_size(DirectoryChunk{});
+  encode_into(chunks_.chunk_count, frame.data() + kHeadBytes - sizeof(uint32_t));
+  const size_t row_bytes = chunks_.chunk_count * get_encoded_size(DirectoryChunk{});
   const uint32_t head_checksum =
       compute_checksum(frame.get_span().subspan(kEnvelopeHeaderBytes, kCountBytes));
   // Only its header is written and read.
   const Buffer envelope = Buffer::allocate(frame.size() + row_bytes);
-  write_envelope_header(Directory::kFormat, envelope.get_span(),
-                        extend_checksum(combine_checksums(head_checksum, checksum_, row_bytes),
-                                        frame.get_span().subspan(kHeadBytes)));
+  write_envelope_header(
+      Directory::kFormat, envelope.get_span(),
+      extend_checksum(combine_checksums(head_checksum, chunks_.checksum, row_bytes),
+                      frame.get_span().subspan(kHeadBytes)));
   copy_bytes(envelope.get_span().first(kEnvelopeHeaderBytes), frame.data());
 
   DirectoryIndex index;
-  index.parts = co_await write_parts(store_, frame, /*is_retained=*/true, records_, work_);
+  index.parts = co_await write_parts(store_, frame, /*is_retained=*/true, chunks_.records, work_);
   FIRN_CHECK(index.parts.size() == 1);
   StoredRange tail = index.parts[0];
   tail.offset += kHeadBytes;
   tail.size -= kHeadBytes;
   index.parts[0].size = kHeadBytes;
-  index.parts.insert(index.parts.end(), parts_.begin(), parts_.end());
+  index.parts.insert(index.parts.end(), chunks_.parts.begin(), chunks_.parts.end());
   index.parts.push_back(tail);
   StoredBlob blob =
       co_await write_blob(store_, encode_envelope(index), /*is_retained=*/true, work_);
   ++blob.depth;
-  blob.records.insert(blob.records.end(), records_.begin(), records_.end());
+  blob.records.insert(blob.records.end(), chunks_.records.begin(), chunks_.records.end());
   co_return blob;
 }
 

@@ -31,22 +31,29 @@ Task<StoredBlob> write_retained_directory(AppendAccess store, const Directory& d
                                           WorkQueue& work);
 Task<StoredBlob> write_retained_moves(AppendAccess store, const MoveList& list, WorkQueue& work);
 
-// Like write_retained_directory() for a directory without extents and catalog, but stores its
-// chunks as they are appended.
+// Encoded rows, which several directories may refer to.
+struct StoredChunks {
+  uint32_t chunk_count = 0;
+  uint32_t checksum = 0;
+  std::vector<StoredRange> parts;
+  std::vector<ChunkLocation> records;
+};
+Task<StoredChunks> write_retained_chunks(AppendAccess store, std::vector<DirectoryChunk> chunks,
+                                         WorkQueue& work);
+
+// Like write_retained_directory() for a directory without extents and catalog, whose chunks are
+// already stored.
 class RetainedDirectoryWriter {
  public:
   RetainedDirectoryWriter(AppendAccess store, WorkQueue& work) : store_(store), work_(work) {}
 
-  Task<> append_chunks(std::span<const DirectoryChunk> chunks);
+  void append_chunks(const StoredChunks& chunks);
   Task<StoredBlob> finish_directory(uint64_t live_bytes);
 
  private:
   AppendAccess store_;
   WorkQueue& work_;
-  uint32_t chunk_count_ = 0;
-  uint32_t checksum_ = 0;  // Of the encoded chunks, which `parts_` hold.
-  std::vector<StoredRange> parts_;
-  std::vector<ChunkLocation> records_;
+  StoredChunks chunks_;
 };
 
 }  // namespace firn

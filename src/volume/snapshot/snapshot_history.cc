@@ -1,6 +1,7 @@
 #include "volume/snapshot/snapshot_history.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/threshold.h"
 #include "volume/checkpoint/checkpoint_loader.h"
@@ -14,6 +15,7 @@ constexpr Threshold kBatchBytesMax(512 * kKiB);
 constexpr Threshold kRangeBytesMin(1 * kMiB, 128);
 // Allows for the directories and pages that are being read, and for what the allocator holds.
 constexpr uint64_t kMemoryChargeFactor = 3;
+constexpr Threshold kSectionRowCountMax(4096);
 constexpr Duration kRowCost = 5ns;
 constexpr Duration kPageCost = 50ns;
 constexpr Duration kChunkCost = 2us;
@@ -183,21 +185,51 @@ void MapHistory::shrink_range() {
   }
 }
 
-Task<Directory> MapHistory::build_directory(uint32_t map_index) const {
-  Directory directory{.live_bytes = live_bytes_[map_index]};
-  for (uint32_t index = 0; index < pages_.size(); ++index) {
+Task<MapHistory::Section> MapHistory::find_section(uint32_t first_page_index) const {
+  Section section{.first_page_index = first_page_index, .end_page_index = end_page_index_};
+  const size_t row_count_limit = kSectionRowCountMax.get();
+  std::set<uint32_t> first_map_indexes;
+  first_map_indexes.insert(0);
+  for (uint32_t index = first_page_index - first_page_index_; index < pages_.size(); ++index) {
+    size_t row_count = 0;
+    for (const Version& version : pages_[index]) {
+      row_count = std::max(row_count, version.image.size());
+    }
+    if (section.row_count_max > 0 && row_count > 0 &&
+        section.row_count_max + row_count > row_count_limit) {
+      section.end_page_index = first_page_index_ + index;
+      break;
+    }
+    section.row_count_max += row_count;
+    for (const Version& version : pages_[index]) {
+      first_map_indexes.insert(version.first_map_index);
+    }
+    if (work_.add_cost((std::ssize(pages_[index]) + 1) * kPageCost)) {
+      co_await work_.wait_for_slice();
+    }
+  }
+  section.first_map_indexes.assign(first_map_indexes.begin(), first_map_indexes.end());
+  co_return section;
+}
+
+Task<std::vector<DirectoryChunk>> MapHistory::list_chunks(uint32_t map_index,
+                                                          const Section& section) const {
+  std::vector<DirectoryChunk> chunks;
+  const size_t end_index =
+      std::min<size_t>(pages_.size(), section.end_page_index - first_page_index_);
+  for (uint32_t index = section.first_page_index - first_page_index_; index < end_index; ++index) {
     const std::vector<Version>& versions = pages_[index];
     const auto next = std::ranges::upper_bound(versions, map_index, {}, &Version::first_map_index);
     if (next != versions.begin()) {
       for (const ChunkLocation& chunk : std::prev(next)->image) {
-        directory.chunks.push_back({first_page_index_ + index, chunk});
+        chunks.push_back({first_page_index_ + index, chunk});
       }
     }
     if (work_.add_cost(kPageCost)) {
       co_await work_.wait_for_slice();
     }
   }
-  co_return directory;
+  co_return chunks;
 }
 
 Result<void> MapHistory::validate_fragments(uint32_t page_index,

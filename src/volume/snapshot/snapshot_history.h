@@ -28,6 +28,13 @@ class MapHistory {
     uint32_t first_map_index = 0;
     PageImage image;
   };
+  // Consecutive pages, whose directory rows are equal in all maps of a group.
+  struct Section {
+    uint32_t first_page_index = 0;
+    uint32_t end_page_index = 0;
+    size_t row_count_max = 0;                 // Of any map.
+    std::vector<uint32_t> first_map_indexes;  // Of each group, ascending from 0.
+  };
   struct ScanOptions {
     uint32_t first_page_index = 0;
     uint32_t end_page_index = std::numeric_limits<uint32_t>::max();
@@ -66,8 +73,10 @@ class MapHistory {
   // Empty if no map has the page. Otherwise the first version is that of map 0. The page must lie
   // in the loaded range, as that of a visitor does.
   std::span<Version> get_versions(uint32_t page_index);
-  // Returns the chunks of one map in the loaded range.
-  Task<Directory> build_directory(uint32_t map_index) const;
+  uint64_t get_live_bytes(uint32_t map_index) const { return live_bytes_[map_index]; }
+  // Returns the next section of the loaded range, whose rows fill about one record.
+  Task<Section> find_section(uint32_t first_page_index) const;
+  Task<std::vector<DirectoryChunk>> list_chunks(uint32_t map_index, const Section& section) const;
 
   // Visits the pages in ascending order. Fails if one is unreadable or invalid.
   Task<Result<void>> scan_pages(ScanOptions options, PageVisitor visit);

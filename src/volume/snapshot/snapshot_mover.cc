@@ -13,6 +13,9 @@ namespace {
 
 // A longer chain of deltas would make a snapshot's page slower to load than the current one.
 constexpr Threshold kDeltaCountMax(8);
+// A directory of fewer rows is no larger than the two records that join shared sections.
+constexpr Threshold kSharedRowCountMin(512);
+constexpr Duration kSharedSectionCost = 1us;
 constexpr Duration kMoveCost = 80ns;
 constexpr Duration kFragmentCost = 10ns;
 constexpr Duration kChangeCost = 500ns;
@@ -110,29 +113,75 @@ class HistoryTranslator {
   PageWriter writer_;
 };
 
-// Rewrites every directory, because a range is stored before later ones show whether it changes.
-Task<Result<std::vector<SnapshotEntry>>> translate_in_ranges(CopyAccess store, MapHistory& history,
-                                                             std::vector<SnapshotEntry> snapshots,
-                                                             const MoveTable& moves,
-                                                             WorkQueue& work) {
-  std::vector<RetainedDirectoryWriter> writers(snapshots.size(), {store, work});
-  while (true) {
-    HistoryTranslator translator(store, history, snapshots.size(), moves, work);
-    const Result<void> translated = co_await translator.translate_pages();
-    FIRN_CO_RETURN_IF_ERROR(translated);
-    for (uint32_t index = 0; index < snapshots.size(); ++index) {
-      const Directory directory = co_await history.build_directory(index);
-      co_await writers[index].append_chunks(directory.chunks);
-      if (history.is_last_range()) {
-        snapshots[index].directory = co_await writers[index].finish_directory(directory.live_bytes);
+// The new directories of some maps of a history. Equal sections of them are stored once.
+class SharedDirectoryWriter {
+ public:
+  SharedDirectoryWriter(AppendAccess store, const MapHistory& history,
+                        const std::vector<uint32_t>& map_indexes, WorkQueue& work)
+      : store_(store), history_(history), work_(work) {
+    for (const uint32_t index : map_indexes) {
+      writers_.try_emplace(index, store, work);
+    }
+  }
+
+  Task<> append_loaded_range() {
+    for (uint32_t index = history_.get_first_page_index(); index < history_.get_end_page_index();) {
+      const MapHistory::Section section = co_await history_.find_section(index);
+      const auto append = [&](size_t group_index) { return append_group(section, group_index); };
+      co_await run_in_parallel(section.first_map_indexes.size(), kDirectoryRecordsInFlightMax,
+                               append);
+      index = section.end_page_index;
+    }
+  }
+
+  Task<StoredBlob> finish_directory(uint32_t map_index) {
+    return writers_.at(map_index).finish_directory(history_.get_live_bytes(map_index));
+  }
+
+ private:
+  Task<Result<void>> append_group(const MapHistory::Section& section, size_t group_index) {
+    const std::vector<uint32_t>& first_indexes = section.first_map_indexes;
+    auto writer = writers_.lower_bound(first_indexes[group_index]);
+    const auto end = group_index + 1 < first_indexes.size()
+                         ? writers_.lower_bound(first_indexes[group_index + 1])
+                         : writers_.end();
+    if (writer == end) {
+      co_return Result<void>{};
+    }
+    std::vector<DirectoryChunk> chunks = co_await history_.list_chunks(writer->first, section);
+    const StoredChunks stored = co_await write_retained_chunks(store_, std::move(chunks), work_);
+    for (; writer != end; ++writer) {
+      writer->second.append_chunks(stored);
+      if (work_.add_cost(kSharedSectionCost)) {
+        co_await work_.wait_for_slice();
       }
     }
-    if (history.is_last_range()) {
-      co_return snapshots;
-    }
-    const Result<void> loaded = co_await history.load_range(history.get_end_page_index());
-    FIRN_CO_RETURN_IF_ERROR(loaded);
+    co_return Result<void>{};
   }
+
+  AppendAccess store_;
+  const MapHistory& history_;
+  WorkQueue& work_;
+  std::map<uint32_t, RetainedDirectoryWriter> writers_;  // By map index.
+};
+
+// Translates the loaded range of `history`, and returns the indexes of the snapshots that need a
+// new directory. With further ranges that is all, because a range is stored before the next is
+// loaded.
+Task<Result<std::vector<uint32_t>>> translate_range(CopyAccess store, MapHistory& history,
+                                                    std::span<const SnapshotEntry> snapshots,
+                                                    const MoveTable& moves, WorkQueue& work) {
+  HistoryTranslator translator(store, history, snapshots.size(), moves, work);
+  const Result<void> translated = co_await translator.translate_pages();
+  FIRN_CO_RETURN_IF_ERROR(translated);
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < snapshots.size(); ++index) {
+    if (!history.is_last_range() || translator.is_map_changed(index) ||
+        moves.has_victim(snapshots[index].directory.records)) {
+      indexes.push_back(index);
+    }
+  }
+  co_return indexes;
 }
 
 }  // namespace
@@ -212,21 +261,59 @@ Task<Result<std::vector<SnapshotEntry>>> translate_snapshots(CopyAccess store,
   MapHistory history(store, work);
   const Result<void> loaded = co_await load_snapshot_maps(history, snapshots);
   FIRN_CO_RETURN_IF_ERROR(loaded);
-  if (!history.is_last_range()) {
-    co_return co_await translate_in_ranges(store, history, std::move(snapshots), moves, work);
-  }
-  HistoryTranslator translator(store, history, snapshots.size(), moves, work);
-  const Result<void> translated = co_await translator.translate_pages();
-  FIRN_CO_RETURN_IF_ERROR(translated);
+  const auto indexes = co_await translate_range(store, history, snapshots, moves, work);
+  FIRN_CO_RETURN_IF_ERROR(indexes);
   std::vector<SnapshotEntry> changed;
-  for (uint32_t index = 0; index < snapshots.size(); ++index) {
-    if (translator.is_map_changed(index) || moves.has_victim(snapshots[index].directory.records)) {
-      const Directory directory = co_await history.build_directory(index);
+  const MapHistory::Section section = co_await history.find_section(0);
+  if (history.is_last_range() && section.end_page_index == history.get_end_page_index() &&
+      section.row_count_max < kSharedRowCountMin.get()) {
+    for (const uint32_t index : *indexes) {
+      Directory directory{.live_bytes = history.get_live_bytes(index)};
+      directory.chunks = co_await history.list_chunks(index, section);
       snapshots[index].directory = co_await write_retained_directory(store, directory, work);
       changed.push_back(std::move(snapshots[index]));
     }
+    co_return changed;
+  }
+  SharedDirectoryWriter writer(store, history, *indexes, work);
+  co_await writer.append_loaded_range();
+  while (!history.is_last_range()) {
+    const Result<void> range = co_await history.load_range(history.get_end_page_index());
+    FIRN_CO_RETURN_IF_ERROR(range);
+    const auto translated = co_await translate_range(store, history, snapshots, moves, work);
+    FIRN_CO_RETURN_IF_ERROR(translated);
+    co_await writer.append_loaded_range();
+  }
+  for (const uint32_t index : *indexes) {
+    snapshots[index].directory = co_await writer.finish_directory(index);
+    changed.push_back(std::move(snapshots[index]));
   }
   co_return changed;
+}
+
+Task<Result<uint64_t>> estimate_directory_writes(ReadAccess store,
+                                                 std::vector<SnapshotEntry> snapshots,
+                                                 WorkQueue& work) {
+  const uint64_t snapshot_count = snapshots.size();
+  // Each directory has a record for its head and tail, and an index.
+  uint64_t size_bytes = snapshot_count * 2 * kBlockBytes;
+  MapHistory history(store, work);
+  Result<void> loaded = co_await load_snapshot_maps(history, std::move(snapshots));
+  for (uint32_t index = 0; loaded;) {
+    const MapHistory::Section section = co_await history.find_section(index);
+    const uint64_t row_bytes = section.row_count_max * get_encoded_size(DirectoryChunk{});
+    size_bytes +=
+        (section.first_map_indexes.size() * get_record_block_count(row_bytes) * kBlockBytes) +
+        (snapshot_count * get_encoded_size(StoredRange{}));
+    index = section.end_page_index;
+    if (index == history.get_end_page_index()) {
+      if (history.is_last_range()) {
+        co_return size_bytes;
+      }
+      loaded = co_await history.load_range(index);
+    }
+  }
+  co_return forward_error(loaded);
 }
 
 }  // namespace firn

@@ -19,9 +19,15 @@ Task<Result<void>> copy_victims(CopyAccess store, std::vector<SnapshotEntry> sna
 Task<Result<void>> translate_current_map(CopyAccess store, const MoveTable& moves, WorkQueue& work);
 
 // Stores and retains new directories for the `snapshots` that refer to victims, and returns them.
+// Large directories share the records of their equal sections.
 Task<Result<std::vector<SnapshotEntry>>> translate_snapshots(CopyAccess store,
                                                              std::vector<SnapshotEntry> snapshots,
                                                              const MoveTable& moves,
                                                              WorkQueue& work);
+
+// Estimates the bytes of those directories, if all `snapshots` refer to victims.
+Task<Result<uint64_t>> estimate_directory_writes(ReadAccess store,
+                                                 std::vector<SnapshotEntry> snapshots,
+                                                 WorkQueue& work);
 
 }  // namespace firn

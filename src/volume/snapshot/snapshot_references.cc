@@ -1,5 +1,7 @@
 #include "volume/snapshot/snapshot_references.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "volume/map/fragment_merge.h"
@@ -53,13 +55,12 @@ class ReferenceCounter {
     MapHistory history(store_, work_);
     const Result<void> added = co_await history.add_maps(directories);
     FIRN_CO_RETURN_IF_ERROR(added);
-    for (const StoredBlob& directory : directories) {
-      for (const ChunkLocation& record : directory.records) {
-        if (!store_.extents.contains(record.location, record.size)) {
-          co_return make_error(ErrorCode::Corrupt, "a snapshot's directory has an unknown extent");
-        }
-        add_reference(record.location, record.size, false);
+    const std::vector<ChunkLocation> records = co_await list_blob_records(directories, work_);
+    for (const ChunkLocation& record : records) {
+      if (!store_.extents.contains(record.location, record.size)) {
+        co_return make_error(ErrorCode::Corrupt, "a snapshot's directory has an unknown extent");
       }
+      add_reference(record.location, record.size, false);
     }
     const ReferenceVisitor count_parts = [&](uint32_t page_index, std::span<const Fragment> parts,
                                              bool is_current) -> Task<> {
@@ -178,6 +179,23 @@ void PageReferences::add_unseen_parts(Fragment fragment, std::vector<Fragment>& 
   for (const Fragment part : std::span(output).subspan(first_output_index)) {
     seen_.emplace(get_end_key(part), part);
   }
+}
+
+Task<std::vector<ChunkLocation>> list_blob_records(std::span<const StoredBlob> blobs,
+                                                   WorkQueue& work) {
+  std::vector<ChunkLocation> records;
+  absl::flat_hash_set<std::pair<uint32_t, uint32_t>> locations;
+  for (const StoredBlob& blob : blobs) {
+    for (const ChunkLocation& record : blob.records) {
+      if (locations.emplace(record.location.extent_index, record.location.offset).second) {
+        records.push_back(record);
+      }
+    }
+    if (work.add_cost(std::ssize(blob.records) * kChunkCost)) {
+      co_await work.wait_for_slice();
+    }
+  }
+  co_return records;
 }
 
 Task<Result<void>> load_snapshot_maps(MapHistory& history, std::vector<SnapshotEntry> snapshots) {

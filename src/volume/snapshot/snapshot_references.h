@@ -45,6 +45,10 @@ struct ExtentReferences {
   bool by_clone_base = false;
 };
 
+// Lists a record that several `blobs` share once.
+Task<std::vector<ChunkLocation>> list_blob_records(std::span<const StoredBlob> blobs,
+                                                   WorkQueue& work);
+
 // Reads the directories of `snapshots` into the empty `history`.
 Task<Result<void>> load_snapshot_maps(MapHistory& history, std::vector<SnapshotEntry> snapshots);
 

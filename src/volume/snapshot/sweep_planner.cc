@@ -4,6 +4,7 @@
 
 #include "base/saturating.h"
 #include "volume/cleaning/victim_selection.h"
+#include "volume/snapshot/snapshot_mover.h"
 
 namespace firn {
 namespace {
@@ -16,14 +17,14 @@ constexpr uint64_t kPassSizeDivisor = 8;
 constexpr uint64_t kPassExtentCountMin = 4;
 // The job pool of every disk fits this many extents of copies, and a checkpoint.
 constexpr uint64_t kReserveExtentCountMin = 2;
+// Directories below this fraction of the free space are not read to find what they can share.
+constexpr uint64_t kNegligibleFreeSpaceDivisor = 8;
 constexpr Duration kExtentCost = 40ns;
 
-uint64_t count_directory_bytes(std::span<const SnapshotEntry> snapshots) {
+uint64_t sum_record_bytes(std::span<const ChunkLocation> records) {
   uint64_t size = 0;
-  for (const SnapshotEntry& snapshot : snapshots) {
-    for (const ChunkLocation& record : snapshot.directory.records) {
-      size += record.size;
-    }
+  for (const ChunkLocation& record : records) {
+    size += record.size;
   }
   return size;
 }
@@ -142,9 +143,23 @@ Task<SweepPlanner::MapWriteCost> SweepPlanner::estimate_map_writes() {
       co_await work_.wait_for_slice();
     }
   }
-  MapWriteCost cost{.directory_bytes = count_directory_bytes(store_.catalog.snapshots),
-                    .page_count = 1};
-  cost.page_bytes = size - std::min(size, cost.directory_bytes);
+  const std::vector<SnapshotEntry> snapshots = store_.catalog.snapshots;
+  std::vector<StoredBlob> directories;
+  MapWriteCost cost{.page_count = 1};
+  for (const SnapshotEntry& snapshot : snapshots) {
+    directories.push_back(snapshot.directory);
+    cost.directory_bytes += sum_record_bytes(snapshot.directory.records);
+  }
+  const std::vector<ChunkLocation> records = co_await list_blob_records(directories, work_);
+  cost.page_bytes = subtract_saturating(size, sum_record_bytes(records));
+  if (cost.directory_bytes >
+      std::max(store_.columns.get_space_offer().free_bytes / kNegligibleFreeSpaceDivisor,
+               store_.extents.get_slot_bytes() / 2)) {
+    // The pass itself reports an unreadable directory.
+    const Result<uint64_t> shared_bytes =
+        co_await estimate_directory_writes(store_, snapshots, work_);
+    cost.directory_bytes = std::min(cost.directory_bytes, shared_bytes.value_or(UINT64_MAX));
+  }
   for (uint32_t index = 0; index < store_.map.get_page_count(); ++index) {
     cost.page_count += store_.map.find_page(index) != nullptr ? 1 : 0;
     if (work_.add_cost(kExtentCost)) {
