@@ -1,4 +1,4 @@
-# N417: One disk with small extents filled the cluster (narrowed)
+# N417: One disk with small extents filled the cluster (fixed for new volumes)
 
 **Found by:** An independent tester (a model), core part.
 
@@ -9,14 +9,16 @@
 **Fix:** A server formats an empty disk only if a registered disk that is not lost has the same or a lower `extent_blocks`, or there is none. The check covers a start and `firn disk add`.
 Formatted disks open as before, and a mixed cluster takes new disks of each of its sizes.
 
-**Not fixed:** A cluster that is already mixed keeps the waste, and a disk with larger extents is accepted. So is one with smaller extents that is formatted before any has registered, or while etcd is unavailable, where a server must still start.
-Placing volumes on one size only would remove targets of repairs and drains from such clusters, and refusing registrations would keep them from starting on an empty etcd.
+With [chunks](../chunks.md), a small extent takes 256 KiB instead of 8 MiB. But a disk holds only about two extents per slot plus three per possible column, so a large disk still filled early with them.
+So a new volume gets the disks whose extents are one to two times one size, the size for which they have the most free space. Widening and rebalancing keep to such disks.
+An exact match would leave a disk with twice the size unused, although it can be filled.
 
-With [chunks](../chunks.md), a small extent takes 256 KiB instead of 8 MiB. But a disk holds only about two extents per slot plus three per possible column, so a large disk still fills early with them.
+**Kept on purpose:** Repairs, drains and moves that separate failure domains use any disk that fits the extents, because a third copy matters more. So does a creation for which no such group spans three failure domains and its stripe width.
+Existing volumes stay where they are.
 
 **Cost:** A cluster cannot lower its extent size by replacing disks. Without etcd, formatting with a value below the default waits for 2 s.
 
 **Also tried:** Refusing larger extents too, which makes every format wait for the disk records. That changed the random draws of `OverloadPacingTest`, and one case then drew a workload
 (35 MB/s, writes of 64 KiB at depth 3) whose longest write took 220 ms, against the test's limit of 100 ms. That delay is within the range of K63.
 
-**Test:** `OpenTest.FormatsNoDiskWithSmallerExtentsThanTheCluster` and `OpenTest.AcceptsEachExtentSizeOfAMixedCluster`. `VolumeManagerTest.PlacesAVolumeOnDisksOfOneExtentSize` is an expected failure.
+**Test:** `OpenTest.FormatsNoDiskWithSmallerExtentsThanTheCluster` and `OpenTest.AcceptsEachExtentSizeOfAMixedCluster`. `VolumeManagerTest.PlacesAVolumeOnDisksOfOneExtentSize` covers the placement.

@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 
+#include "controller/extent_sizes.h"
 #include "controller/placement.h"
 #include "format/block.h"
 
@@ -282,6 +283,7 @@ class MovePlanner {
     for (MovableColumn* column : group) {
       const auto bytes = static_cast<double>(column->used_bytes);
       if (column->is_pinned || !has_room(*column, target) ||
+          !can_fill_disk(column->extent_blocks, target) ||
           input_.held_members.contains({column->id, source.id}) ||
           adds_server_dependency(*column, source, target)) {
         continue;

@@ -5,6 +5,7 @@
 #include "base/threshold.h"
 #include "client/project_growth_store.h"
 #include "controller/deletion_check.h"
+#include "controller/extent_sizes.h"
 #include "controller/label_publisher.h"
 #include "controller/placeholder_disk.h"
 #include "controller/snapshot_metadata.h"
@@ -50,7 +51,12 @@ Result<void> check_deletable(const VolumeRecord& record) {
 
 Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& topology,
                                   std::vector<CopysetLayer>& layers, Runtime& runtime) {
-  const std::span<const PlacementDisk> disks = topology.get_usable_disks();
+  const std::span<const PlacementDisk> all_disks = topology.get_usable_disks();
+  const std::vector<PlacementDisk> subset =
+      select_disks_of_similar_extents(all_disks, request.stripe_width);
+  // `layers` point into `all_disks`.
+  const bool uses_all_disks = subset.size() == all_disks.size();
+  const std::span<const PlacementDisk> disks = uses_all_disks ? all_disks : subset;
   const auto default_width =
       static_cast<uint32_t>(std::min<size_t>(kDefaultStripeWidth, disks.size()));
   VolumeRecord volume{
@@ -69,8 +75,8 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& 
   volume.set_project({request.project, request.project_id});
   volume.labels = request.labels;
   volume.stripe_width_max = request.stripe_width != 0 ? request.stripe_width : kDefaultStripeWidth;
-  const auto columns =
-      place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id, &layers);
+  const auto columns = place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id,
+                                     uses_all_disks ? &layers : nullptr);
   FIRN_RETURN_IF_ERROR(columns);
   for (const Copyset& copyset : *columns) {
     volume.columns.push_back(make_membership(copyset));

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/threshold.h"
+#include "controller/extent_sizes.h"
 #include "format/root.h"
 #include "metadata/agent_address.h"
 #include "rpc/control_messages.h"
@@ -124,7 +125,7 @@ Task<Result<void>> VolumeWidener::widen_volume(std::string name, Topology& topol
   std::vector<PlacementDisk> disks;
   std::set<DiskId> disk_ids;
   for (const PlacementDisk& disk : topology.get_usable_disks()) {
-    if (disk.extent_blocks >= volume.extent_blocks) {
+    if (can_fill_disk(volume.extent_blocks, disk)) {
       disks.push_back(disk);
       disk_ids.insert(disk.id);
     }

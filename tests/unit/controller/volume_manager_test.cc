@@ -4,7 +4,6 @@
 #include "controller/placeholder_disk.h"
 #include "controller/tombstone_archive.h"
 #include "format/root.h"
-#include "simulation/scenarios/known_bug.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace firn {
@@ -166,7 +165,9 @@ TEST_F(VolumeManagerTest, PlacesAVolumeOnDisksOfOneExtentSize) {
   ASSERT_EQ(read_disk(get_disk_id(3)).extent_blocks, 2048);
   ASSERT_TRUE(create_volume("volume"));
   ASSERT_EQ(read_volume().extent_blocks, 16);
-  sim::expect_known_bug("N417", [&] { EXPECT_EQ(count_columns(get_disk_id(3)), 0); });
+  EXPECT_EQ(count_columns(get_disk_id(3)), 0);
+  world_.run_for(5min);
+  EXPECT_EQ(count_columns(get_disk_id(3)), 0) << "widening or rebalancing has used the disk";
 }
 
 TEST_F(VolumeManagerTest, DeletesAVolumeDuringItsCreation) {
