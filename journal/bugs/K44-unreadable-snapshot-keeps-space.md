@@ -12,4 +12,5 @@ of them the page refers to, and it can become readable again when a disk returns
 **Cost:** None.
 
 **Test:** `UnreadableSnapshotTest`, which also restores the page and reads the snapshot. `test_unreadable_snapshot_does_not_keep_the_space_of_another`
-is an expected failure for the rest.
+passes with chunks, and is enforced: it deletes a later snapshot. That is no fix of the rest. `UnreadableSnapshotTest.DoesNotKeepTheDataOfEarlierSnapshots` deletes an earlier one, and is an expected failure.
+A fix needs a map from extents to the sectors that they hold, which cold extents do not have.

@@ -168,7 +168,10 @@ struct Agent::State {
     TaskScope heartbeat;
     heartbeat.spawn(run_salvage_heartbeat(environment.runtime, environment.metadata, *source));
     auto reply = co_await salvage_claimed_volume(request, *source);
-    co_await record_salvage_state(environment.metadata, *source, /*is_running=*/false);
+    const bool is_intact = reply && reply->missing_ranges.empty() &&
+                           reply->unlisted_range_count == 0 && !reply->log_truncated &&
+                           !reply->directory_lost;
+    co_await record_salvage_state(environment.metadata, *source, /*is_running=*/false, is_intact);
     co_return reply;
   }
 

@@ -4,6 +4,7 @@
 
 #include "metadata/mirror_records.h"
 #include "metadata/outdated_record.h"
+#include "metadata/recorded_garbage.h"
 #include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
 
@@ -196,13 +197,17 @@ Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string na
   });
 }
 
-Task<> record_salvage_state(MetadataStore& store, VolumeRecord claimed, bool is_running) {
+Task<> record_salvage_state(MetadataStore& store, VolumeRecord claimed, bool is_running,
+                            bool is_intact) {
   const auto record_state = [&](VolumeRecord& record) -> Result<void> {
     if (record.id == claimed.id &&
         record.salvage_generation == claimed.generation + record.salvage_rename_count) {
       record.salvage_generation = is_running ? record.salvage_generation : 0;
       record.salvage_rename_count = is_running ? record.salvage_rename_count : 0;
       record.salvage_heartbeat_count = is_running ? record.salvage_heartbeat_count + 1 : 0;
+      if (is_intact && !record.is_attached()) {
+        request_reclaim_of_garbage(record);
+      }
     }
     return {};
   };

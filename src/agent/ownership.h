@@ -32,7 +32,9 @@ Task<Result<VolumeRecord>> reclaim_volume(MetadataStore& store, std::string name
 Task<Result<VolumeRecord>> claim_generation(MetadataStore& store, std::string name,
                                             std::optional<VolumeId> volume_id = {});
 // For the result of claim_generation(). After a failure, the controller's timeout applies.
-Task<> record_salvage_state(MetadataStore& store, VolumeRecord claimed, bool is_running);
+// `is_intact` means that the salvage has ended and read everything, so that cleaning may resume.
+Task<> record_salvage_state(MetadataStore& store, VolumeRecord claimed, bool is_running,
+                            bool is_intact = false);
 // Records that the salvage is running, periodically until it is cancelled.
 Task<> run_salvage_heartbeat(Clock& clock, MetadataStore& store, VolumeRecord claimed);
 

@@ -7,18 +7,17 @@
 
 #include "base/backoff.h"
 #include "base/threshold.h"
+#include "metadata/recorded_garbage.h"
 
 namespace firn {
 namespace {
 
 constexpr Threshold kCleaningCountMax(4);
-// A writer leaves about half as many partly filled extents.
-constexpr uint64_t kFreedExtentCountMin = 8;
 // The least rise of the fill between two measurements of a volume.
 constexpr double kFillStep = 0.025;
 // Probes do not state the reserve of a disk, which is at most this fraction of it.
 constexpr double kReserveFractionMax = 0.25;
-// From this fill on, a disk may be full, so fewer than kFreedExtentCountMin extents are freed too.
+// From this fill on, a disk may be full, so less than get_freed_bytes_min() is freed too.
 constexpr double kScarceFill = 1 - kReserveFractionMax;
 constexpr double kSnapshotDueFill = 0.5;
 constexpr double kUnreachableFill = std::numeric_limits<double>::infinity();
@@ -29,10 +28,6 @@ bool is_cleanable(const VolumeRecord& record) {
   return record.lifecycle == VolumeLifecycle::Ready && !record.is_attached() &&
          !record.ended_attachments.empty() && !record.is_importing() && !record.is_retired() &&
          !record.is_outdated && record.reclaim_request_count == 0;
-}
-
-uint64_t get_freed_bytes_min(const VolumeRecord& record) {
-  return kFreedExtentCountMin * record.extent_blocks * kBlockBytes;
 }
 
 bool has_stored_garbage(const VolumeRecord& record) {
@@ -64,10 +59,6 @@ double estimate_due_fill(const VolumeRecord& record, const VolumeOptions& option
 }
 
 }  // namespace
-
-bool has_recorded_garbage(const VolumeRecord& record) {
-  return record.garbage_bytes >= get_freed_bytes_min(record);
-}
 
 DetachedCleaner::DetachedCleaner(ClusterContext& context, const DiskMonitor& monitor,
                                  const RepairScheduler& repair, SnapshotDispatcher& dispatcher)

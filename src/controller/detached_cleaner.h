@@ -12,9 +12,6 @@
 
 namespace firn {
 
-// Whether the figures of the last clean detach show enough garbage for a cleaning.
-bool has_recorded_garbage(const VolumeRecord& record);
-
 class DetachedCleaner {
  public:
   DetachedCleaner(ClusterContext& context, const DiskMonitor& monitor,

@@ -1,7 +1,7 @@
 #include "controller/volume_rename.h"
 
-#include "controller/detached_cleaner.h"
 #include "controller/snapshot_metadata.h"
+#include "metadata/recorded_garbage.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -65,8 +65,7 @@ Task<Result<VolumeRecord>> rename_volume(MetadataStore& metadata, VolumeRecord v
     }
     ++record.generation;        // Replaces a writer in the controller, which has the old name.
     ++record.settings_version;  // Lets the disks expose a store that is rolled back to that name.
-    // The DetachedCleaner skips a volume whose generation has no root.
-    record.reclaim_request_count += has_recorded_garbage(record) ? 1 : 0;
+    request_reclaim_of_garbage(record);
     FIRN_CO_RETURN_IF_ERROR(check_counter_limits(record));
     moved =
         co_await metadata.compare_and_move(key, entry->revision, new_key, encode_record(record));

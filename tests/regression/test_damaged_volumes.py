@@ -14,7 +14,7 @@ from support.command_line import CommandLine
 from support.disk_images import find_copies, flip_bit, get_marker
 from support.etcd_gate import READ_PATH
 from support.images import start_piped_command
-from support.known_bugs import check_promise, mark_known_bug
+from support.known_bugs import check_promise
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import KIB, MIB
 
@@ -467,7 +467,6 @@ def test_damage_is_still_reported_after_a_restart(cluster):
     check_promise("damaged_range" in list_problem_codes(cluster), "the damage is forgotten")
 
 
-@mark_known_bug("K44", is_deterministic=False)
 def test_unreadable_snapshot_does_not_keep_the_space_of_another(cluster):
     create_volume(cluster, 16 * MIB)
     cluster.run_command("snapshot", "create", "data@damaged")
@@ -483,6 +482,4 @@ def test_unreadable_snapshot_does_not_keep_the_space_of_another(cluster):
         def is_freed():
             return cluster.get_volume_status("data")["used_bytes"] < 24 * MIB
 
-        with contextlib.suppress(TimeoutError):
-            wait_until(is_freed, "the snapshot's space is freed", 10)
-        check_promise(is_freed(), "the deleted snapshot still uses its space")
+        wait_until(is_freed, "the snapshot's space is freed", 10)

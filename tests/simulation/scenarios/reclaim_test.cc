@@ -3,8 +3,10 @@
 #include "controller/snapshot_metadata.h"
 #include "controller/tombstone_archive.h"
 #include "controller/volume_rename.h"
+#include "metadata/recorded_garbage.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
+#include "simulation/scenarios/known_bug.h"
 
 namespace firn::sim {
 namespace {
@@ -118,6 +120,48 @@ std::vector<std::tuple<Disk*, uint64_t, Buffer>> corrupt_map_chunks(Scenario& sc
     }
   }
   return original_blocks;
+}
+
+// The operator may still bring back a disk with the missing data.
+TEST(SalvagedGarbageTest, StaysIfTheSalvageHasMissedData) {
+  constexpr uint64_t kVolumeBytes = 8 * kMiB;
+  Scenario scenario(Scenario::get_default_options(3), kVolumeBytes);
+  World& world = scenario.world;
+  const CreateVolumeRequest copy{.name = "copy", .size_bytes = kVolumeBytes};
+  ASSERT_TRUE(is_success(world.run(scenario.cluster.call_controller(copy))));
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  ASSERT_TRUE(overwrite_randomly(world, scenario.guest, kVolumeBytes, 1s));
+  ASSERT_TRUE(is_success(world.run(scenario.volume.detach_volume())));
+  const VolumeRecord detached = scenario.volume.read_record();
+  ASSERT_GE(detached.garbage_bytes, get_freed_bytes_min(detached));
+  corrupt_map_chunks(scenario);
+  const SalvageVolumeRequest salvage{"volume", "copy"};
+  const auto reply = world.run(scenario.cluster.call(scenario.get_agent(1), salvage));
+  ASSERT_TRUE(is_success(reply));
+  ASSERT_FALSE(reply->missing_ranges.empty());
+  world.run_for(1min);
+  EXPECT_EQ(scenario.volume.read_record().generation, detached.generation + 1);
+}
+
+// Nothing shows that the unreadable page does not refer to the older data.
+TEST(UnreadableSnapshotTest, DoesNotKeepTheDataOfEarlierSnapshots) {
+  constexpr uint64_t kVolumeBytes = 8 * kMiB;
+  Scenario scenario(Scenario::get_default_options(3), kVolumeBytes);
+  World& world = scenario.world;
+  Guest& guest = scenario.guest;
+  SnapshotClient deleted(scenario.cluster, scenario.volume, "deleted");
+  SnapshotClient damaged(scenario.cluster, scenario.volume, "damaged");
+  for (SnapshotClient* snapshot : {&deleted, &damaged}) {
+    ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+    ASSERT_TRUE(is_success(world.run(snapshot->create_snapshot())));
+    guest.submit_request({nbd::Command::Trim, 0, guest.get_sector_count()});
+  }
+  world.run_for(30s);
+  ASSERT_GE(corrupt_map_chunks(scenario).size(), 3);
+  ASSERT_TRUE(is_success(world.run(deleted.delete_snapshot())));
+  world.run_for(30s);
+  const uint64_t stored_bytes = world.run(guest.get_status())->stored_bytes;
+  expect_known_bug("K44", [&] { EXPECT_LT(stored_bytes, kVolumeBytes * 3 / 2); });
 }
 
 TEST(UnreadableSnapshotTest, KeepsItsOwnDataButNotThatOfLaterSnapshots) {

@@ -2,7 +2,6 @@
 // volumes.
 #include "controller/volume_rename.h"
 #include "simulation/cluster/snapshot_client.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -250,8 +249,8 @@ TEST_F(DetachedGarbageTest, IsCleanedAfterASalvage) {
   const SalvageVolumeRequest salvage{"volume", "copy"};
   ASSERT_TRUE(is_success(world_.run(cluster_.call(scenario_.get_agent(1), salvage))));
   world_.run_for(2min);
-  expect_known_bug("K54",
-                   [&] { EXPECT_LT(volume_.read_record().stored_bytes, 2 * detached.live_bytes); });
+  EXPECT_LT(volume_.read_record().stored_bytes, 2 * detached.live_bytes);
+  attach_and_verify();
 }
 
 TEST_F(DetachedGarbageTest, IsCleanedAfterItsAttachmentWasLost) {
@@ -290,9 +289,11 @@ TEST_P(PreemptedCleaningTest, SalvageIsNotFenced) {
   ASSERT_TRUE(is_success(reply));
   EXPECT_EQ(reply->copied_bytes, kVolumeBytes / 4);
   EXPECT_TRUE(reply->missing_ranges.empty());
-  // The controller cannot tell when a salvage ends.
-  world_.run_for(2min);
   EXPECT_EQ(volume_.read_record().generation, generation + 2);
+  // The end of the salvage allows one more claim, which finishes the cleaning.
+  world_.run_for(2min);
+  EXPECT_EQ(volume_.read_record().generation, generation + 3);
+  attach_and_verify();
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, PreemptedCleaningTest, testing::Values(0ms, 10ms, 40ms));
