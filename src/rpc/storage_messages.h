@@ -90,8 +90,10 @@ struct ColumnSpace {
   uint32_t data_bytes = 0;
   uint32_t reclamation_bytes = 0;
   uint32_t checkpoint_bytes = 0;
+  // The remaining shared space is for overwrites and their cleaning. The writer enforces that.
+  bool refuses_new_data = false;
   FIRN_FIELDS(unit_bytes, data_bytes, reclamation_bytes, checkpoint_bytes)
-  FIRN_ADDED_FIELDS()
+  FIRN_ADDED_FIELDS(refuses_new_data)
 
   uint32_t& get_available_bytes(SpaceUse use) {
     return use == SpaceUse::Data          ? data_bytes

@@ -42,6 +42,10 @@ constexpr uint64_t kCopyStepDivisor = 2;
 // While a copy has had no space for this long, its demand covers the whole margin.
 constexpr Duration kCopyWaitTimeMax = 500ms;
 constexpr Duration kDemandDuration = 1s;
+// New data leaves overwrites a margin of the bytes that cleaning has recently appended beyond this
+// multiple of what it has gained. So a disk with cheap garbage has no such margin.
+constexpr uint64_t kCheapCopyFactor = 2;
+constexpr uint64_t kOverwriteMarginDivisor = 128;  // It is at most this fraction of the disk.
 
 uint64_t scale_bytes(uint64_t size_bytes, uint64_t numerator, uint64_t denominator) {
   return static_cast<uint64_t>(static_cast<double>(size_bytes) * static_cast<double>(numerator) /
@@ -104,6 +108,8 @@ void SpaceLedger::expire_holds() {
     return;
   }
   next_expiry_time_ = now + kExpiryInterval;
+  recent_job_bytes_ /= 2;
+  recent_refund_bytes_ /= 2;
   for (auto entry = accounts_.begin(); entry != accounts_.end();) {
     const bool has_expired = now >= entry->second.expiry_time;
     modify_account(entry->second, [&](Account& account) {
@@ -258,6 +264,7 @@ void SpaceLedger::charge_space(ColumnId column_id, uint64_t size_bytes, SpaceUse
   if (found == nullptr || !is_reservable(use)) {
     return;
   }
+  recent_job_bytes_ += use == SpaceUse::Data ? 0 : size_bytes;
   const uint64_t taken_bytes = subtract_saturating(size_bytes, get_shared_bytes());
   modify_account(*found, [&](Account& account) {
     Reservation& reservation = account.reservations[get_use_index(use)];
@@ -280,6 +287,7 @@ void SpaceLedger::charge_space(ColumnId column_id, uint64_t size_bytes, SpaceUse
 }
 
 void SpaceLedger::refund_space(ColumnId column_id, uint64_t size_bytes) {
+  recent_refund_bytes_ += size_bytes;
   if (Account* account = find_account(column_id)) {
     account->debt_bytes = subtract_saturating(account->debt_bytes, size_bytes);
   }
@@ -288,6 +296,13 @@ void SpaceLedger::refund_space(ColumnId column_id, uint64_t size_bytes) {
 uint64_t SpaceLedger::get_margin_bytes() const {
   return std::max<uint64_t>(layout_.capacity_bytes / kMarginDivisor / layout_.unit_bytes, 1) *
          layout_.unit_bytes;
+}
+
+uint64_t SpaceLedger::get_overwrite_margin_bytes() const {
+  const uint64_t gained_bytes = subtract_saturating(recent_refund_bytes_, recent_job_bytes_);
+  return std::min(subtract_saturating(recent_job_bytes_, kCheapCopyFactor * gained_bytes),
+                  layout_.capacity_bytes / kOverwriteMarginDivisor) /
+         layout_.unit_bytes * layout_.unit_bytes;
 }
 
 void SpaceLedger::open_copy(ColumnId column_id, uint64_t size_bytes) {
@@ -323,8 +338,9 @@ uint64_t SpaceLedger::get_demand_bytes() const {
   for (const auto& [column_id, size_bytes] : copy_bytes_) {
     copy_bytes += size_bytes;
   }
-  return std::max(std::min(copy_bytes, get_margin_bytes() / kCopyStepDivisor),
-                  clock_.get_time() < demand_.expiry_time ? demand_.size_bytes : 0);
+  return std::max({std::min(copy_bytes, get_margin_bytes() / kCopyStepDivisor),
+                   get_overwrite_margin_bytes(),
+                   clock_.get_time() < demand_.expiry_time ? demand_.size_bytes : 0});
 }
 
 Result<void> SpaceLedger::check_invariants() const {

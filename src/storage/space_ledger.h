@@ -3,7 +3,8 @@
 // From the end of the disk, the free space consists of the job pool, the write pool, and the shared
 // space, which any write may take. The two pools are the reserve. Only a column with a writer has
 // an account. Its grant and its reservations are held: no other column can allocate them.
-// A copy of a column takes only shared space, and leaves the writers a margin of that.
+// A copy of a column takes only shared space, and leaves the writers a margin of that. While
+// volumes clean, new data leaves a smaller margin to overwrites.
 //
 // Invariant: all held bytes are free. Nothing here is stored, because writers renew their accounts.
 #pragma once
@@ -63,6 +64,8 @@ class SpaceLedger {
   // The pools, and a partly filled unit for each account.
   uint64_t get_reserve_bytes() const;
   uint64_t get_shared_bytes() const;
+  // The last shared bytes, which new data does not take. 0 without recent, expensive cleaning.
+  uint64_t get_overwrite_margin_bytes() const;
   size_t get_account_count() const { return accounts_.size(); }
   // Fails with ErrorCode::Corrupt if the totals differ from the accounts, or exceed the free space.
   Result<void> check_invariants() const;
@@ -122,6 +125,8 @@ class SpaceLedger {
   uint64_t held_bytes_ = 0;  // These three are sums over the accounts.
   uint64_t write_bytes_ = 0;
   uint64_t recent_bytes_ = 0;
+  uint64_t recent_job_bytes_ = 0;  // These two halve every second.
+  uint64_t recent_refund_bytes_ = 0;
   Reservation awaited_overwrite_;  // The largest refused one. Lowers the shares of busy columns.
   TimePoint next_expiry_time_ = TimePoint::min();
   TimePoint job_reservation_time_ = TimePoint::min();

@@ -72,7 +72,8 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
     }
     co_await runtime.wait_for(log_.get_durable_condition(), obstacle->retry_delay);
     // Only a resident page shows that the write is an overwrite.
-    if (operation.kind == OperationKind::Write && store_.columns.is_full() &&
+    if (operation.kind == OperationKind::Write &&
+        (obstacle->reason == BackpressureReason::ClusterFull || store_.columns.is_full()) &&
         !store_.map.access_range(operation.sector, operation.sector_count)) {
       pages = co_await run_with_timeout(
           runtime, kOverwriteLookupTimeout,

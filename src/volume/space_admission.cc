@@ -3,11 +3,32 @@
 #include <algorithm>
 
 namespace firn {
+namespace {
+
+// Whether a column refuses new data, and no operational one has space for it.
+bool is_growth_refused(const ColumnSet& columns) {
+  const auto refuses_new_data = [](const ColumnSet::Replica& replica) {
+    return replica.column_space && replica.column_space->refuses_new_data;
+  };
+  bool has_refusal = false;
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    const std::vector<ColumnSet::Replica>& write_set = columns.get_write_set(index);
+    if (std::ranges::any_of(write_set, refuses_new_data)) {
+      has_refusal = true;
+    } else if (columns.get_space_grant(index).shared_bytes > 0 &&
+               std::ranges::all_of(write_set, &ColumnSet::Replica::is_operational)) {
+      return false;
+    }
+  }
+  return has_refusal;
+}
+
+}  // namespace
 
 std::optional<BackpressureReason> SpaceAdmission::check_space(const OperationPiece& operation) {
   const bool is_write = operation.kind == OperationKind::Write;
   const bool is_full = columns_.is_full();
-  if (is_write && is_full && !is_overwrite(operation)) {
+  if (is_write && (is_full || is_growth_refused(columns_)) && !is_overwrite(operation)) {
     return BackpressureReason::ClusterFull;
   }
   // Up to one extent keeps the log pipelined without any grant. A write beyond the reserved space

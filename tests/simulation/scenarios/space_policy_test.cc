@@ -1,4 +1,5 @@
 // Overwrites on well-filled clusters. FIRN_SPACE_SEED_COUNT sets the number of seeds.
+#include "base/saturating.h"
 #include "simulation/scenarios/full_cluster.h"
 
 namespace firn::sim {
@@ -544,6 +545,37 @@ TEST(SpacePolicyTest, WaitingGrowthLeavesABusyVolumeSpaceForItsCleaner) {
   const VolumeStatus after = world.run(scenario.guest.get_status()).value();
   // The cleaner copies about 11 bytes per byte, and 16 if the growth takes all that it can free.
   EXPECT_LT(after.cleaned_bytes - before.cleaned_bytes, 14 * (2 * kMiB));
+  EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
+}
+
+// In the reserve, an overwrite's copies wait for reservations and pass through the agent.
+TEST(SpacePolicyTest, WaitingGrowthLeavesABusyVolumeSpaceOutsideTheReserve) {
+  ClusterOptions options = get_full_cluster_options(3);
+  options.server.extent_blocks = 16;
+  options.volume.cleaning = CleaningMode::Server;
+  const uint64_t size_bytes = get_volume_bytes(3, 75, 1);
+  Scenario scenario(options, size_bytes);
+  World& world = scenario.world;
+  ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(1s))));
+  ASSERT_TRUE(overwrite_randomly(world, scenario.guest, size_bytes / 4, 1s));
+  VolumeClient runaway(scenario.cluster, {.name = "runaway", .size_bytes = kDiskBytes});
+  Guest& runaway_guest = scenario.attach_new_volume(runaway);
+  TaskScope load;
+  load.spawn(overwrite_continually(scenario.cluster, scenario.guest, 20ms));
+  for (uint32_t sector = 0; world.run(runaway_guest.wait_until_idle(2s)); sector += kWriteSectors) {
+    runaway_guest.submit_request({nbd::Command::Write, sector, kWriteSectors});
+    world.run_for(10ms);
+  }
+  uint64_t shared_bytes_max = 0;
+  for (int index = 0; index < 200; ++index) {
+    world.run_for(17ms);
+    const DiskStatus status = *get_health(scenario).disks[0].status;
+    shared_bytes_max =
+        std::max(shared_bytes_max, subtract_saturating(*status.usable_bytes, status.used_bytes));
+  }
+  load.cancel();
+  // The margin is 224 KiB. Without it, the growth takes every peak.
+  EXPECT_GT(shared_bytes_max, 32 * kKiB);
   EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
 }
 

@@ -126,6 +126,22 @@ TEST_F(SpaceLedgerTest, CopyLeavesTheReserveAndTheMarginHoweverLongItWaits) {
   EXPECT_EQ(ledger_.get_demand_bytes(), kMarginBytes + kMiB);
 }
 
+TEST_F(SpaceLedgerTest, OverwritesHaveAMarginOnlyWhileCleaningIsExpensive) {
+  const auto clean_extents = [&](uint64_t copied_bytes, uint64_t deleted_bytes) {
+    renew_account(0);
+    ASSERT_TRUE(allocate_space(0, copied_bytes, SpaceUse::Reclamation));
+    ledger_.refund_space(get_column_id(0), deleted_bytes);
+  };
+  clean_extents(600 * kMiB, 1000 * kMiB);
+  EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), 0);
+  advance_time(15);
+  clean_extents(900 * kMiB, 1000 * kMiB);
+  EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), kMarginBytes / 2);
+  EXPECT_EQ(ledger_.get_demand_bytes(), kMarginBytes / 2);
+  advance_time(15);
+  EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), 0);
+}
+
 TEST_F(SpaceLedgerTest, NextStepOfACopyIsDemandUntilItIsAllocatedOrTheCopyEnds) {
   ledger_.open_copy(get_column_id(0), kGiB);
   advance_time(10);
