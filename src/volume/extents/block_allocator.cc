@@ -71,13 +71,13 @@ bool BlockAllocator::is_open(const std::optional<OpenExtent>& open) const {
   return open && extents_.get(open->index).open && extents_.get(open->index).id == open->id;
 }
 
-// Whether full records would need under two thirds of the extent's blocks. A copy has a few short
-// records too, but then still fewer blocks, so repeated cleaning ends.
+// Whether full records and one more block would need under five sixths of the extent's blocks. A
+// copy has a few short records too, but then still fewer blocks, so repeated cleaning ends.
 bool BlockAllocator::has_avoidable_padding(const OpenExtent& open) const {
   const uint32_t packed_blocks =
       (open.record_bytes / payload_bytes_max_ * get_record_block_count(payload_bytes_max_)) +
       get_record_block_count(open.record_bytes % payload_bytes_max_);
-  return 3 * packed_blocks < 2 * extents_.get(open.index).appended_blocks;
+  return 6 * (packed_blocks + 1) < 5 * extents_.get(open.index).appended_blocks;
 }
 
 uint32_t BlockAllocator::get_open_extent(RecordDestination destination, ExtentKind kind,

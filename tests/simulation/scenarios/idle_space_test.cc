@@ -70,7 +70,7 @@ TEST_P(IdlePaddingTest, ReclaimsThePaddingOfCompactedVictims) {
   }
   const VolumeStatus status = scenario.get_idle_status();
   EXPECT_GE(status.compacted_bytes, status.live_bytes);
-  EXPECT_LT(status.stored_bytes, status.live_bytes * 3 / 2);
+  EXPECT_LT(status.stored_bytes, status.live_bytes * 7 / 5);
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
