@@ -11,11 +11,15 @@ namespace {
 constexpr uint64_t kOldBytes = kMiB;
 constexpr uint64_t kNewBytes = 20 * kMiB;
 
-// Succeeds once a write of one block of new data waits.
+// Succeeds once a write of one block of new data waits. Queues more, which take what is freed
+// later.
 testing::AssertionResult fill_remaining_space(World& world, Guest& guest) {
   for (uint32_t sector = 0; sector < guest.get_sector_count(); sector += 8) {
     guest.submit_request({nbd::Command::Write, sector, 8});
     if (!world.run(guest.wait_until_idle(10s))) {
+      for (uint32_t index = 1; index <= 32; ++index) {
+        guest.submit_request({nbd::Command::Write, sector + (8 * index), 8});
+      }
       return testing::AssertionSuccess();
     }
   }
@@ -42,6 +46,7 @@ class FullClusterCheckpointTest : public testing::Test {
     ASSERT_TRUE(fill_remaining_space(world_, scenario_.guest));
     ASSERT_NO_FATAL_FAILURE(attach_volume(1));
     initial_used_bytes_ = measure_used_bytes();
+    ASSERT_EQ(get_health(scenario_).disks[0].status->space_state, SpaceState::Full);
   }
 
   // Connecting compares the whole volume with its history.

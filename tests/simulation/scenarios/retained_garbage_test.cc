@@ -2,6 +2,7 @@
 // volumes.
 #include "controller/volume_rename.h"
 #include "simulation/cluster/snapshot_client.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -254,6 +255,14 @@ TEST_F(DetachedGarbageTest, IsCleanedAfterASalvage) {
 }
 
 TEST_F(DetachedGarbageTest, IsCleanedAfterItsAttachmentWasLost) {
+  // The second checkpoint from here has started after the trims.
+  const uint64_t checkpoint_count = world_.run(guest_.get_status())->checkpoint_count;
+  for (int count = 0; world_.run(guest_.get_status())->checkpoint_count < checkpoint_count + 2;
+       ++count) {
+    ASSERT_LT(count, 500);
+    submit_request(nbd::Command::Write, 3);
+    world_.run_for(1ms);
+  }
   Cluster::cut_power(scenario_.get_agent(0));
   cluster_.start_node(scenario_.get_agent(0));
   world_.run_for(30s);
@@ -261,6 +270,27 @@ TEST_F(DetachedGarbageTest, IsCleanedAfterItsAttachmentWasLost) {
   EXPECT_TRUE(volume_.read_record().lease_wait_pending);
   EXPECT_TRUE(is_space_freed());
   attach_and_verify();
+}
+
+class LogTailGarbageTest : public GarbageTest {
+ protected:
+  LogTailGarbageTest() : GarbageTest(get_long_tail_options()) {}
+
+  static ClusterOptions get_long_tail_options() {
+    ClusterOptions options = get_options(kGiB);
+    options.volume.space_slack_bytes = options.volume.checkpoint_bytes_min = 2 * kVolumeBytes;
+    return options;
+  }
+};
+
+TEST_F(LogTailGarbageTest, IsCleanedAfterItsAttachmentWasLost) {
+  trim_ranges(3, 4);
+  ASSERT_TRUE(is_success(world_.run(guest_.sync_volume())));
+  Cluster::cut_power(scenario_.get_agent(0));
+  cluster_.start_node(scenario_.get_agent(0));
+  world_.run_for(30s);
+  const Result<void> audit = world_.run(audit_disk_space(cluster_, 3 * kVolumeBytes * 4 / 10));
+  expect_known_bug("N1020", [&] { EXPECT_TRUE(is_success(audit)); });
 }
 
 // The parameter is the time from the controller's claim to the operator's command.
