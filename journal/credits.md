@@ -61,3 +61,15 @@ Three alternating runs of 8 s on a quiet Zen 3 VM, with 69% live data, TLS, rela
 | 30,000 offered | 25,100 to 26,200 | 26,200 to 26,900 |
 | The same while a server pauses and another dies | 21,700 to 24,000 | 22,700 to 24,200 |
 | Saturated | 25,100 to 27,500 | 26,600 to 27,500 |
+
+## The measurements and the wear target
+
+With the measurements, a lone commit of 16 KiB per second on 128 disks [writes 61 times its size](checkpoint-cost.md#with-chunks-and-credits), against a target of 6. They do not depend on the commits, and were left as they are. Judged on paper:
+
+| Option | Why not |
+|---|---|
+| Measure only the three disks that an idle volume asks each second | The others still check their writes every 5 s, which alone is 6.4 times that commit. And their grants would be older than the 3 s in which a slowdown is noticed |
+| Measure with reads | A device whose writes slow down, as at the end of its cache, still reads fast |
+| Let the credit of an idle disk lapse | The first burst waits for the disks |
+
+No design that measures writes meets the target at long intervals: one block on three disks every 3 s is 15 times one commit per minute.

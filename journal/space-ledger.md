@@ -47,6 +47,11 @@ One run per row on a shared host with a load average of 50 to 100 on 32 cores, s
 Each volume compared its dead extents with the headroom, which all of them share. And a batch freed at least four extents, a quarter of such a volume: all 100 reached their allowance
 in the same second, and the disks went from full to 65%.
 
+Half of Crowded, 50 volumes on six disks of 3 GiB, held its 2,100 writes/s for 135 s and appended 1.23 bytes per byte, 1.35 for the worst volume. No write waited for space; the longest took 50 ms at a load average of 80.
+
+With 100 volumes of 16 MiB on those disks, the rate held at 1.45, but the disks ran full about every 20 s, and the longest write took 1.1 s in two runs. The free space settles at 2.4% there, which is under a second of the writes, and the cleaners react within about a second.
+Crowded itself has 4.8%, or 3.4 s. Each volume allows only for its own rate. A disk could state the rate of all as demand; that was not built.
+
 ## At the limit
 
 Real processes on tmpfs with default extents: six disks of 4 GiB, two volumes that together fill 90% of a third of the raw space (93% of the usable), 2,000 writes/s with a flush every 8. One run, on cores of its own.
@@ -76,8 +81,29 @@ The figures are for the second of two phases of 7 s, or 8 s in the first row. Ea
 A floor of 0.07 exceeds the 6.4% of garbage that fit at 90% of the raw space. With 0.06, the run of the previous section, in phases of 7 and 14 s, had a longest write of 6 ms, and 11.4 instead of 16.4 after the server's death.
 The floor and the condition on the rule were not measured apart.
 
-**Still missed:** the overwrites slow down. New data takes each peak of the free space, so the disks stay at their reserve, and most copies go through the agent. The cure is probably a margin that only overwrites
-may allocate, like [that of a copy](space-accounts.md#what-a-copy-reserves). It needs another field in the grant, and was not built.
+The overwrites still slowed down. New data took each peak of the free space, so the disks stayed at their reserve, and most copies went through the agent.
+
+## A margin for overwrites
+
+A disk now refuses new data (`ColumnSpace::refuses_new_data`) while its shared space is within a margin, and does not state that margin as free. The margin is what jobs have recently allocated beyond twice the space that they gained,
+up to 1/128 of the disk. So it exists only while victims are over two thirds live, and an idle cluster still fills completely. Only the writer can tell new data from an overwrite, so it enforces the refusal.
+
+The cluster of the previous section, with 1,200 overwrites/s offered and a flush every 8. Each row is one run of three phases of 8 s, on a host with a load average of 40 to 80 on 32 cores.
+
+| Margin | Writes/s | Longest write | Copied by servers | Live data, of a third of the raw space |
+|---|---|---|---|---|
+| None | 960 to 1,075 | 3.7 s | 0 to 48% | 91.8% |
+| 1/64, only for columns whose writes have waited | 1,200 | 18 ms | 88 to 96% | 90.1% |
+| 1/256, during any cleaning | 1,200 | 113 ms | 40 to 54% | 91.1% |
+| 1/128, during any cleaning | 1,200 | 11 ms | 64 to 82% | 90.4% |
+| **1/128, during expensive cleaning** | FINAL |
+
+- The second row needs no new field, but failed in the simulator: a volume that grows more slowly than the others clean first waits when the space is already gone.
+- A margin of 1/64 would stop new data at 89.3% if all volumes were busy.
+- Deriving the gain from the written bytes was rejected on paper: new data would shrink the margin by taking it. Omitting checkpoints from the cost left the simulator's disks without a margin.
+
+**Still missed** ([N1022](bugs/N1022-overwrites-queue-beside-growth.md)): disks that fill while the other volumes are idle reach 94% live data. The same load then got 380 to 420 writes/s, and 450 to 480 with compaction during packing, which was not kept.
+Stopping new data at 91% needs the live data of each disk, which only the controller's accounts have.
 
 ## A waiting write asks more often
 
@@ -100,4 +126,4 @@ Each draw ran 62 to 64 space scenarios with a new `FIRN_SCENARIO_SEED` and new p
 - Each attached column adds 384 KiB to the reserve of its disks.
 - The ledger does not know the garbage. [The space accounts](space-accounts.md) add it for the controller and `firn df`, and describe what a repair reserves.
 - A detach on full disks waits up to 0.5 s for the victims in progress ([N357](bugs/N357-detach-takes-reserve-slot.md)).
-- A sweep that rewrites more snapshot directories than fit is still not split ([N115](bugs/N115-sweep-never-fits.md)).
+- A sweep of snapshots whose directories share no section is still not split ([N115](bugs/N115-sweep-never-fits.md)).

@@ -1,0 +1,15 @@
+# N1022: Overwrites queued for seconds while new data waited (narrowed)
+
+**Found by:** The developers (models), on real processes beyond 90% live data.
+
+**Symptom:** Four volumes that were offered 1,200 overwrites/s stored 960 to 1,075, and their longest write took 3.7 s.
+
+**Cause:** New data took every peak of the free space, so the disks never left their reserve. There the cleaners copy through the agent, with a checkpoint for each victim.
+
+**Fix:** [A margin that new data leaves to overwrites](../space-ledger.md#a-margin-for-overwrites).
+
+**Not fixed:** If the other volumes are idle while the disks fill, no margin exists, and live data reaches 94% of the raw space. Overwrites then copy 16 to 20 times their size, and those volumes stored 380 to 480 per second.
+
+**Cost:** At 85% live data, 5.8 to 6.0 appended bytes per written byte instead of 5.1 to 5.5, on disks of 700 MiB.
+
+**Test:** `SpacePolicyTest.WaitingGrowthLeavesABusyVolumeSpaceOutsideTheReserve` and `SpaceLedgerTest.OverwritesHaveAMarginOnlyWhileCleaningIsExpensive`.
