@@ -86,9 +86,9 @@ The overwrites still slowed down. New data took each peak of the free space, so 
 ## A margin for overwrites
 
 A disk now refuses new data (`ColumnSpace::refuses_new_data`) while its shared space is within a margin, and does not state that margin as free. The margin is what jobs have recently allocated beyond twice the space that they gained,
-up to 1/128 of the disk. So it exists only while victims are over two thirds live, and an idle cluster still fills completely. Only the writer can tell new data from an overwrite, so it enforces the refusal.
+up to 1/64 of the disk, or half of that while a copy takes all space above 1/64. So it exists only while victims are over two thirds live, and an idle cluster still fills completely. Only the writer can tell new data from an overwrite, so it enforces the refusal.
 
-The cluster of the previous section, with 1,200 overwrites/s offered and a flush every 8. Each row is one run of three phases of 8 s, on a host with a load average of 40 to 80 on 32 cores.
+The cluster of the previous section, with 1,200 overwrites/s offered and a flush every 8. A run has three phases of 8 s, on a host with a load average of 40 to 80 on 32 cores.
 
 | Margin | Writes/s | Longest write | Copied by servers | Live data, of a third of the raw space |
 |---|---|---|---|---|
@@ -96,10 +96,12 @@ The cluster of the previous section, with 1,200 overwrites/s offered and a flush
 | 1/64, only for columns whose writes have waited | 1,200 | 18 ms | 88 to 96% | 90.1% |
 | 1/256, during any cleaning | 1,200 | 113 ms | 40 to 54% | 91.1% |
 | 1/128, during any cleaning | 1,200 | 11 ms | 64 to 82% | 90.4% |
-| **1/128, during expensive cleaning** | FINAL |
+| 1/128, during expensive cleaning, two runs | 1,053 to 1,200 | 1.2 s and 206 ms | 15 to 80% | 90.9% |
+| **1/64, during expensive cleaning, two runs** | 1,200 | 52 and 31 ms | 75 to 96% | 90.3% |
 
 - The second row needs no new field, but failed in the simulator: a volume that grows more slowly than the others clean first waits when the space is already gone.
-- A margin of 1/64 would stop new data at 89.3% if all volumes were busy.
+- The last two rows ran at the same time. With 1/128, new data crept on whenever the cleaning paused.
+- By arithmetic, 1/64 can stop new data at 89.3% if all volumes are busy. Disks of terabytes reach that margin only by copying gigabytes per second.
 - Deriving the gain from the written bytes was rejected on paper: new data would shrink the margin by taking it. Omitting checkpoints from the cost left the simulator's disks without a margin.
 
 **Still missed** ([N1022](bugs/N1022-overwrites-queue-beside-growth.md)): disks that fill while the other volumes are idle reach 94% live data. The same load then got 380 to 420 writes/s, and 450 to 480 with compaction during packing, which was not kept.

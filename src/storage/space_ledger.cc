@@ -35,7 +35,8 @@ constexpr Duration kReservationLifetime = 2s;
 // When no job has got a reservation for this long, one that does not fit gets what is left.
 constexpr Duration kJobStallDuration = 1s;
 
-// A copy leaves writers this fraction of the disk, beyond the reserve.
+// A copy leaves writers this fraction of the disk, beyond the reserve, and new data at most as
+// much.
 constexpr uint64_t kMarginDivisor = 64;
 // The step that copies declare is at most this fraction of the margin.
 constexpr uint64_t kCopyStepDivisor = 2;
@@ -45,7 +46,6 @@ constexpr Duration kDemandDuration = 1s;
 // New data leaves overwrites a margin of the bytes that cleaning has recently appended beyond this
 // multiple of what it has gained. So a disk with cheap garbage has no such margin.
 constexpr uint64_t kCheapCopyFactor = 2;
-constexpr uint64_t kOverwriteMarginDivisor = 128;  // It is at most this fraction of the disk.
 
 uint64_t scale_bytes(uint64_t size_bytes, uint64_t numerator, uint64_t denominator) {
   return static_cast<uint64_t>(static_cast<double>(size_bytes) * static_cast<double>(numerator) /
@@ -300,8 +300,10 @@ uint64_t SpaceLedger::get_margin_bytes() const {
 
 uint64_t SpaceLedger::get_overwrite_margin_bytes() const {
   const uint64_t gained_bytes = subtract_saturating(recent_refund_bytes_, recent_job_bytes_);
+  // A copy takes all space above the margin, so new data then gets a part of that.
+  const uint64_t bytes_max = get_margin_bytes() / (copy_bytes_.empty() ? 1 : kCopyStepDivisor);
   return std::min(subtract_saturating(recent_job_bytes_, kCheapCopyFactor * gained_bytes),
-                  layout_.capacity_bytes / kOverwriteMarginDivisor) /
+                  bytes_max) /
          layout_.unit_bytes * layout_.unit_bytes;
 }
 

@@ -4,7 +4,7 @@
 // space, which any write may take. The two pools are the reserve. Only a column with a writer has
 // an account. Its grant and its reservations are held: no other column can allocate them.
 // A copy of a column takes only shared space, and leaves the writers a margin of that. While
-// volumes clean, new data leaves a smaller margin to overwrites.
+// volumes clean, new data leaves such a margin to overwrites.
 //
 // Invariant: all held bytes are free. Nothing here is stored, because writers renew their accounts.
 #pragma once

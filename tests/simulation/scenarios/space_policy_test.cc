@@ -574,8 +574,8 @@ TEST(SpacePolicyTest, WaitingGrowthLeavesABusyVolumeSpaceOutsideTheReserve) {
         std::max(shared_bytes_max, subtract_saturating(*status.usable_bytes, status.used_bytes));
   }
   load.cancel();
-  // The margin is 224 KiB. Without it, the growth takes every peak.
-  EXPECT_GT(shared_bytes_max, 32 * kKiB);
+  // The margin is 448 KiB. Without it, the growth takes every peak.
+  EXPECT_GT(shared_bytes_max, 128 * kKiB);
   EXPECT_TRUE(scenario.verify_and_sync(scenario.guest));
 }
 

@@ -136,8 +136,10 @@ TEST_F(SpaceLedgerTest, OverwritesHaveAMarginOnlyWhileCleaningIsExpensive) {
   EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), 0);
   advance_time(15);
   clean_extents(900 * kMiB, 1000 * kMiB);
+  EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), kMarginBytes);
+  EXPECT_EQ(ledger_.get_demand_bytes(), kMarginBytes);
+  ledger_.open_copy(get_column_id(1), kGiB);
   EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), kMarginBytes / 2);
-  EXPECT_EQ(ledger_.get_demand_bytes(), kMarginBytes / 2);
   advance_time(15);
   EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), 0);
 }
