@@ -85,7 +85,7 @@ The overwrites still slowed down. New data took each peak of the free space, so 
 
 ## A margin for overwrites
 
-A disk now refuses new data (`ColumnSpace::refuses_new_data`) while its shared space is within a margin, and does not state that margin as free. The margin is what jobs have recently allocated beyond twice the space that they gained,
+A disk now refuses new data (`ColumnSpace::refuses_new_data`) while its shared space is within a margin, and does not state that margin as free. The margin is 1/16 of what jobs have recently allocated beyond twice the space that they gained,
 up to 1/64 of the disk, or half of that while a copy takes all space above 1/64. So it exists only while victims are over two thirds live, and an idle cluster still fills completely. Only the writer can tell new data from an overwrite, so it enforces the refusal.
 
 The cluster of the previous section, with 1,200 overwrites/s offered and a flush every 8. A run has three phases of 8 s, on a host with a load average of 40 to 80 on 32 cores.
@@ -97,10 +97,13 @@ The cluster of the previous section, with 1,200 overwrites/s offered and a flush
 | 1/256, during any cleaning | 1,200 | 113 ms | 40 to 54% | 91.1% |
 | 1/128, during any cleaning | 1,200 | 11 ms | 64 to 82% | 90.4% |
 | 1/128, during expensive cleaning, two runs | 1,053 to 1,200 | 1.2 s and 206 ms | 15 to 80% | 90.9% |
-| **1/64, during expensive cleaning, two runs** | 1,200 | 52 and 31 ms | 75 to 96% | 90.3% |
+| 1/64, during expensive cleaning, two runs | 1,200 | 52 and 31 ms | 75 to 96% | 90.3% |
+| **The same, but only 1/16 of the recent bytes** | 1,200 | 13 ms | 88 to 95% | 90.2% |
 
 - The second row needs no new field, but failed in the simulator: a volume that grows more slowly than the others clean first waits when the space is already gone.
-- The last two rows ran at the same time. With 1/128, new data crept on whenever the cleaning paused.
+- The two rows of two runs ran at the same time. With 1/128, new data crept on whenever the cleaning paused.
+- With all of the recent bytes, the script of [N521](bugs/N521-repair-takes-guests-space.md) failed: new data waited for 4.4 s at 89% live data. Its busy volumes are small, so the margin took their garbage, which kept their cleaning expensive.
+  With 1/16, it waited for 0.13 and 0.32 s, against 0.44 s without a margin. Its faster overwriters had 131 to 149 writes/s, against 161 to 166.
 - By arithmetic, 1/64 can stop new data at 89.3% if all volumes are busy. Disks of terabytes reach that margin only by copying gigabytes per second.
 - Deriving the gain from the written bytes was rejected on paper: new data would shrink the margin by taking it. Omitting checkpoints from the cost left the simulator's disks without a margin.
 

@@ -10,6 +10,6 @@
 
 **Not fixed:** If the other volumes are idle while the disks fill, no margin exists, and live data reaches 94% of the raw space. Overwrites then copy 16 to 20 times their size, and those volumes stored 380 to 480 per second.
 
-**Cost:** At 85% live data, 6.3 to 6.7 appended bytes per written byte instead of 5.1 to 5.5, on disks of 700 MiB.
+**Cost:** Busy volumes have up to 1/64 of the disks less for garbage. At 85% live data, one run each appended 5.5 bytes per written byte with and without the margin.
 
 **Test:** `SpacePolicyTest.WaitingGrowthLeavesABusyVolumeSpaceOutsideTheReserve` and `SpaceLedgerTest.OverwritesHaveAMarginOnlyWhileCleaningIsExpensive`.

@@ -46,6 +46,9 @@ constexpr Duration kDemandDuration = 1s;
 // New data leaves overwrites a margin of the bytes that cleaning has recently appended beyond this
 // multiple of what it has gained. So a disk with cheap garbage has no such margin.
 constexpr uint64_t kCheapCopyFactor = 2;
+// The margin is this fraction of those bytes: about what is copied while a victim is being freed.
+// More would take the garbage of busy volumes that hold little of the disk.
+constexpr uint64_t kExpensiveCopyDivisor = 16;
 
 uint64_t scale_bytes(uint64_t size_bytes, uint64_t numerator, uint64_t denominator) {
   return static_cast<uint64_t>(static_cast<double>(size_bytes) * static_cast<double>(numerator) /
@@ -302,9 +305,10 @@ uint64_t SpaceLedger::get_overwrite_margin_bytes() const {
   const uint64_t gained_bytes = subtract_saturating(recent_refund_bytes_, recent_job_bytes_);
   // A copy takes all space above the margin, so new data then gets a part of that.
   const uint64_t bytes_max = get_margin_bytes() / (copy_bytes_.empty() ? 1 : kCopyStepDivisor);
-  return std::min(subtract_saturating(recent_job_bytes_, kCheapCopyFactor * gained_bytes),
-                  bytes_max) /
-         layout_.unit_bytes * layout_.unit_bytes;
+  const uint64_t expensive_bytes =
+      subtract_saturating(recent_job_bytes_, kCheapCopyFactor * gained_bytes);
+  return std::min(expensive_bytes / kExpensiveCopyDivisor, bytes_max) / layout_.unit_bytes *
+         layout_.unit_bytes;
 }
 
 void SpaceLedger::open_copy(ColumnId column_id, uint64_t size_bytes) {

@@ -134,8 +134,10 @@ TEST_F(SpaceLedgerTest, OverwritesHaveAMarginOnlyWhileCleaningIsExpensive) {
   };
   clean_extents(600 * kMiB, 1000 * kMiB);
   EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), 0);
-  advance_time(15);
-  clean_extents(900 * kMiB, 1000 * kMiB);
+  advance_time(30);
+  clean_extents(900 * kMiB, 1030 * kMiB);
+  EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), 40 * kMiB);
+  clean_extents(2 * kGiB, 2 * kGiB);
   EXPECT_EQ(ledger_.get_overwrite_margin_bytes(), kMarginBytes);
   EXPECT_EQ(ledger_.get_demand_bytes(), kMarginBytes);
   ledger_.open_copy(get_column_id(1), kGiB);
