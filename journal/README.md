@@ -70,6 +70,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Reads beside the volume's thread](read-threads.md)
 - [Durable commits and reads at depth 1](commit-latency.md)
 - [Real guests](real-guests.md)
+- [QEMU 10 and libvirt 11](current-versions.md)
 - [Mirroring by snapshot differences](mirroring.md)
 - [Moving columns without eroding the copysets](rebalancing.md)
 - [A receive thread, and what sat at p99.9](receive-thread.md)
@@ -77,6 +78,9 @@ One file per design decision: the problem, the options with their figures, and w
 - [Fan-out against relay replication](relay-replication.md)
 - [What the measurements of the release found](release-measurements.md)
 - [Repair control: who may leave a column with few copies](repair-control.md)
+- [When a copy slows guests' writes](rebuild-pacing.md)
+- [Figures of earlier commits](earlier-figures.md)
+- [Measurements of a fleet](fleet-measurements.md)
 - [The rate of a rebuild, and its cost for guests](rebuild-rate.md)
 - [A shorter lease wait](lease-wait.md)
 - [What a request costs](request-cost.md)

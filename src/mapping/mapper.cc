@@ -59,6 +59,19 @@ Task<Result<AttachVolumeRequest::Reply>> attach_locally(ClusterClient& client, M
                                      FrontendProtocol::Nbd);
 }
 
+// A device whose mapper has exited would hold its requests after the end of its attachment.
+Result<void> disconnect_ended_devices(const VolumeRecord& record) {
+  for (const EndedAttachment& ended : record.ended_attachments) {
+    const std::optional<NbdDevice> device = NbdDevice::find(get_backend(ended.id));
+    if (device && !has_live_attachment(record, ended.id)) {
+      Result<KernelNbd> kernel = KernelNbd::open();
+      FIRN_RETURN_IF_ERROR(kernel);
+      FIRN_RETURN_IF_ERROR(kernel->disconnect(*device));
+    }
+  }
+  return {};
+}
+
 class Mapper {
  public:
   Mapper(ClusterClient& client, KernelNbd kernel, std::string name,
@@ -185,9 +198,15 @@ void run_mapper(ClusterClient& client, const MapRequest& request,
     report(forward_error(must_run));
     return;
   }
-  if (!*must_run && !is_snapshot_name(request.name)) {
-    const auto record = client.runtime->run(get_volume(*client.metadata, request.name));
-    mapper.wait_for_size(record ? record->size_bytes : 0);
+  const auto record =
+      client.runtime->run(get_volume(*client.metadata, get_volume_name(request.name)));
+  if (const Result<void> ended = record ? disconnect_ended_devices(*record) : forward_error(record);
+      !ended) {
+    spdlog::warn("cannot disconnect the earlier devices of {}: {}", request.name,
+                 ended.error().message);
+  }
+  if (!*must_run && record && !is_snapshot_name(request.name)) {
+    mapper.wait_for_size(record->size_bytes);
   }
   Json document = {{"name", request.name},
                    {"device", mapper.get_device().get_path()},
@@ -204,6 +223,7 @@ void run_mapper(ClusterClient& client, const MapRequest& request,
 Task<Result<std::optional<std::string>>> remove_device(ClusterClient& client, std::string name) {
   const auto record = co_await get_volume(*client.metadata, get_volume_name(name));
   FIRN_CO_RETURN_IF_ERROR(record);
+  FIRN_CO_RETURN_IF_ERROR(disconnect_ended_devices(*record));
   const std::string agent_name = get_local_agent_name(client.config);
   const AttachmentId attachment_id =
       is_snapshot_name(name)

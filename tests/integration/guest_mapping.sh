@@ -84,6 +84,17 @@ cmp /tmp/content /mnt/second
 umount /mnt
 /usr/bin/e2fsck -f -n "$device"
 
+echo "STEP power loss of the agent, without the mapper"
+firn volume sync data
+killall -KILL firn-map
+firn dev fault power-loss agent0
+firn dev fault restart agent0
+new_device=$(firn volume map data)
+test "$new_device" != "$device"
+# The device is closed, so its disconnection also removes it.
+expect_failure test -e "/sys/block/${device#/dev/}/backend"
+device=$new_device
+
 echo "STEP discard and unmap"
 blkdiscard "$device"
 firn volume unmap data
