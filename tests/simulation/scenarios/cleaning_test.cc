@@ -32,10 +32,11 @@ VolumeStatus overwrite_volume(Scenario& scenario, uint32_t pass_count, double ho
   return world.run(scenario.guest.get_status()).value();
 }
 
-// The agent still moves the data of an extent that has less than one block of it.
+// The agent still moves the data of each extent that has less than one block of it, but no whole
+// write.
 bool is_cleaned_on_servers(const VolumeStatus& status) {
   return status.compacted_bytes > 0 &&
-         status.cleaned_bytes - status.compacted_bytes < kBlockDataBytes;
+         status.cleaned_bytes - status.compacted_bytes < kWriteSectors * kSectorBytes;
 }
 
 void fill_volume(Scenario& scenario) {
