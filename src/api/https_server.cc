@@ -19,7 +19,8 @@ constexpr unsigned kConnectionCountMax = 512;
 // The library also counts connections that are shut down, until their threads have ended.
 constexpr unsigned kLibraryConnectionCountMax = 2 * kConnectionCountMax;
 constexpr size_t kHeaderBytesMax = 32 * kKiB;
-// The library cannot respond during a chunked body. Beyond this size, the connection is closed.
+// An oversize body is read up to this size, because an earlier response closes the connection, and
+// a client that is still sending then misses it.
 constexpr size_t kDiscardedBytesMax = kMiB;
 
 // The library reports why it did not start only to its logger, on the calling thread.
@@ -68,7 +69,7 @@ HttpRequest read_request_head(MHD_Connection* connection, const char* method, co
   request.client_address = format_tcp_address(address);
   MHD_get_connection_values_n(connection, MHD_GET_ARGUMENT_KIND, add_query_parameter, &request);
   const std::string length = get_header(connection, MHD_HTTP_HEADER_CONTENT_LENGTH);
-  request.is_oversize = !length.empty() && !parse_integer(length, 0, kHttpBodyBytesMax);
+  request.is_oversize = !length.empty() && !parse_integer(length, 0, kDiscardedBytesMax);
   return request;
 }
 

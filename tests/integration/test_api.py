@@ -1,9 +1,12 @@
 """The management API of an installed cluster, through curl and a generated client."""
 
+import http.client
 import json
 import shutil
+import ssl
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -279,6 +282,21 @@ def test_invalid_and_oversize_requests_are_refused(api):
     assert api.get_refusal(api.administrator, "GET", "/volumes?nmae=a")[0] == 400
     assert api.get_refusal(api.administrator, "DELETE", "/volumes")[0] == 404
     assert api.call_operation(api.administrator, "GET", "/volumes?name=a") == []
+
+
+def test_slow_client_receives_the_refusal_of_its_oversize_body(api):
+    def generate_body():
+        for _ in range(5):
+            time.sleep(0.2)
+            yield b" " * (16 * KIB)
+
+    connection = http.client.HTTPSConnection(
+        api.url.removeprefix("https://"), timeout=TIMEOUT_SECONDS,
+        context=ssl.create_default_context(cafile=api.certificate_path))
+    connection.request("POST", "/v1/volumes", generate_body(), {
+        "Authorization": f"Bearer {api.administrator}", "Content-Length": str(80 * KIB)})
+    assert connection.getresponse().status == 413
+    connection.close()
 
 
 def test_generated_client_calls_every_operation(api, cluster):
