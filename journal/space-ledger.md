@@ -103,7 +103,7 @@ The cluster of the previous section, with 1,200 overwrites/s offered and a flush
 - The second row needs no new field, but failed in the simulator: a volume that grows more slowly than the others clean first waits when the space is already gone.
 - The two rows of two runs ran at the same time. With 1/128, new data crept on whenever the cleaning paused.
 - With all of the recent bytes, the script of [N521](bugs/N521-repair-takes-guests-space.md) failed: new data waited for 4.4 s at 89% live data. Its busy volumes are small, so the margin took their garbage, which kept their cleaning expensive.
-  With 1/16, it waited for 0.13 and 0.32 s, against 0.44 s without a margin. Its faster overwriters had 131 to 149 writes/s, against 161 to 166.
+  With 1/16, it waited for 0.13 and 0.32 s, against 0.44 s without a margin. Its faster overwriters had 131 to 149 writes/s, against 161 to 166, and 166 to 169 once only urgent demand stated no free space.
 - By arithmetic, 1/64 can stop new data at 89.3% if all volumes are busy. Disks of terabytes reach that margin only by copying gigabytes per second.
 - Deriving the gain from the written bytes was rejected on paper: new data would shrink the margin by taking it. Omitting checkpoints from the cost left the simulator's disks without a margin.
 
@@ -124,6 +124,19 @@ Each draw ran 62 to 64 space scenarios with a new `FIRN_SCENARIO_SEED` and new p
 | Before [the space accounts](space-accounts.md) | 46 | 5 of `DetachWithoutWritesTakesNoSpace`, 1 of `LargeWriteGetsSpaceBesideABusyNeighbour` |
 | With them, the shorter interval and the fix of N357 | 26, and 91 of the latter test | None |
 | Also with the floor | 16, and 45 of the former test, `RenewedSweepTest` and the two new ones | None |
+
+A second series ran each scenario about space and cleaning by itself, cheap ones more often, for five processor hours. No scenario reached 400 draws.
+
+| Version | Runs | Scenarios | Draws each: least, median, most | Failures |
+|---|---|---|---|---|
+| Before the margin | 10,014 | 109 | 18, 86, 215 | 19 of 53 ([N1021](bugs/N1021-padding-of-short-copies.md)), 1 of 135 ([N1020](bugs/N1020-log-tail-garbage.md)), and 2 of 85 whose disks were not full |
+| Three intermediate ones | 11,470 | 113 to 114 | | 2 of N1021, 1 of a draft of the margin's test, and 1 in which three victims were below a block |
+| With the final margin | 6,414 | 115 | 10, 52, 135 | 2 of 30 of `VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns`, with seeds 950011 and 950020; not traced |
+
+## A thousand volumes
+
+The default development cluster held 1,000 attached volumes with one commit each in 4.7% of its space, with health `ok`. Of 2,500 further `fast` commits, none was late for lack of credit or space, also with disks that took 20 ms per operation.
+With 40 ms and a load average of 210, 94 of 1,500 were, probably for lack of credit; the median over all volumes was 0.24 ms. One process that writes the volumes in turn does wait for the disks, because its flushes are ordered.
 
 ## Costs and limits
 

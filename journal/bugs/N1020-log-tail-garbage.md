@@ -1,6 +1,6 @@
 # N1020: Trims just before a host failure are not cleaned (open)
 
-**Found by:** A fresh draw of `DetachedGarbageTest.IsCleanedAfterItsAttachmentWasLost`, one of about 100.
+**Found by:** A fresh draw of `DetachedGarbageTest.IsCleanedAfterItsAttachmentWasLost`, one of 135.
 
 **Symptom:** A guest trimmed three quarters of its volume, and its host lost power before the next checkpoint. The volume kept all of that space until its next attach.
 

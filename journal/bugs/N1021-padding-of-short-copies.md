@@ -1,6 +1,6 @@
 # N1021: An idle volume kept half of its size in padding (fixed)
 
-**Found by:** Fresh draws of `IdlePaddingTest.ReclaimsThePaddingOfCompactedVictims`, of which about half failed.
+**Found by:** Fresh draws of `IdlePaddingTest.ReclaimsThePaddingOfCompactedVictims`, of which 19 of 53 failed.
 
 **Symptom:** After many victims with 4 to 8 KiB of live data, an idle volume stored 1.46 to 1.52 times its live data, although its allowance is 1.2.
 

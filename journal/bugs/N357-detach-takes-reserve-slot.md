@@ -18,4 +18,4 @@ Without it, two lost none, one lost one slot, and one did not end within 80 s on
 
 **Test:** `FullClusterCheckpointTest.DetachWithoutWritesTakesNoSpace` and `FullClusterCleaningTest.DetachLeavesNoPartialCopy`.
 The first failed in 9 of 70 draws, each time by one chunk. In the traced one the disks were not full: the waiting write of 64 KiB had left less than its size outside the reserve, which a checkpoint may take. The test now fills that too.
-Two more of about 50 failed because the attach itself cleaned and freed five chunks. The test now keeps writes queued, and asserts that the disks are full.
+Two more of 85 failed. In a traced one, five chunks were free again after the attach. The test now keeps writes queued, and asserts that the disks are full.
