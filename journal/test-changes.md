@@ -686,3 +686,47 @@ The CI failure was not reproduced. Its probable cause, from reading: `disk list`
 That is no product defect: the move copies from a working member, and the result equals a failure of the member just after the replacement.
 
 After that review, its author restored the original scenario of that test. It differs from 0d25320 only by a wait until the controller has seen the failure, and by the added assertion. That last edit has no review of its own.
+
+## Changes after ccb164b
+
+This covers ccb164b to 282f823. The reviewer is a model that wrote none of the changes, so the verdicts are model-labelled. It read them, checked that each mutation still matches the source,
+and ran [the reproducers](check-of-bug-scripts.md). It ran no test of the repository, mutation or model. Each new test asserts its subject.
+
+Every commit since 77667fd that changes `tests/`, `spec/` or `.ci/` now lies in a reviewed range. The reviewer compared the ranges with the history, and did not read the earlier ones again.
+
+### Weaker, and accepted
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `DetachedGarbageTest.IsCleanedAfterItsAttachmentWasLost` | It writes until a checkpoint has followed the trims, after a fresh draw failed without one | The workload was changed to pass. The failing case is the expected failure `LogTailGarbageTest`, and [N1020](bugs/N1020-log-tail-garbage.md) is a known issue. It costs space, and no data |
+| `is_cleaned_on_servers`, in two tests of `CleaningModeTest` | The agent may move under 16 KiB instead of under one block | The old bound was wrong: it applied the limit of one victim to their sum, and a fresh draw had three. The new one misses a fragment of 4 to 16 KiB. It equals the lower bound of `CorruptMemberFallsBackToAgent` |
+| Ten mutations | A named test must detect each, instead of one of the first seeds | The table now shows that a test enforces these rules, and no longer that random runs reach them. Each test must pass without its mutation, and a filter that matches nothing counts as not detected |
+| `test_another_domain_starts_with_a_volume_that_was_unplugged_and_detached` | Its wait tolerates a failed `domblklist` | libvirt 11 blocks that call. The timeout and the final assertions are unchanged |
+
+### As strict or stricter
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `test_replace_names_the_missing_member_that_it_waits_for` (8638fd1) | The edit that had no review | Stricter than at 0d25320: the same scenario, a wait for its precondition, and one more assertion |
+| `AHungDiskIsDroppedAfterFourSeconds` | The stall begins while no write is pending | The test was wrong: the timeout counts from the first unanswered request. The limit of 4.5 s is unchanged. A stall during a write is no longer among its cases |
+| `FullClusterCheckpointTest` | Its setup queues 32 more writes, and asserts that a disk is full | Stricter |
+| `PreemptedCleaningTest.SalvageIsNotFenced` | It checks the generation at the salvage's end, and expects one more claim later | That claim is the fix of K54. It also verifies the content |
+| `test_flatten_waits_until_the_directories_fit` | Its snapshots differ in every section | Shared sections would fit, and remove its precondition. The assertions are unchanged |
+| `IdlePaddingTest` | 1.4 times the live bytes instead of 1.5 | Stricter |
+| The expected failures of K15, K44, K54, N115, N416, N417 and N419 | Enforced, with their workloads and timeouts | Stricter. The remainder of K44 has a new expected failure |
+| The expected failures of N62, N113, N253 and N256 | Enforced with QEMU 10 and libvirt 11 | Unchanged with QEMU 7.2 and libvirt 9. With QEMU 10, the tests of a silent device require a working one |
+| The tests of the libvirt hook and service | They intercept or mock the binding instead of `virsh` | The same delays, failures and assertions. In `test_migration_fails_while_a_resume_is_pending`, the resume now ends with the killed service, so none arrives late; the block must still hold |
+| `test_memory_file_from_a_pipe_is_refused` | The pipe stays open. libvirt 11 refuses before the hook | As strict with libvirt 9 |
+| `test_libvirt_guest_stays_on_its_source_if_the_migration_lost_pages`, `guest_mapping.sh` | A delayed service; two more steps | Stricter |
+| `mirror_transfer.pml` | A delayed deletion, and two more mutations. One that had the name of another is renamed | Stricter: that mutation had never run |
+| `test_stored_formats.py`, `generate.py` | A sixth fixture, with mirrors and larger disks | Stricter. The earlier fixtures are unchanged |
+| `.ci/run` | A stage with the backports, and a check of links | Stricter. Without root privileges, that stage passes without running |
+| `mutation_table.py`, `checkpoint_cost_test.cc`, `ForkedMembershipTest`, `libvirt_host.py` | Moved code, a shared setup, reserved ports | As strict |
+
+Two new tests show nothing in CI on some hosts: those of large sectors and of I/O wait are skipped before Linux 6.15. `FullRebuildTest` runs only on request.
+The new `VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns` failed with the seeds 950011 and 950020 in another model's run. Nobody traced that.
+
+### The product's changes
+
+The reviewer also read the changes of `src/` and `packaging/` from 839fc6e to 282f823 for lost data and wrong answers, and found none.
+It compared the three splits (the record writer, the rebuild, the repairer and its scheduler) with their originals statement by statement, with a script.
