@@ -36,3 +36,7 @@ Of 24 variants of the example file, 18 read the same, 5 were refused with their 
 fence, a no-break space, an empty value, an empty file), and a removed key took its default. Reading the parser
 found three silent misreads that the variants did not: `rack = 1.10` became `1.1`, `id = 0xab` became `171`, and
 `listen = "7410"` was taken as a host. All are errors now.
+
+## Release 0.2.0
+
+`tests/package/run.sh` passed with the package of `770a9e0`, once its machines had a higher CPU priority. At a load average of about 70 and the normal priority, the agents' requests to etcd timed out.

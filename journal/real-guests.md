@@ -37,3 +37,8 @@ On a development cluster in `fast` mode, with Linux 6.1 under QEMU 7.2.
 | nbd-tester-client (`89ba7b5`) | Read, `-w`, `-w -f`, `-h`, and `-i` with `integrity-test.tr`. | Passed. |
 | | `-o` | Does not finish. It reads 1,048,590 bytes at offset 1, which Firn refuses as unaligned, and then waits for data after the error reply. |
 | | `-i` with `integrityhuge-test.tr` | Fails. 66 of its 251 requests exceed the advertised maximum of 32 MiB. |
+
+## A guest that did not boot
+
+Once, on a loaded machine, the guest of `test_mapping.py` spun on both emulated processors with an empty console, before Firn had started. QEMU 7.2's multi-threaded emulation is suspected.
+With `thread=single`, the guest's etcd timed out in three of four runs under load, so the test is unchanged.

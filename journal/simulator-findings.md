@@ -198,3 +198,10 @@ Seeds detected 41 of the 47 removals, all but one by seed 360. The search for th
 | `mark_silent_absent` | 600 | `WideIncompleteTailTest`, new |
 | `handover_pause_until_outcome` | 500 | `MigrationTest.SourceStaysPausedWhileTheOutcomeOfTheTransferIsUnknown`, new |
 | `compare_through_moves` | A few minutes on two cores | `SnapshotTest.ChangedRangesAreExactForASnapshotDuringASweepPass`, new |
+
+## Mutations of release 0.2.0
+
+All 52 removals are detected: 42 by a seed up to 258, and ten by a named test. They ran in three parts, on commits from `82d2d62` to `352bbe4`, and so before the margin for overwrites.
+
+Four were not detected by 500 seeds, although earlier releases needed fewer than 100 for two of them. `full_image_stays_incomplete`, `handover_pause` and `new_process_waits` fail existing scenarios.
+No test that was tried failed without `compact_on_every_member`, so `CompactionThatOneMemberDeclinesDoesNotCount` is new. Why the seeds no longer reach these rules was not traced.

@@ -9,3 +9,5 @@
 **Fix.** A copy slows writes only when it is behind its schedule, and urgent cleaning avoids columns with a queue. [The journal](../rebuild-pacing.md) has the gains, the costs and the remaining delay.
 
 **Tests.** `RepairTest.WaitingCopyStatesNoFreeSpaceOnlyWhenItIsBehindItsSchedule` and `CleanerBacklogTest.VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns`.
+
+**Draws:** `VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns` fails with `FIRN_SCENARIO_SEED` 950011 and 950020. The cleaner then compacts 4.4 MiB instead of over 6, as it did before the fix, and the recovery check passes. The cause is not traced.
