@@ -48,6 +48,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [An independent check of credits](check-of-credits.md)
 - [An independent check of chunks and of copies from one member](check-of-chunks-and-single-copies.md)
 - [An independent check of job threads, witnesses and mirrors](check-of-job-threads-witnesses-and-mirrors.md)
+- [An independent check of release 0.2.0](check-of-release-0.2.0.md)
 - [The reproducers of known bugs on release 0.2.0](check-of-bug-scripts.md)
 - [Three failing seeds, false warnings and weakened checks](known-faults.md)
 - [libvirt operations that move a guest's memory](libvirt-operations.md)
