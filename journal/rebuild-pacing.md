@@ -62,3 +62,5 @@ Rejected, in single runs of the first version at 850 MB/s:
 
 **The target of 10 ms is missed in five of eight seeds.** At the fitted rate the busiest disks are saturated, and the free space still runs out for moments. At 750 MB/s, the first version with both changes had 329 ms.
 A copy keeps its share of a disk however far the cleaner is behind, and it also copies garbage. The model omits the volume's thread, which on Zen 3 is 73% busy before the cleaning doubles.
+
+**Real processes did not confirm the gain.** On Zen 3 the p99.9 was 814 and 1,007 ms afterwards, and 747 ms before; [the runs](release-measurements.md#what-the-runs-showed) show less backpressure, and the same queue.
