@@ -1,4 +1,4 @@
-# N1030: a rebuild on a well-filled cluster halved guests' write rate
+# N1030: a rebuild on a well-filled cluster halved guests' write rate (open)
 
 **Found by** a developer (a model), in a simulation of `t2-full-rebuild`. No data was lost.
 
@@ -8,6 +8,8 @@
 
 **Fix.** A copy slows writes only when it is behind its schedule, and urgent cleaning avoids columns with a queue. [The journal](../rebuild-pacing.md) has the gains, the costs and the remaining delay.
 
+**On real processes the delay remains.** The p99.9 was 814 and 1,007 ms after the change, against 747 ms in one run before it. Only the simulation gained.
+
 **Tests.** `RepairTest.WaitingCopyStatesNoFreeSpaceOnlyWhenItIsBehindItsSchedule` and `CleanerBacklogTest.VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns`.
 
-**Draws:** `VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns` fails with `FIRN_SCENARIO_SEED` 950011 and 950020. The cleaner then compacts 4.4 MiB instead of over 6, as it did before the fix, and the recovery check passes. The cause is not traced.
+**Draws:** `VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns` fails with `FIRN_SCENARIO_SEED` 950011 and 950020. The cleaner then compacts 4.4 MiB instead of over 6, as it did before the change, and the recovery check passes. The cause is not traced.
