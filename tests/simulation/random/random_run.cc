@@ -107,6 +107,8 @@ class RandomRun {
 
   // A volume of the default width spans all disks, and its writer uses all of its columns.
   Task<Result<void>> check_widened(VolumeClient& volume) {
+    // The controller can drain an unreliable disk shortly after the last fault.
+    FIRN_CO_RETURN_IF_ERROR(co_await end_maintenance());
     const Result<VolumeStatus> status = co_await volume.get_guest()->get_status();
     if (!status && volume.get_guest()->may_have_ended()) {
       co_await save_write(volume);
