@@ -63,4 +63,12 @@ Rejected, in single runs of the first version at 850 MB/s:
 **The target of 10 ms is missed in five of eight seeds.** At the fitted rate the busiest disks are saturated, and the free space still runs out for moments. At 750 MB/s, the first version with both changes had 329 ms.
 A copy keeps its share of a disk however far the cleaner is behind, and it also copies garbage. The model omits the volume's thread, which on Zen 3 is 73% busy before the cleaning doubles.
 
-**Real processes did not confirm the gain.** On Zen 3 the p99.9 was 814 and 1,007 ms afterwards, and 747 ms before; [the runs](release-measurements.md#what-the-runs-showed) show less backpressure, and the same queue.
+**On real processes the gain is small beside the variation.** On different Zen 3 VMs, the p99.9 was 814 and 1,007 ms afterwards, and 747 ms before; [those runs](release-measurements.md#what-the-runs-showed) show less backpressure, and the same queue.
+A later series alternated two commits on one VM, with at most 0.08 cores of steal: `bench/run_targets.py --cluster full --targets rebuild --frontends vhost --duration 15`, which runs for 45 s. The commits also differ in other changes, such as the margin for overwrites.
+
+| Commit | p99.9, ms | Longest write, ms | Rebuild, s |
+|---|---|---|---|
+| `d1fd1137`, before | 1,517; 856; 805 | 1,516; 859; 809 | 10.7; 23.2; 15.1 |
+| `9054c2ff`, after | 130; 382; 755 | 144; 391; 755 | 12.7; 13.7; 16.7 |
+
+In the same rounds, `9054c2ff` took 1,645, 3,062 and 2,092 `durable` commits/s on a volume of 1 GiB. The earlier commit lacks that workload.

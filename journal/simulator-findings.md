@@ -205,3 +205,8 @@ All 52 removals are detected: 42 by a seed up to 258, and ten by a named test. T
 
 Four were not detected by 500 seeds, although earlier releases needed fewer than 100 for two of them. `full_image_stays_incomplete`, `handover_pause` and `new_process_waits` fail existing scenarios.
 No test that was tried failed without `compact_on_every_member`, so `CompactionThatOneMemberDeclinesDoesNotCount` is new. Why the seeds no longer reach these rules was not traced.
+
+## Seeds of release 0.2.0
+
+One of the first 30,000 fresh seeds failed on `03cda8af`, through a fault of the checker. In 11029266, the controller drained an unreliable disk 0.15 s after the run had last cancelled such drains,
+and the run still expected a volume to widen onto that disk. The check of the widening now cancels them too.

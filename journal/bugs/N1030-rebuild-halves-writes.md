@@ -8,7 +8,7 @@
 
 **Fix.** A copy slows writes only when it is behind its schedule, and urgent cleaning avoids columns with a queue. [The journal](../rebuild-pacing.md) has the gains, the costs and the remaining delay.
 
-**On real processes the delay remains.** The p99.9 was 814 and 1,007 ms after the change, against 747 ms in one run before it. Only the simulation gained.
+**On real processes the delay remains.** Alternating runs show [a gain](../rebuild-pacing.md), but the p99.9 is still 130 ms to 1 s.
 
 **Tests.** `RepairTest.WaitingCopyStatesNoFreeSpaceOnlyWhenItIsBehindItsSchedule` and `CleanerBacklogTest.VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns`.
 
