@@ -730,3 +730,14 @@ The new `VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns` failed with the s
 
 The reviewer also read the changes of `src/` and `packaging/` from 839fc6e to 282f823 for lost data and wrong answers, and found none.
 It compared the three splits (the record writer, the rebuild, the repairer and its scheduler) with their originals statement by statement, with a script.
+
+## Cancelling a late drain in `check_widened` (86bf8a7)
+
+A model's review, from the code and the log of seed 11029266. It ran no test.
+
+**Accepted: the failure was a fault of the checker.** It expected a volume to span all disks while the controller had drained one as unreliable, and a draining disk accepts no new columns.
+The assertion and the timeout are unchanged. The check is slightly less strict: it cancels automatic drains at every attempt, so an unjustified drain during this wait no longer fails it. The wait for complete replicas already does the same.
+
+**Open: a probable minor race in the product, which this change hides.** The log has two drains of the same disk, at 9.98 s and 10.53 s, with no new outage between them.
+`UnreliableDiskDrainer` promises a whole new window after a cancelled drain, but clears the outages only if a sample sees `draining`. A drain that is cancelled before that sample is therefore repeated.
+The log does not show the cancellation, so the second message could also be a no-op caused by a stale cached record. No data is at risk. A test that cancels within one `probe_interval` would decide it.
