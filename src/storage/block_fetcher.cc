@@ -37,6 +37,7 @@ Task<Result<void>> BlockFetcher::fetch_extents(std::vector<MissingBlocks>& exten
 
 Task<Result<void>> BlockFetcher::fetch_extent(MissingBlocks& missing) {
   missing.source_error.reset();
+  missing.unreadable_blocks.clear();
   std::shared_ptr<Extent> extent;
   BlockSet written_blocks;
   const std::vector<BlockRange> ranges = missing.blocks.split_ranges(kPieceBlocks.get());
@@ -127,7 +128,10 @@ Task<bool> BlockFetcher::read_piece(MissingBlocks& missing, Piece& piece) {
   for (const DiskId source : partly_readable_sources) {
     const std::vector<BlockRange> single_blocks = piece.missing_blocks.split_ranges(1);
     for (const BlockRange& block : single_blocks) {
-      co_await read_from_source(missing, source, block, piece);
+      const bool readable = co_await read_from_source(missing, source, block, piece);
+      if (!readable) {
+        missing.unreadable_blocks[source].add(block);
+      }
     }
   }
   const bool is_complete = piece.missing_blocks.empty();

@@ -17,6 +17,8 @@ struct MissingBlocks {
   std::vector<DiskId> sources;
   // Set if a source could not be asked, so it may have a valid copy of `blocks`.
   std::optional<Error> source_error;
+  // By source, the blocks whose reads failed with ErrorCode::Io. They may be valid there.
+  std::map<DiskId, BlockSet> unreadable_blocks;
 };
 
 // Serves one repair operation, during which it does not ask an unresponsive source again.

@@ -24,7 +24,7 @@ constexpr Duration kCatchUpWarningDelay = 30s;
 
 void record_missing_required_blocks(DiskId disk_id, Column& column) {
   std::vector<MissingBlocks> missing;
-  add_required_blocks(column, missing);
+  add_required_blocks(column, missing, /*includes_damaged_blocks=*/false);
   for (const MissingBlocks& lost : missing) {
     record_damage(disk_id, column, lost, kExtentBlocksMax);
   }
@@ -196,9 +196,10 @@ Task<> CatchUpRunner::install_recorded_state(Column& column, CatchUp& catch_up, 
 Task<Result<void>> CatchUpRunner::compare_with_members(Column& column, CatchUp& catch_up,
                                                        std::vector<DiskId> disk_ids) {
   // A full disk must still accept the manifests that empty it. It cannot tell whether it has
-  // acknowledged the blocks that it lacks, so it stays incomplete.
+  // acknowledged the blocks that it lacks, so it stays incomplete. The same holds for blocks that
+  // the other members list but cannot read.
   const auto handle_error = [&](const Error& error) {
-    if (error.code == ErrorCode::NoSpace) {
+    if (error.code == ErrorCode::NoSpace || error.code == ErrorCode::Io) {
       catch_up.accepts_requests = catch_up.lacks_blocks = true;
     }
     return std::unexpected(error);
@@ -234,7 +235,8 @@ Task<Result<void>> CatchUpRunner::compare_with_members(Column& column, CatchUp& 
   update_proof(column, catch_up);
   const bool has_listed_all = listed_ids.size() == disk_ids.size();
   if (has_listed_all && !missing.empty()) {
-    const Result<void> added = co_await add_commonly_damaged_blocks(column, std::move(missing));
+    const Result<void> added =
+        co_await add_commonly_damaged_blocks(column, fetcher, std::move(missing));
     if (!added) {
       co_return handle_error(added.error());
     }
@@ -252,16 +254,24 @@ Task<Result<void>> CatchUpRunner::compare_with_members(Column& column, CatchUp& 
   co_return Result<void>();
 }
 
-Task<Result<void>> CatchUpRunner::add_commonly_damaged_blocks(Column& column,
+Task<Result<void>> CatchUpRunner::add_commonly_damaged_blocks(Column& column, BlockFetcher& fetcher,
                                                               std::vector<MissingBlocks> missing) {
-  // The comparison may have listed them one at a time.
+  // The comparison may have listed them, and read from them, one at a time.
   const std::vector<DiskId> disk_ids = members_.get_other_members(column, true);
+  for (MissingBlocks& extent : missing) {
+    extent.sources = disk_ids;
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await fetcher.fetch_extents(missing));
   const auto answers = co_await members_.list_members(column, disk_ids, disk_ids.size());
   FIRN_CO_RETURN_IF_ERROR(answers);
   // Damage on one source alone does not suggest that this member had the block.
   if (answers->listings.size() < kCopySourceCount) {
     co_return Result<void>();
   }
+  FIRN_CO_RETURN_IF_ERROR(check_sources_answered(missing));
+  remove_unused_blocks(column, missing);
+  FIRN_CO_RETURN_IF_ERROR(
+      check_read_errors(column, missing, answers->listings, [](DiskId) { return false; }));
   for (const MissingBlocks& lost : missing) {
     if (!column.is_extent_deleted(lost.identity.id)) {
       FIRN_CO_RETURN_IF_ERROR(

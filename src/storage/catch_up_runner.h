@@ -36,7 +36,7 @@ class CatchUpRunner {
   // opened.
   Task<> install_recorded_state(Column& column, CatchUp& catch_up, Duration age_max);
   // Calls add_corrupt_blocks() for the blocks that a comparison could not fetch.
-  Task<Result<void>> add_commonly_damaged_blocks(Column& column,
+  Task<Result<void>> add_commonly_damaged_blocks(Column& column, BlockFetcher& fetcher,
                                                  std::vector<MissingBlocks> missing);
 
   Runtime& runtime_;

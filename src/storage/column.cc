@@ -11,12 +11,21 @@ constexpr size_t kMemberCountMax = 32;
 
 }  // namespace
 
+BlockSet Extent::get_listed_blocks() const {
+  BlockSet blocks = stored_blocks;
+  blocks.add(unverified_blocks);
+  return blocks;
+}
+
 ReplicaExtent Extent::describe() const {
-  return {identity.id, identity.nonce, identity.kind, stored_blocks.get_ranges()};
+  return {identity.id, identity.nonce, identity.kind, get_listed_blocks().get_ranges()};
 }
 
 ExtentRecord Extent::make_record() const {
-  return {column_id, describe(), chunks.get_layout(), append_limit};
+  return {column_id,
+          {identity.id, identity.nonce, identity.kind, stored_blocks.get_ranges()},
+          chunks.get_layout(),
+          std::max(append_limit, unverified_blocks.get_end())};
 }
 
 std::shared_ptr<Extent> Column::find_extent(ExtentId extent_id) const {
@@ -30,6 +39,26 @@ const ManifestExtent* Column::find_manifest_extent(ExtentId extent_id) const {
 
 bool Column::is_extent_deleted(ExtentId extent_id) const {
   return manifest && manifest->is_extent_deleted(extent_id);
+}
+
+BlockSet Column::select_required_blocks(ExtentId extent_id, BlockSet blocks) const {
+  const ManifestExtent* required = find_manifest_extent(extent_id);
+  blocks.remove({required == nullptr ? 0 : required->block_count, kExtentBlocksMax});
+  return blocks;
+}
+
+// A writer's manifest requires all that it uses of the extents of earlier generations.
+BlockSet Column::select_unrequired_blocks(ExtentId extent_id, BlockSet blocks) const {
+  if (is_extent_deleted(extent_id)) {
+    return {};
+  }
+  if (const ManifestExtent* required = find_manifest_extent(extent_id)) {
+    if (extent_id.generation < manifest->stamp.generation) {
+      return {};
+    }
+    blocks.remove(BlockRange{0, required->block_count});
+  }
+  return blocks;
 }
 
 std::optional<GenerationStamp> Column::get_manifest_stamp() const {

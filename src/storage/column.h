@@ -35,13 +35,18 @@ struct Extent : ListHook {
   Extent(ColumnId column, ExtentIdentity extent_identity, ChunkAllocator& allocator)
       : column_id(column), identity(extent_identity), chunks(allocator) {}
 
+  // The stored and the unverified blocks. Other members must assume that both were acknowledged.
+  BlockSet get_listed_blocks() const;
   ReplicaExtent describe() const;
   ExtentRecord make_record() const;
 
   ColumnId column_id;
   ExtentIdentity identity;
   ChunkMap chunks;
-  BlockSet stored_blocks;     // Synced. A block may have been damaged since.
+  BlockSet stored_blocks;  // Synced. A block may have been damaged since.
+  // Unrecorded blocks that have been unreadable since the disk was opened: they may have been
+  // acknowledged, or never written. The record's `append_limit` covers them.
+  BlockSet unverified_blocks;
   uint32_t admitted_end = 0;  // The end of the last admitted append.
   uint32_t written_end = 0;   // All admitted appends before this index are written.
   uint32_t append_limit = 0;  // See ExtentRecord.
@@ -79,6 +84,11 @@ struct Column {
   // Returns null if the manifest does not list the extent.
   const ManifestExtent* find_manifest_extent(ExtentId extent_id) const;
   bool is_extent_deleted(ExtentId extent_id) const;
+  // Returns those of `blocks` that the manifest requires.
+  BlockSet select_required_blocks(ExtentId extent_id, BlockSet blocks) const;
+  // Returns those of `blocks` that may hold saved data, although the manifest does not require
+  // them.
+  BlockSet select_unrequired_blocks(ExtentId extent_id, BlockSet blocks) const;
   std::optional<GenerationStamp> get_manifest_stamp() const;
   // Whether `state` is newer than `requested`, or has other members in the same version.
   bool rejects_state(const ColumnState& requested) const;

@@ -41,7 +41,8 @@ std::vector<MissingBlocks> plan_copy(const Column& column, std::span<const PeerL
   return plan;
 }
 
-void add_required_blocks(const Column& column, std::vector<MissingBlocks>& plan) {
+void add_required_blocks(const Column& column, std::vector<MissingBlocks>& plan,
+                         bool includes_damaged_blocks) {
   if (!column.manifest) {
     return;
   }
@@ -50,8 +51,12 @@ void add_required_blocks(const Column& column, std::vector<MissingBlocks>& plan)
     index_by_id.emplace(plan[index].identity.id, index);
   }
   for (const ManifestExtent& required : column.manifest->extents) {
-    const BlockSet blocks =
+    BlockSet blocks =
         select_missing_blocks(column, required.extent_id, BlockSet({0, required.block_count}));
+    if (const auto damage = column.damaged_blocks.find(required.extent_id);
+        includes_damaged_blocks && damage != column.damaged_blocks.end()) {
+      blocks.add(damage->second);
+    }
     if (const auto entry = index_by_id.find(required.extent_id); entry != index_by_id.end()) {
       plan[entry->second].blocks.add(blocks);
     } else if (!blocks.empty()) {
@@ -60,18 +65,21 @@ void add_required_blocks(const Column& column, std::vector<MissingBlocks>& plan)
   }
 }
 
-BlockSet find_blocks_in_all_listings(std::span<const PeerListing> listings, ExtentId extent_id) {
-  BlockSet common_blocks({0, kExtentBlocksMax});
+BlockSet find_commonly_listed_blocks(std::span<const PeerListing> listings, ExtentId extent_id) {
+  BlockSet listed_blocks;
+  BlockSet common_blocks;
   for (const PeerListing& listing : listings) {
     const auto extent = std::ranges::lower_bound(
         listing.extents, extent_id, {},
         [](const ListedReplicaExtent& entry) { return entry.identity.id; });
-    if (extent == listing.extents.end() || extent->identity.id != extent_id) {
-      return {};
+    if (extent != listing.extents.end() && extent->identity.id == extent_id) {
+      BlockSet repeated_blocks = extent->stored_blocks;
+      repeated_blocks.intersect(listed_blocks);
+      common_blocks.add(repeated_blocks);
+      listed_blocks.add(extent->stored_blocks);
     }
-    common_blocks.intersect(extent->stored_blocks);
   }
-  return common_blocks;
+  return listings.size() == 1 ? listed_blocks : common_blocks;
 }
 
 }  // namespace firn::storage

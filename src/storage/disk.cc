@@ -81,7 +81,7 @@ Task<Result<void>> Disk::open() {
   // This also migrates the extents of earlier formats, which have whole slots.
   for (const auto& [column_id, column] : columns_) {
     for (const auto& [extent_id, extent] : column->extents) {
-      extent->chunks.release_chunks(~chunks_.get_covering_mask(extent->stored_blocks));
+      extent->chunks.release_chunks(~chunks_.get_covering_mask(extent->get_listed_blocks()));
       column->used_bytes += extent->chunks.get_used_count() * get_allocation_unit_bytes();
     }
   }
@@ -301,6 +301,7 @@ void Disk::delete_unlisted_extents(Column& column, const std::vector<ExtentId>& 
 void Disk::add_stored_blocks(Extent& extent, const BlockSet& blocks) {
   if (!extent.deleted) {
     extent.stored_blocks.add(blocks);
+    extent.unverified_blocks.remove(blocks);
     journal_.add_record(extent.make_record());
   }
 }

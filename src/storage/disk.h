@@ -112,6 +112,9 @@ class Disk {
   // zeros.
   Task<Result<void>> read_blocks(const Extent& extent, uint32_t first_block, Buffer blocks,
                                  IoClass io_class);
+  // Reads the unverified blocks in `range` again: the valid ones become stored, and the invalid
+  // ones were never written. Fails with ErrorCode::Io if some remain unreadable.
+  Task<Result<void>> resolve_unverified_blocks(Extent& extent, BlockRange range);
   // Like read_blocks, but returns zeros for unreadable blocks.
   Task<Buffer> read_available_blocks(const Extent& extent, BlockRange range,
                                      IoClass io_class = IoClass::Foreground);
@@ -124,12 +127,20 @@ class Disk {
     std::shared_ptr<Extent> extent;
   };
 
+  struct ScannedBlocks {
+    BlockSet valid_blocks;
+    BlockSet unreadable_blocks;
+  };
+
   Result<std::shared_ptr<Extent>> admit_append(Column& column, const AppendRequest& request,
                                                uint32_t end_block, SpaceUse use);
   void schedule_record_revision(Extent& extent);
   uint32_t get_idle_append_limit(const Extent& extent) const;
   Task<Result<void>> recover_appended_blocks(Extent& extent);
-  Task<> recover_run(Extent& extent, BlockRange range, uint64_t offset);
+  // Writes the valid ones of `candidates` again, but does not sync them.
+  Task<ScannedBlocks> scan_blocks(const Extent& extent, BlockSet candidates);
+  Task<> recover_run(const Extent& extent, BlockRange range, uint64_t offset,
+                     ScannedBlocks& scanned);
   // Writes bytes that the device has just returned, so that the next sync covers them.
   Task<> rewrite_bytes(uint64_t offset, Buffer bytes);
   // Negative if a snapshot might not fit in the journal.

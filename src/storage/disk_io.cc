@@ -205,6 +205,7 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
     measurement->complete(uint64_t{block_count} * kBlockBytes);
   }
   extent.stored_blocks.add(range);
+  extent.unverified_blocks.remove(range);
   extent.has_unrecorded_blocks = true;
   counters_.appended_bytes += uint64_t{block_count} * kBlockBytes;
   co_return check_writable(column);
@@ -292,21 +293,54 @@ Task<> Disk::rewrite_bytes(uint64_t offset, Buffer bytes) {
 Task<Result<void>> Disk::recover_appended_blocks(Extent& extent) {
   BlockSet candidates({0, extent.append_limit});
   candidates.remove(extent.stored_blocks);
-  for (const BlockRange& range : candidates.get_ranges()) {
-    const BlockRuns runs = extent.chunks.list_block_runs(range);
-    for (const BlockRun& run : runs) {
-      if (run.first_data_block) {
-        co_await recover_run(extent, run.blocks,
-                             superblock_.get_data_offset(*run.first_data_block));
-      }
-    }
-  }
+  ScannedBlocks scanned = co_await scan_blocks(extent, std::move(candidates));
+  extent.stored_blocks.add(scanned.valid_blocks);
+  extent.unverified_blocks = std::move(scanned.unreadable_blocks);
   extent.append_limit = 0;
   extent.admitted_end = extent.written_end = extent.stored_blocks.get_prefix_end();
   co_return Result<void>();
 }
 
-Task<> Disk::recover_run(Extent& extent, BlockRange range, uint64_t offset) {
+Task<Result<void>> Disk::resolve_unverified_blocks(Extent& extent, BlockRange range) {
+  BlockSet blocks(range);
+  blocks.intersect(extent.unverified_blocks);
+  if (blocks.empty()) {
+    co_return Result<void>();
+  }
+  const ScannedBlocks scanned = co_await scan_blocks(extent, blocks);
+  if (!scanned.valid_blocks.empty()) {
+    // As at the opening, a failed disk still serves these blocks.
+    std::ignore = co_await sync();
+  }
+  blocks.remove(scanned.unreadable_blocks);
+  if (!blocks.empty()) {
+    extent.unverified_blocks.remove(blocks);
+    add_stored_blocks(extent, scanned.valid_blocks);
+  }
+  if (!scanned.unreadable_blocks.empty()) {
+    co_return make_error(ErrorCode::Io, "disk {} cannot read {} blocks of extent {}",
+                         format_id(get_id()), scanned.unreadable_blocks.get_block_count(),
+                         format_extent_id(extent.identity.id));
+  }
+  co_return Result<void>();
+}
+
+Task<Disk::ScannedBlocks> Disk::scan_blocks(const Extent& extent, BlockSet candidates) {
+  ScannedBlocks scanned;
+  for (const BlockRange& range : candidates.get_ranges()) {
+    const BlockRuns runs = extent.chunks.list_block_runs(range);
+    for (const BlockRun& run : runs) {
+      if (run.first_data_block) {
+        co_await recover_run(extent, run.blocks, superblock_.get_data_offset(*run.first_data_block),
+                             scanned);
+      }
+    }
+  }
+  co_return scanned;
+}
+
+Task<> Disk::recover_run(const Extent& extent, BlockRange range, uint64_t offset,
+                         ScannedBlocks& scanned) {
   const Buffer blocks = buffers_.allocate_blocks(range.get_block_count());
   const BlockSet unreadable_blocks =
       co_await storage::read_available_blocks(*file_, offset, blocks);
@@ -316,10 +350,9 @@ Task<> Disk::recover_run(Extent& extent, BlockRange range, uint64_t offset) {
     co_await rewrite_bytes(offset + (uint64_t{valid.begin - range.begin} * kBlockBytes),
                            slice_blocks(blocks, range, valid));
   }
-  extent.stored_blocks.add(valid_blocks);
-  // An unreadable block may have been acknowledged, so it must not appear as never written.
+  scanned.valid_blocks.add(valid_blocks);
   for (const BlockRange& unreadable : unreadable_blocks.get_ranges()) {
-    extent.stored_blocks.add({range.begin + unreadable.begin, range.begin + unreadable.end});
+    scanned.unreadable_blocks.add({range.begin + unreadable.begin, range.begin + unreadable.end});
   }
 }
 

@@ -57,6 +57,11 @@ Task<Result<Message<EmptyReply>>> DiskService::read_batch(ReadBatchRequest reque
   for (const ReadBlocksRequest& read : request.reads) {
     Result<std::shared_ptr<Extent>> extent = find_extent(*disk_, read);
     FIRN_CO_RETURN_IF_ERROR(extent);
+    // So a block that was returned invalid, and is listed afterwards, is known to be damaged.
+    if (!(*extent)->unverified_blocks.empty()) {
+      const BlockRange range{read.first_block, read.first_block + read.block_count};
+      FIRN_CO_RETURN_IF_ERROR(co_await disk_->resolve_unverified_blocks(**extent, range));
+    }
     plans.push_back({std::move(*extent), reply_block_index});
     reply_block_index += read.block_count;
   }

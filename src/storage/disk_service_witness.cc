@@ -5,21 +5,6 @@
 namespace firn::storage {
 namespace {
 
-// Returns those of `blocks` that may hold saved data, although the manifest does not require them.
-// A writer's manifest requires all that it uses of the extents of earlier generations.
-BlockSet select_unrequired_blocks(const Column& column, ExtentId extent_id, BlockSet blocks) {
-  if (column.is_extent_deleted(extent_id)) {
-    return {};
-  }
-  if (const ManifestExtent* required = column.find_manifest_extent(extent_id)) {
-    if (extent_id.generation < column.manifest->stamp.generation) {
-      return {};
-    }
-    blocks.remove(BlockRange{0, required->block_count});
-  }
-  return blocks;
-}
-
 // A stalled device may still complete its pending appends. A failed disk acknowledges none.
 WitnessListing list_witness(const Column& column, bool includes_pending_appends) {
   WitnessListing listing{.manifest_stamp = column.get_manifest_stamp(), .writer = column.writer};
@@ -27,11 +12,11 @@ WitnessListing list_witness(const Column& column, bool includes_pending_appends)
     listing.root_stamp = column.root->stamp;
   }
   for (const auto& [extent_id, extent] : column.extents) {
-    BlockSet blocks = extent->stored_blocks;
+    BlockSet blocks = extent->get_listed_blocks();
     if (includes_pending_appends && extent->pending_append_count > 0) {
       blocks.add(BlockRange{0, extent->admitted_end});
     }
-    blocks = select_unrequired_blocks(column, extent_id, std::move(blocks));
+    blocks = column.select_unrequired_blocks(extent_id, std::move(blocks));
     if (!blocks.empty()) {
       listing.extents.push_back(
           {extent_id, extent->identity.nonce, extent->identity.kind, blocks.get_ranges()});
@@ -59,7 +44,7 @@ Result<void> check_listing_stored(const Column& column, const WitnessListing& li
   for (const ReplicaExtent& listed : listing.extents) {
     Result<BlockSet> blocks = BlockSet::from_ranges(listed.stored_blocks, kExtentBlocksMax);
     FIRN_RETURN_IF_ERROR(blocks);
-    BlockSet missing = select_unrequired_blocks(column, listed.extent_id, std::move(*blocks));
+    BlockSet missing = column.select_unrequired_blocks(listed.extent_id, std::move(*blocks));
     if (const std::shared_ptr<Extent> extent = column.find_extent(listed.extent_id);
         extent && extent->identity == get_extent_identity(listed)) {
       missing.remove(extent->stored_blocks);

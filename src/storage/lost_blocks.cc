@@ -17,6 +17,39 @@ Result<void> check_sources_answered(const std::vector<MissingBlocks>& extents) {
   return {};
 }
 
+void remove_unused_blocks(const Column& column, std::vector<MissingBlocks>& extents) {
+  for (MissingBlocks& missing : extents) {
+    BlockSet blocks = column.select_required_blocks(missing.identity.id, missing.blocks);
+    blocks.add(column.select_unrequired_blocks(missing.identity.id, missing.blocks));
+    missing.blocks = std::move(blocks);
+  }
+  std::erase_if(extents, [](const MissingBlocks& missing) { return missing.blocks.empty(); });
+}
+
+Result<void> check_read_errors(const Column& column, const std::vector<MissingBlocks>& extents,
+                               std::span<const PeerListing> listings,
+                               const std::function<bool(DiskId)>& may_be_removed) {
+  for (const MissingBlocks& missing : extents) {
+    const ExtentId extent_id = missing.identity.id;
+    for (auto [disk_id, unreadable_blocks] : missing.unreadable_blocks) {
+      unreadable_blocks.intersect(missing.blocks);
+      BlockSet awaited_blocks = column.select_unrequired_blocks(extent_id, unreadable_blocks);
+      awaited_blocks.intersect(find_commonly_listed_blocks(listings, extent_id));
+      if (may_be_removed(disk_id)) {
+        awaited_blocks.add(column.select_required_blocks(extent_id, unreadable_blocks));
+      }
+      if (!awaited_blocks.empty()) {
+        return make_error(ErrorCode::Io,
+                          "disk {} cannot read {} blocks of extent {} of column {}, and may have "
+                          "their only valid copy",
+                          format_id(disk_id), awaited_blocks.get_block_count(),
+                          format_extent_id(extent_id), format_column_id(column.id));
+      }
+    }
+  }
+  return {};
+}
+
 void record_damage(DiskId disk_id, Column& column, const MissingBlocks& missing,
                    uint32_t required_block_count) {
   BlockSet blocks = missing.blocks;
@@ -33,7 +66,7 @@ Result<void> add_corrupt_blocks(Disk& disk, Column& column, MissingBlocks lost,
                                 std::span<const PeerListing> listings, SpaceUse use) {
   const ManifestExtent* required = column.find_manifest_extent(lost.identity.id);
   record_damage(disk.get_id(), column, lost, required == nullptr ? 0 : required->block_count);
-  lost.blocks.intersect(find_blocks_in_all_listings(listings, lost.identity.id));
+  lost.blocks.intersect(find_commonly_listed_blocks(listings, lost.identity.id));
   if (!lost.blocks.empty()) {
     const auto extent = disk.allocate_extent_space(column, lost.identity, lost.blocks, use);
     FIRN_RETURN_IF_ERROR(extent);

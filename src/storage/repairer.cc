@@ -16,6 +16,8 @@ namespace {
 constexpr int kRefreshAttemptCountMax = 4;
 constexpr Duration kRefreshRetryInterval = 5s;
 constexpr ExtentId kExtentIdMax{std::numeric_limits<Generation>::max(), UINT32_MAX};
+// A copy to a column with this many active members replaces one of them.
+constexpr size_t kMoveActiveCountMin = 3;
 constexpr Threshold kExtentRepairCountMax(256);
 constexpr Threshold kVerificationChunkBlocks(256);
 
@@ -53,8 +55,30 @@ Task<Result<void>> Repairer::fetch_from_all_members(Column& column, BlockFetcher
   // The sources may have deleted the extents, and the membership may have changed.
   FIRN_CO_RETURN_IF_ERROR(co_await members_.list_active_members(column, kCopySourceCount));
   add_member_sources(column, missing);
-  FIRN_CO_RETURN_IF_ERROR(co_await fetcher.fetch_extents(missing));
-  co_return check_sources_answered(missing);
+  co_return co_await fetcher.fetch_extents(missing);
+}
+
+Task<Result<void>> Repairer::accept_lost_blocks(Column& column,
+                                                std::vector<MissingBlocks> missing) {
+  remove_unused_blocks(column, missing);
+  if (missing.empty()) {
+    co_return Result<void>();
+  }
+  FIRN_CO_RETURN_IF_ERROR(check_sources_answered(missing));
+  const size_t active_count = column.state.membership.count_members(MemberState::Active);
+  const auto listings = co_await members_.list_active_members(column, active_count);
+  FIRN_CO_RETURN_IF_ERROR(listings);
+  // The promotion removes the absent members, and in a move any one of the active members.
+  const auto may_be_removed = [&](DiskId disk_id) {
+    return active_count >= kMoveActiveCountMin || !column.is_active_member(disk_id);
+  };
+  FIRN_CO_RETURN_IF_ERROR(check_read_errors(column, missing, *listings, may_be_removed));
+  for (const MissingBlocks& lost : missing) {
+    if (!column.is_extent_deleted(lost.identity.id)) {
+      FIRN_CO_RETURN_IF_ERROR(add_corrupt_blocks(disk_, column, lost, *listings, SpaceUse::Repair));
+    }
+  }
+  co_return Result<void>();
 }
 
 Task<Result<void>> Repairer::fetch_all_blocks(Column& column, BlockFetcher& fetcher,
@@ -89,7 +113,7 @@ Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool 
       listings->size() == column.state.membership.count_members(MemberState::Active) &&
       column.state.membership.count_members(MemberState::Joining) == 1;
   std::vector<MissingBlocks> missing = plan_copy(column, *listings);
-  add_required_blocks(column, missing);
+  add_required_blocks(column, missing, /*includes_damaged_blocks=*/!survivor);
   uint64_t missing_bytes = 0;
   for (const MissingBlocks& extent : missing) {
     missing_bytes += uint64_t{extent.blocks.get_block_count()} * kBlockBytes;
@@ -104,12 +128,7 @@ Task<Result<void>> Repairer::copy_column(Column& column, uint32_t version, bool 
     FIRN_CO_RETURN_IF_ERROR(co_await fetch_all_blocks(column, fetcher, missing));
   } else {
     FIRN_CO_RETURN_IF_ERROR(co_await fetch_from_all_members(column, fetcher, missing));
-  }
-  for (MissingBlocks& lost : missing) {
-    if (column.is_extent_deleted(lost.identity.id)) {
-      continue;
-    }
-    FIRN_CO_RETURN_IF_ERROR(add_corrupt_blocks(disk_, column, lost, *listings, SpaceUse::Repair));
+    FIRN_CO_RETURN_IF_ERROR(co_await accept_lost_blocks(column, std::move(missing)));
   }
   co_await disk_.store_damaged_ranges();
   FIRN_CO_RETURN_IF_ERROR(co_await disk_.commit_metadata());
@@ -200,6 +219,8 @@ Task<BlockSet> Repairer::find_invalid_blocks(Column& column, const ManifestExten
   if (!extent) {
     co_return invalid_blocks;
   }
+  const BlockRange required_range{0, required.block_count};
+  std::ignore = co_await disk_.resolve_unverified_blocks(*extent, required_range);
   BlockSet stored_blocks = invalid_blocks;
   stored_blocks.intersect(extent->stored_blocks);
   const std::vector<BlockRange> ranges = stored_blocks.split_ranges(kVerificationChunkBlocks.get());
@@ -228,6 +249,7 @@ Task<Result<void>> Repairer::repair_extents(Column& column, std::vector<Manifest
   const Result<void> result = co_await fetch_from_all_members(column, fetcher, missing);
   disk_.get_counters().repaired_block_count += fetcher.get_fetched_block_count();
   FIRN_CO_RETURN_IF_ERROR(result);
+  FIRN_CO_RETURN_IF_ERROR(check_sources_answered(missing));
   for (const MissingBlocks& lost : missing) {
     if (!column.is_extent_deleted(lost.identity.id)) {
       record_damage(disk_.get_id(), column, lost, kExtentBlocksMax);

@@ -33,10 +33,12 @@ class Repairer {
                                     BackgroundThrottle& throttle);
   Task<BlockSet> find_invalid_blocks(Column& column, const ManifestExtent& required,
                                      BackgroundThrottle& throttle);
-  // Leaves in `missing` what no member has. Fails if a member that may have a remaining block does
-  // not answer.
+  // Leaves in `missing` what no member has returned.
   Task<Result<void>> fetch_from_all_members(Column& column, BlockFetcher& fetcher,
                                             std::vector<MissingBlocks>& missing);
+  // Completes a copy without `missing`. Fails if a member that may have one of these blocks has not
+  // answered, or could not read it and may leave the column.
+  Task<Result<void>> accept_lost_blocks(Column& column, std::vector<MissingBlocks> missing);
   // Fails with ErrorCode::Corrupt unless it fetches every block, from whichever member has it.
   Task<Result<void>> fetch_all_blocks(Column& column, BlockFetcher& fetcher,
                                       std::vector<MissingBlocks>& missing);

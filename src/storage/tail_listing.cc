@@ -66,7 +66,11 @@ Task<ListedExtent> list_extent(Disk& disk, const Column& column, ExtentIdentity 
                                Semaphore& read_permits) {
   const Semaphore::Permit permit = co_await read_permits.acquire();
   const std::shared_ptr<Extent> extent = column.find_extent(identity.id);
-  const BlockSet stored_blocks = extent ? extent->stored_blocks : BlockSet();
+  if (extent && !extent->unverified_blocks.empty()) {
+    const BlockRange all_blocks{0, kExtentBlocksMax};
+    std::ignore = co_await disk.resolve_unverified_blocks(*extent, all_blocks);
+  }
+  const BlockSet stored_blocks = extent ? extent->get_listed_blocks() : BlockSet();
   const ManifestExtent* required = column.find_manifest_extent(identity.id);
   const bool lacks_required_blocks = required != nullptr &&
                                      column.is_active_member(disk.get_id()) &&
