@@ -197,17 +197,40 @@ class CopySurvey {
     return has_unsettled_copy && !discards_working_copy;
   }
 
+  // Whether a remaining copy is catching up, and has a responding member to compare with.
+  bool has_pending_copy(const AffectedColumn& column) const {
+    size_t responding_count = 0;
+    bool is_catching_up = false;
+    for (const DiskId disk_id : column.active_ids) {
+      const SurveyedDisk& disk = disks_.at(disk_id);
+      if (const auto summary = disk.columns.find(column.id); summary != disk.columns.end()) {
+        ++responding_count;
+        is_catching_up |= !is_selected(disk_id) && summary->second.catching_up;
+      }
+    }
+    return is_catching_up && responding_count > 1;
+  }
+
   Result<void> check_columns(const std::vector<AffectedColumn>& columns) const {
+    std::set<std::string> pending_names;
     std::set<std::string> volume_names;
     std::set<std::string> disk_names;
     for (const AffectedColumn& column : columns) {
       if (!has_remaining_copy(column)) {
-        volume_names.insert(column.volume_name);
+        (has_pending_copy(column) ? pending_names : volume_names).insert(column.volume_name);
         for (const DiskId disk_id : column.active_ids) {
           disk_names.insert(
               fmt::format("{} ({})", disks_.at(disk_id).record.name, format_id(disk_id)));
         }
       }
+    }
+    if (!pending_names.empty()) {
+      return make_error(
+          ErrorCode::Conflict,
+          "the remaining copies are still catching up for these volumes: {}; repeat "
+          "the command when `firn status` no longer reports disk_catching_up. If that "
+          "lasts, see the logs of their servers",
+          fmt::join(pending_names, ", "));
     }
     if (!volume_names.empty()) {
       return make_error(ErrorCode::Conflict,

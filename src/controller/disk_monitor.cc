@@ -244,7 +244,7 @@ void DiskMonitor::evaluate_disks() {
       }
     }
   }
-  if (const bool isolated = servers.responding.size() * 2 < servers.all.size();
+  if (const bool isolated = is_server_minority(servers.responding.size(), servers.all.size());
       isolated != std::exchange(isolated_, isolated)) {
     spdlog::warn("{} of {} servers respond: missing disks are {}", servers.responding.size(),
                  servers.all.size(), isolated ? "not replaced" : "replaced again");

@@ -15,6 +15,11 @@
 
 namespace firn {
 
+// A controller to which only such a part of the servers responds may be the one that is cut off.
+inline bool is_server_minority(size_t responding_count, size_t server_count) {
+  return responding_count * 2 < server_count;
+}
+
 class DiskMonitor {
  public:
   // A disk for which `may_hold_unrecorded_volume` is true is not declared lost.

@@ -99,6 +99,10 @@ constexpr ProblemType kMirrorSplitBrain{
 constexpr ProblemType kNoController{
     Health::Degraded, "no_controller",
     "no controller responds, so repair and volume creation wait; start `firn controller`"};
+constexpr ProblemType kControllerLinkBroken{
+    Health::Degraded, "disk_unreachable",
+    "the leading controller gets no answer from disks that respond to this command, so repair and "
+    "volume creation wait or avoid them; check the links between their hosts"};
 constexpr ProblemType kAttachmentLost{
     Health::Degraded, "attachment_lost",
     "an attachment ended without saving all acknowledged writes; stop its client, then run `firn "
@@ -517,6 +521,10 @@ class HealthEvaluator {
         add_problem(disk.is_stalled ? kDiskStalled : kDiskMissing, disk_ids, volume_names);
       }
       return;
+    }
+    if (disk.record.state == DiskState::Missing &&
+        std::ranges::binary_search(cluster_.progress.silent_disk_ids, disk.record.id)) {
+      add_problem(kControllerLinkBroken, disk_ids, {});
     }
     if (!disk.status->failure.empty()) {
       const std::string message =

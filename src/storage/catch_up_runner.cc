@@ -18,8 +18,12 @@ constexpr Duration kCatchUpBackgroundRetryInterval = 1s;
 // How long a catch-up runs before it consults the metadata store, and how stale its answer may be.
 constexpr Duration kRecordedStateAgeMax = 2s;
 // That answer takes a listing of all volumes. After a power loss of a large cluster, such listings
-// from every server would keep etcd from registering the disks that the catch-ups wait for.
+// from every server would keep etcd from registering the disks that the catch-ups wait for. The
+// lower of these two delays applies: the first bounds the size of the listings, and the second
+// their number, at 10 per second in the cluster.
 constexpr Duration kRecordedStateDelayPerColumn = 200ms;
+constexpr Duration kRecordedStateDelayPerDisk = 100ms;
+constexpr int kJitterStepCount = 256;
 constexpr Duration kCatchUpWarningDelay = 30s;
 
 void record_missing_required_blocks(DiskId disk_id, Column& column) {
@@ -170,10 +174,26 @@ Task<Result<void>> CatchUpRunner::complete_catch_up(Column& column, const CatchU
   co_return Result<void>();
 }
 
+Duration CatchUpRunner::compute_recorded_state_delay() const {
+  Duration delay = kRecordedStateDelayPerColumn * std::ssize(disk_.get_columns());
+  if (const std::optional<int64_t> disk_count = peers_.count_registered_disks()) {
+    delay = std::min(delay, kRecordedStateDelayPerDisk * *disk_count);
+  }
+  delay = std::max(delay, kRecordedStateAgeMax);
+  // Disk ids are random, so the listings of servers that start together spread over as long again.
+  const auto jitter_step = static_cast<int>(disk_.get_id() % kJitterStepCount);
+  return delay + ((delay - kRecordedStateAgeMax) * jitter_step / kJitterStepCount);
+}
+
 Task<> CatchUpRunner::run_membership_check(Column& column, CatchUp& catch_up) {
-  const Duration age_max = std::max(kRecordedStateAgeMax,
-                                    kRecordedStateDelayPerColumn * std::ssize(disk_.get_columns()));
-  co_await runtime_.sleep_for(age_max);
+  const TimePoint start_time = runtime_.get_time();
+  Duration age_max = kRecordedStateAgeMax;
+  // The delay changes when the disk records are loaded.
+  while (column.find_catch_up() == &catch_up && runtime_.get_time() < start_time + age_max) {
+    co_await runtime_.sleep_for(
+        std::min(kRecordedStateAgeMax, start_time + age_max - runtime_.get_time()));
+    age_max = compute_recorded_state_delay();
+  }
   while (disk_.get_health() && column.find_catch_up() == &catch_up &&
          (!catch_up.is_recorded || column.rejects_requests(disk_.get_id()))) {
     co_await install_recorded_state(column, catch_up, age_max);

@@ -30,6 +30,7 @@ class CatchUpRunner {
   // Follows the comparison with every other active member. Fails unless the joining members have
   // no newer state either: after its promotion, one may have been this replica's only partner.
   Task<Result<void>> complete_catch_up(Column& column, const CatchUp& catch_up);
+  Duration compute_recorded_state_delay() const;
   // Consults the metadata store while the members' answers leave `catch_up` unfinished.
   Task<> run_membership_check(Column& column, CatchUp& catch_up);
   // Installs the state that the metadata store had at most `age_max` ago, and after the disk

@@ -76,6 +76,12 @@ class PeerClient {
   // joining member or, for a request with a root, a member of a volume that is being created.
   Task<Result<void>> check_creation(const CreateColumnRequest& request);
 
+  // Empty until the disk records are loaded.
+  std::optional<int64_t> count_registered_disks() const {
+    const RecordCache<DiskRecord>& records = disks_.get_disk_records();
+    return records.is_loaded() ? std::optional(std::ssize(records.get_records())) : std::nullopt;
+  }
+
   RepairWindow& get_repair_window() { return repair_window_; }
 
  private:

@@ -17,7 +17,7 @@ constexpr Duration kQueryTimeout = 1s;
 struct AwaitedDisks {
   std::set<DiskId> silent_ids;
   std::set<DiskId> unproven_ids;  // They refuse requests until they are compared with a peer.
-  std::set<DiskId> peer_ids;      // Those peers.
+  std::map<std::pair<DiskId, ColumnId>, std::set<DiskId>> peer_ids;  // Those peers, by replica.
   std::set<DiskId> refusing_ids;  // They respond, but refuse requests for another reason.
 };
 
@@ -43,7 +43,7 @@ Task<AwaitedDisks> classify_awaited_disks(VolumeStore& store) {
     for (const PendingComparison& comparison : reply->comparisons) {
       if (columns_by_disk.at(disk_id).contains(comparison.column_id)) {
         disks.unproven_ids.insert(disk_id);
-        disks.peer_ids.insert(comparison.peer_id);
+        disks.peer_ids[{disk_id, comparison.column_id}].insert(comparison.peer_id);
       }
     }
     if (!disks.unproven_ids.contains(disk_id)) {
@@ -82,10 +82,14 @@ Task<std::string> describe_awaited_disks(VolumeStore& store) {
       ". Disks that respond but are unproven: {}. Keep them: they wait for a comparison with "
       "another copy, because a restarted disk may be an old image",
       format_disks(disks.unproven_ids));
-  std::vector<std::string> commands;
-  for (const DiskId peer_id : disks.peer_ids) {
-    if (disks.silent_ids.contains(peer_id)) {
-      commands.push_back(
+  std::set<std::string> commands;
+  for (const auto& [replica, peer_ids] : disks.peer_ids) {
+    // A peer that responds can still prove the replica.
+    if (!std::ranges::includes(disks.silent_ids, peer_ids)) {
+      continue;
+    }
+    for (const DiskId peer_id : peer_ids) {
+      commands.insert(
           fmt::format("`firn disk declare-lost {} --allow-data-loss --yes`", format_id(peer_id)));
     }
   }

@@ -56,6 +56,21 @@ TEST_F(DiskLossTest, CountsNoRestartedMemberThatHasComparedWithNobody) {
   expect_refusal({get_disk_id(1), get_disk_id(2)});
 }
 
+// N1175.
+TEST_F(DiskLossTest, AdvisesNoDataLossWhileTwoMembersCatchUp) {
+  for (size_t index = 0; index < 3; ++index) {
+    kill_server(index);
+  }
+  start_server(0);
+  start_server(1);
+  const Result<void> result = world_.run(start_declaration({get_disk_id(2)}));
+  ASSERT_TRUE(has_error_code(result, ErrorCode::Conflict));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("still catching up"));
+  EXPECT_THAT(result.error().message, testing::Not(testing::HasSubstr("--allow-data-loss")));
+  world_.run_for(5s);
+  EXPECT_TRUE(world_.run(start_declaration({get_disk_id(2)})));
+}
+
 TEST_F(DiskLossTest, CountsNoAbsentMember) {
   mark_absent(get_disk_id(2));
   kill_server(1);

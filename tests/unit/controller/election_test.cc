@@ -55,5 +55,43 @@ TEST_F(ElectionTest, HasOneLeaderAfterAMetadataOutage) {
   EXPECT_NE(first_->is_leader(), second_->is_leader());
 }
 
+// N1173.
+class IsolatedLeaderTest : public ClusterFixture {
+ protected:
+  IsolatedLeaderTest() { start_cluster(4, 1); }
+
+  void block_server_links(sim::Process& process) {
+    for (const Server& server : servers_) {
+      world_.get_network().block_link(server.process->get_host(), process.get_host());
+    }
+  }
+};
+
+TEST_F(IsolatedLeaderTest, IsReportedAndThenReplacedByAStandby) {
+  ASSERT_TRUE(create_volume("volume"));
+  block_server_links(controller_process_);
+  world_.run_for(20s);
+  EXPECT_EQ(get_problem_codes(), std::vector<std::string>{"disk_unreachable"});
+
+  const Controller& standby = start_controller(world_.add_process("controller1"));
+  ASSERT_TRUE(wait_until([&] { return standby.is_leader(); }, 15s));
+  EXPECT_FALSE(wait_until([&] { return !standby.is_leader(); }, 1min));
+  EXPECT_EQ(get_health().health, Health::Ok);
+  get_disk(0).get_conditions().write_error_probability = 1;
+  EXPECT_TRUE(wait_until_repaired(1min, {get_disk_id(0)}));
+}
+
+TEST_F(IsolatedLeaderTest, StaysWhileTheServersAreDown) {
+  const Controller& standby = start_controller(world_.add_process("controller1"));
+  for (size_t index = 0; index < 3; ++index) {
+    kill_server(index);
+  }
+  EXPECT_FALSE(wait_until([&] { return standby.is_leader(); }, 1min));
+  for (size_t index = 0; index < 3; ++index) {
+    start_server(index);
+  }
+  EXPECT_FALSE(wait_until([&] { return standby.is_leader(); }, 1min));
+}
+
 }  // namespace
 }  // namespace firn

@@ -66,6 +66,42 @@ TEST_F(CatchUpTest, OldImageAnswersOnlyAfterFetchingWhatItLacks) {
   EXPECT_TRUE(wait_until_caught_up(0));
 }
 
+// N1175. Servers 0 and 1 restart with 100 columns each, and server 2 stays down.
+class ManyColumnsTest : public CatchUpTest {
+ protected:
+  void restart_with_disk_count(uint64_t disk_count) {
+    for (size_t index = 0; index < 3; ++index) {
+      add_server(256 * kMiB);
+    }
+    create_column(3);
+    store_volume_record();
+    for (uint64_t disk_id = 1; disk_id + servers.size() <= disk_count; ++disk_id) {
+      const DiskRecord record{.id = disk_id, .name = "other/disk", .state = DiskState::Missing};
+      ASSERT_TRUE(world.get_metadata_service().compare_and_swap(
+          get_record_key<DiskRecord>(format_id(disk_id)), 0, encode_record(record)));
+    }
+    servers[2].process.kill();
+    for (const size_t index : {0, 1}) {
+      CreateColumnRequest request{.target = get_target(index), .root = make_root(0)};
+      while (++request.target.column_id.index < 100) {
+        ASSERT_TRUE(is_success(call(index, request)));
+      }
+      restart_server(index);
+    }
+  }
+};
+
+TEST_F(ManyColumnsTest, SmallClusterConfirmsItsMembershipsWithinSeconds) {
+  restart_with_disk_count(3);
+  EXPECT_TRUE(wait_until_caught_up(0, 5s));
+}
+
+TEST_F(ManyColumnsTest, LargeClusterDelaysItsListingsOfTheVolumes) {
+  restart_with_disk_count(2000);
+  EXPECT_FALSE(wait_until_caught_up(0, 15s));
+  EXPECT_TRUE(wait_until_caught_up(0, 30s));
+}
+
 TEST_F(CatchUpTest, RestartOfAnIdleDiskReadsNoExtent) {
   create_column(2);
   for (uint32_t counter = 0; counter < 30; ++counter) {
