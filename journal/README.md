@@ -18,6 +18,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [One set of space accounts, and a copy that leaves writers their margin](space-accounts.md)
 - [Probing links for the health and the stop check](link-probes.md)
 - [When a restarted replica counts as a copy](catch-up-evidence.md)
+- [Read errors are no evidence](read-errors-are-no-evidence.md)
 - [The cost of lone commits and of checkpoints](checkpoint-cost.md)
 - [When writes outrun the cleaner](cleaner-backpressure.md)
 - [What cleaning costs the servers](cleaning-cost.md)

@@ -8,7 +8,7 @@ It printed `waiting for missing members to return or be replaced`, with A's disk
 **Cause:** The controller calls A's disks `missing`, and starts no move in a column with a missing member.
 
 **Fix:** None, because no promise is broken. The command gives no wrong answer and names the disk. The wait is that for a server that is down, and the grace period
-applies to it. The health stays `ok` because every column has three working members, which the command's own probes show.
+applies to it. Since [N1173](N1173-isolated-leader.md), the health reports `disk_unreachable`.
 
 **Cost:** None.
 
