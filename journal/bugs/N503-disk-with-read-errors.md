@@ -17,7 +17,10 @@
 
 `check_automatic_drain` permits one drain at a time, for at most a tenth of the disks, and only in a fully redundant cluster with room. A leader drains a disk once, so that a cancellation holds.
 
-**Costs:** The count is in memory, so a restart of the server clears the problem, though not the drain. An idle disk at 1% has about 7 faults an hour: it is reported, and drained when guests or the scrub read it.
+**Later:** The count was in memory, so a restart of the server cleared the problem. The damage list now keeps the number of errors and the last 16 faults, in added fields that 0.2.0 ignores.
+It is written within 5 s of a change, and now read also on a disk without columns, because a drained disk has none.
+
+**Costs:** An idle disk at 1% has about 7 faults an hour: it is reported, and drained when guests or the scrub read it.
 A drained disk is no target of repairs. While a drain is refused, the controller probes the cluster every 35 s.
 
-**Test:** `ReadErrorTest` and `ReadErrorHistoryTest`.
+**Test:** `ReadErrorTest`, for restarts `RestartOfTheServerKeepsItsFaultsForAnHour` and the test after it, and `ReadErrorHistoryTest`.

@@ -15,6 +15,7 @@ constexpr std::array<uint64_t, 2> kCopyOffsets{36 * kKiB, 48 * kKiB};
 constexpr size_t kRangeCountMax = 400;
 constexpr size_t kTruncatedVolumeCountMax = 100;
 constexpr VolumeId kAllVolumesId = 0;
+constexpr size_t kFaultTimeCountMax = 16;  // More than an automatic drain requires.
 
 }  // namespace
 
@@ -24,21 +25,20 @@ struct DamageList::StoredDamageList {
   DiskId disk_id = 0;
   std::vector<DamagedRange> ranges;
   std::vector<VolumeId> truncated_volume_ids;  // Those with ranges that `ranges` omits.
+  uint64_t read_error_count = 0;
+  std::vector<int64_t> read_fault_unix_ns;  // The latest faults, in ascending order.
   FIRN_FIELDS(disk_id, ranges)
-  FIRN_ADDED_FIELDS(truncated_volume_ids)
+  FIRN_ADDED_FIELDS(truncated_volume_ids, read_error_count, read_fault_unix_ns)
 };
 
 Task<Result<void>> DamageList::load_ranges() {
   StoredDamageList stored{superblock_.disk_id};
-  if (columns_.empty()) {
-    stored_envelope_ = encode_envelope(stored);
-    co_return Result<void>();
-  }
   const Buffer bytes = Buffer::allocate_aligned(kCopyBytes);
   for (const uint64_t offset : kCopyOffsets) {
     co_await read_available_blocks(file_, offset, bytes);
     Result<StoredDamageList> list = decode_envelope<StoredDamageList>(bytes.get_span());
-    if (has_error_code(list, ErrorCode::UnsupportedVersion)) {
+    // A newly formatted disk may have any content here.
+    if (has_error_code(list, ErrorCode::UnsupportedVersion) && !columns_.empty()) {
       co_return forward_error(list);
     }
     if (list && list->disk_id == superblock_.disk_id) {
@@ -59,6 +59,13 @@ Task<Result<void>> DamageList::load_ranges() {
         stored.truncated_volume_ids,
         [&](VolumeId id) { return id == column->id.volume_id || id == kAllVolumesId; });
   }
+  std::vector<TimePoint> fault_times;
+  for (const int64_t unix_ns : stored.read_fault_unix_ns) {
+    const Duration unix_time =
+        std::min(std::max(Duration(unix_ns), Duration::zero()), open_unix_time_);
+    fault_times.push_back(open_time_ - (open_unix_time_ - unix_time));
+  }
+  file_.get_read_errors().restore_history(stored.read_error_count, fault_times);
   stored_envelope_ = encode_envelope(stored);
   co_return Result<void>();
 }
@@ -103,6 +110,11 @@ DamageList::StoredDamageList DamageList::select_ranges() const {
   StoredDamageList list{superblock_.disk_id, {}, {truncated_ids.begin(), truncated_ids.end()}};
   for (const auto& [round, range] : ranges_by_round) {
     list.ranges.push_back(range);
+  }
+  const ReadErrorHistory& errors = file_.get_read_errors();
+  list.read_error_count = errors.get_total_error_count();
+  for (const TimePoint time : errors.list_fault_times(kFaultTimeCountMax)) {
+    list.read_fault_unix_ns.push_back((open_unix_time_ + (time - open_time_)) / 1ns);
   }
   return list;
 }

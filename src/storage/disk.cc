@@ -131,7 +131,7 @@ DiskStatus Disk::get_status() const {
   }
   status.usable_bytes = get_usable_bytes();
   status.shared_space = get_shared_space();
-  status.read_error_count = file_->get_read_errors().get_error_count();
+  status.read_error_count = file_->get_read_errors().get_total_error_count();
   status.recent_read_fault_count =
       file_->get_read_errors().count_recent_faults(runtime_.get_time());
   status.has_unmet_demand = has_unmet_demand();

@@ -204,7 +204,7 @@ class Disk {
   bool has_allocated_withheld_chunks_ = false;  // Writes then wait for the end of the discard.
   Condition discard_end_;
   ColumnMap columns_;
-  DamageList damage_list_{*file_, superblock_, columns_};
+  DamageList damage_list_{runtime_, *file_, superblock_, columns_};
   std::deque<DeletedExtent> deleted_extents_;  // Until the deletion is durable.
   uint32_t pending_append_count_ = 0;
   uint64_t extent_count_ = 0;

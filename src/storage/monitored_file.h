@@ -26,6 +26,7 @@ class MonitoredFile final : public DiskFile {
   Result<void> check_progress() const;
   uint64_t get_written_bytes() const { return written_bytes_; }
   const ReadErrorHistory& get_read_errors() const { return read_errors_; }
+  ReadErrorHistory& get_read_errors() { return read_errors_; }
   Duration get_time_since_write() const { return clock_.get_time() - last_write_time_; }
   // Of the writes, syncs and discards in the last two periods that had any. 0 until the second.
   Duration get_least_write_latency() const { return std::ranges::min(least_latencies_); }

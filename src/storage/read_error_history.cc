@@ -1,6 +1,7 @@
 #include "storage/read_error_history.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace firn::storage {
 namespace {
@@ -25,6 +26,25 @@ void ReadErrorHistory::record_error(TimePoint now, uint64_t offset, uint64_t siz
     }
     faults_.push_back({now, offset, offset + size});
   }
+}
+
+void ReadErrorHistory::restore_history(uint64_t error_count,
+                                       const std::vector<TimePoint>& fault_times) {
+  restored_error_count_ = error_count;
+  for (const TimePoint time : std::views::reverse(fault_times)) {
+    if (faults_.size() < kFaultCountMax) {
+      faults_.push_front({time});
+    }
+  }
+}
+
+std::vector<TimePoint> ReadErrorHistory::list_fault_times(size_t count_max) const {
+  std::vector<TimePoint> times;
+  for (size_t index = faults_.size() - std::min(count_max, faults_.size()); index < faults_.size();
+       ++index) {
+    times.push_back(faults_[index].time);
+  }
+  return times;
 }
 
 uint32_t ReadErrorHistory::count_recent_faults(TimePoint now) const {

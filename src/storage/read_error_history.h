@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "base/units.h"
@@ -17,7 +18,14 @@ class ReadErrorHistory {
 
   void record_error(TimePoint now, uint64_t offset, uint64_t size, const Error& error);
 
+  // Adds the history of the earlier openings of the disk. `fault_times` is in ascending order.
+  void restore_history(uint64_t error_count, const std::vector<TimePoint>& fault_times);
+
+  // Since the disk was opened.
   uint64_t get_error_count() const { return error_count_; }
+  uint64_t get_total_error_count() const { return restored_error_count_ + error_count_; }
+  // Returns the times of the last `count_max` faults, in ascending order.
+  std::vector<TimePoint> list_fault_times(size_t count_max) const;
   // The faults of the hour before `now`, up to kFaultCountMax.
   uint32_t count_recent_faults(TimePoint now) const;
   // Empty without an error.
@@ -31,6 +39,7 @@ class ReadErrorHistory {
   };
 
   uint64_t error_count_ = 0;
+  uint64_t restored_error_count_ = 0;
   std::string last_message_;
   std::deque<Fault> faults_;  // Oldest first.
 };

@@ -28,6 +28,7 @@ uint64_t hash_text(const std::string& text) {
 
 std::optional<MountEntry> find_mount_entry(std::istream& mount_info, uint64_t mount_id) {
   constexpr std::string_view kSeparator = " - ";  // Spaces within a field are escaped.
+  constexpr std::string_view kAddressPrefix = "addr=";
   for (std::string line; std::getline(mount_info, line);) {
     uint64_t id = 0;
     uint64_t parent_id = 0;
@@ -39,6 +40,11 @@ std::optional<MountEntry> find_mount_entry(std::istream& mount_info, uint64_t mo
       MountEntry entry{makedev(major_number, minor_number)};
       std::istringstream fields(line.substr(index + kSeparator.size()));
       std::getline(std::getline(fields, entry.type, ' '), entry.source, ' ');
+      for (std::string option; std::getline(fields, option, ',');) {
+        if (option.starts_with(kAddressPrefix)) {
+          entry.server_address = option.substr(kAddressPrefix.size());
+        }
+      }
       return entry;
     }
   }
@@ -62,7 +68,10 @@ FileSystemId compute_file_system_id(const MountEntry& mount, uint64_t capacity_b
     return {hash_text(fmt::format("overlay {}", capacity_bytes))};
   }
   if (const std::string_view server_name = get_server_name(mount.source); !server_name.empty()) {
-    return {hash_text(fmt::format("server {} {}", server_name, capacity_bytes)), true};
+    // Hosts may mount one server under different names.
+    const std::string_view server =
+        mount.server_address.empty() ? server_name : mount.server_address;
+    return {hash_text(fmt::format("server {} {}", server, capacity_bytes)), true};
   }
   return {mount.device_number};
 }

@@ -15,6 +15,7 @@ struct MountEntry {
   uint64_t device_number = 0;  // Unlike st_dev, equal for all subvolumes of Btrfs.
   std::string type;
   std::string source;
+  std::string server_address;  // The option `addr` of NFS and SMB. Otherwise empty.
 };
 
 struct FileSystemId {

@@ -88,6 +88,37 @@ TEST(ReadErrorTest, DiskWithoutAReplacementIsOnlyReported) {
   EXPECT_THAT(scenario.get_problem_message(), HasSubstr("lack the space or the failure domains"));
 }
 
+TEST(ReadErrorTest, RestartOfTheServerKeepsItsFaultsForAnHour) {
+  ReadErrorScenario scenario(3);
+  scenario.set_error_probability(0, 0.05);
+  ASSERT_NO_FATAL_FAILURE(scenario.read_randomly(1min));
+  scenario.set_error_probability(0, 0);
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.volume.detach_volume())));
+  for (int count = 0; count < 2; ++count) {
+    scenario.world.run_for(10s);
+    Cluster::kill_node(scenario.get_server(0));
+    scenario.cluster.start_node(scenario.get_server(0));
+    scenario.world.run_for(20min);
+    EXPECT_THAT(scenario.get_problem_message(), HasSubstr("keep failing reads"));
+  }
+  scenario.world.run_for(21min);
+  EXPECT_EQ(scenario.get_problem_message(), "");
+}
+
+TEST(ReadErrorTest, DrainedDiskIsStillReportedAfterARestart) {
+  ReadErrorScenario scenario(4);
+  scenario.set_error_probability(0, 0.05);
+  ASSERT_NO_FATAL_FAILURE(scenario.read_randomly(2min));
+  scenario.set_error_probability(0, 0);
+  scenario.world.run_for(1min);
+  Node& server = scenario.get_server(0);
+  ASSERT_THAT(list_member_columns(scenario.volume.read_record(), {server.disk_ids[0]}), IsEmpty());
+  Cluster::kill_node(server);
+  scenario.cluster.start_node(server);
+  scenario.world.run_for(10s);
+  EXPECT_THAT(scenario.get_problem_message(), HasSubstr("move to other disks"));
+}
+
 TEST(ReadErrorTest, ServerLogsItsErrorsOncePerMinute) {
   ReadErrorScenario scenario(3);
   const auto sink = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(1000);

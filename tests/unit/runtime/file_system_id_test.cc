@@ -20,6 +20,9 @@ constexpr const char* kMountInfo = R"(20 1 8:1 / / rw shared:1 - ext4 /dev/disk/
 29 20 0:37 / /mnt/i rw - zfs pool rw
 30 20 0:38 / /mnt/j rw - zfs other/h:1 rw
 31 20 0:39 / /mnt/k rw - tmpfs  rw,mpol=bind:0
+32 20 0:40 / /mnt/l rw - nfs4 files:/l rw,vers=4.2,clientaddr=10.0.0.7,addr=10.0.0.1
+33 20 0:41 / /mnt/m rw - nfs files.example:/m rw,mountaddr=10.0.0.9,addr=10.0.0.1
+34 20 0:42 / /mnt/n rw - nfs4 files:/l rw,addr=10.0.0.2,clientaddr=10.0.0.7
 )";
 
 FileSystemId get_id(uint64_t mount_id, uint64_t capacity_bytes = 1000) {
@@ -42,6 +45,11 @@ TEST(FileSystemIdTest, IsEqualForEquallyLargeExportsOfOneServer) {
   EXPECT_EQ(get_id(26).value, get_id(27).value);
   EXPECT_NE(get_id(23).value, get_id(24, 2000).value);
   EXPECT_NE(get_id(23).value, get_id(25).value);
+}
+
+TEST(FileSystemIdTest, IsEqualForTwoNamesOfOneServerAddress) {
+  EXPECT_EQ(get_id(32).value, get_id(33).value);
+  EXPECT_NE(get_id(32).value, get_id(34).value);
 }
 
 TEST(FileSystemIdTest, IsEqualForTheDatasetsOfAPool) {

@@ -346,18 +346,37 @@ TEST_F(RepairTest, AFullDamageListKeepsARangeOfEveryVolume) {
     }
     return columns;
   };
-  const auto file = add_server().disk.open(client).value();
+  MonitoredFile file(client, add_server().disk.open(client).value());
   const Superblock superblock{.disk_id = 1, .extent_blocks = kTestExtentBlocks};
   const ColumnMap columns = make_columns();
   for (uint32_t counter = 0; counter < 1000; ++counter) {
     columns.at({1, 0})->damaged_blocks[{1, counter}].add({0, 1});
   }
   columns.at({2, 0})->damaged_blocks[{1, 0}].add({0, 1});
-  ASSERT_TRUE(is_success(world.run(DamageList(*file, superblock, columns).store_ranges())));
+  ASSERT_TRUE(is_success(world.run(DamageList(client, file, superblock, columns).store_ranges())));
   const ColumnMap loaded = make_columns();
-  ASSERT_TRUE(is_success(world.run(DamageList(*file, superblock, loaded).load_ranges())));
+  ASSERT_TRUE(is_success(world.run(DamageList(client, file, superblock, loaded).load_ranges())));
   EXPECT_EQ(loaded.at({1, 0})->damaged_blocks.size(), 399);
   EXPECT_EQ(loaded.at({2, 0})->damaged_blocks.size(), 1);
+}
+
+TEST_F(RepairTest, TheLargestDamageListHoldsTheLatestReadFaults) {
+  MonitoredFile file(client, add_server().disk.open(client).value());
+  const Superblock superblock{.disk_id = 1, .extent_blocks = kTestExtentBlocks};
+  ColumnMap columns;
+  for (VolumeId volume_id = 1; volume_id <= 100; ++volume_id) {
+    Column& column = *(columns[{volume_id, 0}] = std::make_shared<Column>());
+    column.id = {volume_id, 0};
+    for (uint32_t counter = 0; counter < 5; ++counter) {
+      column.damaged_blocks[{1, counter}].add({0, 1});
+    }
+    file.get_read_errors().record_error(client.get_time(), volume_id * kGiB, kBlockBytes, {});
+  }
+  ASSERT_TRUE(is_success(world.run(DamageList(client, file, superblock, columns).store_ranges())));
+  file.get_read_errors() = {};
+  ASSERT_TRUE(is_success(world.run(DamageList(client, file, superblock, columns).load_ranges())));
+  EXPECT_EQ(file.get_read_errors().get_total_error_count(), 100);
+  EXPECT_EQ(file.get_read_errors().count_recent_faults(client.get_time()), 16);
 }
 
 }  // namespace
