@@ -268,6 +268,7 @@ Result<Config> parse_config(std::string_view text, const Path& path,
   FIRN_RETURN_IF_ERROR(document);
   Config config;
   config.etcd.endpoints = {"http://127.0.0.1:2379"};
+  share_etcd_session(config.etcd);
   config.server.name = config.agent.name = config.controller.name = get_host_name();
   Locations locations;
   FIRN_RETURN_IF_ERROR(apply_document(config, *document, path, locations));

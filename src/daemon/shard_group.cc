@@ -126,8 +126,6 @@ class ShardGroup {
     if (!development_.fault_address.empty()) {
       options.is_partitioned = [this] { return fault_control_.is_partitioned(); };
     }
-    // Spreads the watches of a large cluster over the members.
-    options.first_endpoint_index = uring.generate_random();
     return EtcdStore::create(uring, options);
   }
 

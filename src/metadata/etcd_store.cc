@@ -6,29 +6,40 @@
 #include <cstring>
 #include <fstream>
 #include <map>
+#include <random>
 
 #include "base/byte_order_mark.h"
 #include "metadata/etcd_messages.h"
-#include "metadata/http_client.h"
+#include "metadata/etcd_session.h"
+#include "metadata/record_store.h"
 #include "runtime/concurrency.h"
 #include "runtime/uring/uring_runtime.h"
 
 namespace firn {
 namespace {
 
-// The pause after all endpoints have failed once.
+// The pause after all endpoints have failed once, or are in their backoff.
 constexpr Duration kRetryDelay = 100ms;
+// A request that has no connection after this time moves on to the next endpoint.
+constexpr Duration kSendTimeout = 1s;
+// Each move of a watch costs a handshake, and an overloaded cluster fails requests on all members.
+constexpr Duration kWatchMoveInterval = 10s;
+// A token that another caller has requested may be obsolete too.
+constexpr int kTokenAttemptCountMax = 3;
 // How soon a silent watch follows other requests to a new endpoint. Causes no request.
 constexpr Duration kWatchWakeInterval = 1s;
 constexpr size_t kConcurrentPageCountMax = 6;
 constexpr uint32_t kPagesPerKeyListing = 32;
 constexpr size_t kPasswordBytesMax = 1024;
 
+enum class Priority : uint8_t { Normal, High };
+
 struct Watch {
   size_t endpoint_index = 0;
   Revision revision = 0;  // All changes up to it have been returned.
   TimePoint check_time;   // When to verify the endpoint, unless a response arrives before.
   std::unique_ptr<HttpTransfer> transfer;
+  TimePoint earliest_move_time;
 };
 
 Result<void> validate_options(const EtcdOptions& options) {
@@ -92,13 +103,12 @@ struct EtcdStore::State {
         uring(runtime),
         options(std::move(store_options)),
         password(std::move(user_password)),
-        // With "hasleader", a member that has lost its quorum refuses requests and ends watches.
-        http(runtime,
-             {{"Content-Type: application/json", "Grpc-Metadata-hasleader: true", "Expect:"},
-              {"Content-Type: application/grpc", "TE: trailers", "hasleader: true"},
-              options.ca_file,
-              options.certificate_file,
-              options.key_file}) {}
+        session(*options.session) {
+    const auto responding = std::ranges::find(options.endpoints, session.get_responding_endpoint());
+    endpoint_index = responding != options.endpoints.end()
+                         ? responding - options.endpoints.begin()
+                         : options.first_endpoint_index % options.endpoints.size();
+  }
 
   bool is_partitioned() const { return options.is_partitioned && options.is_partitioned(); }
 
@@ -108,83 +118,102 @@ struct EtcdStore::State {
     }
   }
 
-  HttpClientRequest make_request(size_t index, std::string_view path, std::string body) const {
-    HttpClientRequest request{options.endpoints[index] + std::string(path), std::move(body),
-                              path != kEtcdTransactionPath, path == kEtcdListPath};
-    request.host_addresses = host_addresses[index];
+  HttpClientRequest make_request(size_t index, std::string_view path, std::string body,
+                                 const std::optional<std::string>& token) const {
+    using enum HttpRequestKind;
+    HttpClientRequest request{
+        .endpoint = options.endpoints[index],
+        .path = std::string(path),
+        .body = std::move(body),
+        .kind = path == kEtcdListPath ? Grpc : (path == kEtcdWatchPath ? Stream : Plain),
+        .idempotent = path != kEtcdTransactionPath && path != kEtcdWatchPath,
+        .host_addresses = host_addresses[index]};
     if (token && !token->empty()) {
-      request.header = (request.is_grpc ? "token: " : "Authorization: ") + *token;
+      request.header = (request.kind == Grpc ? "token: " : "Authorization: ") + *token;
     }
     return request;
   }
 
   // Fails with ErrorCode::Busy if the request certainly had no effect.
-  Task<Result<std::pair<HttpOutcome, std::string>>> send_request(size_t index,
-                                                                 std::string_view path,
-                                                                 std::string body,
-                                                                 TimePoint deadline) {
-    if (is_partitioned()) {
-      co_return make_error(ErrorCode::Busy, "injected network partition");
-    }
-    HttpTransfer transfer(http, make_request(index, path, std::move(body)));
-    while (!transfer.get_outcome() && clock.get_time() < deadline) {
-      co_await clock.wait_until(transfer.get_progress_condition(), deadline);
-    }
+  Task<Result<EtcdResponse>> send_request(HttpClientRequest request, TimePoint deadline) {
+    const bool is_grpc = request.kind == HttpRequestKind::Grpc;
+    HttpTransfer transfer(uring, session.get_client(), std::move(request));
+    const TimePoint send_deadline = options.endpoints.size() > 1
+                                        ? std::min(deadline, clock.get_time() + kSendTimeout)
+                                        : deadline;
     const std::optional<HttpOutcome>& outcome = transfer.get_outcome();
+    while (!outcome && clock.get_time() < (transfer.is_sent() ? deadline : send_deadline)) {
+      co_await clock.wait_until(transfer.get_progress_condition(),
+                                transfer.is_sent() ? deadline : send_deadline);
+    }
+    transfer.abandon_request();
     if (!outcome || is_partitioned()) {
-      co_return make_error(ErrorCode::Timeout, "no response");
+      co_return transfer.is_sent() ? make_error(ErrorCode::Timeout, "no response")
+                                   : make_error(ErrorCode::Busy, "no connection is available");
     }
     if (!outcome->transport_error.empty()) {
-      co_return make_error(outcome->request_sent ? ErrorCode::Unavailable : ErrorCode::Busy, "{}",
+      co_return make_error(transfer.is_sent() ? ErrorCode::Unavailable : ErrorCode::Busy, "{}",
                            outcome->transport_error);
     }
-    co_return std::pair(*outcome, std::move(transfer.get_body()));
-  }
-
-  // Concurrent callers share one request, because etcd hashes the password for each.
-  Task<Result<void>> fetch_token(size_t index, TimePoint deadline) {
-    const Semaphore::Permit permit = co_await token_mutex.acquire();
-    if (!token) {
-      const auto reply =
-          co_await send_request(index, kEtcdAuthenticationPath,
-                                encode_etcd_authentication(options.user, password), deadline);
-      Result<std::string> result =
-          reply ? decode_etcd_authentication(reply->second) : forward_error(reply);
-      FIRN_CO_RETURN_IF_ERROR(result);
-      token = std::move(*result);
-    }
-    co_return {};
+    co_return is_grpc ? decode_etcd_list(transfer.get_body(), outcome->grpc_status,
+                                         outcome->grpc_message, options.key_prefix)
+                      : decode_etcd_response(transfer.get_body(), options.key_prefix);
   }
 
   // Like send_request(). Replaces a token that has expired, or that a restarted member lacks.
-  Task<Result<EtcdResponse>> call_endpoint(size_t index, std::string_view path, std::string body,
-                                           TimePoint deadline) {
-    for (bool is_repetition = false;; is_repetition = true) {
-      if (!options.user.empty() && !token) {
-        const Result<void> fetched = co_await fetch_token(index, deadline);
+  Task<Result<EtcdResponse>> send_with_token(size_t index, std::string_view path, std::string body,
+                                             TimePoint deadline, Priority priority) {
+    for (int attempt_count = 1;; ++attempt_count) {
+      if (!options.user.empty() && !session.find_token()) {
+        HttpClientRequest request =
+            make_request(index, kEtcdAuthenticationPath,
+                         encode_etcd_authentication(options.user, password), std::nullopt);
+        const Result<void> fetched = co_await session.fetch_token(clock, request, deadline);
         if (!fetched) {
           co_return is_transient(fetched.error())
               ? make_error(ErrorCode::Busy, "{}", fetched.error().message)
               : make_credential_error(fetched.error());
         }
       }
-      const std::optional<std::string> sent_token = token;
-      const auto reply = co_await send_request(index, path, body, deadline);
-      FIRN_CO_RETURN_IF_ERROR(reply);
-      Result<EtcdResponse> response =
-          path == kEtcdListPath ? decode_etcd_list(reply->second, reply->first.grpc_status,
-                                                   reply->first.grpc_message, options.key_prefix)
-                                : decode_etcd_response(reply->second, options.key_prefix);
+      const std::optional<std::string> token = session.find_token();
+      HttpClientRequest request = make_request(index, path, body, token);
+      request.bypasses_queue = priority == Priority::High;
+      Result<EtcdResponse> response = co_await send_request(std::move(request), deadline);
       if (!has_error_code(response, ErrorCode::Unauthenticated)) {
         co_return response;
       }
-      if (options.user.empty() || is_repetition) {
+      // Some releases refuse the status to every user but root, so a new token would not help.
+      if (options.user.empty() || attempt_count == kTokenAttemptCountMax ||
+          (path == kEtcdStatusPath && response.error().message.contains("permission denied"))) {
         co_return make_credential_error(response.error());
       }
-      if (token == sent_token) {
-        token.reset();
-      }
+      session.discard_token(token);
     }
+  }
+
+  // Like send_with_token(), subject to the endpoint's backoff.
+  Task<Result<EtcdResponse>> call_endpoint(size_t index, std::string_view path, std::string body,
+                                           TimePoint deadline,
+                                           Priority priority = Priority::Normal) {
+    if (is_partitioned()) {
+      co_return make_error(ErrorCode::Busy, "injected network partition");
+    }
+    const std::string& endpoint = options.endpoints[index];
+    // A member answers this request without a leader, and a proxy may never answer it.
+    const bool shows_health = path != kEtcdStatusPath;
+    if (shows_health && priority == Priority::Normal) {
+      FIRN_CO_RETURN_IF_ERROR(session.admit_request(uring, endpoint));
+    }
+    const TimePoint start_time = clock.get_time();
+    Result<EtcdResponse> response =
+        co_await send_with_token(index, path, std::move(body), deadline, priority);
+    if (shows_health && !response &&
+        (is_transient(response.error()) || response.error().code == ErrorCode::Unauthenticated)) {
+      session.record_failure(uring, endpoint, start_time, response.error().message);
+    } else if (shows_health) {
+      session.record_success(endpoint);
+    }
+    co_return response;
   }
 
   std::unexpected<Error> make_credential_error(const Error& cause) const {
@@ -205,13 +234,15 @@ struct EtcdStore::State {
 
   // Tries the endpoints in turn. A transaction that may have taken effect is not repeated: the
   // repetition would report a conflict with the first attempt.
-  Task<Result<EtcdResponse>> call_cluster(std::string_view path, std::string body) {
+  Task<Result<EtcdResponse>> call_cluster(std::string_view path, std::string body,
+                                          Priority priority = Priority::Normal) {
     co_await resolve_endpoints();
     const TimePoint deadline = clock.get_time() + options.operation_timeout;
     for (size_t attempt_count = 1;; ++attempt_count) {
       const size_t index = endpoint_index;
       Result<EtcdResponse> response = co_await call_endpoint(
-          index, path, body, std::min(deadline, clock.get_time() + options.request_timeout));
+          index, path, body, std::min(deadline, clock.get_time() + options.request_timeout),
+          priority);
       if (response || !is_transient(response.error())) {
         co_return response;
       }
@@ -257,8 +288,15 @@ struct EtcdStore::State {
     std::string body =
         encode_etcd_watch(options.key_prefix + prefix, std::max<Revision>(after_revision, 1));
     return {endpoint_index, after_revision, clock.get_time() + options.request_timeout,
-            std::make_unique<HttpTransfer>(
-                http, make_request(endpoint_index, kEtcdWatchPath, std::move(body)))};
+            std::make_unique<HttpTransfer>(uring, session.get_client(),
+                                           make_request(endpoint_index, kEtcdWatchPath,
+                                                        std::move(body), session.find_token())),
+            last_watch_move_time + kWatchMoveInterval};
+  }
+
+  // Whether the watch must follow the other requests to a new endpoint.
+  bool is_watch_obsolete(const Watch& watch) const {
+    return watch.endpoint_index != endpoint_index && clock.get_time() >= watch.earliest_move_time;
   }
 
   // Consumes the complete lines that have arrived.
@@ -285,11 +323,12 @@ struct EtcdStore::State {
     return changes;
   }
 
-  // A linearizable read shows that the watch's member is reachable and part of the quorum.
+  // A linearizable read shows that the watch's member is reachable and part of the quorum. It
+  // has priority, because a failure costs a listing.
   Task<Result<void>> verify_watch(Watch& watch) {
     const Result<EtcdResponse> response = co_await call_endpoint(
         watch.endpoint_index, kEtcdRangePath, encode_etcd_get(options.key_prefix + "watch_check"),
-        clock.get_time() + options.request_timeout);
+        clock.get_time() + options.request_timeout, Priority::High);
     FIRN_CO_RETURN_IF_ERROR(response);
     if (response->revision < watch.revision) {
       co_return make_error(ErrorCode::Compacted, "etcd returned from revision {} to revision {}",
@@ -306,8 +345,7 @@ struct EtcdStore::State {
         co_return make_error(ErrorCode::Unavailable, "injected network partition");
       }
       Result<KeyValueList> changes = consume_events(watch);
-      if (!changes || changes->revision > watch.revision ||
-          watch.endpoint_index != endpoint_index) {
+      if (!changes || changes->revision > watch.revision || is_watch_obsolete(watch)) {
         co_return changes;
       }
       if (const std::optional<HttpOutcome>& outcome = watch.transfer->get_outcome()) {
@@ -329,12 +367,16 @@ struct EtcdStore::State {
   EtcdOptions options;
   std::vector<std::string> host_addresses = std::vector<std::string>(options.endpoints.size());
   std::string password;
-  std::optional<std::string> token;  // Empty text while etcd has authentication disabled.
-  Semaphore token_mutex{1};
-  HttpClient http;
-  size_t endpoint_index = options.first_endpoint_index % options.endpoints.size();
+  EtcdSession& session;
+  size_t endpoint_index = 0;
+  TimePoint last_watch_move_time = TimePoint::min();
   std::map<std::string, Watch> idle_watches;  // By prefix, between two calls.
 };
+
+void share_etcd_session(EtcdOptions& options) {
+  options.session = std::make_shared<EtcdSession>();
+  options.first_endpoint_index = std::random_device()();
+}
 
 Result<std::unique_ptr<EtcdStore>> EtcdStore::create(UringRuntime& runtime, EtcdOptions options) {
   FIRN_RETURN_IF_ERROR(validate_options(options));
@@ -343,8 +385,17 @@ Result<std::unique_ptr<EtcdStore>> EtcdStore::create(UringRuntime& runtime, Etcd
   for (std::string& endpoint : options.endpoints) {
     endpoint.erase(endpoint.find_last_not_of('/') + 1);
   }
+  if (!options.session) {
+    options.session = std::make_shared<EtcdSession>();
+  }
+  // With "hasleader", a member that has lost its quorum refuses requests and ends watches.
+  FIRN_RETURN_IF_ERROR(options.session->start_client(
+      {{"Content-Type: application/json", "Grpc-Metadata-hasleader: true", "Expect:"},
+       {"Content-Type: application/grpc", "TE: trailers", "hasleader: true"},
+       options.ca_file,
+       options.certificate_file,
+       options.key_file}));
   auto state = std::make_unique<State>(runtime, std::move(options), std::move(*password));
-  FIRN_RETURN_IF_ERROR(state->http.start_thread());
   return std::unique_ptr<EtcdStore>(new EtcdStore(std::move(state)));
 }
 
@@ -426,8 +477,12 @@ Task<Result<Revision>> EtcdStore::compare_and_swap(std::string key, Revision exp
 }
 
 Task<Result<Revision>> EtcdStore::commit_writes(std::vector<KeyValue> writes) {
+  // A leader whose renewal waited behind its own work would lose its term, and repeat that work.
+  const bool is_renewal = writes.size() == 1 && writes[0].key == get_record_key<ControllerRecord>(
+                                                                     ControllerRecord::kLeaderName);
   const Result<EtcdResponse> response = co_await state_->call_cluster(
-      kEtcdTransactionPath, encode_etcd_transaction(state_->options.key_prefix, writes));
+      kEtcdTransactionPath, encode_etcd_transaction(state_->options.key_prefix, writes),
+      is_renewal ? Priority::High : Priority::Normal);
   FIRN_CO_RETURN_IF_ERROR(response);
   if (!response->succeeded) {
     std::string causes;
@@ -455,7 +510,9 @@ Task<Result<KeyValueList>> EtcdStore::wait_for_changes(std::string prefix,
     state_->abandon_endpoint(watch.endpoint_index);
     co_return state_->make_unavailable_error(watch.endpoint_index, changes.error());
   }
-  if (changes && watch.endpoint_index == state_->endpoint_index) {
+  if (state_->is_watch_obsolete(watch)) {
+    state_->last_watch_move_time = state_->clock.get_time();
+  } else if (changes) {
     watch.revision = changes->revision;
     state_->idle_watches.insert_or_assign(prefix, std::move(watch));
   }

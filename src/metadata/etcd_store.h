@@ -11,6 +11,7 @@
 
 namespace firn {
 
+class EtcdSession;
 class UringRuntime;
 
 struct EtcdOptions {
@@ -32,12 +33,17 @@ struct EtcdOptions {
   Duration watch_check_interval = 30s;
   // The number of keys that list() requests at a time.
   uint32_t page_key_count = 512;
-  // The endpoint that is tried first, modulo their number.
+  // The endpoint that is tried first, modulo their number, unless one has answered the session.
   size_t first_endpoint_index = 0;
+  // For stores with the same files and user. If null, a store has its own.
+  std::shared_ptr<EtcdSession> session;
   // Development clusters only. While it returns true, no request is sent and no reply is delivered.
   // Called on the runtime's thread.
   std::function<bool()> is_partitioned;
 };
+
+// Makes all stores with copies of `options` share a session, which starts at a random member.
+void share_etcd_session(EtcdOptions& options);
 
 // Belongs to the thread of `runtime`, which must outlive it. A helper thread performs the HTTP
 // requests. Cancel or finish all operations before destroying the store.

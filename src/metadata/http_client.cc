@@ -1,14 +1,17 @@
 #include "metadata/http_client.h"
 
 #include <curl/curl.h>
-#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <pthread.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <mutex>
+#include <deque>
+#include <list>
+#include <map>
 #include <thread>
 
 #include "base/units.h"
@@ -22,21 +25,14 @@ constexpr size_t kUnprocessedBodyBytesMax = 256 * kMiB;
 constexpr int kPollTimeoutMilliseconds = 60'000;
 // libcurl 7.88 can read the end of an HTTP/2 stream and then wait for the socket again.
 constexpr int kGrpcPollTimeoutMilliseconds = 1;
-// NOLINTBEGIN(google-runtime-int): libcurl options have the type long.
-constexpr long kConnectTimeoutMilliseconds = 1000;
-constexpr long kKeepaliveSeconds = 10;
-// Otherwise the connections of a burst of requests would stay open on etcd for good.
-constexpr long kKeptConnectionCountMax = 4;
-// NOLINTEND(google-runtime-int)
-
-int set_close_on_exec(void* /*context*/, curl_socket_t socket, curlsocktype /*type*/) {
-  return fcntl(socket, F_SETFD, FD_CLOEXEC) == 0 ? CURL_SOCKOPT_OK : CURL_SOCKOPT_ERROR;
-}
-
-size_t append_bytes(char* bytes, size_t /*element_size*/, size_t size, void* output) {
-  static_cast<std::string*>(output)->append(bytes, size);
-  return size;
-}
+// For each endpoint and kind of request. Streams have only the second limit.
+constexpr size_t kRunningRequestCountMax = 8;
+constexpr size_t kHandshakeCountMax = 2;
+constexpr Duration kIdleConnectionTimeout = 1min;
+// Detects an unreachable host. The kernel of a busy server still acknowledges, so its handshakes
+// and requests have the much longer timeout of the request.
+constexpr int kAcknowledgementTimeoutMilliseconds = 3000;
+constexpr long kKeepaliveSeconds = 10;  // NOLINT(google-runtime-int)
 
 // Returns the value of a response's header or trailer, or an empty string.
 std::string get_header(CURL* handle, const char* name) {
@@ -72,13 +68,11 @@ Task<std::string> resolve_url(UringRuntime& runtime, std::string url) {
 
 class HttpClient::Worker {
  public:
-  Worker(UringRuntime& runtime, HttpOptions options, std::weak_ptr<TransferTable> transfers)
-      : runtime_(runtime), options_(std::move(options)), transfers_(std::move(transfers)) {
+  explicit Worker(HttpOptions options) : options_(std::move(options)) {
     static const CURLcode initialization_code = curl_global_init(CURL_GLOBAL_DEFAULT);
     FIRN_CHECK(initialization_code == CURLE_OK);
     multi_ = curl_multi_init();
     FIRN_CHECK(multi_ != nullptr);
-    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kKeptConnectionCountMax);
     curl_multi_setopt(multi_, CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
   }
   Worker(const Worker&) = delete;
@@ -109,96 +103,196 @@ class HttpClient::Worker {
     curl_multi_cleanup(multi_);
   }
 
-  // Starts transfer `id`, or cancels it if `request` is empty.
-  void enqueue_command(uint64_t id, std::optional<HttpClientRequest> request) {
+  void enqueue_exchange(std::shared_ptr<HttpExchange> exchange) {
     {
       const std::lock_guard lock(mutex_);
-      commands_.emplace_back(id, std::move(request));
+      new_exchanges_.push_back(std::move(exchange));
     }
-    curl_multi_wakeup(multi_);
+    wake_thread();
   }
 
+  void wake_thread() { curl_multi_wakeup(multi_); }
+
  private:
-  using Command = std::pair<uint64_t, std::optional<HttpClientRequest>>;
+  // A connection cache of libcurl that holds at most one connection.
+  using Connection =
+      std::unique_ptr<CURLSH, decltype([](CURLSH* share) { curl_share_cleanup(share); })>;
+
+  struct IdleConnection {
+    Connection connection;
+    std::chrono::steady_clock::time_point expiry_time;
+  };
+
+  struct Pool {
+    std::deque<std::shared_ptr<HttpExchange>> queue;
+    std::deque<IdleConnection> idle_connections;  // The last one was used most recently.
+    size_t running_count = 0;
+    size_t handshake_count = 0;
+  };
 
   struct ActiveTransfer {
-    uint64_t id = 0;
+    Pool& pool;
+    std::shared_ptr<HttpExchange> exchange;
+    Connection connection;
+    bool reuses_connection = false;
+    bool is_connecting = false;
+    bool needs_new_connection = false;
     CURL* handle = nullptr;
-    HttpClientRequest request;
     curl_slist* headers = nullptr;
     curl_slist* host_addresses = nullptr;
-    std::string received_bytes;
     std::array<char, CURL_ERROR_SIZE> error_text{};
   };
+  using TransferIterator = std::list<ActiveTransfer>::iterator;
+
+  // libcurl replaces a reused connection that turns out to be closed, and repeats its request, also
+  // a transaction. The refusal leaves both decisions to finish_transfer().
+  static curl_socket_t open_socket(void* context, curlsocktype /*type*/, curl_sockaddr* address) {
+    auto& transfer = *static_cast<ActiveTransfer*>(context);
+    if (transfer.reuses_connection) {
+      transfer.needs_new_connection = true;
+      return CURL_SOCKET_BAD;
+    }
+    const int socket =
+        ::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol);
+    // With this option, a single lost keepalive probe would end a stream.
+    if (transfer.exchange->request.kind != HttpRequestKind::Stream) {
+      ::setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kAcknowledgementTimeoutMilliseconds,
+                   sizeof(kAcknowledgementTimeoutMilliseconds));
+    }
+    return socket;
+  }
+
+  // An abandoned idempotent request is still sent, because a refusal closes the new connection.
+  static int permit_sending(void* context, char* /*remote_address*/, char* /*local_address*/,
+                            int /*remote_port*/, int /*local_port*/) {
+    auto& transfer = *static_cast<ActiveTransfer*>(context);
+    transfer.pool.handshake_count -= std::exchange(transfer.is_connecting, false) ? 1 : 0;
+    HttpExchange& exchange = *transfer.exchange;
+    const std::lock_guard lock(exchange.mutex);
+    if (exchange.is_abandoned && !exchange.request.idempotent) {
+      return CURL_PREREQFUNC_ABORT;
+    }
+    exchange.is_sent = true;
+    return CURL_PREREQFUNC_OK;
+  }
+
+  static size_t append_bytes(char* bytes, size_t /*element_size*/, size_t size, void* context) {
+    HttpExchange& exchange = *static_cast<HttpExchange*>(context);
+    const std::lock_guard lock(exchange.mutex);
+    if (exchange.is_abandoned) {
+      return size;
+    }
+    if (exchange.received_bytes.empty() && exchange.notify) {
+      exchange.notify();
+    }
+    exchange.received_bytes.append(bytes, size);
+    return exchange.received_bytes.size() > kUnprocessedBodyBytesMax ? 0 : size;
+  }
+
+  static bool is_abandoned(HttpExchange& exchange) {
+    const std::lock_guard lock(exchange.mutex);
+    return exchange.is_abandoned;
+  }
 
   void run_loop(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
-      execute_commands();
       int running_count = 0;
       curl_multi_perform(multi_, &running_count);
-      post_events();
-      const bool has_grpc_transfer = std::ranges::any_of(
-          active_, [](const auto& entry) { return entry.second.request.is_grpc; });
+      finish_transfers();
+      queue_new_exchanges();
+      for (auto& [key, pool] : pools_) {
+        start_queued_requests(pool);
+      }
+      const bool has_grpc_transfer = std::ranges::any_of(active_, [](const auto& transfer) {
+        return transfer.exchange->request.kind == HttpRequestKind::Grpc && !transfer.is_connecting;
+      });
       curl_multi_poll(multi_, nullptr, 0,
                       has_grpc_transfer ? kGrpcPollTimeoutMilliseconds : kPollTimeoutMilliseconds,
                       nullptr);
     }
     while (!active_.empty()) {
-      remove_transfer(active_.begin()->first);
+      remove_transfer(active_.begin());
+    }
+    pools_.clear();
+  }
+
+  void queue_new_exchanges() {
+    const std::lock_guard lock(mutex_);
+    for (std::shared_ptr<HttpExchange>& exchange : std::exchange(new_exchanges_, {})) {
+      auto& queue = pools_[{exchange->request.endpoint, exchange->request.kind}].queue;
+      const auto position = exchange->request.bypasses_queue ? queue.begin() : queue.end();
+      queue.insert(position, std::move(exchange));
     }
   }
 
-  void execute_commands() {
-    std::vector<Command> commands;
-    {
-      const std::lock_guard lock(mutex_);
-      commands.swap(commands_);
+  void start_queued_requests(Pool& pool) {
+    while (!pool.idle_connections.empty() &&
+           pool.idle_connections.front().expiry_time < std::chrono::steady_clock::now()) {
+      pool.idle_connections.pop_front();
     }
-    for (auto& [id, request] : commands) {
-      if (request) {
-        add_transfer(id, std::move(*request));
-      } else {
-        remove_transfer(id);
+    for (; !pool.queue.empty(); pool.queue.pop_front()) {
+      if (is_abandoned(*pool.queue.front())) {
+        continue;
       }
+      const HttpClientRequest& request = pool.queue.front()->request;
+      const size_t reserve_count = request.bypasses_queue ? 1 : 0;
+      if ((request.kind != HttpRequestKind::Stream &&
+           pool.running_count >= kRunningRequestCountMax + reserve_count) ||
+          (pool.idle_connections.empty() &&
+           pool.handshake_count >= kHandshakeCountMax + reserve_count)) {
+        return;
+      }
+      start_transfer(pool, std::move(pool.queue.front()));
     }
   }
 
-  void add_transfer(uint64_t id, HttpClientRequest request) {
-    CURL* handle = curl_easy_init();
-    FIRN_CHECK(handle != nullptr);
-    ActiveTransfer& transfer = active_[id] = {id, handle, std::move(request)};
-    curl_easy_setopt(handle, CURLOPT_PRIVATE, &transfer);
-    curl_easy_setopt(handle, CURLOPT_URL, transfer.request.url.c_str());
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, transfer.request.body.c_str());
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
-                     static_cast<curl_off_t>(transfer.request.body.size()));
-    const bool is_grpc = transfer.request.is_grpc;
-    transfer.headers = make_header_list(is_grpc ? options_.grpc_headers : options_.headers);
-    if (!transfer.request.header.empty()) {
-      transfer.headers = curl_slist_append(transfer.headers, transfer.request.header.c_str());
+  void start_transfer(Pool& pool, std::shared_ptr<HttpExchange> exchange) {
+    ActiveTransfer& transfer = active_.emplace_back(pool, std::move(exchange));
+    ++pool.running_count;
+    if (pool.idle_connections.empty()) {
+      transfer.connection.reset(curl_share_init());
+      curl_share_setopt(transfer.connection.get(), CURLSHOPT_SHARE, CURL_LOCK_DATA_CONNECT);
+      transfer.is_connecting = true;
+      ++pool.handshake_count;
+    } else {
+      transfer.connection = std::move(pool.idle_connections.back().connection);
+      pool.idle_connections.pop_back();
+      transfer.reuses_connection = true;
     }
-    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer.headers);
-    if (!transfer.request.host_addresses.empty()) {
-      transfer.host_addresses = curl_slist_append(nullptr, transfer.request.host_addresses.c_str());
+    transfer.handle = curl_easy_init();
+    FIRN_CHECK(transfer.handle != nullptr && transfer.connection != nullptr);
+    set_connection_options(transfer);
+    set_request_options(transfer);
+    curl_multi_add_handle(multi_, transfer.handle);
+  }
+
+  void set_connection_options(ActiveTransfer& transfer) const {
+    CURL* handle = transfer.handle;
+    const HttpClientRequest& request = transfer.exchange->request;
+    curl_easy_setopt(handle, CURLOPT_SHARE, transfer.connection.get());
+    if (!request.host_addresses.empty()) {
+      transfer.host_addresses = curl_slist_append(nullptr, request.host_addresses.c_str());
       curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer.host_addresses);
     }
-    // A shared HTTP/2 connection would carry all requests, and remain in use after a timeout.
-    const bool shares_connection = transfer.request.idempotent && !is_grpc;
+    // With prior knowledge, libcurl 7.88 starts HTTP/2 again on a reused cleartext connection.
+    const auto grpc_version =
+        transfer.reuses_connection ? CURL_HTTP_VERSION_2_0 : CURL_HTTP_VERSION_2_PRIOR_KNOWLEDGE;
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION,
-                     is_grpc ? CURL_HTTP_VERSION_2_PRIOR_KNOWLEDGE : CURL_HTTP_VERSION_1_1);
+                     request.kind == HttpRequestKind::Grpc ? grpc_version : CURL_HTTP_VERSION_1_1);
+    curl_easy_setopt(
+        handle,
+        request.kind == HttpRequestKind::Stream ? CURLOPT_CONNECTTIMEOUT_MS : CURLOPT_TIMEOUT_MS,
+        request.timeout / 1ms);
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);  // Cancellation does not wait for DNS.
-    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMilliseconds);
     curl_easy_setopt(handle, CURLOPT_TCP_KEEPALIVE, 1L);
     curl_easy_setopt(handle, CURLOPT_TCP_KEEPIDLE, kKeepaliveSeconds);
     curl_easy_setopt(handle, CURLOPT_TCP_KEEPINTVL, kKeepaliveSeconds);
-    curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, shares_connection ? 0L : 1L);
-    curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, shares_connection ? 0L : 1L);
-    curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, set_close_on_exec);
-    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_bytes);
-    curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer.received_bytes);
-    curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error_text.data());
+    curl_easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, open_socket);
+    curl_easy_setopt(handle, CURLOPT_OPENSOCKETDATA, &transfer);
+    curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, permit_sending);
+    curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
     if (!options_.ca_file.empty()) {
       curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
       curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
@@ -207,64 +301,96 @@ class HttpClient::Worker {
       curl_easy_setopt(handle, CURLOPT_SSLCERT, options_.certificate_file.c_str());
       curl_easy_setopt(handle, CURLOPT_SSLKEY, options_.key_file.c_str());
     }
-    curl_multi_add_handle(multi_, handle);
   }
 
-  void remove_transfer(uint64_t id) {
-    if (const auto node = active_.extract(id)) {
-      curl_multi_remove_handle(multi_, node.mapped().handle);
-      curl_easy_cleanup(node.mapped().handle);
-      curl_slist_free_all(node.mapped().headers);
-      curl_slist_free_all(node.mapped().host_addresses);
+  void set_request_options(ActiveTransfer& transfer) const {
+    CURL* handle = transfer.handle;
+    const HttpClientRequest& request = transfer.exchange->request;
+    curl_easy_setopt(handle, CURLOPT_URL, (request.endpoint + request.path).c_str());
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.c_str());
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
+                     static_cast<curl_off_t>(request.body.size()));
+    transfer.headers = make_header_list(
+        request.kind == HttpRequestKind::Grpc ? options_.grpc_headers : options_.headers);
+    if (!request.header.empty()) {
+      transfer.headers = curl_slist_append(transfer.headers, request.header.c_str());
     }
+    curl_easy_setopt(handle, CURLOPT_HTTPHEADER, transfer.headers);
+    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_bytes);
+    curl_easy_setopt(handle, CURLOPT_WRITEDATA, transfer.exchange.get());
+    curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error_text.data());
   }
 
-  void post_events() {
+  // The caller closes the returned connection by discarding it.
+  Connection remove_transfer(TransferIterator transfer) {
+    curl_multi_remove_handle(multi_, transfer->handle);
+    curl_easy_cleanup(transfer->handle);
+    curl_slist_free_all(transfer->headers);
+    curl_slist_free_all(transfer->host_addresses);
+    --transfer->pool.running_count;
+    transfer->pool.handshake_count -= transfer->is_connecting ? 1 : 0;
+    Connection connection = std::move(transfer->connection);
+    active_.erase(transfer);
+    return connection;
+  }
+
+  void finish_transfers() {
     int remaining_count = 0;
     while (const CURLMsg* message = curl_multi_info_read(multi_, &remaining_count)) {
-      ActiveTransfer* transfer = nullptr;
-      curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &transfer);
-      long request_bytes = 0;  // NOLINT(google-runtime-int)
-      curl_easy_getinfo(message->easy_handle, CURLINFO_REQUEST_SIZE, &request_bytes);
-      HttpOutcome outcome{.request_sent = request_bytes > 0,
-                          .grpc_status = get_header(message->easy_handle, "grpc-status"),
-                          .grpc_message = get_header(message->easy_handle, "grpc-message")};
-      if (const CURLcode code = message->data.result; code != CURLE_OK) {
-        outcome.transport_error = transfer->error_text.front() != '\0' ? transfer->error_text.data()
-                                                                       : curl_easy_strerror(code);
-      }
-      post_event(*transfer, std::move(outcome));
-      remove_transfer(transfer->id);
+      finish_transfer(std::ranges::find(active_, message->easy_handle, &ActiveTransfer::handle),
+                      message->data.result);
     }
-    for (auto& [id, transfer] : active_) {
-      if (!transfer.received_bytes.empty()) {
-        post_event(transfer, std::nullopt);
+    for (auto next = active_.begin(); next != active_.end();) {
+      const auto transfer = next++;
+      if (transfer->exchange->request.kind == HttpRequestKind::Stream && !transfer->is_connecting &&
+          is_abandoned(*transfer->exchange)) {
+        remove_transfer(transfer);
       }
     }
   }
 
-  void post_event(ActiveTransfer& transfer, std::optional<HttpOutcome> outcome) {
-    runtime_.post([transfers = transfers_, id = transfer.id, outcome = std::move(outcome),
-                   bytes = std::exchange(transfer.received_bytes, {})] {
-      if (const auto table = transfers.lock(); table && table->contains(id)) {
-        table->at(id)->handle_event(bytes, outcome);
-      }
-    });
+  void finish_transfer(TransferIterator transfer, CURLcode code) {
+    HttpOutcome outcome{.grpc_status = get_header(transfer->handle, "grpc-status"),
+                        .grpc_message = get_header(transfer->handle, "grpc-message")};
+    const bool was_closed = transfer->needs_new_connection;
+    if (was_closed) {
+      outcome.transport_error = "the connection was closed";
+    } else if (code != CURLE_OK) {
+      outcome.transport_error = transfer->error_text.front() != '\0' ? transfer->error_text.data()
+                                                                     : curl_easy_strerror(code);
+    }
+    Pool& pool = transfer->pool;
+    const std::shared_ptr<HttpExchange> exchange = transfer->exchange;
+    Connection connection = remove_transfer(transfer);
+    if (code != CURLE_OK && code != CURLE_ABORTED_BY_CALLBACK) {
+      pool.idle_connections.clear();  // A restarted host has lost those too.
+    } else if (code == CURLE_OK && exchange->request.kind != HttpRequestKind::Stream) {
+      pool.idle_connections.emplace_back(std::move(connection),
+                                         std::chrono::steady_clock::now() + kIdleConnectionTimeout);
+    }
+    const std::lock_guard lock(exchange->mutex);
+    if (was_closed && (exchange->request.idempotent || !exchange->is_sent)) {
+      pool.queue.push_front(exchange);
+      return;
+    }
+    exchange->outcome = std::move(outcome);
+    if (exchange->notify) {
+      exchange->notify();
+    }
   }
 
-  UringRuntime& runtime_;
   HttpOptions options_;
-  std::weak_ptr<TransferTable> transfers_;
   CURLM* multi_ = nullptr;
-  std::map<uint64_t, ActiveTransfer> active_;  // Only the helper thread uses it.
+  // Only the helper thread uses these two.
+  std::map<std::pair<std::string, HttpRequestKind>, Pool> pools_;
+  std::list<ActiveTransfer> active_;
   std::mutex mutex_;
-  std::vector<Command> commands_;  // Guarded by mutex_.
+  std::vector<std::shared_ptr<HttpExchange>> new_exchanges_;  // Guarded by mutex_.
   std::jthread thread_;
 };
 
-HttpClient::HttpClient(UringRuntime& runtime, HttpOptions options)
-    : transfers_(std::make_shared<TransferTable>()),
-      worker_(std::make_unique<Worker>(runtime, std::move(options), transfers_)) {}
+HttpClient::HttpClient(HttpOptions options)
+    : worker_(std::make_unique<Worker>(std::move(options))) {}
 
 HttpClient::~HttpClient() = default;
 
@@ -272,30 +398,53 @@ Result<void> HttpClient::start_thread() {
   return worker_->start_thread();
 }
 
-HttpTransfer::HttpTransfer(HttpClient& client, HttpClientRequest request)
-    : client_(client), id_(client.next_transfer_id_++) {
-  client_.transfers_->emplace(id_, this);
-  client_.worker_->enqueue_command(id_, std::move(request));
+void HttpClient::enqueue_exchange(std::shared_ptr<HttpExchange> exchange) {
+  worker_->enqueue_exchange(std::move(exchange));
+}
+
+HttpTransfer::HttpTransfer(UringRuntime& runtime, HttpClient& client, HttpClientRequest request)
+    : client_(client), exchange_(std::make_shared<HttpExchange>(std::move(request))) {
+  exchange_->notify = [&runtime, self = std::weak_ptr(self_)] {
+    runtime.post([self] {
+      if (const auto transfer = self.lock()) {
+        (*transfer)->receive_progress();
+      }
+    });
+  };
+  client_.enqueue_exchange(exchange_);
 }
 
 HttpTransfer::~HttpTransfer() {
-  client_.transfers_->erase(id_);
-  if (!outcome_) {
-    client_.worker_->enqueue_command(id_, std::nullopt);
+  abandon_request();
+}
+
+bool HttpTransfer::is_sent() const {
+  const std::lock_guard lock(exchange_->mutex);
+  return exchange_->is_sent;
+}
+
+void HttpTransfer::abandon_request() {
+  const std::lock_guard lock(exchange_->mutex);
+  exchange_->is_abandoned = true;
+  exchange_->notify = nullptr;
+  if (exchange_->request.kind == HttpRequestKind::Stream) {
+    client_.worker_->wake_thread();
   }
 }
 
-void HttpTransfer::handle_event(const std::string& bytes,
-                                const std::optional<HttpOutcome>& outcome) {
+void HttpTransfer::receive_progress() {
   if (outcome_) {
     return;
   }
-  body_ += bytes;
-  outcome_ = outcome;
+  {
+    const std::lock_guard lock(exchange_->mutex);
+    body_ += std::exchange(exchange_->received_bytes, {});
+    outcome_ = exchange_->outcome;
+  }
   if (body_.size() > kUnprocessedBodyBytesMax) {
     body_ = {};
-    outcome_ = {fmt::format("response exceeds {} bytes", kUnprocessedBodyBytesMax), true};
-    client_.worker_->enqueue_command(id_, std::nullopt);
+    outcome_ = {fmt::format("response exceeds {} bytes", kUnprocessedBodyBytesMax)};
+    abandon_request();
   }
   progressed_.notify_all();
 }
