@@ -80,6 +80,7 @@ SCENARIOS = [
     Check("witness_with_two_survivors", WITNESS_TWO_SURVIVORS, model="witness.pml"),
     Check("witness_in_any_role", f"{FORK_REBUILD} SURVIVOR_SET=5 WITNESS_SET=7 TARGET_SET=15",
           model="witness.pml"),
+    Check("creation", "", model="creation.pml"),
     Check("disk_host", "", model="disk_host.pml"),
     Check("lease", "", model="lease.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
@@ -164,6 +165,11 @@ MUTATIONS = [
     create_migration_mutation("pause_until_outcome", "source_has_stopped_answering"),
     create_migration_mutation("resume_update", "source_has_stopped_answering"),
     create_migration_mutation("incoming_end", "destination_has_acknowledged_writes"),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "replica_is_not_recreated",
+              "creation.pml")
+        for rule in ("timestamp_before_read", "drop_time", "incarnation", "drop_count")
+    ),
     create_history_mutation("history_confirmation"),
     create_history_mutation("confirmation_by_each_member"),
     create_history_mutation("history_token"),

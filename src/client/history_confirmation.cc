@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "metadata/record_store.h"
 #include "runtime/concurrency.h"
@@ -91,6 +92,13 @@ HistoryQuorum make_majority_quorum(std::vector<DiskRecord> disks) {
 
 Task<Result<std::vector<DiskRecord>>> confirm_history(Clock& clock, MetadataStore& metadata,
                                                       HistoryQuery query, HistoryQuorum quorum) {
+  // Otherwise all callers would load the same servers. Those that are up stay first.
+  if (const auto up_count = std::ranges::count(quorum.disks, DiskState::Up, &DiskRecord::state);
+      std::cmp_greater(up_count, quorum.required_count + kSpareRequestCount)) {
+    const auto first = quorum.disks.begin();
+    std::rotate(first, first + (clock.get_time().time_since_epoch() / 1us % up_count),
+                first + up_count);
+  }
   Result<std::vector<DiskRecord>> confirmed;
   std::optional<uint64_t> store_id;
   for (int attempt_index = 0; attempt_index < kAttemptCountMax; ++attempt_index) {

@@ -86,28 +86,40 @@ struct ReplicaCollector {
   std::optional<uint32_t> dropped_index{};  // Of a column that has moved, or was deleted.
 };
 
-Task<Result<ListReplicaRequest::Reply>> query_registered_disk(Clock& clock, MetadataStore& metadata,
+// One listing serves a volume of any width. Only the records of its disks are decoded.
+Result<DiskRecord> find_listed_disk(const KeyValueList& disks, DiskId disk_id) {
+  const std::string key = get_record_key<DiskRecord>(format_id(disk_id));
+  const auto entry = std::ranges::lower_bound(disks.entries, key, {}, &KeyValue::key);
+  if (entry == disks.entries.end() || entry->key != key) {
+    return make_error(ErrorCode::Unavailable, "disk {} is not registered", format_id(disk_id));
+  }
+  return decode_record<DiskRecord>(*entry->value);
+}
+
+Task<Result<ListReplicaRequest::Reply>> query_registered_disk(Clock& clock,
+                                                              const KeyValueList& disks,
                                                               RpcClient& rpc,
                                                               ListReplicaRequest request) {
-  const std::string disk_key = format_id(request.target.disk_id);
-  const auto disk = co_await find_record<DiskRecord>(metadata, disk_key);
+  const Result<DiskRecord> disk = find_listed_disk(disks, request.target.disk_id);
   FIRN_CO_RETURN_IF_ERROR(disk);
-  if (!*disk || (*disk)->state == DiskState::Lost) {
-    co_return make_error(*disk ? ErrorCode::DataLoss : ErrorCode::Unavailable,
-                         "disk {} is lost or not registered", disk_key);
+  if (disk->state == DiskState::Lost) {
+    co_return make_error(ErrorCode::DataLoss, "disk {} is lost", format_id(disk->id));
   }
-  co_return co_await run_with_timeout(clock, kRequestTimeout, rpc.call((*disk)->address, request));
+  co_return co_await run_with_timeout(clock, kRequestTimeout, rpc.call(disk->address, request));
 }
 
 Task<Result<void>> check_silent_members_dispensable(Clock& clock, MetadataStore& metadata,
                                                     RpcClient& rpc, VolumeRecord volume,
+                                                    const KeyValueList& disks,
                                                     std::set<DiskId> responding_ids) {
-  auto disks = co_await list_readable_records<DiskRecord>(metadata);
-  FIRN_CO_RETURN_IF_ERROR(disks);
-  std::erase_if(disks->records,
-                [&](const DiskRecord& disk) { return !responding_ids.contains(disk.id); });
+  std::vector<DiskRecord> responding_disks;
+  for (const DiskId disk_id : responding_ids) {
+    Result<DiskRecord> disk = find_listed_disk(disks, disk_id);
+    FIRN_CO_RETURN_IF_ERROR(disk);
+    responding_disks.push_back(std::move(*disk));
+  }
   const HistoryQuery query = make_history_query(rpc);
-  FIRN_CO_RETURN_IF_ERROR(co_await check_store_current(clock, metadata, query, disks->records));
+  FIRN_CO_RETURN_IF_ERROR(co_await check_store_current(clock, metadata, query, responding_disks));
   FIRN_CO_RETURN_IF_ERROR(co_await get_volume(metadata, volume.name));
   co_return {};
 }
@@ -133,9 +145,6 @@ Task<Result<ReplicaSurvey>> survey_replicas(MetadataStore& metadata, VolumeRecor
 Task<Result<VolumeRecord>> get_confirmed_volume(Clock& clock, MetadataStore& metadata,
                                                 RpcClient& rpc, std::string name,
                                                 SilentDiskPolicy policy) {
-  const ReplicaQuery query = [&](ListReplicaRequest request) {
-    return query_registered_disk(clock, metadata, rpc, std::move(request));
-  };
   for (int attempt_count = 1;; ++attempt_count) {
     const Result<bool> is_restored = co_await is_store_restored(metadata);
     FIRN_CO_RETURN_IF_ERROR(is_restored);
@@ -143,6 +152,11 @@ Task<Result<VolumeRecord>> get_confirmed_volume(Clock& clock, MetadataStore& met
     if (!volume || volume->lifecycle != VolumeLifecycle::Ready) {
       co_return volume;
     }
+    const Result<KeyValueList> disks = co_await metadata.list(std::string(DiskRecord::kPrefix));
+    FIRN_CO_RETURN_IF_ERROR(disks);
+    const ReplicaQuery query = [&](ListReplicaRequest request) {
+      return query_registered_disk(clock, *disks, rpc, std::move(request));
+    };
     const Result<ReplicaSurvey> survey =
         co_await survey_replicas(metadata, *volume, volume->get_usable_column_count(), query);
     if (!survey && attempt_count < kAttemptCountMax) {
@@ -161,7 +175,7 @@ Task<Result<VolumeRecord>> get_confirmed_volume(Clock& clock, MetadataStore& met
     }
     if (survey->has_silent_member && policy == SilentDiskPolicy::Refuse) {
       FIRN_CO_RETURN_IF_ERROR(co_await check_silent_members_dispensable(
-          clock, metadata, rpc, *volume, survey->unconfirmed_ids));
+          clock, metadata, rpc, *volume, *disks, survey->unconfirmed_ids));
     }
     // Attaches that reach no disk can raise the generation of an old record beyond the disks'.
     const AttachmentId root_attachment_id = survey->root.value_or(Root()).attachment_id;

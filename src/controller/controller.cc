@@ -26,6 +26,9 @@
 namespace firn {
 namespace {
 
+// For each kind of request. The others wait in their order of arrival.
+constexpr size_t kRunningRequestCountMax = 64;
+
 // Everything that runs only while this controller leads. Destroying it cancels all of it.
 struct Leader {
   explicit Leader(ClusterContext& context)
@@ -69,8 +72,15 @@ struct Leader {
   SnapshotGroups snapshot_groups;
   DetachedCleaner detached_cleaner;
   VolumeManager volumes;
+  std::map<RpcMethod, Semaphore> request_permits;
   TaskScope requests;
 };
+
+template <typename T>
+Task<T> run_with_permit(Semaphore& permits, Task<T> task) {
+  const Semaphore::Permit permit = co_await permits.acquire();
+  co_return co_await task;
+}
 
 }  // namespace
 
@@ -115,8 +125,12 @@ struct Controller::State {
     }
     const uint64_t request_term_number = term_number;
     std::optional<Result<Reply>> reply;
+    Semaphore& permits =
+        leader->request_permits.try_emplace(Request::kMethod, kRunningRequestCountMax)
+            .first->second;
     leader->requests.spawn(
-        store_result(((*leader).*part.*handler)(std::move(request)), reply, request_finished));
+        store_result(run_with_permit(permits, ((*leader).*part.*handler)(std::move(request))),
+                     reply, request_finished));
     while (!reply && term_number == request_term_number) {
       co_await request_finished.wait();
     }

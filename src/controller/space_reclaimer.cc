@@ -57,6 +57,7 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
   std::optional<TimePoint> salvage_end_time;
   std::pair<Generation, uint64_t> salvage_heartbeat;
   while (true) {
+    Semaphore::Permit step_permit = co_await step_permits_.acquire();
     const auto record = co_await get_volume(context_.metadata, name);
     if (has_error_code(record, ErrorCode::NotFound) ||
         (record && !check_identity(*record, volume_id))) {
@@ -67,6 +68,7 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
       permit = {};
       has_permit = false;
     } else if (record && !std::exchange(has_permit, true)) {
+      step_permit = {};
       permit = co_await reclaim_permits_.acquire();
       continue;
     }
@@ -86,6 +88,7 @@ Task<> SpaceReclaimer::run_reclaim(std::string name, VolumeId volume_id) {
     if (record && !is_paused) {
       finished = co_await advance_reclaim(*record);
     }
+    step_permit = {};
     if (finished && *finished) {
       co_return;
     }

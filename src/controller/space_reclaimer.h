@@ -26,6 +26,8 @@ class SpaceReclaimer {
   const DiskMonitor& monitor_;
   SnapshotDispatcher& dispatcher_;
   Semaphore reclaim_permits_;
+  // Bounds the requests to etcd and the agents, also for attached volumes.
+  Semaphore step_permits_{32};
   std::map<VolumeId, TaskScope> reclaim_tasks_;
   TaskScope tasks_;
 };

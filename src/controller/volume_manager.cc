@@ -329,18 +329,26 @@ Task<Result<void>> VolumeManager::wait_for_transition(VolumeRecord volume) {
 
 Task<> VolumeManager::run_transition(std::string name, VolumeId volume_id, Transition& transition) {
   while (true) {
-    const Result<bool> finished = co_await advance_transition(name, volume_id);
-    if (finished && *finished) {
+    Result<bool> finished = false;
+    {
+      const Semaphore::Permit permit = co_await transition_permits_.acquire();
+      while (finished && !*finished) {
+        finished = co_await advance_transition(name, volume_id);
+      }
+    }
+    if (finished) {
       transition_finished_.notify_all();
       co_return;
     }
-    if (!finished) {
-      if (transition.last_error != finished.error().message) {
-        transition.last_error = finished.error().message;
-        spdlog::warn("volume {} waits: {}", name, transition.last_error);
-      }
-      co_await context_.runtime.sleep_for(context_.options.retry_delay_min);
+    if (transition.last_error != finished.error().message) {
+      transition.last_error = finished.error().message;
+      spdlog::warn("volume {} waits: {}", name, transition.last_error);
     }
+    // However many transitions fail, together they repeat as often as the permitted number would.
+    const auto group_count =
+        static_cast<int64_t>(divide_rounding_up(transitions_.size(), kRunningTransitionCountMax));
+    co_await context_.runtime.sleep_for(
+        std::min(context_.options.retry_delay_min * group_count, context_.options.retry_delay_max));
   }
 }
 
@@ -438,8 +446,19 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
     std::erase_if(targets, [](const ReplicaTarget& target) {
       return !target.state.membership.find_member(target.disk_id)->is_in_write_set();
     });
+    // One read that follows these timestamps replaces a read by each disk.
+    std::vector<std::optional<DiskTimestamp>> timestamps;
+    for (const ReplicaTarget& target : targets) {
+      const DiskStatus* status = monitor_.find_status(target.disk_id);
+      timestamps.push_back(status != nullptr ? status->probe_timestamp : std::nullopt);
+    }
+    const auto current = co_await find_record<VolumeRecord>(context_.metadata, volume.name);
+    FIRN_CO_RETURN_IF_ERROR(current);
+    if (*current != volume) {
+      co_return {};
+    }
     const std::function<Task<Result<void>>(size_t)> create = [&](size_t index) {
-      return create_replica(volume, targets[index], *root);
+      return create_replica(volume, targets[index], *root, timestamps[index]);
     };
     const Result<void> created =
         co_await run_in_parallel(targets.size(), kConcurrentRequestCountMax.get(), create);
@@ -470,9 +489,11 @@ Task<Result<Buffer>> VolumeManager::get_first_root(VolumeRecord& volume) {
 }
 
 Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, ReplicaTarget target,
-                                                 Buffer root) {
+                                                 Buffer root,
+                                                 std::optional<DiskTimestamp> verified_after) {
   CreateColumnRequest request{target, context_.get_reserve_bytes(volume)};
   request.volume_name = volume.name;
+  request.verified_after = verified_after;
   request.root.emplace().bytes = std::move(root);
   if (target.column_id.index < kLabeledColumnCount) {
     request.label = make_volume_label(volume, 0);
@@ -506,7 +527,7 @@ Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, Rep
 void VolumeManager::replace_dead_members(VolumeRecord& volume,
                                          const std::set<DiskId>& unregistered_ids,
                                          const std::set<DiskId>& failing_ids) const {
-  // A server that answers probes may be unable to read the record, which each creation requires.
+  // A server that answers probes may be unable to read the record, which a creation can require.
   const auto is_accepted = [&](DiskId disk_id) {
     return !context_.shares_server(disk_id, failing_ids);
   };

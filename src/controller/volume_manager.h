@@ -29,8 +29,10 @@ class VolumeManager {
   Task<Result<EmptyReply>> delete_volume(DeleteVolumeRequest request);
 
  private:
+  static constexpr size_t kRunningTransitionCountMax = 16;
+
   struct Transition {
-    std::string last_error;
+    std::string last_error = "it is queued behind other creations and deletions";
     // Why a creation can never succeed. Shared with the callers that wait for it.
     std::shared_ptr<std::string> refusal = std::make_shared<std::string>();
     std::optional<TimePoint> audit_request_time;
@@ -62,7 +64,8 @@ class VolumeManager {
   Task<Result<void>> finish_creation(VolumeRecord volume);
   // Also registers the volume with its project and parent, and sets the `live_bytes` of a clone.
   Task<Result<Buffer>> get_first_root(VolumeRecord& volume);
-  Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target, Buffer root);
+  Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target, Buffer root,
+                                    std::optional<DiskTimestamp> verified_after);
   void replace_dead_members(VolumeRecord& volume, const std::set<DiskId>& unregistered_ids,
                             const std::set<DiskId>& failing_ids) const;
   Task<Result<void>> finish_deletion(VolumeRecord volume);
@@ -76,6 +79,7 @@ class VolumeManager {
   Semaphore listing_permit_{1};
   uint64_t listing_count_ = 0;  // Listings of the disks that have started.
   std::shared_ptr<PlacementSnapshot> placement_snapshot_;
+  Semaphore transition_permits_{kRunningTransitionCountMax};
   Condition transition_finished_;
   std::map<VolumeId, Transition> transitions_;
   // Creating volumes that hold no data. Any other such record may be that of a metadata store that

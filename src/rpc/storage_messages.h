@@ -192,6 +192,13 @@ struct ColumnUsage {
   FIRN_FIELDS(column_id, used_bytes)
 };
 
+// A moment in the life of a disk. Only that disk can compare it with others.
+struct DiskTimestamp {
+  uint64_t incarnation = 0;
+  uint64_t monotonic_ns = 0;
+  FIRN_FIELDS(incarnation, monotonic_ns)
+};
+
 struct DiskStatus {
   uint64_t capacity_bytes = 0;
   uint64_t used_bytes = 0;
@@ -219,12 +226,13 @@ struct DiskStatus {
   // Those of the last hour, without the repetitions that one bad range causes within a minute.
   uint32_t recent_read_fault_count = 0;
   std::vector<ColumnUsage> column_usages;  // See ProbeDiskRequest::lists_columns.
+  std::optional<DiskTimestamp> probe_timestamp;
   FIRN_FIELDS(capacity_bytes, used_bytes, space_state, failure, incarnation, column_count,
               catching_up_column_count, appended_bytes, read_bytes, copied_bytes,
               repaired_block_count, damaged_ranges, reads, appends)
   FIRN_ADDED_FIELDS(device_written_bytes, usable_bytes, is_file_system_full, column_digest,
                     shared_space, has_unmet_demand, read_error_count, recent_read_fault_count,
-                    column_usages)
+                    column_usages, probe_timestamp)
 };
 
 // Performs no disk I/O. Any request for a disk that the server does not have fails with
@@ -447,8 +455,10 @@ struct CreateColumnRequest {
   std::optional<StampedRoot> root;
   std::optional<VolumeLabel> label;
   std::string volume_name;  // If empty, as from an older controller, no record is read.
+  // The sender has read the record after this moment. That can spare the disk its own read.
+  std::optional<DiskTimestamp> verified_after;
   FIRN_FIELDS(target, reserve_bytes, root, label)
-  FIRN_ADDED_FIELDS(volume_name)
+  FIRN_ADDED_FIELDS(volume_name, verified_after)
 };
 
 // Deletes the column record and its extents. The state in `target` is one in which the disk is not

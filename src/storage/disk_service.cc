@@ -15,6 +15,12 @@ namespace {
 // fault in new memory.
 constexpr Threshold kListedExtentsInMemoryMax(2);
 constexpr Threshold kReplicaPageBytes(2 * kMiB, 64);  // Of extents; the manifest is additional.
+// A creation or a new generation concerns all columns of a volume, and a recovery uses all of them.
+// So the servers of the first ones expose an etcd that lacks it, and the others need no new token.
+constexpr uint32_t kHistoryColumnCount = 2;
+// Limits how long a delayed creation can leave a replica on a disk that its volume's deletion
+// missed.
+constexpr Duration kVerificationAgeMax = 3s;
 constexpr Duration kSavedStatesRetryInterval = 1s;
 
 bool is_joining(const ReplicaTarget& target) {
@@ -103,7 +109,9 @@ Result<DiskService::ColumnPointer> DiskService::admit_target(const ReplicaTarget
   if (!column || is_newer_state((*column)->state, target.state)) {
     return column;
   }
-  if (is_newer_state(target.state, (*column)->state)) {
+  if (is_newer_state(target.state, (*column)->state) &&
+      (target.column_id.index < kHistoryColumnCount ||
+       target.state.membership.version != (*column)->state.membership.version)) {
     report_metadata_change_();
   }
   disk_->install_state(**column, target.state);
@@ -192,6 +200,8 @@ Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest request) {
   DiskStatus status = disk_->get_status();
   status.reads = reads_;
   status.appends = appends_;
+  status.probe_timestamp = {status.incarnation,
+                            static_cast<uint64_t>(clock_.get_time().time_since_epoch() / 1ns)};
   if (request.lists_columns) {
     for (const auto& [column_id, column] : disk_->get_columns()) {
       status.column_usages.push_back({column_id, column->used_bytes});
@@ -223,11 +233,25 @@ Task<Result<ListPendingComparisonsRequest::Reply>> DiskService::handle_request(
   co_return reply;
 }
 
+// Whether a read of the record that began after `timestamp` is as good as one that begins now.
+bool DiskService::is_unchanged_since(const DiskTimestamp& timestamp) const {
+  const TimePoint time{Duration(timestamp.monotonic_ns)};
+  return timestamp.incarnation == disk_->get_incarnation() && time > last_drop_time_ &&
+         time > clock_.get_time() - kVerificationAgeMax;
+}
+
 // A delayed request, or one from a controller with an outdated cache, must not recreate a replica
 // that was dropped, or that this disk has lost. A drop follows the change of the record that
 // justifies it, so either the read shows that change or the drop arrives after the read began.
+// spec/creation.pml is the model.
 Task<Result<ReplicaReply>> DiskService::handle_request(CreateColumnRequest request) {
+  if (!request.root || request.target.column_id.index < kHistoryColumnCount) {
+    report_metadata_change_();
+  }
   std::optional<uint64_t> checked_drop_count;
+  if (request.verified_after && is_unchanged_since(*request.verified_after)) {
+    checked_drop_count = drop_count_;
+  }
   while (!request.volume_name.empty() && !disk_->find_column(request.target.column_id) &&
          std::exchange(checked_drop_count, drop_count_) != drop_count_) {
     FIRN_CO_RETURN_IF_ERROR(co_await peers_.check_creation(request));
@@ -363,6 +387,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column,
                                                   DropColumnRequest& /*request*/,
                                                   ReplicaReply& /*reply*/) {
   ++drop_count_;
+  last_drop_time_ = clock_.get_time();
   if (column) {
     disk_->drop_column(*column);
   }

@@ -117,6 +117,7 @@ class DiskService {
   Outcome execute_request(ColumnPointer column, CompareWitnessRequest& request,
                           ReplicaReply& reply);
   void install_saved_states();
+  bool is_unchanged_since(const DiskTimestamp& timestamp) const;
   // Returns when all earlier mutations are durable. Fails if the column was dropped meanwhile.
   Outcome commit_column(const Column& column);
 
@@ -128,6 +129,7 @@ class DiskService {
   PeerClient& peers_;
   std::function<void()> report_metadata_change_;
   uint64_t drop_count_ = 0;  // Including requests for unknown columns.
+  TimePoint last_drop_time_ = TimePoint::min();
   RequestStatistics reads_;
   RequestStatistics appends_;
   RequestQueue append_queue_;

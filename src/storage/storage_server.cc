@@ -91,9 +91,6 @@ struct StorageServer::State {
   template <typename Request>
   void add_handler() {
     rpc_server.add_handler<Request>([this](Request request) {
-      if constexpr (std::is_same_v<Request, CreateColumnRequest>) {
-        options.report_metadata_change();
-      }
       const DiskId disk_id = get_target_disk_id(request);
       DiskService* service = find_service(disk_id);
       return service != nullptr ? service->handle_request(std::move(request))

@@ -63,6 +63,9 @@ class EtcdGate:
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.response_delay_seconds = 0.0
         self.refuses_status = False
+        self.closes_at_next_write = False
+        self.connection_count = 0
+        self.json_requests: list[bytes] = []
         self._lock = threading.Lock()
         self._hold: Optional[Hold] = None
         config = cluster.config_path.read_text()
@@ -122,6 +125,7 @@ class EtcdGate:
         with contextlib.suppress(OSError):
             while True:
                 client = self._listener.accept()[0]
+                self.connection_count += 1
                 threading.Thread(target=self._serve_client, args=[client], daemon=True).start()
 
     def _serve_client(self, client: socket.socket) -> None:
@@ -144,11 +148,17 @@ class EtcdGate:
             while data := client.recv(65536):
                 # The body may follow the headers in a segment of its own.
                 request = data if data.startswith(b"POST ") else request + data
+                is_grpc = request.startswith(b"PRI ")
+                if not is_grpc and data.endswith(b"}"):
+                    self.json_requests.append(request)
+                    if self.closes_at_next_write and WRITE_PATH in request:
+                        self.closes_at_next_write = False
+                        break
                 if self.refuses_status and STATUS_PATH in request:
                     if data.endswith(b"}"):
                         client.sendall(_REFUSAL)
                     continue
-                if request.startswith(b"PRI "):
+                if is_grpc:
                     hold = self._take_hold(data)
                 else:
                     hold = self._take_hold(request) if data.endswith(b"}") else None

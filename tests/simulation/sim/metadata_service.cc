@@ -48,15 +48,16 @@ class MetadataService::Client : public MetadataStore {
       service_.watches_.push_back(watch);
       co_await process_.wait_for(watch->condition, service_.conditions_.watch_timeout);
     }
-    Task<Result<KeyValueList>> request =
-        send_request<KeyValueList>([=, this]() -> Result<KeyValueList> {
+    Task<Result<KeyValueList>> request = send_request<KeyValueList>(
+        [=, this]() -> Result<KeyValueList> {
           Result<KeyValueList> continued = continue_watch(prefix, after_revision);
           // Each open stream breaks, also if the process has another one at the same revision.
           if (erase_count != service_.erase_count_) {
             return make_error(ErrorCode::Unavailable, "the watch ended");
           }
           return continued;
-        });
+        },
+        /*is_watch=*/true);
     co_return co_await request;
   }
 
@@ -109,16 +110,25 @@ class MetadataService::Client : public MetadataStore {
            world_.get_network().draw_latency(process_.get_host(), service_.host_);
   }
 
+  // Returns the time until the service has executed a new request.
+  Duration enqueue_request() {
+    const Duration now = world_.get_elapsed_time();
+    ++service_.request_count_;
+    service_.idle_time_ = std::max(service_.idle_time_, now) + service_.conditions_.service_time;
+    return service_.idle_time_ - now;
+  }
+
   bool is_connected(const Host& source, const Host& destination) {
     return service_.is_available_ && world_.get_network().is_reachable(source, destination);
   }
 
   // A request that was sent takes effect even if its caller is cancelled or killed.
   template <typename T>
-  Task<Result<T>> send_request(std::function<Result<T>()> execute) {
+  Task<Result<T>> send_request(std::function<Result<T>()> execute, bool is_watch = false) {
     process_.get_host().power_on();
     const auto request = std::make_shared<Request<T>>();
-    world_.schedule(draw_latency(), [this, request, execute = std::move(execute)] {
+    const Duration queue_delay = is_watch ? Duration() : enqueue_request();
+    world_.schedule(draw_latency() + queue_delay, [this, request, execute = std::move(execute)] {
       if (!is_connected(process_.get_host(), service_.host_)) {
         return;
       }

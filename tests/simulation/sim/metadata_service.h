@@ -23,6 +23,8 @@ struct MetadataConditions {
   DelayRange latency{200us, 2ms};  // Each way.
   Duration request_timeout = 2s;
   Duration watch_timeout = 10s;  // After it, wait_for_changes returns no entries.
+  // The service executes one request per this time, in order, also if its client has given up.
+  Duration service_time{};
   double unknown_outcome_probability = 0;
   DelayRange late_apply_delay{10ms, 5s};  // Counted from the error.
 };
@@ -50,6 +52,8 @@ class MetadataService {
   void set_change_handler(std::function<void()> handler) { change_handler_ = std::move(handler); }
   // Of the requests that clients have sent for this key alone.
   size_t get_read_count(const std::string& key) { return read_counts_[key]; }
+  // Of all requests except those of watches.
+  size_t get_request_count() const { return request_count_; }
 
   // Immediate access for tests, with the contracts of MetadataStore.
   Revision get_revision() const { return revision_; }
@@ -76,6 +80,8 @@ class MetadataService {
   Revision compacted_revision_ = 0;
   std::map<std::string, KeyValue> values_;
   std::map<std::string, size_t> read_counts_;
+  size_t request_count_ = 0;
+  Duration idle_time_{};  // When the queued requests will have been executed.
   std::vector<KeyValue> history_;
   std::vector<std::weak_ptr<Watch>> watches_;
   std::function<void()> change_handler_;

@@ -1,0 +1,102 @@
+// The load that operations put on a metadata store of limited capacity.
+#include "client/record_confirmation.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+constexpr size_t kServerCount = 24;
+constexpr size_t kDisksPerServer = 4;
+
+ClusterOptions get_wide_options() {
+  ClusterOptions options = Scenario::get_default_options(kServerCount);
+  options.disks_per_server = kDisksPerServer;
+  options.controller_count = 2;
+  options.saves_history = true;
+  return options;
+}
+
+class EtcdCapacityTest : public testing::Test, protected Scenario {
+ protected:
+  EtcdCapacityTest() : Scenario(get_wide_options()) { world.run_for(10s); }
+
+  // Returns the requests during `operation` and after it, less those of the idle cluster.
+  int64_t count_added_requests(const std::function<void()>& operation) {
+    constexpr Duration kWindow = 10s;  // A multiple of the daemons' intervals.
+    const size_t first_count = etcd.get_request_count();
+    world.run_for(kWindow);
+    const size_t second_count = etcd.get_request_count();
+    const TimePoint end_time = cluster.get_client().get_time() + kWindow;
+    operation();
+    world.run_for(end_time - cluster.get_client().get_time());
+    return static_cast<int64_t>((etcd.get_request_count() - second_count) -
+                                (second_count - first_count));
+  }
+
+  static CreateVolumeRequest make_creation(size_t index) {
+    return {.name = fmt::format("new{}", index), .size_bytes = 4 * kMiB};
+  }
+
+  // Returns the number of failures.
+  size_t create_volumes_concurrently(size_t count, Duration retry_duration) {
+    size_t failure_count = 0;
+    const auto create_volume = [&](size_t index) -> Task<Result<void>> {
+      const CreateVolumeRequest request = make_creation(index);
+      const auto reply = co_await cluster.call_controller(request, retry_duration);
+      failure_count += reply ? 0 : 1;
+      co_return {};
+    };
+    EXPECT_TRUE(world.run(run_in_parallel(count, count, create_volume)));
+    return failure_count;
+  }
+
+  bool has_unfinished_creation() const {
+    return std::ranges::count(cluster.list_records<VolumeRecord>(), VolumeLifecycle::Creating,
+                              &VolumeRecord::lifecycle) != 0;
+  }
+
+  MetadataService& etcd = world.get_metadata_service();
+};
+
+// Each bound is below the stripe width of 96. The servers of two columns renew their tokens.
+TEST_F(EtcdCapacityTest, CreationCostsFewRequests) {
+  const auto create_volume = [&] {
+    ASSERT_TRUE(is_success(world.run(cluster.call_controller(make_creation(0)))));
+  };
+  EXPECT_LE(count_added_requests(create_volume), 60);
+}
+
+TEST_F(EtcdCapacityTest, ForcedAttachCostsFewRequests) {
+  const auto attach_volume = [&] {
+    Process& client = cluster.get_client();
+    ASSERT_TRUE(is_success(world.run(
+        get_confirmed_volume(client, client.get_metadata_store(), cluster.get_rpc(), "volume"))));
+    ASSERT_TRUE(verify_recovery());
+  };
+  EXPECT_LE(count_added_requests(attach_volume), 80);
+}
+
+TEST_F(EtcdCapacityTest, IdleClusterCostsLessThanARequestPerServerAndSecond) {
+  const size_t first_count = etcd.get_request_count();
+  world.run_for(1min);
+  EXPECT_LE(etcd.get_request_count() - first_count, 60 * kServerCount);
+}
+
+TEST_F(EtcdCapacityTest, ConcurrentCreationsFinishOnASlowStore) {
+  etcd.get_conditions().service_time = 4ms;
+  EXPECT_EQ(create_volumes_concurrently(200, 30s), 0);
+  EXPECT_FALSE(has_unfinished_creation());
+}
+
+TEST_F(EtcdCapacityTest, CreationsFinishAfterAnOverload) {
+  etcd.get_conditions().service_time = 30ms;
+  create_volumes_concurrently(200, 20s);
+  etcd.get_conditions().service_time = 4ms;
+  world.run_for(2min);
+  EXPECT_GT(cluster.list_records<VolumeRecord>().size(), 1);
+  EXPECT_FALSE(has_unfinished_creation());
+  EXPECT_TRUE(verify_recovery());
+}
+
+}  // namespace
+}  // namespace firn::sim
