@@ -23,4 +23,5 @@ those of all domains but one respond or have their disks declared lost.
 **Test.** The three tests `*_keeps_the_name_of_an_unreachable_volume` and `test_creation_waits_only_for_servers_that_the_controller_has_never_seen` in `tests/regression/test_old_etcd.py`,
 and `RackLossTest.ControllerThatHasNeverSeenTheRackCreatesVolumes`.
 
-**Not covered.** `volume rename` does not involve the controller, so it is refused only after a detection. If it takes such a name, the rebuild keeps both volumes.
+**Renames.** `volume rename` does not involve the controller, so it probes one disk of each server itself, and is refused while servers of two failure domains are silent.
+That costs one listing of the disks, and renames during such an outage. The test is `test_rename_does_not_take_the_name_of_an_unreachable_volume`.

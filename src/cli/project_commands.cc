@@ -5,6 +5,7 @@
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
 #include "cli/setting_options.h"
+#include "operations/initial_settings.h"
 #include "operations/projects.h"
 #include "operations/reports.h"
 
@@ -63,21 +64,23 @@ CommandTask run_delete(ClusterClient& client, const ProjectArguments& arguments)
 CommandTask run_defaults(ClusterClient& client, const SettingOptions& options) {
   const Result<VolumeChange> change = parse_setting_options(options);
   FIRN_CO_RETURN_IF_ERROR(change);
+  const Result<DefaultsRecord> current = co_await get_volume_defaults(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(current);
   const RecordMutation<DefaultsRecord> apply_change =
       [&](std::optional<DefaultsRecord>& record) -> Result<void> {
-    DefaultsRecord defaults = record.value_or(DefaultsRecord());
+    DefaultsRecord defaults = record.value_or(*current);
     const auto rate_limits = apply_rate_limit_options(change->rate_limits, defaults.rate_limits);
     FIRN_RETURN_IF_ERROR(rate_limits);
     defaults.rate_limits = *rate_limits;
     defaults.flush_mode = change->flush_mode.value_or(defaults.flush_mode);
     // A server that misses a deletion would report the record as lost.
-    record = !record && defaults == DefaultsRecord() ? std::nullopt : std::optional(defaults);
+    record = !record && defaults == *current ? std::nullopt : std::optional(defaults);
     return {};
   };
   const std::string name = DefaultsRecord::kVolumeName;
   const auto record = co_await update_record(*client.metadata, name, apply_change);
   FIRN_CO_RETURN_IF_ERROR(record);
-  const DefaultsRecord defaults = record->value_or(DefaultsRecord());
+  const DefaultsRecord defaults = record->value_or(*current);
   Json document = {{"flush_mode", format_flush_mode(defaults.flush_mode)}};
   document.update(describe_rate_limits(defaults.rate_limits));
   co_return make_field_output(document);

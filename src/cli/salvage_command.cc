@@ -9,6 +9,7 @@
 #include "metadata/volume_identity.h"
 #include "operations/attachment.h"
 #include "operations/daemon_query.h"
+#include "operations/initial_settings.h"
 #include "operations/reports.h"
 #include "operations/volume_label.h"
 
@@ -68,10 +69,13 @@ Task<Result<VolumeRecord>> create_destination(ClusterClient& client, VolumeRecor
   }
   // The agent of an earlier release refuses a destination that is marked as importing.
   const bool is_same_build = co_await is_agent_of_same_build(client, agent_name);
+  const VolumeSettings inherited = get_inherited_settings(source);
+  const Result<VolumeSettings> initial = co_await select_initial_settings(client, inherited);
+  FIRN_CO_RETURN_IF_ERROR(initial);
   const CreateVolumeRequest request{.name = name,
                                     .size_bytes = source.size_bytes,
-                                    .flush_mode = source.flush_mode,
-                                    .rate_limits = source.rate_limits,
+                                    .flush_mode = initial->flush_mode,
+                                    .rate_limits = initial->rate_limits,
                                     .importing = is_same_build,
                                     .project = source.project,
                                     .labels = source.labels,

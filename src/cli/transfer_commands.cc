@@ -11,6 +11,7 @@
 #include "metadata/unverified_import.h"
 #include "metadata/volume_identity.h"
 #include "operations/daemon_query.h"
+#include "operations/initial_settings.h"
 #include "operations/snapshots.h"
 #include "operations/transfers.h"
 #include "operations/volume_label.h"
@@ -153,7 +154,7 @@ VolumeSettings select_settings(const TransferArguments& arguments, const ImageSo
     fmt::print(
         stderr,
         "This backup of release 0.1.0 has no settings, so the volume gets flush mode durable "
-        "and no rate limits. `firn volume set` changes both.\n");
+        "and the default rate limits. `firn volume set` changes both.\n");
   }
   if (arguments.flush_mode) {
     settings.flush_mode = arguments.flush_mode == "fast" ? FlushMode::Fast : FlushMode::Durable;
@@ -216,11 +217,13 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
                          ImageInput& input, const ImageSource& source) {
   const ImageDescription& image = source.image;
   const VolumeSettings settings = select_settings(arguments, source);
-  const auto create_volume = [&](CreateVolumeRequest request) {
+  const auto create_volume = [&](CreateVolumeRequest request) -> Task<Result<EmptyReply>> {
+    const Result<VolumeSettings> initial = co_await select_initial_settings(client, settings);
+    FIRN_CO_RETURN_IF_ERROR(initial);
     request.stripe_width = arguments.stripe_width;
-    request.flush_mode = settings.flush_mode;
-    request.rate_limits = settings.rate_limits;
-    return call_controller(client, std::move(request));
+    request.flush_mode = arguments.flush_mode ? settings.flush_mode : initial->flush_mode;
+    request.rate_limits = initial->rate_limits;
+    co_return co_await call_controller(client, request);
   };
   ImportOptions options{arguments.name, image, arguments.assume_base, create_volume};
   options.needs_verification = source.format == SourceFormat::RbdDiff;
@@ -488,7 +491,7 @@ CommandTask run_export(ClusterClient& client, const TransferArguments& arguments
   ImageOutput output(uses_stdout ? "-" : arguments.path);
   FIRN_CO_RETURN_IF_ERROR(output.open(is_stream ? 0 : image->size_bytes));
   const BackupHeader header{client.runtime->generate_random(), *image,
-                            VolumeSettings{volume->flush_mode, volume->rate_limits}};
+                            get_inherited_settings(*volume, name->snapshot_name)};
   if (is_stream) {
     FIRN_CO_RETURN_IF_ERROR(output.write(encode_envelope(header).get_span()));
   }
@@ -557,7 +560,9 @@ void add_transfer_commands(CLI::App& volume_group, CommandContext& context) {
   command->add_option("--size", arguments->size, "Default: the size of FILE")->excludes(apply, rbd);
   command->add_option("--stripe-width", arguments->stripe_width, "As for `volume create`")
       ->check(CLI::Range(1, 65535));
-  command->add_option("--flush-mode", arguments->flush_mode, "Default: the backup's, or else fast")
+  command
+      ->add_option("--flush-mode", arguments->flush_mode,
+                   "Default: durable if the backup is, or else the cluster's default")
       ->check(CLI::IsMember({"fast", "durable"}));
 
   command = add_command("export", "Copy a detached volume or a snapshot to a file", run_export);

@@ -62,6 +62,18 @@ Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy) {
   co_return !*obsolete;
 }
 
+Task<Result<std::optional<std::string>>> find_lost_value(MetadataStore& store, std::string key) {
+  const Result<KeyValueList> copies = co_await store.list(std::string(kLostKeyPrefix));
+  FIRN_CO_RETURN_IF_ERROR(copies);
+  std::optional<std::string> value;
+  for (const KeyValue& entry : copies->entries) {
+    if (const std::optional<KeyCopy> copy = decode_key_copy(entry); copy && copy->key == key) {
+      value = copy->value;
+    }
+  }
+  co_return value;
+}
+
 Task<Result<void>> restore_lost_keys(MetadataStore& store) {
   Result<KeyValueList> copies = co_await store.list(std::string(kLostKeyPrefix));
   FIRN_CO_RETURN_IF_ERROR(copies);

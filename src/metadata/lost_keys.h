@@ -28,6 +28,9 @@ std::optional<KeyCopy> decode_key_copy(const KeyValue& entry);
 // Returns false, and stores nothing, if no rebuild can need `copy`.
 Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy);
 
+// Returns the value of the latest reported copy of `key`, if any.
+Task<Result<std::optional<std::string>>> find_lost_value(MetadataStore& store, std::string key);
+
 // Creates from their latest copies the missing defaults, and each missing project to which a volume
 // is assigned. Deletes all keys under kLostKeyPrefix. Requires the records of all volumes.
 Task<Result<void>> restore_lost_keys(MetadataStore& store);

@@ -11,6 +11,7 @@
 #include "metadata/outdated_record.h"
 #include "metadata/volume_identity.h"
 #include "operations/attachment.h"
+#include "operations/hidden_volumes.h"
 #include "operations/projects.h"
 #include "operations/snapshots.h"
 #include "operations/volume_label.h"
@@ -19,13 +20,13 @@ namespace firn {
 namespace {
 
 // Sets `has_copied_settings` if the request differs from that for a new volume.
-Result<CreateVolumeRequest> make_request(const NewVolume& volume, const DefaultsRecord& defaults,
+Result<CreateVolumeRequest> make_request(const NewVolume& volume, const VolumeSettings& initial,
                                          const std::optional<VolumeRecord>& existing,
                                          bool& has_copied_settings) {
   CreateVolumeRequest request{volume.name, volume.size_bytes.value_or(0),
                               volume.settings.stripe_width};
   VolumeRecord settings{
-      .name = volume.name, .flush_mode = defaults.flush_mode, .rate_limits = defaults.rate_limits};
+      .name = volume.name, .flush_mode = initial.flush_mode, .rate_limits = initial.rate_limits};
   if (volume.source) {
     const auto& [parent, snapshot] = *volume.source;
     request.origin = {parent.id, parent.name, snapshot.id, snapshot.name};
@@ -37,12 +38,6 @@ Result<CreateVolumeRequest> make_request(const NewVolume& volume, const Defaults
                         volume.name, request.size_bytes, snapshot.size_bytes);
     }
     settings.project = parent.project;
-    if (parent.flush_mode == FlushMode::Durable) {
-      settings.flush_mode = parent.flush_mode;
-    }
-    if (parent.rate_limits != RateLimits()) {
-      settings.rate_limits = parent.rate_limits;
-    }
   }
   // The parent or the defaults may have changed since the request that this one repeats. A `fast`
   // volume is never returned in place of a `durable` one.
@@ -156,21 +151,34 @@ Task<Result<void>> confirm_settings(ClusterClient& client, VolumeRecord volume) 
   co_return Result<void>();
 }
 
-}  // namespace
-
-Task<Result<DefaultsRecord>> get_volume_defaults(MetadataStore& metadata) {
-  const std::string name = DefaultsRecord::kVolumeName;
-  const auto defaults = co_await find_record<DefaultsRecord>(metadata, name);
-  FIRN_CO_RETURN_IF_ERROR(defaults);
-  co_return defaults->value_or(DefaultsRecord());
+Result<void> check_change_allowed(const VolumeRecord& previous, const VolumeRecord& next) {
+  if (is_standby(previous) &&
+      (next.flush_mode != previous.flush_mode || next.rate_limits != previous.rate_limits)) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' is the standby of a mirror, and follows the flush mode and the "
+                      "rate limits of its primary; change them there",
+                      previous.name);
+  }
+  // An attachment is ordered with the guest's other volumes of the project that it had at its
+  // claim.
+  if (next.project != previous.project && previous.is_attached() &&
+      previous.attachment->transfer_id == 0) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' is attached to {}; detach it before changing its project",
+                      previous.name, previous.attachment->agent_name);
+  }
+  return {};
 }
+
+}  // namespace
 
 Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume) {
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", volume.name));
-  const auto read_defaults = [&] { return get_volume_defaults(*client.metadata); };
-  const Result<DefaultsRecord> defaults =
-      co_await retry_for(*client.runtime, client.config.control.takeover_timeout, read_defaults);
-  FIRN_CO_RETURN_IF_ERROR(defaults);
+  const VolumeSettings inherited =
+      volume.source ? get_inherited_settings(volume.source->volume, volume.source->snapshot.name)
+                    : VolumeSettings();
+  const Result<VolumeSettings> initial = co_await select_initial_settings(client, inherited);
+  FIRN_CO_RETURN_IF_ERROR(initial);
   const auto read_existing = [&] {
     return find_record<VolumeRecord>(*client.metadata, volume.name);
   };
@@ -181,7 +189,7 @@ Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume
   const bool is_visible = *existing && check_volume_project(**existing, client.required_project);
   bool has_copied_settings = false;
   Result<CreateVolumeRequest> request =
-      make_request(volume, *defaults, is_visible ? *existing : std::nullopt, has_copied_settings);
+      make_request(volume, *initial, is_visible ? *existing : std::nullopt, has_copied_settings);
   FIRN_CO_RETURN_IF_ERROR(request);
   if (!request->project.empty()) {
     const Result<ProjectRecord> project = co_await resolve_project(client, request->project);
@@ -217,6 +225,7 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
   const auto apply_change = [&](VolumeRecord& record) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_volume_id(record, volume.id));
     FIRN_RETURN_IF_ERROR(check_volume_project(record, client.required_project));
+    const VolumeRecord previous = record;
     // The controller then measures it. Release 0.1.0 recorded no size of snapshots.
     if (change.project.value_or(record.project) != record.project && !record.attachment &&
         !record.is_importing() && !record.ended_attachments.empty() && record.snapshot_bytes == 0) {
@@ -225,7 +234,8 @@ Task<Result<VolumeRecord>> change_volume(ClusterClient& client, VolumeRecord vol
     if (change.project) {
       record.set_project(new_project);
     }
-    return apply_volume_change(change, record);
+    FIRN_RETURN_IF_ERROR(apply_volume_change(change, record));
+    return check_change_allowed(previous, record);
   };
   FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
   ProjectGrowthStore store(*client.runtime, *client.metadata, *client.rpc);
@@ -259,6 +269,9 @@ Task<Result<VolumeRecord>> change_volume_name(ClusterClient& client, VolumeRecor
                                               std::string new_name) {
   FIRN_CO_RETURN_IF_ERROR(co_await check_not_mirrored(*client.metadata, volume.name));
   FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
+  if (new_name != volume.name) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_no_hidden_volume(client));
+  }
   const auto record =
       co_await rename_volume(*client.metadata, volume, new_name, client.required_project);
   FIRN_CO_RETURN_IF_ERROR(record);

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 
-#include "metadata/provisioning_records.h"
 #include "operations/cluster_client.h"
+#include "operations/initial_settings.h"
 #include "operations/volume_change.h"
 #include "rpc/snapshot_messages.h"
 
@@ -23,8 +23,6 @@ struct NewVolume {
   VolumeChange settings;
   std::optional<CloneSource> source;
 };
-
-Task<Result<DefaultsRecord>> get_volume_defaults(MetadataStore& metadata);
 
 // Succeeds if the volume exists with these settings. A clone has the project, the `durable` mode
 // and the rate limits of its parent, and otherwise the cluster's defaults, unless `settings` has

@@ -34,9 +34,11 @@ def test_project_at_its_quota_stops_only_its_own_growth(start_cluster):
         status = cluster.run_command("project", "status", "tenant")
         assert (status["charged_bytes"], status["live_bytes"]) == (1024 * MIB, 48 * MIB)
         assert status["used_bytes"] >= 96 * MIB
-        cluster.run_command("volume", "set", "runaway", "--project", "")
-        cluster.run_command("volume", "set", "neighbour", "--project", "tenant")
-        assert cluster.run_command("project", "status", "tenant")["charged_bytes"] == 64 * MIB
+    for name, project in (("runaway", ""), ("neighbour", "tenant")):
+        cluster.detach_volume(name)
+        cluster.run_command("volume", "set", name, "--project", project)
+    assert cluster.run_command("project", "status", "tenant")["charged_bytes"] == 64 * MIB
+    with open_export(cluster.run_command("volume", "attach", "runaway")["uri"]) as handle:
         verify_pattern(handle, 3, 48 * MIB)
 
 

@@ -279,6 +279,14 @@ def test_undetectable_copy_keeps_the_name_of_an_unreachable_volume(wide_cluster)
     verify_volume(wide_cluster, "db", 1)
 
 
+def test_rename_does_not_take_the_name_of_an_unreachable_volume(wide_cluster):
+    """K15."""
+    cluster = wide_cluster
+    copy_directory = create_unrecorded_volume(cluster, save_undetectable_etcd_copy)
+    begin_recovery(cluster, copy_directory, FIRST_SERVERS)
+    assert "may hold a volume" in cluster.run_refused_command("volume", "rename", "other", "db")
+
+
 def test_creation_waits_only_for_servers_that_the_controller_has_never_seen(wide_cluster):
     cluster = wide_cluster
     create_volume(cluster, "first")
