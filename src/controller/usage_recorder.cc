@@ -7,8 +7,12 @@
 namespace firn {
 namespace {
 
-bool has_unclean_end_in_project(const VolumeRecord& record) {
-  return !record.is_attached() && record.lease_wait_pending && !record.project.empty() &&
+// The figures of a lost attachment are reported as unknown, except in the sum of a project.
+bool needs_measurement(const VolumeRecord& record) {
+  const bool has_unclean_end =
+      !record.attachment && record.has_ended_uncleanly(record.get_last_attachment_id());
+  return !record.is_attached() && record.lease_wait_pending &&
+         (has_unclean_end || !record.project.empty()) &&
          record.lifecycle == VolumeLifecycle::Ready && !record.is_importing();
 }
 
@@ -19,7 +23,7 @@ UsageRecorder::UsageRecorder(ClusterContext& context) : context_(context) {
 }
 
 Task<> UsageRecorder::request_measurements() {
-  const RecordSelection<VolumeRecord> selection(context_.volumes, has_unclean_end_in_project);
+  const RecordSelection<VolumeRecord> selection(context_.volumes, needs_measurement);
   // The last attachment, for each volume whose measurement this controller has requested.
   std::map<VolumeId, AttachmentId> requested_ids;
   while (true) {

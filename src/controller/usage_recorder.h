@@ -1,5 +1,5 @@
-// After an unclean end of an attachment, the record has the used bytes of an earlier time. For a
-// volume in a project, whose use may be billed, this has the controller's writer measure them.
+// After an unclean end of an attachment, the record has the used bytes of an earlier time. This
+// has the controller's writer measure them.
 #pragma once
 
 #include "controller/cluster_context.h"

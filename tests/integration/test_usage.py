@@ -13,6 +13,19 @@ def list_usage(cluster):
             for volume in cluster.run_command("volume", "list")}
 
 
+def test_usage_is_measured_after_a_lost_attachment(cluster):
+    """N1177."""
+    with open_export(cluster.attach_new_volume("volume", "64M")["uri"]) as handle:
+        write_pattern(handle, 1, 8 * MIB)
+    cluster.run_command("volume", "sync", "volume")
+    cluster.inject_fault("power-loss", "agent0")
+    cluster.inject_fault("restart", "agent0")
+    wait_until(lambda: cluster.get_volume_status("volume")["state"] == "lost", "it is lost")
+    cluster.run_command("volume", "detach", "volume", "--force")
+    wait_until(lambda: list_usage(cluster) == {"volume": (8, 8)}, "the volume is measured")
+    assert cluster.run_command("df")["live_bytes"] == 8 * MIB
+
+
 def test_used_bytes_include_snapshots_and_exclude_inherited_data(cluster):
     with open_export(cluster.attach_new_volume("parent", "64M")["uri"]) as handle:
         write_pattern(handle, 1, 12 * MIB)
