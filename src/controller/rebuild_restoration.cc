@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/threshold.h"
+#include "controller/cluster_context.h"
 #include "controller/rebuild_survey.h"
 #include "metadata/outdated_record.h"
 #include "rpc/peer_messages.h"
@@ -19,6 +20,58 @@ bool includes_fork(const ColumnState& merged, const ColumnState& fork) {
   return merged.generation == fork.generation &&
          are_contradictory(merged.membership, fork.membership) &&
          merge_forks(merged.membership, fork.membership) == merged.membership;
+}
+
+std::unexpected<Error> make_fork_error(ColumnId column_id, uint32_t version) {
+  return make_error(
+      ErrorCode::Conflict,
+      "column {} has two memberships of version {} with fewer than two active members in "
+      "common; --accept-fork {} keeps the content of the common member, which loses writes if "
+      "that disk was restored from an old image",
+      column_id.index, version, format_id(column_id.volume_id));
+}
+
+// The fence alone would miss a fork whose holder is absent in the membership that it sends.
+Result<void> check_forks_merged(VolumeId volume_id, const VolumeEvidence& evidence) {
+  for (const auto& [index, version] : evidence.unmerged_versions) {
+    const auto latest = evidence.memberships.find(index);
+    if (latest != evidence.memberships.end() && latest->second.version == version) {
+      return make_fork_error({volume_id, index}, version);
+    }
+  }
+  return {};
+}
+
+// Drops each replica whose membership contradicts that of the one common member of an accepted
+// fork. It may have a higher root, which the others would adopt when it joins.
+Task<Result<void>> drop_rejected_forks(RebuildPass& pass, VolumeId volume_id,
+                                       VolumeEvidence& evidence) {
+  for (auto& entry : evidence.replicas) {
+    const ColumnId column_id{volume_id, entry.first};
+    const ColumnMembership& merged = evidence.memberships.at(column_id.index);
+    if (!evidence.accepts_forks || merged.count_members(MemberState::Active) != 1) {
+      continue;
+    }
+    const auto& memberships = evidence.disk_memberships.at(column_id.index);
+    const auto common = memberships.find(
+        std::ranges::find(merged.members, MemberState::Active, &ColumnMember::state)->disk_id);
+    for (const auto& holder : memberships) {
+      if (common == memberships.end() || !are_contradictory(holder.second, merged)) {
+        continue;
+      }
+      if (common->second.version != merged.version) {
+        co_return make_error(ErrorCode::Unavailable,
+                             "the common member of column {} has not reached version {} yet",
+                             column_id.index, merged.version);
+      }
+      if (are_contradictory(holder.second, common->second)) {
+        const DropColumnRequest request{make_deletion_target(column_id, holder.first)};
+        FIRN_CO_RETURN_IF_ERROR(co_await pass.call_disk(holder.first, request));
+        entry.second.erase(holder.first);
+      }
+    }
+  }
+  co_return {};
 }
 
 // Changes since the rollback are in no label, and their order among the lost changes is unknown.
@@ -105,12 +158,7 @@ Task<Result<void>> fence_replica(RebuildPass& pass, ReplicaTarget target,
       co_return co_await fence_replica(pass, std::move(target), evidence);
     }
     if (are_contradictory(state->membership, target.state.membership)) {
-      co_return make_error(
-          ErrorCode::Conflict,
-          "column {} has two memberships of version {} with fewer than two active members in "
-          "common; --accept-fork {} keeps the content of the common member, which loses writes if "
-          "that disk was restored from an old image",
-          target.column_id.index, state->membership.version, format_id(target.column_id.volume_id));
+      co_return make_fork_error(target.column_id, state->membership.version);
     }
     co_return make_error(ErrorCode::Conflict, "column {} changed during the rebuild",
                          target.column_id.index);
@@ -136,6 +184,8 @@ Task<Result<VolumeRecord>> fence_volume(RebuildPass& pass, VolumeId volume_id,
   }
   const Result<Generation> generation = skip_rebuild_margin(evidence.generation);
   FIRN_CO_RETURN_IF_ERROR(generation);
+  FIRN_CO_RETURN_IF_ERROR(check_forks_merged(volume_id, evidence));
+  FIRN_CO_RETURN_IF_ERROR(co_await drop_rejected_forks(pass, volume_id, evidence));
   std::vector<ReplicaTarget> targets;
   for (const auto& [index, replicas] : evidence.replicas) {
     for (const DiskId disk_id : replicas) {

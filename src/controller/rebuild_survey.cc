@@ -29,6 +29,9 @@ Task<Result<void>> survey_disk(RebuildPass& pass, const DiskRecord& disk) {
     evidence.accepts_forks = pass.options.accepted_fork_ids.contains(column.column_id.volume_id);
     evidence.add_disk_state(column.column_id.index, column.state);
     evidence.replicas[column.column_id.index].insert(disk.id);
+    if (evidence.accepts_forks) {
+      evidence.disk_memberships[column.column_id.index][disk.id] = column.state.membership;
+    }
   }
   for (std::optional<ColumnId> next_id = ColumnId(); next_id;) {
     const ListLabelsRequest request{disk.id, *next_id};

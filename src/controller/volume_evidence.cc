@@ -155,6 +155,8 @@ void VolumeEvidence::add_disk_state(uint32_t column_index, const ColumnState& st
     if (accepts_forks ||
         has_enough_sources(merged.count_members(MemberState::Active), active_count)) {
       known = merged;
+    } else {
+      unmerged_versions[column_index] = known.version;
     }
   }
 }

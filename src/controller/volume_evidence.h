@@ -61,6 +61,10 @@ struct VolumeEvidence {
   std::optional<Root> root;
   std::map<uint32_t, uint32_t> unused_versions;  // Of the columns that were forgotten, by index.
   bool accepts_forks = false;
+  // By column index, the highest version that has two memberships which were not merged.
+  std::map<uint32_t, uint32_t> unmerged_versions;
+  // What each disk has of each column. Only filled with `accepts_forks`.
+  std::map<uint32_t, std::map<DiskId, ColumnMembership>> disk_memberships;
 };
 
 struct DiskAvailability {

@@ -93,6 +93,48 @@ TEST_F(ForkedMembershipTest, RebuildTrustsNoSingleCommonMember) {
   EXPECT_EQ(run_rebuild().deferred_volumes.size(), 1);
 }
 
+// N1232. The survey reaches either fork first, depending on which member has it.
+class ForkOnOneMemberTest : public ForkedMembershipTest,
+                            public testing::WithParamInterface<size_t> {
+ protected:
+  void SetUp() override {
+    ForkedMembershipTest::SetUp();
+    ColumnMembership forked = membership;
+    forked.members[(GetParam() + 1) % 3].state = MemberState::Absent;
+    membership.members[GetParam()].state = MemberState::Absent;
+    holder_id = membership.members[GetParam()].disk_id;
+    for (size_t index = 0; index < 4; ++index) {
+      const DiskId disk_id = get_server(index).disk_ids[0];
+      if (membership.find_member(disk_id) != nullptr) {
+        const ColumnState state{record.generation, disk_id == holder_id ? forked : membership};
+        const HeartbeatRequest request{{disk_id, {record.id, 0}, state}};
+        ASSERT_TRUE(is_success(world.run(cluster.call(get_server(index), request))));
+        holder_index = disk_id == holder_id ? index : holder_index;
+      }
+    }
+  }
+
+  DiskId holder_id = 0;
+  size_t holder_index = 0;
+};
+
+TEST_P(ForkOnOneMemberTest, RebuildRequiresAcceptanceAndDropsTheOtherHistory) {
+  ASSERT_EQ(run_rebuild().deferred_volumes.size(), 1);
+  ASSERT_TRUE(run_rebuild({.accepted_fork_ids = {record.id}}).is_complete);
+  const ListColumnsRequest request{holder_id};
+  const auto listing = world.run(cluster.call(get_server(holder_index), request));
+  ASSERT_TRUE(is_success(listing));
+  EXPECT_EQ(std::ranges::count(listing->columns, ColumnId{record.id, 0}, &ColumnSummary::column_id),
+            0);
+  cluster.start_node(cluster.get_node(Role::Controller, 0));
+  EXPECT_TRUE(wait_until_repaired());
+  const Result<Guest*> successor = world.run(volume.attach_volume(get_agent(1), false));
+  ASSERT_TRUE(is_success(successor));
+  EXPECT_TRUE(verify_and_sync(**successor));
+}
+
+INSTANTIATE_TEST_SUITE_P(EachMember, ForkOnOneMemberTest, testing::Range<size_t>(0, 3));
+
 TEST_F(ForkedMembershipTest, OperatorCanAcceptASingleCommonMember) {
   install_distant_forks();
   const RebuildReport report = run_rebuild({.accepted_fork_ids = {record.id + 1}});
