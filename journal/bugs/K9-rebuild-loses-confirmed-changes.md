@@ -25,7 +25,7 @@ servers](../store-history.md) have saved that key. They create it again in an et
 so it finds the event. With fewer than two servers the command fails, and says that the change is in effect. The controller copies such a label
 to the disks and deletes the key. The key of a deletion remains until its tombstone is archived.
 
-A rebuild still forgets a flatten that waits for its first slot. The clone keeps its content and its parent.
+**Third fix.** A rebuild forgot a flatten that waited for its first slot. The label now has that request, which takes 28 bytes while it waits. The test is `MetadataRebuildTest.KeepsAFlattenThatWaitsForSpace`.
 
 **Cost.** A resize fails unless two of the up to six disks with the label respond. Five watches and files per server. The copy of the disk records is one key, which etcd's request limit of 1.5 MiB restricts to
 some 6,000 disks (an estimate). An

@@ -8,4 +8,6 @@ and the rebuild refused to discard the parent, because of that clone. Its advice
 **Decision:** The refusal stays. A record that is `creating` in an older etcd may belong to a clone that was completed and used since, so the rebuild cannot ignore it.
 The error now also advises deleting the clone, which works. The simulated operator follows that advice, but only for a clone that is still being created and was never confirmed.
 
-**Test:** `MetadataRebuildTest.DiscardsAParentAfterTheDeletionOfItsUnfinishedClone`.
+**Second fix:** The error gave that advice also for a `ready` clone, which holds data. A review (by a model) found this. It is now given only for a clone that is `creating`.
+
+**Test:** `MetadataRebuildTest.DiscardsAParentAfterTheDeletionOfItsUnfinishedClone` and `RefusedDiscardDoesNotAdviseDeletingAReadyClone`.

@@ -105,6 +105,7 @@ class BackupKeyRestorer {
     if (is_inventory_later_) {
       saved->draining &= latest != inventory_.disks.end() && latest->second.draining;
       saved->in_maintenance &= latest != inventory_.disks.end() && latest->second.in_maintenance;
+      saved->is_exempt &= latest != inventory_.disks.end() && latest->second.is_exempt;
     }
     bool may_be_in_use = has_volume_records_ || (latest != inventory_.disks.end() &&
                                                  latest->second.state != DiskState::Lost);
@@ -124,8 +125,7 @@ class BackupKeyRestorer {
         record->state = DiskState::Missing;
       }
       record->state = saved->state == DiskState::Lost ? DiskState::Lost : record->state;
-      record->draining |= saved->draining;
-      record->in_maintenance |= saved->in_maintenance;
+      add_disk_marks(*record, *saved);
       return Result<void>();
     };
     const auto record = co_await update_record(metadata_, format_id(saved->id), merge);

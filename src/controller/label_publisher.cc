@@ -21,7 +21,6 @@ VolumeLabel make_volume_label(VolumeRecord volume, Revision revision) {
   const auto column_count = static_cast<uint32_t>(std::exchange(volume.columns, {}).size());
   // A disk's space for labels is limited.
   volume.salvage_rename_count = 0;
-  volume.has_deferred_flatten = false;
   volume.provisional_incoming_id = 0;
   volume.migration_blocked_id = 0;
   volume.memory_saves.clear();

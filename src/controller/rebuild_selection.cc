@@ -103,9 +103,11 @@ Result<void> check_discards(const RebuildPass& pass, const KeyValueList& content
       return make_error(
           ErrorCode::Conflict,
           "nothing was discarded, because volume {} holds data of its clone '{}' ({}); start the "
-          "servers of its disks, declare those lost that are gone, or delete that clone if its "
-          "data is not needed",
-          format_id(record.origin->volume_id), record.name, format_id(volume_id));
+          "servers of its disks, or declare those lost that are gone{}",
+          format_id(record.origin->volume_id), record.name, format_id(volume_id),
+          record.lifecycle == VolumeLifecycle::Creating
+              ? "; delete that clone only if its creation never succeeded"
+              : "");
     }
   }
   return {};

@@ -38,6 +38,7 @@ Task<Result<void>> register_saved_disk(MetadataStore& store, DiskRecord saved,
     }
     saved.draining = stored->has_value();
     saved.in_maintenance = false;
+    saved.drain_reason.clear();
     const std::optional<std::string> value = encode_record(saved);
     const auto written = co_await store.compare_and_swap(entry->key, entry->revision, value);
     if (!has_error_code(written, ErrorCode::Conflict)) {
@@ -179,6 +180,14 @@ Task<Result<void>> register_inventory_disks(MetadataStore& store, const DiskInve
   co_return {};
 }
 
+void add_disk_marks(DiskRecord& record, const DiskRecord& saved) {
+  if (saved.draining && !std::exchange(record.draining, true)) {
+    record.drain_reason = saved.drain_reason;
+  }
+  record.in_maintenance |= saved.in_maintenance;
+  record.is_exempt |= saved.is_exempt;
+}
+
 Task<Result<void>> restore_disk_marks(MetadataStore& store, const DiskInventory& inventory) {
   if (inventory.disks.empty()) {
     co_return {};
@@ -188,7 +197,7 @@ Task<Result<void>> restore_disk_marks(MetadataStore& store, const DiskInventory&
   for (const auto& entry : inventory.disks) {
     const DiskRecord& saved = entry.second;
     const bool was_lost = saved.state == DiskState::Lost;
-    if (!was_lost && saved.accepts_new_columns()) {
+    if (!was_lost && saved.accepts_new_columns() && !saved.is_exempt) {
       continue;
     }
     const RecordMutation<DiskRecord> add_marks = [&](std::optional<DiskRecord>& record) {
@@ -199,8 +208,7 @@ Task<Result<void>> restore_disk_marks(MetadataStore& store, const DiskInventory&
       if (was_lost && !member_ids->contains(saved.id)) {
         record->state = DiskState::Lost;
       } else if (record->state != DiskState::Lost) {
-        record->draining |= saved.draining || was_lost;
-        record->in_maintenance |= saved.in_maintenance && !was_lost;
+        add_disk_marks(*record, was_lost ? DiskRecord{.draining = true} : saved);
       }
       return Result<void>();
     };

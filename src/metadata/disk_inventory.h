@@ -46,4 +46,7 @@ Task<Result<void>> register_inventory_disks(MetadataStore& store, const DiskInve
 // column names is drained instead. Requires the records of all volumes.
 Task<Result<void>> restore_disk_marks(MetadataStore& store, const DiskInventory& inventory);
 
+// Adds the drain, the maintenance and the exemption of `saved` to `record`.
+void add_disk_marks(DiskRecord& record, const DiskRecord& saved);
+
 }  // namespace firn

@@ -4,7 +4,9 @@
 
 #include "controller/cluster_context.h"
 #include "controller/disk_administration.h"
+#include "controller/label_publisher.h"
 #include "controller/tombstone_archive.h"
+#include "controller/volume_events.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace firn {
@@ -191,6 +193,36 @@ TEST_F(MetadataRebuildTest, DiscardsTheRemainsOfADeletedVolumeOnRequest) {
   EXPECT_THAT(run_rebuild({.discarded_ids = {volume_id}}).deferred_volumes, IsEmpty());
   start_controller(controller_process_);
   EXPECT_TRUE(wait_until([&] { return count_columns(get_disk_id(0)) == 0; }, 60s));
+}
+
+// N844.
+TEST_F(MetadataRebuildTest, RefusedDiscardDoesNotAdviseDeletingAReadyClone) {
+  const VolumeId parent_id = read_volume().id;
+  VolumeRecord clone = read_volume();
+  clone.name = "clone";
+  ++clone.id;
+  clone.origin = {parent_id, "volume", 1, "base"};
+  erase_metadata();
+  ASSERT_TRUE(world_.run(get_store().compare_and_swap(get_record_key<VolumeRecord>("clone"), 0,
+                                                      encode_record(clone))));
+  const auto refused =
+      world_.run(rebuild_metadata(client_, get_store(), rpc_, {.discarded_ids = {parent_id}}));
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("its clone 'clone'"));
+  EXPECT_THAT(refused.error().message, testing::Not(testing::HasSubstr("delete")));
+}
+
+// K9.
+TEST_F(MetadataRebuildTest, KeepsAFlattenThatWaitsForSpace) {
+  controller_process_.kill();
+  VolumeRecord volume = read_volume();
+  volume.has_deferred_flatten = true;
+  for (const auto& request : list_label_requests(volume, make_volume_label(volume, INT32_MAX))) {
+    ASSERT_TRUE(call_address(read_disk(request.disk_id).address, request));
+  }
+  erase_metadata();
+  EXPECT_THAT(run_rebuild().restored_volumes, SizeIs(1));
+  EXPECT_TRUE(read_volume().has_deferred_flatten);
 }
 
 // N844.
