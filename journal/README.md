@@ -13,6 +13,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [The Proxmox VE plugin, and a block device of the host](proxmox.md)
 - [A snapshot of several volumes](snapshot-groups.md)
 - [The start of a burst, full-size maps, and cleaning under jitter](bursts-and-large-maps.md)
+- [When a missing record proves a deletion](missing-records.md)
 - [How full a cluster is](capacity.md)
 - [Live, open and pending bytes](space-reports.md)
 - [One set of space accounts, and a copy that leaves writers their margin](space-accounts.md)

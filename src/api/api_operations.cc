@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "controller/snapshot_metadata.h"
 #include "metadata/outdated_record.h"
 #include "metadata/project_records.h"
 #include "metadata/volume_identity.h"
@@ -185,6 +186,8 @@ ApiTask serve_list_volumes(ApiCall& call) {
            has_project_and_labels(record, selector) &&
            (!call.parameters.contains("name") || record.name == call.get_parameter("name"));
   };
+  // A client takes a volume that the list omits for deleted.
+  FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(*call.client.metadata));
   co_return co_await report_volumes(call.client, filter);
 }
 

@@ -15,6 +15,7 @@
 #include "metadata/project_records.h"
 #include "metadata/rebuild_state.h"
 #include "metadata/restore_detection.h"
+#include "metadata/snapshot_group_record.h"
 
 namespace firn {
 namespace {
@@ -28,6 +29,22 @@ Task<Result<void>> load_disk_inventory(RebuildPass& pass) {
   FIRN_CO_RETURN_IF_ERROR(inventory);
   pass.inventory = std::move(*inventory);
   co_return co_await register_inventory_disks(pass.metadata, pass.inventory);
+}
+
+// A group may have been completed after the state of a restored store. Its record would then delete
+// the snapshots that a user has kept.
+Task<Result<void>> remove_snapshot_groups(RebuildPass& pass) {
+  const auto groups = co_await pass.metadata.list(std::string(SnapshotGroupRecord::kPrefix));
+  FIRN_CO_RETURN_IF_ERROR(groups);
+  const std::optional<std::string> no_value;
+  for (const KeyValue& entry : groups->entries) {
+    const Result<Revision> removed =
+        co_await pass.metadata.compare_and_swap(entry.key, entry.revision, no_value);
+    if (!has_error_code(removed, ErrorCode::Conflict)) {
+      FIRN_CO_RETURN_IF_ERROR(removed);
+    }
+  }
+  co_return {};
 }
 
 // The responding members of a column may be a stale one and an old image, which agree with a
@@ -152,6 +169,7 @@ Task<Result<RebuildReport>> run_rebuild_pass(RebuildPass& pass) {
   FIRN_CO_RETURN_IF_ERROR(is_restored);
   FIRN_CO_RETURN_IF_ERROR(co_await survey_disks(pass));
   if (*is_restored) {
+    FIRN_CO_RETURN_IF_ERROR(co_await remove_snapshot_groups(pass));
     FIRN_CO_RETURN_IF_ERROR(co_await mark_unconfirmed_records(pass));
     // A survey shows nothing about a record that has changed since it began.
     FIRN_CO_RETURN_IF_ERROR(co_await survey_disks(pass));

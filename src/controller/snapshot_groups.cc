@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "client/history_confirmation.h"
+#include "metadata/rebuild_state.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -23,6 +25,23 @@ Result<void> validate_members(const std::vector<SnapshotGroupMember>& members) {
     }
   }
   return {};
+}
+
+// An older store may have the record of a group that was completed, and of which a user has deleted
+// a snapshot since. A rebuild removes such records before it ends the restored state.
+Task<Result<void>> confirm_group_record(ClusterContext& context, KeyValue entry) {
+  const HistoryQuorum quorum{.disks = select_disk_per_server(context.list_disks()),
+                             .required_count = 2};
+  const HistoryQuery query = make_history_query(context.rpc);
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await confirm_history(context.runtime, context.metadata, query, quorum));
+  FIRN_CO_RETURN_IF_ERROR(co_await check_store_intact(context.metadata));
+  const Result<KeyValue> current = co_await context.metadata.get(entry.key);
+  FIRN_CO_RETURN_IF_ERROR(current);
+  if (current->revision != entry.revision) {
+    co_return make_error(ErrorCode::Unavailable, "key {} has changed meanwhile", entry.key);
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -222,6 +241,10 @@ Task<Result<void>> SnapshotGroups::resolve_record(std::string name) {
   const auto snapshots = co_await abort_attempts(**group);
   FIRN_CO_RETURN_IF_ERROR(snapshots);
   const bool is_incomplete = std::ranges::any_of(*snapshots, std::logical_not());
+  const auto exists = [](const auto& snapshot) { return snapshot && snapshot->id != 0; };
+  if (is_incomplete && std::ranges::any_of(*snapshots, exists)) {
+    FIRN_CO_RETURN_IF_ERROR(co_await confirm_group_record(context_, *entry));
+  }
   for (size_t index = 0; is_incomplete && index < snapshots->size(); ++index) {
     const SnapshotInfo snapshot = (*snapshots)[index].value_or(SnapshotInfo());
     if (snapshot.id == 0) {

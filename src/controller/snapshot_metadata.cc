@@ -79,6 +79,7 @@ Result<void> check_change(const VolumeRecord& record, const SnapshotChange& chan
 }
 
 Task<Result<void>> check_records_complete(MetadataStore& metadata) {
+  FIRN_CO_RETURN_IF_ERROR(co_await check_store_intact(metadata));
   const Result<bool> is_incomplete = co_await is_rebuild_incomplete(metadata);
   FIRN_CO_RETURN_IF_ERROR(is_incomplete);
   if (*is_incomplete) {

@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "metadata/disk_inventory.h"
 #include "metadata/restore_detection.h"
 
 namespace firn {
@@ -21,6 +22,18 @@ Task<Result<std::string>> get_rebuild_state(MetadataStore& metadata) {
   co_return *is_restored ? std::string(kRebuildIncomplete) : state->value.value_or("");
 }
 
+// For a store without kRebuildStateKey.
+Task<Result<bool>> is_cluster_new(MetadataStore& metadata) {
+  const Result<StoreVersion> origin = co_await get_store_origin(metadata);
+  FIRN_CO_RETURN_IF_ERROR(origin);
+  const Result<KeyValue> mark = co_await metadata.get(kReplacesStoreKey);
+  FIRN_CO_RETURN_IF_ERROR(mark);
+  // A new server may have written the id before the others reached the store.
+  const Result<DiskInventory> inventory = co_await get_disk_inventory(metadata);
+  FIRN_CO_RETURN_IF_ERROR(inventory);
+  co_return origin->store_id != 0 && !mark->value && inventory->disks.empty();
+}
+
 }  // namespace
 
 Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata) {
@@ -33,6 +46,25 @@ Task<Result<bool>> is_store_complete(MetadataStore& metadata) {
   const Result<std::string> state = co_await get_rebuild_state(metadata);
   FIRN_CO_RETURN_IF_ERROR(state);
   co_return *state == kRebuildComplete;
+}
+
+Task<Result<void>> check_store_intact(MetadataStore& metadata) {
+  const Result<bool> is_restored = co_await is_store_restored(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_restored);
+  const Result<KeyValue> state = co_await metadata.get(kRebuildStateKey);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  Result<bool> is_intact = !*is_restored;
+  if (!*is_restored && !state->value) {
+    is_intact = co_await is_cluster_new(metadata);
+  }
+  FIRN_CO_RETURN_IF_ERROR(is_intact);
+  if (!*is_intact) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "etcd is empty or was rolled back, so the disks may hold volumes that it "
+                         "does not record; start the servers, and unless the cluster is new, run "
+                         "`firn metadata rebuild` or `firn metadata restore`");
+  }
+  co_return {};
 }
 
 Task<Result<bool>> was_completed_after(MetadataStore& metadata, Revision revision) {

@@ -12,6 +12,8 @@ inline constexpr const char* kRebuildStateKey = "rebuild/state";
 // Exists while an incomplete rebuild knows the names of all volumes that lack their records.
 inline constexpr const char* kReservedNamesKey = "rebuild/reserved_names";
 inline constexpr const char* kRebuildIncomplete = "incomplete";
+// Written by a server whose state files or columns stem from another store.
+inline constexpr const char* kReplacesStoreKey = "rebuild/replaces_store";
 
 // True from the start of a rebuild, or a detected restoration of the store, until a rebuild has
 // left no volume on the disks without a record. A missing record or tombstone proves nothing
@@ -19,6 +21,10 @@ inline constexpr const char* kRebuildIncomplete = "incomplete";
 Task<Result<bool>> is_rebuild_incomplete(MetadataStore& metadata);
 // Unlike !is_rebuild_incomplete(), false for an empty store.
 Task<Result<bool>> is_store_complete(MetadataStore& metadata);
+// Fails with ErrorCode::Unavailable if the store may have lost records, and no rebuild has begun:
+// it is restored, or it lacks kRebuildStateKey and no server has shown that the cluster is new.
+// Precedes the read whose missing records the caller reports or acts on.
+Task<Result<void>> check_store_intact(MetadataStore& metadata);
 // True if the store was marked as complete after `revision`, and no server has detected a rollback.
 Task<Result<bool>> was_completed_after(MetadataStore& metadata, Revision revision);
 Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incomplete);

@@ -9,20 +9,18 @@
 namespace firn {
 namespace {
 
-// For a record that a read did not find. ErrorCode::NotFound requires that no rebuild owes it.
+// For a record that a read did not find. ErrorCode::NotFound requires an intact store, and that no
+// rebuild owes the record.
 Task<Error> explain_missing_volume(MetadataStore& store, std::string name) {
-  const Result<KeyValue> state = co_await store.get(kRebuildStateKey);
-  if (!state) {
-    co_return state.error();
+  if (const Result<void> intact = co_await check_store_intact(store); !intact) {
+    co_return Error{intact.error().code,
+                    fmt::format("volume '{}' has no record: {}", name, intact.error().message)};
   }
-  Result<bool> is_reserved = false;
-  if (state->value == kRebuildIncomplete) {
-    is_reserved = co_await is_name_reserved(store, name);
-  }
+  const Result<bool> is_reserved = co_await is_name_reserved(store, name);
   if (!is_reserved) {
     co_return is_reserved.error();
   }
-  if (state->value && !*is_reserved) {
+  if (!*is_reserved) {
     // The rebuild may have finished since the read.
     const Result<KeyValue> record = co_await store.get(get_record_key<VolumeRecord>(name));
     if (!record) {

@@ -5,14 +5,20 @@
 #include "controller/cluster_health.h"
 #include "controller/snapshot_metadata.h"
 #include "metadata/project_records.h"
+#include "metadata/rebuild_state.h"
 #include "operations/daemon_query.h"
 
 namespace firn {
 namespace {
 
-std::unexpected<Error> make_missing_project_error(const std::string& name) {
-  return make_error(ErrorCode::NotFound,
-                    "project '{0}' does not exist; `firn project create {0}` creates it", name);
+// For a record that a read did not find. A rebuild restores projects only when it completes.
+Task<std::unexpected<Error>> explain_missing_project(MetadataStore& metadata, std::string name) {
+  if (const Result<void> complete = co_await check_records_complete(metadata); !complete) {
+    co_return make_error(complete.error().code, "project '{}' has no record: {}", name,
+                         complete.error().message);
+  }
+  co_return make_error(ErrorCode::NotFound,
+                       "project '{0}' does not exist; `firn project create {0}` creates it", name);
 }
 
 // Measures the project `name`, or all if that is empty.
@@ -64,7 +70,7 @@ Task<Result<ProjectRecord>> get_project(MetadataStore& metadata, std::string nam
   const auto project = co_await find_record<ProjectRecord>(metadata, name);
   FIRN_CO_RETURN_IF_ERROR(project);
   if (!*project) {
-    co_return make_missing_project_error(name);
+    co_return co_await explain_missing_project(metadata, name);
   }
   co_return **project;
 }
@@ -88,7 +94,7 @@ Task<Result<void>> set_project(ClusterClient& client, std::string name, ProjectL
   const RecordMutation<ProjectRecord> mutate =
       [&](std::optional<ProjectRecord>& project) -> Result<void> {
     if (!project && if_missing == MissingProject::Refuse) {
-      return make_missing_project_error(name);
+      return {};
     }
     if (!project) {
       project = {name, new_id};
@@ -99,6 +105,9 @@ Task<Result<void>> set_project(ClusterClient& client, std::string name, ProjectL
   };
   const auto project = co_await update_record(*client.metadata, name, mutate);
   FIRN_CO_RETURN_IF_ERROR(project);
+  if (!*project) {
+    co_return co_await explain_missing_project(*client.metadata, name);
+  }
   co_return Result<void>();
 }
 
@@ -112,8 +121,12 @@ Task<Result<void>> delete_project(ClusterClient& client, std::string name) {
 }
 
 Task<Result<Json>> report_projects(ClusterClient& client, std::string name) {
+  const Result<void> intact = co_await check_store_intact(*client.metadata);
   const auto projects = co_await measure_projects(client, name);
   FIRN_CO_RETURN_IF_ERROR(projects);
+  if (projects->empty()) {
+    FIRN_CO_RETURN_IF_ERROR(intact);
+  }
   Json list = Json::array();
   for (const ProjectReport& project : *projects) {
     list.push_back(describe_project(project));
@@ -126,7 +139,7 @@ Task<Result<Json>> report_project(ClusterClient& client, std::string name) {
   const Result<Json> projects = co_await report_projects(client, name);
   FIRN_CO_RETURN_IF_ERROR(projects);
   if (projects->empty()) {
-    co_return make_missing_project_error(name);
+    co_return co_await explain_missing_project(*client.metadata, name);
   }
   co_return projects->front();
 }

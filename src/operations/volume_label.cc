@@ -6,9 +6,11 @@
 
 #include "client/history_confirmation.h"
 #include "controller/label_publisher.h"
+#include "controller/snapshot_metadata.h"
 #include "controller/volume_events.h"
 #include "metadata/key_creation.h"
 #include "metadata/outdated_record.h"
+#include "metadata/rebuild_state.h"
 
 namespace firn {
 
@@ -73,10 +75,13 @@ Task<Result<void>> send_current_label(ClusterClient& client, VolumeRecord volume
   Result<void> stored;
   for (int attempt_index = 0; attempt_index < kAttemptCountMax; ++attempt_index) {
     const auto found = co_await find_volume_by_id(*client.metadata, volume.name, volume.id);
-    if (has_error_code(found, ErrorCode::NotFound) || (found && !*found)) {
+    if (has_error_code(found, ErrorCode::NotFound)) {
       co_return {};
     }
     FIRN_CO_RETURN_IF_ERROR(found);
+    if (!*found) {
+      co_return co_await check_records_complete(*client.metadata);
+    }
     // A disk may also have later settings because of a concurrent change, which etcd shows now.
     if (!stored && !volume.get_settings_stamp().lacks_change_of((*found)->get_settings_stamp())) {
       co_return stored;
@@ -125,8 +130,11 @@ Task<Result<void>> save_current_label(ClusterClient& client, std::string name) {
   FIRN_CO_RETURN_IF_ERROR(entry);
   const auto record = decode_optional_record<VolumeRecord>(*entry);
   FIRN_CO_RETURN_IF_ERROR(record);
-  // A rename or a deletion has followed, and stores its own result.
-  if (!*record || (*record)->lifecycle != VolumeLifecycle::Ready) {
+  // A rename or a deletion has followed, and stores its own result, unless etcd was lost.
+  if (!*record) {
+    co_return co_await check_store_intact(*client.metadata);
+  }
+  if ((*record)->lifecycle != VolumeLifecycle::Ready) {
     co_return {};
   }
   FIRN_CO_RETURN_IF_ERROR(check_record_current(**record));

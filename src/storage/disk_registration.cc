@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "metadata/key_creation.h"
+#include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
 #include "rpc/storage_messages.h"
 #include "runtime/concurrency.h"
@@ -25,7 +27,8 @@ DiskRegistration::DiskRegistration(Clock& clock, MetadataStore& metadata, RpcCli
       record_(std::move(record)),
       incarnation_(incarnation) {}
 
-Task<Result<void>> DiskRegistration::register_disk() {
+Task<Result<void>> DiskRegistration::register_disk(bool has_columns) {
+  has_columns_ = has_columns;
   for (bool warned = false;; warned = true) {
     const Result<void> result = co_await attempt_registration();
     if (result || result.error().code == ErrorCode::Conflict) {
@@ -127,7 +130,11 @@ Task<Result<std::string>> DiskRegistration::find_vacant_address() {
 }
 
 Task<Result<void>> DiskRegistration::store_record(std::string vacant_address) {
+  bool may_create = !has_columns_;
   const RecordMutation<DiskRecord> mutate = [&](std::optional<DiskRecord>& stored) -> Result<void> {
+    if (!stored && !may_create) {
+      return {};
+    }
     if (stored && has_other_address(*stored) && stored->address != vacant_address) {
       return make_error(ErrorCode::Unavailable, "it has just been registered at {}",
                         stored->address);
@@ -145,7 +152,12 @@ Task<Result<void>> DiskRegistration::store_record(std::string vacant_address) {
     }
     return {};
   };
-  const auto stored = co_await update_record(metadata_, format_id(record_.id), mutate);
+  auto stored = co_await update_record(metadata_, format_id(record_.id), mutate);
+  if (stored && !*stored) {
+    FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, kReplacesStoreKey, "1"));
+    may_create = true;
+    stored = co_await update_record(metadata_, format_id(record_.id), mutate);
+  }
   FIRN_CO_RETURN_IF_ERROR(stored);
   // The maintenance may have ended by the time of the next registration.
   record_.in_maintenance = false;

@@ -17,8 +17,9 @@ class DiskRegistration {
                    uint64_t incarnation);
 
   // Waits for the metadata store, and while the disk may be running at another address. Fails with
-  // ErrorCode::Conflict if it does run there.
-  Task<Result<void>> register_disk();
+  // ErrorCode::Conflict if it does run there. If `has_columns`, a store without the disk's record
+  // first gets kReplacesStoreKey.
+  Task<Result<void>> register_disk(bool has_columns);
   // Returns the registered address that this disk may replace, which may be its own. Fails with
   // ErrorCode::Conflict if the disk runs there; any other error is temporary. Writes nothing.
   Task<Result<std::string>> find_vacant_address();
@@ -46,6 +47,7 @@ class DiskRegistration {
   RpcClient& rpc_;
   DiskRecord record_;
   uint64_t incarnation_;
+  bool has_columns_ = false;
   bool had_other_address_ = false;
   std::optional<ControllerRecord> leader_;
   std::optional<TimePoint> leader_change_time_;

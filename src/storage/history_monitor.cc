@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
+#include "metadata/key_creation.h"
 #include "metadata/rebuild_state.h"
 
 namespace firn {
@@ -142,6 +143,8 @@ Task<Result<HistoryMonitor::CheckResult>> HistoryMonitor::compare_and_save(bool 
       if (*is_complete) {
         spdlog::warn("etcd was rolled back to a state of an earlier release");
         FIRN_CO_RETURN_IF_ERROR(co_await mark_store_restored(metadata_));
+      } else {
+        FIRN_CO_RETURN_IF_ERROR(co_await create_key(metadata_, kReplacesStoreKey, "1"));
       }
     }
     // Under a new id, a server that starts after the rebuild does not report the same rollback. The

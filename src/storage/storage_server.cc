@@ -382,7 +382,8 @@ struct StorageServer::State {
     DiskService& service = *services.at(record.id);
     storage::DiskRegistration registration(runtime, metadata, rpc_client, record,
                                            service.get_disk().get_status().incarnation);
-    Result<void> result = co_await registration.register_disk();
+    const bool has_columns = !service.get_disk().get_columns().empty();
+    Result<void> result = co_await registration.register_disk(has_columns);
     if (result) {
       if (registration.had_other_address()) {
         // The first comparison misses what an original has stored since.

@@ -117,7 +117,7 @@ def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_rebuild(api)
     cluster.run_command("project", "delete", "deleted")
     begin_recovery(cluster, snapshot_directory)
     assert api.send_request(ended, "GET", "/volumes")[0] == 403
-    assert api.send_request(kept, "GET", "/volumes")[0] == 200
+    assert api.send_request(kept, "GET", "/projects/kept")[0] == 200
 
 
 def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_starts(api):
@@ -131,7 +131,7 @@ def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_start
     assert api.send_request(ended, "GET", "/volumes")[0] == 503
     cluster.inject_fault("restart", "server0")
     assert api.send_request(ended, "GET", "/volumes")[0] == 403
-    assert api.send_request(kept, "GET", "/volumes")[0] == 200
+    assert api.send_request(kept, "GET", "/projects/kept")[0] == 200
 
 
 @pytest.mark.parametrize("is_move", [False, True])

@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
+#include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
 #include "simulation/sim/world.h"
 
@@ -160,6 +161,8 @@ TEST(RecordStoreTest, ResolvesAnUnknownOutcomeByReading) {
                              sim::UnknownOutcome::AppliedLate}) {
     sim::World world;
     MetadataStore& store = world.add_process("client").get_metadata_store();
+    EXPECT_TRUE(has_error_code(world.run(get_volume(store, "volume")), ErrorCode::Unavailable));
+    ASSERT_TRUE(world.run(set_rebuild_incomplete(store, false)));
     EXPECT_TRUE(has_error_code(world.run(get_volume(store, "volume")), ErrorCode::NotFound));
     sim::MetadataService& service = world.get_metadata_service();
     const auto revision =
