@@ -9,6 +9,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Pacing acknowledgements at the drain rate](admission-pacing.md)
 - [Agent identity and the end of an attachment](agent-identity.md)
 - [The baseline](baseline.md)
+- [The lifetime of a mapped device](mapped-device-lifetime.md)
 - [Where the time goes](time-budget.md)
 - [The Proxmox VE plugin, and a block device of the host](proxmox.md)
 - [A snapshot of several volumes](snapshot-groups.md)

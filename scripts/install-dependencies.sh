@@ -15,7 +15,7 @@ test_packages=(
   busybox-static cpio e2fsprogs etcd-client fio fuse3 kmod libnbd-bin nbdkit openssl qemu-system-x86
   curl libopenapi-client-perl libio-socket-ssl-perl libvirt-clients libvirt-daemon-system prometheus sqlite3
   python3-cryptography python3-libnbd python3-markdown-it python3-numpy
-  python3-pytest python3-pytest-xdist
+  dbus gdisk python3-pytest python3-pytest-xdist udev
   ccache clang-19 clang-format-19 clang-tidy-19 flake8 libclang-rt-19-dev mold mypy shellcheck spin
 )
 benchmark_packages=(

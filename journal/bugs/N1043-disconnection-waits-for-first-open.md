@@ -1,13 +1,13 @@
-# N1043: The disconnection of a lost device waits behind its first open
+# N1043: The disconnection of a lost device waited behind its first open
 
-**Found by:** An independent tester (a model). It is open, and has no test.
+**Found by:** An independent tester (a model).
 
-**Symptom:** A process opens a mapped device for the first time while the agent is down, and the attachment is then lost. That process waits instead of failing, also with a running mapper.
-Since the fix of [N1042](N1042-device-without-mapper-waits.md), the next `volume map` of the volume waits too. No data is affected.
+**Symptom:** A process opened a mapped device for the first time while the agent was down, and the attachment was then lost. That process waited instead of failing, and so did the next `volume map`. No data was affected.
 
-**Cause:** The first open scans the partitions while it holds the disk's mutex, and its read waits for a connection. `KernelNbd::disconnect()` opens the device, so that its index is not reused, and waits for that mutex.
+**Cause:** The first open scans the partitions while it holds the disk's mutex, and its read waits for a connection. `KernelNbd::disconnect()` opens the device, so that its index is not reused, and waited for that mutex.
 
-**Reproduction:** In the guest of `tests/integration/test_mapping.py`, which has Linux 6.1 and no udev: map a volume, cut the agent's power, read the device in the background, restart the agent, and map the volume again.
-If the device was opened once before, the read fails and the command returns. udev opens each new device, which should make this rare; that was not tested.
+**Fix:** `KernelNbd::fail_requests()` needs no open, and precedes each disconnection of a lost device. One open after the connection would not have sufficed: a resize makes the next open scan again.
 
-**Possible fix, not tried:** The mapper opens the device once after connecting it, while the agent answers.
+**Cost:** That of [N1152](N1152-lost-device-passes-to-another-volume.md).
+
+**Test:** `lose_attachment_during_first_open` in `tests/integration/guest_mapping_faults.sh`.

@@ -21,6 +21,7 @@
 #include "controller/controller.h"
 #include "daemon/added_disks.h"
 #include "daemon/disk_id_locks.h"
+#include "daemon/guest_partition.h"
 #include "daemon/mirror_shard.h"
 #include "operations/cluster_client.h"
 #include "operations/diagnosis.h"
@@ -288,6 +289,7 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
         options.report_formatted_disk = std::bind_front(&FormattedDiskReports::add_report,
                                                         &formatted_disk_reports, context.index);
         options.lock_disk_id = std::bind_front(&DiskIdLocks::lock_disk_id, &disk_id_locks);
+        options.check_formattable = check_not_guest_partition;
         options.record_added_disk = std::bind_front(record_added_disk, std::cref(config));
         RollbackMonitorLink* const monitor = &context.rollback_monitor;
         options.report_metadata_change = [monitor] { monitor->request_token_renewal(); };

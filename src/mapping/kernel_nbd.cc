@@ -6,20 +6,22 @@
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
 #include <poll.h>
-#include <sys/stat.h>
+#include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
+#include <thread>
 
-#include "support/files.h"
+#include "mapping/device_users.h"
 
 namespace firn {
 namespace {
 
-// The kernel repeats a request that was in flight on a failed connection only after this time. It
-// also replaces a connection on which a request has waited as long.
-constexpr uint64_t kRequestTimeoutSeconds = 5;
-constexpr uint64_t kReconnectTimeoutSeconds = 365 * 24 * 3600;
+constexpr std::chrono::seconds kReconnectTimeout = 365 * 24h;
+constexpr std::chrono::seconds kResizeRequestTimeout = 60s;
+// Lets the kernel's threads that a new socket has woken run.
+constexpr Duration kWakeUpDelay = 1s;
 
 // Appends the device index of each message to the vector `indexes`.
 int collect_index(nl_msg* message, void* indexes) {
@@ -29,54 +31,34 @@ int collect_index(nl_msg* message, void* indexes) {
   return NL_OK;
 }
 
-void add_connection(nl_msg* message, const bench::NbdSocket& socket) {
-  nla_put_u64(message, NBD_ATTR_SIZE_BYTES, socket.get_export_info().size);
-  nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kSectorBytes);
+void add_socket(nl_msg* message, int descriptor) {
   nlattr* const sockets = nla_nest_start(message, NBD_ATTR_SOCKETS);
   nlattr* const item = nla_nest_start(message, NBD_SOCK_ITEM);
-  nla_put_u32(message, NBD_SOCK_FD, socket.get_descriptor());
+  nla_put_u32(message, NBD_SOCK_FD, descriptor);
   nla_nest_end(message, item);
   nla_nest_end(message, sockets);
 }
 
-std::vector<Path> list_directory(const Path& directory) {
-  std::vector<Path> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    paths.push_back(entry->path());
-  }
-  return paths;
-}
-
-// Returns the id of a process that has `device_path` open. Follows no link, which could block.
-std::optional<pid_t> find_user(const Path& device_path) {
-  for (const Path& process : list_directory("/proc")) {
-    pid_t pid = 0;
-    if (!absl::SimpleAtoi(process.filename().native(), &pid) || pid == ::getpid()) {
-      continue;
-    }
-    for (const Path& link : list_directory(process / "fd")) {
-      if (std::error_code error; std::filesystem::read_symlink(link, error) == device_path) {
-        return pid;
-      }
-    }
-  }
-  return std::nullopt;
+void add_timeouts(nl_msg* message, std::chrono::seconds request_timeout,
+                  std::chrono::seconds reconnect_timeout) {
+  nla_put_u64(message, NBD_ATTR_TIMEOUT, request_timeout.count());
+  nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, reconnect_timeout.count());
 }
 
 }  // namespace
 
-std::optional<NbdDevice> NbdDevice::find(const std::string& backend) {
+std::vector<NbdDevice> NbdDevice::list_configured() {
+  std::vector<NbdDevice> devices;
   for (const Path& path : list_directory("/sys/block")) {
     const std::string name = path.filename();
-    if (NbdDevice device{.backend = backend}; name.starts_with("nbd") &&
-                                              absl::SimpleAtoi(name.substr(3), &device.index) &&
-                                              device.is_configured()) {
-      return device;
+    NbdDevice device;
+    if (name.starts_with("nbd") && absl::SimpleAtoi(name.substr(3), &device.index)) {
+      if (std::ifstream file(device.get_backend_path()); std::getline(file, device.backend)) {
+        devices.push_back(device);
+      }
     }
   }
-  return std::nullopt;
+  return devices;
 }
 
 bool NbdDevice::is_configured() const {
@@ -85,19 +67,20 @@ bool NbdDevice::is_configured() const {
   return std::getline(file, current_backend) && current_backend == backend;
 }
 
-Result<FileDescriptor> NbdDevice::open_unused() const {
-  const std::string path = get_path();
-  FileDescriptor file(::open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
-  if (!file.is_open() && errno == EBUSY) {
-    return make_error(ErrorCode::Conflict, "{} is mounted, or held by another device", path);
+uint64_t NbdDevice::read_size_bytes() const {
+  uint64_t sector_count = 0;
+  std::ifstream(fmt::format("/sys/block/{}/size", get_name())) >> sector_count;
+  return sector_count * kSectorBytes;
+}
+
+NbdRequestCounts NbdDevice::read_request_counts() const {
+  // Linux describes the fields in Documentation/block/stat.rst.
+  std::array<uint64_t, 12> fields{};
+  std::ifstream file(fmt::format("/sys/block/{}/stat", get_name()));
+  for (uint64_t& field : fields) {
+    file >> field;
   }
-  if (!file.is_open()) {
-    return make_file_error("open", path, errno);
-  }
-  if (const std::optional<pid_t> pid = find_user(path)) {
-    return make_error(ErrorCode::Conflict, "{} is open in process {}", path, *pid);
-  }
-  return file;
+  return {.completed_count = fields[0] + fields[4] + fields[11], .pending_count = fields[8]};
 }
 
 Result<KernelNbd> KernelNbd::open() {
@@ -125,6 +108,12 @@ KernelNbd::Message KernelNbd::create_message(uint8_t command, const std::string&
   return message;
 }
 
+KernelNbd::Message KernelNbd::create_reconfiguration(const NbdDevice& device) const {
+  Message message = create_message(NBD_CMD_RECONFIGURE, device.backend);
+  nla_put_u32(message.get(), NBD_ATTR_INDEX, device.index);
+  return message;
+}
+
 Result<std::optional<uint32_t>> KernelNbd::send_request(const Message& message,
                                                         std::string_view action) {
   std::vector<uint32_t> indexes;
@@ -141,9 +130,10 @@ Result<std::optional<uint32_t>> KernelNbd::send_request(const Message& message,
 Result<NbdDevice> KernelNbd::connect(const std::string& backend, const bench::NbdSocket& socket) {
   const Message message = create_message(NBD_CMD_CONNECT, backend);
   nla_put_u64(message.get(), NBD_ATTR_SERVER_FLAGS, socket.get_export_info().flags);
-  nla_put_u64(message.get(), NBD_ATTR_TIMEOUT, kRequestTimeoutSeconds);
-  nla_put_u64(message.get(), NBD_ATTR_DEAD_CONN_TIMEOUT, kReconnectTimeoutSeconds);
-  add_connection(message.get(), socket);
+  nla_put_u64(message.get(), NBD_ATTR_SIZE_BYTES, socket.get_export_info().size);
+  nla_put_u64(message.get(), NBD_ATTR_BLOCK_SIZE_BYTES, kSectorBytes);
+  add_timeouts(message.get(), kNbdRequestTimeout, kReconnectTimeout);
+  add_socket(message.get(), socket.get_descriptor());
   const auto index = send_request(message, "connect");
   FIRN_RETURN_IF_ERROR(index);
   if (!*index) {
@@ -153,10 +143,43 @@ Result<NbdDevice> KernelNbd::connect(const std::string& backend, const bench::Nb
 }
 
 Result<void> KernelNbd::reconnect(const NbdDevice& device, const bench::NbdSocket& socket) {
-  const Message message = create_message(NBD_CMD_RECONFIGURE, device.backend);
-  nla_put_u32(message.get(), NBD_ATTR_INDEX, device.index);
-  add_connection(message.get(), socket);
+  const Message message = create_reconfiguration(device);
+  const bool needs_resize = socket.get_export_info().size != device.read_size_bytes();
+  add_timeouts(message.get(), needs_resize ? kResizeRequestTimeout : kNbdRequestTimeout,
+               kReconnectTimeout);
+  add_socket(message.get(), socket.get_descriptor());
   FIRN_RETURN_IF_ERROR(send_request(message, "reconnect"));
+  return {};
+}
+
+Result<void> KernelNbd::resize(const NbdDevice& device, const bench::NbdSocket& socket) {
+  const Message preparation = create_reconfiguration(device);
+  add_timeouts(preparation.get(), kResizeRequestTimeout, kNbdRequestTimeout);
+  FIRN_RETURN_IF_ERROR(send_request(preparation, "prepare the resize of"));
+  const Message message = create_reconfiguration(device);
+  // After an earlier failure, requests may already wait for kReconnectTimeout.
+  if (pollfd entry{.fd = socket.get_descriptor(), .events = POLLRDHUP}; ::poll(&entry, 1, 0) == 0) {
+    nla_put_u64(message.get(), NBD_ATTR_SIZE_BYTES, socket.get_export_info().size);
+  }
+  // The kernel applies these after the size.
+  add_timeouts(message.get(), kNbdRequestTimeout, kReconnectTimeout);
+  FIRN_RETURN_IF_ERROR(send_request(message, "resize"));
+  return {};
+}
+
+Result<void> KernelNbd::fail_requests(const NbdDevice& device) {
+  // Requests that already wait keep their timeout. They move to this socket, which nobody serves.
+  std::array<int, 2> descriptors{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, descriptors.data()) != 0) {
+    return make_system_error(errno, "create", "a socket pair");
+  }
+  const FileDescriptor socket(descriptors[0]);
+  const FileDescriptor peer(descriptors[1]);
+  const Message message = create_reconfiguration(device);
+  add_timeouts(message.get(), kNbdRequestTimeout, 0s);
+  add_socket(message.get(), socket.get());
+  FIRN_RETURN_IF_ERROR(send_request(message, "fail the requests of"));
+  std::this_thread::sleep_for(kWakeUpDelay);
   return {};
 }
 

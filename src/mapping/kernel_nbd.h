@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "bench/nbd_socket.h"
 
@@ -12,18 +13,28 @@ struct nl_sock;
 
 namespace firn {
 
+// The kernel repeats a request that was in flight on a failed connection only after this time. It
+// also replaces a connection on which a request has waited as long.
+inline constexpr std::chrono::seconds kNbdRequestTimeout = 5s;
+
+struct NbdRequestCounts {
+  uint64_t completed_count = 0;
+  uint64_t pending_count = 0;
+};
+
 struct NbdDevice {
   uint32_t index = 0;
   // Identifies the export. The kernel refuses a change that names another one.
   std::string backend;
 
-  // Returns the device that is configured with `backend`.
-  static std::optional<NbdDevice> find(const std::string& backend);
-  std::string get_path() const { return fmt::format("/dev/nbd{}", index); }
+  // Returns the devices that have a backend.
+  static std::vector<NbdDevice> list_configured();
+  std::string get_name() const { return fmt::format("nbd{}", index); }
+  std::string get_path() const { return "/dev/" + get_name(); }
   std::string get_backend_path() const { return fmt::format("/sys/block/nbd{}/backend", index); }
   bool is_configured() const;
-  // Opens it exclusively. Fails with ErrorCode::Conflict if it is mounted, held or open.
-  Result<FileDescriptor> open_unused() const;
+  uint64_t read_size_bytes() const;
+  NbdRequestCounts read_request_counts() const;
 };
 
 class KernelNbd {
@@ -33,9 +44,17 @@ class KernelNbd {
 
   // The device holds its requests while it has no connection, until disconnect().
   Result<NbdDevice> connect(const std::string& backend, const bench::NbdSocket& socket);
-  // Adopts the export's size. The socket replaces the connection only if that has failed.
+  // The socket replaces the connection only if that has failed. If the export has another size,
+  // this prepares resize() by raising the timeout of later requests.
   Result<void> reconnect(const NbdDevice& device, const bench::NbdSocket& socket);
-  // Fails all present and later requests.
+  // Adopts the export's size, unless `socket` of the last reconnect() has failed. Call it only
+  // while requests complete: Linux 6.12 waits for them, and meanwhile accepts no other command, not
+  // even a socket. They therefore fail if the connection fails during the call.
+  Result<void> resize(const NbdDevice& device, const bench::NbdSocket& socket);
+  // Fails all present and later requests, once the connection has failed. The device keeps its
+  // index, so no other export gets its path.
+  Result<void> fail_requests(const NbdDevice& device);
+  // Frees the index as soon as the device is closed. Blocks while a request waits for a connection.
   Result<void> disconnect(const NbdDevice& device);
   // Returns whether the connection of `device` may have failed, after at most `timeout`.
   bool wait_for_link_failure(const NbdDevice& device, Duration timeout);
@@ -47,6 +66,7 @@ class KernelNbd {
   KernelNbd(Socket requests, Socket events, int family)
       : requests_(std::move(requests)), events_(std::move(events)), family_(family) {}
   Message create_message(uint8_t command, const std::string& backend) const;
+  Message create_reconfiguration(const NbdDevice& device) const;
   // Returns the device index in the reply, if there is one.
   Result<std::optional<uint32_t>> send_request(const Message& message, std::string_view action);
 

@@ -54,6 +54,7 @@ Task<Result<void>> inspect_candidate(Runtime& runtime, const StorageServerOption
     candidate.superblock = **superblock;
     co_return Result<void>();
   }
+  FIRN_CO_RETURN_IF_ERROR(options.check_formattable(candidate.options->path));
   const auto layout = plan_disk_layout(candidate.file->get_size(), options.extent_blocks);
   FIRN_CO_RETURN_IF_ERROR(layout);
   candidate.superblock = *layout;

@@ -54,6 +54,10 @@ struct StorageServerOptions {
   std::function<Result<std::shared_ptr<void>>(DiskId)> lock_disk_id = [](DiskId) {
     return std::shared_ptr<void>();
   };
+  // Fails if the empty device at the given path must not become a disk.
+  std::function<Result<void>(const std::string&)> check_formattable = [](const std::string&) {
+    return Result<void>();
+  };
   // Called when a request brings a new column, or a newer state of one, from the metadata store.
   std::function<void()> report_metadata_change = [] {};
   // If empty, the server has seen no history, and confirms any.

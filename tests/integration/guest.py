@@ -3,13 +3,14 @@
 import contextlib
 import fcntl
 import functools
+import lzma
 import re
 import shutil
 import subprocess
 import tempfile
 import urllib.parse
 from pathlib import Path
-from typing import Iterator, Sequence
+from typing import Iterator, Optional, Sequence
 
 from support.block_io import run_tool
 from support.command_line import REPOSITORY_DIRECTORY
@@ -23,7 +24,7 @@ SHARED_MEMORY_ARGUMENTS = [
     "-machine", "memory-backend=memory",
 ]
 _MODULE_NAMES = ["virtio_pci", "virtio_blk", "crc32c_generic", "ext4", "nbd"]
-_CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/test-guest" / "-".join(_MODULE_NAMES)
+_CACHE_DIRECTORY = REPOSITORY_DIRECTORY / "build/test-guest"
 _RECONNECT_SECONDS = 20
 
 
@@ -33,41 +34,64 @@ def get_qemu_major_version() -> int:
     return int(re.findall(r"version (\d+)", run_tool("qemu-system-x86_64", "--version"))[0])
 
 
-def _download_kernel(directory: Path) -> None:
-    """Extracts Debian's kernel image and _MODULE_NAMES to `directory`."""
-    dependencies = run_tool("apt-cache", "depends", "linux-image-amd64")
-    package = re.findall(r"Depends: (linux-image\S+)", dependencies)[0]
+def _read_backports_index(directory: Path) -> list[str]:
+    """Indexes Debian 12's backports in `directory`, and returns apt's options for that index."""
+    (directory / "lists/partial").mkdir(parents=True)
+    (directory / "sources.list").write_text(
+        "deb http://deb.debian.org/debian bookworm-backports main\n")
+    options = [f"-o{option}" for option in (
+        "APT::Sandbox::User=root", f"Dir::Cache={directory}", "Dir::Etc::SourceParts=-",
+        f"Dir::State::Lists={directory}/lists", f"Dir::Etc::SourceList={directory}/sources.list")]
+    subprocess.run(["apt-get", *options, "update", "--error-on=any"], check=True)
+    return options
+
+
+def _download_kernel(directory: Path, module_names: Sequence[str], uses_backports: bool) -> None:
+    """Extracts Debian's kernel image and `module_names` to `directory`."""
     with tempfile.TemporaryDirectory() as temporary_name:
         root = Path(temporary_name)
-        subprocess.run(["apt-get", "download", package], cwd=root, check=True)
+        apt_options = _read_backports_index(root / "apt") if uses_backports else []
+        dependencies = run_tool("apt-cache", *apt_options, "depends", "linux-image-amd64")
+        package = re.findall(r"Depends: (linux-image\S+)", dependencies)[0]
+        subprocess.run(["apt-get", *apt_options, "download", package], cwd=root, check=True)
         run_tool("dpkg", "-x", next(root.glob("*.deb")), root)
         version = next((root / "lib/modules").iterdir()).name
         run_tool("/sbin/depmod", "-b", root, version)
         listing = run_tool(
-            "/sbin/modprobe", "-d", root, "-S", version, "--show-depends", "-a", *_MODULE_NAMES
+            "/sbin/modprobe", "-d", root, "-S", version, "--show-depends", "-a", *module_names
         )
         paths = [Path(path) for path in dict.fromkeys(re.findall(r"insmod (\S+)", listing))]
         (directory / "modules").mkdir(parents=True, exist_ok=True)
-        for path in paths:
-            shutil.copy(path, directory / "modules")
-        (directory / "modules/order").write_text("".join(f"{path.name}\n" for path in paths))
+        names = [path.name.removesuffix(".xz") for path in paths]
+        for path, name in zip(paths, names):
+            content = path.read_bytes()
+            (directory / "modules" / name).write_bytes(
+                lzma.decompress(content) if path.suffix == ".xz" else content)
+        (directory / "modules/order").write_text("".join(f"{name}\n" for name in names))
         shutil.copy(root / f"boot/vmlinuz-{version}", directory / "vmlinuz")
 
 
 def build_boot_files(
-    directory: Path, job_name: str, program_names: Sequence[str] = ()
+    directory: Path, job_name: str, program_names: Sequence[str] = (), *,
+    extra_module_names: Sequence[str] = (), extra_directory: Optional[Path] = None,
+    uses_backports: bool = False,
 ) -> tuple[Path, Path]:
     """Returns a kernel and an initrd in `directory` that run the script `job_name`.
 
-    The guest has BusyBox and the host's programs `program_names`, which may be paths, in /usr/bin.
+    The guest has BusyBox and the host's programs `program_names`, which may be paths, in /usr/bin,
+    and a copy of `extra_directory` in /extra. `uses_backports` selects Linux 6.12 instead of 6.1.
     """
-    _CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    with (_CACHE_DIRECTORY / "lock").open("w") as lock_file:
+    module_names = [*_MODULE_NAMES, *extra_module_names]
+    cache_directory = _CACHE_DIRECTORY / "-".join(module_names + ["backports"] * uses_backports)
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    with (cache_directory / "lock").open("w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if not (_CACHE_DIRECTORY / "vmlinuz").exists():
-            _download_kernel(_CACHE_DIRECTORY)
+        if not (cache_directory / "vmlinuz").exists():
+            _download_kernel(cache_directory, module_names, uses_backports)
     root = directory / "initrd"
-    shutil.copytree(_CACHE_DIRECTORY / "modules", root / "modules")
+    shutil.copytree(cache_directory / "modules", root / "modules")
+    if extra_directory:
+        shutil.copytree(extra_directory, root / "extra")
     (root / "bin").mkdir()
     shutil.copy("/bin/busybox", root / "bin")
     (root / "usr/bin").mkdir(parents=True)
@@ -84,7 +108,7 @@ def build_boot_files(
         command = ["cpio", "--create", "--format=newc", "--quiet"]
         subprocess.run(command, cwd=root, input=names.encode(), stdout=archive, check=True)
     shutil.rmtree(root)
-    return Path(shutil.copy(_CACHE_DIRECTORY / "vmlinuz", directory)), directory / "initrd.cpio"
+    return Path(shutil.copy(cache_directory / "vmlinuz", directory)), directory / "initrd.cpio"
 
 
 @contextlib.contextmanager

@@ -1,26 +1,7 @@
 # shellcheck shell=dash
 # Runs a development cluster, and uses its volume as a block device. Prints "RESULT passed" last.
-set -eu
-trap 'echo "RESULT failed"; tail -n 20 /tmp/cluster/logs/agent0.log; reboot -f' EXIT
-mkdir -p /proc /sys /dev/shm
-mount -t proc proc /proc
-mount -t sysfs sysfs /sys
-mount -t tmpfs tmpfs /dev/shm
-/usr/bin/mke2fs -q -t ext4 -O ^has_journal /dev/vda
-mount -t ext4 /dev/vda /tmp
-ip link set lo up
-export FIRN_CONFIG=/tmp/cluster/firn.toml
-
-expect_failure() {
-  if "$@"; then
-    echo "unexpected success: $*"
-    exit 1
-  fi
-}
-
-read_device() {
-  dd if="$device" of=/dev/null bs=4096 count=1 iflag=direct
-}
+# shellcheck source=tests/integration/guest_cluster.sh
+. /extra/guest_cluster.sh
 
 echo "STEP map"
 firn dev up --dir /tmp/cluster --servers 3 --disks-per-server 1 --disk-size 512M --agents 1
@@ -91,13 +72,13 @@ firn dev fault power-loss agent0
 firn dev fault restart agent0
 new_device=$(firn volume map data)
 test "$new_device" != "$device"
-# The device is closed, so its disconnection also removes it.
-expect_failure test -e "/sys/block/${device#/dev/}/backend"
+expect_failure read_device
 device=$new_device
 
 echo "STEP discard and unmap"
 blkdiscard "$device"
 firn volume unmap data
+wait_until has_no_devices
 firn volume status data --json | tee /tmp/status | grep -q '"state": "detached"'
 grep -q '"live_bytes": 0,' /tmp/status
 echo "RESULT passed"

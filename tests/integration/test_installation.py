@@ -138,6 +138,17 @@ def test_etcd_with_authentication_works_with_a_user_that_has_only_the_prefix(hos
     assert "set etcd.user" in host.run_process("firn", "volume", "list").stderr
 
 
+def test_needrestart_skips_the_agent_and_its_holder(host):
+    script = r"""defined(do(shift)) or die "$@ $!";
+                 my $overrides = $nrconf{override_rc};
+                 for my $unit (@ARGV) {
+                   print "$unit=$overrides->{$_}\n" for grep { $unit =~ $_ } keys %$overrides;
+                 }"""
+    output = run_tool("perl", "-e", script, host.prefix / "share/firn/needrestart.conf",
+                      "firn-agent.service", "firn-holder.service", "ssh.service")
+    assert output.split() == ["firn-agent.service=0", "firn-holder.service=0"]
+
+
 def test_example_configuration_and_manual_page_match_the_executable(host):
     host.run_command("cluster", "init", "--etcd", "127.0.0.1")
     example = (host.prefix / "share/doc/firn/examples/firn.toml").read_text()
