@@ -27,4 +27,16 @@ Passing after 0.7 or 0.8 s behind a saturated link delayed other volumes' writes
 
 **Costs:** A wide stripe of slow disks acknowledges less early. If one of them stalls, its entries wait for 1 s.
 
-**What remains:** The limit rests on margins, not on a proof. Credit ignores the padding of entries, and an entry is not bound to the columns whose credit it took.
+**What remains:** The limit rests on margins, not on a proof. An entry is not bound to the columns whose credit it took.
+
+## Padding
+
+**Found by:** An independent tester (a model). 24 volumes each wrote 512 bytes 60 times a second to disks of 1 MB/s, and lost writes that were 3 to 4.4 s old.
+
+**Cause:** The meters count stored blocks, but credit was charged for payload, which was 2/15 of that.
+
+**Fix:** Each entry is also charged one block. The same load then lost writes of at most 0.64 s.
+
+**Cost:** Up to 4 KiB more credit per entry than it stores.
+
+**Test:** `AgeLimitTest.HoldsForTinyWritesThatOverloadSlowDisks`, which had a lag of 5.7 s. The seeds now draw tiny writes and zeros.

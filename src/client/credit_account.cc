@@ -12,6 +12,8 @@ constexpr uint64_t kHeldToUnusedRatioMax = 16;
 constexpr uint64_t kAbsentDiskBytesMin = 256 * kKiB;
 // One append that has met a pause lowers the assumed bytes at most by this factor.
 constexpr uint64_t kAssumedBytesDivisorMax = 8;
+// The least share of the assumed bytes, if the grant allows it. It covers a lone commit of 64 KiB.
+constexpr uint64_t kUnprovenShareBytesMin = 80 * kKiB;
 // An older grant may precede a slowdown of all disks.
 constexpr Duration kCurrentGrantAgeMax = 1s;
 // A grant is rounded down, so its multiple for all holders can be just below kAssumedDiskBytes.
@@ -66,7 +68,9 @@ uint64_t CreditAccount::get_available_bytes_while_absent(uint64_t held_bytes, Ti
 }
 
 uint64_t CreditAccount::get_limit_bytes(TimePoint now) const {
-  const uint64_t assumed_bytes = assumed_bytes_ / get_holder_count();
+  const uint64_t assumed_bytes =
+      std::max(assumed_bytes_ / get_holder_count(),
+               std::min(kAssumedDiskBytes / get_holder_count(), kUnprovenShareBytesMin));
   return std::min(grant_.bytes, meter_.estimate_storable_bytes(
                                     assumed_bytes / kAssumedBytesDivisorMax, assumed_bytes, now));
 }

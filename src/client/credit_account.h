@@ -11,8 +11,9 @@
 
 namespace firn {
 
-// What the link of a thread is assumed to carry within kCreditHorizon, in payload bytes.
-inline constexpr uint64_t kAssumedLinkBytes = 12 * kMiB;
+// What the link of a thread is assumed to carry within kCreditHorizon, in payload bytes. Only
+// stored entries raise its credit, so this bounds a burst whose disks have just slowed down.
+inline constexpr uint64_t kAssumedLinkBytes = 1 * kMiB;
 
 // The latest grants that the disks of one volume have sent. An idle volume hears from one column
 // per second, and these grants show whether the older ones of the other columns still hold.

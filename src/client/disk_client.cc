@@ -19,6 +19,9 @@ constexpr Duration kRecordLoadTimeout = 5s;
 constexpr Duration kMissingRecordTimeout = 500ms;
 constexpr Duration kProbeIntervalMin = 50ms;
 constexpr Duration kProbeIntervalMax = 1s;
+// The credit of a disk for all holders, until their entries are stored there. A grant can be 3 s
+// old, and this amount is stored in time even if the disk has fallen to 1 MB/s since.
+constexpr uint64_t kUnprovenDiskBytes = 512 * kKiB;
 
 using EncodedReply = Result<Message<Buffer>>;
 
@@ -64,7 +67,7 @@ struct Disk {
 
   DiskId id = 0;
   DiskHealth health;
-  CreditAccount credit{kAssumedDiskBytes};
+  CreditAccount credit{kUnprovenDiskBytes};
   std::string address;  // Empty while the disk has no record.
   uint64_t address_version = 0;
   bool lost = false;

@@ -60,7 +60,7 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
       pacer_.add_write(operation.get_payload_bytes());
       work_.add_cost(estimate_cost(operation));
       co_return Decision{now, credit == CreditOutcome::Granted,
-                         space_.has_reserved_space(operation)};
+                         space_.has_reserved_space(operation), exceeds_byte_limit(operation)};
     }
     waiter.wait_start_time = std::min(waiter.wait_start_time, now);
     waiter.reason = obstacle->reason;
@@ -135,10 +135,11 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
   }
   // The age limit has a margin for the time between this check and the client's receipt.
   if (const std::optional<TimePoint> oldest_time = log_.get_oldest_undurable_time();
-      oldest_time && (now - *oldest_time >= options.undurable_age_max * 19 / 20 ||
-                      log_.get_undurable_bytes() + payload_bytes > options.undurable_bytes_max ||
-                      buffer_.get_committed_sequence() - buffer_.get_durable_sequence() >=
-                          options.undurable_operations_max)) {
+      oldest_time &&
+      (now - *oldest_time >= options.undurable_age_max * 19 / 20 ||
+       log_.get_undurable_range_bytes() + payload_bytes > options.undurable_bytes_max ||
+       buffer_.get_committed_sequence() - buffer_.get_durable_sequence() >=
+           options.undurable_operations_max)) {
     return get_root_cause(BackpressureReason::UndurableLimit, now);
   }
   if (operation.kind == OperationKind::Write && !memory_.admit_write(payload_bytes, now)) {
@@ -149,6 +150,13 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
   }
   const std::optional<BackpressureReason> reason = space_.check_space(operation);
   return reason ? std::optional(get_root_cause(*reason, now)) : std::nullopt;
+}
+
+// Half of the limit remains for writes, so that they do not wait behind a series of trims.
+bool Admission::exceeds_byte_limit(const OperationPiece& operation) const {
+  return operation.kind == OperationKind::Zero &&
+         log_.get_undurable_range_bytes() + (operation.sector_count * kSectorBytes) >
+             store_.environment.options.undurable_bytes_max / 2;
 }
 
 std::optional<Admission::Obstacle> Admission::check_pace(TimePoint now) {

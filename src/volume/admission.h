@@ -32,11 +32,13 @@ class Admission {
     const RecordWriter& writer;
   };
 
-  // An operation is acknowledged before it is stored only if both conditions hold.
+  // An operation is acknowledged before it is stored only with credit and reserved space, and
+  // within the byte limit.
   struct Decision {
     TimePoint time;
     bool has_credit = false;          // The disks are expected to store it within the age limit.
     bool has_reserved_space = false;  // Only reserved space is certain.
+    bool exceeds_byte_limit = false;  // Only a zeroing can, because it may have any size.
   };
 
   // Free space on disks and in the buffer's file system appears without a notification.
@@ -74,6 +76,7 @@ class Admission {
   // Reserves the operation's buffer space if there is no obstacle.
   std::optional<Obstacle> find_obstacle(const OperationPiece& operation, TimePoint now);
   std::optional<BackpressureReason> check_limits(const OperationPiece& operation, TimePoint now);
+  bool exceeds_byte_limit(const OperationPiece& operation) const;
   std::optional<Obstacle> check_pace(TimePoint now);
   // A limit on the undurable data is only a symptom while the log waits for space.
   BackpressureReason get_root_cause(BackpressureReason limit, TimePoint now) const;

@@ -263,6 +263,8 @@ Task<Result<void>> Volume::submit(Operation& operation) {
       late_reason = LateReason::Space;
     } else if (!decision->has_credit) {
       late_reason = LateReason::Credit;
+    } else if (decision->exceeds_byte_limit) {
+      late_reason = LateReason::ZeroedBytes;
     } else if (operation.flush && early_flush_handler_ &&
                last_write_.sequence > log_->get_durable_position().watermark.sequence &&
                !early_flush_handler_(last_write_.epoch)) {
@@ -318,7 +320,8 @@ bool Volume::append_operation(OperationPiece operation, WritePayload payload,
     return false;
   }
   for (BufferedPiece& buffered : pieces) {
-    log_->append(std::move(buffered), decision.time, decision.has_credit);
+    log_->append(std::move(buffered), decision.time, decision.has_credit,
+                 decision.exceeds_byte_limit);
   }
   if (operation.sector_count != 0) {
     last_write_time_ = decision.time;
@@ -528,7 +531,9 @@ VolumeStatus Volume::get_status() const {
       .generation = store_.columns.get_generation(),
       .acknowledged_epoch = log_->get_appended_position().watermark.epoch,
       .durable_epoch = log_->get_durable_position().watermark.epoch,
-      .undurable_bytes = log_->get_undurable_bytes(),
+      // After a restart, the ranges include zeroings that were never acknowledged.
+      .undurable_bytes = std::min(log_->get_undurable_range_bytes(),
+                                  store_.environment.options.undurable_bytes_max),
       .durability_lag_seconds = to_seconds(log_->get_acknowledged_lag(now)),
       .live_bytes = store_.map.get_live_bytes(),
       .stored_bytes = store_.extents.get_stored_bytes(),

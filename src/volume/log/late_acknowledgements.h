@@ -12,7 +12,7 @@
 
 namespace firn {
 
-enum class LateReason : uint8_t { Credit, Space, DurableMode, OtherVolume };
+enum class LateReason : uint8_t { Credit, Space, DurableMode, OtherVolume, ZeroedBytes };
 
 class LateAcknowledgements {
  public:
@@ -46,8 +46,8 @@ class LateAcknowledgements {
 
  private:
   static constexpr Duration kRecentDuration = 5s;
-  static constexpr std::array<std::string_view, 4> kReasonNames{"credit", "space", "durable_mode",
-                                                                "other_volume"};
+  static constexpr std::array<std::string_view, 5> kReasonNames{"credit", "space", "durable_mode",
+                                                                "other_volume", "zeroed_bytes"};
 
   std::array<uint64_t, kReasonNames.size()> counts_{};
   uint64_t last_sequence_ = 0;

@@ -53,7 +53,8 @@ LogWriter::LogWriter(Access store, WriteBuffer& buffer, LogPosition durable_posi
   tasks_.spawn(run_entry_timer());
 }
 
-void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_credit) {
+void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_credit,
+                       bool exceeds_byte_limit) {
   const size_t payload_bytes = buffered.payload.size();
   const auto estimate_entry_bytes = [&] {
     return kEnvelopeHeaderBytes + sizeof(EntryHeader) + open_payload_bytes_ + payload_bytes +
@@ -86,8 +87,11 @@ void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_c
       store_.writer.set_credited_backlog_time(pieces_.empty() ? append_time
                                                               : pieces_.front().append_time);
     }
-    credited_bytes_ = estimate_log_bytes(payload_bytes);
+    credited_bytes_ = compute_piece_bytes(payload_bytes);
+    credited_entry_end_index_ = appended_.entry_index + 1;
   }
+  const uint64_t range_bytes = exceeds_byte_limit ? 0 : buffered.piece.sector_count * kSectorBytes;
+  undurable_range_bytes_ += range_bytes;
   undurable_bytes_ += payload_bytes;
   unstored_bytes_ += payload_bytes;
   last_append_time_ = append_time;
@@ -95,7 +99,8 @@ void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_c
     last_write_time_ = append_time;
   }
   advance_position(appended_, buffered.piece);
-  pieces_.push_back({std::move(buffered), append_time, has_credit, appended_.entry_index});
+  pieces_.push_back(
+      {std::move(buffered), append_time, has_credit, appended_.entry_index, range_bytes});
   if (open_payload_bytes_ >= open_entry_bytes_max_ ||
       open_piece_count_ >= entry_bytes_max_ / kPayloadBytesPerPiece) {
     send_open_entry();
@@ -321,6 +326,7 @@ void LogWriter::apply_first_operation() {
       --indexed_piece_count_;
     }
     undurable_bytes_ -= pending.buffered.payload.size();
+    undurable_range_bytes_ -= pending.range_bytes;
     credited_bytes_ -=
         std::min(credited_bytes_, pending.buffered.payload.size() + sizeof(OperationPiece));
     advance_position(durable_, piece);

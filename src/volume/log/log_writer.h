@@ -47,8 +47,9 @@ class LogWriter {
   LogWriter(Access store, WriteBuffer& buffer, LogPosition durable_position);
 
   // Takes the pieces of whole operations in order. Never blocks. An operation without credit is not
-  // acknowledged before it is durable.
-  void append(BufferedPiece buffered, TimePoint append_time, bool has_credit);
+  // acknowledged before it is durable, and neither is one that `exceeds_byte_limit`.
+  void append(BufferedPiece buffered, TimePoint append_time, bool has_credit,
+              bool exceeds_byte_limit = false);
   // Sends the open entry after the operations that are ready now have been added to it.
   void request_send();
 
@@ -73,13 +74,22 @@ class LogWriter {
   const LogPosition& get_durable_position() const { return durable_; }
   // Like get_durable_position(), but covering every appended operation.
   const LogPosition& get_appended_position() const { return appended_; }
+  // The payload of the undurable operations, which omits zero blocks.
   uint64_t get_undurable_bytes() const { return undurable_bytes_; }
-  // The size of the undurable operations in their entries, with one more of `payload_bytes`.
+  // The size of the ranges that they write or zero, except for those that exceed the byte limit.
+  uint64_t get_undurable_range_bytes() const { return undurable_range_bytes_; }
+  // What the disks store for the undurable operations and one more of `payload_bytes`, with a block
+  // of padding per entry.
   uint64_t estimate_log_bytes(uint64_t payload_bytes) const {
-    return undurable_bytes_ + payload_bytes + ((pieces_.size() + 1) * sizeof(OperationPiece));
+    return compute_piece_bytes(payload_bytes) + ((entries_.size() + 1) * kBlockBytes);
   }
   // Likewise for the undurable operations up to the last one with credit.
-  uint64_t get_credited_bytes() const { return credited_bytes_; }
+  uint64_t get_credited_bytes() const {
+    return credited_bytes_ == 0
+               ? 0
+               : credited_bytes_ +
+                     ((credited_entry_end_index_ - durable_.entry_index) * kBlockBytes);
+  }
   // An upper bound of the disk space that the undurable operations need after appending one more
   // with `payload_bytes`.
   uint64_t estimate_required_space(uint64_t payload_bytes) const;
@@ -116,7 +126,8 @@ class LogWriter {
     TimePoint append_time;
     bool has_credit = false;
     uint64_t entry_index = 0;
-    Location location;  // Set when its entry and all earlier ones are stored.
+    uint64_t range_bytes = 0;  // Its part of `undurable_range_bytes_`.
+    Location location;         // Set when its entry and all earlier ones are stored.
   };
   struct SentEntry {
     uint32_t piece_count = 0;
@@ -126,6 +137,10 @@ class LogWriter {
     std::optional<StoredRecord> stored;
   };
 
+  // Of the undurable pieces and one more with `payload_bytes`, including their headers.
+  uint64_t compute_piece_bytes(uint64_t payload_bytes) const {
+    return undurable_bytes_ + payload_bytes + ((pieces_.size() + 1) * sizeof(OperationPiece));
+  }
   Task<> run_entry_timer();
   void send_open_entry();
   Task<> store_entry(OutgoingRecord record);
@@ -142,8 +157,10 @@ class LogWriter {
   LogPosition durable_;
   LogPosition appended_;
   uint64_t undurable_bytes_ = 0;
+  uint64_t undurable_range_bytes_ = 0;
   uint64_t unstored_bytes_ = 0;  // The payload of the open entry and of those in flight.
-  uint64_t credited_bytes_ = 0;
+  uint64_t credited_bytes_ = 0;  // Without padding.
+  uint64_t credited_entry_end_index_ = 0;
   Duration latest_lag_{};
   TimePoint last_append_time_;
   TimePoint creation_time_ = last_append_time_;

@@ -259,7 +259,7 @@ void AttachmentHistory::check_loss_bounds() {
        ++index) {
     const Record& record = records_[index];
     if (record.acknowledged_time && record.sector_count != 0) {
-      lost_bytes += record.tag == 0 ? 0 : record.sector_count * kSectorBytes;
+      lost_bytes += record.sector_count * kSectorBytes;
       oldest_time = std::min(oldest_time.value_or(Duration::max()), *record.acknowledged_time);
       age = record.sent_time - *oldest_time;
     }

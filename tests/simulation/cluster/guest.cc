@@ -127,9 +127,9 @@ void Guest::submit_request(const GuestRequest& request) {
   if (is_read_command(request.command)) {
     pending.read = history_.begin_read(request.first_sector, request.sector_count);
   } else {
-    const WriteTag tag =
-        request.command == nbd::Command::Write ? volume_history_.allocate_tag() : 0;
-    if (tag != 0) {
+    const bool is_write = request.command == nbd::Command::Write;
+    const WriteTag tag = is_write && !request.has_zero_payload ? volume_history_.allocate_tag() : 0;
+    if (is_write) {
       payload = encode_sectors(tag, request.first_sector, request.sector_count);
     }
     const bool closes_epoch =

@@ -16,6 +16,7 @@ struct GuestRequest {
   uint32_t first_sector = 0;
   uint32_t sector_count = 0;
   bool force_unit_access = false;
+  bool has_zero_payload = false;  // For a write.
 };
 
 class Guest {

@@ -12,6 +12,7 @@ ClusterOptions get_cluster_options(const SlowDiskOptions& options) {
                          .agent_count = options.agent_count + 1,
                          .disk_bytes = 256 * kGiB};
   cluster.volume.replication = options.replication;
+  cluster.volume.undurable_bytes_max = options.undurable_bytes_max;
   return cluster;
 }
 
@@ -21,12 +22,14 @@ std::string format_options(const SlowDiskOptions& options) {
   return fmt::format(
       "server_count={} disks_per_server={} agent_count={} volume_count={} replication={} "
       "latency_max={:g} write_bytes_per_second={} idle_duration={:g} start_interval={:g} "
-      "load_duration={:g} queue_depth={} write_sectors={}",
+      "load_duration={:g} queue_depth={} write_sectors={} write_interval={:g} "
+      "zero_write_count={} undurable_bytes_max={}",
       options.server_count, options.disks_per_server, options.agent_count, options.volume_count,
       std::to_underlying(options.replication), to_seconds(options.disk.latency.maximum),
       options.disk.write_bytes_per_second, to_seconds(options.idle_duration),
       to_seconds(options.start_interval), to_seconds(options.load_duration), options.queue_depth,
-      options.write_sectors);
+      options.write_sectors, to_seconds(options.write_interval), options.zero_write_count,
+      options.undurable_bytes_max);
 }
 
 SlowDiskRun::SlowDiskRun(World& world, const SlowDiskOptions& options)
@@ -88,7 +91,11 @@ Task<> SlowDiskRun::submit_writes(Guest& guest) {
       co_await guest.get_change_condition().wait();
     }
     guest.submit_request({nbd::Command::Write, index % block_count * options_.write_sectors,
-                          options_.write_sectors, index % kWritesPerFlush == 0});
+                          options_.write_sectors, index % kWritesPerFlush == 0,
+                          index % (options_.zero_write_count + 1) != 0});
+    if (options_.write_interval > 0ns) {
+      co_await cluster_.get_client().sleep_for(options_.write_interval);
+    }
   }
 }
 

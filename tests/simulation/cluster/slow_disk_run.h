@@ -1,5 +1,5 @@
 // Volumes that start to write at once to disks that are slow but working, until their hosts lose
-// power. Reports a violation if any write stays undurable beyond the age limit.
+// power. Reports a violation if acknowledged, undurable writes exceed the age or the byte limit.
 #pragma once
 
 #include "simulation/cluster/volume_client.h"
@@ -19,12 +19,15 @@ struct SlowDiskOptions {
   Duration load_duration = 4s;
   size_t queue_depth = 32;
   uint32_t write_sectors = 64;
+  Duration write_interval{};      // The least time between two writes of a volume.
+  uint32_t zero_write_count = 0;  // Writes of zeros after each write of data.
+  uint64_t undurable_bytes_max = VolumeOptions().undurable_bytes_max;
   Duration lag_max = kUndurableAgeMax;
 };
 
 std::string format_options(const SlowDiskOptions& options);
 
-// Has the production limits of a volume.
+// Has the production limits of a volume, except for `undurable_bytes_max`.
 class SlowDiskRun {
  public:
   SlowDiskRun(World& world, const SlowDiskOptions& options);

@@ -3,6 +3,7 @@
 #include "simulation/cluster/slow_disk_run.h"
 #include "simulation/random/random_options.h"
 #include "simulation/sim/simulated_log.h"
+#include "storage/credit_ledger.h"
 
 namespace firn::sim {
 namespace {
@@ -21,16 +22,27 @@ SlowDiskOptions draw_slow_disk_options(World& world) {
     const Duration latency = draw_choice(world, {5ms, 20ms, 50ms, 150ms, 300ms, 400ms, 700ms});
     options.disk.latency = {latency, latency * 11 / 10};
   }
-  // No writer can foresee a sudden slowdown at which the credit of an idle disk exceeds the age
-  // limit. An idle disk measures itself every second, and an idle writer asks as often.
-  const bool needs_notice =
-      options.disk.latency.minimum >= 150ms || options.disk.write_bytes_per_second < 5'000'000;
+  // On a disk with a higher latency, even a lone write can exceed the age limit. That is a stall to
+  // a writer which has not heard of it, and an idle disk and an idle writer each ask once per
+  // second.
+  const Duration notice_duration =
+      options.disk.latency.minimum > storage::kCreditedDeviceLatencyMax ? 3s : 0s;
   options.idle_duration =
-      world.draw_delay({needs_notice ? 3s : 0s, world.draw_boolean(0.5) ? 4s : 15s});
+      world.draw_boolean(0.3)
+          ? notice_duration
+          : world.draw_delay({notice_duration, world.draw_boolean(0.5) ? 4s : 15s});
   options.start_interval = draw_choice(world, {0ms, 0ms, 1ms, 20ms});
   options.load_duration = world.draw_delay({2500ms, 8s});
   options.queue_depth = draw_choice(world, {1, 8, 32});
   options.write_sectors = draw_choice(world, {8, 64, 64, options.volume_count > 10 ? 64 : 512});
+  if (world.draw_boolean(0.25)) {
+    options.write_sectors = draw_choice(world, {1, 1, 2, 8});
+    options.write_interval = draw_choice(world, {2ms, 17ms, 17ms, 40ms});
+  } else if (world.draw_boolean(0.25)) {
+    options.zero_write_count = draw_choice(world, {1, 30});
+    options.write_interval = options.volume_count * 500us;
+    options.undurable_bytes_max = draw_choice(world, {1, 4}) * kMiB;
+  }
   return options;
 }
 

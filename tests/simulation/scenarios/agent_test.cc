@@ -265,6 +265,7 @@ TEST_F(AgentTest, KeepsItsBufferWhenTheRecordVanishesWhileItRuns) {
 }
 
 TEST_F(AgentTest, ForcedAttachWaitsForAnOwnerThatKeepsSaving) {
+  ASSERT_TRUE(raise_credit());
   world.get_network().get_conditions().socket_buffer_bytes = 8 * kKiB;
   world.get_network().set_send_rate(owner.get_host(), 400 * kKiB);
   for (uint32_t sector = 0; sector < kSectorsPerMiB; sector += 64) {

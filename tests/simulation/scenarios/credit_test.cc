@@ -1,7 +1,9 @@
 // Early acknowledgement only of what the disks can store within the age limit.
 #include <gmock/gmock.h>
 
+#include "client/throughput_meter.h"
 #include "simulation/cluster/slow_disk_run.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -86,6 +88,37 @@ TEST(AgeLimitTest, HoldsWhenCreditedEntriesExhaustTheCapacityForAppendsInFlight)
                           .queue_depth = 1});
 }
 
+// Each entry has one sector of payload, and takes a block.
+TEST(AgeLimitTest, HoldsForTinyWritesThatOverloadSlowDisks) {
+  expect_age_limit_holds({.volume_count = 24,
+                          .disk = {.write_bytes_per_second = 1'000'000},
+                          .idle_duration = 10s,
+                          .load_duration = 10s,
+                          .write_sectors = 1,
+                          .write_interval = 17ms});
+}
+
+TEST(AgeLimitTest, HoldsForABurstAtTheInstantAtWhichIdleDisksSlowDown) {
+  for (const size_t agent_count : {1, 4}) {
+    expect_age_limit_holds(
+        {.server_count = 4,
+         .disks_per_server = 2,
+         .agent_count = agent_count,
+         .volume_count = agent_count,
+         .disk = {.latency = {50ms, 55ms}, .write_bytes_per_second = 1'000'000}});
+  }
+}
+
+// Even one write takes several device operations, and the writer has no sign of their latency.
+TEST(AgeLimitTest, HoldsForABurstAtTheInstantAtWhichTheLatencyOfIdleDisksRisesTo700Milliseconds) {
+  World world;
+  const SimulatedLog log(world, spdlog::level::off);
+  SlowDiskRun run(world, {.disk = {.latency = {700ms, 770ms}}, .queue_depth = 1});
+  ASSERT_TRUE(is_success(world.run(run.run())));
+  expect_known_bug("N1102",
+                   [&] { EXPECT_THAT(run.get_report().get_violations(), testing::IsEmpty()); });
+}
+
 VolumeStatus get_status(Scenario& scenario) {
   return scenario.world.run(scenario.guest.get_status()).value();
 }
@@ -109,8 +142,21 @@ TEST(IdleMeasurementTest, ShowsTheFullCreditOfDisksWithAModerateLatency) {
   Scenario scenario({.server_count = 3});
   set_disk_latency(scenario, {20ms, 22ms});
   scenario.world.run_for(70s);
+  const VolumeRecord record = scenario.volume.read_record();
+  Node& server = scenario.get_server(0);
+  size_t grant_count = 0;
+  for (const ColumnMember& member : record.columns.at(0).members) {
+    const HeartbeatRequest request{
+        {member.disk_id, {record.id, 0}, {record.generation, record.columns[0]}}};
+    if (const auto reply = scenario.world.run(scenario.cluster.call(server, request))) {
+      EXPECT_EQ(reply->status.credit_grant.value().bytes, kAssumedDiskBytes);
+      ++grant_count;
+    }
+  }
+  EXPECT_EQ(grant_count, 1);
+  // A burst uses only a part of the grant until its first entry is stored.
   scenario.guest.take_latency_max();
-  for (uint32_t index = 0; index < 48; ++index) {
+  for (uint32_t index = 0; index < 14; ++index) {
     scenario.guest.submit_request({nbd::Command::Write, index % 8 * 64, 64});
   }
   ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
@@ -146,6 +192,25 @@ TEST(LateAcknowledgementTest, IsPipelinedAndReportedAndEndsWithItsCause) {
   EXPECT_EQ(get_status(scenario).late_acknowledgement_count, late_count);
   EXPECT_FALSE(get_status(scenario).acknowledges_late);
   EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(LateAcknowledgementTest, DoesNotAffectTheLoneCommitsOfManyAgents) {
+  constexpr size_t kAgentCount = 16;
+  Scenario scenario({.server_count = 3, .agent_count = kAgentCount, .disk_bytes = 256 * kGiB});
+  std::deque<VolumeClient> volumes;
+  for (size_t index = 1; index < kAgentCount; ++index) {
+    const CreateVolumeRequest request{.name = fmt::format("idle{}", index), .size_bytes = kMiB};
+    VolumeClient& volume = volumes.emplace_back(scenario.cluster, request);
+    ASSERT_TRUE(is_success(scenario.world.run(volume.create_volume())));
+    ASSERT_TRUE(
+        is_success(scenario.world.run(volume.attach_volume(scenario.get_agent(index), false))));
+  }
+  for (int index = 0; index < 3; ++index) {
+    scenario.world.run_for(20s);
+    scenario.guest.submit_request({nbd::Command::Write, 0, 128, true});
+    ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
+  }
+  EXPECT_EQ(get_status(scenario).late_acknowledgement_count, 0);
 }
 
 TEST(LateAcknowledgementTest, DoesNotAffectABurstOnHealthyDisksBesideIdleVolumes) {

@@ -8,6 +8,8 @@ TEST(BackpressureTest, BoundsUndurableBytesAndResumesUnaided) {
   ClusterOptions options = Scenario::get_default_options(4);
   options.volume.undurable_bytes_max = 2 * kMiB;
   Scenario scenario(options);
+  ASSERT_TRUE(scenario.raise_credit());
+  const size_t initial_count = scenario.guest.get_history().get_applied_count();
   Host& host = scenario.get_agent(0).get_host();
   scenario.world.get_network().isolate_host(host);
   for (uint32_t index = 0; index < 256; ++index) {
@@ -16,19 +18,22 @@ TEST(BackpressureTest, BoundsUndurableBytesAndResumesUnaided) {
   scenario.world.run_for(5s);
   const uint64_t buffer_bytes = host.get_shared_memory().get_allocated_bytes();
   scenario.world.run_for(60s);
-  EXPECT_EQ(scenario.guest.get_history().get_applied_count() * 64 * kKiB, 2 * kMiB);
+  EXPECT_EQ((scenario.guest.get_history().get_applied_count() - initial_count) * 64 * kKiB,
+            2 * kMiB);
   EXPECT_EQ(host.get_shared_memory().get_allocated_bytes(), buffer_bytes);
   EXPECT_LE(buffer_bytes, 5 * kMiB);
 
   scenario.world.get_network().heal_partitions();
   ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
-  EXPECT_EQ(scenario.guest.get_history().get_applied_count(), 256);
+  EXPECT_EQ(scenario.guest.get_history().get_applied_count() - initial_count, 256);
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
 // Heartbeats touch no disk, so the lease stays valid and only the age limit stops the writes.
 TEST(BackpressureTest, BoundsUndurableAgeWhileAllDisksStall) {
   Scenario scenario(Scenario::get_default_options(4));
+  ASSERT_TRUE(scenario.raise_credit());
+  const size_t initial_count = scenario.guest.get_history().get_applied_count();
   for (size_t index = 0; index < 4; ++index) {
     scenario.get_server(index).disks[0]->stall(10s);
   }
@@ -36,10 +41,10 @@ TEST(BackpressureTest, BoundsUndurableAgeWhileAllDisksStall) {
     scenario.guest.submit_request({nbd::Command::Write, index, 1});
     scenario.world.run_for(10ms);
   }
-  EXPECT_GT(scenario.guest.get_history().get_applied_count(), 100);
-  EXPECT_LE(scenario.guest.get_history().get_applied_count(), 200);
+  EXPECT_GT(scenario.guest.get_history().get_applied_count() - initial_count, 100);
+  EXPECT_LE(scenario.guest.get_history().get_applied_count() - initial_count, 200);
   ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
-  EXPECT_EQ(scenario.guest.get_history().get_applied_count(), 500);
+  EXPECT_EQ(scenario.guest.get_history().get_applied_count() - initial_count, 500);
 }
 
 // The outages end at different phases of the agent's probe interval.
@@ -221,6 +226,7 @@ TEST(ControlOutageTest, VolumeRunsWithoutMetadataServiceAndController) {
 
 TEST(AgentRestartTest, KillLosesNoAcknowledgedWrite) {
   Scenario scenario(Scenario::get_default_options(3));
+  ASSERT_TRUE(scenario.raise_credit());
   for (size_t index = 0; index < 3; ++index) {
     scenario.world.get_network().block_link(scenario.get_agent(0).get_host(),
                                             scenario.get_server(index).get_host());

@@ -48,6 +48,11 @@ testing::AssertionResult Scenario::verify_and_sync(Guest& client_guest) {
   return is_success(result ? world.run(client_guest.sync_volume()) : result);
 }
 
+testing::AssertionResult Scenario::raise_credit() {
+  const testing::AssertionResult written = is_success(world.run(guest.write_sequentially(1s)));
+  return written ? is_success(world.run(guest.sync_volume())) : written;
+}
+
 testing::AssertionResult Scenario::verify_recovery() {
   Cluster::cut_power(get_agent(0));
   const Result<Guest*> successor = world.run(volume.attach_volume(get_agent(1), true));

@@ -32,6 +32,8 @@ struct Scenario {
   Node& get_agent(size_t index) { return cluster.get_node(Role::Agent, index); }
   // Waits for the requests in flight, reads the whole volume and saves it.
   testing::AssertionResult verify_and_sync(Guest& client_guest);
+  // Writes and saves the whole volume, so that `guest` has the credit of a busy volume.
+  testing::AssertionResult raise_credit();
   // Cuts the power of agent0, attaches to agent1 and compares the content with the history.
   testing::AssertionResult verify_recovery();
   testing::AssertionResult wait_until_repaired();

@@ -6,6 +6,7 @@ namespace {
 
 constexpr uint32_t kBlockSize = WritePayload::kZeroBlockBytes;
 constexpr uint32_t kWriteBytes = 4 * kMiB;
+constexpr uint32_t kLimitedWriteBytes = 256 * kKiB;  // Within the credit of idle disks.
 
 // Block `index` is zero if `index % 3 == value % 3`.
 Buffer make_payload(uint8_t value) {
@@ -91,6 +92,48 @@ TEST(ZeroWriteTest, ZerosBeyondTheFreeSpaceDoNotWait) {
   const VolumeStatus status = scenario.sync_volume(scenario.get_agent(0));
   EXPECT_EQ(status.live_bytes, 0);
   EXPECT_EQ(status.written_bytes, kWriteBytes + (64 * kMiB));
+}
+
+// Stalls all disks, and repeats `send_request` until a reply fails to arrive. Each request must
+// cover kLimitedWriteBytes.
+void expect_byte_limit_holds(const std::function<void(ZeroWriteScenario&)>& send_request) {
+  ClusterOptions options = Scenario::get_default_options(3);
+  options.volume.undurable_bytes_max = 8 * kMiB;
+  ZeroWriteScenario scenario(options);
+  Node& agent = scenario.get_agent(0);
+  for (size_t index = 0; index < 3; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency = {3s, 3s};
+  }
+  uint64_t acknowledged_bytes = 0;
+  for (; acknowledged_bytes <= options.volume.undurable_bytes_max;
+       acknowledged_bytes += kLimitedWriteBytes) {
+    send_request(scenario);
+    if (!scenario.world.run(run_with_timeout(scenario.cluster.get_client(), 100ms,
+                                             scenario.connection->receive_reply()))) {
+      break;
+    }
+  }
+  EXPECT_GE(acknowledged_bytes, options.volume.undurable_bytes_max / 2);
+  EXPECT_LE(acknowledged_bytes, options.volume.undurable_bytes_max);
+  const auto status =
+      scenario.world.run(scenario.cluster.call(agent, GetVolumeStatusRequest{"data"}));
+  EXPECT_EQ(status.value().undurable_bytes, acknowledged_bytes);
+}
+
+TEST(ZeroWriteTest, ZeroBlocksOfAWriteCountTowardsTheByteLimit) {
+  for (const size_t data_bytes : {0U, kBlockSize}) {
+    Buffer payload = Buffer::allocate_zeroed(kLimitedWriteBytes);
+    std::ranges::fill(payload.get_span().first(data_bytes), 1);
+    expect_byte_limit_holds([&](ZeroWriteScenario& scenario) { scenario.send_write(0, payload); });
+  }
+}
+
+TEST(ZeroWriteTest, ZeroingsAndTrimsCountTowardsTheByteLimit) {
+  for (const nbd::Command command : {nbd::Command::WriteZeroes, nbd::Command::Trim}) {
+    expect_byte_limit_holds([&](ZeroWriteScenario& scenario) {
+      scenario.connection->send_request({.command = command, .size = kLimitedWriteBytes});
+    });
+  }
 }
 
 }  // namespace

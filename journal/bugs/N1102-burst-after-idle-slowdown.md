@@ -1,0 +1,29 @@
+# N1102: A burst just after idle disks had slowed down exceeded the age limit
+
+**Found by:** An independent tester (a model).
+
+**Symptom:** Lost writes were 2.2 s old at 1 MB/s, 2.5 to 3.5 s at 1 s per operation, and 6 s at 2 s. The seeds gave the writer 3 s of notice, and so avoided the case.
+
+**Cause:** An idle thread had 2 MiB of credit per disk and 12 MiB in total, from measurements that were up to 3 s old.
+
+**Fix:** It starts with 512 KiB per disk, shared by all threads, and 1 MiB in total. Only stored entries raise that, by eight times their bytes. A thread's share is not lowered below 80 KiB, for a lone commit.
+
+Of the same 250 seeds of `--only-slow-disks`, all without the notice and before that minimum:
+
+| Per thread | Per disk | Failures with a latency up to 165 ms | With 300 to 770 ms |
+|---|---|---|---|
+| 1,152 KiB | 1,152 KiB | 3 | 21 |
+| **1 MiB** | **512 KiB** | 0 | 18 |
+| 512 KiB | 512 KiB | 0 | 16 |
+| 256 KiB | 256 KiB | 0 | 12 |
+
+With 512 to 768 KiB per thread, the start of a burst of 1.1 GB/s on healthy disks waited for more than 1 ms.
+
+**What remains:** The last column. An append takes up to five device operations, so after a jump to 700 ms each, even a single early acknowledgement exceeds 2 s, whatever the credit.
+On real processes, a jump to 1 s still lost writes of 2.07 s; 500 ms held. A writer cannot tell a slowdown just before its acknowledgement from one just after it, except by a round trip to the device, which is `durable` mode.
+So the seeds keep the notice for disks above 250 ms, and only for those. For the same reason, the credit of disks that slow down under load can be too large.
+
+**Cost:** From idle, a write of more than about 480 KiB on three disks, or 960 KiB on many, waits until it is stored. A stall that begins with a burst is hidden for a quarter as many bytes.
+In the simulator, the first writes of a burst of 1.1 GB/s wait for less than 1 ms, and none is acknowledged late.
+
+**Test:** `AgeLimitTest.HoldsForABurstAtTheInstantAtWhichIdleDisksSlowDown`, and `LateAcknowledgementTest.DoesNotAffectTheLoneCommitsOfManyAgents` for the minimum. The remainder is an expected failure in `AgeLimitTest`.
