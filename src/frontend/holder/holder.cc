@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <system_error>
 #include <thread>
 
 namespace firn::holder {
@@ -150,7 +151,13 @@ void Holder::release_expired_exports() {
 void Holder::release_range(Key first, Key last) {
   for (auto& [key, descriptor] : extract_range(descriptors_, first, last)) {
     if (get_file_size(*descriptor) > kInlineCloseBytesMax) {
-      std::thread([file = std::move(descriptor)] {}).detach();
+      try {
+        std::thread([file = std::move(descriptor)] {}).detach();
+      } catch (const std::system_error& error) {
+        // The destruction of the thread's function has closed the file.
+        spdlog::warn("attachment {:016x}: closed a file without a thread: {}", key.export_id,
+                     error.what());
+      }
     }
   }
 }
