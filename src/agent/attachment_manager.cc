@@ -84,8 +84,9 @@ Result<std::unique_ptr<WriteBuffer>> AttachmentManager::create_buffer(const Volu
 
 std::unique_ptr<Endpoint> AttachmentManager::make_endpoint(const VolumeRecord& record,
                                                            const AttachmentRecord& attachment) {
-  auto endpoint = std::make_unique<Endpoint>(environment_.runtime, record, attachment, options_,
-                                             guests_.open_order(record, attachment));
+  auto endpoint =
+      std::make_unique<Endpoint>(environment_.runtime, environment_.scheduler, record, attachment,
+                                 options_, guests_.open_order(record, attachment));
   endpoint->apply_settings(record);
   return endpoint;
 }

@@ -13,8 +13,9 @@ constexpr Duration kForwardedFlushTimeout = 5s;
 
 }  // namespace
 
-Endpoint::Endpoint(Runtime& runtime, const VolumeRecord& volume, const AttachmentRecord& attachment,
-                   const AgentOptions& agent, std::shared_ptr<GuestOrder> order)
+Endpoint::Endpoint(Runtime& runtime, WorkScheduler& scheduler, const VolumeRecord& volume,
+                   const AttachmentRecord& attachment, const AgentOptions& agent,
+                   std::shared_ptr<GuestOrder> order)
     : runtime_(runtime),
       // With the attachment id in both names, a guest that outlives a lost attachment can
       // never reconnect to a rolled-back volume.
@@ -27,6 +28,7 @@ Endpoint::Endpoint(Runtime& runtime, const VolumeRecord& volume, const Attachmen
       is_transfer_(attachment.transfer_id != 0),
       gate_(runtime),
       flush_gate_(runtime),
+      overhead_queue_(scheduler),
       order_(std::move(order)),
       server_(agent.exports->create_server(
           *this, {attachment.id, attachment.protocol, volume.name, format_id(volume.id)},
@@ -137,6 +139,13 @@ Task<> Endpoint::pass_gate(RequestGate::Cost cost) {
     const Semaphore::Permit permit = co_await gate_queue_.acquire();
     co_await gate_.admit(cost);
   }
+}
+
+Task<> Endpoint::charge_overhead(RequestOverhead overhead) {
+  if (overhead.is_answered_by_frontend) {
+    co_await pass_gate(0);
+  }
+  co_await overhead_queue_.charge_overhead(overhead);
 }
 
 Task<> Endpoint::wait_for_query_admission(uint64_t size) {

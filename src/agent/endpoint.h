@@ -10,14 +10,16 @@
 #include "agent/owner_client.h"
 #include "agent/request_gate.h"
 #include "frontend/nbd_server.h"
+#include "volume/common/overhead_queue.h"
 
 namespace firn {
 
 // Destroying it disconnects all clients. Call one of the three serve functions before listen().
 class Endpoint final : public BlockDevice {
  public:
-  Endpoint(Runtime& runtime, const VolumeRecord& volume, const AttachmentRecord& attachment,
-           const AgentOptions& agent, std::shared_ptr<GuestOrder> order);
+  Endpoint(Runtime& runtime, WorkScheduler& scheduler, const VolumeRecord& volume,
+           const AttachmentRecord& attachment, const AgentOptions& agent,
+           std::shared_ptr<GuestOrder> order);
   ~Endpoint() override;
 
   // Reads and flushes go to `source`, and writes wait for serve_device(). Notifies `write_arrived`,
@@ -65,6 +67,7 @@ class Endpoint final : public BlockDevice {
   void expect_reconnection(const std::string& client_id) override {
     order_->get_clients()->expect_reconnection(client_id);
   }
+  Task<> charge_overhead(RequestOverhead overhead) override;
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
     return read_in_order(offset, size, kSoleConnectionId, {});
   }
@@ -132,6 +135,7 @@ class Endpoint final : public BlockDevice {
   RequestGate gate_;
   // For flushes without a write. It is separate, so that they do not wait behind reads.
   RequestGate flush_gate_;
+  OverheadQueue overhead_queue_;
   std::shared_ptr<GuestOrder> order_;
   Semaphore copied_bytes_{kRequestBytesMax};  // Of the mutable payloads that have a sample.
   Semaphore gate_queue_{1};

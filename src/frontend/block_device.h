@@ -32,6 +32,12 @@ struct AllocationRun {
   bool allocated = false;  // An unallocated run reads as zeros.
 };
 
+// Work of a front end that no other call of its device accounts for.
+struct RequestOverhead {
+  size_t descriptor_count = 0;
+  bool is_answered_by_frontend = false;  // An invalid request, for example.
+};
+
 // Where a device differs from an earlier version of it.
 class DirtyBitmap {
  public:
@@ -67,6 +73,9 @@ class BlockDevice {
   // Precedes remove_connection() if the front end has ended a connection that the client still
   // uses.
   virtual void expect_reconnection(const std::string& /*client_id*/) {}
+  // A front end awaits this before its reply. It returns when the share of the thread's time and
+  // the rate limits permit the request.
+  virtual Task<> charge_overhead(RequestOverhead /*overhead*/) { co_return; }
   // `size` is at most kRequestBytesMax.
   virtual Task<Result<Buffer>> read(uint64_t offset, uint64_t size) = 0;
   // Like read(). A device that serves guests lets no later write of that connection change the

@@ -66,6 +66,10 @@ Task<Result<void>> Transmission::receive_requests() {
       }
       FIRN_CO_RETURN_IF_ERROR(payload);
     }
+    if (!valid) {
+      const RequestOverhead overhead{.is_answered_by_frontend = true};
+      co_await device_.charge_overhead(overhead);
+    }
     start_request(*request, std::move(*payload), std::move(*memory));
     // The client prepares its next requests while the remainder of this batch is served.
     if (const size_t size = stream_.get_queued_bytes(); size != 0 && size % kReplyBatchBytes == 0) {

@@ -13,6 +13,23 @@ constexpr uint64_t kReadBytesInFlightMax = kRequestBytesMax;
 // Requests that start in one iteration of the event loop, and share their interrupts.
 constexpr size_t kBatchRequestCount = 16;
 constexpr Duration kLogTagPollInterval = 2ms;
+// A device's cost of a request covers this many descriptors, and one per page of its data.
+constexpr size_t kIncludedDescriptorCount = 16;
+constexpr uint64_t kGuestPageBytes = 4 * kKiB;
+
+std::optional<RequestOverhead> compute_overhead(const BlockRequest& request,
+                                                const DescriptorChain& chain) {
+  using enum BlockOperation;
+  if (request.operation == None || request.operation == GetSerial) {
+    return RequestOverhead{chain.descriptor_count, true};
+  }
+  const bool has_data = request.operation == Read || request.operation == Write;
+  const size_t included_count =
+      kIncludedDescriptorCount + (has_data ? request.size / kGuestPageBytes : 0);
+  return chain.descriptor_count > included_count
+             ? std::optional(RequestOverhead{chain.descriptor_count - included_count, false})
+             : std::nullopt;
+}
 
 // After any other error the attachment has ended. The guest then waits, as QEMU makes it do with
 // NBD, instead of receiving an error.
@@ -256,6 +273,11 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
       fail({ErrorCode::Closed, result.error().message});
       co_return;
     }
+  }
+  if (const std::optional<RequestOverhead> overhead = compute_overhead(*request, chain)) {
+    co_await device_.charge_overhead(*overhead);
+  }
+  if (modification.is_linked()) {
     modification_finished_.notify_all();
   }
   if (memory_.has_faulted()) {

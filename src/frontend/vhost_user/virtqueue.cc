@@ -313,6 +313,7 @@ Result<void> Virtqueue::read_chain(uint16_t head, DescriptorChain& chain) const 
     }
     FIRN_RETURN_IF_ERROR(append_buffer(descriptor, chain));
     if ((descriptor.flags & VRING_DESC_F_NEXT) == 0) {
+      chain.descriptor_count = length + 1;
       return {};
     }
     index = descriptor.next;

@@ -36,6 +36,7 @@ struct DescriptorChain {
   // A header and 64 KiB in separate pages need no allocation.
   absl::InlinedVector<ByteSpan, 18> readable;
   absl::InlinedVector<std::span<uint8_t>, 18> writable;
+  size_t descriptor_count = 0;  // Including empty ones.
 };
 
 struct PendingRequest {

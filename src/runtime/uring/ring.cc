@@ -15,6 +15,10 @@ constexpr Duration kDrainTimeout = 5s;
 constexpr unsigned kKernelWorkerCountMax = 65536;
 // Other tasks run for this long, and to the end of one, before the sources are polled again.
 constexpr Duration kSourcePollInterval = 20us;
+// An iteration stops polling this long after its first poll, but only after kSourcePollCountMin
+// polls, because a preemption of the thread also counts as time.
+constexpr Duration kSourcePollDurationMax = 200us;
+constexpr int kSourcePollCountMin = 3;
 
 // Held by the thread that polls. A hypervisor's other cores belong to its guests.
 std::mutex polling_mutex;
@@ -118,16 +122,21 @@ Task<> Ring::wait_for_poll_events(std::shared_ptr<void> resources, int descripto
   co_await operation;
 }
 
-// The first task after a poll serves the source, and does not count towards the next interval. So a
-// busy client cannot keep the iteration from ending.
+// The first task after a poll serves the source, and does not count towards the next interval. The
+// tasks of several sources do, so only the limit on the polls makes the iteration end.
 void Ring::finish_iteration() {
   std::optional<TimePoint> poll_time;
+  TimePoint poll_end_time = TimePoint::max();
+  int poll_count = 0;
   const auto poll_if_due = [&] {
     if (poll_sources_.empty()) {
       return;
     }
     const TimePoint now = std::chrono::steady_clock::now();
-    if (poll_time && now >= *poll_time) {
+    if (poll_time && now >= *poll_time &&
+        (now < poll_end_time || poll_count < kSourcePollCountMin)) {
+      poll_end_time = std::min(poll_end_time, now + kSourcePollDurationMax);
+      ++poll_count;
       poll_sources();
       poll_time.reset();
     }

@@ -26,7 +26,8 @@ SnapshotDevice::SnapshotDevice(VolumeEnvironment environment,
     : reader_(std::move(reader)),
       snapshot_(std::move(snapshot)),
       base_(std::move(base)),
-      map_account_(*environment.options.memory_budget) {}
+      map_account_(*environment.options.memory_budget),
+      overhead_queue_(environment.scheduler) {}
 
 Task<Result<std::unique_ptr<SnapshotDevice>>> SnapshotDevice::open(VolumeEnvironment environment,
                                                                    VolumeRecord record,

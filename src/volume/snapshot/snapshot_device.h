@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "frontend/block_device.h"
+#include "volume/common/overhead_queue.h"
 #include "volume/snapshot/snapshot_reader.h"
 
 namespace firn {
@@ -52,6 +53,9 @@ class SnapshotDevice final : public BlockDevice, public DirtyBitmap {
   void expect_reconnection(const std::string& client_id) override {
     observer_.expect_reconnection(client_id);
   }
+  Task<> charge_overhead(RequestOverhead overhead) override {
+    return overhead_queue_.charge_overhead(overhead);
+  }
   uint64_t get_size() const override { return snapshot_.size_bytes; }
   bool is_read_only() const override { return true; }
   DirtyBitmap* get_dirty_bitmap() override { return base_ ? this : nullptr; }
@@ -78,6 +82,7 @@ class SnapshotDevice final : public BlockDevice, public DirtyBitmap {
   SnapshotInfo snapshot_;
   std::optional<SnapshotInfo> base_;
   MemoryBudget::Account map_account_;
+  OverheadQueue overhead_queue_;
   ConnectionObserver observer_;
 };
 

@@ -205,5 +205,35 @@ TEST(NeighbourTest, LightWriterReturnsItsBufferToAFullFileSystem) {
   EXPECT_EQ(scenario.guest.get_pending_count(), 0);
 }
 
+TEST(InvalidRequestTest, IsChargedToTheThreadAndToTheRateLimit) {
+  constexpr int kRequestCount = 2000;
+  for (const uint64_t request_rate : {0, 1000}) {
+    ClusterOptions options = Scenario::get_default_options(3);
+    options.volume.simulated_time_factor = 100;
+    Scenario scenario(options);
+    World& world = scenario.world;
+    CreateVolumeRequest request{.name = "faulty", .size_bytes = kMiB};
+    request.rate_limits.requests.sustained_rate = request_rate;
+    ASSERT_TRUE(is_success(world.run(scenario.cluster.call_controller(request))));
+    Node& agent = scenario.get_agent(0);
+    const auto attachment =
+        world.run(scenario.cluster.call(agent, AttachVolumeRequest{.name = "faulty"})).value();
+    const auto connection =
+        world
+            .run(NbdConnection::connect(*agent.guest_process, attachment.socket_path,
+                                        attachment.export_name))
+            .value();
+    const Duration start_time = world.get_elapsed_time();
+    for (int index = 0; index < kRequestCount; ++index) {
+      connection->send_request({.command = nbd::Command::Trim, .offset = kGiB, .size = 512});
+    }
+    for (int index = 0; index < kRequestCount; ++index) {
+      ASSERT_EQ(world.run(connection->receive_reply()).value().status, nbd::Status::Invalid);
+    }
+    // Each request costs 100 times 1 µs.
+    EXPECT_GT(to_seconds(world.get_elapsed_time() - start_time), request_rate == 0 ? 0.15 : 0.9);
+  }
+}
+
 }  // namespace
 }  // namespace firn::sim

@@ -17,6 +17,11 @@ class MemoryDevice : public BlockDevice {
 
   uint64_t get_size() const override { return bytes.size(); }
 
+  Task<> charge_overhead(RequestOverhead overhead) override {
+    overheads.emplace_back(overhead.descriptor_count, overhead.is_answered_by_frontend);
+    co_return;
+  }
+
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
     ++started_read_count;
     while (holds_reads) {
@@ -77,6 +82,7 @@ class MemoryDevice : public BlockDevice {
   }
 
   std::vector<uint8_t> bytes;
+  std::vector<std::pair<size_t, bool>> overheads;
   std::vector<std::string> admitted_operations;  // Such as "write 0+512 fua" and "flush".
   size_t started_write_count = 0;                // Includes zeroings and flushes.
   size_t started_read_count = 0;

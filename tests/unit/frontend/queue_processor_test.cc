@@ -97,6 +97,18 @@ TEST_F(QueueProcessorTest, AnswersInvalidRequestsWithAnError) {
   EXPECT_THAT(failures, IsEmpty());
 }
 
+TEST_F(QueueProcessorTest, ChargesTheRequestsThatDoNotReachTheDevice) {
+  EXPECT_EQ(run_request(VIRTIO_BLK_T_IN, 0, 512), VIRTIO_BLK_S_OK);
+  EXPECT_THAT(device.overheads, IsEmpty());
+  EXPECT_EQ(run_request(VIRTIO_BLK_T_IN, UINT64_MAX, 512), VIRTIO_BLK_S_IOERR);
+  EXPECT_EQ(run_request(VIRTIO_BLK_T_IN, 0, 0), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(run_request(VIRTIO_BLK_T_GET_ID, 0, 20), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(run_request(99), VIRTIO_BLK_S_UNSUPP);
+  EXPECT_THAT(
+      device.overheads,
+      testing::AllOf(testing::SizeIs(4), testing::Each(testing::Pair(testing::Gt(2U), true))));
+}
+
 TEST_F(QueueProcessorTest, StopsAtAnInvalidChainUntilTheGuestResetsIt) {
   using Queue = VirtioGuest::QueueMemory;
   const std::vector<void (*)(Queue&)> corruptions{

@@ -66,5 +66,21 @@ TEST_F(PollSourceTest, ABusyClientDoesNotStarveTheOtherTasks) {
   EXPECT_GT(request_count, 990);
 }
 
+TEST_F(PollSourceTest, SeveralBusyClientsDoNotKeepTheIterationFromEnding) {
+  request_count = 5000;
+  TaskScope servers;
+  servers.spawn(serve_requests());
+  servers.spawn(serve_requests());
+  runtime->add_poll_source(*this);
+  const auto run_iterations = [](Clock& clock) -> Task<> {
+    for (int index = 0; index < 3; ++index) {
+      co_await clock.yield();
+    }
+  };
+  runtime->run(run_iterations(*runtime));
+  EXPECT_GT(request_count, 4950);
+  EXPECT_LT(request_count, 5000);
+}
+
 }  // namespace
 }  // namespace firn
