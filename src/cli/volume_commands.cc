@@ -8,6 +8,7 @@
 #include "cli/command_tree.h"
 #include "cli/setting_options.h"
 #include "controller/copysets.h"
+#include "controller/snapshot_metadata.h"
 #include "format/root.h"
 #include "operations/attachment.h"
 #include "operations/reports.h"
@@ -75,8 +76,15 @@ CommandTask run_list(ClusterClient& client, const VolumeArguments& arguments) {
   if (*selector != VolumeChange()) {
     filter = [&](const VolumeRecord& record) { return has_project_and_labels(record, *selector); };
   }
+  const Result<void> complete = co_await check_records_complete(*client.metadata);
   auto volumes = co_await report_volumes(client, filter);
   FIRN_CO_RETURN_IF_ERROR(volumes);
+  // During a recovery, the operator needs the records that exist.
+  if (volumes->empty()) {
+    FIRN_CO_RETURN_IF_ERROR(complete);
+  } else if (!complete) {
+    fmt::print(stderr, "This list may be incomplete: {}\n", complete.error().message);
+  }
   std::erase_if(volumes->get_ref<Json::array_t&>(), [&](const Json& volume) {
     return !arguments.agent_name.empty() && volume["agent"] != arguments.agent_name;
   });

@@ -110,7 +110,7 @@ def test_etcd_with_authentication_works_with_a_user_that_has_only_the_prefix(hos
         "[etcd]\n", f'[etcd]\nuser = "firn"\npassword_file = "{password_path}"\n'))
     etcd_directory = Path(document["etcd_directory"])
     member = host.start_etcd(etcd_directory)[0]
-    assert host.run_command("volume", "list") == []  # Authentication is still disabled.
+    assert host.run_command("disk", "list") == []  # Authentication is still disabled.
     host.start_daemon("controller", "controller0")
 
     files = host.config_path.parent

@@ -37,7 +37,7 @@ def test_lost_etcd_is_rebuilt_and_the_guest_continues(start_cluster):
         )
         cluster.inject_fault("kill", "agent0")
         replace_etcd(cluster, cluster.server_names)
-        assert cluster.run_command("volume", "list") == []
+        assert "etcd is empty" in cluster.run_refused_command("volume", "list")
         assert "--yes" in cluster.run_refused_command("metadata", "rebuild")
         report = cluster.run_command("metadata", "rebuild", "--yes")
         assert (sorted(report["restored_volumes"]), report["lost_attachments"]) == (
@@ -93,7 +93,8 @@ def test_old_backup_revives_no_stale_writer_or_member(start_cluster, tmp_path):
         assert "lost its content" in cluster.run_refused_command("metadata", "backup", backup_path)
         restore = ["metadata", "restore", backup_path, "--yes"]
         assert cluster.start_command(*restore).wait_for_output()[0] == 1
-        assert cluster.run_command("volume", "list") == []
+        # The command refuses only an empty list.
+        assert "may lack its record" in cluster.run_refused_command("volume", "list")
         for name in ["server1", "server2"]:
             cluster.inject_fault("restart", name)
             cluster.wait_for_disk(f"{name}/disk0", "up")

@@ -55,6 +55,7 @@ def test_volume_is_not_reported_as_deleted_before_the_rebuild(api, state):
     for command in (["volume", "status", "data"], ["volume", "delete", "data", "--yes"],
                     ["project", "status", "acme"]):
         assert get_error_code(cluster, *command) == "unavailable", command
+    assert "etcd is empty" in cluster.start_command("volume", "list").wait_for_output()[2]
 
     if state == "no_server":
         start_servers(cluster, stopped_names)
