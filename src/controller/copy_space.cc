@@ -23,6 +23,7 @@ CopySpace::CopySpace(std::span<const VolumeRecord* const> volumes, const SpaceAc
       const ColumnId column_id{volume->id, index};
       const uint64_t column_bytes = accounts_.get_column_bytes(column_id);
       for (const ColumnMember& member : volume->columns[index].members) {
+        column_counts_[member.disk_id] += member.state == MemberState::Joining ? 0 : 1;
         if (member.state == MemberState::Active) {
           live_bytes_[member.disk_id] += column_bytes;
           active_bytes_[member.disk_id] += column_bytes;
@@ -48,6 +49,7 @@ void CopySpace::add_joining_members(ColumnId column_id, const ColumnMembership& 
     if (member.state == MemberState::Joining &&
         joining_members_.emplace(column_id, member.disk_id).second) {
       live_bytes_[member.disk_id] += accounts_.get_column_bytes(column_id);
+      ++column_counts_[member.disk_id];
     }
   }
 }
@@ -70,6 +72,13 @@ double CopySpace::get_partner_fill(const ColumnMembership& membership, DiskId di
     }
   }
   return std::min(fill_max, kActiveFillMax);
+}
+
+bool CopySpace::has_free_column(DiskId disk_id) const {
+  const DiskSpace space = get_disk_space_(disk_id).value_or(DiskSpace());
+  const auto entry = column_counts_.find(disk_id);
+  return space.count_free_columns() > 0 &&
+         (entry == column_counts_.end() || entry->second < space.column_count_max);
 }
 
 bool CopySpace::needs_reserve(const ColumnMembership& membership, DiskId disk_id) const {
@@ -97,7 +106,7 @@ bool CopySpace::can_hold_column(ColumnId column_id, const ColumnMembership& memb
                partner_fill == partner_fills_.end() ? kActiveFillMax : partner_fill->second));
   if (membership.find_member(disk_id) == nullptr) {
     // The disk may also hold replicas that no write set includes.
-    return static_cast<double>(live_bytes) / usable_bytes <= fill_max &&
+    return has_free_column(disk_id) && static_cast<double>(live_bytes) / usable_bytes <= fill_max &&
            static_cast<double>(space->get_occupied_bytes() + column_bytes) / usable_bytes <=
                fill_max + (fill_max > kLiveFillMax ? kMeasuredFillTolerance : 0);
   }

@@ -26,6 +26,8 @@ class CopySpace {
   // a status. `is_replacement` means that the member has never been active.
   bool can_hold_column(ColumnId column_id, const ColumnMembership& membership, DiskId disk_id,
                        bool is_replacement) const;
+  // Whether the disk can create another replica, besides those of its joining members.
+  bool has_free_column(DiskId disk_id) const;
   // Whether the joining member `disk_id` and an active one both exceed kLiveFillMax.
   bool needs_reserve(const ColumnMembership& membership, DiskId disk_id) const;
   // Counts the column on those joining members of `membership` that do not have it yet.
@@ -43,6 +45,7 @@ class CopySpace {
   std::unordered_map<DiskId, uint64_t> active_bytes_;  // Without the joining members.
   // The least get_partner_fill() of a disk's columns. Up to it, the disk limits none of them.
   std::unordered_map<DiskId, double> partner_fills_;
+  std::unordered_map<DiskId, uint32_t> column_counts_;  // Of the members in any state.
   std::set<std::pair<ColumnId, DiskId>> joining_members_;
 };
 

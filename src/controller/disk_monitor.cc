@@ -110,6 +110,7 @@ Topology DiskMonitor::build_topology(const std::vector<DiskRecord>& disks) const
     if (const DiskStatus* status = find_status(record.id); status != nullptr) {
       const DiskSpace space = get_space(record.id);
       if (record.state != DiskState::Lost && status->failure.empty() &&
+          space.count_free_columns() > 0 &&
           (status->space_state != SpaceState::Full || !space.is_full)) {
         topology.add_usable_disk(record, space.get_occupied_bytes());
       }

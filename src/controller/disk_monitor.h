@@ -46,7 +46,8 @@ class DiskMonitor {
   // A server that has just restarted has registered its disks as Up, but their latest probes have
   // failed. Waits until such disks answer, or until a new probe of them must have ended.
   Task<> wait_for_registered_disks(const std::vector<DiskRecord>& disks) const;
-  // A disk is usable unless it is known to be down, or live data has filled it to its reserve.
+  // A disk is usable unless it is known to be down, live data has filled it to its reserve, or it
+  // has its maximum of columns.
   Topology build_topology(const std::vector<DiskRecord>& disks) const;
   // Likewise, for the cached disk records.
   Topology build_topology() const;

@@ -44,6 +44,7 @@ struct MovePlanInput {
   std::set<std::pair<ColumnId, DiskId>> held_members;  // Rebalancing does not move these.
   // The most live bytes of a target, if its reserve or file system lowers kTargetFillMax.
   std::map<DiskId, uint64_t> live_bytes_limits;
+  std::map<DiskId, uint32_t> column_count_limits;  // A disk without an entry has no limit.
   // The servers that are in every column of a volume. One column leaves each of them.
   std::map<VolumeId, std::set<uint32_t>> server_dependencies;
 };

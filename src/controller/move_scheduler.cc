@@ -240,6 +240,7 @@ Task<> MoveScheduler::compute_plan() {
     }
     input.disks.push_back(topology.describe_disk(*disk));
     input.live_bytes_limits[disk_id] = monitor_.get_space(disk_id).get_live_bytes_max();
+    input.column_count_limits[disk_id] = monitor_.get_space(disk_id).column_count_max;
   }
   std::map<ColumnId, const Move*> running_moves;
   for (const Move& move : running_moves_) {

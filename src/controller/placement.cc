@@ -307,7 +307,7 @@ Result<std::vector<Copyset>> place_columns(std::span<const PlacementDisk> disks,
     return make_error(ErrorCode::Conflict,
                       "a volume needs usable disks in {} failure domains (servers, or racks if "
                       "three are labelled), but only {} have one; `firn status` names missing, "
-                      "failed and full disks",
+                      "failed and full disks, and those with their maximum of columns",
                       kReplicaCount, domains.size());
   }
   const size_t width_max = std::min<size_t>(disks.size(), kColumnCountMax * kReplicaCount);

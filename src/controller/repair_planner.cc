@@ -61,6 +61,18 @@ CopySpace& RepairPlanner::get_copy_space() const {
 bool RepairPlanner::has_space_for_copy(ColumnId column_id, const ColumnMembership& membership,
                                        DiskId disk_id) const {
   const ColumnMember* member = membership.find_member(disk_id);
+  const auto column = columns_.find(column_id);
+  const TrackedReplica* replica =
+      column != columns_.end() && column->second.replicas.contains(disk_id)
+          ? &column->second.replicas.at(disk_id)
+          : nullptr;
+  // The disk would refuse to create the replica.
+  if (member == nullptr
+          ? !get_copy_space().has_free_column(disk_id)
+          : member->state == MemberState::Absent && replica != nullptr && replica->lacks_column &&
+                monitor_.get_space(disk_id).count_free_columns() == 0) {
+    return false;
+  }
   const auto holds_copy = [this](const ColumnMember& other) {
     return other.state == MemberState::Active &&
            monitor_.get_condition(other.disk_id) < DiskCondition::Missing;
@@ -80,11 +92,8 @@ bool RepairPlanner::has_space_for_copy(ColumnId column_id, const ColumnMembershi
       status->space_state == SpaceState::Full) {
     garbage_.request_column_sizes();
   }
-  const auto column = columns_.find(column_id);
-  const bool is_replacement = column != columns_.end() &&
-                              column->second.replicas.contains(disk_id) &&
-                              column->second.replicas.at(disk_id).is_replacement;
-  return get_copy_space().can_hold_column(column_id, membership, disk_id, is_replacement);
+  return get_copy_space().can_hold_column(column_id, membership, disk_id,
+                                          replica != nullptr && replica->is_replacement);
 }
 
 MemberObservation RepairPlanner::observe_member(ColumnId column_id,

@@ -204,6 +204,8 @@ DiskSpace SpaceAccounts::get_disk_space(DiskId disk_id, const DiskStatus& status
   }
   const bool has_reached_reserve = status.space_state == SpaceState::Full;
   space.used_bytes = status.used_bytes;
+  space.column_count = status.column_count;
+  space.column_count_max = status.column_count_max;
   space.usable_bytes =
       status.usable_bytes.value_or(has_reached_reserve ? status.used_bytes : status.capacity_bytes);
   space.is_full =

@@ -57,7 +57,12 @@ struct DiskSpace {
   // The part of `live_bytes` that is only assumed to be live, and may be open or garbage.
   uint64_t unknown_bytes = 0;
   uint64_t used_bytes = 0;  // All of those, and the garbage.
+  uint32_t column_count = 0;
+  uint32_t column_count_max = UINT32_MAX;
 
+  uint32_t count_free_columns() const {
+    return column_count_max - std::min(column_count, column_count_max);
+  }
   // What neither cleaning nor waiting frees.
   uint64_t get_occupied_bytes() const { return live_bytes + open_bytes; }
   uint64_t get_live_bytes_max() const {

@@ -245,6 +245,8 @@ ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
   DomainBytes limits;
   DomainBytes free_space;
   std::map<std::string, DomainBytes> losses;  // What each server and rack adds to `limits`.
+  DomainBytes column_limits;                  // These two count columns instead of bytes.
+  std::map<std::string, DomainBytes> column_losses;
   std::map<uint32_t, std::set<std::string>> domain_servers;
   std::map<std::string, std::set<DiskId>> lost_ids;
   RebuildModel model;
@@ -263,17 +265,23 @@ ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
     free_space[location.domain] +=
         subtract_saturating(limit_bytes, disk.space.get_occupied_bytes());
     domain_servers[location.domain].insert(disk.record.server_name);
-    losses["server " + disk.record.server_name][location.domain] += limit_bytes;
-    lost_ids["server " + disk.record.server_name].insert(disk.record.id);
+    column_limits[location.domain] += disk.space.column_count_max;
+    const auto add_to_loss = [&](const std::string& name) {
+      losses[name][location.domain] += limit_bytes;
+      column_losses[name][location.domain] += disk.space.column_count_max;
+      lost_ids[name].insert(disk.record.id);
+    };
+    add_to_loss("server " + disk.record.server_name);
     if (location.domain != location.server) {
-      losses["rack " + disk.record.rack][location.domain] += limit_bytes;
-      lost_ids["rack " + disk.record.rack].insert(disk.record.id);
+      add_to_loss("rack " + disk.record.rack);
     }
     // A single column may take more than its disk's share of a file system.
     model.add_disk(disk.record.id, location.domain, disk.space);
   }
+  uint64_t column_count = 0;
   for (const VolumeReport& volume : cluster.volumes) {
     model.add_volume(volume.record, cluster.space_accounts);
+    column_count += volume.record.columns.size();
   }
   const uint64_t live_bytes = estimate_live_bytes(cluster);
   // Writes continue on two copies while the third failure domain is down.
@@ -295,12 +303,22 @@ ClusterSpace compute_cluster_space(const ClusterHealth& cluster) {
     // New data spreads over all disks, and a column must also fit on a single one.
     const auto capacity_bytes = static_cast<double>(compute_replicated_capacity(remaining));
     const double target_fill = model.compute_target_fill(lost_ids.at(name));
-    const int64_t headroom_bytes = std::llround(std::min(
+    int64_t headroom_bytes = std::llround(std::min(
         (capacity_bytes * kRebuiltFillMax / kLiveFillMax) - static_cast<double>(live_bytes),
         capacity_bytes * (1 - target_fill)));
+    DomainBytes remaining_columns = column_limits;
+    for (const auto& [domain, count] : column_losses.at(name)) {
+      remaining_columns[domain] -= count;
+    }
+    const uint64_t excess_count =
+        subtract_saturating(column_count, compute_replicated_capacity(remaining_columns));
+    if (excess_count > 0) {
+      const uint64_t excess_bytes = std::max<uint64_t>(live_bytes / column_count, 1) * excess_count;
+      headroom_bytes = std::min(headroom_bytes, -static_cast<int64_t>(excess_bytes));
+    }
     if (remaining.size() >= kReplicaCount &&
         (!space.worst_loss || headroom_bytes < space.worst_loss->headroom_bytes)) {
-      space.worst_loss = {name, headroom_bytes};
+      space.worst_loss = {name, headroom_bytes, excess_count};
     }
   }
   return space;

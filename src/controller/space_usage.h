@@ -31,6 +31,8 @@ struct WorstLoss {
   std::string name;  // "server <name>" or "rack <name>".
   // Data that can be added before that loss could no longer be rebuilt. Negative beyond that point.
   int64_t headroom_bytes = 0;
+  // The columns for whose third replica the other disks would have no room, whatever their size.
+  uint64_t excess_column_count = 0;
 };
 
 // Sizes are those of one replica.

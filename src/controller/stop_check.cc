@@ -60,6 +60,7 @@ LinkState check_member_links(const ClusterHealth& cluster, const std::vector<Vol
 struct DrainTarget {
   const DiskRecord* record = nullptr;
   uint64_t available_bytes = 0;
+  uint32_t free_column_count = 0;
 };
 
 struct DrainedReplica {
@@ -111,7 +112,9 @@ Result<void> check_replicas_fit(const ClusterHealth& cluster, const Topology& to
       const auto shares_domain = [&](DiskId partner_id) {
         return topology.is_same_domain(partner_id, target.record->id);
       };
-      if ((best == nullptr || target.available_bytes > best->available_bytes) &&
+      if ((best == nullptr || std::pair(target.available_bytes, target.free_column_count) >
+                                  std::pair(best->available_bytes, best->free_column_count)) &&
+          target.free_column_count > 0 &&
           target.record->extent_blocks >= replica.volume->extent_blocks &&
           std::ranges::none_of(partners->second, shares_domain)) {
         best = &target;
@@ -120,12 +123,14 @@ Result<void> check_replicas_fit(const ClusterHealth& cluster, const Topology& to
     if (best == nullptr || best->available_bytes < replica.live_bytes) {
       return make_error(ErrorCode::NoSpace,
                         "column {} of volume '{}' must move, but no disk outside the failure "
-                        "domains of its other members has {} free and extent_blocks>={}; add a "
+                        "domains of its other members has {} free and extent_blocks>={}, and is "
+                        "below its maximum of columns; add a "
                         "disk first, with `firn disk add`",
                         replica.column_index, replica.volume->name, format_size(replica.live_bytes),
                         replica.volume->extent_blocks);
     }
     best->available_bytes -= replica.live_bytes;
+    --best->free_column_count;
     partners->second.push_back(best->record->id);
   }
   return {};
@@ -235,8 +240,10 @@ Result<void> check_drain(const ClusterHealth& cluster, const std::set<DiskId>& d
       remedy = "disks in maintenance take no columns: run `firn server maintenance exit` first";
     } else if (disk.status && disk.status->failure.empty()) {
       domains.insert(topology.describe_disk(disk.record).domain);
-      targets.push_back({&disk.record, subtract_saturating(disk.space.get_live_bytes_max(),
-                                                           disk.space.get_occupied_bytes())});
+      targets.push_back(
+          {&disk.record,
+           subtract_saturating(disk.space.get_live_bytes_max(), disk.space.get_occupied_bytes()),
+           disk.space.count_free_columns()});
       target_disks.push_back(&disk);
     }
   }

@@ -222,17 +222,20 @@ struct DiskStatus {
   std::optional<SharedSpace> shared_space;
   // A write or a copy waits for all space outside the reserve, or more.
   bool has_unmet_demand = false;
-  uint64_t read_error_count = 0;  // Failed reads of the device in this incarnation.
+  uint64_t read_error_count = 0;  // Failed reads of the device, also in earlier incarnations.
   // Those of the last hour, without the repetitions that one bad range causes within a minute.
   uint32_t recent_read_fault_count = 0;
   std::vector<ColumnUsage> column_usages;  // See ProbeDiskRequest::lists_columns.
   std::optional<DiskTimestamp> probe_timestamp;
+  // Includes `column_count`. Below the limit of the format if the metadata journal is nearly full.
+  uint32_t column_count_max = UINT32_MAX;
+  bool is_metadata_unreachable = false;  // The server has not reached the store for some seconds.
   FIRN_FIELDS(capacity_bytes, used_bytes, space_state, failure, incarnation, column_count,
               catching_up_column_count, appended_bytes, read_bytes, copied_bytes,
               repaired_block_count, damaged_ranges, reads, appends)
   FIRN_ADDED_FIELDS(device_written_bytes, usable_bytes, is_file_system_full, column_digest,
                     shared_space, has_unmet_demand, read_error_count, recent_read_fault_count,
-                    column_usages, probe_timestamp)
+                    column_usages, probe_timestamp, column_count_max, is_metadata_unreachable)
 };
 
 // Performs no disk I/O. Any request for a disk that the server does not have fails with
@@ -477,8 +480,10 @@ struct ColumnSummary {
   bool catching_up = false;
   // It is catching up, and has not fetched all that a member has listed.
   bool lacks_blocks = false;
+  // It is no old image, although it may be catching up under a later membership.
+  bool is_proven = false;
   FIRN_FIELDS(column_id, state, used_bytes, catching_up)
-  FIRN_ADDED_FIELDS(lacks_blocks)
+  FIRN_ADDED_FIELDS(lacks_blocks, is_proven)
 };
 
 // Waits for no disk I/O.

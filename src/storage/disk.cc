@@ -116,6 +116,7 @@ DiskStatus Disk::get_status() const {
                     .copied_bytes = counters_.copied_bytes,
                     .repaired_block_count = counters_.repaired_block_count,
                     .device_written_bytes = file_->get_written_bytes()};
+  status.column_count_max = get_column_count_max();
   status.column_digest = 0;
   for (const auto& [column_id, column] : columns_) {
     *status.column_digest += hash_column_id(column_id);

@@ -148,6 +148,7 @@ class Disk {
   // Accepts every change that leaves no fewer spare bytes.
   Result<void> check_metadata_space(uint64_t added_bytes, uint64_t manifest_row_count) const;
   Result<void> check_column_space() const;
+  uint32_t get_column_count_max() const;
   // The first use for which the metadata has space for another extent.
   SpaceUse get_first_use_for_metadata() const;
   // A new extent joins `column` in allocate_chunks().

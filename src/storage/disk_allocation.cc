@@ -55,6 +55,12 @@ Result<void> Disk::check_column_space() const {
   return check_metadata_space(kColumnRecordBytes, manifest_extent_count_);
 }
 
+uint32_t Disk::get_column_count_max() const {
+  const int64_t spare_count =
+      std::max<int64_t>(0, get_spare_metadata_bytes(manifest_extent_count_) / kColumnRecordBytes);
+  return std::min<uint64_t>(superblock_.column_count_max, columns_.size() + spare_count);
+}
+
 SpaceUse Disk::get_first_use_for_metadata() const {
   const auto count_max = static_cast<int64_t>(superblock_.get_extent_count_max());
   const int64_t spare_count = std::min(

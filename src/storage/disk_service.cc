@@ -22,6 +22,7 @@ constexpr uint32_t kHistoryColumnCount = 2;
 // missed.
 constexpr Duration kVerificationAgeMax = 3s;
 constexpr Duration kSavedStatesRetryInterval = 1s;
+constexpr Duration kReportedMetadataOutageMin = 10s;  // Longer than an election of etcd.
 
 bool is_joining(const ReplicaTarget& target) {
   const ColumnMember* member = target.state.membership.find_member(target.disk_id);
@@ -200,6 +201,8 @@ Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest request) {
   DiskStatus status = disk_->get_status();
   status.reads = reads_;
   status.appends = appends_;
+  status.is_metadata_unreachable =
+      peers_.get_metadata_outage_duration() >= kReportedMetadataOutageMin;
   status.probe_timestamp = {status.incarnation,
                             static_cast<uint64_t>(clock_.get_time().time_since_epoch() / 1ns)};
   if (request.lists_columns) {
@@ -217,7 +220,8 @@ Task<Result<ListColumnsRequest::Reply>> DiskService::handle_request(ListColumnsR
   ListColumnsRequest::Reply reply;
   for (const auto& [column_id, column] : disk_->get_columns()) {
     reply.columns.push_back({column_id, column->state, column->used_bytes,
-                             column->is_catching_up(request.disk_id), column->lacks_blocks()});
+                             column->is_catching_up(request.disk_id), column->lacks_blocks(),
+                             has_saved_states_ && column->is_proven});
   }
   co_return reply;
 }

@@ -92,6 +92,7 @@ class DiskService {
   }
   Result<ColumnPointer> admit_request(const ListReplicaRequest& request);
   Result<ColumnPointer> admit_request(const ProveReplicaRequest& request);
+  Result<ColumnPointer> admit_request(const CompareWitnessRequest& request);
   Result<ColumnPointer> admit_request(const CreateColumnRequest& request);
   // Returns null for an unknown column.
   Result<ColumnPointer> admit_request(const DropColumnRequest& request);

@@ -87,6 +87,14 @@ Task<Result<ListWitnessRequest::Reply>> DiskService::handle_request(ListWitnessR
   co_return reply;
 }
 
+// The copy's target has changed the membership and so voided the catch-up, but not the proof.
+Result<DiskService::ColumnPointer> DiskService::admit_request(
+    const CompareWitnessRequest& request) {
+  const Result<ColumnPointer> column = disk_->find_column(request.target.column_id);
+  return admit_target(request.target, column && (*column)->is_proven ? CatchUpPolicy::Serve
+                                                                     : CatchUpPolicy::Reject);
+}
+
 DiskService::Outcome DiskService::execute_request(ColumnPointer column,
                                                   CompareWitnessRequest& request,
                                                   ReplicaReply& /*reply*/) {

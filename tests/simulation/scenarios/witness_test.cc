@@ -75,6 +75,23 @@ TEST_F(WitnessTest, DetachedVolumeAttachesBesideTwoStalledDisks) {
   EXPECT_EQ(count_new_copies(), 2);
 }
 
+// N1174.
+class RestartedSurvivorTest : public WitnessTest {
+ protected:
+  RestartedSurvivorTest() {
+    EXPECT_TRUE(is_success(world.run(narrow.detach_volume())));
+    Cluster::kill_node(first);
+    restart_survivor();
+    world.run_for(15s);
+  }
+};
+
+TEST_F(RestartedSurvivorTest, AcceptsItsWitness) {
+  fail_disk(second);
+  run_until_promotion();
+  EXPECT_TRUE(verify_takeover());
+}
+
 TEST_F(WitnessTest, RestartedAgentResumesItsWrites) {
   Cluster::kill_node(first);
   second.disks[0]->stall(1h);

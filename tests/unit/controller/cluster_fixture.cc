@@ -37,7 +37,8 @@ void ClusterFixture::start_cluster(size_t server_count, size_t disks_per_server,
                                  .listen_address = name + ":7100",
                                  .extent_blocks = 16};
     for (size_t disk = 0; disk < disks_per_server; ++disk) {
-      options.disks.push_back({fmt::format("disk{}", disk), fmt::format("/disk{}", disk), kGiB});
+      options.disks.push_back(
+          {fmt::format("disk{}", disk), fmt::format("/disk{}", disk), disk_bytes_});
     }
     servers_.push_back({&world_.add_process(name), options});
     disk_ids_.emplace_back();

@@ -65,6 +65,7 @@ class ClusterFixture : public testing::Test {
   const RpcCredentials credentials_{1, std::string(32, 'k')};
   RpcClient rpc_{client_, credentials_};
   ControllerOptions options_;
+  uint64_t disk_bytes_ = kGiB;
   std::vector<Server> servers_;
   std::vector<std::vector<DiskId>> disk_ids_;
   uint32_t extent_count_ = 0;  // Per column.

@@ -1,4 +1,5 @@
 // A disk whose superblock names another host, or none.
+#include "rpc/admin_messages.h"
 #include "storage/block_io.h"
 #include "storage/disk_claim.h"
 #include "unit/storage/storage_fixture.h"
