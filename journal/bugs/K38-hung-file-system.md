@@ -15,10 +15,11 @@ that test passes before this fix too, on Linux 7.3.
 Opening a disk blocked the loop too, and now runs on a helper thread. At a server's start, a disk that does not open within 5 s counts as
 stalled, and is opened in the background.
 
-**Not covered:** A hung device under a local file system is not tested. A server resolves the paths of added disks at its start and when it
-records one, which blocks on a file system that hangs in path lookups. With fault injection, disks open on the loop.
+A server's start, and the recording of an added disk, look up each disk's path on a helper thread. After 1 s the path counts as present, and the opening reports the disk as stalled.
+
+**Not covered:** A hung device under a local file system may still block the thread, and is not tested. Kernel workers for those transfers would add a handover to each, which is not measured. With fault injection, disks open on the loop.
 
 **Cost:** On the other file systems, a thread per status call and a handover per transfer. Not measured.
 
-**Test:** `test_hung_fuse_file_system_stops_only_its_own_disk` and
+**Test:** `test_hung_fuse_file_system_stops_only_its_own_disk`, `test_server_starts_beside_a_file_system_that_hangs_in_lookups`, and
 `test_adding_a_disk_on_a_frozen_file_system_stops_no_other` and the test after it, in `tests/regression/test_host_faults.py`.

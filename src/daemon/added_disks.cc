@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "daemon/disk_path.h"
+
 namespace firn {
 namespace {
 
@@ -14,9 +16,7 @@ Path get_link_directory(const Config& config) {
 }
 
 bool is_same_device(const Path& first, const Path& second) {
-  std::error_code error;
-  return std::filesystem::weakly_canonical(first, error) ==
-         std::filesystem::weakly_canonical(second, error);
+  return inspect_disk_path(first).canonical_path == inspect_disk_path(second).canonical_path;
 }
 
 const StorageDiskOptions* find_configured_disk(const Config& config,
@@ -67,7 +67,8 @@ Result<std::vector<StorageDiskOptions>> list_added_disks(const Config& config) {
 
 void remove_missing_added_disks(const Config& config, std::vector<StorageDiskOptions>& disks) {
   std::erase_if(disks, [&](const StorageDiskOptions& disk) {
-    return !path_exists(disk.path) && report_skipped_disk(config, disk, "does not exist");
+    return !inspect_disk_path(disk.path).may_exist &&
+           report_skipped_disk(config, disk, "does not exist");
   });
 }
 

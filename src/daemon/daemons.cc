@@ -21,6 +21,7 @@
 #include "controller/controller.h"
 #include "daemon/added_disks.h"
 #include "daemon/disk_id_locks.h"
+#include "daemon/disk_path.h"
 #include "daemon/guest_partition.h"
 #include "daemon/mirror_shard.h"
 #include "operations/cluster_client.h"
@@ -184,7 +185,7 @@ bool is_host_booting() {
 }
 
 bool is_disk_present(const StorageDiskOptions& disk) {
-  return disk.create_size != 0 || path_exists(disk.path);
+  return disk.create_size != 0 || inspect_disk_path(disk.path).may_exist;
 }
 
 void wait_for_devices(const std::vector<StorageDiskOptions>& disks) {
@@ -258,7 +259,7 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
                       disks.front().path);
   }
   for (const StorageDiskOptions& disk : disks) {
-    if (::access(disk.path.c_str(), R_OK | W_OK) != 0 && errno == EACCES) {
+    if (inspect_disk_path(disk.path).is_access_denied) {
       return make_error(ErrorCode::InvalidArgument,
                         "the server's user may not write disk '{}'; make it the owner, which the "
                         "package's udev rule does for a GPT partition named firn-*",

@@ -148,8 +148,8 @@ def test_frozen_file_system_stops_only_its_own_disk(mount_path, plain_cluster):
         check_only_one_disk_is_missing(plain_cluster, "server0/frozen")
 
 
-@pytest.mark.root
-def test_hung_fuse_file_system_stops_only_its_own_disk(stack, plain_cluster, tmp_path):
+def add_fuse_disk(stack, cluster, tmp_path):
+    """Adds server0/hung, and returns the process of its file system."""
     disk_path = tmp_path / "fuse" / "hung.img"
     disk_path.parent.mkdir()
     pid_path = tmp_path / "nbdfuse.pid"
@@ -158,12 +158,38 @@ def test_hung_fuse_file_system_stops_only_its_own_disk(stack, plain_cluster, tmp
     stack.callback(process.kill)
     wait_until(pid_path.exists, "nbdfuse serves the file")
     stack.callback(run_tool, "umount", "--lazy", disk_path.parent)
-    plain_cluster.run_command("disk", "add", "server0", disk_path)
+    cluster.run_command("disk", "add", "server0", disk_path)
+    return process
+
+
+@pytest.mark.root
+def test_hung_fuse_file_system_stops_only_its_own_disk(stack, plain_cluster, tmp_path):
+    process = add_fuse_disk(stack, plain_cluster, tmp_path)
     stop_processes(process.pid)
     try:
         check_only_one_disk_is_missing(plain_cluster, "server0/hung")
     finally:
         process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.root
+def test_server_starts_beside_a_file_system_that_hangs_in_lookups(stack, plain_cluster, tmp_path):
+    process = add_fuse_disk(stack, plain_cluster, tmp_path)
+    address = plain_cluster.list_processes()["server0"]["address"]
+    plain_cluster.inject_fault("kill", "server0")
+    plain_cluster.wait_for_disk("server0/disk0", "missing")
+    stop_processes(process.pid)
+    try:
+        server = stack.enter_context(subprocess.Popen(
+            [get_binary_path(), "--config", plain_cluster.config_path, "server",
+             "--name", "server0", "--listen", address,
+             "--state-directory", plain_cluster.directory / "server0",
+             "--disk", plain_cluster.get_disk_path("server0/disk0")]))
+        stack.callback(server.kill)
+        plain_cluster.wait_for_disk("server0/disk0", "up")
+    finally:
+        process.send_signal(signal.SIGCONT)
+    plain_cluster.wait_for_disk("server0/hung", "up")
 
 
 @pytest.mark.root
