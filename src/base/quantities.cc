@@ -44,7 +44,15 @@ constexpr auto kDurationUnits = std::to_array<Unit>({{"us", Duration(1us).count(
 // Keeps the product of the digits and any multiplier within 128 bits.
 constexpr size_t kDigitCountMax = 20;
 
-// Returns no value if `text` is malformed or the result exceeds the range of int64_t.
+// Case is ignored, except where it makes a suffix mean bits, as in "Mb", or months, as in "M".
+bool is_unit_suffix(const std::string& suffix, const Unit& unit) {
+  const bool is_bits = suffix.ends_with('b') && absl::ascii_isupper(suffix.front());
+  const bool is_months = suffix == "M" && unit.suffix != suffix;
+  return absl::EqualsIgnoreCase(suffix, unit.suffix) && !is_bits && !is_months;
+}
+
+// Returns no value if `text` is malformed, has a fraction without a larger unit, would be rounded
+// to 0, or exceeds the range of int64_t.
 std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Unit> units) {
   const std::string stripped(absl::StripAsciiWhitespace(std::string(text)));
   absl::uint128 digits = 0;
@@ -69,7 +77,9 @@ std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Un
   const std::string suffix(absl::StripAsciiWhitespace(stripped.substr(index)));
   for (const Unit& unit : units) {
     const absl::uint128 value = digits * unit.multiplier / divisor;
-    if (absl::EqualsIgnoreCase(suffix, unit.suffix) &&
+    const bool is_misread =
+        value == 0 ? digits != 0 : unit.multiplier == 1 && digits % divisor != 0;
+    if (is_unit_suffix(suffix, unit) && !is_misread &&
         value <= std::numeric_limits<int64_t>::max()) {
       return absl::Uint128Low64(value);
     }

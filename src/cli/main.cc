@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -44,6 +45,25 @@ std::string explain_usage_error(const CLI::App& app, const CLI::ParseError& erro
              : fmt::format("{}; expected one of {}", cause, fmt::join(names, ", "));
 }
 
+// CLI11 would read an integer with a leading zero as octal.
+void use_decimal_integers(CLI::App& app) {
+  const auto strip_leading_zeros = [](std::string text) {
+    while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) {
+      text.erase(0, 1);
+    }
+    return text;
+  };
+  for (CLI::Option* option : app.get_options()) {
+    if (const std::string type = option->get_type_name();
+        type.starts_with("UINT") || type.starts_with("INT")) {
+      option->transform(strip_leading_zeros);
+    }
+  }
+  for (CLI::App* command : app.get_subcommands({})) {
+    use_decimal_integers(*command);
+  }
+}
+
 // Scripts, which read the report from a pipe, are not asked.
 bool confirm_benchmark(const std::string& consequence) {
   return ::isatty(STDOUT_FILENO) == 0 || ::isatty(STDIN_FILENO) == 0 ||
@@ -69,6 +89,7 @@ int run_firn(std::span<char*> arguments) {
   add_command_tree(app, context);
   add_bench_command(app, context.json_output, context.exit_status, confirm_benchmark);
   app.require_subcommand(1);
+  use_decimal_integers(app);
 
   try {
     app.parse(static_cast<int>(arguments.size()), arguments.data());

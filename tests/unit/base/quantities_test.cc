@@ -52,6 +52,15 @@ TEST(QuantitiesTest, RejectsDurationsWithoutUnitOrOutOfRange) {
   }
 }
 
+TEST(QuantitiesTest, RejectsBitsMonthsAndFractionsOfBytes) {
+  for (const char* text : {"100Mb", "1Gib", "0.5", "1.5", "1.5B", "0.0001K"}) {
+    EXPECT_FALSE(parse_size(text)) << text;
+  }
+  EXPECT_EQ(parse_size("10gb").value_or(0), 10'000'000'000);
+  EXPECT_FALSE(parse_duration("1M"));
+  EXPECT_EQ(parse_duration("1H").value_or(0s), 1h);
+}
+
 TEST(QuantitiesTest, ParsesOnlyDecimalIntegersInRange) {
   EXPECT_EQ(parse_integer("010", 1, 10).value_or(0), 10);
   for (const char* text : {"0", "11", "-1", "1.5", "0x2", ""}) {
