@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/quantities.h"
+#include "base/text.h"
 #include "cli/command_tree.h"
 #include "config/cluster_key.h"
 #include "config/site_files.h"
@@ -23,10 +24,28 @@ struct SiteArguments {
   std::optional<std::string> project;
 };
 
+// Stricter than parse_site(), which must accept a stored list if some of its addresses work.
+Result<void> validate_address_syntax(const std::string& address) {
+  const std::string host = address.substr(0, address.rfind(':'));
+  const bool is_ipv6 = host.starts_with('[') && host.ends_with(']');
+  if (!std::ranges::all_of(address, absl::ascii_isgraph) ||
+      host.find_first_of(is_ipv6 ? ";" : ";:") != std::string::npos) {
+    return make_error(ErrorCode::InvalidArgument,
+                      "invalid address {}: expected HOST:PORT or [IPV6]:PORT, separated by commas",
+                      quote_text(address));
+  }
+  return {};
+}
+
 Result<void> apply_site_arguments(const SiteArguments& arguments, SiteFile& file) {
   SiteConnection& connection = file.connection;
   if (!arguments.addresses.empty()) {
-    connection.addresses = arguments.addresses;
+    connection.addresses.clear();
+    for (const std::string& text : arguments.addresses) {
+      const std::string& address =
+          connection.addresses.emplace_back(absl::StripAsciiWhitespace(text));
+      FIRN_RETURN_IF_ERROR(validate_address_syntax(address));
+    }
   }
   if (arguments.listen_address) {
     connection.listen_address = connection.advertised_address = *arguments.listen_address;
