@@ -1,7 +1,10 @@
 // Timeouts and resource limits of RPC connections.
 #pragma once
 
+#include <limits>
+
 #include "base/units.h"
+#include "rpc/frame.h"
 
 namespace firn {
 
@@ -31,5 +34,16 @@ inline constexpr size_t kRpcQueuedReplyBytesMax = 32 * kMiB;
 
 // Per server, including handlers of closed connections. Further requests fail with ErrorCode::Busy.
 inline constexpr size_t kRpcServerHandlerCountMax = 262144;
+
+// The defaults suit clients that have the cluster key.
+struct RpcServerLimits {
+  // Further authenticated connections are closed.
+  size_t connection_count_max = std::numeric_limits<size_t>::max();
+  FrameLimits frame;  // A larger frame closes its connection.
+  size_t queued_reply_bytes_max = kRpcQueuedReplyBytesMax;
+  // These two include handlers of closed connections. Further requests fail with ErrorCode::Busy.
+  size_t handler_count_max = kRpcServerHandlerCountMax;
+  size_t request_bytes_max = std::numeric_limits<size_t>::max();
+};
 
 }  // namespace firn

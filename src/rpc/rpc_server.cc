@@ -61,9 +61,14 @@ struct RpcServer::State {
 
   Task<> run_connection(std::unique_ptr<FrameStream> stream, std::string address) {
     Result<RpcSession> authenticated = co_await run_handshake(*stream, address);
-    if (authenticated) {
+    if (authenticated && connection_count >= table.limits.connection_count_max) {
+      log_warning(fmt::format("refused an RPC connection at {}: connection_count={}", address,
+                              connection_count));
+    } else if (authenticated) {
+      ++connection_count;
       Task<> task = serve_connection(runtime, table, std::move(stream), std::move(*authenticated));
       co_await task;
+      --connection_count;
     } else if (authenticated.error().code != ErrorCode::Closed) {
       log_warning("refused an RPC connection: " + quote_text(authenticated.error().message));
     }
@@ -107,6 +112,7 @@ struct RpcServer::State {
   Runtime& runtime;
   RpcCredentials credentials;
   HandlerTable table;
+  size_t connection_count = 0;             // The authenticated ones.
   std::list<PendingHandshake> handshakes;  // Oldest first.
   Condition handshake_ended;
   TimePoint next_warning_time = TimePoint::min();
@@ -128,6 +134,10 @@ void RpcServer::add_encoded_handler(RpcMethod method, EncodedHandler handler) {
 
 void RpcServer::set_request_allocator(std::function<Buffer(size_t)> allocator) {
   state_->table.request_allocator = std::move(allocator);
+}
+
+void RpcServer::set_limits(const RpcServerLimits& limits) {
+  state_->table.limits = limits;
 }
 
 Result<std::string> RpcServer::listen(const std::string& address, std::string advertised_address) {

@@ -10,6 +10,8 @@
 
 namespace firn {
 
+struct RpcServerLimits;
+
 // Handlers of one connection start in arrival order and run concurrently. A handler runs to
 // completion even if its connection closes; only destroying the server cancels it.
 class RpcServer {
@@ -39,6 +41,7 @@ class RpcServer {
   // Later connections receive each large request into a buffer from `allocator`, which is passed
   // the size. The payload that the handler gets is then the only reference to that buffer.
   void set_request_allocator(std::function<Buffer(size_t)> allocator);
+  void set_limits(const RpcServerLimits& limits);
 
   // Starts accepting connections and returns the advertised address, which defaults to the bound
   // one. Serves only clients that have called exactly that address.

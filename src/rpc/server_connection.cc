@@ -54,11 +54,11 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Task<Result<void>> receive_requests() {
     while (true) {
       if (is_at_handler_limit() ||
-          stream_->get_stream().get_queued_bytes() > kRpcQueuedReplyBytesMax) {
+          stream_->get_stream().get_queued_bytes() > table_.limits.queued_reply_bytes_max) {
         const Result<void> resumed = co_await wait_until_below_limits();
         FIRN_CO_RETURN_IF_ERROR(resumed);
       }
-      Result<Frame> frame = co_await stream_->receive_frame();
+      Result<Frame> frame = co_await stream_->receive_frame(table_.limits.frame);
       FIRN_CO_RETURN_IF_ERROR(frame);
       const FrameType type = frame->header.type;
       if (type == FrameType::Request) {
@@ -94,7 +94,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Task<Result<void>> wait_until_below_limits() {
     while (true) {
       const Result<void> sent =
-          co_await stream_->get_stream().wait_until_sent(kRpcQueuedReplyBytesMax);
+          co_await stream_->get_stream().wait_until_sent(table_.limits.queued_reply_bytes_max);
       if (!sent || !is_at_handler_limit()) {
         co_return sent;
       }
@@ -118,7 +118,8 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
                                     "unknown RPC method {}; check the role and the release of the "
                                     "process at this address",
                                     header.method));
-    } else if (table_.running_count >= kRpcServerHandlerCountMax) {
+    } else if (table_.running_count >= table_.limits.handler_count_max ||
+               table_.running_request_bytes >= table_.limits.request_bytes_max) {
       send_reply(header, make_error(ErrorCode::Busy, "the server is running {} requests",
                                     table_.running_count));
     } else {
@@ -134,10 +135,12 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     ++running_handler_count_;
     ++table_.running_count;
     running_request_bytes_ += header.get_frame_size();
+    table_.running_request_bytes += header.get_frame_size();
     Result<Message<Buffer>> reply = co_await handler;
     --running_handler_count_;
     --table_.running_count;
     running_request_bytes_ -= header.get_frame_size();
+    table_.running_request_bytes -= header.get_frame_size();
     handler_finished_.notify_all();
     if (stream_ != nullptr) {
       send_reply(header, std::move(reply));

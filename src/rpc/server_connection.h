@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "rpc/connection_limits.h"
 #include "rpc/handshake.h"
 #include "rpc/rpc_server.h"
 
@@ -14,7 +15,9 @@ namespace firn {
 struct HandlerTable {
   absl::node_hash_map<uint16_t, RpcServer::EncodedHandler> handlers;
   std::function<Buffer(size_t)> request_allocator = Buffer::allocate;
+  RpcServerLimits limits;
   size_t running_count = 0;
+  size_t running_request_bytes = 0;
   TaskScope tasks;
 };
 
