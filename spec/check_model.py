@@ -118,6 +118,7 @@ MUTATIONS = [
             ("revision_check", "COMMAND_COUNT=4", "one_site_is_primary"),
             ("snapshot_after_mark", "", "every_write_remains"),
             ("diverged_snapshot", "WITH_FORCE", "every_write_remains"),
+            ("common_snapshot", "WITH_FORCE", "promotion_yields_a_copy"),
             ("standby_check", "WITH_FORCE", "every_write_remains"),
         )
     ),

@@ -23,6 +23,7 @@ mtype = {primary, demoting, standby, promoting};
 mtype role[2];
 byte revision[2];
 byte recorded[2];
+byte common[2]; /* 1 + the snapshot to which a promotion returns after a divergence, or 0. */
 bool is_forced[2];
 bool is_demoted[2]; /* The mark of a volume that still has its own content. */
 
@@ -36,6 +37,7 @@ byte data[SNAPSHOT_COUNT + 1];
 byte final_revision[SNAPSHOT_COUNT + 1]; /* 2 * revision + site of its demotion, or 0. */
 byte snapshot_count, write_count, command_count;
 bool was_forced;
+byte transferred = 1; /* A bit for each content that both sites have had. */
 
 #define ALL_WRITES ((1 << write_count) - 1)
 #define SAFE_CONTENT(site) ((role[site] == primary || is_demoted[site] -> content[site] : data[newest[site]]) | diverged[site])
@@ -73,11 +75,29 @@ inline take_snapshot(other_sequence) {
   add_snapshot(site, target)
 }
 
-inline finish_demotion() {
+inline finish_demotion(has_diverged) {
   if
-  :: IS_UNCHANGED -> role[site] = standby; is_demoted[site] = false; recorded[site] = target
+  :: IS_UNCHANGED ->
+     common[site] = (has_diverged -> 1 + recorded[site] : 0);
+     role[site] = standby; is_demoted[site] = false; recorded[site] = target
   :: else
   fi
+}
+
+inline return_to_copy() {
+#ifndef WITHOUT_COMMON_SNAPSHOT
+  newest[site] = (common[site] -> common[site] - 1 : newest[site]);
+#endif
+  for (target : 1 .. SNAPSHOT_COUNT) {
+    if
+    :: sequence[target] > sequence[newest[site]] -> catalog[site] = catalog[site] & ~(1 << target)
+    :: else
+    fi
+  }
+  bool promotion_yields_a_copy = (transferred & (1 << data[newest[site]])) != 0;
+  assert(promotion_yields_a_copy);
+  promotion_yields_a_copy = 0;
+  content[site] = data[newest[site]]; recorded[site] = newest[site]; common[site] = 0
 }
 
 inline run_round() {
@@ -115,7 +135,7 @@ inline run_round() {
           diverged[site] = diverged[site] | content[site]
 #endif
         }
-        if :: atomic { finish_demotion(); check_invariants(); goto finish } :: goto finish fi
+        if :: atomic { finish_demotion(true); check_invariants(); goto finish } :: goto finish fi
      :: goto finish
      fi
   :: own_role != promoting && other_role == standby
@@ -136,6 +156,9 @@ inline run_round() {
        content[OTHER(site)] = data[target];
        add_snapshot(OTHER(site), target);
        recorded[OTHER(site)] = target;
+       common[OTHER(site)] = 0;
+       transferred = transferred | (1 << data[target]);
+       if :: IS_UNCHANGED -> recorded[site] = target :: else fi;
        check_invariants()
      }
   :: goto finish
@@ -143,9 +166,9 @@ inline run_round() {
 sent:
   if
 #ifdef WITHOUT_SNAPSHOT_AFTER_MARK
-  :: atomic { own_role == demoting -> finish_demotion(); check_invariants(); goto finish }
+  :: atomic { own_role == demoting -> finish_demotion(false); check_invariants(); goto finish }
 #else
-  :: atomic { IS_FINAL(target) -> finish_demotion(); check_invariants(); goto finish }
+  :: atomic { IS_FINAL(target) -> finish_demotion(false); check_invariants(); goto finish }
 #endif
   :: goto finish
   fi;
@@ -159,7 +182,10 @@ release:
 #else
        IS_UNCHANGED ->
 #endif
-       content[site] = (is_demoted[site] -> content[site] : data[newest[site]]);
+       if
+       :: is_demoted[site]
+       :: else -> return_to_copy()
+       fi;
        role[site] = primary; is_demoted[site] = false;
        check_invariants();
        goto finish
