@@ -77,6 +77,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Real guests](real-guests.md)
 - [QEMU 10 and libvirt 11](current-versions.md)
 - [Mirroring by snapshot differences](mirroring.md)
+- [The lag of a mirror](mirror-lag.md)
 - [Moving columns without eroding the copysets](rebalancing.md)
 - [A receive thread, and what sat at p99.9](receive-thread.md)
 - [Three limits on redirects, measured apart](redirect-limits.md)

@@ -33,6 +33,7 @@ void record_saved_state(VolumeRecord& record, const VolumeStatus& status) {
   record.live_bytes = status.live_bytes;
   record.stored_bytes = status.stored_bytes;
   record.snapshot_bytes = status.snapshot_bytes;
+  record.mirror_snapshot_bytes = status.mirror_snapshot_bytes;
   record.used_bytes = status.used_bytes ? status.used_bytes : record.used_bytes;
   record.garbage_bytes =
       std::reduce(status.column_garbage_bytes.begin(), status.column_garbage_bytes.end());

@@ -421,13 +421,13 @@ ApiTask serve_enable_mirror(ApiCall& call) {
   const Duration interval = 1s * call.body.value("interval_seconds", kMirrorIntervalDefault / 1s);
   const Result<MirrorRecord> mirror = co_await enable_mirror(call.client, volumes, site, interval);
   FIRN_CO_RETURN_IF_ERROR(mirror);
-  co_return describe_mirror(*mirror, call.client.runtime->get_unix_time());
+  co_return co_await describe_mirror_status(call.client, *mirror);
 }
 
 ApiTask serve_get_mirror(ApiCall& call) {
   const Result<MirrorRecord> mirror = co_await get_volume_mirror(call.client, call.volume);
   FIRN_CO_RETURN_IF_ERROR(mirror);
-  co_return describe_mirror(*mirror, call.client.runtime->get_unix_time());
+  co_return co_await describe_mirror_status(call.client, *mirror);
 }
 
 ApiTask serve_mirror_command(ApiCall& call, MirrorCommand command) {
@@ -441,7 +441,7 @@ ApiTask serve_mirror_command(ApiCall& call, MirrorCommand command) {
   }
   mirror = co_await change_mirror_role(call.client, *mirror, command);
   FIRN_CO_RETURN_IF_ERROR(mirror);
-  co_return describe_mirror(*mirror, call.client.runtime->get_unix_time());
+  co_return co_await describe_mirror_status(call.client, *mirror);
 }
 
 ApiTask serve_demote_mirror(ApiCall& call) {

@@ -21,8 +21,9 @@ struct MirrorArguments {
   bool assume_yes = false;
 };
 
-CommandOutput make_mirror_output(const ClusterClient& client, const MirrorRecord& mirror) {
-  return make_field_output(describe_mirror(mirror, client.runtime->get_unix_time()));
+CommandTask make_mirror_output(ClusterClient& client, MirrorRecord mirror) {
+  const Json status = co_await describe_mirror_status(client, mirror);
+  co_return make_field_output(status);
 }
 
 Task<Result<VolumeRecord>> get_named_volume(ClusterClient& client, std::string name) {
@@ -51,7 +52,7 @@ CommandTask run_enable(ClusterClient& client, const MirrorArguments& arguments) 
   if (!mirror->has_reached_site) {
     fmt::print(stderr, "The mirror is enabled, but has not started: {}\n", mirror->error);
   }
-  co_return make_mirror_output(client, *mirror);
+  co_return co_await make_mirror_output(client, *mirror);
 }
 
 CommandTask run_disable(ClusterClient& client, const MirrorArguments& arguments) {
@@ -82,15 +83,16 @@ CommandTask run_disable(ClusterClient& client, const MirrorArguments& arguments)
 CommandTask run_status(ClusterClient& client, const MirrorArguments& arguments) {
   const Result<MirrorRecord> mirror = co_await get_named_mirror(client, arguments.volume_name);
   FIRN_CO_RETURN_IF_ERROR(mirror);
-  co_return make_mirror_output(client, *mirror);
+  co_return co_await make_mirror_output(client, *mirror);
 }
 
 CommandTask run_list(ClusterClient& client, const MirrorArguments& /*arguments*/) {
   const auto mirrors = co_await list_records<MirrorRecord>(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(mirrors);
+  const std::optional<BootTime> controller_time = co_await read_controller_time(client, *mirrors);
   Json rows = Json::array();
   for (const MirrorRecord& mirror : *mirrors) {
-    rows.push_back(describe_mirror(mirror, client.runtime->get_unix_time()));
+    rows.push_back(describe_mirror(mirror, controller_time));
   }
   co_return CommandOutput{
       rows, format_table(rows, {"volumes", "site", "state", "lag_seconds", "last_error"})};
@@ -101,7 +103,7 @@ CommandTask run_demote(ClusterClient& client, const MirrorArguments& arguments) 
   FIRN_CO_RETURN_IF_ERROR(mirror);
   const auto demoted = co_await change_mirror_role(client, *mirror, MirrorCommand::Demote);
   FIRN_CO_RETURN_IF_ERROR(demoted);
-  co_return make_mirror_output(client, *demoted);
+  co_return co_await make_mirror_output(client, *demoted);
 }
 
 CommandTask run_promote(ClusterClient& client, const MirrorArguments& arguments) {
@@ -109,19 +111,21 @@ CommandTask run_promote(ClusterClient& client, const MirrorArguments& arguments)
   FIRN_CO_RETURN_IF_ERROR(mirror);
   std::string consequence = fmt::format("This site becomes the primary of {}.",
                                         fmt::join(mirror->list_volume_names(), ", "));
-  if (const std::optional<Duration> lag = mirror->get_lag(client.runtime->get_unix_time());
-      arguments.force && lag) {
+  if (arguments.force && mirror->role == MirrorRole::Standby) {
+    const std::optional<BootTime> controller_time =
+        co_await read_controller_time(client, std::span(&*mirror, 1));
+    const std::optional<Duration> lag = mirror->get_lag(controller_time);
     consequence += fmt::format(
-        " It lacks what site '{}' has written in the last {:.0f} s, and does not stop the guests "
-        "there.",
-        mirror->site, to_seconds(*lag));
+        " It lacks what site '{}' has written {}, and does not stop the guests there.",
+        mirror->site,
+        lag ? fmt::format("in the last {:.0f} s", to_seconds(*lag)) : "for an unknown time");
   }
   FIRN_CO_RETURN_IF_ERROR(confirm_action(consequence, arguments.assume_yes));
   const MirrorCommand command =
       arguments.force ? MirrorCommand::ForcePromote : MirrorCommand::Promote;
   const auto promoted = co_await change_mirror_role(client, *mirror, command);
   FIRN_CO_RETURN_IF_ERROR(promoted);
-  co_return make_mirror_output(client, *promoted);
+  co_return co_await make_mirror_output(client, *promoted);
 }
 
 }  // namespace

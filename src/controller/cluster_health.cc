@@ -235,7 +235,6 @@ Task<Result<ClusterHealth>> get_cluster_health(Clock& clock, MetadataStore& meta
   auto mirrors = co_await list_readable_records<MirrorRecord>(metadata);
   FIRN_CO_RETURN_IF_ERROR(mirrors);
   cluster.mirrors = std::move(mirrors->records);
-  cluster.unix_time = rpc.get_runtime().get_unix_time();
   ActiveColumns active_columns = list_active_columns(cluster.volumes);
   co_await prober.probes.join();
   // A volume may name a disk that registered after the concurrent listing of the disks.

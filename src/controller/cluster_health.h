@@ -92,7 +92,6 @@ struct ClusterHealth {
   std::map<std::string, AgentLinks> agent_links;  // By agent. Only probe_links() fills it.
   std::vector<ProjectReport> projects;
   std::vector<MirrorRecord> mirrors;
-  Duration unix_time{};  // When `mirrors` were read.
 };
 
 // Reads the records, then queries all disks, agents and the controller in parallel, each for at

@@ -158,6 +158,7 @@ struct Controller::State {
     progress.outdated_label_count = leader->labels.count_outdated_labels();
     progress.unrecorded_volume_ids = leader->auditor.list_unrecorded_volumes();
     progress.silent_disk_ids = leader->monitor.list_silent_disks();
+    progress.boot_time = make_boot_time(context.runtime.get_boot_id(), context.runtime.get_time());
     progress.silent_hosts = leader->hosts.list_silent_hosts();
     std::ranges::copy(leader->garbage.get_silent_agents(),
                       std::back_inserter(progress.silent_agent_names));

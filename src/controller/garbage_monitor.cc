@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/copysets.h"
+#include "controller/project_usage.h"
 #include "metadata/record_store.h"
 
 namespace firn {
@@ -103,8 +104,8 @@ Task<std::set<VolumeId>> GarbageMonitor::query_agents() {
       if (const VolumeRecord* record = context_.find_volume(volume.first, volume.second);
           status && record != nullptr) {
         volumes_[record->id] = compute_volume_space(*record, &*status);
-        usages_[record->id] = {record->id, status->live_bytes + status->snapshot_bytes,
-                               status->snapshot_bytes};
+        const uint64_t snapshot_bytes = get_billed_snapshot_bytes(*status);
+        usages_[record->id] = {record->id, status->live_bytes + snapshot_bytes, snapshot_bytes};
         unanswered_ids.erase(record->id);
       }
     }

@@ -90,8 +90,8 @@ constexpr ProblemType kComparisonPending{
     "would stop I/O; if this lasts, check the link between their servers"};
 constexpr ProblemType kMirrorBehind{
     Health::Degraded, "mirror_behind",
-    "the standby of a mirror lags by more than three intervals, or has no copy; `firn mirror "
-    "status` at the primary's site shows the cause"};
+    "the standby of a mirror lags by more than three intervals or by an unknown time, or has no "
+    "copy; `firn mirror status` at the primary's site shows the cause"};
 constexpr ProblemType kMirrorSplitBrain{
     Health::Degraded, "mirror_split_brain",
     "both sites of a mirror are primary; run `firn mirror demote` at the site whose writes are to "
@@ -184,7 +184,7 @@ class HealthEvaluator {
     }
     evaluate_projects();
     for (const MirrorRecord& mirror : cluster_.mirrors) {
-      if (mirror.is_split_brain || mirror.is_behind(cluster_.unix_time)) {
+      if (mirror.is_split_brain || mirror.is_behind(cluster_.progress.boot_time)) {
         const std::vector<std::string> names = mirror.list_volume_names();
         add_problem(mirror.is_split_brain ? kMirrorSplitBrain : kMirrorBehind, {},
                     {names.begin(), names.end()});

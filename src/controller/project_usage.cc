@@ -43,13 +43,13 @@ std::vector<ProjectReport> summarize_projects(const std::vector<ProjectRecord>& 
     const auto sample = samples.find(volume->id);
     if (const VolumeStatus* status = statuses[volume]) {
       project.live_bytes += status->live_bytes;
-      project.snapshot_bytes += status->snapshot_bytes;
+      project.snapshot_bytes += get_billed_snapshot_bytes(*status);
     } else if (volume->is_attached() && sample != samples.end()) {
       project.live_bytes += sample->second.used_bytes - sample->second.snapshot_bytes;
       project.snapshot_bytes += sample->second.snapshot_bytes;
     } else {
       project.live_bytes += volume->live_bytes;
-      project.snapshot_bytes += volume->snapshot_bytes;
+      project.snapshot_bytes += get_billed_snapshot_bytes(*volume);
     }
   }
   std::vector<ProjectReport> reports;

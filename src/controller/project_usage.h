@@ -1,11 +1,17 @@
 // What each project has provisioned, and what it uses.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "metadata/provisioning_records.h"
 
 namespace firn {
+
+// `space` is a VolumeRecord or a VolumeStatus. An earlier release updates `snapshot_bytes` alone.
+uint64_t get_billed_snapshot_bytes(const auto& space) {
+  return space.snapshot_bytes - std::min(space.snapshot_bytes, space.mirror_snapshot_bytes);
+}
 
 struct ClusterHealth;
 

@@ -150,6 +150,9 @@ Task<Result<void>> SnapshotDispatcher::record_content(Route route, bool is_rollb
   }
   const auto set_content = [&](VolumeRecord& current) -> Result<void> {
     if (current.id == route.record.id && current.generation == writer->get_generation()) {
+      if (is_rollback) {
+        ++current.content_change_count;  // A snapshot after the claim may precede the rollback.
+      }
       // An import may have begun since the claim.
       if (is_rollback && current.import == kRollbackImport) {
         current.import.reset();
@@ -157,6 +160,7 @@ Task<Result<void>> SnapshotDispatcher::record_content(Route route, bool is_rollb
       current.live_bytes = writer->get_live_bytes();
       current.stored_bytes = writer->get_stored_bytes();
       current.snapshot_bytes = writer->get_snapshot_bytes();
+      current.mirror_snapshot_bytes = writer->get_mirror_snapshot_bytes();
       current.used_bytes = writer->get_used_bytes() ? writer->get_used_bytes() : current.used_bytes;
       current.garbage_bytes = writer->get_garbage_bytes();
     }

@@ -89,17 +89,39 @@ std::vector<std::string> MirrorRecord::list_volume_names() const {
   return names;
 }
 
-std::optional<Duration> MirrorRecord::get_lag(Duration unix_time) const {
-  if (!copied_unix_ms) {
-    return std::nullopt;
+void MirrorRecord::record_copy(std::optional<BootTime> time, uint64_t unix_ms) {
+  // A delayed request proves an earlier time than the recorded one.
+  if (!copied_unix_ms || (time && (!copied_time || copied_time->boot_id != time->boot_id ||
+                                   copied_time->elapsed_us < time->elapsed_us))) {
+    copied_time = time;
   }
-  return std::max<Duration>(unix_time - std::chrono::milliseconds(*copied_unix_ms), 0s);
+  copied_unix_ms = unix_ms;
 }
 
-bool MirrorRecord::is_behind(Duration unix_time) const {
-  const std::optional<Duration> lag = get_lag(unix_time);
-  return lag ? *lag > std::max(kLagIntervalCountMax * get_interval(), kReportedLagMin)
-             : !error.empty();
+void MirrorRecord::forget_copy() {
+  copied_unix_ms.reset();
+  copied_time.reset();
+}
+
+void MirrorRecord::record_split_brain() {
+  is_split_brain = true;
+  forget_copy();
+}
+
+std::optional<Duration> MirrorRecord::get_lag(std::optional<BootTime> controller_time) const {
+  // An earlier release resets `copied_unix_ms` alone.
+  if (!copied_unix_ms || !copied_time || !controller_time ||
+      copied_time->boot_id != controller_time->boot_id) {
+    return std::nullopt;
+  }
+  // The clock may have been read before this record.
+  const uint64_t now_us = std::max(controller_time->elapsed_us, copied_time->elapsed_us);
+  return std::chrono::microseconds(now_us - copied_time->elapsed_us);
+}
+
+bool MirrorRecord::is_behind(std::optional<BootTime> controller_time) const {
+  const std::optional<Duration> lag = get_lag(controller_time);
+  return !lag || *lag > std::max(kLagIntervalCountMax * get_interval(), kReportedLagMin);
 }
 
 ImportRecord make_mirror_mark(MirrorMark mark, VolumeId remote_id, uint64_t transfer_id) {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/boot_time.h"
 #include "base/units.h"
 #include "metadata/metadata_store.h"
 #include "metadata/records.h"
@@ -58,8 +59,14 @@ struct MirrorRecord {
   uint64_t transfer_id = 0;
   std::optional<MirrorProgress> progress;
   std::string snapshot_name;  // The newest one that the standby is known to have.
-  // On this site's clock: the standby has every write that was acknowledged before this time.
+  // Set while the standby has a copy. Only earlier releases derive the lag from it.
   std::optional<uint64_t> copied_unix_ms;
+  // On the clock of a controller of this site: the standby has every write that was acknowledged
+  // before this time.
+  std::optional<BootTime> copied_time;
+  // Set from a demotion that has set writes aside in `snapshot_name` until the next commit: the
+  // newest snapshot that both sites have had. Empty if there is none.
+  std::optional<std::string> common_snapshot_name;
   uint64_t transfer_bytes = 0;  // Of the latest transfer, before and after compression.
   uint64_t transfer_compressed_bytes = 0;
   std::string diverged_snapshot_name;
@@ -74,9 +81,15 @@ struct MirrorRecord {
   std::string get_name() const { return volumes.empty() ? "" : volumes.front().name; }
   std::vector<std::string> list_volume_names() const;
   Duration get_interval() const { return std::chrono::milliseconds(interval_ms); }
-  // Returns no value before the first complete copy.
-  std::optional<Duration> get_lag(Duration unix_time) const;
-  bool is_behind(Duration unix_time) const;
+  // Records that the standby has a copy. `time` is the new `copied_time`, if one is proved.
+  void record_copy(std::optional<BootTime> time, uint64_t unix_ms);
+  void forget_copy();
+  void record_split_brain();
+  // `controller_time` is the clock of the leading controller, if that responds. Returns no value
+  // without a copy, or if another clock has measured `copied_time`.
+  std::optional<Duration> get_lag(std::optional<BootTime> controller_time) const;
+  // Also true if the lag is unknown.
+  bool is_behind(std::optional<BootTime> controller_time) const;
 };
 
 std::string_view format_mirror_role(MirrorRole role);

@@ -186,6 +186,9 @@ void visit_fields(T& record, Visitor visit) {
     visit("shared", Added{record.is_shared});
     visit("assigned_project", Added{record.assigned_project});
     visit("deleting_snapshot_ids", Added{record.deleting_snapshot_ids});
+    visit("content_change_count", Added{record.content_change_count});
+    visit("mirror_snapshot_bytes", Added{record.mirror_snapshot_bytes});
+    visit("standby_site", Added{record.standby_site});
   } else if constexpr (std::is_same_v<Record, ProjectIdentity>) {
     visit("name", record.name);
     visit("id", Hexadecimal{record.id});
@@ -208,6 +211,9 @@ void visit_fields(T& record, Visitor visit) {
     visit("name", record.name);
     visit("id", Hexadecimal{record.id});
     visit("origin_id", Hexadecimal{record.remote_id});
+  } else if constexpr (std::is_same_v<Record, BootTime>) {
+    visit("boot_id", Hexadecimal{record.boot_id});
+    visit("elapsed_us", record.elapsed_us);
   } else if constexpr (std::is_same_v<Record, MirrorProgress>) {
     visit("base_name", record.base_name);
     visit("target_name", record.target_name);
@@ -233,6 +239,8 @@ void visit_fields(T& record, Visitor visit) {
     visit("is_split_brain", record.is_split_brain);
     visit("error", record.error);
     visit("is_error_permanent", record.is_error_permanent);
+    visit("copied_time", Added{record.copied_time});
+    visit("common_snapshot_name", Added{record.common_snapshot_name});
   } else if constexpr (std::is_same_v<Record, DefaultsRecord>) {
     visit("flush_mode", record.flush_mode);
     visit("rate_limits", record.rate_limits);
@@ -521,6 +529,7 @@ void VolumeRecord::merge_settings(const VolumeRecord& source) {
 }
 
 void VolumeRecord::record_content_change() {
+  ++content_change_count;
   for (EndedAttachment& ended : ended_attachments) {
     ended.has_current_content = false;
   }

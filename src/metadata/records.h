@@ -169,6 +169,10 @@ struct VolumeRecord {
   AttachmentId provisional_incoming_id = 0;  // Cannot become the owner. See confirm_incoming().
   AttachmentId migration_blocked_id = 0;     // Cannot migrate. See block_migration().
   std::vector<MemorySave> memory_saves;      // The most recent ones, oldest first.
+  uint64_t content_change_count = 0;         // Counts the calls of record_content_change().
+  std::string standby_site;  // The only site that may write it while it is a standby, if known.
+  // The part of `snapshot_bytes` that only a mirror retains. No project is billed for it.
+  uint64_t mirror_snapshot_bytes = 0;
   bool operator==(const VolumeRecord&) const = default;
 
   // A generation uses as many columns as this returned when it was claimed.
@@ -216,7 +220,7 @@ struct VolumeRecord {
   SettingsStamp get_settings_stamp() const {
     return {settings_version, flush_mode_version, rate_limits_version, size_bytes};
   }
-  // Clears EndedAttachment::has_current_content.
+  // Clears EndedAttachment::has_current_content, and increments `content_change_count`.
   void record_content_change();
   // The ended attachments whose guests can continue from saved memory, because the volume has
   // exactly the content that they last saw. Empty while there is an attachment.

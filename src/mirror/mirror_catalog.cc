@@ -62,21 +62,26 @@ std::string MirrorCatalog::get_newest_name() const {
 
 Task<Result<void>> MirrorCatalog::delete_snapshots(
     std::function<bool(const std::string&)> is_selected, Deleter deleter) {
-  const auto delete_of_volume = [&](size_t index) -> Task<Result<void>> {
-    std::vector<SnapshotInfo>& list = snapshots[index];
-    for (auto snapshot = list.begin(); snapshot != list.end();) {
-      if (!is_selected(snapshot->name)) {
-        ++snapshot;
-        continue;
-      }
-      const SnapshotChange change{SnapshotAction::Delete, snapshot->id, snapshot->name};
-      const Result<void> deleted = co_await deleter(index, change);
-      FIRN_CO_RETURN_IF_ERROR(deleted);
-      snapshot = list.erase(snapshot);
-    }
-    co_return Result<void>();
+  const auto delete_of_volume = [&](size_t index) {
+    return delete_volume_snapshots(index, is_selected, deleter);
   };
   co_return co_await run_in_parallel(snapshots.size(), kMirrorVolumeCountMax, delete_of_volume);
+}
+
+Task<Result<void>> MirrorCatalog::delete_volume_snapshots(
+    size_t volume_index, std::function<bool(const std::string&)> is_selected, Deleter deleter) {
+  std::vector<SnapshotInfo>& list = snapshots[volume_index];
+  for (auto snapshot = list.begin(); snapshot != list.end();) {
+    if (!is_selected(snapshot->name)) {
+      ++snapshot;
+      continue;
+    }
+    const SnapshotChange change{SnapshotAction::Delete, snapshot->id, snapshot->name};
+    const Result<void> deleted = co_await deleter(volume_index, change);
+    FIRN_CO_RETURN_IF_ERROR(deleted);
+    snapshot = list.erase(snapshot);
+  }
+  co_return Result<void>();
 }
 
 }  // namespace firn

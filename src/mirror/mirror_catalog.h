@@ -26,6 +26,10 @@ struct MirrorCatalog {
   // Passes the selected snapshots to `deleter`, and forgets those for which it succeeds.
   Task<Result<void>> delete_snapshots(std::function<bool(const std::string&)> is_selected,
                                       Deleter deleter);
+  // The same for one volume.
+  Task<Result<void>> delete_volume_snapshots(size_t volume_index,
+                                             std::function<bool(const std::string&)> is_selected,
+                                             Deleter deleter);
 
   std::vector<std::vector<SnapshotInfo>> snapshots;  // By volume.
 };

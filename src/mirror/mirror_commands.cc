@@ -34,6 +34,8 @@ Result<void> begin_demotion(MirrorState& state, uint64_t transfer_id) {
   };
   if (std::ranges::all_of(state.volumes, is_marked)) {
     mirror.role = MirrorRole::Standby;
+    mirror.is_split_brain = false;
+    mirror.forget_copy();
     copy_remote_ids_from_marks(state);
     return {};
   }
@@ -115,7 +117,9 @@ Task<Result<MirrorRecord>> record_new_mirror(Runtime& runtime, MetadataStore& me
     for (size_t index = 0; index < volumes.size(); ++index) {
       FIRN_RETURN_IF_ERROR(check_mirrorable(state.volumes[index], volumes[index].id));
     }
-    if (!state.mirror) {
+    // A restore of the metadata can revive the mirror of deleted volumes with these names.
+    if (!state.mirror || !std::ranges::equal(state.mirror->volumes, created.volumes, {},
+                                             &MirrorMember::id, &MirrorMember::id)) {
       state.mirror = created;
     }
     MirrorRecord& mirror = *state.mirror;

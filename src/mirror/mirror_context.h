@@ -26,6 +26,10 @@ class MirrorContext {
         data_rpc_(runtime, credentials) {}
 
   uint64_t get_unix_ms() const { return runtime.get_unix_time() / 1ms; }
+  std::optional<BootTime> get_boot_time(TimePoint time) const {
+    return make_boot_time(boot_id_, time);
+  }
+  std::optional<BootTime> get_boot_time() const { return get_boot_time(runtime.get_time()); }
   uint64_t generate_id() const { return std::max<uint64_t>(runtime.generate_random(), 1); }
 
   // For reading snapshots in this process, so that no agent's thread does that.
@@ -61,6 +65,7 @@ class MirrorContext {
   RpcClient rpc;
 
  private:
+  uint64_t boot_id_ = runtime.get_boot_id();
   std::string controller_address_;
   VolumeOptions options_;
   RpcClient data_rpc_;

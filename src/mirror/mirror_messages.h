@@ -30,15 +30,21 @@ struct QueryMirrorRequest {
     std::string recorded_snapshot_name;       // MirrorRecord::snapshot_name.
     std::vector<std::string> snapshot_names;  // Those that all volumes have, oldest first.
     bool is_current = false;                  // It has accepted `current_snapshot_name`.
+    std::optional<BootTime> receiver_time;    // Read before this reply was sent.
     FIRN_FIELDS(role, volume_ids, recorded_snapshot_name, snapshot_names, is_current)
+    FIRN_ADDED_FIELDS(receiver_time)
   };
   std::vector<MirroredVolume> volumes;  // In name order.
   uint64_t interval_ms = 0;
   bool creates_standby = false;
-  // If not empty, the sender's volumes still had the content of this snapshot `age_ms` ago.
+  // If not empty, the sender's volumes still had the content of this snapshot at `current_time`.
   std::string current_snapshot_name;
-  uint64_t age_ms = 0;
+  uint64_t age_ms = 0;  // Of `current_time`. Only a receiver of release 0.2.0 reads it.
+  // On the receiver's clock, derived from an earlier Reply::receiver_time. So it stays true however
+  // long this request is delayed.
+  std::optional<BootTime> current_time;
   FIRN_FIELDS(volumes, interval_ms, creates_standby, current_snapshot_name, age_ms)
+  FIRN_ADDED_FIELDS(current_time)
 };
 
 // Prepares the standby for the changes from `base_name` to `target_name`, or resumes them.
@@ -76,8 +82,12 @@ struct CommitMirrorTransferRequest {
   using Reply = EmptyReply;
   std::string mirror_name;
   uint64_t stream_id = 0;
-  uint64_t age_ms = 0;  // Of the target. The clocks of the sites need not agree.
+  // Of the target, after the replies to all chunks. The receiver subtracts it from the time of the
+  // last chunk, so a delay of this request has no effect.
+  uint64_t age_ms = 0;
+  bool is_age_estimated = false;  // An earlier leader took the target, so `age_ms` proves no lag.
   FIRN_FIELDS(mirror_name, stream_id, age_ms)
+  FIRN_ADDED_FIELDS(is_age_estimated)
 };
 
 }  // namespace firn

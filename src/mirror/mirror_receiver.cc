@@ -7,12 +7,22 @@
 #include "client/record_confirmation.h"
 #include "format/root.h"
 #include "metadata/provisioning_records.h"
+#include "rpc/connection_limits.h"
 
 namespace firn {
 namespace {
 
 // Each opening recovers its volumes three times.
 constexpr uint64_t kOpeningCountMax = 16;
+// Each chunk decompresses to at most kChunkDataBytesMax.
+constexpr uint64_t kChunkCountMax = 64;
+// A sender has 5 connections, one request for each mirror, and 64 chunks of 1 MiB. The connections
+// of an earlier sender may remain for 2 * kRpcServerIdleTimeout.
+constexpr RpcServerLimits kSiteLimits{.connection_count_max = 128,
+                                      .frame = {256 * kKiB, 1280 * kKiB},
+                                      .queued_reply_bytes_max = 64 * kKiB,
+                                      .handler_count_max = 2048,
+                                      .request_bytes_max = 128 * kMiB};
 
 Result<void> validate_volumes(const std::vector<MirroredVolume>& volumes) {
   if (volumes.empty() || volumes.size() > kMirrorVolumeCountMax ||
@@ -40,20 +50,29 @@ std::unexpected<Error> make_name_conflict_error(const std::string& name) {
                     name);
 }
 
-// The volume is either new, empty and in `project`, or a standby whose mirror has lost its record.
-bool is_adoptable(const VolumeRecord& volume, const MirroredVolume& source,
-                  const std::string& project) {
-  return (volume.generation == 0 && volume.import == ImportRecord() && volume.project == project) ||
-         (has_mirror_mark(volume, MirrorMark::Standby) && volume.import->snapshot_id == source.id);
+// The volume is either new, empty and in the project of `site`, or a standby of `site` whose mirror
+// has lost its record.
+bool is_adoptable(const VolumeRecord& volume, const MirroredVolume& source, const Site& site) {
+  if (has_mirror_mark(volume, MirrorMark::Standby)) {
+    return volume.import->snapshot_id == source.id &&
+           (volume.standby_site.empty() || volume.standby_site == site.name);
+  }
+  return volume.generation == 0 && volume.import == ImportRecord() &&
+         volume.project == site.project;
 }
 
 }  // namespace
 
-MirrorReceiver::MirrorReceiver(MirrorContext& context, const Site& site)
+MirrorReceiver::MirrorReceiver(MirrorContext& context, const Site& site,
+                               RoundRequester request_round)
     : context_(context),
       site_(site),
+      request_round_(std::move(request_round)),
+      write_budget_(context.runtime),
       opening_permits_(kOpeningCountMax),
+      chunk_permits_(kChunkCountMax),
       server_(context.runtime, site.connection.make_credentials()) {
+  server_.set_limits(kSiteLimits);
   server_.add_handler<QueryMirrorRequest>(std::bind_front(&MirrorReceiver::query_mirror, this));
   server_.add_handler<BeginMirrorTransferRequest>(
       std::bind_front(&MirrorReceiver::begin_transfer, this));
@@ -73,9 +92,22 @@ Result<void> MirrorReceiver::listen() {
   return {};
 }
 
-uint64_t MirrorReceiver::subtract_age(uint64_t age_ms) const {
-  const uint64_t unix_ms = context_.get_unix_ms();
-  return unix_ms - std::min(unix_ms, age_ms);
+// The other site asks only after a change of its role, or if it does not know its lag. The round
+// learns that role, and so also corrects what a delayed query has recorded.
+Task<Result<void>> MirrorReceiver::notice_query_at_primary(MirrorRecord mirror,
+                                                           bool is_from_primary) {
+  // After an error, a round starts every second anyway.
+  if (mirror.error.empty()) {
+    write_budget_.charge_volume_changes(mirror.volumes.size());
+  }
+  if (is_from_primary && !mirror.is_split_brain) {
+    write_budget_.charge_update(mirror);
+    const auto updated =
+        co_await update_mirror(context_.metadata, mirror, &MirrorRecord::record_split_brain);
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  request_round_(mirror.get_name());
+  co_return Result<void>();
 }
 
 Task<Result<MirrorRecord>> MirrorReceiver::get_mirror(std::vector<MirroredVolume> volumes) {
@@ -105,6 +137,7 @@ auto MirrorReceiver::lock_standby(std::vector<MirroredVolume> volumes)
   Standby& standby = standbys_[volumes.front().name];
   LockedStandby locked{&standby};
   locked.permit = co_await standby.permits.acquire(Standby::kPermitCount);
+  co_await write_budget_.wait_for_credit();
   const Result<MirrorRecord> mirror = co_await get_mirror(volumes);
   FIRN_CO_RETURN_IF_ERROR(mirror);
   locked.mirror = *mirror;
@@ -121,6 +154,7 @@ auto MirrorReceiver::lock_stream(std::string mirror_name, uint64_t stream_id, ui
     Standby& standby = entry->second;
     LockedStandby locked{&standby};
     locked.permit = co_await standby.permits.acquire(permit_count);
+    co_await write_budget_.wait_for_credit();
     if (standby.writer && !standby.has_failed && standby.writer->has_stream(stream_id)) {
       co_return locked;
     }
@@ -138,7 +172,7 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
     if (!*volume) {
       creations.push_back(
           {.name = source.name, .size_bytes = source.size_bytes, .importing = true});
-    } else if (!is_adoptable(**volume, source, site_.project)) {
+    } else if (!is_adoptable(**volume, source, site_)) {
       co_return make_name_conflict_error(source.name);
     }
   }
@@ -152,8 +186,10 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
       creation.project = site_.project;
       creation.project_id = (*project)->id;
     }
+    co_await write_budget_.wait_for_credit();
     const Result<EmptyReply> created = co_await context_.call_controller(creation);
     FIRN_CO_RETURN_IF_ERROR(created);
+    write_budget_.charge_volume_changes(1);
   }
   const auto add_mirror = [&](MirrorState& state) -> Result<void> {
     if (state.mirror) {
@@ -170,10 +206,11 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
       if (volume.lifecycle != VolumeLifecycle::Ready) {
         return make_error(ErrorCode::Unavailable, "volume '{}' is not ready", volume.name);
       }
-      if (!is_adoptable(volume, source, site_.project)) {
+      if (!is_adoptable(volume, source, site_)) {
         return make_name_conflict_error(volume.name);
       }
       volume.import = make_mirror_mark(MirrorMark::Standby, source.id, 0);
+      volume.standby_site = site_.name;
       state.mirror->volumes.push_back({volume.name, volume.id, source.id});
     }
     return {};
@@ -187,7 +224,6 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
 Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirrorRequest request) {
   request.interval_ms =
       std::clamp<uint64_t>(request.interval_ms, kMirrorIntervalMin / 1ms, kMirrorIntervalMax / 1ms);
-  const uint64_t copied_unix_ms = subtract_age(request.age_ms);
   Result<LockedStandby> locked = co_await lock_standby(request.volumes);
   if (has_error_code(locked, ErrorCode::NotFound) && request.creates_standby) {
     const Result<void> created = co_await create_standby(request);
@@ -198,6 +234,10 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
   const MirrorRecord& mirror = locked->mirror;
   QueryMirrorRequest::Reply reply{mirror.role};
   std::ranges::transform(mirror.volumes, std::back_inserter(reply.volume_ids), &MirrorMember::id);
+  if (mirror.role == MirrorRole::Primary) {
+    const Result<void> noticed = co_await notice_query_at_primary(mirror, request.creates_standby);
+    FIRN_CO_RETURN_IF_ERROR(noticed);
+  }
   if (mirror.role != MirrorRole::Standby) {
     co_return reply;
   }
@@ -212,9 +252,13 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
     }
   }
   reply.recorded_snapshot_name = mirror.snapshot_name;
+  const BootTime now = context_.get_boot_time().value();
+  reply.receiver_time = now;
+  const bool has_own_time = request.current_time && request.current_time->boot_id == now.boot_id &&
+                            request.current_time->elapsed_us <= now.elapsed_us;
   if (const StandbyWriter* writer = locked->standby->writer.get()) {
     reply.snapshot_names = writer->get_catalog().list_complete_names();
-    reply.is_current = !mirror.snapshot_name.empty() &&
+    reply.is_current = has_own_time && !mirror.snapshot_name.empty() &&
                        mirror.snapshot_name == request.current_snapshot_name &&
                        !writer->is_restore_point_due(site_.restore_rules);
   } else {
@@ -228,9 +272,11 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
     const auto record_query = [&](MirrorRecord& current) {
       current.interval_ms = request.interval_ms;
       if (reply.is_current) {
-        current.copied_unix_ms = copied_unix_ms;
+        const uint64_t age_ms = (now.elapsed_us - request.current_time->elapsed_us) / 1000;
+        current.record_copy(request.current_time, context_.get_unix_ms() - age_ms);
       }
     };
+    write_budget_.charge_update(mirror);
     const auto updated = co_await update_mirror(context_.metadata, mirror, record_query);
     FIRN_CO_RETURN_IF_ERROR(updated);
   }
@@ -254,7 +300,7 @@ Task<Result<BeginMirrorTransferRequest::Reply>> MirrorReceiver::begin_transfer(
   if (!writer || !writer->try_begin(request)) {
     writer.reset();
     const Semaphore::Permit permit = co_await opening_permits_.acquire();
-    auto opened = co_await StandbyWriter::open(context_, locked->mirror, request);
+    auto opened = co_await StandbyWriter::open(context_, write_budget_, locked->mirror, request);
     FIRN_CO_RETURN_IF_ERROR(opened);
     writer = std::move(*opened);
   }
@@ -266,6 +312,7 @@ Task<Result<Message<EmptyReply>>> MirrorReceiver::write_chunk(WriteMirrorChunkRe
   const auto locked = co_await lock_stream(request.mirror_name, request.stream_id, 1);
   FIRN_CO_RETURN_IF_ERROR(locked);
   Standby& standby = *locked->standby;
+  const Semaphore::Permit permit = co_await chunk_permits_.acquire();
   auto task = standby.writer->write_chunk(std::move(request), std::move(frame));
   const Result<void> written = co_await task;
   standby.has_failed |= !written;
@@ -274,15 +321,12 @@ Task<Result<Message<EmptyReply>>> MirrorReceiver::write_chunk(WriteMirrorChunkRe
 }
 
 Task<Result<EmptyReply>> MirrorReceiver::commit_transfer(CommitMirrorTransferRequest request) {
-  const uint64_t copied_unix_ms = subtract_age(request.age_ms);
   const auto locked =
       co_await lock_stream(request.mirror_name, request.stream_id, Standby::kPermitCount);
   FIRN_CO_RETURN_IF_ERROR(locked);
   Standby& standby = *locked->standby;
-  Result<void> result = co_await standby.writer->commit_transfer(copied_unix_ms);
-  if (result) {
-    result = co_await standby.writer->apply_schedule(site_.restore_rules, copied_unix_ms);
-  }
+  const Result<void> result =
+      co_await standby.writer->commit_transfer(request, site_.restore_rules);
   standby.has_failed |= !result;
   FIRN_CO_RETURN_IF_ERROR(result);
   co_return EmptyReply();

@@ -12,7 +12,10 @@ namespace firn {
 
 class MirrorReceiver {
  public:
-  MirrorReceiver(MirrorContext& context, const Site& site);
+  // Gets the name of a mirror whose next round should start at once.
+  using RoundRequester = std::function<void(const std::string&)>;
+
+  MirrorReceiver(MirrorContext& context, const Site& site, RoundRequester request_round);
 
   // Does nothing once it has succeeded.
   Result<void> listen();
@@ -44,12 +47,15 @@ class MirrorReceiver {
   Task<Result<LockedStandby>> lock_stream(std::string mirror_name, uint64_t stream_id,
                                           uint64_t permit_count);
   Task<Result<void>> create_standby(QueryMirrorRequest request);
-  uint64_t subtract_age(uint64_t age_ms) const;
+  Task<Result<void>> notice_query_at_primary(MirrorRecord mirror, bool is_from_primary);
 
   MirrorContext& context_;
   const Site& site_;
+  RoundRequester request_round_;
+  WriteBudget write_budget_;
   std::map<std::string, Standby> standbys_;  // By the name of a mirror that has existed.
   Semaphore opening_permits_;
+  Semaphore chunk_permits_;
   bool is_listening_ = false;
   RpcServer server_;
 };

@@ -14,6 +14,20 @@ namespace {
 // Only a faulty site reports a higher one.
 constexpr uint64_t kSequenceMax = uint64_t{1} << 62;
 const std::string kNoSnapshot;
+// The standby's clock is assumed to be slower than this one by at most 1 / kClockDriftDivisor.
+constexpr int kClockDriftDivisor = 10;
+
+// Returns a time that the standby's clock had reached `elapsed` after it sent `time`.
+std::optional<BootTime> advance_standby_time(std::optional<BootTime> time, Duration elapsed) {
+  if (time) {
+    time->elapsed_us += (elapsed - elapsed / kClockDriftDivisor) / 1us;
+  }
+  return time;
+}
+
+std::string get_newest_name(const QueryMirrorRequest::Reply& standby) {
+  return standby.snapshot_names.empty() ? "" : standby.snapshot_names.back();
+}
 
 // Returns the newest snapshot that both sites have, or an empty string.
 std::string find_base_name(const MirrorCatalog& catalog,
@@ -65,7 +79,7 @@ Task<Result<void>> delete_all_mirror_snapshots(MirrorContext& context, MirrorRec
 Task<Result<bool>> MirrorSender::run_round(MirrorRecord mirror, SiteClient& site) {
   std::optional<Memory> memory = std::exchange(memory_, std::nullopt);
   mirror_ = std::move(mirror);
-  start_unix_ms_ = context_.get_unix_ms();
+  start_time_ = context_.runtime.get_time();
   auto volumes = co_await context_.get_volumes(mirror_);
   FIRN_CO_RETURN_IF_ERROR(volumes);
   volumes_ = std::move(*volumes);
@@ -88,15 +102,17 @@ Task<Result<bool>> MirrorSender::run_round(MirrorRecord mirror, SiteClient& site
 
 Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory) {
   MirrorCatalog& catalog = memory.catalog;
-  uint64_t copied_unix_ms = start_unix_ms_;
   const std::optional<ContentVersion> version = co_await read_content_version();
   QueryMirrorRequest query{describe_mirrored_volumes(mirror_, volumes_), mirror_.interval_ms, true};
   if (version && version == memory.version && mirror_.role == MirrorRole::Primary) {
     query.current_snapshot_name = memory.snapshot_name;
-    query.age_ms = std::max(context_.get_unix_ms(), copied_unix_ms) - copied_unix_ms;
+    query.age_ms = (context_.runtime.get_time() - start_time_) / 1ms;
+    query.current_time = advance_standby_time(memory.standby_time, start_time_ - memory.reply_time);
   }
-  const auto standby = co_await site.query_mirror(query);
+  auto standby = co_await query_standby(site, query);
   FIRN_CO_RETURN_IF_ERROR(standby);
+  memory.standby_time = standby->receiver_time;
+  memory.reply_time = context_.runtime.get_time();
   const Result<void> recorded = co_await record_remote_ids(standby->volume_ids);
   FIRN_CO_RETURN_IF_ERROR(recorded);
   if (standby->role != MirrorRole::Standby) {
@@ -105,51 +121,40 @@ Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory
   if (is_final_snapshot(standby->recorded_snapshot_name)) {
     co_return co_await finish_demotion(standby->recorded_snapshot_name, kNoSnapshot);
   }
-  const bool is_unchanged = standby->is_current && !query.current_snapshot_name.empty();
-  const auto record_contact = [&](MirrorRecord& mirror) {
-    mirror.has_reached_site = true;
-    mirror.is_split_brain = false;
-    if (is_unchanged) {
-      mirror.copied_unix_ms = copied_unix_ms;
-    }
-    mirror.error.clear();
-  };
-  // Otherwise the recorded error may recur in this round.
-  if (is_unchanged || !mirror_.has_reached_site || mirror_.is_split_brain) {
-    const auto updated = co_await update_mirror(context_.metadata, mirror_, record_contact);
-    FIRN_CO_RETURN_IF_ERROR(updated);
-  }
-  if (is_unchanged) {
-    co_return true;
-  }
-
-  const std::string standby_name =
-      standby->snapshot_names.empty() ? "" : standby->snapshot_names.back();
+  standby->is_current &= !query.current_snapshot_name.empty();
   BeginMirrorTransferRequest request{query.volumes,
                                      find_base_name(catalog, standby->snapshot_names),
                                      catalog.get_newest_complete_name()};
+  const Result<void> contacted = co_await record_contact(*standby, request.base_name);
+  FIRN_CO_RETURN_IF_ERROR(contacted);
+  if (standby->is_current) {
+    co_return true;
+  }
+
+  const std::string standby_name = get_newest_name(*standby);
   const auto is_outdated = [&](const std::string& name) {
     return name <= standby_name && name != request.base_name;
   };
   const auto pruned = co_await delete_mirror_snapshots(context_, volumes_, catalog, is_outdated);
   FIRN_CO_RETURN_IF_ERROR(pruned);
   const bool is_resuming = request.target_name > standby_name;
-  if (is_resuming) {
-    copied_unix_ms = catalog.find_snapshot(0, request.target_name)->created_unix_seconds * 1000;
-  } else {
-    copied_unix_ms = context_.get_unix_ms();
+  if (!is_resuming) {
+    const TimePoint time = context_.runtime.get_time();
     const Result<std::string> name = co_await take_snapshot(catalog, standby_name);
     FIRN_CO_RETURN_IF_ERROR(name);
-    request.target_name = *name;
+    request.target_name = taken_snapshot_name_ = *name;
+    taken_time_ = time;
   }
+  const std::optional<TimePoint> target_time =
+      request.target_name == taken_snapshot_name_ ? std::optional(taken_time_) : std::nullopt;
   const auto totals =
-      co_await stream_snapshot(context_, site, volumes_, catalog, request, copied_unix_ms);
+      co_await stream_snapshot(context_, site, volumes_, catalog, request, target_time);
   FIRN_CO_RETURN_IF_ERROR(totals);
   memory.snapshot_name = request.target_name;
   memory.version = is_resuming ? std::nullopt : version;
   const auto record_transfer = [&](MirrorRecord& mirror) {
     mirror.snapshot_name = request.target_name;
-    mirror.copied_unix_ms = copied_unix_ms;
+    record_copy(mirror, target_time);
     mirror.transfer_bytes = totals->data_bytes;
     mirror.transfer_compressed_bytes = totals->compressed_bytes;
     mirror.error.clear();
@@ -163,6 +168,58 @@ Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory
     co_return co_await finish_demotion(request.target_name, kNoSnapshot);
   }
   co_return !is_resuming;
+}
+
+Task<Result<QueryMirrorRequest::Reply>> MirrorSender::query_standby(SiteClient& site,
+                                                                    QueryMirrorRequest query) {
+  const auto reply = co_await site.query_mirror(query);
+  // The volumes of that site are then no standby of these.
+  if (has_error_code(reply, ErrorCode::AlreadyExists)) {
+    const auto updated =
+        co_await update_mirror(context_.metadata, mirror_, &MirrorRecord::forget_copy);
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  co_return reply;
+}
+
+// `base_name` is the newest snapshot that both sites have.
+Task<Result<void>> MirrorSender::record_contact(QueryMirrorRequest::Reply standby,
+                                                std::string base_name) {
+  const std::string standby_name = get_newest_name(standby);
+  const auto record_reply = [&](MirrorRecord& mirror) {
+    // Otherwise the recorded error may recur in this round.
+    if (standby.is_current || !mirror.has_reached_site || mirror.is_split_brain) {
+      mirror.error.clear();
+    }
+    mirror.has_reached_site = true;
+    mirror.is_split_brain = false;
+    // The standby is new, has diverged, or has returned to an earlier state.
+    if (standby_name != mirror.snapshot_name &&
+        (standby_name != base_name || standby_name < mirror.snapshot_name)) {
+      mirror.forget_copy();
+    }
+    if (!base_name.empty()) {
+      mirror.snapshot_name = base_name;
+    }
+    if (standby.is_current) {
+      record_copy(mirror, start_time_);
+    }
+  };
+  MirrorRecord changed = mirror_;
+  record_reply(changed);
+  if (changed != mirror_) {
+    const auto updated = co_await update_mirror(context_.metadata, mirror_, record_reply);
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  co_return Result<void>();
+}
+
+// The standby has every write before `time`, if that is known.
+void MirrorSender::record_copy(MirrorRecord& mirror, std::optional<TimePoint> time) const {
+  if (time) {
+    const uint64_t age_ms = (context_.runtime.get_time() - *time) / 1ms;
+    mirror.record_copy(context_.get_boot_time(*time), context_.get_unix_ms() - age_ms);
+  }
 }
 
 // After a switch of the roles, this site accepts transfers only from the volumes with these ids.
@@ -189,7 +246,9 @@ auto MirrorSender::read_content_version() -> Task<std::optional<ContentVersion>>
   ContentVersion version;
   for (const VolumeRecord& volume : volumes_) {
     version.push_back(volume.settings_version);
+    version.push_back(volume.content_change_count);
     version.push_back(volume.get_last_attachment_id());
+    version.push_back(volume.attachment ? volume.attachment->id : 0);
     if (volume.is_attached()) {
       const GetVolumeStatusRequest request{volume.name};
       const auto status =
@@ -219,8 +278,8 @@ Task<Result<bool>> MirrorSender::handle_writable_site(MirrorRole role, MirrorCat
     co_return make_error(ErrorCode::Unavailable, "the mirror has the role {} at site '{}'",
                          format_mirror_role(role), mirror_.site);
   }
-  const auto record_split = [](MirrorRecord& mirror) { mirror.is_split_brain = true; };
-  const auto updated = co_await update_mirror(context_.metadata, mirror_, record_split);
+  const auto updated =
+      co_await update_mirror(context_.metadata, mirror_, &MirrorRecord::record_split_brain);
   FIRN_CO_RETURN_IF_ERROR(updated);
   co_return make_error(ErrorCode::Conflict,
                        "site '{}' is primary too; run `firn mirror demote {}` at the site whose "
@@ -298,15 +357,22 @@ Task<Result<bool>> MirrorSender::finish_demotion(std::string snapshot_name,
     MirrorRecord& mirror = *state.mirror;
     mirror.role = MirrorRole::Standby;
     mirror.transfer_id = 0;
+    if (diverged_name.empty()) {
+      // The other site was still a standby after the start of this round.
+      record_copy(mirror, start_time_);
+      mirror.common_snapshot_name.reset();
+    } else {
+      mirror.forget_copy();
+      mirror.common_snapshot_name = mirror.snapshot_name;
+    }
     mirror.snapshot_name = snapshot_name;
     mirror.diverged_snapshot_name = diverged_name;
-    mirror.copied_unix_ms =
-        diverged_name.empty() ? std::optional(context_.get_unix_ms()) : std::nullopt;
     mirror.is_split_brain = false;
     mirror.error.clear();
     for (size_t index = 0; index < state.volumes.size(); ++index) {
       if (VolumeRecord& volume = state.volumes[index]; is_standby(volume)) {
         volume.import = make_mirror_mark(MirrorMark::Standby, mirror.volumes[index].remote_id, 0);
+        volume.standby_site = mirror.site;
       }
     }
     return {};

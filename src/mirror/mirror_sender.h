@@ -30,9 +30,14 @@ class MirrorSender {
     MirrorCatalog catalog;
     std::string snapshot_name;
     std::optional<ContentVersion> version;  // Read before that snapshot was taken.
+    std::optional<BootTime> standby_time;   // From the latest reply,
+    TimePoint reply_time;                   // which had arrived by this time.
   };
 
   Task<Result<bool>> update_standby(SiteClient& site, Memory& memory);
+  Task<Result<QueryMirrorRequest::Reply>> query_standby(SiteClient& site, QueryMirrorRequest query);
+  Task<Result<void>> record_contact(QueryMirrorRequest::Reply standby, std::string base_name);
+  void record_copy(MirrorRecord& mirror, std::optional<TimePoint> time) const;
   Task<std::optional<ContentVersion>> read_content_version();
   Task<Result<void>> record_remote_ids(std::vector<VolumeId> remote_ids);
   Task<Result<bool>> handle_writable_site(MirrorRole role, MirrorCatalog& catalog);
@@ -44,9 +49,12 @@ class MirrorSender {
   MirrorContext& context_;
   std::optional<Memory> memory_;
   bool is_creating_snapshot_ = false;
+  // The latest snapshot that this sender has taken, and a time before that. They outlast a failure.
+  std::string taken_snapshot_name_;
+  TimePoint taken_time_;
   // Of the current round.
   MirrorRecord mirror_;
-  uint64_t start_unix_ms_ = 0;  // `volumes_` shows every attachment that has written before it.
+  TimePoint start_time_;  // `volumes_` shows every attachment that has written before it.
   std::vector<VolumeRecord> volumes_;
 };
 

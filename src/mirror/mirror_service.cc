@@ -19,10 +19,14 @@ constexpr Duration kLeadershipPollInterval = 250ms;
 constexpr Duration kSiteReloadInterval = 1s;
 constexpr Duration kCommandPollInterval = 100ms;
 constexpr Duration kRoundRetryDelay = 1s;
+// A standby whose lag is unknown asks for a round this often, if the interval is longer.
+constexpr Duration kRoundRequestInterval = 10s;
 
 struct SiteLink {
-  SiteLink(MirrorContext& context, Site settings)
-      : site(std::move(settings)), client(context.runtime, site), receiver(context, site) {}
+  SiteLink(MirrorContext& context, Site settings, MirrorReceiver::RoundRequester request_round)
+      : site(std::move(settings)),
+        client(context.runtime, site),
+        receiver(context, site, std::move(request_round)) {}
 
   Site site;
   SiteClient client;
@@ -56,6 +60,7 @@ class MirrorDriver {
  private:
   struct Worker {
     Condition interrupted;
+    bool is_round_requested = false;
     TaskScope task;
   };
 
@@ -68,7 +73,10 @@ class MirrorDriver {
       }
     }
     for (const Site& site : sites) {
-      SiteLink& link = links_.try_emplace(site.name, context_, site).first->second;
+      SiteLink& link = links_
+                           .try_emplace(site.name, context_, site,
+                                        std::bind_front(&MirrorDriver::request_round, this))
+                           .first->second;
       link.site.bandwidth_limit = site.bandwidth_limit;
       link.site.restore_rules = site.restore_rules;
       link.site.project = site.project;
@@ -91,6 +99,23 @@ class MirrorDriver {
     }
   }
 
+  void request_round(const std::string& mirror_name) {
+    if (const auto worker = workers_.find(mirror_name); worker != workers_.end()) {
+      worker->second.is_round_requested = true;
+      worker->second.interrupted.notify_all();
+    }
+  }
+
+  // Any query starts a round at the primary.
+  Task<> request_remote_round(MirrorRecord mirror) {
+    const auto volumes = co_await context_.get_volumes(mirror);
+    if (const auto link = links_.find(mirror.site); volumes && link != links_.end()) {
+      const QueryMirrorRequest query{describe_mirrored_volumes(mirror, *volumes)};
+      co_await link->second.client.query_mirror(query);
+    }
+    co_await context_.runtime.sleep_for(kRoundRequestInterval);
+  }
+
   static bool is_same_task(const MirrorRecord& first, const MirrorRecord& second) {
     return first.revision == second.revision && first.role == second.role;
   }
@@ -109,17 +134,25 @@ class MirrorDriver {
     Runtime& runtime = context_.runtime;
     MirrorSender sender(context_);
     SpaceGuard guard(context_);
+    TaskScope round_request;
     // Spreads the rounds of all mirrors over their interval.
     const uint64_t phase = runtime.generate_random();
     while (const MirrorRecord* cached = find_cached_mirror(name)) {
       const MirrorRecord mirror = *cached;
       if (mirror.role == MirrorRole::Standby) {
+        // The first copy needs no request.
+        if (round_request.empty() && !mirror.snapshot_name.empty() &&
+            mirror.get_interval() > kRoundRequestInterval &&
+            !mirror.get_lag(context_.get_boot_time())) {
+          round_request.spawn(request_remote_round(mirror));
+        }
         co_await repair_mirror_role(context_, mirror);
         if (is_current_task(mirror)) {
           co_await runtime.wait_for(worker.interrupted, kRoundRetryDelay);
         }
         continue;
       }
+      worker.is_round_requested = false;
       const Duration interval = std::max(mirror.get_interval(), kMirrorIntervalMin);
       const TimePoint start_time = runtime.get_time();
       const auto start_ns = static_cast<uint64_t>(start_time.time_since_epoch().count());
@@ -148,7 +181,10 @@ class MirrorDriver {
       } else if (is_current && !**is_current) {
         continue;
       }
-      if (!is_interrupted()) {
+      while (!is_interrupted() && runtime.get_time() < next_time) {
+        if (worker.is_round_requested) {
+          next_time = std::min(next_time, start_time + kMirrorIntervalMin);
+        }
         co_await runtime.wait_until(worker.interrupted, next_time);
       }
     }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/quantities.h"
 #include "base/text.h"
@@ -71,11 +72,13 @@ bool is_restore_point_due(const std::vector<RestoreRule>& rules, const std::set<
 }
 
 std::set<uint64_t> select_kept_restore_points(const std::vector<RestoreRule>& rules,
-                                              const std::set<uint64_t>& times) {
-  std::set<uint64_t> kept_times;
+                                              const std::set<uint64_t>& times,
+                                              uint64_t unix_seconds) {
+  const auto first_future = times.upper_bound(unix_seconds);
+  std::set<uint64_t> kept_times(first_future, times.end());
   for (const RestoreRule& rule : rules) {
     std::map<uint64_t, uint64_t> first_times;  // By period.
-    for (const uint64_t time : times) {
+    for (const uint64_t time : std::ranges::subrange(times.begin(), first_future)) {
       first_times.try_emplace(time / rule.period_seconds, time);
       if (first_times.size() > rule.count) {
         first_times.erase(first_times.begin());

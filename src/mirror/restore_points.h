@@ -32,7 +32,9 @@ std::optional<uint64_t> parse_restore_point_name(const std::string& name);
 // `times` are those of the existing restore points, in seconds since 1970.
 bool is_restore_point_due(const std::vector<RestoreRule>& rules, const std::set<uint64_t>& times,
                           uint64_t unix_seconds);
+// Times after `unix_seconds` are kept and not counted: either they or the clock may be wrong.
 std::set<uint64_t> select_kept_restore_points(const std::vector<RestoreRule>& rules,
-                                              const std::set<uint64_t>& times);
+                                              const std::set<uint64_t>& times,
+                                              uint64_t unix_seconds);
 
 }  // namespace firn

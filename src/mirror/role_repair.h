@@ -6,7 +6,8 @@
 
 namespace firn {
 
-// Reads etcd only if the cached volumes contradict the role of `mirror`.
+// Also removes a mirror whose volumes were all deleted. Reads etcd only if the cached volumes
+// contradict `mirror`.
 Task<Result<void>> repair_mirror_role(MirrorContext& context, MirrorRecord mirror);
 
 }  // namespace firn

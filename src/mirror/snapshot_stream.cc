@@ -100,7 +100,7 @@ Task<Result<StreamTotals>> stream_snapshot(MirrorContext& context, SiteClient& s
                                            std::vector<VolumeRecord> volumes,
                                            const MirrorCatalog& catalog,
                                            BeginMirrorTransferRequest request,
-                                           uint64_t copied_unix_ms) {
+                                           std::optional<TimePoint> target_time) {
   std::vector<SnapshotSelection> selections;
   for (size_t index = 0; index < volumes.size(); ++index) {
     const SnapshotInfo& target = *catalog.find_snapshot(index, request.target_name);
@@ -129,9 +129,15 @@ Task<Result<StreamTotals>> stream_snapshot(MirrorContext& context, SiteClient& s
   };
   const Result<void> sent = co_await run_for_volumes(volumes, send_volume);
   FIRN_CO_RETURN_IF_ERROR(sent);
-  const uint64_t unix_ms = std::max(context.get_unix_ms(), copied_unix_ms);
-  const CommitMirrorTransferRequest commit{mirror_name, position->stream_id,
-                                           unix_ms - copied_unix_ms};
+  CommitMirrorTransferRequest commit{mirror_name, position->stream_id};
+  if (target_time) {
+    commit.age_ms = ((context.runtime.get_time() - *target_time) / 1ms) + 1;
+  } else {
+    const uint64_t created_unix_ms =
+        catalog.find_snapshot(0, request.target_name)->created_unix_seconds * 1000;
+    commit.age_ms = std::max(context.get_unix_ms(), created_unix_ms) - created_unix_ms;
+    commit.is_age_estimated = true;
+  }
   const Result<EmptyReply> committed = co_await site.call(commit);
   FIRN_CO_RETURN_IF_ERROR(committed);
   co_return totals;

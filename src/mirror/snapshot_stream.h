@@ -15,11 +15,11 @@ std::vector<MirroredVolume> describe_mirrored_volumes(const MirrorRecord& mirror
                                                       const std::vector<VolumeRecord>& volumes);
 
 // Both snapshots of `request` are complete in `catalog`. The target has every write that was
-// acknowledged before `copied_unix_ms`. On success, the standby has saved it.
+// acknowledged before `target_time`, if that is known. On success, the standby has saved it.
 Task<Result<StreamTotals>> stream_snapshot(MirrorContext& context, SiteClient& site,
                                            std::vector<VolumeRecord> volumes,
                                            const MirrorCatalog& catalog,
                                            BeginMirrorTransferRequest request,
-                                           uint64_t copied_unix_ms);
+                                           std::optional<TimePoint> target_time);
 
 }  // namespace firn

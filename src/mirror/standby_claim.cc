@@ -22,6 +22,7 @@ Task<Result<StandbyClaim>> StandbyClaim::acquire(MirrorContext& context, MirrorR
       if (VolumeRecord& volume = state.volumes[index];
           volume.id == mirror.volumes[index].id && has_mirror_mark(volume, MirrorMark::Standby)) {
         volume.import->transfer_id = transfer_id;
+        volume.standby_site = mirror.site.empty() ? volume.standby_site : mirror.site;
       }
     }
     return {};

@@ -35,21 +35,37 @@ Task<Result<void>> check_other_site(MirrorContext& context, MirrorRecord mirror,
   co_return Result<void>();
 }
 
-// Returns false if the standby has no complete copy.
-Task<Result<bool>> discard_partial_transfer(MirrorContext& context, const StandbyClaim& claim) {
+// Returns the newest snapshot that is a state of the primary, or an empty string.
+std::string find_copy_name(const MirrorRecord& mirror, const MirrorCatalog& catalog) {
+  std::string name = catalog.get_newest_complete_name();
+  // A commit takes its snapshot first. One of release 0.2.0 then sets `copied_unix_ms` alone.
+  if (!mirror.common_snapshot_name || mirror.copied_unix_ms || name > mirror.snapshot_name) {
+    return name;
+  }
+  return catalog.is_complete(*mirror.common_snapshot_name) ? *mirror.common_snapshot_name : "";
+}
+
+// Returns the name of the snapshot whose content the volumes then have, or no value if the standby
+// has no complete copy.
+Task<Result<std::optional<std::string>>> discard_partial_transfer(MirrorContext& context,
+                                                                  const StandbyClaim& claim) {
+  const MirrorRecord& mirror = claim.get_mirror();
   if (claim.get_volumes().empty()) {
-    co_return true;
+    co_return std::optional(mirror.snapshot_name);
   }
   auto catalog = co_await MirrorCatalog::load(context, claim.get_volumes());
   FIRN_CO_RETURN_IF_ERROR(catalog);
-  const std::string name = catalog->get_newest_complete_name();
+  std::string name = find_copy_name(mirror, *catalog);
+  if (name.empty() && mirror.role == MirrorRole::Disabling) {
+    name = catalog->get_newest_complete_name();  // With the writes that a demotion has set aside.
+  }
   if (name.empty()) {
-    co_return false;
+    co_return std::optional<std::string>();
   }
   const auto is_incomplete = [&](const std::string& other) { return other > name; };
   const Result<void> rolled_back = co_await claim.roll_back(*catalog, name, is_incomplete);
   FIRN_CO_RETURN_IF_ERROR(rolled_back);
-  co_return true;
+  co_return std::optional(name);
 }
 
 // Volumes without a complete copy keep an incomplete import, and so can only be deleted.
@@ -58,6 +74,7 @@ void remove_marks(MirrorState& state, bool has_copy) {
     VolumeRecord& volume = state.volumes[index];
     if (volume.id == state.mirror->volumes[index].id && is_standby(volume)) {
       volume.import = has_copy ? std::nullopt : std::optional(ImportRecord());
+      volume.standby_site.clear();
       ++volume.generation;  // Replaces a writer in the controller, whose roots have the mark.
     }
   }
@@ -104,19 +121,24 @@ Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, S
   }
   const Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
   FIRN_CO_RETURN_IF_ERROR(claim);
-  const Result<bool> has_copy = co_await discard_partial_transfer(context, *claim);
-  FIRN_CO_RETURN_IF_ERROR(has_copy);
-  if (!*has_copy) {
-    const std::string reason = "the standby has not received its first complete copy";
+  const auto copy_name = co_await discard_partial_transfer(context, *claim);
+  FIRN_CO_RETURN_IF_ERROR(copy_name);
+  if (!*copy_name) {
+    std::string reason = "the standby has not received its first complete copy";
+    if (mirror.common_snapshot_name) {
+      reason += " since its demotion; `firn mirror disable` returns to this site's own writes";
+    }
     co_return co_await refuse_promotion(context, claim->get_mirror(), reason);
   }
   const auto become_primary = [&](MirrorState& state) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, claim->get_mirror()));
     remove_marks(state, /*has_copy=*/true);
     state.mirror->role = MirrorRole::Primary;
+    state.mirror->snapshot_name = **copy_name;
+    state.mirror->common_snapshot_name.reset();
     state.mirror->error.clear();
     if (mirror.command == MirrorCommand::ForcePromote) {
-      state.mirror->copied_unix_ms.reset();
+      state.mirror->forget_copy();
     }
     return {};
   };
@@ -130,11 +152,11 @@ Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, S
 Task<Result<void>> disable_mirror(MirrorContext& context, MirrorRecord mirror) {
   const Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
   FIRN_CO_RETURN_IF_ERROR(claim);
-  const Result<bool> has_copy = co_await discard_partial_transfer(context, *claim);
-  FIRN_CO_RETURN_IF_ERROR(has_copy);
+  const auto copy_name = co_await discard_partial_transfer(context, *claim);
+  FIRN_CO_RETURN_IF_ERROR(copy_name);
   const auto release_volumes = [&](MirrorState& state) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, claim->get_mirror()));
-    remove_marks(state, *has_copy);
+    remove_marks(state, copy_name->has_value());
     return {};
   };
   const std::vector<std::string> names = mirror.list_volume_names();

@@ -26,10 +26,22 @@ Result<Buffer> decompress_chunk(const Buffer& frame, uint64_t data_bytes) {
   return data;
 }
 
+std::set<uint64_t> list_restore_times(const std::vector<SnapshotInfo>& snapshots) {
+  std::set<uint64_t> times;
+  for (const SnapshotInfo& snapshot : snapshots) {
+    if (const auto time = parse_restore_point_name(snapshot.name)) {
+      times.insert(*time);
+    }
+  }
+  return times;
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<StandbyWriter>>> StandbyWriter::open(
-    MirrorContext& context, MirrorRecord mirror, BeginMirrorTransferRequest request) {
+    MirrorContext& context, WriteBudget& budget, MirrorRecord mirror,
+    BeginMirrorTransferRequest request) {
+  budget.charge_volume_changes(mirror.volumes.size());
   Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
   FIRN_CO_RETURN_IF_ERROR(claim);
   // The volumes' records come back from the disks after a rollback of etcd, unlike the mirror's.
@@ -39,7 +51,8 @@ Task<Result<std::unique_ptr<StandbyWriter>>> StandbyWriter::open(
                          "--force` or `firn mirror disable {0}` there",
                          mirror.get_name());
   }
-  auto writer = std::make_unique<StandbyWriter>(context, std::move(*claim), std::move(request));
+  auto writer =
+      std::make_unique<StandbyWriter>(context, budget, std::move(*claim), std::move(request));
   const Result<void> prepared = co_await writer->prepare_volumes();
   FIRN_CO_RETURN_IF_ERROR(prepared);
   co_return writer;
@@ -116,7 +129,7 @@ void StandbyWriter::start_stream(std::vector<uint64_t> offsets) {
   offsets_.resize(attachments_.size());
   later_chunks_.assign(attachments_.size(), {});
   data_bytes_ = compressed_bytes_ = 0;
-  start_time_ = context_.runtime.get_time();
+  start_time_ = progress_time_ = context_.runtime.get_time();
   next_save_time_ = start_time_ + kProgressSaveInterval;
 }
 
@@ -172,7 +185,10 @@ Task<Result<void>> StandbyWriter::write_chunk(WriteMirrorChunkRequest request, B
   std::map<uint64_t, uint64_t>& chunks = later_chunks_[index];
   chunks[request.offset] = std::max(chunks[request.offset], request.end_offset);
   while (!chunks.empty() && chunks.begin()->first <= offsets_[index]) {
-    offsets_[index] = std::max(offsets_[index], chunks.begin()->second);
+    if (chunks.begin()->second > offsets_[index]) {
+      offsets_[index] = chunks.begin()->second;
+      progress_time_ = context_.runtime.get_time();
+    }
     chunks.erase(chunks.begin());
   }
   if (context_.runtime.get_time() < next_save_time_) {
@@ -191,6 +207,7 @@ Task<Result<void>> StandbyWriter::save_progress() {
   const Result<void> created = co_await run_for_volumes(claim_.get_volumes(), create_partial);
   FIRN_CO_RETURN_IF_ERROR(created);
   const auto set_progress = [&](MirrorRecord& mirror) { mirror.progress = progress; };
+  budget_.charge_update(get_mirror());
   const auto updated = co_await update_mirror(context_.metadata, get_mirror(), set_progress);
   FIRN_CO_RETURN_IF_ERROR(updated);
   const auto is_outdated = [&](const std::string& name) {
@@ -235,12 +252,22 @@ Task<Result<void>> StandbyWriter::create_snapshot(size_t index, std::string name
   co_return Result<void>();
 }
 
-Task<Result<void>> StandbyWriter::commit_transfer(uint64_t copied_unix_ms) {
+Task<Result<void>> StandbyWriter::commit_transfer(CommitMirrorTransferRequest request,
+                                                  std::vector<RestoreRule> rules) {
   if (!std::ranges::equal(offsets_, transfer_.volumes, {}, {}, &MirroredVolume::size_bytes)) {
     co_return make_error(ErrorCode::InvalidArgument, "the transfer of mirror '{}' lacks chunks",
                          get_mirror().get_name());
   }
   stream_id_ = 0;
+  // The sender has measured the age after `progress_time_`.
+  const uint64_t unix_ms = context_.get_unix_ms();
+  const uint64_t delay_ms = (context_.runtime.get_time() - progress_time_) / 1ms;
+  const uint64_t age_ms = std::min(request.age_ms, unix_ms);
+  const uint64_t copied_unix_ms = unix_ms - std::min(age_ms + delay_ms, unix_ms);
+  const std::optional<BootTime> copied_time =
+      request.is_age_estimated
+          ? std::nullopt
+          : context_.get_boot_time(progress_time_ - std::chrono::milliseconds(age_ms));
   const std::string& target_name = transfer_.target_name;
   // An earlier writer may have committed some of the volumes.
   const auto create_target = [&](size_t index) -> Task<Result<void>> {
@@ -254,26 +281,27 @@ Task<Result<void>> StandbyWriter::commit_transfer(uint64_t copied_unix_ms) {
   const auto record_commit = [&](MirrorRecord& mirror) {
     mirror.progress.reset();
     mirror.snapshot_name = target_name;
-    mirror.copied_unix_ms = copied_unix_ms;
+    mirror.record_copy(copied_time, copied_unix_ms);
+    mirror.common_snapshot_name.reset();
+    mirror.is_split_brain = false;
     mirror.transfer_bytes = data_bytes_;
     mirror.transfer_compressed_bytes = compressed_bytes_;
     mirror.error.clear();
   };
+  budget_.charge_update(get_mirror());
   const auto updated = co_await update_mirror(context_.metadata, get_mirror(), record_commit);
   FIRN_CO_RETURN_IF_ERROR(updated);
   const auto is_older = [&](const std::string& name) { return name < target_name; };
-  co_return co_await delete_mirror_snapshots(is_older);
+  const Result<void> deleted = co_await delete_mirror_snapshots(is_older);
+  FIRN_CO_RETURN_IF_ERROR(deleted);
+  co_return co_await apply_schedule(std::move(rules), copied_unix_ms);
 }
 
 // Those that every volume has.
 std::set<uint64_t> StandbyWriter::list_restore_points() const {
-  std::set<uint64_t> times;
-  for (const SnapshotInfo& snapshot : catalog_.snapshots.front()) {
-    if (const auto time = parse_restore_point_name(snapshot.name);
-        time && catalog_.is_complete(snapshot.name)) {
-      times.insert(*time);
-    }
-  }
+  std::set<uint64_t> times = list_restore_times(catalog_.snapshots.front());
+  std::erase_if(
+      times, [&](uint64_t time) { return !catalog_.is_complete(make_restore_point_name(time)); });
   return times;
 }
 
@@ -298,14 +326,10 @@ Task<Result<void>> StandbyWriter::apply_schedule(std::vector<RestoreRule> rules,
   Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context_, *volumes);
   FIRN_CO_RETURN_IF_ERROR(catalog);
   catalog_ = std::move(*catalog);
-  const std::set<uint64_t> times = list_restore_points();
-  const std::set<uint64_t> kept_times = select_kept_restore_points(rules, times);
-  // One that only some volumes have remains until it is the oldest.
-  const auto is_expired = [&](const std::string& name) {
-    const std::optional<uint64_t> time = parse_restore_point_name(name);
-    return time && !kept_times.empty() && !kept_times.contains(*time) &&
-           (times.contains(*time) || *time < *kept_times.begin());
-  };
+  const uint64_t unix_seconds = context_.get_unix_ms() / 1000;
+  // An interrupted attempt leaves an earlier point of the same period on some volumes.
+  const std::set<uint64_t> common_times =
+      select_kept_restore_points(rules, list_restore_points(), unix_seconds);
   // The controller refuses while the restore point is attached. A later round deletes it.
   const auto delete_snapshot = [&](size_t index, SnapshotChange change) -> Task<Result<void>> {
     const ChangeSnapshotsRequest request{(*volumes)[index].name, (*volumes)[index].id, change};
@@ -315,7 +339,17 @@ Task<Result<void>> StandbyWriter::apply_schedule(std::vector<RestoreRule> rules,
     }
     co_return Result<void>();
   };
-  co_return co_await catalog_.delete_snapshots(is_expired, delete_snapshot);
+  // What the other volumes lack never shortens the schedule of this one.
+  const auto delete_expired = [&](size_t index) -> Task<Result<void>> {
+    const std::set<uint64_t> own_times = select_kept_restore_points(
+        rules, list_restore_times(catalog_.snapshots[index]), unix_seconds);
+    const auto is_expired = [&](const std::string& name) {
+      const std::optional<uint64_t> time = parse_restore_point_name(name);
+      return time && !own_times.contains(*time) && !common_times.contains(*time);
+    };
+    co_return co_await catalog_.delete_volume_snapshots(index, is_expired, delete_snapshot);
+  };
+  co_return co_await run_for_volumes(*volumes, delete_expired);
 }
 
 }  // namespace firn

@@ -9,6 +9,7 @@
 #include "mirror/mirror_messages.h"
 #include "mirror/restore_points.h"
 #include "mirror/standby_claim.h"
+#include "mirror/write_budget.h"
 
 namespace firn {
 
@@ -16,10 +17,14 @@ class StandbyWriter {
  public:
   // Returns a writer that has begun the transfer of `request`.
   static Task<Result<std::unique_ptr<StandbyWriter>>> open(MirrorContext& context,
-                                                           MirrorRecord mirror,
+                                                           WriteBudget& budget, MirrorRecord mirror,
                                                            BeginMirrorTransferRequest request);
-  StandbyWriter(MirrorContext& context, StandbyClaim claim, BeginMirrorTransferRequest request)
-      : context_(context), claim_(std::move(claim)), transfer_(std::move(request)) {}
+  StandbyWriter(MirrorContext& context, WriteBudget& budget, StandbyClaim claim,
+                BeginMirrorTransferRequest request)
+      : context_(context),
+        budget_(budget),
+        claim_(std::move(claim)),
+        transfer_(std::move(request)) {}
 
   const MirrorRecord& get_mirror() const { return claim_.get_mirror(); }
   const MirrorCatalog& get_catalog() const { return catalog_; }
@@ -31,11 +36,12 @@ class StandbyWriter {
   bool has_stream(uint64_t stream_id) const { return stream_id_ != 0 && stream_id == stream_id_; }
   // Calls may overlap each other, but no other call.
   Task<Result<void>> write_chunk(WriteMirrorChunkRequest request, Buffer frame);
-  Task<Result<void>> commit_transfer(uint64_t copied_unix_ms);
-  // Follows commit_transfer().
-  Task<Result<void>> apply_schedule(std::vector<RestoreRule> rules, uint64_t copied_unix_ms);
+  // Also creates and deletes the restore points that `rules` call for.
+  Task<Result<void>> commit_transfer(CommitMirrorTransferRequest request,
+                                     std::vector<RestoreRule> rules);
 
  private:
+  Task<Result<void>> apply_schedule(std::vector<RestoreRule> rules, uint64_t copied_unix_ms);
   Task<Result<void>> prepare_volumes();
   Task<Result<void>> apply_settings(size_t index);
   void start_stream(std::vector<uint64_t> offsets);
@@ -47,6 +53,7 @@ class StandbyWriter {
   std::set<uint64_t> list_restore_points() const;
 
   MirrorContext& context_;
+  WriteBudget& budget_;
   StandbyClaim claim_;
   MirrorCatalog catalog_;
   std::vector<StandbyAttachment> attachments_;
@@ -59,6 +66,7 @@ class StandbyWriter {
   uint64_t data_bytes_ = 0;
   uint64_t compressed_bytes_ = 0;
   TimePoint start_time_;
+  TimePoint progress_time_;  // When `offsets_` last changed.
   TimePoint next_save_time_;
 };
 

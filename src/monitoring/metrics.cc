@@ -261,13 +261,14 @@ void add_project_metrics(MetricSet& metrics, const ProjectReport& project) {
                     labels, project.get_used_bytes());
 }
 
-void add_mirror_metrics(MetricSet& metrics, const MirrorRecord& mirror, Duration unix_time) {
+void add_mirror_metrics(MetricSet& metrics, const MirrorRecord& mirror,
+                        std::optional<BootTime> controller_time) {
   for (const MirrorMember& member : mirror.volumes) {
     const Labels labels{{"volume", member.name}, {"site", mirror.site}};
     metrics.add_gauge("mirror_info", "The state of a mirror at this site.",
                       add_label(labels, "state", format_mirror_role(mirror.role)), 1);
-    if (const std::optional<Duration> lag = mirror.get_lag(unix_time)) {
-      metrics.add_gauge("mirror_lag_seconds", "Age of the standby. Absent before its first copy.",
+    if (const std::optional<Duration> lag = mirror.get_lag(controller_time)) {
+      metrics.add_gauge("mirror_lag_seconds", "Age of the standby. Absent while it is unknown.",
                         labels, to_seconds(*lag));
     }
   }
@@ -297,7 +298,7 @@ std::vector<MetricFamily> build_metrics(const Result<ClusterHealth>& cluster,
       add_project_metrics(metrics, project);
     }
     for (const MirrorRecord& mirror : cluster->mirrors) {
-      add_mirror_metrics(metrics, mirror, cluster->unix_time);
+      add_mirror_metrics(metrics, mirror, cluster->progress.boot_time);
     }
   }
   return metrics.take_families();

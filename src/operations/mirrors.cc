@@ -1,8 +1,12 @@
 #include "operations/mirrors.h"
 
+#include <algorithm>
+
 #include "mirror/mirror_commands.h"
 #include "operations/volume_label.h"
+#include "rpc/admin_messages.h"
 #include "rpc/control_messages.h"
+#include "runtime/concurrency.h"
 
 namespace firn {
 namespace {
@@ -154,11 +158,32 @@ Task<Result<void>> remove_mirror(ClusterClient& client, VolumeRecord volume,
   co_return co_await publish_labels(client, *requested);
 }
 
-Json describe_mirror(const MirrorRecord& mirror, Duration unix_time) {
+Task<std::optional<BootTime>> read_controller_time(ClusterClient& client,
+                                                   std::span<const MirrorRecord> mirrors) {
+  const uint64_t boot_id = client.runtime->get_boot_id();
+  const auto has_other_clock = [&](const MirrorRecord& mirror) {
+    return mirror.copied_time && mirror.copied_time->boot_id != boot_id;
+  };
+  if (std::ranges::none_of(mirrors, has_other_clock)) {
+    co_return make_boot_time(boot_id, client.runtime->get_time());
+  }
+  const GetControllerProgressRequest request;
+  const auto progress =
+      co_await run_with_timeout(*client.runtime, kProbeTimeout, call_leader(client, request));
+  co_return progress ? progress->boot_time : std::nullopt;
+}
+
+Task<Json> describe_mirror_status(ClusterClient& client, MirrorRecord mirror) {
+  const std::optional<BootTime> controller_time =
+      co_await read_controller_time(client, std::span(&mirror, 1));
+  co_return describe_mirror(mirror, controller_time);
+}
+
+Json describe_mirror(const MirrorRecord& mirror, std::optional<BootTime> controller_time) {
   const auto describe_text = [](const std::string& text) {
     return text.empty() ? Json() : Json(text);
   };
-  const std::optional<Duration> lag = mirror.get_lag(unix_time);
+  const std::optional<Duration> lag = mirror.get_lag(controller_time);
   const bool is_primary = mirror.role == MirrorRole::Primary || mirror.role == MirrorRole::Demoting;
   return {{"volumes", mirror.list_volume_names()},
           {"site", mirror.site},
@@ -166,7 +191,7 @@ Json describe_mirror(const MirrorRecord& mirror, Duration unix_time) {
           {"state", format_mirror_role(mirror.role)},
           {"lag_seconds", lag ? Json(static_cast<double>(*lag / 1ms) / 1000) : Json()},
           {"interval_seconds", to_seconds(mirror.get_interval())},
-          {"behind", mirror.is_behind(unix_time)},
+          {"behind", mirror.is_behind(controller_time)},
           {"split_brain", mirror.is_split_brain},
           {"last_transfer_bytes", mirror.transfer_bytes},
           {"last_transfer_compressed_bytes", mirror.transfer_compressed_bytes},

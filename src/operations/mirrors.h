@@ -1,6 +1,8 @@
 // Operations on mirrors, from any host. Each affects all volumes of the mirror.
 #pragma once
 
+#include <span>
+
 #include "metadata/mirror_records.h"
 #include "operations/cluster_client.h"
 #include "support/output.h"
@@ -23,6 +25,13 @@ Task<Result<MirrorRecord>> change_mirror_role(ClusterClient& client, MirrorRecor
 Task<Result<void>> remove_mirror(ClusterClient& client, VolumeRecord volume,
                                  std::optional<MirrorRecord> mirror);
 
-Json describe_mirror(const MirrorRecord& mirror, Duration unix_time);
+// Returns the argument of MirrorRecord::get_lag() for `mirrors`, within kProbeTimeout. On the host
+// that has measured their times, that needs no controller.
+Task<std::optional<BootTime>> read_controller_time(ClusterClient& client,
+                                                   std::span<const MirrorRecord> mirrors);
+
+Json describe_mirror(const MirrorRecord& mirror, std::optional<BootTime> controller_time);
+// Like describe_mirror() with the result of read_controller_time().
+Task<Json> describe_mirror_status(ClusterClient& client, MirrorRecord mirror);
 
 }  // namespace firn

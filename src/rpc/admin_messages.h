@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/boot_time.h"
 #include "rpc/storage_messages.h"
 
 namespace firn {
@@ -77,9 +78,10 @@ struct ControllerProgress {
   std::vector<std::string> silent_agent_names;
   std::vector<VolumeUsage> sampled_usages;  // The last answers of the writers in projects.
   std::vector<SilentHost> silent_hosts;
+  std::optional<BootTime> boot_time;  // The controller's clock, which measures the lag of mirrors.
   FIRN_FIELDS(queued_column_count, queued_bytes, copied_bytes_per_second, blocked_disk_ids,
               outdated_label_count, unrecorded_volume_ids)
-  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_usages, silent_hosts)
+  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_usages, silent_hosts, boot_time)
 };
 
 // Answered by the leading controller.

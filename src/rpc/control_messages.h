@@ -181,6 +181,7 @@ struct VolumeStatus {
   uint64_t late_acknowledgement_count = 0;
   bool acknowledges_late = false;
   std::vector<LateOperationCount> late_operation_counts;  // One for each LateReason.
+  uint64_t mirror_snapshot_bytes = 0;                     // See VolumeRecord.
   FIRN_FIELDS(attachment_id, generation, acknowledged_epoch, durable_epoch, undurable_bytes,
               durability_lag_seconds, live_bytes, stored_bytes, backpressure_reason,
               connection_count, whole_column_count, unreadable_ranges, written_bytes, zeroed_bytes,
@@ -192,7 +193,8 @@ struct VolumeStatus {
                     backpressure_seconds, snapshot_bytes, slow_disk_ids, used_bytes,
                     recovered_write_unix_us, flush_mode, closed_volume_flushes,
                     unreachable_disk_ids, column_allocated_bytes, column_live_bytes,
-                    late_acknowledgement_count, acknowledges_late, late_operation_counts)
+                    late_acknowledgement_count, acknowledges_late, late_operation_counts,
+                    mirror_snapshot_bytes)
 };
 
 // Like the following agent requests, fails with ErrorCode::NotFound if the agent does not have the

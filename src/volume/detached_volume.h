@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "volume/columns/column_monitor.h"
+#include "volume/snapshot/mirror_space.h"
 #include "volume/snapshot/snapshot_manager.h"
 
 namespace firn {
@@ -44,6 +45,7 @@ class DetachedVolume {
   uint64_t get_size() const { return store_.size_bytes; }
   uint64_t get_live_bytes() const { return store_.map.get_live_bytes(); }
   uint64_t get_stored_bytes() const { return store_.extents.get_stored_bytes(); }
+  uint64_t get_mirror_snapshot_bytes() const { return firn::get_mirror_snapshot_bytes(store_); }
   uint64_t get_snapshot_bytes() const { return store_.extents.get_retained_space().charged_bytes; }
   std::optional<uint64_t> get_used_bytes() const { return SpaceView(store_).get_used_bytes(); }
   uint64_t get_garbage_bytes() const {

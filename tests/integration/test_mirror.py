@@ -1,5 +1,6 @@
 """The commands of mirrors, between two development clusters."""
 
+import json
 import os
 import shutil
 import time
@@ -8,6 +9,7 @@ import pytest
 
 from support.api_server import ApiServer
 from support.block_io import open_export
+from support.etcd_recovery import run_etcdctl
 from support.mirrors import (
     enable_mirror, get_mirror, list_snapshot_names, read_volume, start_sites, switch_sites,
     wait_for_copy, write_volume,
@@ -215,6 +217,28 @@ def test_revoked_site_is_reported_pins_bounded_space_and_catches_up(sites, tmp_p
     assert not wait_for_copy(first, "disk")["behind"]
     second.run_command("mirror", "promote", "disk", "--force", "--yes")
     assert read_volume(second, "disk") == data
+
+
+def test_lag_depends_on_one_monotonic_clock(sites):
+    first, second = sites
+    first.run_command("volume", "create", "disk", "--size", VOLUME_BYTES)
+    enable_mirror(first, "disk")
+    wait_for_copy(second, "disk")
+    wait_until(lambda: "mirror_behind" not in list_problem_codes(second), "the controller's clock")
+    first.inject_fault("kill", "controller0")
+    second.inject_fault("restart", "controller0")
+    keys = run_etcdctl(second, "get", "--prefix", "--keys-only", "/firn").split()
+    [key] = [key for key in keys if key.endswith("/mirrors/disk")]
+    record = json.loads(run_etcdctl(second, "get", key, "--print-value-only"))
+    record["copied_unix_ms"] += 600_000  # As from a controller whose wall clock is ahead.
+    run_etcdctl(second, "put", key, json.dumps(record))
+    assert get_mirror(second, "disk")["lag_seconds"] > 0
+
+    record["copied_time"]["boot_id"] = "0000000000000001"  # As from a controller on another host.
+    run_etcdctl(second, "put", key, json.dumps(record))
+    status = get_mirror(second, "disk")
+    assert (status["lag_seconds"], status["behind"]) == (None, True)
+    assert "mirror_behind" in list_problem_codes(second)
 
 
 def test_guest_continues_when_pinned_snapshot_fills_disks(start_cluster):

@@ -9,6 +9,7 @@
 #include "volume/cleaning/compactor.h"
 #include "volume/cleaning/space_policy.h"
 #include "volume/columns/space_reserver.h"
+#include "volume/snapshot/mirror_space.h"
 #include "volume/snapshot/snapshot_mover.h"
 
 namespace firn {
@@ -247,6 +248,8 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_reference_scan(
     }
   }
   FIRN_CO_RETURN_IF_ERROR(unreadable.first_error);
+  const Result<void> measured = co_await measure_user_snapshots(store_, catalog, work_);
+  FIRN_CO_RETURN_IF_ERROR(measured);
   co_return references;
 }
 

@@ -5,6 +5,9 @@
 #include <cstdint>
 #include <limits>
 #include <optional>
+#include <vector>
+
+#include "base/clone_origin.h"
 
 namespace firn {
 
@@ -45,6 +48,9 @@ class SweepProgress {
 // What a sweeper knows beyond the catalog. A renewal passes it to the next generation, which would
 // otherwise repeat the passes that have freed nothing.
 struct SweepState {
+  // See measure_user_snapshots(): the snapshots and clone bases, and the bytes that they retain.
+  std::vector<SnapshotId> user_snapshot_ids;
+  uint64_t user_snapshot_bytes = 0;
   struct Sweep {
     SweepProgress progress;
     // The counts below at the start of the previous reference scan.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "agent/ownership.h"
+#include "controller/snapshot_metadata.h"
 #include "metadata/record_store.h"
 #include "mirror/mirror_commands.h"
 #include "mirror/mirror_messages.h"
@@ -74,6 +75,11 @@ struct SimulatedSite {
     const std::string key = get_record_key<MirrorRecord>(get_volume_name(0));
     return decode_optional_record<MirrorRecord>(metadata_service.get_value(key)).value();
   }
+  // As `firn mirror status` computes it, if the first service leads.
+  std::optional<BootTime> get_boot_time() const {
+    return make_boot_time(services[0]->get_boot_id(), services[0]->get_time());
+  }
+  std::optional<Duration> get_lag() const { return read_mirror()->get_lag(get_boot_time()); }
   bool has_role(MirrorRole role) const { return read_mirror() && read_mirror()->role == role; }
 
   MetadataService& metadata_service;
@@ -324,6 +330,234 @@ TEST_P(MirrorTest, PromotionsUnderFaultsYieldPrefixes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, testing::Range<uint64_t>(1, 7));
 
+// What the sites report. No fault occurs except those that a test names.
+class MirrorReportTest : public MirrorTest {
+ protected:
+  void set_interval(Duration interval) {
+    std::vector<VolumeRecord> volumes;
+    for (size_t index = 0; index < kVolumeCount; ++index) {
+      volumes.push_back(read_volume(*primary_, index));
+    }
+    ASSERT_TRUE(is_success(world_.run(record_new_mirror(
+        primary_->cluster.get_client(), primary_->get_store(), volumes, "remote", interval))));
+    world_.run_for(5s);
+  }
+
+  VolumeRecord read_volume(SimulatedSite& site, size_t index) {
+    return world_.run(get_volume(site.get_store(), get_volume_name(index))).value();
+  }
+
+  void change_role(SimulatedSite& site, MirrorCommand command, MirrorRole expected_role) {
+    ASSERT_TRUE(is_success(world_.run(record_mirror_command(
+        site.cluster.get_client(), site.get_store(), *site.read_mirror(), command))));
+    ASSERT_TRUE(wait_until([&] { return site.has_role(expected_role); }))
+        << site.read_mirror()->error << site.read_mirror()->refusal;
+  }
+
+  // Returns the resulting state.
+  GuestState write_volumes(SimulatedSite& site) {
+    MirroredGuest guest(world_, site);
+    guest.start_writes();
+    world_.run_for(1s);
+    guest.detach_volumes();
+    return guest.get_states().back();
+  }
+
+  GuestState read_promoted_standby() {
+    change_role(*standby_, MirrorCommand::ForcePromote, MirrorRole::Primary);
+    return MirroredGuest(world_, *standby_).get_states().front();
+  }
+
+  Result<SnapshotState> change_snapshots(SimulatedSite& site, size_t index, SnapshotChange change) {
+    const VolumeRecord volume = read_volume(site, index);
+    const ChangeSnapshotsRequest request{volume.name, volume.id, std::move(change)};
+    return world_.run(site.cluster.call(site.cluster.get_node(Role::Controller, 0), request));
+  }
+
+  std::map<std::string, SnapshotId> list_restore_points(size_t index) {
+    Process& process = standby_->cluster.get_client();
+    MirrorContext context(process, standby_->get_store(),
+                          standby_->cluster.get_client_credentials(), "",
+                          standby_->cluster.get_options().volume);
+    const MirrorCatalog catalog =
+        world_.run(MirrorCatalog::load(context, {read_volume(*standby_, index)})).value();
+    std::map<std::string, SnapshotId> points;
+    for (const SnapshotInfo& snapshot : catalog.snapshots[0]) {
+      if (parse_restore_point_name(snapshot.name)) {
+        points[snapshot.name] = snapshot.id;
+      }
+    }
+    return points;
+  }
+};
+
+// The standby's process pauses, and then receives a request that was sent before the pause.
+TEST_P(MirrorReportTest, DelayedRequestsAndSkewedClocksHideNoLag) {
+  standby_->site.restore_rules.clear();
+  primary_->services[0]->get_host().advance_clock(world_.draw_delay({0s, 1h}));
+  MirroredGuest guest(world_, *primary_);
+  if (GetParam() % 2 == 0) {
+    guest.start_writes();
+  }
+  for (int round = 0; round < 10; ++round) {
+    primary_->services[0]->resume();
+    ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+    for (const SimulatedSite* site : {primary_, standby_}) {
+      EXPECT_LT(site->get_lag().value(), 10s);
+    }
+    world_.run_for(world_.draw_delay({0s, 1s}));
+    standby_->services[0]->pause();
+    world_.run_for(2s);
+    primary_->services[0]->pause();
+    world_.run_for(20s);
+    standby_->services[0]->resume();
+    world_.run_for(1s);
+    EXPECT_GT(standby_->get_lag().value(), 20s) << "round=" << round;
+    EXPECT_TRUE(standby_->read_mirror()->is_behind(standby_->get_boot_time()));
+  }
+}
+
+TEST_P(MirrorReportTest, LagIsUnknownOnAnotherClockUntilTheRequestedRound) {
+  ASSERT_NO_FATAL_FAILURE(set_interval(24h));
+  const Process& successor = *standby_->services[1];
+  const auto is_behind = [&] {
+    return standby_->read_mirror()->is_behind(
+        make_boot_time(successor.get_boot_id(), successor.get_time()));
+  };
+  EXPECT_TRUE(is_behind());
+  EXPECT_TRUE(standby_->read_mirror()->is_behind(std::nullopt));
+  standby_->leads = {false, true};
+  EXPECT_TRUE(wait_until(std::not_fn(is_behind)));
+}
+
+// The first attempt records the rollback, and fails before it is applied.
+TEST_P(MirrorReportTest, RepeatedRollbackIsMirrored) {
+  standby_->site.restore_rules.clear();
+  const SnapshotId snapshot_id =
+      change_snapshots(*primary_, 0, {SnapshotAction::Create, 0, "empty", 1}).value().snapshot->id;
+  GuestState expected_state = write_volumes(*primary_);
+  expected_state[0] = {};
+  SnapshotChange rollback{SnapshotAction::Rollback, snapshot_id, "empty"};
+  rollback.last_attachment_id = read_volume(*primary_, 0).get_last_attachment_id();
+  const auto record_rollback = [&](VolumeRecord& volume) -> Result<void> {
+    ++volume.generation;
+    volume.add_ended_attachment(get_rollback_id(rollback), 0).has_saved_writes = true;
+    volume.record_content_change();
+    return {};
+  };
+  ASSERT_TRUE(
+      world_.run(update_volume(primary_->get_store(), get_volume_name(0), record_rollback)));
+  world_.run_for(10s);
+  ASSERT_TRUE(is_success(change_snapshots(*primary_, 0, rollback)));
+  ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+  EXPECT_EQ(read_promoted_standby(), expected_state);
+}
+
+TEST_P(MirrorReportTest, PromotionOmitsTheWritesThatADemotionSetAside) {
+  const GuestState expected_state = write_volumes(*primary_);
+  ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+  primary_->leads = {false, false};
+  world_.run_for(2s);
+  // The primary answers, and starts no round.
+  RpcServer primary(*primary_->services[0], primary_->site.connection.make_credentials());
+  const auto report_role = [](QueryMirrorRequest) -> Task<Result<QueryMirrorRequest::Reply>> {
+    const QueryMirrorRequest::Reply reply{MirrorRole::Primary, {1, 2}};
+    co_return reply;
+  };
+  primary.add_handler<QueryMirrorRequest>(report_role);
+  ASSERT_TRUE(is_success(primary.listen(standby_->site.connection.addresses[0])));
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_NO_FATAL_FAILURE(
+        change_role(*standby_, MirrorCommand::ForcePromote, MirrorRole::Primary));
+    ASSERT_NE(write_volumes(*standby_), expected_state);
+    ASSERT_NO_FATAL_FAILURE(change_role(*standby_, MirrorCommand::Demote, MirrorRole::Standby));
+    EXPECT_FALSE(standby_->get_lag());
+  }
+  EXPECT_EQ(read_promoted_standby(), expected_state);
+}
+
+TEST_P(MirrorReportTest, PrimaryWithLongIntervalFollowsTheRoleOfTheOtherSite) {
+  ASSERT_NO_FATAL_FAILURE(set_interval(24h));
+  ASSERT_NO_FATAL_FAILURE(change_role(*standby_, MirrorCommand::ForcePromote, MirrorRole::Primary));
+  ASSERT_TRUE(wait_until([&] { return primary_->read_mirror()->is_split_brain; }));
+  EXPECT_FALSE(primary_->get_lag());
+  ASSERT_NO_FATAL_FAILURE(change_role(*standby_, MirrorCommand::Demote, MirrorRole::Standby));
+  ASSERT_TRUE(wait_until([&] { return primary_->get_lag() && standby_->get_lag(); }));
+  EXPECT_FALSE(primary_->read_mirror()->is_split_brain);
+}
+
+TEST_P(MirrorReportTest, BothSitesAreBehindUntilADeletedStandbyIsCopiedAgain) {
+  write_volumes(*primary_);
+  primary_->leads = {false, false};
+  ASSERT_TRUE(
+      world_.run(record_mirror_command(standby_->cluster.get_client(), standby_->get_store(),
+                                       *standby_->read_mirror(), MirrorCommand::Disable)));
+  ASSERT_TRUE(wait_until([&] { return !standby_->read_mirror(); }));
+  for (size_t index = 0; index < kVolumeCount; ++index) {
+    const DeleteVolumeRequest request{get_volume_name(index), read_volume(*standby_, index).id};
+    ASSERT_TRUE(is_success(world_.run(standby_->cluster.call_controller(request))));
+  }
+  primary_->site.bandwidth_limit = 1000;
+  primary_->leads = {true, false};
+  ASSERT_TRUE(wait_until([&] { return standby_->read_mirror().has_value(); }));
+  world_.run_for(2s);
+  for (const SimulatedSite* site : {primary_, standby_}) {
+    EXPECT_FALSE(site->get_lag());
+    EXPECT_TRUE(site->read_mirror()->is_behind(site->get_boot_time()));
+  }
+}
+
+// As after a restore of a record from before a switch of the roles.
+TEST_P(MirrorReportTest, RepairedRoleEndsTheSplitBrain) {
+  primary_->leads = {false, false};
+  world_.run_for(2s);
+  const auto restore_record = [](MirrorRecord& mirror) {
+    mirror.role = MirrorRole::Primary;
+    mirror.is_split_brain = true;
+  };
+  ASSERT_TRUE(
+      world_.run(update_mirror(standby_->get_store(), *standby_->read_mirror(), restore_record)));
+  ASSERT_TRUE(wait_until([&] { return standby_->has_role(MirrorRole::Standby); }));
+  EXPECT_FALSE(standby_->read_mirror()->is_split_brain);
+}
+
+// As after a restore of a record from before the volumes were deleted and created again.
+TEST_P(MirrorReportTest, MirrorOfDeletedVolumesIsRemoved) {
+  const auto restore_record = [](MirrorRecord& mirror) {
+    for (MirrorMember& member : mirror.volumes) {
+      ++member.id;
+    }
+  };
+  primary_->leads = {false, false};
+  world_.run_for(2s);
+  MetadataStore& store = primary_->get_store();
+  ASSERT_TRUE(world_.run(update_mirror(store, *primary_->read_mirror(), restore_record)));
+  ASSERT_NO_FATAL_FAILURE(set_interval(1s));
+  EXPECT_EQ(primary_->read_mirror()->volumes[0].id, read_volume(*primary_, 0).id);
+  ASSERT_TRUE(world_.run(update_mirror(store, *primary_->read_mirror(), restore_record)));
+  primary_->leads = {true, false};
+  EXPECT_TRUE(wait_until([&] { return !primary_->read_mirror(); }));
+}
+
+TEST_P(MirrorReportTest, DeletedRestorePointLeavesThoseOfOtherVolumes) {
+  standby_->site.restore_rules = {{5, 100}};
+  world_.run_for(30s);
+  const auto expected_points = list_restore_points(0);
+  for (const auto& [name, snapshot_id] : list_restore_points(1)) {
+    ASSERT_TRUE(
+        is_success(change_snapshots(*standby_, 1, {SnapshotAction::Delete, snapshot_id, name})));
+  }
+  world_.run_for(20s);
+  EXPECT_THAT(list_restore_points(0), testing::IsSupersetOf(expected_points));
+  standby_->site.restore_rules = {{5, 2}};
+  world_.run_for(20s);
+  primary_->leads = {false, false};
+  world_.run_for(5s);
+  EXPECT_EQ(list_restore_points(0).size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MirrorReportTest, testing::Range<uint64_t>(1, 3));
+
 // The test is the primary, and has the token.
 class MirrorProtocolTest : public testing::Test {
  protected:
@@ -363,6 +597,88 @@ TEST_F(MirrorProtocolTest, TokenReachesOnlyItsStandbys) {
   standby_.site.name = "third";
   world_.run_for(3s);
   EXPECT_TRUE(has_error_code(create_standby(volumes_), ErrorCode::AlreadyExists));
+}
+
+TEST_F(MirrorProtocolTest, OnlyItsOwnSiteAdoptsAStandby) {
+  ASSERT_TRUE(is_success(create_standby(volumes_)));
+  const auto lose_record = [](MirrorState& state) -> Result<void> {
+    state.mirror.reset();
+    return {};
+  };
+  ASSERT_TRUE(
+      world_.run(update_mirror_state(standby_.get_store(), {volumes_[0].name}, lose_record)));
+  standby_.site.name = "third";
+  world_.run_for(3s);
+  EXPECT_TRUE(has_error_code(create_standby(volumes_), ErrorCode::AlreadyExists));
+  standby_.site.name = "remote";
+  world_.run_for(3s);
+  EXPECT_TRUE(is_success(create_standby(volumes_)));
+}
+
+TEST_F(MirrorProtocolTest, DelayedCommitHidesNoLag) {
+  world_.run_for(1min);
+  ASSERT_TRUE(is_success(create_standby(volumes_)));
+  const BeginMirrorTransferRequest begin{volumes_, "", make_mirror_snapshot_name(1, 1)};
+  const uint64_t stream_id = call_standby(begin).value().stream_id;
+  ASSERT_TRUE(call_standby(WriteMirrorChunkRequest{volumes_[0].name, stream_id, 0, 0, kMiB}));
+  world_.run_for(30s);
+  ASSERT_TRUE(call_standby(CommitMirrorTransferRequest{volumes_[0].name, stream_id, 10'000}));
+  EXPECT_GT(standby_.get_lag().value(), 39s);
+  EXPECT_LT(standby_.get_lag().value(), 45s);
+}
+
+TEST_F(MirrorProtocolTest, QueriesWriteToTheMetadataStoreAtALimitedRate) {
+  standby_.metadata_service.get_conditions().latency = {50us, 100us};
+  std::vector<MirroredVolume> volumes{volumes_[0]};
+  while (volumes.size() < kMirrorVolumeCountMax) {
+    volumes.push_back({fmt::format("volume1-{:050}", volumes.size()), 7, kMiB});
+  }
+  ASSERT_TRUE(is_success(create_standby(volumes)));
+  // With a writer, a query reads no disk.
+  const BeginMirrorTransferRequest begin{volumes, "", make_mirror_snapshot_name(1, 1)};
+  ASSERT_TRUE(is_success(call_standby(begin)));
+  const uint64_t record_bytes = encode_record(standby_.read_mirror().value()).size();
+  const Duration end_time = world_.get_elapsed_time() + 10s;
+  uint64_t write_count = 0;
+  while (world_.get_elapsed_time() < end_time) {
+    ASSERT_TRUE(call_standby(QueryMirrorRequest{volumes, 5000 + (++write_count % 2), true}));
+  }
+  EXPECT_GT(write_count * record_bytes, 8 * kMiB);
+  EXPECT_LT(write_count * record_bytes, 14 * kMiB);
+}
+
+TEST_F(MirrorProtocolTest, RequestsOfAllConnectionsShareOneMemoryLimit) {
+  ASSERT_TRUE(is_success(create_standby(volumes_)));
+  const QueryMirrorRequest oversized{volumes_, 1000, true, std::string(kMiB, 'x')};
+  EXPECT_FALSE(call_standby(oversized));
+
+  // The opening of the writer holds the standby's lock, and waits for the controller.
+  standby_.cluster.get_node(Role::Controller, 0).process.pause();
+  for (size_t index = 0; index < 2; ++index) {
+    standby_.cluster.get_node(Role::Agent, index).process.pause();
+  }
+  Process& process = world_.add_process("flooder");
+  std::deque<RpcClient> clients;
+  std::map<ErrorCode, size_t> error_counts;
+  TaskScope calls;
+  const BufferChain payload{Buffer::allocate_zeroed(kMiB)};
+  const auto send_request = [&](RpcClient& client) -> Task<> {
+    const BeginMirrorTransferRequest request{volumes_, "", make_mirror_snapshot_name(1, 1)};
+    const auto reply = co_await client.call_with_payload("b-mirror0:7420", request, payload);
+    if (!reply) {
+      ++error_counts[reply.error().code];
+    }
+  };
+  while (clients.size() < 200) {
+    calls.spawn(
+        send_request(clients.emplace_back(process, standby_.site.connection.make_credentials())));
+    if (clients.size() <= 50) {
+      calls.spawn(send_request(clients.back()));
+    }
+  }
+  world_.run_for(1500ms);
+  EXPECT_GT(error_counts[ErrorCode::Busy], 0);
+  EXPECT_GE(error_counts[ErrorCode::Unavailable], 70);
 }
 
 TEST_F(MirrorProtocolTest, RefusesInvalidRequests) {

@@ -16,7 +16,7 @@ void run_schedule(const std::vector<RestoreRule>& rules, std::set<uint64_t>& tim
   for (uint64_t time = begin; time < end; time += step_seconds) {
     if (is_restore_point_due(rules, times, time)) {
       times.insert(time);
-      times = select_kept_restore_points(rules, times);
+      times = select_kept_restore_points(rules, times, time);
     }
   }
 }
@@ -42,6 +42,15 @@ TEST(RestorePointsTest, OutageExpiresNoPoint) {
   std::set<uint64_t> times{0, kHourSeconds, 2 * kHourSeconds};
   run_schedule(rules, times, 100 * kDaySeconds, (100 * kDaySeconds) + 60, 5);
   EXPECT_THAT(times, testing::ElementsAre(kHourSeconds, 2 * kHourSeconds, 100 * kDaySeconds));
+}
+
+TEST(RestorePointsTest, FuturePointsDisplaceNoOthers) {
+  const std::vector<RestoreRule> rules{{kHourSeconds, 2}};
+  const uint64_t future = 365 * kDaySeconds;
+  std::set<uint64_t> times{future, future + kHourSeconds};
+  run_schedule(rules, times, 0, 5 * kHourSeconds, 5);
+  EXPECT_THAT(times, testing::ElementsAre(3 * kHourSeconds, 4 * kHourSeconds, future,
+                                          future + kHourSeconds));
 }
 
 TEST(RestorePointsTest, RefusesInvalidSchedules) {
