@@ -10,6 +10,7 @@ import pytest
 from support.api_server import ApiServer
 from support.block_io import open_export
 from support.etcd_recovery import run_etcdctl
+from support.known_bugs import check_promise, mark_known_bug
 from support.mirrors import (
     enable_mirror, get_mirror, list_snapshot_names, read_volume, start_sites, switch_sites,
     wait_for_copy, write_volume,
@@ -436,3 +437,37 @@ def test_late_api_request_does_not_repeat_a_switch(start_cluster, tmp_path):
         assert api.call_operation(token, "GET", f"/mirrors/{volume_id}")["role"] == "primary"
     finally:
         api.stop()
+
+
+def get_used_bytes(site, project):
+    return site.run_command("project", "status", project)["used_bytes"]
+
+
+def test_project_is_not_billed_for_hidden_snapshots(sites):
+    first, second = sites
+    first.run_command("project", "create", "tenant")
+    create_filled_volume(first, "disk", "--project", "tenant")
+
+    def wait_for_usage(expected_bytes):
+        wait_for_copy(second, "disk")
+        wait_until(
+            lambda: abs(get_used_bytes(first, "tenant") - expected_bytes) < 2 * MIB,
+            f"the project uses {expected_bytes} bytes")
+
+    enable_mirror(first, "disk")
+    wait_for_usage(VOLUME_BYTES)
+    first.run_command("snapshot", "create", "disk@own")
+    write_volume(first, "disk", os.urandom(VOLUME_BYTES))
+    wait_for_usage(2 * VOLUME_BYTES)
+
+
+@mark_known_bug("N1178", is_deterministic=True)
+def test_attached_volume_is_not_billed_for_hidden_snapshots(sites):
+    first, second = sites
+    first.run_command("project", "create", "tenant")
+    create_filled_volume(first, "disk", "--project", "tenant")
+    first.run_command("volume", "attach", "disk")
+    enable_mirror(first, "disk")
+    wait_for_copy(second, "disk")
+    used_bytes = get_used_bytes(first, "tenant")
+    check_promise(used_bytes < VOLUME_BYTES + 2 * MIB, f"the project has used_bytes={used_bytes}")
