@@ -16,8 +16,9 @@ sync
 expect_failure firn volume unmap data
 
 echo "STEP restart of the agent during a write"
-firn dev fault pause agent0
+# This only fills the page cache, but would wait for a journal commit if the agent were paused.
 cp /tmp/content /mnt/second
+firn dev fault pause agent0
 sync &
 sleep 1
 firn dev fault kill agent0
