@@ -1,6 +1,6 @@
 # shellcheck shell=dash
 # Runs a development cluster, and uses its volume as a block device. Prints "RESULT passed" last.
-# shellcheck source=tests/integration/guest_cluster.sh
+# shellcheck source=/dev/null
 . /extra/guest_cluster.sh
 
 echo "STEP map"

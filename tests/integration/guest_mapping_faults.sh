@@ -1,6 +1,6 @@
 # shellcheck shell=dash
 # Runs the functions that the kernel's argument `scenarios` lists. Prints "RESULT passed" last.
-# shellcheck source=tests/integration/guest_cluster.sh
+# shellcheck source=/dev/null
 . /extra/guest_cluster.sh
 
 expect_within() {
