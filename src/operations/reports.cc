@@ -395,6 +395,7 @@ Task<Result<Json>> report_volume(ClusterClient& client, std::string name) {
           co_await get_confirmed_volume(*client.runtime, *client.metadata, *client.rpc, name);
       if (!confirmed) {
         document["restorable_attachments"] = Json::array();
+        document["status_error"] = confirmed.error().message;
       }
     }
     if (location->record) {

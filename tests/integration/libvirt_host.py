@@ -196,7 +196,7 @@ class LibvirtHost:
 
 @contextlib.contextmanager
 def run_libvirt(
-    cluster: CommandLine, previous_host: Optional[LibvirtHost] = None
+    cluster: CommandLine, previous_host: Optional[LibvirtHost] = None, daemon_config: str = ""
 ) -> Iterator[LibvirtHost]:
     """Starts with the domain definitions of `previous_host`, like that host after a reboot."""
     with (
@@ -216,7 +216,7 @@ def run_libvirt(
             f"{_QEMU_CONFIG}migration_port_min = {ports[0]}\nmigration_port_max = {ports[-1]}\n"
         )
         (directory / "etc/libvirtd.conf").write_text(
-            f'auth_unix_rw = "none"\nhost_uuid = "{uuid.uuid4()}"'
+            f'auth_unix_rw = "none"\nhost_uuid = "{uuid.uuid4()}"\n{daemon_config}'
         )
         hook_path = directory / "etc/hooks/qemu.d/firn"
         command = shlex.join([

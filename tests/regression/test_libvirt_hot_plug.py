@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -145,6 +146,33 @@ def test_service_resumes_a_guest_while_the_monitor_of_another_blocks(cluster, ho
     os.kill(find_qemu_process_id(host.run_virsh("domuuid", blocked_name)), signal.SIGSTOP)
     cluster.inject_fault("restart", "agent0")
     wait_until(lambda: host.run_virsh("domstate", other_name) == "running", "it resumes", 60)
+
+
+def test_blocked_monitors_leave_a_worker_of_libvirtd(cluster):
+    """N301"""
+    names = ("first", "second")
+    with run_libvirt(cluster, daemon_config="min_workers = 2\nmax_workers = 2\n") as host:
+        def count_blocked_monitors():
+            return sum("occupied" in host.run_virsh("domcontrol", name) for name in names)
+
+        for name in names:
+            start_with_own_volume(cluster, host, name)
+        cluster.inject_fault("kill", "agent0")
+        host.run_virsh("reset first; reset second")
+        wait_until(lambda: all("I/O error" in host.run_virsh("domstate", "--reason", name)
+                               for name in names), "both pause")
+        process_ids = [find_qemu_process_id(host.run_virsh("domuuid", name)) for name in names]
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        cluster.inject_fault("restart", "agent0")
+        wait_until(count_blocked_monitors, "the service calls a monitor")
+        time.sleep(5)  # The service makes several further passes.
+        assert count_blocked_monitors() == 1
+        host.run_virsh("capabilities")  # Unlike the calls above, it needs an ordinary worker.
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+        wait_until(lambda: all(host.run_virsh("domstate", name) == "running" for name in names),
+                   "both resume", 60)
 
 
 @pytest.mark.backports

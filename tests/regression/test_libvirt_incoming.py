@@ -258,3 +258,19 @@ def test_domain_with_a_snapshot_starts_while_firn_commands_fail(cluster, hosts):
     host.define_empty_domain("guest", attachment["libvirt_xml"])
     host.wrap_program("firn", "exit 1")
     host.run_virsh("start", "guest")
+
+
+def test_service_cancels_a_migration_whose_hook_could_not(cluster, hosts):
+    """N1205. The destination's agent is down from the second attach of the hook on."""
+    source, destination = hosts
+    cluster.run_command("volume", "create", "data", "--size", "16M")
+    source.define_empty_domain("guest", "".join(
+        cluster.run_command("volume", "libvirt-xml", name, "--target", target)["libvirt_xml"]
+        for name, target in (("volume", "vda"), ("data", "vdb"))
+    ))
+    source.run_virsh("start", "guest")
+    destination.wrap_program("firn", 'case "$2 $3" in "attach data" | detach*) exit 1;; esac')
+    assert source.try_migration("guest", destination).returncode != 0
+    assert get_agents(cluster) == ("agent0", "agent1")
+    destination.wrap_program("firn", "")
+    wait_until(lambda: get_agents(cluster) == ("agent0", None), "the service cancels it")

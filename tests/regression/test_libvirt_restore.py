@@ -11,6 +11,7 @@ from integration.test_migration import configure_second_host
 from regression.test_libvirt_hook import (
     UNPROVEN_IMAGE, get_disk_xml, plug_new_volume, save_memory_and_write,
 )
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 
 pytestmark = pytest.mark.root
@@ -103,3 +104,47 @@ def test_managed_image_of_an_earlier_release_is_restored(host):
     host.run_virsh("managedsave", "guest")
     host.run_virsh("start", "guest")
     assert host.run_virsh("domstate", "--reason", "guest") == "running (restored)"
+
+
+def check_refusal_is_temporary(host):
+    error_text = host.try_virsh("start", "guest").stderr
+    assert "repeat the restore" in error_text and "--force-boot" not in error_text, error_text
+
+
+def check_restored(host):
+    host.run_virsh("start", "guest")
+    assert host.run_virsh("domstate", "--reason", "guest") == "running (restored)"
+
+
+def test_restore_follows_an_attach_that_took_effect_but_failed(cluster, host):
+    """N1322"""
+    start_and_write(host)
+    host.run_virsh("managedsave", "guest")
+    host.wrap_program("firn", '[ "$2" = attach ] && firn "$@" && exit 1')
+    assert host.try_virsh("start", "guest").returncode != 0
+    assert cluster.get_volume_status("volume")["state"] == "attached"
+    host.wrap_program("firn", "")
+    check_restored(host)
+
+
+def test_unknown_content_is_not_reported_as_changed(cluster, host):
+    """N1322"""
+    start_and_write(host)
+    host.run_virsh("managedsave", "guest")
+    cluster.run_command("volume", "attach", "volume")
+    check_refusal_is_temporary(host)
+    cluster.run_command("volume", "detach", "volume")
+    cluster.inject_faults("kill", cluster.server_names[1:])
+    check_refusal_is_temporary(host)
+    cluster.inject_faults("restart", cluster.server_names[1:])
+    wait_until(lambda: not cluster.get_volume_status("volume")["status_error"], "the disks answer")
+    check_restored(host)
+
+
+@mark_known_bug("K6", is_deterministic=True)
+def test_memory_file_that_is_copied_during_a_save_is_refused(host):
+    memory_path = save_memory_and_write(host)
+    copy_path = shutil.copyfile(memory_path, host.directory / "guest.copy")
+    host.run_virsh("save", "guest", save_path := host.directory / "guest.save")
+    shutil.copystat(save_path, copy_path)  # The copy has ended together with the save.
+    check_promise(host.try_virsh("restore", copy_path).returncode != 0, "it is restored")

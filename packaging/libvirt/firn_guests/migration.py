@@ -19,6 +19,7 @@ from firn_guests.domain_xml import (
 from firn_guests.libvirt_client import open_domain
 from firn_guests.links import (
     LINK_DIRECTORY, Owner, create_link_directory, list_domain_owners, make_in_use_error, read_owner,
+    update_owner,
 )
 from firn_guests.programs import (
     HookError, get_volume_status, run_volume_command, start_in_background,
@@ -183,9 +184,13 @@ def open_incoming_volumes(domain: Domain, xml: bytes) -> bytes:
 
 
 def cancel_unprepared(owners: dict[str, Owner]) -> None:
-    for volume_name, owner in owners.items():
-        if not owner.is_prepared:
-            detach_volume(volume_name, owner)
+    """The service repeats a detach that fails here."""
+    released_owners = {
+        volume_name: update_owner(volume_name, owner, is_released=True)
+        for volume_name, owner in owners.items() if not owner.is_prepared
+    }
+    for volume_name, owner in released_owners.items():
+        detach_volume(volume_name, owner)
 
 
 def query_migration_tokens(uuid: str) -> list[str]:

@@ -9,7 +9,7 @@ import libvirt
 import libvirt_qemu
 
 from firn_guests.domain_xml import Domain
-from firn_guests.libvirt_client import open_domain
+from firn_guests.libvirt_client import open_domain, open_domain_for_monitor
 from firn_guests.programs import HookError
 
 MIGRATION_POLL_INTERVAL_SECONDS = 0.05
@@ -31,7 +31,7 @@ def abort_migration(domain: Domain, reason: str) -> None:
 def run_monitor_command(domain: Domain, name: str, *descriptors: int, **arguments: Any) -> Any:
     """Returns the command's return value."""
     request = json.dumps({"execute": name, "arguments": arguments})
-    with open_domain(domain.uuid) as handle:
+    with open_domain_for_monitor(domain.uuid) as handle:
         reply_text, _ = libvirt_qemu.qemuMonitorCommandWithFiles(handle, request, list(descriptors))
     if "return" not in (reply := json.loads(reply_text)):
         raise HookError(f"monitor command {name} of domain {domain.uuid} failed: {reply_text}")

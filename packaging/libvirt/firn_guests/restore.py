@@ -4,7 +4,8 @@ from pathlib import Path
 from typing import Any
 
 from firn_guests.attachments import (
-    attach_volume, check_flushes_saved, detach_volume, wait_for_saved_flushes,
+    attach_volume, check_flushes_saved, detach_volume, repeat_failed_detach,
+    wait_for_saved_flushes,
 )
 from firn_guests.domain_status import is_active
 from firn_guests.domain_xml import (
@@ -12,7 +13,7 @@ from firn_guests.domain_xml import (
 )
 from firn_guests.images import check_image_follows_writes, publish_save_records
 from firn_guests.links import get_link_path, read_owner
-from firn_guests.programs import HookError, get_volume_status
+from firn_guests.programs import HookError, get_volume_status, run_volume_command
 
 RESTORE_ATTEMPT_COUNT_MAX = 3
 
@@ -29,9 +30,33 @@ def attach_restored_volume(domain: Domain, disk: Disk) -> None:
     raise HookError(f"other commands keep opening volume {disk.volume_name}; repeat the restore")
 
 
+def make_unknown_content_error(domain: Domain, disk: Disk, reason: str) -> HookError:
+    return HookError(
+        f"cannot tell whether volume {disk.volume_name} has changed since domain "
+        f"{domain.name} was saved: {reason}; repeat the restore"
+    )
+
+
+def is_left_by_failed_start(domain: Domain, status: dict[str, Any]) -> bool:
+    """An attach can take effect although its command fails, and then gets no owner."""
+    return bool(
+        status["state"] == "attached" and status["guest"] == domain.uuid
+        and status["connection_count"] == 0 and status["written_bytes"] == 0
+        and not status["incoming_attachment_id"] and not read_owner(status["name"])
+    )
+
+
 def check_content_unchanged(domain: Domain, disk: Disk, status: dict[str, Any]) -> None:
     restorable_ids = [ended["attachment_id"] for ended in status["restorable_attachments"]]
     if disk.attachment_id not in (ANY_ATTACHMENT_ID, *restorable_ids):
+        # In both cases the list is empty, whatever the content is.
+        if status["status_error"]:
+            raise make_unknown_content_error(domain, disk, status["status_error"])
+        if status["state"] == "attached":
+            raise make_unknown_content_error(
+                domain, disk, f"its attachment {status['attachment_id']} on agent "
+                f"{status['agent']} must end first"
+            )
         raise HookError(
             f"volume {disk.volume_name} may have lost writes or changed since domain "
             f"{domain.name} was saved (saved attachment_id={disk.attachment_id}, "
@@ -58,22 +83,22 @@ def check_restorable(domain: Domain, xml: bytes) -> bytes:
         if not Path(socket_path).exists():
             raise HookError(
                 f"the volume of {socket_path} may have lost writes or changed since domain "
-                f"{domain.name} was saved; boot it instead, with `virsh start --force-boot`"
+                f"{domain.name} was saved, or may only be attached for another purpose; repeat "
+                "the restore when `firn volume list` shows it as detached, and all agents run"
             )
     wait_for_saved_flushes(
         {disk.volume_name: disk.attachment_id for disk in domain.disks if disk.socket_path}
     )
     publish_save_records(domain.uuid)
+    for disk in domain.disks:
+        repeat_failed_detach(disk.volume_name)
     statuses = [get_volume_status(disk.volume_name) for disk in domain.disks]
     saves = [save for status in statuses for save in status["memory_saves"]]
     for disk, status in zip(domain.disks, statuses):
         if status["state"] == "attached" and status["attachment_id"] == disk.attachment_id:
             if disk.socket_path:
                 if status["status_error"]:
-                    raise HookError(
-                        f"cannot tell whether volume {disk.volume_name} has changed since domain "
-                        f"{domain.name} was saved: {status['status_error']}; repeat the restore"
-                    )
+                    raise make_unknown_content_error(domain, disk, status["status_error"])
                 check_flushes_saved(status, disk.attachment_id)
                 if status.get("closed_volume_flushes") == "lost":
                     raise HookError(
@@ -87,6 +112,9 @@ def check_restorable(domain: Domain, xml: bytes) -> bytes:
             if owner and owner.domain_uuid == domain.uuid and not is_active(domain):
                 detach_volume(disk.volume_name, owner)
                 status = get_volume_status(disk.volume_name)
+        elif is_left_by_failed_start(domain, status) and not is_active(domain):
+            run_volume_command("detach", disk.volume_name, "--attachment", status["attachment_id"])
+            status = get_volume_status(disk.volume_name)
         write_times = {
             attachment["attachment_id"]: attachment["last_write_unix_seconds"]
             for attachment in status["restorable_attachments"]

@@ -12,7 +12,7 @@ from firn_guests.domain_status import (
     OUTGOING_MIGRATION_JOB, SAVE_JOBS, list_started_domains, read_status,
 )
 from firn_guests.domain_xml import Domain, list_socket_paths
-from firn_guests.libvirt_client import open_connection, open_domain
+from firn_guests.libvirt_client import open_connection, open_domain, open_domain_for_monitor
 from firn_guests.migration_blocks import block_migration, get_block_path
 from firn_guests.monitor import (
     MIGRATION_POLL_INTERVAL_SECONDS, abort_migration, is_monitor_occupied, run_monitor_command,
@@ -32,7 +32,7 @@ def is_listening(socket_path: Path) -> bool:
 
 def send_resume(domain: Domain, suspends_first: bool) -> None:
     """After an exception, libvirtd may still execute the resume."""
-    with open_domain(domain.uuid) as handle:
+    with open_domain_for_monitor(domain.uuid) as handle:
         if suspends_first:
             with contextlib.suppress(libvirt.libvirtError):  # It may have paused the guest.
                 handle.suspend()
