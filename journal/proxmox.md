@@ -2,15 +2,15 @@
 
 ## One call for a start, a migration and a restart
 
-Proxmox calls `activate_volume` in all three cases. `volume activate` tells them apart by the owner's state, which `docs/proxmox.md` lists. Only the guest id guards against a second
-start, as Proxmox's own lock on a guest does for its other shared storages.
+Proxmox calls `activate_volume` in all three cases. `volume activate` tells them apart by the owner's state, which `docs/proxmox.md` lists. The guest id comes from the disk's name, so it does not guard against
+another VM; the plugin therefore [allows a migration only when Proxmox runs one](bugs/N1179-other-vm-takes-disk.md).
 
 | A path for QEMU | Verdict |
 |---|---|
 | A constant link per volume | QEMU reconnects to whatever is behind it, so each change of the link needs proof that the previous process has ended |
 | The attachment's own socket and export name | Chosen. Proxmox asks for a disk's options after the activation |
 
-The exception is the cloud-init image, whose path `qemu-server` reads before it activates the volume. That volume alone has a link and an export alias; a guest only reads it.
+The exceptions are the cloud-init image and saved RAM, whose paths `qemu-server` reads before it activates the volume. They alone have a link and an export alias; a guest writes neither.
 
 A storage without `shared` would be copied onto itself by a migration, and the source then deleted. The plugin therefore sets it.
 
@@ -36,6 +36,16 @@ Options for all three cases would make `activate` a second `attach`, so the hook
 | `activate --constant-path` creates a link, and only `deactivate` removes it | Chosen. It is the rule of the hook, whose `release` call is the same statement that the process has ended |
 
 The link's path follows from the volume's name, so that `deactivate` needs no option and cannot forget it.
+
+## Hibernation
+
+A resume needs the identity of the attachment that the saved memory saw ([N1157](bugs/N1157-hibernated-vm-resumes-after-loss.md)). The plugin gets no call for a hibernation whose state is on another storage.
+
+| Evidence | Verdict, by reading |
+|---|---|
+| The volume's last attachment is restorable | Wrong after an operator has attached and detached the volume: that attachment is restorable too. Kept only for a volume without a label, from 0.2.0 |
+| A label that the deactivation sets | Refuses a valid state if that deactivation fails, and the node then reboots in order |
+| A label that each activation sets | Chosen. A failed migration leaves the destination's id, so the deactivation of a hibernated VM sets it again |
 
 ## With the real modules
 

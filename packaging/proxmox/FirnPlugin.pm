@@ -6,8 +6,11 @@ use v5.36;
 use File::Basename qw(dirname);
 use File::Path qw(make_path);
 use JSON::PP qw(decode_json);
-use List::Util qw(any min);
+use List::Util qw(any first min);
+use POSIX qw(ceil);
+use PVE::Cluster;
 use PVE::Tools qw(run_command);
+use Time::HiRes qw(clock_gettime sleep CLOCK_MONOTONIC);
 
 use base qw(PVE::Storage::Plugin);
 
@@ -16,6 +19,10 @@ my $API_VERSION_MAX = 17;
 my $TEMPLATE_SNAPSHOT = '__base__';
 my $SNAPSHOT_CONNECTION_COUNT_MAX = 64;
 my $RECONNECT_DELAY_SECONDS = 600;
+my $RETRY_TIMEOUT_SECONDS = 30;
+my $RETRY_INTERVAL_SECONDS = 0.1;
+# The label of a volume that names the attachment which its guest received last.
+my $ATTACHMENT_LABEL = 'proxmox-attachment';
 our $LINK_DIRECTORY = '/run/firn-proxmox';
 
 sub api { return min(PVE::Storage::APIVER(), $API_VERSION_MAX) }
@@ -38,12 +45,12 @@ sub properties {
             format => 'pve-storage-path',
         },
         'firn-project' => { description => 'Project of new volumes', type => 'string' },
-        # The HA manager restarts a guest about two minutes after its node has fallen silent.
+        # The HA manager can restart a guest 50 s after the watchdog has reset its node.
         'firn-takeover-after' => {
             description => 'Seconds of silence after which a node loses its volumes to a start elsewhere',
             type => 'integer',
             minimum => 0,
-            default => 60,
+            default => 30,
         },
     };
 }
@@ -65,20 +72,42 @@ my sub build_command ($config, @arguments) {
     return ['firn', $path ? ('--config', $path) : (), @arguments];
 }
 
+# Returns whether `condition` has become true within $RETRY_TIMEOUT_SECONDS.
+my sub wait_until ($condition) {
+    my $deadline = clock_gettime(CLOCK_MONOTONIC) + $RETRY_TIMEOUT_SECONDS;
+    until ($condition->()) {
+        return 0 if clock_gettime(CLOCK_MONOTONIC) > $deadline;
+        sleep $RETRY_INTERVAL_SECONDS;
+    }
+    return 1;
+}
+
 # Returns the JSON document. Dies with Firn's message, unless the error has the code `ignored_code`.
+# With `retries`, waits for a client to disconnect or a daemon to return.
 my sub run_firn ($config, $arguments, %options) {
-    my $output = '';
-    my $status = run_command(
-        build_command($config, '--json', @$arguments),
-        outfunc => sub ($line) { $output .= $line },
-        errfunc => sub ($line) { },
-        noerr => 1,
-    );
-    my ($untainted) = $output =~ /^(.+)\z/s or die "firn @$arguments: exit status $status\n";
-    my $document = decode_json($untainted);
+    my ($status, $document);
+    wait_until(sub {
+        my $output = '';
+        $status = run_command(
+            build_command($config, '--json', @$arguments),
+            outfunc => sub ($line) { $output .= $line },
+            errfunc => sub ($line) { },
+            noerr => 1,
+        );
+        my ($untainted) = $output =~ /^(.+)\z/s or die "firn @$arguments: exit status $status\n";
+        $document = decode_json($untainted);
+        return $status == 0 || !$options{retries} || $document->{code} !~ /^(?:busy|conflict|timeout|unavailable)\z/;
+    });
     return $document if $status == 0;
     return undef if $document->{code} eq ($options{ignored_code} // '');
     die "firn: $document->{error}\n";
+}
+
+my sub get_volume_status ($config, $volume_name) {
+    my $status = run_firn($config, ['volume', 'status', $volume_name]);
+    die "etcd has not returned the record of volume '$volume_name'; repeat the command\n"
+        if !$status->{restorable_attachments};
+    return $status;
 }
 
 sub parse_volname ($class, $name) {
@@ -97,8 +126,37 @@ my sub get_export_source ($storage_id, $name, $snapshot) {
 
 my sub is_cloud_init ($name) { return scalar $name =~ /-cloudinit\z/ }
 
-my sub get_guest_option ($name) {
-    return ('--guest', 'pve-' . (__PACKAGE__->parse_volname($name))[2]);
+# Proxmox asks for the path of these volumes before it activates them.
+my sub has_constant_path ($name) { return is_cloud_init($name) || scalar $name =~ /^vm-\d+-state-/ }
+
+my sub get_owner_id ($name) { return (__PACKAGE__->parse_volname($name))[2] }
+
+my sub get_guest_name ($name) { return 'pve-' . get_owner_id($name) }
+
+# Returns the configuration of the VM that owns the disk `name`, which is empty without such a VM.
+my sub load_owner_config ($name) {
+    my $owner_id = get_owner_id($name);
+    my sub load_config {
+        my $owner = PVE::Cluster::get_vmlist()->{ids}{$owner_id};
+        return {} if !$owner || $owner->{type} ne 'qemu';
+        require PVE::QemuConfig;
+        return PVE::QemuConfig->load_config($owner_id, $owner->{node});
+    }
+    # The cached list of VMs is outdated on the source of a migration, which has moved the file.
+    return eval { load_config() } // do { PVE::Cluster::cfs_update(); load_config() };
+}
+
+# Returns the names of the disks of `storage_id` that the options `keys` of a VM refer to.
+my sub list_disk_names ($vm_config, $storage_id, @keys) {
+    return map { ($vm_config->{$_} // '') =~ /(?:^|,)(?:file=|volume=)?\Q$storage_id\E:(vm-\d+-[\w.-]+)/a } @keys;
+}
+
+# Returns the disks on which the memory of a hibernated VM depends. Each start rewrites cloud-init.
+my sub list_hibernated_disks ($vm_config, $storage_id) {
+    return () if !$vm_config->{vmstate};
+    my @keys = grep { /^(?:ide|sata|scsi|virtio|efidisk|tpmstate)\d+\z/ } keys %$vm_config;
+    push @keys, 'vmstate' if ($vm_config->{lock} // '') ne 'suspending';
+    return grep { !is_cloud_init($_) } list_disk_names($vm_config, $storage_id, @keys);
 }
 
 my sub get_project_option ($config) {
@@ -108,15 +166,81 @@ my sub get_project_option ($config) {
 # Returns the URI of this node's attachment of `source`, as the last activation recorded it.
 my sub read_uri ($source) { return readlink "$LINK_DIRECTORY/$source.uri" }
 
+my sub read_attachment_id ($source) { return ((read_uri($source) // '') =~ /([[:xdigit:]]+)\.sock\z/)[0] // '' }
+
 my sub replace_link ($target, $path) {
     make_path(dirname($path));
     symlink($target, "$path.$$") && rename("$path.$$", $path) or die "cannot create $path: $!\n";
 }
 
-my sub deactivate_source ($config, $source) {
-    my $outcome = run_firn($config, ['volume', 'deactivate', $source]);
+my sub deactivate_source ($config, $source, %options) {
+    my $outcome = run_firn($config, ['volume', 'deactivate', $source], %options);
     warn "firn: the attachment of '$source' was lost with its undurable writes\n" if $outcome->{was_lost};
     unlink "$LINK_DIRECTORY/$source.uri", "$LINK_DIRECTORY/$source.sock";
+}
+
+# Ends the attachments of other nodes. Dies if one has a client, or belongs to another guest.
+# Proxmox leaves the disks of a stopped VM active, also when it moves that VM to another node.
+my sub end_remote_attachments ($config, $storage_id, $name) {
+    my $volume_name = get_volume_name($storage_id, $name);
+    my $status = get_volume_status($config, $volume_name);
+    die "volume '$volume_name' is attached to agent '$status->{agent}', but not for this guest\n"
+        if $status->{state} eq 'attached' && ($status->{guest} // '') ne get_guest_name($name);
+    for my $id (grep { $_ && $_ ne read_attachment_id($volume_name) } $status->@{qw(incoming_attachment_id attachment_id)}) {
+        run_firn($config, ['volume', 'detach', $volume_name, '--attachment', $id]);
+    }
+}
+
+my sub end_all_attachments ($config, $storage_id, $name) {
+    deactivate_source($config, get_volume_name($storage_id, $name));
+    end_remote_attachments($config, $storage_id, $name);
+}
+
+my sub record_attachment ($config, $volume_name, $attachment_id) {
+    run_firn($config, ['volume', 'set', $volume_name, '--label', "$ATTACHMENT_LABEL=$attachment_id"]);
+}
+
+# Returns the status of a disk of a hibernated VM. Dies unless it has the content that the VM last saw.
+my sub check_hibernated_disk ($config, $storage_id, $name) {
+    my $volume_name = get_volume_name($storage_id, $name);
+    my $status = get_volume_status($config, $volume_name);
+    if ($status->{state} eq 'attached') {
+        return $status if $status->{attachment_id} eq read_attachment_id($volume_name);
+        # Unlike a takeover, this fails if the attachment cannot save its writes.
+        run_firn($config, ['volume', 'detach', $volume_name, '--attachment', $status->{attachment_id}]);
+        $status = get_volume_status($config, $volume_name);
+    }
+    my $owner_id = get_owner_id($name);
+    if ($status->{status_error} || $status->{state} eq 'attached') {
+        die "cannot tell whether volume '$volume_name' has changed since VM $owner_id was hibernated: "
+            . ($status->{status_error} // 'it is attached') . "; repeat the command\n";
+    }
+    # Release 0.2.0 set no label.
+    my $saved_id = $status->{labels}{$ATTACHMENT_LABEL} // $status->{last_attachment_id} // '';
+    return $status if any { $_->{attachment_id} eq $saved_id } $status->{restorable_attachments}->@*;
+    die "volume '$volume_name' may have lost writes or changed since VM $owner_id was hibernated; "
+        . "discard its memory with `qm set $owner_id --delete vmstate`, and start it again\n";
+}
+
+# Whatever may change a volume takes a generation, so none may lie between `status` and `attachment`.
+my sub is_direct_successor ($status, $attachment) {
+    return $status->{state} eq 'attached'
+        ? $attachment->{attachment_id} eq $status->{attachment_id}
+        : $attachment->{generation} == $status->{generation} + 1;
+}
+
+# An attachment ends as restorable only if the guest's other disks have saved their flushes.
+my sub prepare_hibernated_detach ($config, $storage_id, $name) {
+    my $volume_name = get_volume_name($storage_id, $name);
+    my $attachment_id = read_attachment_id($volume_name) or return;
+    my @names = list_hibernated_disks(load_owner_config($name), $storage_id);
+    return if !any { $_ eq $name } @names;
+    return if $attachment_id ne (get_volume_status($config, $volume_name)->{attachment_id} // '');
+    # After a failed migration, the label names the attachment of its destination.
+    record_attachment($config, $volume_name, $attachment_id);
+    for my $source (grep { read_uri($_) } map { get_volume_name($storage_id, $_) } @names) {
+        run_firn($config, ['volume', 'sync', $source], ignored_code => 'conflict');
+    }
 }
 
 sub activate_storage ($class, $storage_id, $config, @) { return 1 }
@@ -156,7 +280,7 @@ sub alloc_image ($class, $storage_id, $config, $guest_id, $format, $name, $size_
     die "the name '$name' must start with 'vm-$guest_id-'\n" if $name !~ /^vm-$guest_id-/;
     die "volume '$storage_id:$name' already exists\n" if has_volume($config, $storage_id, $name);
     run_firn($config, ['volume', 'create', get_volume_name($storage_id, $name),
-        '--size', int($size_kib) * 1024, get_project_option($config)]);
+        '--size', ceil($size_kib) * 1024, get_project_option($config)]);
     return $name;
 }
 
@@ -176,7 +300,7 @@ sub free_image ($class, $storage_id, $config, $name, @) {
 
 my sub rename_image ($config, $storage_id, $name, $new_name) {
     my $volume_name = get_volume_name($storage_id, $name);
-    deactivate_source($config, $volume_name);
+    end_all_attachments($config, $storage_id, $name);
     run_firn($config, ['volume', 'rename', $volume_name, get_volume_name($storage_id, $new_name)]);
     return $new_name;
 }
@@ -191,7 +315,7 @@ sub create_base ($class, $storage_id, $config, $name) {
     die "volume '$name' is already a template\n" if $base_name eq $name;
     my $volume_name = get_volume_name($storage_id, $name);
     my $snapshot = "$volume_name\@$TEMPLATE_SNAPSHOT";
-    deactivate_source($config, $volume_name);
+    end_all_attachments($config, $storage_id, $name);
     # An interrupted conversion may have left one with an earlier content.
     run_firn($config, ['snapshot', 'delete', $snapshot, '--yes'], ignored_code => 'not_found');
     run_firn($config, ['snapshot', 'create', $snapshot]);
@@ -208,32 +332,58 @@ sub clone_image ($class, $config, $storage_id, $name, $guest_id, $snapshot = und
     return $clone_name;
 }
 
+my sub activate_disk ($config, $storage_id, $name) {
+    my $volume_name = get_volume_name($storage_id, $name);
+    my $vm_config = load_owner_config($name);
+    my $is_hibernated = any { $_ eq $name } list_hibernated_disks($vm_config, $storage_id);
+    my $checked_status = $is_hibernated && check_hibernated_disk($config, $storage_id, $name);
+    # Any VM can name this disk. Proxmox sets the variable for a start on a migration's destination.
+    my $is_migration = $ENV{PVE_MIGRATED_FROM} && ($vm_config->{lock} // '') eq 'migrate';
+    # Proxmox opens these again while the VM runs, to regenerate or to back up the content.
+    my $is_opened_twice = is_cloud_init($name) || any { $_ eq $name } list_disk_names($vm_config, $storage_id, 'tpmstate0');
+    my $takeover_seconds = $config->{'firn-takeover-after'} // properties()->{'firn-takeover-after'}{default};
+    my $attachment = run_firn($config, ['volume', 'activate', $volume_name,
+        '--guest', get_guest_name($name),
+        '--takeover-after', "${takeover_seconds}s",
+        $is_migration ? () : '--no-migration',
+        $is_opened_twice ? ('--max-connections', 2) : (),
+        has_constant_path($name) ? ('--export-alias', $volume_name) : ()]);
+    if ($is_hibernated && !is_direct_successor($checked_status, $attachment)) {
+        deactivate_source($config, $volume_name);
+        die "another command has opened volume '$volume_name' during its activation; repeat the command\n";
+    }
+    record_attachment($config, $volume_name, $attachment->{attachment_id})
+        if $attachment->{attachment_id} ne read_attachment_id($volume_name);
+    return $attachment;
+}
+
 sub activate_volume ($class, $storage_id, $config, $name, $snapshot = undef, @) {
     my $source = get_export_source($storage_id, $name, $snapshot || undef);
-    my $takeover_seconds = $config->{'firn-takeover-after'} // $class->properties()->{'firn-takeover-after'}{default};
-    my $attachment = run_firn($config, $source =~ /@/
-        ? ['volume', 'attach', $source, '--max-connections', $SNAPSHOT_CONNECTION_COUNT_MAX]
-        : ['volume', 'activate', $source, get_guest_option($name), '--takeover-after', "${takeover_seconds}s",
-            is_cloud_init($name) ? ('--export-alias', $source) : ()]);
+    my $attachment = $source =~ /@/
+        ? run_firn($config, ['volume', 'attach', $source, '--max-connections', $SNAPSHOT_CONNECTION_COUNT_MAX])
+        : activate_disk($config, $storage_id, $name);
     replace_link($attachment->{uri}, "$LINK_DIRECTORY/$source.uri");
-    replace_link($attachment->{socket_path}, "$LINK_DIRECTORY/$source.sock") if is_cloud_init($name);
+    replace_link($attachment->{socket_path}, "$LINK_DIRECTORY/$source.sock") if has_constant_path($name);
     return 1;
 }
 
 sub deactivate_volume ($class, $storage_id, $config, $name, $snapshot = undef, @) {
     # Another task may have activated a template without having opened it yet.
     return 1 if $name =~ /^base-/;
-    deactivate_source($config, get_export_source($storage_id, $name, $snapshot || undef));
+    prepare_hibernated_detach($config, $storage_id, $name) if !$snapshot;
+    # Proxmox calls this once, and after a failed migration or a snapshot with RAM before QEMU has
+    # closed the disk.
+    deactivate_source($config, get_export_source($storage_id, $name, $snapshot || undef), retries => 1);
     return 1;
 }
 
 # The URI of an active volume names its attachment, so a guest that has lost writes never reaches a
-# later one. Only the writer of a cloud-init image asks before the activation, and gets a link.
+# later one. A caller that asks before the activation gets a link.
 sub path ($class, $config, $name, $storage_id, $snapshot = undef) {
     my ($type, undef, $guest_id) = $class->parse_volname($name);
     my $source = get_export_source($storage_id, $name, $snapshot || undef);
     my ($uri) = (read_uri($source) // '') =~ /^(.+)\z/;
-    $uri = undef if $uri && is_cloud_init($name);
+    $uri = undef if $uri && has_constant_path($name);
     $uri //= "nbd+unix:///$source?socket=$LINK_DIRECTORY/$source.sock";
     return wantarray ? ($uri, $guest_id, $type) : $uri;
 }
@@ -265,21 +415,51 @@ sub unmap_volume ($class, $storage_id, $config, $name, $snapshot = undef) {
     return 1;
 }
 
+my sub run_monitor_command ($guest_id, $command, %arguments) {
+    require PVE::QemuServer::Monitor;
+    return PVE::QemuServer::Monitor::mon_cmd($guest_id, $command, %arguments, timeout => 60);
+}
+
 # QEMU learns the size of an export when it reconnects, which it does for a request.
 my sub reconnect_guest ($guest_id, $export) {
-    require PVE::QemuServer::Monitor;
-    for my $node (PVE::QemuServer::Monitor::mon_cmd($guest_id, 'query-named-block-nodes')->@*) {
+    for my $node (run_monitor_command($guest_id, 'query-named-block-nodes')->@*) {
         next if $node->{drv} ne 'nbd' || index($node->{file}, $export) < 0;
-        PVE::QemuServer::Monitor::mon_cmd($guest_id, 'human-monitor-command',
-            'command-line' => qq{qemu-io $node->{'node-name'} "read 0 512"}, timeout => 60);
+        run_monitor_command($guest_id, 'human-monitor-command',
+            'command-line' => qq{qemu-io $node->{'node-name'} "read 0 512"});
     }
+}
+
+# Returns the id of the `-drive` that has opened `export`, if any. A `-blockdev` has no such id.
+my sub find_drive_id ($guest_id, $export) {
+    my @drives = run_monitor_command($guest_id, 'query-block')->@*;
+    return first { $_ } map { $_->{device} } grep { index($_->{inserted}{file} // '', $export) >= 0 } @drives;
 }
 
 sub volume_resize ($class, $config, $storage_id, $name, $size_bytes, $is_running, $snapshot = undef) {
     die "a snapshot cannot be resized\n" if $snapshot;
     my $volume_name = get_volume_name($storage_id, $name);
-    run_firn($config, ['volume', 'resize', $volume_name, '--size', $size_bytes, '--reconnect']);
-    reconnect_guest(($class->parse_volname($name))[2], (parse_uri($volume_name))[0]) if $is_running;
+    my @command = ('volume', 'resize', $volume_name, '--size', $size_bytes);
+    my $guest_id = get_owner_id($name);
+    my ($export) = $is_running ? parse_uri($volume_name) : ();
+    my $drive_id = $is_running && find_drive_id($guest_id, $export);
+    if (!$drive_id) {
+        run_firn($config, [@command, '--reconnect']);
+        reconnect_guest($guest_id, $export) if $is_running;
+        return undef;
+    }
+    # Below machine version 10.0, QEMU fails requests until it has reconnected, so the VM must issue
+    # none. A refusal of the size precedes the pause.
+    run_firn($config, \@command);
+    my $was_running = run_monitor_command($guest_id, 'query-status')->{running};
+    run_monitor_command($guest_id, 'stop') if $was_running;
+    eval {
+        run_firn($config, [@command, '--reconnect'], retries => 1);
+        wait_until(sub {
+            reconnect_guest($guest_id, $export);
+            return eval { run_monitor_command($guest_id, 'block_resize', device => $drive_id, size => int($size_bytes)); 1 };
+        });
+    } or die "VM $guest_id stays paused, because disk '$name' may be disconnected; `qm resume` continues it: $@";
+    run_monitor_command($guest_id, 'cont') if $was_running;
     return undef;
 }
 
@@ -292,9 +472,18 @@ sub volume_snapshot ($class, $config, $storage_id, $name, $snapshot) {
     return undef;
 }
 
+# Proxmox calls this for each disk before it stops the VM and changes the first, and undoes nothing.
+sub volume_rollback_is_possible ($class, $config, $storage_id, $name, $snapshot, @) {
+    my $volume_name = get_volume_name($storage_id, $name);
+    die "snapshot '$volume_name\@$snapshot' does not exist\n"
+        if !any { $_->{name} eq $snapshot } run_firn($config, ['snapshot', 'list', $volume_name, '--brief'])->@*;
+    end_remote_attachments($config, $storage_id, $name);
+    return 1;
+}
+
 sub volume_snapshot_rollback ($class, $config, $storage_id, $name, $snapshot) {
     my $volume_name = get_volume_name($storage_id, $name);
-    deactivate_source($config, $volume_name);
+    end_all_attachments($config, $storage_id, $name);
     run_firn($config, ['snapshot', 'rollback', "$volume_name\@$snapshot", '--yes']);
     return undef;
 }
@@ -347,7 +536,7 @@ sub volume_import ($class, $config, $storage_id, $file, $name, $format, $snapsho
     $name =~ s/^base-/vm-/;
     $name = undef if $may_rename && has_volume($config, $storage_id, $name);
     my $size_bytes = PVE::Storage::Plugin::read_common_header($file);
-    $name = $class->alloc_image($storage_id, $config, $guest_id, 'raw', $name, ($size_bytes + 1023) / 1024);
+    $name = $class->alloc_image($storage_id, $config, $guest_id, 'raw', $name, $size_bytes / 1024);
     eval {
         $class->activate_volume($storage_id, $config, $name);
         # nbdcopy takes the end of its input for the end of the image, so dd counts the bytes.

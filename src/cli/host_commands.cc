@@ -23,13 +23,16 @@ struct HostArguments {
   std::string guest_id;
   std::string export_alias;
   std::optional<std::string> takeover_after;
+  uint32_t max_connections = 1;
   bool has_constant_path = false;
+  bool refuses_migration = false;
 };
 
 CommandTask run_activate(ClusterClient& client, const HostArguments& arguments) {
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", arguments.name));
   FIRN_CO_RETURN_IF_ERROR(validate_name("guest", arguments.guest_id));
   AttachVolumeRequest request{.name = arguments.name,
+                              .max_connections = arguments.max_connections,
                               .export_alias = arguments.export_alias,
                               .guest_id = arguments.guest_id};
   if (arguments.takeover_after) {
@@ -39,7 +42,9 @@ CommandTask run_activate(ClusterClient& client, const HostArguments& arguments) 
   }
   const std::string agent_name = get_local_agent_name(client.config);
   const auto activate = arguments.has_constant_path ? activate_with_constant_path : activate_volume;
-  const auto reply = co_await activate(client, agent_name, request);
+  const MigrationPolicy policy =
+      arguments.refuses_migration ? MigrationPolicy::Refuse : MigrationPolicy::Allow;
+  const auto reply = co_await activate(client, agent_name, request, policy);
   FIRN_CO_RETURN_IF_ERROR(reply);
   const Json document = describe_attachment(*reply, agent_name, /*is_read_only=*/false, "vda");
   co_return CommandOutput{document, document["uri"].get<std::string>() + "\n"};
@@ -151,6 +156,9 @@ void add_host_commands(CLI::App& volume_group, CommandContext& context) {
       ->excludes(alias_option);
   command->add_option("--takeover-after", arguments->takeover_after, "As for `volume attach`")
       ->type_name("DURATION");
+  command->add_option("--max-connections", arguments->max_connections, "As for `volume attach`");
+  command->add_flag("--no-migration", arguments->refuses_migration,
+                    "Fail if the volume has a client on another host");
   set_cluster_action(*command, context, arguments, run_activate);
   set_cluster_action(*add_command("deactivate", "End this host's attachment, and no other"),
                      context, arguments, run_deactivate);

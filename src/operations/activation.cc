@@ -23,6 +23,79 @@ Result<void> check_guest(const VolumeRecord& record, const std::string& guest_id
   return {};
 }
 
+Result<void> check_migration_allowed(const VolumeRecord& record, MigrationPolicy policy) {
+  if (policy == MigrationPolicy::Refuse) {
+    return make_error(ErrorCode::Conflict,
+                      "volume '{}' is in use by guest '{}' on agent '{}', and this activation is "
+                      "not a live migration of that guest",
+                      record.name, record.attachment->guest_id, record.attachment->agent_name);
+  }
+  return {};
+}
+
+enum class OwnerState : uint8_t { Ended, HasClient, Unresponsive };
+
+// Ends the live attachment of `record` if it has no client. That completes a pending migration.
+Task<Result<OwnerState>> end_unused_attachment(ClusterClient& client, VolumeRecord record) {
+  const AttachmentRecord& owner = *record.attachment;
+  const auto address = co_await find_agent_address(client, owner.agent_name, record.name);
+  FIRN_CO_RETURN_IF_ERROR(address);
+  // An agent gives no status while it recovers a volume that it has just received.
+  const auto attempt = [&] { return get_volume_status(client, *address, record.name); };
+  const auto status = co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
+  if (!status) {
+    co_return OwnerState::Unresponsive;
+  }
+  if (status->connection_count != 0) {
+    co_return OwnerState::HasClient;
+  }
+  // The owner refuses this while a running client may reconnect.
+  const auto ended = co_await detach_volume(client, record.name, /*force=*/false, owner.id);
+  if (has_error_code(ended, ErrorCode::Conflict)) {
+    co_return OwnerState::HasClient;
+  }
+  FIRN_CO_RETURN_IF_ERROR(ended);
+  co_return OwnerState::Ended;
+}
+
+// Completes or cancels the pending migration of `record`, unless the guest still needs the
+// attachment that `agent_name` has in it.
+Task<Result<void>> resolve_pending_migration(ClusterClient& client, std::string agent_name,
+                                             VolumeRecord record, MigrationPolicy policy) {
+  const Result<OwnerState> source_state = co_await end_unused_attachment(client, record);
+  FIRN_CO_RETURN_IF_ERROR(source_state);
+  const bool is_source = is_owned_by(record, agent_name);
+  const bool is_destination = record.incoming->agent_name == agent_name;
+  if (*source_state == OwnerState::Ended) {
+    co_return Result<void>();
+  }
+  if (*source_state == OwnerState::HasClient) {
+    if (is_source) {
+      co_return Result<void>();
+    }
+    FIRN_CO_RETURN_IF_ERROR(check_migration_allowed(record, policy));
+    if (is_destination) {
+      co_return Result<void>();
+    }
+  } else if (is_source) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "agent '{}' does not answer whether volume '{}' has a client or has "
+                         "migrated to agent '{}'; repeat the command",
+                         agent_name, record.name, record.incoming->agent_name);
+  }
+  // The destination refuses this while it has a client.
+  const auto cancelled =
+      co_await detach_volume(client, record.name, /*force=*/false, record.incoming->id);
+  if (!cancelled && !(is_destination && cancelled.error().code == ErrorCode::Conflict)) {
+    co_return make_error(ErrorCode::Conflict,
+                         "volume '{0}' is migrating from agent '{1}' to '{2}'; if that has failed, "
+                         "run `firn volume detach {0} --force --attachment {3}`",
+                         record.name, record.attachment->agent_name, record.incoming->agent_name,
+                         format_id(record.incoming->id));
+  }
+  co_return Result<void>();
+}
+
 }  // namespace
 
 std::optional<AttachmentRecord> find_agent_attachment(const VolumeRecord& record,
@@ -56,33 +129,23 @@ Task<Result<AttachVolumeRequest::Reply>> reuse_or_attach(ClusterClient& client,
 
 Task<Result<AttachVolumeRequest::Reply>> activate_volume(ClusterClient& client,
                                                          std::string agent_name,
-                                                         AttachVolumeRequest request) {
-  const auto record = co_await get_volume(*client.metadata, request.name);
+                                                         AttachVolumeRequest request,
+                                                         MigrationPolicy policy) {
+  auto record = co_await get_volume(*client.metadata, request.name);
   FIRN_CO_RETURN_IF_ERROR(record);
-  if (record->is_attached() && !find_agent_attachment(*record, agent_name)) {
-    const AttachmentRecord& owner = *record->attachment;
+  if (record->is_attached() && record->incoming) {
     FIRN_CO_RETURN_IF_ERROR(check_guest(*record, request.guest_id));
-    if (record->incoming) {
-      co_return make_error(
-          ErrorCode::Conflict,
-          "volume '{0}' is migrating from agent '{1}' to '{2}'; if that has failed, "
-          "run `firn volume detach {0} --force --attachment {3}`",
-          record->name, owner.agent_name, record->incoming->agent_name,
-          format_id(record->incoming->id));
-    }
-    const auto address = co_await find_agent_address(client, owner.agent_name, record->name);
-    FIRN_CO_RETURN_IF_ERROR(address);
-    const auto status = co_await get_volume_status(client, *address, record->name);
-    bool has_client = status && status->connection_count != 0;
-    if (status && !has_client) {
-      // The owner refuses this while a running client may reconnect.
-      const auto ended = co_await detach_volume(client, record->name, /*force=*/false, owner.id);
-      has_client = has_error_code(ended, ErrorCode::Conflict);
-      if (!ended && !has_client) {
-        co_return forward_error(ended);
-      }
-    }
-    if (has_client) {
+    const auto resolved = co_await resolve_pending_migration(client, agent_name, *record, policy);
+    FIRN_CO_RETURN_IF_ERROR(resolved);
+    record = co_await get_volume(*client.metadata, request.name);
+    FIRN_CO_RETURN_IF_ERROR(record);
+  }
+  if (record->is_attached() && !find_agent_attachment(*record, agent_name)) {
+    FIRN_CO_RETURN_IF_ERROR(check_guest(*record, request.guest_id));
+    const Result<OwnerState> owner_state = co_await end_unused_attachment(client, *record);
+    FIRN_CO_RETURN_IF_ERROR(owner_state);
+    if (*owner_state == OwnerState::HasClient) {
+      FIRN_CO_RETURN_IF_ERROR(check_migration_allowed(*record, policy));
       co_return co_await open_incoming(client, agent_name, *record);
     }
   }

@@ -12,12 +12,16 @@ Task<Result<AttachVolumeRequest::Reply>> reuse_or_attach(ClusterClient& client,
                                                          std::string agent_name,
                                                          AttachVolumeRequest request);
 
+enum class MigrationPolicy : uint8_t { Allow, Refuse };
+
 // Like reuse_or_attach(). If another agent has the volume for `request.guest_id`, ends that
-// attachment if it has no client, and otherwise migrates from it. If that agent does not answer,
-// `request.takeover_after_ms` decides.
+// attachment if it has no client, and otherwise migrates from it if `policy` allows. If that agent
+// does not answer, `request.takeover_after_ms` decides. First ends a pending migration that lacks a
+// client.
 Task<Result<AttachVolumeRequest::Reply>> activate_volume(ClusterClient& client,
                                                          std::string agent_name,
-                                                         AttachVolumeRequest request);
+                                                         AttachVolumeRequest request,
+                                                         MigrationPolicy policy);
 
 // Ends the attachment of `agent_name`, incoming or not, and no other. Returns it, if there was one.
 Task<Result<std::optional<AttachmentRecord>>> deactivate_volume(ClusterClient& client,

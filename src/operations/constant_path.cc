@@ -37,7 +37,8 @@ Result<void> check_link_target(const std::filesystem::path& path, const VolumeRe
 
 Task<Result<AttachVolumeRequest::Reply>> activate_with_constant_path(ClusterClient& client,
                                                                      std::string agent_name,
-                                                                     AttachVolumeRequest request) {
+                                                                     AttachVolumeRequest request,
+                                                                     MigrationPolicy policy) {
   const std::filesystem::path path = get_constant_path(client, request.name);
   // A refusal must not take the volume from its owner first.
   const auto record_before = co_await get_volume(*client.metadata, request.name);
@@ -45,7 +46,7 @@ Task<Result<AttachVolumeRequest::Reply>> activate_with_constant_path(ClusterClie
   FIRN_CO_RETURN_IF_ERROR(check_link_target(path, *record_before, agent_name));
 
   request.export_alias = request.name;
-  auto reply = co_await activate_volume(client, agent_name, request);
+  auto reply = co_await activate_volume(client, agent_name, request, policy);
   FIRN_CO_RETURN_IF_ERROR(reply);
   const auto record = co_await get_volume(*client.metadata, request.name);
   FIRN_CO_RETURN_IF_ERROR(record);

@@ -14,7 +14,8 @@ namespace firn {
 // ErrorCode::Conflict if the link exists for another attachment.
 Task<Result<AttachVolumeRequest::Reply>> activate_with_constant_path(ClusterClient& client,
                                                                      std::string agent_name,
-                                                                     AttachVolumeRequest request);
+                                                                     AttachVolumeRequest request,
+                                                                     MigrationPolicy policy);
 
 // Succeeds if the volume has no link.
 Result<void> remove_constant_path(const ClusterClient& client, const std::string& volume_name);

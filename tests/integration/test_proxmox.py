@@ -38,13 +38,30 @@ class Node:
         self.config = {"type": "firn", "firn-config": str(config_path), "firn-takeover-after": 2}
         self.link_directory = cluster.directory / f"{agent_name}-links"
         self.qmp_path = cluster.directory / f"{agent_name}.qmp"
+        self.vm_config_directory = cluster.directory / "vm-configs"
+        self.vm_config_directory.mkdir(exist_ok=True)
+        self.migration_source = ""
+
+    def write_vm_config(self, guest_id, **options):
+        (self.vm_config_directory / f"{guest_id}.json").write_text(json.dumps(options))
+
+    def activate_for_migration(self, name, guest_id=100):
+        """Replays the lock of QemuMigrate::phase1, and `qm start --migratedfrom` on this node."""
+        self.write_vm_config(guest_id, lock="migrate")
+        self.migration_source = "source"
+        try:
+            self.call("activate_volume", name)
+        finally:
+            self.migration_source = ""
+            self.write_vm_config(guest_id)
 
     def run_perl(self, *arguments):
         libraries = f"{os.environ.get('FIRN_PROXMOX_LIBRARY', '')}:{STAND_IN_DIRECTORY}"
         result = subprocess.run(
             ["perl", *arguments], capture_output=True, text=True, timeout=TIMEOUT_SECONDS,
             env={"PATH": f"{get_binary_path().parent}:/usr/bin:/bin", "PERL5LIB": libraries,
-                 "QMP_PATH": self.qmp_path})
+                 "QMP_PATH": self.qmp_path, "VM_CONFIG_DIRECTORY": self.vm_config_directory,
+                 "PVE_MIGRATED_FROM": self.migration_source})
         if result.returncode != 0:
             raise PluginError(result.stderr)
         return result.stdout
@@ -87,12 +104,18 @@ class Node:
             "0, $ARGV[0], decode_json($ARGV[1])->%*)])", command, json.dumps(arguments)))[0]
 
     @contextlib.contextmanager
-    def run_qemu(self, name):
+    def run_qemu(self, name, uses_blockdev=True, trace_path=None):
+        """Proxmox uses -blockdev from machine version 10.0 on."""
         self.call("activate_volume", name)
         options = self.call("qemu_blockdev_options", name, "10.0", {})
-        drive = {"driver": "raw", "node-name": "disk", "file": options}
+        arguments = (
+            ["-blockdev", json.dumps({"driver": "raw", "node-name": "disk", "file": options})]
+            if uses_blockdev else
+            ["-drive", f"file={self.get_path(name)},if=none,id=disk,format=raw"])
+        if trace_path:
+            arguments += ["-D", trace_path, "-d", "trace:runstate_set,trace:nbd_reconnect_attempt"]
         command = ["qemu-system-x86_64", "-machine", "none", "-nodefaults", "-display", "none",
-                   "-blockdev", json.dumps(drive), "-qmp", f"unix:{self.qmp_path},server,nowait"]
+                   *arguments, "-qmp", f"unix:{self.qmp_path},server,nowait"]
         with subprocess.Popen(command) as process:
             try:
                 wait_until(self.qmp_path.exists, "QEMU listens")
@@ -186,12 +209,13 @@ def test_activation_migrates_from_a_running_guest(cluster, nodes):
     disk = source.create_disk(100, seed=1)
     volume_name = f"{STORAGE_ID}.{disk}"
     with source.open_disk(disk) as source_handle:
-        destination.call("activate_volume", disk)
+        destination.activate_for_migration(disk)
         destination.call("deactivate_volume", disk)  # A failed migration.
         write_pattern(source_handle, 2, DISK_BYTES)
         assert cluster.get_volume_status(volume_name)["incoming_agent"] is None
-        destination.call("activate_volume", disk)
-        with destination.open_disk(disk) as handle:
+        destination.activate_for_migration(disk)
+        destination.activate_for_migration(disk)
+        with open_export(destination.get_path(disk)) as handle:
             write_pattern(source_handle, 3, DISK_BYTES)
             verify_pattern(handle, 3, DISK_BYTES)
             write_pattern(handle, 4, DISK_BYTES)
