@@ -334,10 +334,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, testing::Range<uint64_t>(1, 7));
 class MirrorReportTest : public MirrorTest {
  protected:
   void set_interval(Duration interval) {
-    std::vector<VolumeRecord> volumes;
-    for (size_t index = 0; index < kVolumeCount; ++index) {
-      volumes.push_back(read_volume(*primary_, index));
-    }
+    const std::vector<VolumeRecord> volumes{read_volume(*primary_, 0), read_volume(*primary_, 1)};
     ASSERT_TRUE(is_success(world_.run(record_new_mirror(
         primary_->cluster.get_client(), primary_->get_store(), volumes, "remote", interval))));
     world_.run_for(5s);
@@ -487,8 +484,12 @@ TEST_P(MirrorReportTest, PrimaryWithLongIntervalFollowsTheRoleOfTheOtherSite) {
 }
 
 TEST_P(MirrorReportTest, BothSitesAreBehindUntilADeletedStandbyIsCopiedAgain) {
-  write_volumes(*primary_);
+  // The bandwidth limit does not delay the first chunk, so each volume needs data.
+  const auto is_empty = [](const auto& seeds) { return std::ranges::max(seeds) == 0; };
+  while (std::ranges::any_of(write_volumes(*primary_), is_empty)) {
+  }
   primary_->leads = {false, false};
+  world_.run_for(2s);  // The next term starts with the lower bandwidth limit.
   ASSERT_TRUE(
       world_.run(record_mirror_command(standby_->cluster.get_client(), standby_->get_store(),
                                        *standby_->read_mirror(), MirrorCommand::Disable)));
