@@ -45,8 +45,8 @@ With only the server of the old image, it has 1,245,840 states.
 |---|---|---|
 | A recovery, a snapshot reader or `get_confirmed_volume()` with a silent member | Those of the responding members | |
 | The same, if etcd refuses `Status` ([N502](bugs/N502-refused-etcd-status.md)) | A majority | Each must have saved the revision |
-| A project's token | One | It restores the projects' tombstones |
-| The growth of a project with a quota (N680) | One | Between the reads of the project's record and of the restored mark |
+| A project's token | [A majority](obsolete-members.md) | It restores the projects' tombstones |
+| The growth of a project with a quota (N680) | A majority | Between the reads of the project's record and of the restored mark |
 | An attach, detach or deletion that the disks have not stored | Two | They save the event |
 
 ## Costs
@@ -56,6 +56,8 @@ With only the server of the old image, it has 1,245,840 states.
 - Each request with a project's token adds a read of etcd in the API, and four reads and at most one synced file on one server. Each growth of a project with a quota adds the same, and a listing of the disks.
 
 ## Limits
+
+[Later changes](obsolete-members.md) removed those of an unwritable state directory, of a salvage and of the single server.
 
 A server that cannot write its state directory logs that, and confirms for a recovery what it cannot contradict. Refusing would turn a
 full root file system and one dead disk into an outage. The token follows a change of members by a moment, so a server that dies within

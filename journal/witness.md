@@ -39,6 +39,6 @@ Each skip repeats the proof, the copy and the comparison. Those copies find noth
 ## What remains
 
 - A lost history with over 1,024 changes of one column that the witness has not seen. A rebuild of the metadata makes the same assumption, with 65,536.
-- An old image of the witness, a stale survivor and an undetected rollback together. A recovery from two members has that [limit](../docs/limits.md) too, and the same check of both servers' history guards it.
+- An old image of the witness, a stale survivor and an undetected rollback together were [fixed later](bugs/N1116-old-image-as-witness.md).
 - The model has no ordinary copy. If one had replaced both the survivor and the witness in the lost history before either learned of it, they are a quorum for any recovery as well.
 - A server that restarts with a dead disk has no index, and is no witness.

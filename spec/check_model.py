@@ -68,6 +68,8 @@ SURVIVOR_OLD_ETCD = f"{NO_RECOVERY} CHANGE_COUNT=3 WITH_OLD_ETCD"
 SURVIVOR_REJOIN = f"{SURVIVOR_TWICE} INITIAL_ACTIVE_SET=3 WITH_JOINER_REMOVAL"
 WITNESS = "CHANGE_COUNT=5"
 WITNESS_TWO_SURVIVORS = f"{WITNESS} SURVIVOR_SET=5"
+REMOVAL_WITH_WAIT = "SERVER_COUNT=5 WITH_WRITER_WAIT WITH_OLD_WITNESS"
+REMOVAL_WITH_WITNESS = "SERVER_COUNT=5 WITHOUT_INFORMED_SERVERS WITH_WITNESS_LISTING"
 FORK_REBUILD = "CHANGE_COUNT=4 WITH_REBUILD"
 
 SCENARIOS = [
@@ -80,6 +82,12 @@ SCENARIOS = [
     Check("witness_with_two_survivors", WITNESS_TWO_SURVIVORS, model="witness.pml"),
     Check("witness_in_any_role", f"{FORK_REBUILD} SURVIVOR_SET=5 WITNESS_SET=7 TARGET_SET=15",
           model="witness.pml"),
+    Check("removal", "SERVER_COUNT=6", model="removal.pml"),
+    Check("removal_with_writer_wait", REMOVAL_WITH_WAIT, model="removal.pml"),
+    Check("removal_with_witness", REMOVAL_WITH_WITNESS, model="removal.pml"),
+    Check("restart", "", model="restart.pml"),
+    Check("restart_with_read_after_any", "WITH_READ_AFTER_ANY_RESTART WITHOUT_SILENT_LOST_MEMBERS",
+          model="restart.pml"),
     Check("creation", "", model="creation.pml"),
     Check("disk_host", "", model="disk_host.pml"),
     Check("lease", "", model="lease.pml"),
@@ -170,6 +178,20 @@ MUTATIONS = [
         Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "replica_is_not_recreated",
               "creation.pml")
         for rule in ("timestamp_before_read", "drop_time", "incarnation", "drop_count")
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()} {definitions}", DATA_LOSS, "removal.pml")
+        for rule, definitions in (
+            ("survivor_confirmation", "SERVER_COUNT=5"),
+            ("informed_servers", "SERVER_COUNT=5"),
+            ("spare_server", REMOVAL_WITH_WAIT),
+            ("full_witness_comparison", REMOVAL_WITH_WITNESS),
+        )
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "stale_writer_saves_nothing",
+              "restart.pml")
+        for rule in ("record_read", "unreachable_members", "silent_lost_members")
     ),
     create_history_mutation("history_confirmation"),
     create_history_mutation("confirmation_by_each_member"),

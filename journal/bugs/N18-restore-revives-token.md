@@ -27,7 +27,10 @@ older etcd. No disk serves before that, unless etcd started after the servers, w
 **Third fix.** Before a server starts, an old copy of etcd is equal to the current one of its time. So the API now [asks a server](../store-history.md) at each
 request with a project's token, and answers 503 if none confirms. That server first restores its tombstones. The operator's tokens need no server.
 
-**Limit.** The server must have seen the deletion. Commit 5078e2d recorded neither tombstones nor the ids of volumes' projects, so nothing tells two of its projects of one name apart.
+**Fourth fix.** One server that had missed the deletion still confirmed the copy. The API now [asks a majority](../obsolete-members.md), and for the next 0.5 s one server of it.
+The tokens of projects therefore get 503 while half of the servers are down.
+
+**Limit.** One of those servers must have seen the deletion. Commit 5078e2d recorded neither tombstones nor the ids of volumes' projects, so nothing tells two of its projects of one name apart.
 
 **Test.** `tests/regression/test_project_isolation.py`, the two tests on a restored backup and the two on an older etcd.
-`test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_starts` covers the third fix.
+`test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_starts` covers the third fix, and `test_server_that_missed_a_deletion_does_not_revive_its_token` the fourth.

@@ -15,5 +15,9 @@ but reading them would bypass a permission that the operator has not granted.
 
 **Cost.** On such an etcd, a snapshot is as detectable as a copy of the data directory, and no better.
 
+**Second fix.** An independent tester (a model) noted two gaps. A member's server that could not write its state directory confirmed any history; a majority of servers that can write must now confirm instead.
+A salvage asked no server; it now asks like an attach, and fails without a confirmation. With three servers, one down and another with a full root file system, an attach therefore waits.
+The tests are `StoreHistoryTest.ServerThatCannotSaveItsHistoryConfirmsNone` and `ObsoleteMemberTest.SalvageWithASilentMemberNeedsAConfirmationOfTheStore`.
+
 **Test.** `test_refused_status_does_not_hide_a_restored_snapshot` and `test_cluster_works_with_an_etcd_that_refuses_its_status` in
 `tests/regression/test_etcd_history.py`. A proxy gives the refusal; no etcd 3.6 was run.

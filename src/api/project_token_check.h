@@ -8,20 +8,21 @@
 
 namespace firn {
 
-// An older etcd has the projects that were deleted since, so a storage server first restores the
-// tombstones that it has saved. Thread-safe.
+// An older etcd has the projects that were deleted since, so a majority of the storage servers
+// first restore the tombstones that they have saved. Thread-safe.
 class ProjectTokenCheck {
  public:
   // Fails with ErrorCode::PermissionDenied for a deleted project, and with ErrorCode::Unavailable
-  // if no server confirms etcd's history.
+  // if too few servers confirm etcd's history.
   Task<Result<void>> check_token(ClusterClient& client, ApiToken token);
 
  private:
   Task<Result<void>> restore_tombstones(ClusterClient& client);
 
   std::mutex mutex_;
-  // Of the servers that have confirmed last, which spares most requests the listing of all disks.
+  // Of the latest majority. Until the expiry, one of its servers confirms for all of them.
   std::vector<DiskRecord> confirming_disks_;
+  TimePoint majority_expiry_time_ = TimePoint::min();
 };
 
 }  // namespace firn

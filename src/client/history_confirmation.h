@@ -25,6 +25,9 @@ struct HistoryQuorum {
   size_t required_count = 0;
   bool requires_saving = false;  // See ConfirmHistoryRequest::Reply::is_saved.
   std::string key_prefix;        // See ConfirmHistoryRequest.
+  // The caller reads the store for all servers, so the cost in the store does not grow with their
+  // number. They need not save its current revision then. See ConfirmHistoryRequest::listed_token.
+  bool lists_tokens = false;
 };
 
 // Omits lost disks and those without an address. Disks that are up come first.
@@ -40,12 +43,19 @@ HistoryQuorum make_majority_quorum(std::vector<DiskRecord> disks);
 Task<Result<std::vector<DiskRecord>>> confirm_history(Clock& clock, MetadataStore& metadata,
                                                       HistoryQuery query, HistoryQuorum quorum);
 
+// Precedes each use of a column's content from one member, which an older store may have in place
+// of those with the saved writes. Succeeds if half of the servers of `disks` confirm the history,
+// and the store is not restored.
+Task<Result<void>> check_store_current_for_survivor(Clock& clock, MetadataStore& metadata,
+                                                    HistoryQuery query,
+                                                    std::vector<DiskRecord> disks);
+
 // Precedes each use of a column's content without all members of its write set: those that respond
 // may be a stale member and an old image, which agree with an old store. Succeeds if the servers of
 // `responding_disks` confirm the history, and the store is not restored. If the store does not tell
-// that, or two of them have a recent gap, a majority of all servers must confirm too. The caller
-// then reads the volume's record again, because a rebuild ends the restored state by marking
-// records as outdated.
+// that, one of them cannot save its history, or two have a recent gap, a majority of all servers
+// must confirm too. The caller then reads the volume's record again, because a rebuild ends the
+// restored state by marking records as outdated.
 Task<Result<void>> check_store_current(Clock& clock, MetadataStore& metadata, HistoryQuery query,
                                        std::vector<DiskRecord> responding_disks);
 

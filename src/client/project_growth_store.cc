@@ -19,18 +19,18 @@ Task<Result<KeyValue>> ProjectGrowthStore::get(std::string key) {
   }
   auto disks = co_await list_readable_records<DiskRecord>(base_);
   FIRN_CO_RETURN_IF_ERROR(disks);
-  const HistoryQuorum quorum{.disks = select_disk_per_server(std::move(disks->records)),
-                             .required_count = 1};
+  const HistoryQuorum quorum = make_majority_quorum(std::move(disks->records));
   const HistoryQuery query = make_history_query(rpc_);
   const auto confirmed = co_await confirm_history(clock_, base_, query, quorum);
   if (!confirmed) {
     // The cause names servers, which a tenant must not learn.
     spdlog::warn("refusing the growth of project {}: {}", (*project)->name,
                  confirmed.error().message);
-    co_return make_error(ErrorCode::Unavailable,
-                         "the charge of project '{}' is unknown, because no storage server has "
-                         "confirmed that etcd is current; try again",
-                         (*project)->name);
+    co_return make_error(
+        ErrorCode::Unavailable,
+        "the charge of project '{}' is unknown, because too few storage servers have "
+        "confirmed that etcd is current; try again",
+        (*project)->name);
   }
   co_return entry;
 }

@@ -8,9 +8,9 @@
 namespace firn {
 
 // Forwards to `base`. After it has read the record of a project with a quota, get() also has a
-// storage server confirm the store's history, or fails with ErrorCode::Unavailable.
-// check_project_growth() reads that record before the restored mark and the volumes, so it derives
-// no charge from an old copy of the store that the server recognizes.
+// majority of the storage servers confirm the store's history, or fails with
+// ErrorCode::Unavailable. check_project_growth() reads that record before the restored mark and the
+// volumes, so it derives no charge from an old copy of the store that one of them recognizes.
 class ProjectGrowthStore final : public MetadataStore {
  public:
   ProjectGrowthStore(Clock& clock, MetadataStore& base, RpcClient& rpc)

@@ -174,17 +174,8 @@ Task<Result<void>> SurvivorProver::join_next_check() {
 }
 
 Task<Result<void>> SurvivorProver::check_history() {
-  HistoryQuorum quorum = make_majority_quorum(context_.list_disks());
-  quorum.required_count = (quorum.disks.size() + 1) / 2;
-  const auto confirmed = co_await confirm_history(context_.runtime, context_.metadata,
-                                                  make_history_query(context_.rpc), quorum);
-  FIRN_CO_RETURN_IF_ERROR(confirmed);
-  const Result<RestoreState> state = co_await get_restore_state(context_.metadata);
-  FIRN_CO_RETURN_IF_ERROR(state);
-  if (*state == RestoreState::Restored) {
-    co_return make_error(ErrorCode::Unavailable, "etcd was rolled back, and is not rebuilt yet");
-  }
-  co_return Result<void>();
+  return check_store_current_for_survivor(context_.runtime, context_.metadata,
+                                          make_history_query(context_.rpc), context_.list_disks());
 }
 
 }  // namespace firn

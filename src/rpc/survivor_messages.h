@@ -32,7 +32,7 @@ struct WitnessListing {
 };
 
 // Saves the state outside the disk, and lists the replica from memory. Needs no I/O of the device.
-// Fails like ProveReplicaRequest if the replica may be an old image.
+// Fails unless the replica has been compared with all active members since its disk was opened.
 struct ListWitnessRequest {
   static constexpr RpcMethod kMethod = RpcMethod::ListWitness;
   struct Reply {

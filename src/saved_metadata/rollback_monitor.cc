@@ -71,6 +71,9 @@ Task<Result<ConfirmHistoryRequest::Reply>> RollbackMonitor::confirm_history(
                          "the server saves no immutable keys with key_prefix='{}'",
                          request.key_prefix);
   }
+  if (request.key_checksum && keys->has_saved_keys(*request.key_checksum)) {
+    co_return reply;
+  }
   FIRN_CO_RETURN_IF_ERROR(co_await keys->compare_with_store());
   reply->is_saved &= keys->is_saved();
   co_return reply;

@@ -3,10 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/units.h"
 #include "controller/metadata_backup.h"
 #include "metadata/key_creation.h"
+#include "rpc/history_messages.h"
 
 namespace firn {
 
@@ -19,6 +21,10 @@ SavedKeys::SavedKeys(MetadataStore& metadata, std::string_view prefix, Path path
       }
     }
   }
+}
+
+bool SavedKeys::has_saved_keys(uint32_t key_checksum) const {
+  return is_saved_ && compute_key_checksum(std::views::keys(entries_)) == key_checksum;
 }
 
 Task<Result<void>> SavedKeys::compare_with_store() {

@@ -22,6 +22,8 @@ class SavedKeys {
   KeyKind get_kind() const { return kind_; }
   // Whether the file has the result of the latest comparison or change.
   bool is_saved() const { return is_saved_; }
+  // Whether the file has exactly the keys with that compute_key_checksum().
+  bool has_saved_keys(uint32_t key_checksum) const;
 
   // Lists the prefix, restores each saved key that it lacks, and saves it. For immutable keys,
   // calls may overlap each other and follow_changes().

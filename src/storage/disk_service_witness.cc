@@ -71,10 +71,11 @@ Task<Result<ListWitnessRequest::Reply>> DiskService::handle_request(ListWitnessR
     reply.status.newer_state = column.state;
     co_return reply;
   }
-  if (!has_saved_states_ || !(column.compared || column.is_proven)) {
+  // `is_proven` is too little, because it may come from a comparison with the survivor.
+  if (!has_saved_states_ || !column.compared) {
     co_return make_error(ErrorCode::Unavailable,
-                         "it may be an old image: it has restarted, and not been compared with a "
-                         "complete member of column {} since",
+                         "it may be an old image: it has restarted, and not been compared with all "
+                         "active members of column {} since",
                          format_column_id(column.id));
   }
   disk_->install_state(column, state);

@@ -82,6 +82,9 @@ void HistoryMonitor::request_token_renewal() {
 
 Task<Result<ConfirmHistoryRequest::Reply>> HistoryMonitor::confirm_history(
     ConfirmHistoryRequest request) {
+  if (is_history_listed(request)) {
+    co_return ConfirmHistoryRequest::Reply{true, has_recent_gap()};
+  }
   const Result<CheckResult> result = co_await join_next_check(false);
   if (!result) {
     co_return make_error(ErrorCode::Unavailable, "{}", result.error().message);
@@ -94,8 +97,20 @@ Task<Result<ConfirmHistoryRequest::Reply>> HistoryMonitor::confirm_history(
                          format_id(version.store_id), version.revision, format_id(request.store_id),
                          request.revision);
   }
-  co_return ConfirmHistoryRequest::Reply{
-      result->saved.has_value(), runtime_.get_time() - contact_start_time_ < kRecentGapAgeMax};
+  co_return ConfirmHistoryRequest::Reply{result->saved.has_value(), has_recent_gap()};
+}
+
+// `last_result_` is an error during a check.
+bool HistoryMonitor::is_history_listed(const ConfirmHistoryRequest& request) const {
+  return request.listed_token && last_result_ && last_result_->saved && last_contact_time_ &&
+         runtime_.get_time() - *last_contact_time_ < kContactGapMin &&
+         last_result_->version.store_id == request.store_id &&
+         last_result_->version.revision <= request.revision &&
+         files_.read_file(kTokenFilePrefix + format_id(request.store_id)) == *request.listed_token;
+}
+
+bool HistoryMonitor::has_recent_gap() const {
+  return runtime_.get_time() - contact_start_time_ < kRecentGapAgeMax;
 }
 
 // Confirmations that wait for the same check share the next one.

@@ -15,9 +15,6 @@
 
 namespace firn {
 
-// Followed by the server's name. The value is a counter, a space and a random id.
-inline constexpr std::string_view kHistoryTokenPrefix = "rebuild/history/";
-
 // The files of one server that survive its restart, apart from its disks. A call may block.
 class StateFiles {
  public:
@@ -52,6 +49,9 @@ class HistoryMonitor {
     Result<void> saved;
   };
 
+  // Whether the state that the caller has read includes all that the files have.
+  bool is_history_listed(const ConfirmHistoryRequest& request) const;
+  bool has_recent_gap() const;
   Task<Result<CheckResult>> join_next_check(bool may_renew_token);
   Task<Result<CheckResult>> compare_and_save(bool may_renew_token);
   // Returns no result if the store is older than the files.

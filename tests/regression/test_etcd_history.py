@@ -12,7 +12,7 @@ from regression.test_old_etcd import (
 from support.command_line import CommandLine
 from support.etcd_gate import EtcdGate
 from support.etcd_recovery import (
-    begin_recovery, disable_state_files, replace_etcd, run_etcdctl, save_etcd_copy,
+    begin_recovery, disable_saved_history, replace_etcd, run_etcdctl, save_etcd_copy,
     save_etcd_snapshot, wait_for_labels,
 )
 from support.polling import wait_until
@@ -30,11 +30,14 @@ def wide_cluster(start_cluster):
 
 
 def test_copy_that_no_revision_exposes_and_old_image_serve_no_old_content(cluster):
-    def save_without_revisions(cluster):
-        disable_state_files(cluster, "revision")
-        return save_etcd_copy(cluster)
+    def remove_saved_revisions():
+        paths = list(cluster.directory.glob(f"server*/etcd-*@revision-{'?' * 16}"))
+        assert len(paths) == len(cluster.server_names)
+        for path in paths:
+            path.unlink()
 
-    assert read_after_rollback_of_etcd_and_one_disk(cluster, save_without_revisions) is None
+    assert read_after_rollback_of_etcd_and_one_disk(
+        cluster, save_etcd_copy, remove_saved_revisions) is None
 
 
 def test_copy_with_a_later_revision_and_old_image_serve_no_old_content(cluster):
@@ -63,14 +66,12 @@ def status_gate(cluster):
 
 
 def test_refused_status_does_not_hide_a_restored_snapshot(cluster, status_gate):
-    def save_unknown_to_servers(cluster):
-        disable_state_files(cluster, "revision")
-        if any(cluster.directory.glob("server0/etcd-*@history-*")):
-            disable_state_files(cluster, "history")
-        return save_etcd_snapshot(cluster)
+    def hide_rollback():
+        disable_saved_history(cluster)
+        refuse_status(cluster, status_gate)
 
     assert read_after_rollback_of_etcd_and_one_disk(
-        cluster, save_unknown_to_servers, lambda: refuse_status(cluster, status_gate)) is None
+        cluster, save_etcd_snapshot, hide_rollback) is None
 
 
 def test_cluster_works_with_an_etcd_that_refuses_its_status(cluster, status_gate):

@@ -131,7 +131,24 @@ def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_start
     assert api.send_request(ended, "GET", "/volumes")[0] == 503
     cluster.inject_fault("restart", "server0")
     assert api.send_request(ended, "GET", "/volumes")[0] == 403
+    assert api.send_request(kept, "GET", "/projects/kept")[0] == 503
+    cluster.inject_faults("restart", cluster.server_names[1:])
+    assert api.send_request(ended, "GET", "/volumes")[0] == 403
     assert api.send_request(kept, "GET", "/projects/kept")[0] == 200
+
+
+def test_server_that_missed_a_deletion_does_not_revive_its_token(api):
+    cluster = api.cluster
+    ended = api.create_tenant("deleted")
+    cluster.inject_fault("kill", "server0")
+    copy_directory = save_etcd_copy(cluster)
+    cluster.run_command("project", "delete", "deleted")
+    begin_recovery(cluster, copy_directory, cluster.server_names[1:])
+    wait_until(lambda: api.send_request(api.administrator, "GET", "/volumes")[0] == 200,
+               "the API reads etcd")
+    assert api.send_request(ended, "GET", "/volumes")[0] == 503
+    cluster.inject_fault("restart", "server1")
+    assert api.send_request(ended, "GET", "/volumes")[0] == 403
 
 
 @pytest.mark.parametrize("is_move", [False, True])

@@ -3,9 +3,12 @@
 import pytest
 
 from integration.test_projects import create_project
+from regression.test_old_etcd import (
+    FIRST_SERVERS, LAST_SERVERS, run_without_servers, wait_for_missing_disks,
+)
 from regression.test_provisioned_quota import create_in_project, list_sizes
 from support.etcd_gate import EtcdGate
-from support.etcd_recovery import replace_etcd, save_etcd_copy
+from support.etcd_recovery import begin_recovery, replace_etcd, save_etcd_copy
 from support.units import MIB
 
 
@@ -34,3 +37,19 @@ def test_project_does_not_grow_before_a_server_has_checked_etcd(small_cluster, t
     }[action])
     # The controller may have restored the size of `first` from the disks by now.
     assert list_sizes(cluster) | {"first": 2 * MIB} == {"first": 2 * MIB, "second": MIB}
+
+
+def test_servers_that_missed_a_resize_do_not_confirm_the_charge(start_cluster):
+    cluster = start_cluster(server_count=7, disks_per_server=1, agent_count=1)
+    majority_names = [*LAST_SERVERS, "server6"]
+    create_project(cluster, "acme", 3 * MIB)
+    run_without_servers(cluster, majority_names, lambda: cluster.run_command(
+        "volume", "create", "outside", "--size", 2 * MIB, "--stripe-width", 3))
+    cluster.inject_faults("kill", FIRST_SERVERS)
+    wait_for_missing_disks(cluster, FIRST_SERVERS)
+    create_in_project(cluster, "first", MIB)
+    copy_directory = save_etcd_copy(cluster)
+    cluster.run_command("volume", "resize", "first", "--size", 2 * MIB)
+    begin_recovery(cluster, copy_directory, majority_names)
+    message = cluster.run_refused_command("volume", "set", "outside", "--project", "acme")
+    assert "the charge of project 'acme' is unknown" in message

@@ -227,6 +227,12 @@ Task<Result<std::vector<ColumnAnswers<Answer>>>> survey_columns(
     if (history_policy == HistoryPolicy::Confirm) {
       if (const auto checked = co_await check_silent_members_dispensable(store, columns);
           !checked) {
+        if (mode == RecoveryMode::Salvage) {
+          co_return make_error(ErrorCode::Unavailable,
+                               "the responding disks of volume {} may be outdated: {}; repeat the "
+                               "salvage later, or declare the silent disks lost",
+                               store.name, checked.error().message);
+        }
         if (std::exchange(history_error, checked.error().message) != checked.error().message) {
           spdlog::warn("volume {} waits for its silent members: {}", store.name, history_error);
         }
@@ -420,9 +426,8 @@ Task<Result<SurveyedRoot>> fence_columns(VolumeStore& store, RecoveryMode mode,
     }
     co_return reply;
   };
-  const auto columns = co_await survey_columns(
-      store, mode, kSalvageTimeout, send_fence,
-      mode == RecoveryMode::Salvage ? HistoryPolicy::Assume : history_policy);
+  const auto columns =
+      co_await survey_columns(store, mode, kSalvageTimeout, send_fence, history_policy);
   FIRN_CO_RETURN_IF_ERROR(columns);
   const StampedRoot* highest = nullptr;
   for (const auto& column : *columns) {

@@ -21,7 +21,7 @@ enum class RecoveryMode : uint8_t {
 
 // Whether the servers must confirm the history of the metadata store if a member is silent.
 enum class HistoryPolicy : uint8_t {
-  Confirm,  // A salvage ignores this.
+  Confirm,  // Without that, a salvage fails, and a recovery waits for the member.
   Assume,   // For a caller that has read the volume before, and must continue without the store.
 };
 

@@ -13,6 +13,9 @@ class MemoryStateFiles : public StateFiles {
     return files_.contains(name) ? files_.at(name) : "";
   }
   Result<void> write_file(const std::string& name, const std::string& content) override {
+    if (is_read_only_) {
+      return make_error(ErrorCode::Io, "the state directory is read-only");
+    }
     files_[name] = content;
     return {};
   }
@@ -20,8 +23,10 @@ class MemoryStateFiles : public StateFiles {
     const auto file = files_.lower_bound(prefix);
     return file != files_.end() && file->first.starts_with(prefix);
   }
+  void make_read_only() { is_read_only_ = true; }
 
  private:
+  bool is_read_only_ = false;
   std::map<std::string, std::string> files_;
 };
 

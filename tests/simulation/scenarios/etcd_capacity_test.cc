@@ -1,4 +1,5 @@
 // The load that operations put on a metadata store of limited capacity.
+#include "client/history_confirmation.h"
 #include "client/record_confirmation.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -74,6 +75,16 @@ TEST_F(EtcdCapacityTest, ForcedAttachCostsFewRequests) {
     ASSERT_TRUE(verify_recovery());
   };
   EXPECT_LE(count_added_requests(attach_volume), 80);
+}
+
+TEST_F(EtcdCapacityTest, ConfirmationByAMajorityCostsFewRequests) {
+  const auto confirm_store = [&] {
+    Process& client = cluster.get_client();
+    ASSERT_TRUE(is_success(world.run(
+        confirm_history(client, client.get_metadata_store(), make_history_query(cluster.get_rpc()),
+                        make_majority_quorum(cluster.list_records<DiskRecord>())))));
+  };
+  EXPECT_LT(count_added_requests(confirm_store), kServerCount / 2);
 }
 
 TEST_F(EtcdCapacityTest, IdleClusterCostsLessThanARequestPerServerAndSecond) {

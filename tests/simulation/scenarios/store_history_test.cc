@@ -83,6 +83,25 @@ TEST_F(StoreHistoryTest, AttachWaitsForAServerThatCannotReadTheStore) {
   expect_attach_to_wait_for_current_member();
 }
 
+// N502.
+TEST_F(StoreHistoryTest, ServerThatCannotSaveItsHistoryConfirmsNone) {
+  get_server(1).state_files.make_read_only();
+  roll_back_store_and_member();
+  expect_attach_to_wait_for_current_member();
+}
+
+TEST_F(StoreHistoryTest, ListedTokensExposeAnOlderStoreBetweenTwoChecks) {
+  world.run_for(10s);
+  const KeyValueList old_content = service.list_values("");
+  world.run_for(2min);
+  const std::string key = std::string(kHistoryTokenPrefix) + get_server(0).get_name();
+  const auto old_token = std::ranges::find(old_content.entries, key, &KeyValue::key);
+  Cluster::kill_node(get_server(2));
+  ASSERT_TRUE(service.compare_and_swap(key, service.get_value(key).revision, old_token->value));
+  is_confirmed_by_majority();
+  EXPECT_TRUE(is_restored());
+}
+
 TEST_F(StoreHistoryTest, CurrentStoreServesWithASilentMember) {
   save_data();
   Cluster::cut_power(get_agent(0));

@@ -1,0 +1,44 @@
+# Members that have left a column
+
+Four bugs share one shape: some disks, and sometimes etcd, are in a state that they have really had, and everybody who knows better is silent.
+
+## A replaced writer (N1100)
+
+After a copy from one member, only that member knows that the old write set is obsolete. If its host returns to an old image, no disk rejects the old writer. `spec/restart.pml` compares the rules:
+
+| The writer reads its record before it counts a reply, if | Result |
+|---|---|
+| all members have restarted | The first guess. Refuted: `without_unreachable_members`. Lost members may only have been cut off |
+| any member has restarted | Needs no assumption: `restart_with_read_after_any`. Rejected: one restart during an outage of etcd would stop a volume until etcd returns, against `test_server_restarts_without_etcd` |
+| **a member has restarted, and each other one has restarted or been unreachable** | Chosen. It assumes that the lost members were silent for the writer too: `without_silent_lost_members` |
+
+In the remaining case the writer and a lost member stay connected, etcd is unreachable, and the third server restarts. Those machines have exactly the states of a plain restart during an outage of etcd,
+so no rule can refuse one and serve the other.
+
+A read per column would cost a wide volume hundreds of reads after a loss of power. So the writer first sends a heartbeat to all members, and one read covers every restart that it has seen.
+
+## A stale last member (N1101, N1116, N510)
+
+A writer uses a membership as soon as etcd has it. If etcd then loses the removal, the removed member looks current. `spec/removal.pml` has both sides:
+
+| Design | Result |
+|---|---|
+| **Half of the servers confirm etcd's history before one member is trusted** | Chosen for `declare-lost`; a copy from a survivor had it already. It holds if a majority has saved the removal before the rollback, which takes them 5 s for the revision and a minute for the token: `removal`, `without_informed_servers` |
+| The writer also waits until a majority has saved each removal | Holds without that assumption, and would permit the automatic promotion of N510: `removal_with_writer_wait`. If a server's host can be an old image, it needs one server more: `without_spare_server`. Modelled, not built |
+| The writer waits for one further server, and all servers but two confirm | Not modelled. Three servers have no further one, and any other stopped server would block `declare-lost` |
+| `declare-lost` of the last but one member always needs `--allow-data-loss` | Sound, but operators would learn to pass the option that skips every other check |
+
+The writer's wait was not built for three reasons. Each attach with a silent member removes one, so after a loss of power each of 3,000 volumes would ask 101 servers for a synced write.
+A cluster of four servers with two down could no longer write. And agents of earlier releases omit the wait, so the controller could not rely on it.
+A few recording servers per volume, named in its record, would bound the first cost. That needs a new format, and a protocol for replacing them.
+
+## Asking a majority cheaply (N18, N680)
+
+Each server read etcd two to four times to confirm it, so a majority of 200 cost up to 400 requests. A cache of the answer would not help a command, which is a new process.
+
+The caller now lists all tokens itself, and sends each server its own, with the revision and a checksum of the projects' tombstones. A server whose files have nothing beyond that answers without etcd.
+Any difference, a running check or a failed one leads to the earlier comparison, so a detection still marks etcd. Servers of 0.2.0 ignore the new fields.
+
+## Agents and controllers as further witnesses of the history (K1)
+
+Not built. They may write no file that outlasts a boot, and a token of each agent would double the idle load on etcd. A running writer already exposes an older record of its own volume.

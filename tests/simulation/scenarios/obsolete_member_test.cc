@@ -1,0 +1,158 @@
+// Members that have left a column meet an old image or an older metadata store, and nothing that
+// responds contradicts them.
+#include "simulation/scenarios/known_bug.h"
+#include "simulation/scenarios/survivor_fixture.h"
+
+namespace firn::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class ObsoleteMemberTest : public SurvivorTest {
+ protected:
+  void block_servers_from_store() {
+    for (Node& node : cluster.get_nodes()) {
+      if (node.role == Role::Server) {
+        world.get_network().block_link(node.get_host(), service.get_host());
+      }
+    }
+  }
+
+  void block_writer_from_store() {
+    world.get_network().block_link(get_agent(0).get_host(), service.get_host());
+    world.get_network().block_link(service.get_host(), get_agent(0).get_host());
+  }
+
+  // Saves writes without `survivor`, stops all that know it, and restores the earlier store.
+  void make_survivor_stale() {
+    world.run_for(10s);
+    Cluster::kill_node(controller);
+    block_servers_from_store();
+    world.get_network().isolate_host(survivor.get_host());
+    const KeyValueList old_content = service.list_values("");
+    save_data();
+    ASSERT_FALSE(is_active(survivor));
+    narrow.allow_ends();
+    Cluster::cut_power(get_agent(0));
+    kill_other_members();
+    service.restore_values(old_content);
+    world.get_network().heal_partitions();
+  }
+
+  Result<void> try_declaring_other_members_lost() {
+    Process& client = cluster.get_client();
+    return world.run(declare_disks_lost({client, client.get_metadata_store(), cluster.get_rpc()},
+                                        {first.disk_ids[0], second.disk_ids[0]}));
+  }
+
+  // `remove_members` makes the other members silent for the controller. They return together with
+  // an old image of the survivor's host, after another agent has taken the volume.
+  void replace_writer_and_restore_members(const std::function<void()>& remove_members) {
+    world.run_for(10s);
+    const Disk::Image image = survivor.disks[0]->take_snapshot();
+    const MemoryStateFiles state_files = survivor.state_files;
+    const KeyValueList old_content = service.list_values("");
+    narrow.allow_ends();
+    for (const Node& node : cluster.get_nodes()) {
+      if (&node != &first && &node != &second && &node != &get_agent(0)) {
+        world.get_network().block_link(get_agent(0).get_host(), node.get_host());
+        world.get_network().block_link(node.get_host(), get_agent(0).get_host());
+      }
+    }
+    block_writer_from_store();
+    remove_members();
+    world.run_for(1min);
+    declare_other_members_lost();
+    const Result<Guest*> successor = world.run(narrow.attach_volume(get_agent(1), true));
+    ASSERT_TRUE(is_success(successor));
+    save_data();
+    for (Node& node : cluster.get_nodes()) {
+      if (&node != &first && &node != &second && &node != &get_agent(0)) {
+        Cluster::kill_node(node);
+      }
+    }
+    // Simulated servers save no addresses, so the earlier store stands in for an unreachable one.
+    service.restore_values(old_content);
+    survivor.state_files = state_files;
+    restart_survivor(image);
+    for (Node* server : {&first, &second}) {
+      if (!server->is_running) {
+        cluster.start_node(*server);
+      }
+    }
+    world.get_network().heal_partitions();
+    block_writer_from_store();
+  }
+
+  // The lease lets the writer answer its guest. Each save renews it.
+  void expect_no_service_by_replaced_writer() {
+    const uint64_t success_count = narrow_guest.get_success_count();
+    narrow_guest.submit_request({.sector_count = 1});
+    world.run_for(2min);
+    EXPECT_EQ(narrow_guest.get_success_count(), success_count);
+  }
+};
+
+TEST_F(ObsoleteMemberTest, WriterContinuesAfterAllMembersHaveRestartedOnceItReadsItsRecord) {
+  block_writer_from_store();
+  for (Node* server : {&survivor, &first, &second}) {
+    Cluster::kill_node(*server);
+    cluster.start_node(*server);
+  }
+  narrow_guest.submit_request({.sector_count = 1});
+  world.run_for(30s);
+  world.get_network().heal_partitions();
+  save_data();
+  EXPECT_TRUE(verify_takeover());
+}
+
+// N1101: no running server has seen what the older store lacks.
+TEST_F(ObsoleteMemberTest, LastMemberIsNotTrustedAfterARollbackThatNoServerDetects) {
+  make_survivor_stale();
+  world.run_for(20s);
+  expect_known_bug("N1101", [this] { EXPECT_FALSE(try_declaring_other_members_lost()); });
+}
+
+// N1116.
+TEST_F(ObsoleteMemberTest, OldImageThatOnlyTheSurvivorHasCheckedIsNoWitness) {
+  world.run_for(10s);
+  const Disk::Image image = second.disks[0]->take_snapshot();
+  make_survivor_stale();
+  second.disks[0]->restore_snapshot(image);
+  cluster.start_node(second);
+  world.run_for(20s);
+  second.disks[0]->stall(1h);
+  cluster.start_node(controller);
+  world.run_for(2min);
+  EXPECT_EQ(count_new_copies(), 0);
+  EXPECT_TRUE(is_active(first));
+}
+
+// N502.
+TEST_F(ObsoleteMemberTest, SalvageWithASilentMemberNeedsAConfirmationOfTheStore) {
+  ASSERT_TRUE(is_success(world.run(narrow.detach_volume())));
+  Cluster::kill_node(first);
+  world.run_for(20s);
+  const auto salvage_volume = [&](const std::string& name) {
+    const CreateVolumeRequest creation{.name = name, .size_bytes = 4 * kMiB, .stripe_width = 3};
+    EXPECT_TRUE(is_success(world.run(cluster.call_controller(creation))));
+    return world.run(cluster.call(get_agent(1), SalvageVolumeRequest{"narrow", name}));
+  };
+  world.get_network().block_link(survivor.get_host(), service.get_host());
+  const auto refused = salvage_volume("refused");
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("may be outdated"));
+  world.get_network().heal_partitions();
+  world.run_for(20s);
+  EXPECT_TRUE(is_success(salvage_volume("copy")));
+}
+
+TEST_F(ObsoleteMemberTest, CopyIsPromotedWhileTwoServersAreDown) {
+  kill_other_members();
+  world.run_for(11min);
+  expect_protective_copy();
+  expect_known_bug("N510", [this] { EXPECT_GE(count_new_copies(), 1); });
+}
+
+}  // namespace
+}  // namespace firn::sim
