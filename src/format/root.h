@@ -90,9 +90,12 @@ struct Root {
   // recovery of `predecessor` found. 0 if unknown.
   uint64_t write_unix_us = 0;
   uint64_t predecessor_write_unix_us = 0;
+  // The stored blocks of the directory's extents hold no log entry of this generation from this
+  // index on. They may hold entries after E. 0 if unknown.
+  uint64_t entry_end_index = 0;
   FIRN_FIELDS(volume_id, stamp, attachment_id, predecessor, start, end_sequence, first_entry_index,
               tail_extent_counters, directory, directory_depth, parent, settings)
-  FIRN_ADDED_FIELDS(write_unix_us, predecessor_write_unix_us)
+  FIRN_ADDED_FIELDS(write_unix_us, predecessor_write_unix_us, entry_end_index)
 };
 
 }  // namespace firn

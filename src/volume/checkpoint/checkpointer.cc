@@ -110,6 +110,7 @@ Task<> Checkpointer::write_checkpoint(Options options) {
   }
   const Directory directory = co_await build_directory(store_, store_.catalog, deleted_extents,
                                                        std::move(map.chunks), work_);
+  root.entry_end_index = log_.get_appended_position().entry_index;
   co_await directory_writer_.write_directory(directory, root);
   root.settings = store_.get_root_settings();
   root.settings.has_clones = !directory.catalog.clone_bases.empty();
@@ -157,6 +158,7 @@ Task<> Checkpointer::commit_recovered_directory(Root previous) {
   root.attachment_id = attachment_id_;
   root.predecessor = predecessor_;
   root.predecessor_write_unix_us = predecessor_write_unix_us_;
+  root.entry_end_index = 0;
   std::ranges::fill(root.tail_extent_counters, 0);
   root.settings = store_.get_root_settings();
   co_await commit_unchanged_map(std::move(root), log_.get_durable_position());

@@ -106,13 +106,17 @@ class LogReplay {
         known->second = store_.extents.add(
             {.id = extent_id, .nonce = merged.nonce, .column_index = column_index});
       }
+      const auto make_damage_error = [&, id = extent_id] {
+        return make_error(ErrorCode::DataLoss,
+                          "log extent {}.{} is corrupt on every complete member of column {}",
+                          id.generation, id.counter, column_index);
+      };
       if (tail.has_quorum &&
           merged.may_lack_record(authoritative_count,
                                  store_.extents.get(known->second).stored_blocks)) {
-        outcome_.completeness =
-            make_error(ErrorCode::DataLoss,
-                       "log extent {}.{} is corrupt on every complete member of column {}",
-                       extent_id.generation, extent_id.counter, column_index);
+        outcome_.completeness = make_damage_error();
+      } else if (tail.has_quorum && merged.may_lack_record(authoritative_count, 0)) {
+        stored_block_integrity_ = make_damage_error();
       }
       FIRN_RETURN_IF_ERROR(add_records(known->second, merged, tail));
     }
@@ -127,6 +131,10 @@ class LogReplay {
       if (++entry_index % kEntriesPerSlice.get() == 0) {
         co_await store_.environment.runtime.yield();
       }
+    }
+    // The first missing entry may be the damaged record, although it follows E.
+    if (entry_index < root_.entry_end_index && !stored_block_integrity_) {
+      outcome_.completeness = stored_block_integrity_;
     }
     if (outcome_.cut.sequence < saved_sequence_) {
       outcome_.completeness = make_error(
@@ -226,6 +234,8 @@ class LogReplay {
   const Root& root_;
   uint64_t saved_sequence_;  // The highest watermark that the writer is known to have reached.
   ReplayOutcome outcome_;
+  // An error if a record within the directory's stored blocks is damaged on every member.
+  Result<void> stored_block_integrity_;
   std::map<ExtentId, uint32_t> extent_indexes_;
   std::map<uint64_t, EntryCopy> entries_;  // By entry index, from whichever column holds each.
   std::vector<std::pair<OperationPiece, Location>> unfinished_pieces_;

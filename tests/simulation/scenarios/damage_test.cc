@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/volume_rename.h"
+#include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -124,6 +125,57 @@ TEST_P(RenamedSalvageTest, ContinuesAfterADamagedBlock) {
 }
 
 INSTANTIATE_TEST_SUITE_P(NameReuse, RenamedSalvageTest, testing::Bool());
+
+// The parameter is the time in ms from the request for a snapshot to the last write. The range
+// covers every step of the snapshot's checkpoint (N1300).
+class CheckpointDamageTest : public testing::TestWithParam<int>, protected Scenario {
+ protected:
+  CheckpointDamageTest() : Scenario(get_default_options(3), 4 * kMiB, FlushMode::Durable) {}
+};
+
+TEST_P(CheckpointDamageTest, DamageOfEveryCopyOfTheLastWriteNeverServesOldData) {
+  guest.submit_request({nbd::Command::Write, kDamagedSector, 1});
+  ASSERT_TRUE(verify_and_sync(guest));
+  for (size_t index = 0; index < 3; ++index) {
+    get_server(index).disks[0]->get_conditions().latency = {10ms, 10ms};
+  }
+  const SnapshotChange change{
+      .action = SnapshotAction::Create, .snapshot_name = "first", .request_id = 1};
+  std::optional<Result<SnapshotState>> state;
+  Condition created;
+  TaskScope creation;
+  creation.spawn(
+      store_result(change_snapshots(cluster, volume.read_record(), change), state, created));
+  world.run_for(GetParam() * 1ms);
+  guest.submit_request({nbd::Command::Write, kDamagedSector, 1, /*force_unit_access=*/true});
+  ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(10s))));
+  world.run(creation.join());
+  ASSERT_TRUE(is_success(state.value()));
+  world.run_for(200ms);
+  const SectorImage image = guest.get_history().get_applied_image();
+  Cluster::cut_power(get_agent(0));
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_GE(corrupt_sector(*get_server(index).disks[0], image, kDamagedSector), 1);
+  }
+  const AttachVolumeRequest request{.name = "volume", .force = true};
+  const auto reply = world.run(cluster.call(get_agent(1), request));
+  if (!reply) {
+    EXPECT_EQ(reply.error().code, ErrorCode::DataLoss);
+    return;
+  }
+  // The checkpoint's map contains the write.
+  const std::unique_ptr<NbdConnection> connection =
+      world
+          .run(NbdConnection::connect(*get_agent(1).guest_process, reply->socket_path,
+                                      reply->export_name))
+          .value();
+  connection->send_request({.command = nbd::Command::Read,
+                            .offset = kDamagedSector * kSectorBytes,
+                            .size = kSectorBytes});
+  EXPECT_EQ(world.run(connection->receive_reply()).value().status, nbd::Status::Io);
+}
+
+INSTANTIATE_TEST_SUITE_P(WriteDelays, CheckpointDamageTest, testing::Range(0, 200, 10));
 
 // Recovery rewrites the entries that server0 does not list, and reads them from any member.
 class IncompleteTailTest : public testing::Test, protected Scenario {
