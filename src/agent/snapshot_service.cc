@@ -73,7 +73,8 @@ Task<Result<ListSnapshotsRequest::Reply>> SnapshotService::handle_request(
     ListSnapshotsRequest request) {
   const Result<VolumeRecord> record = co_await get_ready_volume(request.volume_name);
   FIRN_CO_RETURN_IF_ERROR(record);
-  SnapshotReader reader(environment_, *record);
+  // The list tells an operator whether an interrupted change has taken effect.
+  SnapshotReader reader(environment_, *record, SnapshotReader::RootPolicy::Replicated);
   const Result<void> opened = co_await reader.open();
   FIRN_CO_RETURN_IF_ERROR(opened);
   if (request.measure_usage) {

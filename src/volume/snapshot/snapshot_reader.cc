@@ -6,6 +6,7 @@
 #include "rpc/transient_error.h"
 #include "volume/checkpoint/checkpoint_loader.h"
 #include "volume/recovery/recovery.h"
+#include "volume/recovery/replicated_root.h"
 #include "volume/snapshot/snapshot_manager.h"
 #include "volume/snapshot/snapshot_references.h"
 
@@ -134,6 +135,9 @@ Task<Result<std::shared_ptr<SnapshotView>>> SnapshotReader::load_view() {
     const auto find_root = [&]() -> Task<Result<void>> {
       const HistoryPolicy policy = view_ ? HistoryPolicy::Assume : HistoryPolicy::Confirm;
       root = co_await fence_columns(view->store, RecoveryMode::Follow, policy);
+      if (root && root_policy_ == RootPolicy::Replicated) {
+        root = co_await find_replicated_root(view->store, *root);
+      }
       co_return root ? Result<void>() : forward_error(root);
     };
     const Result<void> found = co_await run_recovery_step(view->store, find_root());

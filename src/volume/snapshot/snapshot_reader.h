@@ -42,8 +42,14 @@ class SnapshotReader {
   // Must have no effect that a repetition or cancellation would make wrong.
   using Operation = std::function<Task<Result<void>>(SnapshotView&)>;
 
-  SnapshotReader(VolumeEnvironment environment, VolumeRecord record)
-      : environment_(environment), record_(std::move(record)) {}
+  enum class RootPolicy : uint8_t {
+    Highest,
+    Replicated,  // See find_replicated_root().
+  };
+
+  SnapshotReader(VolumeEnvironment environment, VolumeRecord record,
+                 RootPolicy root_policy = RootPolicy::Highest)
+      : environment_(environment), record_(std::move(record)), root_policy_(root_policy) {}
 
   // Loads a root that is at least as new as every root committed before the call. Fails with
   // ErrorCode::Unavailable after the recovery timeout. The other operations require its success.
@@ -71,6 +77,7 @@ class SnapshotReader {
 
   VolumeEnvironment environment_;
   VolumeRecord record_;
+  RootPolicy root_policy_;
   SnapshotSelection selection_;
   std::shared_ptr<SnapshotView> view_;
   uint64_t started_refresh_count_ = 0;

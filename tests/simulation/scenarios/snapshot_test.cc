@@ -595,5 +595,41 @@ TEST_F(FullClusterSnapshotTest, RefusesSnapshotsAndResumesWritesAfterADeletion) 
   verify_snapshots();
 }
 
+// The parameter is the time in ms from the request for a snapshot until the owner reaches only
+// server0. The range covers every step of the snapshot's checkpoint (N1331).
+class InterruptedSnapshotTest : public testing::TestWithParam<int>, protected Scenario {
+ protected:
+  InterruptedSnapshotTest() : Scenario(get_default_options(3)) {}
+
+  size_t count_snapshots() {
+    const ListSnapshotsRequest request{"volume"};
+    return world.run(cluster.call(get_agent(1), request)).value().snapshots.size();
+  }
+};
+
+TEST_P(InterruptedSnapshotTest, ListedSnapshotSurvivesTheLossOfOneServer) {
+  ASSERT_TRUE(verify_and_sync(guest));
+  for (size_t index = 0; index < 3; ++index) {
+    get_server(index).disks[0]->get_conditions().latency = {10ms, 10ms};
+  }
+  const ChangeSnapshotsRequest request{
+      "volume",
+      volume.read_record().id,
+      {.action = SnapshotAction::Create, .snapshot_name = "first", .request_id = 1}};
+  std::ignore = world.run(cluster.call(get_agent(0), request, GetParam() * 1ms));
+  world.get_network().block_link(get_agent(0).get_host(), get_server(1).get_host());
+  world.get_network().block_link(get_agent(0).get_host(), get_server(2).get_host());
+  world.run_for(50ms);
+  Cluster::cut_power(get_agent(0));
+  world.get_network().set_extra_delay(get_server(2).get_host(), {20ms, 20ms});
+  const size_t listed_count = count_snapshots();
+
+  Cluster::kill_node(get_server(0));
+  ASSERT_TRUE(is_success(world.run(volume.attach_volume(get_agent(1), true))));
+  EXPECT_EQ(count_snapshots(), listed_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(PartitionDelays, InterruptedSnapshotTest, testing::Range(5, 150, 8));
+
 }  // namespace
 }  // namespace firn::sim
