@@ -4,11 +4,14 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <array>
 
+#include "agent/ownership.h"
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "mapping/mapped_device.h"
 #include "mapping/mapper.h"
 #include "operations/activation.h"
 #include "operations/constant_path.h"
@@ -50,11 +53,39 @@ CommandTask run_activate(ClusterClient& client, const HostArguments& arguments) 
   co_return CommandOutput{document, document["uri"].get<std::string>() + "\n"};
 }
 
+// Whether a device or the constant path of this host refers to an attachment that has ended, and is
+// not known to have saved every write. After a takeover, the record no longer names this host.
+Task<Result<bool>> has_lost_attachment(ClusterClient& client, std::string name) {
+  std::vector<AttachmentId> attachment_ids;
+  for (const MappedDevice& mapped : list_mapped_devices()) {
+    if (mapped.identity.name == name) {
+      attachment_ids.push_back(mapped.identity.attachment_id);
+    }
+  }
+  if (const std::optional<AttachmentId> linked_id = find_linked_attachment(client, name)) {
+    attachment_ids.push_back(*linked_id);
+  }
+  if (attachment_ids.empty() || is_snapshot_name(name)) {
+    co_return false;
+  }
+  const Result<VolumeRecord> record = co_await get_volume(*client.metadata, name);
+  if (has_error_code(record, ErrorCode::NotFound)) {
+    co_return false;  // remove_device() also removes the devices of a deleted volume.
+  }
+  FIRN_CO_RETURN_IF_ERROR(record);
+  co_return std::ranges::any_of(attachment_ids, [&](AttachmentId id) {
+    return !has_live_attachment(*record, id) && !has_incoming_attachment(*record, id) &&
+           !has_saved_all_writes(*record, id);
+  });
+}
+
 CommandTask run_deactivate(ClusterClient& client, const HostArguments& arguments) {
+  const Result<bool> has_lost = co_await has_lost_attachment(client, arguments.name);
+  FIRN_CO_RETURN_IF_ERROR(has_lost);
   const auto device = co_await remove_device(client, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(device);
   const std::string agent_name = get_local_agent_name(client.config);
-  bool was_lost = false;
+  bool was_lost = *has_lost;
   if (is_snapshot_name(arguments.name)) {
     const auto count = co_await detach_snapshot(client, arguments.name, agent_name, std::nullopt,
                                                 /*force=*/false);
@@ -63,7 +94,7 @@ CommandTask run_deactivate(ClusterClient& client, const HostArguments& arguments
     const auto ended = co_await deactivate_volume(client, agent_name, arguments.name);
     FIRN_CO_RETURN_IF_ERROR(ended);
     FIRN_CO_RETURN_IF_ERROR(remove_constant_path(client, arguments.name));
-    was_lost = *ended && (*ended)->lost;
+    was_lost |= *ended && (*ended)->lost;
   }
   co_return CommandOutput{
       {{"name", arguments.name},

@@ -73,6 +73,14 @@ Task<Result<AttachVolumeRequest::Reply>> activate_with_constant_path(ClusterClie
   co_return reply;
 }
 
+std::optional<AttachmentId> find_linked_attachment(const ClusterClient& client,
+                                                   const std::string& volume_name) {
+  std::error_code error;
+  const Result<uint64_t> id = parse_id(
+      std::filesystem::read_symlink(get_constant_path(client, volume_name), error).stem().string());
+  return id ? std::optional(*id) : std::nullopt;
+}
+
 Result<void> remove_constant_path(const ClusterClient& client, const std::string& volume_name) {
   const std::filesystem::path path = get_constant_path(client, volume_name);
   std::error_code error;

@@ -17,6 +17,10 @@ Task<Result<AttachVolumeRequest::Reply>> activate_with_constant_path(ClusterClie
                                                                      AttachVolumeRequest request,
                                                                      MigrationPolicy policy);
 
+// Returns the attachment that the volume's link refers to, if it has one.
+std::optional<AttachmentId> find_linked_attachment(const ClusterClient& client,
+                                                   const std::string& volume_name);
+
 // Succeeds if the volume has no link.
 Result<void> remove_constant_path(const ClusterClient& client, const std::string& volume_name);
 

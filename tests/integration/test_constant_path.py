@@ -56,6 +56,19 @@ def test_path_reaches_no_later_attachment_before_a_deactivation(cluster):
         write_pattern(handle, 2, MIB)
 
 
+@pytest.mark.parametrize("is_owner_lost", [False, True])
+def test_deactivation_after_a_takeover_reports_whether_writes_may_be_lost(cluster, is_owner_lost):
+    with open_export(cluster.run_command(*ACTIVATE)["uri"]) as handle:
+        write_pattern(handle, 1, MIB)
+    if is_owner_lost:
+        cluster.inject_fault("power-loss", "agent0")
+    else:
+        cluster.run_command("volume", "detach", "volume", "--force")
+    cluster.run_command("volume", "attach", "volume", "--agent", "agent1", "--force")
+    assert cluster.run_command("volume", "deactivate", "volume")["was_lost"] == is_owner_lost
+    assert cluster.get_volume_status("volume")["agent"] == "agent1"
+
+
 def test_guest_migrates_and_returns_only_after_a_deactivation(cluster):
     destination = configure_second_host(cluster)
     source_uri = cluster.run_command(*ACTIVATE)["uri"]
