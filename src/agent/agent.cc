@@ -137,9 +137,22 @@ struct Agent::State {
   Task<Result<DurableEpochReply>> handle_request(SyncVolumeRequest request) const {
     const auto attachment = attachments.find_attachment(request.name, request.attachment_id);
     FIRN_CO_RETURN_IF_ERROR(attachment);
-    const Result<void> result = co_await (*attachment)->get_volume().sync(request.sync_id);
+    Volume& volume = (*attachment)->get_volume();
+    const uint64_t initial_epoch = volume.get_status().acknowledged_epoch;
+    const Result<void> result = co_await volume.sync(request.sync_id);
     FIRN_CO_RETURN_IF_ERROR(result);
-    co_return get_durable_epoch(**attachment);
+    const DurableEpochReply reply = get_durable_epoch(**attachment);
+    // An attachment that has stopped serving stores no flush, which fenced disks would refuse. Only
+    // the record then shows that no successor has acknowledged writes.
+    if (!(*attachment)->is_serving() && reply.durable_epoch <= initial_epoch) {
+      const Result<VolumeRecord> record = co_await get_volume(environment.metadata, request.name);
+      FIRN_CO_RETURN_IF_ERROR(record);
+      if (!has_live_attachment(*record, reply.attachment_id)) {
+        co_return make_error(ErrorCode::Conflict, "attachment {} of volume {} has ended",
+                             format_id(reply.attachment_id), request.name);
+      }
+    }
+    co_return reply;
   }
 
   Task<Result<DurableEpochReply>> handle_request(WaitForEpochRequest request) const {

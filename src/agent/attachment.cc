@@ -54,7 +54,9 @@ Task<Result<void>> Attachment::recover(RecoveryHints hints) {
       co_await volume_.recover(std::move(hints.preloaded_map));
   FIRN_CO_RETURN_IF_ERROR(recovery);
   EndedAttachment recovered;
-  if (const std::optional<RecoveredEpoch>& predecessor = recovery->predecessor) {
+  // The content of a new volume, or of one that was rolled back, is that of no attachment.
+  if (const std::optional<RecoveredEpoch>& predecessor = recovery->predecessor;
+      predecessor && predecessor->attachment_id != 0) {
     recovered = {predecessor->attachment_id, predecessor->epoch};
     reply_.recovered_epoch = predecessor->epoch;
     reply_.recovered_attachment_id = predecessor->attachment_id;

@@ -146,6 +146,12 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
                         "volume {} was attached to agent {} during the attach; retry", record.name,
                         record.attachment->agent_name);
     }
+    // The clean detach gives a stopped owner no time.
+    if (record.is_attached() && expected.attachment->stopped_epoch &&
+        !record.attachment->stopped_epoch) {
+      return make_error(ErrorCode::Unavailable, "agent {} has resumed volume {} during the attach",
+                        record.attachment->agent_name, record.name);
+    }
     if (record.attachment) {
       record_attachment_end(record);
       record.lease_wait_pending = true;

@@ -19,7 +19,8 @@ struct Claim {
   std::optional<AttachmentRecord> replaced_attachment;
 };
 
-// Makes `attachment` the owner in a new generation.
+// Makes `attachment` the owner in a new generation. Fails with ErrorCode::Unavailable if the owner
+// has resumed since it was stopped in `expected`.
 Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
                                  AttachmentRecord attachment, bool force);
 

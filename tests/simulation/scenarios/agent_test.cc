@@ -1,10 +1,12 @@
 // Agents that start with the wrong identity or metadata, and the ends of attachments.
 #include <gmock/gmock.h>
 
+#include "agent/ownership.h"
 #include "format/envelope.h"
 #include "metadata/record_store.h"
 #include "rpc/migration_messages.h"
 #include "rpc/snapshot_messages.h"
+#include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -185,6 +187,24 @@ TEST_F(AgentTest, RecordsOnlyTheRecoveredEpochOfALostAttachment) {
   EXPECT_EQ(read_volume().find_saved_epoch(guest.get_history().get_id()), 1);
 }
 
+// N1330.
+TEST_F(AgentTest, AttachAfterARollbackReportsNoRecoveredEpoch) {
+  ASSERT_TRUE(verify_and_sync(guest));
+  SnapshotClient snapshot(cluster, volume, "first");
+  ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
+  ASSERT_TRUE(is_success(world.run(snapshot.verify_content(get_agent(1)))));
+  Cluster::cut_power(owner);
+  ASSERT_TRUE(is_success(restart_owner()));
+  VolumeRecord record = read_volume();
+  ASSERT_TRUE(record.attachment.value().lost);
+  record.attachment.reset();
+  replace_volume_record(encode_record(record));
+  ASSERT_TRUE(is_success(world.run(snapshot.roll_back_volume())));
+  const auto reply = world.run(cluster.call(get_agent(1), AttachVolumeRequest{.name = "volume"}));
+  ASSERT_TRUE(is_success(reply));
+  EXPECT_FALSE(reply->recovered_epoch);
+}
+
 TEST_F(AgentTest, RebootAfterAStopEndsAsDetached) {
   ASSERT_TRUE(verify_and_sync(guest));
   guest.submit_request({nbd::Command::Write, 0, 64});
@@ -288,6 +308,18 @@ TEST_F(AgentTest, ForcedAttachWaitsForAnOwnerThatRestarts) {
   ASSERT_TRUE(is_success(successor));
   ASSERT_TRUE(verify_and_sync(**successor));
   EXPECT_EQ((*successor)->get_history().get_base_image(), guest.get_history().get_applied_image());
+}
+
+// Such an owner acknowledges writes that the attach has not asked it to save (N1323).
+TEST_F(AgentTest, ForcedClaimFailsIfAStoppedOwnerHasResumed) {
+  ASSERT_TRUE(is_success(world.run(owner.agent->stop(10s))));
+  Cluster::kill_node(owner);
+  const VolumeRecord stopped = read_volume();
+  ASSERT_TRUE(is_success(restart_owner()));
+  MetadataStore& metadata = get_agent(1).process.get_metadata_store();
+  const Result<Claim> claim = world.run(claim_volume(metadata, stopped, {1, "agent1"}, true));
+  EXPECT_TRUE(has_error_code(claim, ErrorCode::Unavailable));
+  EXPECT_TRUE(has_live_attachment(read_volume(), guest.get_history().get_id()));
 }
 
 TEST_F(AgentTest, OwnerServesAgainAfterAnAbandonedForcedAttach) {
@@ -396,6 +428,38 @@ TEST_F(AgentTest, RequestsWithOneSyncIdCloseOneEpoch) {
   EXPECT_EQ(sync_volume(1).value().durable_epoch, 1);
   EXPECT_EQ(sync_volume(2).value().durable_epoch, 2);
   EXPECT_EQ(sync_volume(1).value().durable_epoch, 2);
+}
+
+// N1320.
+TEST_F(AgentTest, SyncFailsAfterADetachWhoseMetadataReplyIsDelayed) {
+  MetadataService& service = world.get_metadata_service();
+  service.set_change_handler([&] {
+    if (!read_volume().attachment) {
+      service.get_conditions().latency = {1s, 1s};
+    }
+  });
+  const auto detached =
+      world.run(run_with_timeout(cluster.get_client(), 100ms, volume.detach_volume()));
+  service.set_change_handler({});
+  service.get_conditions().latency = {1ms, 1ms};
+  ASSERT_TRUE(has_error_code(detached, ErrorCode::Timeout));
+  ASSERT_FALSE(read_volume().attachment);
+  ASSERT_TRUE(is_success(world.run(guest.get_status())));
+  const SyncVolumeRequest request{.name = "volume", .sync_id = 1};
+  EXPECT_TRUE(has_error_code(world.run(cluster.call(owner, request)), ErrorCode::Conflict));
+}
+
+TEST_F(AgentTest, SyncOfAStoppedAgentSucceedsOnlyUntilItsAttachmentIsReplaced) {
+  ASSERT_TRUE(is_success(world.run(owner.agent->stop(10s))));
+  const SyncVolumeRequest request{.name = "volume", .sync_id = 1};
+  EXPECT_TRUE(is_success(world.run(cluster.call(owner, request))));
+  world.get_network().block_link(owner.get_host(), get_agent(1).get_host());
+  world.get_network().block_link(owner.get_host(), world.get_metadata_service().get_host());
+  for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
+    world.get_network().block_link(owner.get_host(), get_server(index).get_host());
+  }
+  ASSERT_TRUE(is_success(world.run(volume.attach_volume(get_agent(1), true))));
+  EXPECT_TRUE(has_error_code(world.run(cluster.call(owner, request)), ErrorCode::Unavailable));
 }
 
 TEST_F(AgentTest, SyncThatIsRepeatedAfterARestartReportsOnlySavedEpochs) {
