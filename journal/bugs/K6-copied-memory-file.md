@@ -21,8 +21,12 @@ an image passes only if its modification time lies in such an interval, and afte
 | Any time between the last write and the stop | Accepts a copy that is made while the guest is idle, before the save. |
 | The interval begins with the modification time of libvirt's status file | Worked with libvirt 9.0, and refused valid saves with 11.3, which writes that file again 0.2 s after the image. With 9.0 too it would not cover a snapshot with `--halt` and an overlay. |
 | It begins with `asyncStarted` of the job in that file | Chosen. Both versions have it. |
+| A digest of the image in the record of the save | Not possible in the hook: it gets no path, and the file is closed before `stopped`. |
+| The image's birth and change times | A copy that begins and ends during the save has the same as the image. |
+| The counter of the second row, in addition to the time | Not built. It would need both coincidences at once, but rewrites the metadata at each resume, which also holds the tokens of a migration. |
 
-**Limit:** A copy of an outdated memory file that loses its time, and ends while the same volume's guest is being saved, gets a time in the interval.
+**Still open:** A copy of an outdated memory file that loses its time, and ends while the same volume's guest is being saved, gets a time in the interval.
+`test_memory_file_that_is_copied_during_a_save_is_refused` is expected to fail.
 
 **Cost:** An image that was copied or edited without its time is refused, and so is one from a pipe, and the memory file of a snapshot without `--halt` if its guest has ever written.
 Earlier releases recorded no interval, and a metadata rebuild forgets them. Without any interval, only an image in libvirt's directory for `managedsave` passes. The id `any` overrides all of this.

@@ -37,4 +37,7 @@ repeated, and such a save cannot be restored: its pages are not in the image. Ea
 also ends while it blocks QEMU, the guest runs until QEMU reconnects. The service finds a migration that ends paused within 1 s, and a
 disconnection within 50 ms and one `virsh` call. A guest whose migration completes sooner is still lost.
 
+The last case of `test_restored_guest_has_the_data_of_a_read_during_its_save` shows the lost save, and is expected to fail. No change of the agent can repair that image: QEMU has
+discarded the log and ended before any Firn process runs again. It needs a third keeper of the connection, such as systemd's descriptor store, which is not built.
+
 **Test:** `test_vhost_user_live_save.py`, and the first three tests of `tests/regression/test_vhost_user_memory.py`.

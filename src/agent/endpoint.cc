@@ -99,6 +99,10 @@ void Endpoint::apply_settings(const VolumeRecord& record) {
   flush_gate_.set_limits(record.rate_limits);
 }
 
+uint64_t Endpoint::get_initial_size() const {
+  return device_ != nullptr ? device_->get_initial_size() : size_bytes_;
+}
+
 uint64_t Endpoint::get_size() const {
   return device_ != nullptr ? device_->get_size() : size_bytes_;
 }

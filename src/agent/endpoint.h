@@ -55,6 +55,7 @@ class Endpoint final : public BlockDevice {
   bool needs_ownership() const { return needs_ownership_; }
 
   uint64_t get_size() const override;
+  uint64_t get_initial_size() const override;
   Task<Result<void>> wait_for_client_admission(std::string client_id) override {
     return order_->wait_for_client_admission(std::move(client_id));
   }

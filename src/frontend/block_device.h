@@ -57,6 +57,8 @@ class BlockDevice {
  public:
   virtual ~BlockDevice() = default;
   virtual uint64_t get_size() const = 0;
+  // No client has seen a larger size before this object existed. At most get_size().
+  virtual uint64_t get_initial_size() const { return get_size(); }
   virtual bool is_read_only() const { return false; }
   // May be null. Lives as long as the device.
   virtual DirtyBitmap* get_dirty_bitmap() { return nullptr; }

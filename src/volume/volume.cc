@@ -87,6 +87,9 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   Result<RecoveredState> state = co_await recover_store(store_, RecoveryMode::Exact);
   FIRN_CO_RETURN_IF_ERROR(state);
   FIRN_CO_RETURN_IF_ERROR(state->replay.completeness);
+  // The first root of a volume has no size.
+  const uint64_t root_size_bytes = state->root.settings.size_bytes;
+  initial_size_bytes_ = root_size_bytes != 0 ? root_size_bytes : store_.size_bytes;
   recovery.fence = state->fence;
   recovery.is_lease_wait_pending = store_.columns.is_lease_wait_pending();
 

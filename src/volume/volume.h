@@ -50,6 +50,7 @@ class Volume final : public BlockDevice {
   VolumeId get_id() const { return store_.id; }
   // The committed size, so that no acknowledged write lies beyond what the disks record.
   uint64_t get_size() const override { return get_committed_root().settings.size_bytes; }
+  uint64_t get_initial_size() const override { return initial_size_bytes_; }
   Task<Result<Buffer>> read(uint64_t offset, uint64_t size) override {
     return read(offset, size, nullptr);
   }
@@ -159,6 +160,7 @@ class Volume final : public BlockDevice {
   std::optional<TimePoint> pause_deadline_;
   std::vector<EndedAttachment> ended_attachments_;
   IntrusiveList<ActiveRequest> requests_;
+  uint64_t initial_size_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   std::optional<TimePoint> last_write_time_;
   uint64_t initial_write_unix_us_ = 0;  // No write of an earlier agent process is later.

@@ -13,7 +13,7 @@ import pytest
 from integration.guest import SHARED_MEMORY_ARGUMENTS, build_boot_files
 from integration.libvirt_host import run_libvirt
 from integration.test_migration import Qemu, configure_second_host, wait_for_lines
-from support.known_bugs import check_promise
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import MIB
 
@@ -52,11 +52,13 @@ class SteppedQemu(Qemu):
                    "the migration has completed")
 
 
-@pytest.mark.parametrize("agent_fault,has_holder", [
-    (None, True), ("restart", True), ("kill", True), ("restart", False), ("kill", False),
+@pytest.mark.parametrize("agent_fault,has_holder,must_run", [
+    (None, True, True), ("restart", True, True), ("kill", True, True), ("restart", False, True),
+    ("kill", False, False),
+    pytest.param("kill", False, True, marks=mark_known_bug("N3", is_deterministic=True)),
 ])
 def test_restored_guest_has_the_data_of_a_read_during_its_save(
-    start_cluster, tmp_path, agent_fault, has_holder
+    start_cluster, tmp_path, agent_fault, has_holder, must_run
 ):
     cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1)
     if not has_holder:
@@ -111,7 +113,7 @@ def test_restored_guest_has_the_data_of_a_read_during_its_save(
             connection.sendall(state)
             restored.wait_for_migration()
         marker_path = Path(f"{attachment['socket_path']}.outdated")
-        if agent_fault == "kill" and not has_holder:
+        if not must_run:
             # The image lacks pages, so the guest must not run.
             restored.send_command("cont")
             wait_until(marker_path.exists, "QEMU is blocked", 60)

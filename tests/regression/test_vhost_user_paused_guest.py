@@ -154,9 +154,11 @@ def test_guest_that_is_saved_across_an_agent_restart_is_restored(
     wait_for_lines(restored.console_path, "VERIFIED", 3)
 
 
-@mark_known_bug("N113", is_deterministic=True, is_present=IS_QEMU_7)
 @pytest.mark.backports
-def test_restored_guest_sees_a_resize_during_its_save(stack, cluster, tmp_path):
+@pytest.mark.parametrize("attach_count", [
+    0, 1, pytest.param(2, marks=mark_known_bug("N113", True, is_present=IS_QEMU_7)),
+])
+def test_restored_guest_sees_a_resize_during_its_save(stack, cluster, tmp_path, attach_count):
     boot_files = build_boot_files(tmp_path, "guest_queues.sh", ["fallocate"])
     attachment = cluster.run_command("volume", "attach", "volume", *PROTOCOL)
     guest = PausableQemu(stack, cluster, boot_files, attachment, is_incoming=False)
@@ -164,7 +166,12 @@ def test_restored_guest_sees_a_resize_during_its_save(stack, cluster, tmp_path):
     wait_for_lines(guest.console_path, "VERIFIED", 1)
     guest.run_command("stop")
     state = guest.save_state(lambda: None)
+    if attach_count:
+        cluster.detach_volume("volume")
     cluster.run_command("volume", "resize", "volume", "--size", "1G")
+    for _ in range(attach_count):
+        cluster.detach_volume("volume")
+        attachment = cluster.run_command("volume", "attach", "volume", *PROTOCOL)
     restored = PausableQemu(stack, cluster, boot_files, attachment, is_incoming=True)
     assert restored.load_state(state)
     wait_for_lines(restored.console_path, "VERIFIED", 6)

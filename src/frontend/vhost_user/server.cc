@@ -165,8 +165,9 @@ Task<Error> Server::run_connection(holder::KeptConnection kept) {
           description_.socket_path);
       outdated_marker.emplace(description_.socket_path + kOutdatedMarkerSuffix);
     };
-    Session& session = connection.session.emplace(runtime_, description_, kept, std::move(*journal),
-                                                  std::move(state), handle_outdated_memory);
+    Session& session =
+        connection.session.emplace(runtime_, description_, kept, std::move(*journal),
+                                   std::move(state), handle_outdated_memory, reported_size_max_);
     // With a reply, a new process could start its guest and write to other volumes.
     while (!connection.is_admitted && !connection.is_refused) {
       co_await changed_.wait();

@@ -48,6 +48,7 @@ class Server {
   const ExportDescription& description_;
   SharedDescriptor listener_;
   BlockDevice* device_ = nullptr;
+  uint64_t reported_size_max_ = 0;  // Of all sessions.
   IntrusiveList<Connection> connections_;
   Condition changed_;
   TaskScope tasks_;

@@ -86,13 +86,14 @@ struct Session::FrontendState {
 
 Session::Session(Runtime& runtime, const ExportDescription& description,
                  holder::KeptConnection connection, MessageJournal journal, SessionState state,
-                 std::function<void()> handle_outdated_memory)
+                 std::function<void()> handle_outdated_memory, uint64_t& reported_size_max)
     : runtime_(runtime),
       description_(description),
       connection_(std::move(connection)),
       journal_(std::move(journal)),
       state_(std::move(state)),
       handle_outdated_memory_(std::move(handle_outdated_memory)),
+      reported_size_max_(reported_size_max),
       frontend_(FrontendState::find_or_create(state_.client_id)),
       other_devices_deadline_(runtime.get_time() + kDeviceStartTimeout),
       memory_(runtime.get_boot_id()),
@@ -369,10 +370,13 @@ Result<Session::Reply> Session::read_config(const Message& message) {
                       range.offset, range.size);
   }
   std::array<uint8_t, kConfigBytesMax> content{};
-  const virtio_blk_config config = make_block_config(get_size());
+  const uint64_t size = select_reported_size();
+  const virtio_blk_config config = make_block_config(size);
   copy_bytes(get_object_bytes(config), content.data());
   copy_bytes(std::span(content).subspan(range.offset, range.size), range.content.data());
-  state_.frontend_size = get_size();
+  state_.frontend_size = size;
+  reported_size_max_ = std::max(reported_size_max_, size);
+  announce_size();
   return make_reply(range).slice(0, ConfigRange::kHeaderBytes + range.size);
 }
 
@@ -409,6 +413,17 @@ QueueState& Session::get_queue(size_t queue_index) {
 
 uint64_t Session::get_size() const {
   return device_ != nullptr ? device_->get_size() : description_.size_bytes;
+}
+
+// QEMU 7.2 interrupts a guest only if the size differs from the one that this process has read. So
+// a restored guest first gets a former size, which is not below the one that it knows. Concurrent
+// sessions give no such bound.
+uint64_t Session::select_reported_size() {
+  if (std::exchange(must_report_earlier_size_, false) && device_ != nullptr &&
+      description_.max_connections == 1) {
+    return std::max(earlier_size_max_, device_->get_initial_size());
+  }
+  return get_size();
 }
 
 uint64_t Session::get_offered_features() const {
@@ -482,6 +497,7 @@ void Session::record_first_start() {
   // read the current size itself.
   if (state_.waits_for_other_devices) {
     state_.frontend_size.reset();
+    must_report_earlier_size_ = true;
   }
   other_devices_deadline_ = runtime_.get_time() + kDeviceStartTimeout;
   --frontend_->unstarted_count;

@@ -18,9 +18,11 @@ namespace firn::vhost_user {
 class Session {
  public:
   // `state` is the latest one in `journal`, or new. `handle_outdated_memory` is called when the
-  // session blocks a front end whose guest must not run. `description` must outlive the session.
+  // session blocks a front end whose guest must not run. `description` must outlive the session,
+  // and so must `reported_size_max`, which the sessions of an export share.
   Session(Runtime& runtime, const ExportDescription& description, holder::KeptConnection connection,
-          MessageJournal journal, SessionState state, std::function<void()> handle_outdated_memory);
+          MessageJournal journal, SessionState state, std::function<void()> handle_outdated_memory,
+          uint64_t& reported_size_max);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -59,6 +61,7 @@ class Session {
   DescriptorId take_descriptor() const;
   QueueState& get_queue(size_t queue_index);
   uint64_t get_size() const;
+  uint64_t select_reported_size();
   uint64_t get_offered_features() const;
   void start_processor(bool accepts_disabled_queues);
   void record_first_start();
@@ -74,6 +77,9 @@ class Session {
   MessageJournal journal_;
   SessionState state_;
   std::function<void()> handle_outdated_memory_;
+  uint64_t& reported_size_max_;
+  const uint64_t earlier_size_max_ = reported_size_max_;  // Of the preceding sessions.
+  bool must_report_earlier_size_ = false;
   std::shared_ptr<FrontendState> frontend_;
   BlockDevice* device_ = nullptr;
   TimePoint other_devices_deadline_;
