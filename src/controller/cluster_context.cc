@@ -5,8 +5,8 @@
 namespace firn {
 
 const DiskRecord* ClusterContext::find_disk(DiskId disk_id) const {
-  const auto disk = disks.get_records().find(format_id(disk_id));
-  return disk == disks.get_records().end() ? nullptr : &disk->second;
+  const auto disk = disks_by_id_.find(disk_id);
+  return disk == disks_by_id_.end() ? nullptr : disk->second;
 }
 
 const VolumeRecord* ClusterContext::find_volume(const std::string& name, VolumeId volume_id) const {

@@ -1,6 +1,8 @@
 // What all parts of a controller share: the environment, record caches and requests to disks.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <set>
 #include <string>
 
@@ -72,6 +74,18 @@ struct ClusterContext {
   RpcClient rpc;
   RecordCache<DiskRecord> disks;
   RecordCache<VolumeRecord> volumes;
+
+ private:
+  absl::flat_hash_map<DiskId, const DiskRecord*> disks_by_id_;  // Points into `disks`.
+  RecordCache<DiskRecord>::Subscription disk_subscription_{
+      disks, [this](const DiskRecord* previous, const DiskRecord* current) {
+        if (previous != nullptr) {
+          disks_by_id_.erase(previous->id);
+        }
+        if (current != nullptr) {
+          disks_by_id_[current->id] = current;
+        }
+      }};
 };
 
 ReplicaTarget make_replica_target(const VolumeRecord& volume, uint32_t column_index,

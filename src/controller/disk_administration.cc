@@ -3,13 +3,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "controller/copysets.h"
 #include "metadata/record_store.h"
+#include "runtime/concurrency.h"
 
 namespace firn {
 namespace {
+
+constexpr size_t kUpdateConcurrency = 8;
 
 bool has_any_member(const ColumnMembership& column, const std::set<DiskId>& disk_ids) {
   return std::ranges::any_of(column.members, [&](const ColumnMember& member) {
@@ -17,17 +21,23 @@ bool has_any_member(const ColumnMembership& column, const std::set<DiskId>& disk
   });
 }
 
-bool is_last_active_member(const ColumnMembership& column, DiskId disk_id,
-                           const std::set<DiskId>& lost_ids) {
-  const ColumnMember* member = column.find_member(disk_id);
-  return member != nullptr && member->state == MemberState::Active &&
-         std::ranges::none_of(column.members, [&](const ColumnMember& other) {
-           return other.state == MemberState::Active && other.disk_id != disk_id &&
-                  !lost_ids.contains(other.disk_id);
-         });
+// Returns a member of `disk_ids` if the column has no other active member that is not lost.
+std::optional<DiskId> find_last_active_member(const ColumnMembership& column,
+                                              const std::set<DiskId>& disk_ids,
+                                              const std::set<DiskId>& lost_ids) {
+  std::optional<DiskId> last_id;
+  for (const ColumnMember& member : column.members) {
+    if (member.state == MemberState::Active && !lost_ids.contains(member.disk_id)) {
+      if (!disk_ids.contains(member.disk_id)) {
+        return std::nullopt;
+      }
+      last_id = member.disk_id;
+    }
+  }
+  return last_id;
 }
 
-Task<Result<void>> check_other_copies(MetadataStore& metadata, DiskId disk_id) {
+Task<Result<void>> check_other_copies(MetadataStore& metadata, std::set<DiskId> disk_ids) {
   const auto disks = co_await list_records<DiskRecord>(metadata);
   FIRN_CO_RETURN_IF_ERROR(disks);
   const auto volumes = co_await list_needed_volumes(metadata);
@@ -38,15 +48,16 @@ Task<Result<void>> check_other_copies(MetadataStore& metadata, DiskId disk_id) {
       lost_ids.insert(disk.id);
     }
   }
-  std::vector<std::string> names;
+  std::map<DiskId, std::set<std::string>> volume_names;
   for (const VolumeRecord& volume : *volumes) {
-    if (std::ranges::any_of(volume.columns, [&](const ColumnMembership& column) {
-          return is_last_active_member(column, disk_id, lost_ids);
-        })) {
-      names.push_back(volume.name);
+    for (const ColumnMembership& column : volume.columns) {
+      if (const auto disk_id = find_last_active_member(column, disk_ids, lost_ids)) {
+        volume_names[*disk_id].insert(volume.name);
+      }
     }
   }
-  if (!names.empty() && !lost_ids.contains(disk_id)) {
+  if (!volume_names.empty()) {
+    const auto& [disk_id, names] = *volume_names.begin();
     co_return make_error(ErrorCode::Conflict,
                          "disk {} holds the last complete copy of data of these volumes: {}; bring "
                          "the disk back, or salvage and delete the volumes first",
@@ -90,13 +101,26 @@ Task<Result<std::vector<VolumeRecord>>> list_needed_volumes(MetadataStore& metad
 Task<Result<DiskRecord>> declare_disk_lost(MetadataStore& metadata, DiskId disk_id,
                                            bool allow_data_loss) {
   if (!allow_data_loss) {
-    const Result<void> checked = co_await check_other_copies(metadata, disk_id);
+    const std::set<DiskId> disk_ids{disk_id};
+    const Result<void> checked = co_await check_other_copies(metadata, disk_ids);
     FIRN_CO_RETURN_IF_ERROR(checked);
   }
   const std::function<void(DiskRecord&)> change = [](DiskRecord& disk) {
     disk.state = DiskState::Lost;
   };
   co_return co_await update_disk(metadata, disk_id, change);
+}
+
+Task<Result<void>> record_disks_lost(MetadataStore& metadata, std::set<DiskId> disk_ids) {
+  if (!disk_ids.empty()) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_other_copies(metadata, disk_ids));
+  }
+  const std::vector<DiskId> ids(disk_ids.begin(), disk_ids.end());
+  const auto record_loss = [&](size_t index) -> Task<Result<void>> {
+    FIRN_CO_RETURN_IF_ERROR(co_await declare_disk_lost(metadata, ids[index], true));
+    co_return {};
+  };
+  co_return co_await run_in_parallel(ids.size(), kUpdateConcurrency, record_loss);
 }
 
 Task<Result<DiskRecord>> set_disk_draining(MetadataStore& metadata, DiskId disk_id, bool draining) {

@@ -17,6 +17,8 @@ Task<Result<std::vector<VolumeRecord>>> list_needed_volumes(MetadataStore& metad
 // records; declare_disks_lost() first asks the disks.
 Task<Result<DiskRecord>> declare_disk_lost(MetadataStore& metadata, DiskId disk_id,
                                            bool allow_data_loss = false);
+// Likewise for several disks, with one check for all of them.
+Task<Result<void>> record_disks_lost(MetadataStore& metadata, std::set<DiskId> disk_ids);
 
 // These fail with ErrorCode::NotFound for an unknown id. The flags survive restarts of the server.
 Task<Result<DiskRecord>> set_disk_draining(MetadataStore& metadata, DiskId disk_id, bool draining);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "client/probe_timeout.h"
 #include "controller/disk_administration.h"
 #include "controller/tombstone_archive.h"
 #include "controller/volume_evidence.h"
@@ -155,8 +156,8 @@ class CopySurvey {
 
   template <typename Request>
   Task<Result<typename Request::Reply>> call_disk(const DiskRecord& disk) const {
-    return run_with_timeout(environment_.clock, kRequestTimeout,
-                            environment_.rpc.call(disk.address, Request{disk.id}));
+    return send_probe(environment_.clock, environment_.rpc, disk.address, Request{disk.id},
+                      kRequestTimeout);
   }
 
   Task<Result<void>> query_disk(SurveyedDisk& disk) {
@@ -279,10 +280,7 @@ Task<Result<void>> declare_disks_lost(DiskLossEnvironment environment, std::set<
     }
     FIRN_CO_RETURN_IF_ERROR(checked);
   }
-  for (const DiskId disk_id : disk_ids) {
-    FIRN_CO_RETURN_IF_ERROR(co_await declare_disk_lost(environment.metadata, disk_id));
-  }
-  co_return {};
+  co_return co_await record_disks_lost(environment.metadata, disk_ids);
 }
 
 }  // namespace firn

@@ -278,11 +278,14 @@ class MovePlanner {
                   target.live_bytes_max - target.used_bytes,
                   (std::min(mean_fill_ + margin, kTargetFillMax) - target.get_fill()) *
                       target.get_capacity()});
+    // All smaller columns of the source together hold less than half of the final band.
+    const double column_bytes_min =
+        margin / 2 * source.get_capacity() / static_cast<double>(source.column_count);
     Transfer transfer{&source, &target};
     MovableColumn* smallest = nullptr;
     for (MovableColumn* column : group) {
       const auto bytes = static_cast<double>(column->used_bytes);
-      if (column->is_pinned || !has_room(*column, target) ||
+      if (column->is_pinned || bytes < column_bytes_min || !has_room(*column, target) ||
           !can_fill_disk(column->extent_blocks, target) ||
           input_.held_members.contains({column->id, source.id}) ||
           adds_server_dependency(*column, source, target)) {

@@ -42,7 +42,7 @@ RepairScheduler::RepairScheduler(ClusterContext& context, const DiskMonitor& mon
 
 void RepairScheduler::verify_replica(ColumnId column_id, DiskId disk_id) {
   columns_[column_id].replicas[disk_id].installed_version = 0;
-  request_scan();
+  request_volume_scan(column_id.volume_id);
 }
 
 void RepairScheduler::record_catch_ups(DiskId disk_id, const std::vector<ColumnSummary>& columns) {
@@ -56,34 +56,47 @@ void RepairScheduler::request_scan() {
   scan_condition_.notify_all();
 }
 
+void RepairScheduler::request_volume_scan(VolumeId volume_id) {
+  named_volume_ids_.insert(volume_id);
+  scan_condition_.notify_all();
+}
+
 Task<> RepairScheduler::run_scans() {
   const Duration interval = context_.options.reconcile_interval;
   while (true) {
     const TimePoint now = context_.runtime.get_time();
-    // In a large cluster, a full scan for each event would leave no time to handle the events.
-    Scan scan{.is_full = now >= topology_expiry_time_};
-    if (scan.is_full) {
+    ScanScope scope =
+        std::exchange(scan_requested_, false) ? ScanScope::TrackedColumns : ScanScope::NamedVolumes;
+    if (now >= topology_expiry_time_) {
+      scope = ScanScope::Full;
       scan_topology_.reset();
       update_topology_.reset();
       planner_.reset_caches();
       topology_expiry_time_ = now + interval;
     }
-    scan_requested_ = false;
     ++scan_number_;
     std::erase_if(updates_, [](const auto& entry) { return entry.second.empty(); });
-    for (const VolumeRecord* volume : select_volumes(scan.is_full)) {
+    const std::vector<const VolumeRecord*> volumes = select_volumes(scope);
+    for (const VolumeId volume_id : std::exchange(named_volume_ids_, {})) {
+      copies_.erase(volume_id);
+    }
+    if (scope != ScanScope::NamedVolumes) {
+      copies_.clear();
+    }
+    for (const VolumeRecord* volume : volumes) {
       if (volume->lifecycle == VolumeLifecycle::Ready) {
-        scan_volume(*volume, scan);
+        scan_volume(*volume, scope == ScanScope::Full);
       }
     }
-    start_copies(scan);
-    joining_count_ = scan.joining_count;
-    std::erase_if(columns_, [&](const auto& entry) {
-      return entry.second.scan_number != scan_number_ || entry.second.expiry_time < now;
-    });
+    start_copies();
+    if (scope != ScanScope::NamedVolumes) {
+      std::erase_if(columns_, [&](const auto& entry) {
+        return entry.second.scan_number != scan_number_ || entry.second.expiry_time < now;
+      });
+    }
 
     co_await context_.runtime.sleep_for(interval / kScanRateFactor);
-    if (!scan_requested_) {
+    if (!scan_requested_ && named_volume_ids_.empty()) {
       co_await context_.runtime.wait_until(scan_condition_, topology_expiry_time_);
     }
   }
@@ -100,9 +113,9 @@ Task<> RepairScheduler::forward_column_sizes() {
 // A column that needs work stays in `columns_`. Any other can come to need it only through a change
 // of its record, or a disk that goes down or becomes replaceable. Returns the volumes in name
 // order.
-std::vector<const VolumeRecord*> RepairScheduler::select_volumes(bool is_full) {
+std::vector<const VolumeRecord*> RepairScheduler::select_volumes(ScanScope scope) {
   std::vector<const VolumeRecord*> volumes;
-  if (is_full) {
+  if (scope == ScanScope::Full) {
     const auto previous_replaceable_ids = std::exchange(
         replaceable_ids_, monitor_.list_disks_in_condition(DiskCondition::Replaceable));
     const auto previous_down_ids =
@@ -113,22 +126,25 @@ std::vector<const VolumeRecord*> RepairScheduler::select_volumes(bool is_full) {
     }
     volumes = changed_volumes_.take_records();
   }
-  for (auto column = columns_.begin(); column != columns_.end();) {
-    const VolumeId volume_id = column->first.volume_id;
+  std::set<VolumeId> volume_ids = named_volume_ids_;
+  for (auto column = columns_.begin(); scope != ScanScope::NamedVolumes && column != columns_.end();
+       column = columns_.upper_bound({column->first.volume_id, UINT32_MAX})) {
+    volume_ids.insert(column->first.volume_id);
+  }
+  for (const VolumeId volume_id : volume_ids) {
     for (auto entry = volume_names_.lower_bound({volume_id, ""});
          entry != volume_names_.end() && entry->first == volume_id; ++entry) {
       if (const VolumeRecord* volume = context_.find_volume(entry->second, volume_id)) {
         volumes.push_back(volume);
       }
     }
-    column = columns_.upper_bound({volume_id, UINT32_MAX});
   }
   std::ranges::sort(volumes, {}, &VolumeRecord::name);
   volumes.erase(std::ranges::unique(volumes).begin(), volumes.end());
   return volumes;
 }
 
-void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
+void RepairScheduler::scan_volume(const VolumeRecord& volume, bool is_full) {
   const auto is_settled = [this](const ColumnMember& member) {
     return member.state == MemberState::Active &&
            monitor_.get_condition(member.disk_id) < DiskCondition::Replaceable;
@@ -143,7 +159,7 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
     const bool is_tracked = tracked != columns_.end() && tracked->first == column_id;
     if (is_tracked) {
       ++tracked;
-    } else if (!scan.is_full) {
+    } else if (!is_full) {
       continue;
     }
     const ColumnMembership& membership = volume.columns[index];
@@ -164,7 +180,7 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, Scan& scan) {
     }
     install_state(volume, index, column);
     prove_survivor(volume, index, column);
-    collect_copy(volume, index, column, scan);
+    collect_copy(volume, index, column, copies_[volume.id]);
     needs_update =
         needs_update || (!updates_.contains(volume.id) &&
                          planner_.plan_column(volume, index, scan_topology_) != membership);
@@ -268,9 +284,9 @@ void RepairScheduler::prove_survivor(const VolumeRecord& volume, uint32_t column
 }
 
 void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_index,
-                                   TrackedColumn& column, Scan& scan) {
+                                   TrackedColumn& column, VolumeCopies& copies) {
   const ColumnMembership& membership = volume.columns[column_index];
-  CopyCandidate candidate{&volume, column_index};
+  CopyCandidate candidate;
   for (const ColumnMember& member : membership.members) {
     if (member.state == MemberState::Active &&
         planner_.observe_member({volume.id, column_index}, membership, member.disk_id)
@@ -286,21 +302,17 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
   bool is_blocked =
       !candidate.survivor && !has_enough_sources(candidate.source_ids.size(),
                                                  membership.count_members(MemberState::Active));
-  scan.joining_count += static_cast<size_t>(
+  copies.joining_count += static_cast<size_t>(
       !is_blocked && std::ranges::any_of(membership.members, [this](const ColumnMember& member) {
         return member.state == MemberState::Joining &&
                monitor_.get_condition(member.disk_id) == DiskCondition::Healthy;
       }));
   for (const auto& [disk_id, replica] : column.replicas) {
     if (replica.is_copying) {
-      ++scan.copy_count;
-      ++scan.target_counts[disk_id];
-      for (const DiskId source_id : candidate.source_ids) {
-        ++scan.source_counts[source_id];
-      }
+      copies.running_copies.push_back({{.disk_id = disk_id}, candidate.source_ids});
     }
     if (replica.state == MemberState::Joining) {
-      scan.preparing_single_copy_count += static_cast<size_t>(
+      copies.preparing_single_copy_count += static_cast<size_t>(
           !is_blocked && candidate.source_ids.size() == 1 && !replica.is_copying &&
           replica.installed_version != membership.version && replica.retry_delay == 0s &&
           monitor_.get_condition(disk_id) == DiskCondition::Healthy);
@@ -308,40 +320,57 @@ void RepairScheduler::collect_copy(const VolumeRecord& volume, uint32_t column_i
           replica.is_copying || replica.copied_version == membership.version ||
           (!candidate.permits_promotion && replica.survivor_copy_version == membership.version);
       if (replica.installed_version == membership.version && can_send(disk_id, replica)) {
-        candidate.disk_id = disk_id;
+        candidate.target = make_replica_target(volume, column_index, disk_id);
       }
     }
   }
-  if (!is_blocked && candidate.disk_id != 0) {
-    scan.candidates.push_back(std::move(candidate));
+  if (!is_blocked && candidate.target.disk_id != 0) {
+    copies.candidates.push_back(std::move(candidate));
   }
 }
 
-void RepairScheduler::start_copies(Scan& scan) {
+void RepairScheduler::start_copies() {
   const ControllerOptions& options = context_.options;
-  std::ranges::stable_sort(scan.candidates, {}, [](const CopyCandidate& candidate) {
-    return candidate.source_ids.size();
-  });
-  for (const CopyCandidate& candidate : scan.candidates) {
+  absl::flat_hash_map<DiskId, uint32_t> target_counts;
+  absl::flat_hash_map<DiskId, uint32_t> source_counts;
+  size_t copy_count = 0;
+  const auto count_copy = [&](const CopyCandidate& copy) {
+    ++copy_count;
+    ++target_counts[copy.target.disk_id];
+    for (const DiskId source_id : copy.source_ids) {
+      ++source_counts[source_id];
+    }
+  };
+  std::vector<const CopyCandidate*> candidates;
+  size_t preparing_single_copy_count = 0;
+  joining_count_ = 0;
+  for (const auto& [volume_id, copies] : copies_) {
+    std::ranges::for_each(copies.running_copies, count_copy);
+    for (const CopyCandidate& candidate : copies.candidates) {
+      candidates.push_back(&candidate);
+    }
+    preparing_single_copy_count += copies.preparing_single_copy_count;
+    joining_count_ += copies.joining_count;
+  }
+  std::ranges::stable_sort(
+      candidates, {}, [](const CopyCandidate* candidate) { return candidate->source_ids.size(); });
+  for (const CopyCandidate* candidate : candidates) {
+    const ReplicaTarget& target = candidate->target;
     const size_t reserved_count =
-        candidate.source_ids.size() > 1 ? scan.preparing_single_copy_count : 0;
-    if (scan.copy_count + reserved_count >= options.copy_count_max ||
-        scan.target_counts[candidate.disk_id] >= options.copies_per_target_max ||
-        std::ranges::any_of(candidate.source_ids, [&](DiskId source_id) {
-          return scan.source_counts[source_id] >= options.copies_per_source_max;
+        candidate->source_ids.size() > 1 ? preparing_single_copy_count : 0;
+    if (copy_count + reserved_count >= options.copy_count_max ||
+        target_counts[target.disk_id] >= options.copies_per_target_max ||
+        std::ranges::any_of(candidate->source_ids, [&](DiskId source_id) {
+          return source_counts[source_id] >= options.copies_per_source_max;
         })) {
       continue;
     }
-    ++scan.copy_count;
-    ++scan.target_counts[candidate.disk_id];
-    for (const DiskId source_id : candidate.source_ids) {
-      ++scan.source_counts[source_id];
-    }
-    const ReplicaTarget target =
-        make_replica_target(*candidate.volume, candidate.column_index, candidate.disk_id);
+    count_copy(*candidate);
+    // The next scan then lists the copy as running, and no longer as a candidate.
+    named_volume_ids_.insert(target.column_id.volume_id);
     TrackedReplica& replica = columns_[target.column_id].replicas[target.disk_id];
     replica.request.spawn(
-        send_copy(replica, target, candidate.survivor, candidate.permits_promotion));
+        send_copy(replica, target, candidate->survivor, candidate->permits_promotion));
   }
 }
 
@@ -380,7 +409,7 @@ Task<> RepairScheduler::update_columns(std::string name, VolumeId volume_id) {
   if (previous && volume->id == volume_id) {
     handle_committed_update(*previous, *volume);
   }
-  request_scan();
+  request_volume_scan(volume_id);
 }
 
 void RepairScheduler::handle_committed_update(const VolumeRecord& previous,
@@ -447,7 +476,7 @@ Task<> RepairScheduler::send_state(TrackedReplica& replica, CreateColumnRequest 
     if (!is_joining) {
       replica.retry_delay = {};
     }
-    request_scan();
+    request_volume_scan(target.column_id.volume_id);
   } else {
     handle_failure(replica, target, result.error(), request_time);
   }
@@ -475,7 +504,7 @@ Task<> RepairScheduler::send_copy(TrackedReplica& replica, ReplicaTarget target,
       member.installed_version = 0;
     }
   }
-  request_scan();
+  request_volume_scan(target.column_id.volume_id);
 }
 
 void RepairScheduler::handle_failure(TrackedReplica& replica, const ReplicaTarget& target,

@@ -23,7 +23,6 @@ class RepairScheduler {
   void record_catch_ups(DiskId disk_id, const std::vector<ColumnSummary>& columns);
   // Returns the disks that have been removed from a column since the last call.
   std::vector<DiskId> take_removed_members() { return std::exchange(removed_members_, {}); }
-  void request_scan();
 
   // See RepairPlanner for these five.
   bool has_catch_ups(DiskId disk_id) const { return planner_.has_catch_ups(disk_id); }
@@ -43,36 +42,39 @@ class RepairScheduler {
 
  private:
   struct CopyCandidate {
-    const VolumeRecord* volume = nullptr;
-    uint32_t column_index = 0;
-    DiskId disk_id = 0;
+    ReplicaTarget target;
     std::vector<DiskId> source_ids;
     std::optional<ProvenReplica> survivor;
     bool permits_promotion = true;
   };
 
-  struct Scan {
+  // The copies of one volume as of its latest scan, which each event of its columns repeats.
+  struct VolumeCopies {
     std::vector<CopyCandidate> candidates;
-    std::map<DiskId, uint32_t> target_counts;
-    std::map<DiskId, uint32_t> source_counts;
-    uint32_t copy_count = 0;
+    std::vector<CopyCandidate> running_copies;
     size_t joining_count = 0;
-    bool is_full =
-        false;  // Otherwise it covers only the columns in `columns_`, and no new problem.
     // Targets of columns with one copy that are about to be ready. They keep their turn.
     size_t preparing_single_copy_count = 0;
   };
 
+  enum class ScanScope : uint8_t {
+    NamedVolumes,    // The columns in `columns_` of the volumes that events have named.
+    TrackedColumns,  // All columns in `columns_`.
+    Full,            // Also finds new problems.
+  };
+
+  void request_scan();
+  void request_volume_scan(VolumeId volume_id);
   Task<> run_scans();
   Task<> forward_column_sizes();
-  std::vector<const VolumeRecord*> select_volumes(bool is_full);
-  void scan_volume(const VolumeRecord& volume, Scan& scan);
+  std::vector<const VolumeRecord*> select_volumes(ScanScope scope);
+  void scan_volume(const VolumeRecord& volume, bool is_full);
   void track_members(const ColumnMembership& membership, TrackedColumn& column);
   void install_state(const VolumeRecord& volume, uint32_t column_index, TrackedColumn& column);
   void prove_survivor(const VolumeRecord& volume, uint32_t column_index, TrackedColumn& column);
   void collect_copy(const VolumeRecord& volume, uint32_t column_index, TrackedColumn& column,
-                    Scan& scan);
-  void start_copies(Scan& scan);
+                    VolumeCopies& copies);
+  void start_copies();
 
   Task<> update_columns(std::string name, VolumeId volume_id);
   void handle_committed_update(const VolumeRecord& previous, const VolumeRecord& volume);
@@ -88,7 +90,9 @@ class RepairScheduler {
   ClusterContext& context_;
   const DiskMonitor& monitor_;
   GarbageMonitor& garbage_;
-  bool scan_requested_ = false;
+  bool scan_requested_ = false;  // For all tracked columns.
+  std::set<VolumeId> named_volume_ids_;
+  std::map<VolumeId, VolumeCopies> copies_;
   Condition scan_condition_;
   uint64_t scan_number_ = 0;
   ChangedRecords<VolumeRecord> changed_volumes_{context_.volumes};
@@ -100,6 +104,9 @@ class RepairScheduler {
       context_.volumes, [this](const VolumeRecord* previous, const VolumeRecord* current) {
         if (previous != nullptr) {
           volume_names_.erase({previous->id, previous->name});
+          if (copies_.contains(previous->id)) {
+            request_volume_scan(previous->id);
+          }
         }
         if (current != nullptr) {
           volume_names_.emplace(current->id, current->name);

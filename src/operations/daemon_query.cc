@@ -1,5 +1,6 @@
 #include "operations/daemon_query.h"
 
+#include "client/probe_timeout.h"
 #include "rpc/version_message.h"
 #include "runtime/concurrency.h"
 
@@ -8,8 +9,8 @@ namespace {
 
 Task<> query_version(ClusterClient& client, QueriedDaemon& daemon) {
   const GetVersionRequest request;
-  const auto reply = co_await run_with_timeout(*client.runtime, kProbeTimeout,
-                                               client.rpc->call(daemon.address, request));
+  const auto reply =
+      co_await send_probe(*client.runtime, *client.rpc, daemon.address, request, kProbeTimeout);
   daemon.version = reply ? Result<std::string>(reply->version) : forward_error(reply);
   if (reply && daemon.role == "agent") {
     const Result<void> probed = co_await run_with_timeout(

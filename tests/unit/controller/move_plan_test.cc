@@ -136,6 +136,18 @@ class MovePlanTest : public testing::Test {
   MovePlanInput input_;
 };
 
+// N1139.
+TEST_F(MovePlanTest, RebalancingMovesNoColumnThatIsTooSmallToMatter) {
+  add_servers(50, 10, 2200 * kMiB, 10);
+  add_volumes(58, 43, 32 * kKiB);
+  add_volumes(6, 43, 4 * kMiB);
+  const MovePlan plan = plan_moves(input_);
+  EXPECT_FALSE(plan.moves.empty());
+  EXPECT_EQ(std::ranges::count_if(
+                plan.moves, [](const ColumnMove& move) { return move.used_bytes < 32 * kKiB; }),
+            0);
+}
+
 TEST_F(MovePlanTest, NewDisksOfAFleetTakeLoadWithinTheCopysetLimit) {
   add_servers(200, 10, 4 * kTiB, 10);
   add_volumes(3000, 43, 11 * kGiB);

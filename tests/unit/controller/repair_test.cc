@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "controller/disk_administration.h"
+#include "controller/disk_loss.h"
+#include "runtime/concurrency.h"
 #include "unit/controller/cluster_fixture.h"
 
 namespace firn {
@@ -42,6 +44,43 @@ TEST_F(RepairTest, HealthReportWaitsOnlyBrieflyForAServerThatIgnoresTheControlle
   EXPECT_LT(client_.get_time() - start_time, 1s);
   EXPECT_THAT(cluster.value().problems,
               testing::Contains(testing::Field(&ClusterProblem::code, "disk_missing")));
+}
+
+// N1224.
+TEST_F(RepairTest, HealthReportOfAStarvedCommandNamesNoFault) {
+  start_with_volume(4, 2);
+  RpcClient unconnected_rpc(client_, credentials_);
+  std::optional<Result<ClusterHealth>> cluster;
+  Condition finished;
+  TaskScope command;
+  command.spawn(
+      store_result(get_cluster_health(client_, client_.get_metadata_store(), unconnected_rpc, 2s),
+                   cluster, finished));
+  while (!cluster) {
+    client_.pause();
+    world_.run_for(900ms);
+    client_.resume();
+    world_.run_for(10us);
+  }
+  EXPECT_THAT(cluster->value().problems, testing::IsEmpty());
+}
+
+// N1225.
+TEST_F(RepairTest, DeclaringManyDisksLostListsTheRecordsOnlyAFewTimes) {
+  constexpr size_t kDisksPerServer = 20;
+  start_with_volume(4, kDisksPerServer);
+  controller_process_.kill();
+  kill_server(0);
+  std::set<DiskId> disk_ids(disk_ids_[0].begin(), disk_ids_[0].end());
+  const size_t first_count = world_.get_metadata_service().get_request_count();
+  ASSERT_TRUE(
+      world_.run(declare_disks_lost({client_, client_.get_metadata_store(), rpc_}, disk_ids)));
+  // A read and a write of each disk's record.
+  EXPECT_LE(world_.get_metadata_service().get_request_count() - first_count,
+            (2 * kDisksPerServer) + 10);
+  for (const DiskId disk_id : disk_ids) {
+    EXPECT_EQ(read_disk(disk_id).state, DiskState::Lost);
+  }
 }
 
 TEST_F(RepairTest, IgnoresShortPausesAndStalls) {

@@ -294,5 +294,49 @@ TEST_F(VolumeManagerTest, KeepsColumnsWhoseRecordVanishedWithoutADeletion) {
   EXPECT_EQ(count_columns(get_disk_id(0)), 1);
 }
 
+class DelayedCreationTest : public ClusterFixture {
+ protected:
+  // The request is the one that created a replica of "volume".
+  void SetUp() override {
+    start_cluster(3, 1);
+    ASSERT_TRUE(create_volume("volume"));
+    const VolumeRecord volume = read_volume();
+    disk_ = read_disk(volume.columns[0].members[0].disk_id);
+    request_.target = {disk_.id, {volume.id, 0}, {0, volume.columns[0]}};
+    request_.root.emplace().bytes = encode_envelope(Root{.volume_id = volume.id});
+    request_.volume_name = volume.name;
+    request_.verified_after = probe_timestamp();
+    ASSERT_TRUE(delete_volume("volume"));
+  }
+
+  DiskTimestamp probe_timestamp() {
+    return call_address(disk_.address, ProbeDiskRequest{disk_.id}).value().probe_timestamp.value();
+  }
+
+  void expect_refusal() {
+    EXPECT_TRUE(has_error_code(call_address(disk_.address, request_), ErrorCode::Fenced));
+    EXPECT_EQ(count_columns(disk_.id), 0);
+  }
+
+  DiskRecord disk_;
+  CreateColumnRequest request_;
+};
+
+TEST_F(DelayedCreationTest, DiskReadsTheRecordAfterALaterDrop) {
+  expect_refusal();
+}
+
+TEST_F(DelayedCreationTest, DiskReadsTheRecordForTheTimestampOfAnotherIncarnation) {
+  request_.verified_after = probe_timestamp();
+  ++request_.verified_after->incarnation;
+  expect_refusal();
+}
+
+TEST_F(DelayedCreationTest, DiskReadsTheRecordForAnOldTimestamp) {
+  request_.verified_after = probe_timestamp();
+  world_.run_for(4s);
+  expect_refusal();
+}
+
 }  // namespace
 }  // namespace firn
