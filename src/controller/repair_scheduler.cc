@@ -10,6 +10,10 @@ namespace {
 
 // Scans that events request are at least `reconcile_interval` divided by this value apart.
 constexpr int kScanRateFactor = 20;
+// Limits the part of a pass in one scan, so that the thread keeps answering during a large rebuild.
+constexpr size_t kColumnsPerScanMax = 1000;
+// The caches that cover all volumes last one `reconcile_interval` longer for this many volumes.
+constexpr size_t kVolumesPerCacheInterval = 400;
 
 std::string describe_membership(const ClusterContext& context, const ColumnMembership& membership) {
   std::string text;
@@ -62,42 +66,26 @@ void RepairScheduler::request_volume_scan(VolumeId volume_id) {
 }
 
 Task<> RepairScheduler::run_scans() {
-  const Duration interval = context_.options.reconcile_interval;
   while (true) {
-    const TimePoint now = context_.runtime.get_time();
-    ScanScope scope =
-        std::exchange(scan_requested_, false) ? ScanScope::TrackedColumns : ScanScope::NamedVolumes;
-    if (now >= topology_expiry_time_) {
-      scope = ScanScope::Full;
-      scan_topology_.reset();
-      update_topology_.reset();
-      planner_.reset_caches();
-      topology_expiry_time_ = now + interval;
+    if (const bool is_due = context_.runtime.get_time() >= full_pass_time_;
+        pass_volume_ids_.empty() && (is_due || scan_requested_)) {
+      start_pass(is_due);
     }
-    ++scan_number_;
     std::erase_if(updates_, [](const auto& entry) { return entry.second.empty(); });
-    const std::vector<const VolumeRecord*> volumes = select_volumes(scope);
-    for (const VolumeId volume_id : std::exchange(named_volume_ids_, {})) {
-      copies_.erase(volume_id);
+    std::set<VolumeId> named_ids = std::exchange(named_volume_ids_, {});
+    for (size_t column_count = 0; column_count < kColumnsPerScanMax && !pass_volume_ids_.empty();) {
+      const VolumeId volume_id = pass_volume_ids_.extract(pass_volume_ids_.begin()).value();
+      named_ids.erase(volume_id);
+      column_count += rescan_volume(volume_id, is_full_pass_);
     }
-    if (scope != ScanScope::NamedVolumes) {
-      copies_.clear();
-    }
-    for (const VolumeRecord* volume : volumes) {
-      if (volume->lifecycle == VolumeLifecycle::Ready) {
-        scan_volume(*volume, scope == ScanScope::Full);
-      }
+    for (const VolumeId volume_id : named_ids) {
+      rescan_volume(volume_id, false);
     }
     start_copies();
-    if (scope != ScanScope::NamedVolumes) {
-      std::erase_if(columns_, [&](const auto& entry) {
-        return entry.second.scan_number != scan_number_ || entry.second.expiry_time < now;
-      });
-    }
 
-    co_await context_.runtime.sleep_for(interval / kScanRateFactor);
-    if (!scan_requested_ && named_volume_ids_.empty()) {
-      co_await context_.runtime.wait_until(scan_condition_, topology_expiry_time_);
+    co_await context_.runtime.sleep_for(context_.options.reconcile_interval / kScanRateFactor);
+    if (!scan_requested_ && named_volume_ids_.empty() && pass_volume_ids_.empty()) {
+      co_await context_.runtime.wait_until(scan_condition_, full_pass_time_);
     }
   }
 }
@@ -111,37 +99,59 @@ Task<> RepairScheduler::forward_column_sizes() {
 }
 
 // A column that needs work stays in `columns_`. Any other can come to need it only through a change
-// of its record, or a disk that goes down or becomes replaceable. Returns the volumes in name
-// order.
-std::vector<const VolumeRecord*> RepairScheduler::select_volumes(ScanScope scope) {
-  std::vector<const VolumeRecord*> volumes;
-  if (scope == ScanScope::Full) {
-    const auto previous_replaceable_ids = std::exchange(
-        replaceable_ids_, monitor_.list_disks_in_condition(DiskCondition::Replaceable));
-    const auto previous_down_ids =
-        std::exchange(down_ids_, monitor_.list_disks_in_condition(DiskCondition::Missing));
-    if (!std::ranges::includes(previous_replaceable_ids, replaceable_ids_) ||
-        (down_ids_.size() > 1 && !std::ranges::includes(previous_down_ids, down_ids_))) {
-      changed_volumes_.add_all_records();
-    }
-    volumes = changed_volumes_.take_records();
-  }
-  std::set<VolumeId> volume_ids = named_volume_ids_;
-  for (auto column = columns_.begin(); scope != ScanScope::NamedVolumes && column != columns_.end();
+// of its record, or a disk that goes down or becomes replaceable.
+void RepairScheduler::start_pass(bool is_full) {
+  scan_requested_ = false;
+  is_full_pass_ = is_full;
+  for (auto column = columns_.begin(); column != columns_.end();
        column = columns_.upper_bound({column->first.volume_id, UINT32_MAX})) {
-    volume_ids.insert(column->first.volume_id);
+    pass_volume_ids_.insert(column->first.volume_id);
   }
-  for (const VolumeId volume_id : volume_ids) {
-    for (auto entry = volume_names_.lower_bound({volume_id, ""});
-         entry != volume_names_.end() && entry->first == volume_id; ++entry) {
-      if (const VolumeRecord* volume = context_.find_volume(entry->second, volume_id)) {
-        volumes.push_back(volume);
-      }
+  if (!is_full) {
+    return;
+  }
+  const TimePoint now = context_.runtime.get_time();
+  const Duration interval = context_.options.reconcile_interval;
+  full_pass_time_ = now + interval;
+  const auto previous_replaceable_ids =
+      std::exchange(replaceable_ids_, monitor_.list_disks_in_condition(DiskCondition::Replaceable));
+  const auto previous_down_ids =
+      std::exchange(down_ids_, monitor_.list_disks_in_condition(DiskCondition::Missing));
+  if (!std::ranges::includes(previous_replaceable_ids, replaceable_ids_) ||
+      (down_ids_.size() > 1 && !std::ranges::includes(previous_down_ids, down_ids_))) {
+    changed_volumes_.add_all_records();
+  }
+  for (const VolumeRecord* volume : changed_volumes_.take_records()) {
+    pass_volume_ids_.insert(volume->id);
+  }
+  if (now >= topology_expiry_time_ || previous_replaceable_ids != replaceable_ids_) {
+    scan_topology_.reset();
+    update_topology_.reset();
+    planner_.reset_caches();
+    const size_t interval_count = 1 + (volume_names_.size() / kVolumesPerCacheInterval);
+    topology_expiry_time_ = now + (interval * static_cast<int64_t>(interval_count));
+  }
+}
+
+size_t RepairScheduler::rescan_volume(VolumeId volume_id, bool is_full) {
+  ++scan_number_;
+  copies_.erase(volume_id);
+  // During a deletion, the volume has records under two names.
+  for (auto entry = volume_names_.lower_bound({volume_id, ""});
+       entry != volume_names_.end() && entry->first == volume_id; ++entry) {
+    if (const VolumeRecord* volume = context_.find_volume(entry->second, volume_id);
+        volume != nullptr && volume->lifecycle == VolumeLifecycle::Ready) {
+      scan_volume(*volume, is_full);
     }
   }
-  std::ranges::sort(volumes, {}, &VolumeRecord::name);
-  volumes.erase(std::ranges::unique(volumes).begin(), volumes.end());
-  return volumes;
+  size_t column_count = 1;
+  for (auto column = columns_.lower_bound({volume_id, 0});
+       column != columns_.end() && column->first.volume_id == volume_id; ++column_count) {
+    const bool has_expired = column->second.scan_number != scan_number_ ||
+                             column->second.expiry_time < context_.runtime.get_time();
+    column = has_expired ? columns_.erase(column) : std::next(column);
+  }
+  return column_count;
 }
 
 void RepairScheduler::scan_volume(const VolumeRecord& volume, bool is_full) {
@@ -355,6 +365,9 @@ void RepairScheduler::start_copies() {
   std::ranges::stable_sort(
       candidates, {}, [](const CopyCandidate* candidate) { return candidate->source_ids.size(); });
   for (const CopyCandidate* candidate : candidates) {
+    if (copy_count >= options.copy_count_max) {
+      break;
+    }
     const ReplicaTarget& target = candidate->target;
     const size_t reserved_count =
         candidate->source_ids.size() > 1 ? preparing_single_copy_count : 0;

@@ -57,17 +57,13 @@ class RepairScheduler {
     size_t preparing_single_copy_count = 0;
   };
 
-  enum class ScanScope : uint8_t {
-    NamedVolumes,    // The columns in `columns_` of the volumes that events have named.
-    TrackedColumns,  // All columns in `columns_`.
-    Full,            // Also finds new problems.
-  };
-
   void request_scan();
   void request_volume_scan(VolumeId volume_id);
   Task<> run_scans();
   Task<> forward_column_sizes();
-  std::vector<const VolumeRecord*> select_volumes(ScanScope scope);
+  void start_pass(bool is_full);
+  // Returns the work, in tracked columns.
+  size_t rescan_volume(VolumeId volume_id, bool is_full);
   void scan_volume(const VolumeRecord& volume, bool is_full);
   void track_members(const ColumnMembership& membership, TrackedColumn& column);
   void install_state(const VolumeRecord& volume, uint32_t column_index, TrackedColumn& column);
@@ -90,8 +86,12 @@ class RepairScheduler {
   ClusterContext& context_;
   const DiskMonitor& monitor_;
   GarbageMonitor& garbage_;
-  bool scan_requested_ = false;  // For all tracked columns.
-  std::set<VolumeId> named_volume_ids_;
+  bool scan_requested_ = false;          // For all tracked columns.
+  std::set<VolumeId> named_volume_ids_;  // An event concerns their tracked columns.
+  // The volumes that the current pass has yet to scan. A full pass also finds new problems.
+  std::set<VolumeId> pass_volume_ids_;
+  bool is_full_pass_ = false;
+  TimePoint full_pass_time_;  // When the next one is due.
   std::map<VolumeId, VolumeCopies> copies_;
   Condition scan_condition_;
   uint64_t scan_number_ = 0;
@@ -112,8 +112,8 @@ class RepairScheduler {
           volume_names_.emplace(current->id, current->name);
         }
       }};
-  // Built on first use and kept for one reconcile interval, because that reads all volume records.
-  // Scans have their own, because their plans are not committed and must add no load.
+  // Built on first use and kept for some reconcile intervals, because that reads all volume
+  // records. Scans have their own, because their plans are not committed and must add no load.
   std::optional<Topology> scan_topology_;
   std::optional<Topology> update_topology_;
   TimePoint topology_expiry_time_;

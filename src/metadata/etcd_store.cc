@@ -22,6 +22,10 @@ namespace {
 constexpr Duration kRetryDelay = 100ms;
 // A request that has no connection after this time moves on to the next endpoint.
 constexpr Duration kSendTimeout = 1s;
+// While etcd answers slowly, timeouts grow by this multiple of its latency. Repeating a request
+// that it is still serving would only add to its load.
+constexpr int kLatencyFactor = 4;
+constexpr Duration kTimeoutExtensionMax = 12s;
 // Each move of a watch costs a handshake, and an overloaded cluster fails requests on all members.
 constexpr Duration kWatchMoveInterval = 10s;
 // A token that another caller has requested may be obsolete too.
@@ -112,6 +116,10 @@ struct EtcdStore::State {
 
   bool is_partitioned() const { return options.is_partitioned && options.is_partitioned(); }
 
+  Duration get_timeout_extension() const {
+    return std::min(kLatencyFactor * session.get_client().get_latency(), kTimeoutExtensionMax);
+  }
+
   void abandon_endpoint(size_t failed_index) {
     if (endpoint_index == failed_index) {
       endpoint_index = (endpoint_index + 1) % options.endpoints.size();
@@ -142,9 +150,11 @@ struct EtcdStore::State {
                                         ? std::min(deadline, clock.get_time() + kSendTimeout)
                                         : deadline;
     const std::optional<HttpOutcome>& outcome = transfer.get_outcome();
-    while (!outcome && clock.get_time() < (transfer.is_sent() ? deadline : send_deadline)) {
-      co_await clock.wait_until(transfer.get_progress_condition(),
-                                transfer.is_sent() ? deadline : send_deadline);
+    const auto get_deadline = [&] {
+      return (transfer.is_sent() ? deadline : send_deadline) + get_timeout_extension();
+    };
+    while (!outcome && clock.get_time() < get_deadline()) {
+      co_await clock.wait_until(transfer.get_progress_condition(), get_deadline());
     }
     transfer.abandon_request();
     if (!outcome || is_partitioned()) {
@@ -168,7 +178,8 @@ struct EtcdStore::State {
         HttpClientRequest request =
             make_request(index, kEtcdAuthenticationPath,
                          encode_etcd_authentication(options.user, password), std::nullopt);
-        const Result<void> fetched = co_await session.fetch_token(clock, request, deadline);
+        const Result<void> fetched =
+            co_await session.fetch_token(clock, request, deadline + get_timeout_extension());
         if (!fetched) {
           co_return is_transient(fetched.error())
               ? make_error(ErrorCode::Busy, "{}", fetched.error().message)
@@ -237,9 +248,10 @@ struct EtcdStore::State {
   Task<Result<EtcdResponse>> call_cluster(std::string_view path, std::string body,
                                           Priority priority = Priority::Normal) {
     co_await resolve_endpoints();
-    const TimePoint deadline = clock.get_time() + options.operation_timeout;
+    const TimePoint first_deadline = clock.get_time() + options.operation_timeout;
     for (size_t attempt_count = 1;; ++attempt_count) {
       const size_t index = endpoint_index;
+      const TimePoint deadline = first_deadline + get_timeout_extension();
       Result<EtcdResponse> response = co_await call_endpoint(
           index, path, body, std::min(deadline, clock.get_time() + options.request_timeout),
           priority);
@@ -248,7 +260,7 @@ struct EtcdStore::State {
       }
       abandon_endpoint(index);
       if ((path == kEtcdTransactionPath && response.error().code != ErrorCode::Busy) ||
-          clock.get_time() + 2 * kRetryDelay >= deadline) {
+          clock.get_time() + 2 * kRetryDelay >= first_deadline + 2 * get_timeout_extension()) {
         co_return make_unavailable_error(index, response.error());
       }
       if (attempt_count % options.endpoints.size() == 0) {

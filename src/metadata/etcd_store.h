@@ -26,7 +26,8 @@ struct EtcdOptions {
   // For an etcd with authentication. Both are ignored while that is disabled.
   std::string user;
   std::string password_file;
-  // Limits one request to one endpoint, and one operation on all endpoints.
+  // Limits one request to one endpoint, and one operation on all endpoints. Both grow while
+  // etcd answers slowly, to at most 14 s and 29 s with these values.
   Duration request_timeout = 2s;
   Duration operation_timeout = 5s;
   // A watch that is silent for this long is verified with one linearizable read.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <deque>
 #include <list>
@@ -25,10 +26,13 @@ constexpr size_t kUnprocessedBodyBytesMax = 256 * kMiB;
 constexpr int kPollTimeoutMilliseconds = 60'000;
 // libcurl 7.88 can read the end of an HTTP/2 stream and then wait for the socket again.
 constexpr int kGrpcPollTimeoutMilliseconds = 1;
-// For each endpoint and kind of request. Streams have only the second limit.
+// For each endpoint and kind of request. Streams have only the limit on handshakes.
 constexpr size_t kRunningRequestCountMax = 8;
+constexpr size_t kRunningGrpcRequestCountMax = 3;  // Their responses are large.
 constexpr size_t kHandshakeCountMax = 2;
 constexpr Duration kIdleConnectionTimeout = 1min;
+constexpr Duration kLatencyAgeMax = 20s;
+constexpr long kHttpOk = 200;  // NOLINT(google-runtime-int)
 // Detects an unreachable host. The kernel of a busy server still acknowledges, so its handshakes
 // and requests have the much longer timeout of the request.
 constexpr int kAcknowledgementTimeoutMilliseconds = 3000;
@@ -113,6 +117,12 @@ class HttpClient::Worker {
 
   void wake_thread() { curl_multi_wakeup(multi_); }
 
+  Duration get_latency() const {
+    return std::chrono::steady_clock::now() - latency_time_.load() < kLatencyAgeMax
+               ? latency_.load()
+               : 0s;
+  }
+
  private:
   // A connection cache of libcurl that holds at most one connection.
   using Connection =
@@ -131,6 +141,7 @@ class HttpClient::Worker {
   };
 
   struct ActiveTransfer {
+    Worker& worker;
     Pool& pool;
     std::shared_ptr<HttpExchange> exchange;
     Connection connection;
@@ -166,8 +177,14 @@ class HttpClient::Worker {
   static int permit_sending(void* context, char* /*remote_address*/, char* /*local_address*/,
                             int /*remote_port*/, int /*local_port*/) {
     auto& transfer = *static_cast<ActiveTransfer*>(context);
-    transfer.pool.handshake_count -= std::exchange(transfer.is_connecting, false) ? 1 : 0;
     HttpExchange& exchange = *transfer.exchange;
+    if (std::exchange(transfer.is_connecting, false)) {
+      --transfer.pool.handshake_count;
+      // Without TLS, the kernel of a stopped server completes the handshake too.
+      if (exchange.request.endpoint.starts_with("https:")) {
+        transfer.worker.record_answer(exchange);
+      }
+    }
     const std::lock_guard lock(exchange.mutex);
     if (exchange.is_abandoned && !exchange.request.idempotent) {
       return CURL_PREREQFUNC_ABORT;
@@ -192,6 +209,12 @@ class HttpClient::Worker {
   static bool is_abandoned(HttpExchange& exchange) {
     const std::lock_guard lock(exchange.mutex);
     return exchange.is_abandoned;
+  }
+
+  void record_answer(const HttpExchange& exchange) {
+    const auto now = std::chrono::steady_clock::now();
+    latency_ = std::max<Duration>(now - exchange.start_time, get_latency() / 2);
+    latency_time_ = now;
   }
 
   void run_loop(const std::stop_token& stop) {
@@ -236,8 +259,11 @@ class HttpClient::Worker {
       }
       const HttpClientRequest& request = pool.queue.front()->request;
       const size_t reserve_count = request.bypasses_queue ? 1 : 0;
+      const size_t running_count_max = request.kind == HttpRequestKind::Grpc
+                                           ? kRunningGrpcRequestCountMax
+                                           : kRunningRequestCountMax;
       if ((request.kind != HttpRequestKind::Stream &&
-           pool.running_count >= kRunningRequestCountMax + reserve_count) ||
+           pool.running_count >= running_count_max + reserve_count) ||
           (pool.idle_connections.empty() &&
            pool.handshake_count >= kHandshakeCountMax + reserve_count)) {
         return;
@@ -247,7 +273,7 @@ class HttpClient::Worker {
   }
 
   void start_transfer(Pool& pool, std::shared_ptr<HttpExchange> exchange) {
-    ActiveTransfer& transfer = active_.emplace_back(pool, std::move(exchange));
+    ActiveTransfer& transfer = active_.emplace_back(*this, pool, std::move(exchange));
     ++pool.running_count;
     if (pool.idle_connections.empty()) {
       transfer.connection.reset(curl_share_init());
@@ -359,6 +385,13 @@ class HttpClient::Worker {
       outcome.transport_error = transfer->error_text.front() != '\0' ? transfer->error_text.data()
                                                                      : curl_easy_strerror(code);
     }
+    long status = 0;  // NOLINT(google-runtime-int)
+    curl_easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &status);
+    if (code == CURLE_OK && status == kHttpOk &&
+        (outcome.grpc_status.empty() || outcome.grpc_status == "0") &&
+        transfer->exchange->request.kind != HttpRequestKind::Stream) {
+      record_answer(*transfer->exchange);
+    }
     Pool& pool = transfer->pool;
     const std::shared_ptr<HttpExchange> exchange = transfer->exchange;
     Connection connection = remove_transfer(transfer);
@@ -384,6 +417,8 @@ class HttpClient::Worker {
   // Only the helper thread uses these two.
   std::map<std::pair<std::string, HttpRequestKind>, Pool> pools_;
   std::list<ActiveTransfer> active_;
+  std::atomic<Duration> latency_;
+  std::atomic<std::chrono::steady_clock::time_point> latency_time_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<HttpExchange>> new_exchanges_;  // Guarded by mutex_.
   std::jthread thread_;
@@ -400,6 +435,10 @@ Result<void> HttpClient::start_thread() {
 
 void HttpClient::enqueue_exchange(std::shared_ptr<HttpExchange> exchange) {
   worker_->enqueue_exchange(std::move(exchange));
+}
+
+Duration HttpClient::get_latency() const {
+  return worker_->get_latency();
 }
 
 HttpTransfer::HttpTransfer(UringRuntime& runtime, HttpClient& client, HttpClientRequest request)

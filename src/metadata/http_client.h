@@ -59,6 +59,7 @@ struct HttpOutcome {
 // The state of one request that its caller shares with the helper thread.
 struct HttpExchange {
   HttpClientRequest request;
+  std::chrono::steady_clock::time_point start_time = std::chrono::steady_clock::now();
   std::mutex mutex;  // Guards the following members.
   std::string received_bytes;
   std::optional<HttpOutcome> outcome;
@@ -80,6 +81,9 @@ class HttpClient {
   // Must succeed before the first request.
   Result<void> start_thread();
   void enqueue_exchange(std::shared_ptr<HttpExchange> exchange);
+  // How long the servers have recently taken to answer, including the queue and abandoned requests.
+  // It follows a rise at once, and halves with each faster answer.
+  Duration get_latency() const;
 
  private:
   friend class HttpTransfer;
