@@ -18,7 +18,7 @@ namespace firn {
 template <typename T>
 Task<Result<T>> probe_with_timeout(Clock& clock, Duration timeout,
                                    std::function<Task<Result<T>>()> start_call,
-                                   std::function<bool()> is_known_silent = {}) {
+                                   std::function<bool()> is_known_silent) {
   constexpr int kWaitCount = 40;
   const Duration wait_duration = timeout / kWaitCount;
   std::optional<Result<T>> reply;
@@ -50,7 +50,7 @@ Task<Result<T>> probe_with_timeout(Clock& clock, Duration timeout,
 template <typename Request>
 Task<Result<typename Request::Reply>> send_probe(Clock& clock, RpcClient& rpc, std::string address,
                                                  Request request, Duration timeout,
-                                                 std::function<bool()> is_known_silent = {}) {
+                                                 std::function<bool()> is_known_silent = nullptr) {
   const std::function<Task<Result<typename Request::Reply>>()> start_call = [&] {
     return rpc.call(address, request);
   };

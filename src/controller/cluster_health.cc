@@ -4,14 +4,13 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "client/probe_timeout.h"
 #include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
 namespace {
-
-constexpr int kSilentTimeoutDivisor = 4;
 
 using ActiveColumns = std::unordered_map<DiskId, std::vector<ColumnId>>;
 
@@ -69,26 +68,12 @@ Task<Result<void>> remove_deleted_volumes(MetadataStore& metadata, ClusterHealth
 }
 
 struct Prober {
-  template <typename Request>
-  Task<Result<typename Request::Reply>> call_address(std::string address, Request request) {
-    return run_with_timeout(clock, timeout, rpc.call(std::move(address), std::move(request)));
-  }
-
   // Waits only briefly for a daemon that the controller has already waited for in vain.
   template <typename Request>
-  Task<Result<typename Request::Reply>> call_daemon(std::string address, Request request,
-                                                    std::function<bool()> is_silent) {
-    std::optional<Result<typename Request::Reply>> reply;
-    Condition replied;
-    TaskScope call;
-    call.spawn(store_result(call_address(std::move(address), std::move(request)), reply, replied));
-    while (!reply) {
-      co_await clock.wait_for(replied, timeout / kSilentTimeoutDivisor);
-      if (!reply && is_silent()) {
-        co_return make_error(ErrorCode::Timeout, "no response");
-      }
-    }
-    co_return std::move(*reply);
+  Task<Result<typename Request::Reply>> call_address(std::string address, Request request,
+                                                     std::function<bool()> is_silent = nullptr) {
+    return send_probe(clock, rpc, std::move(address), std::move(request), timeout,
+                      std::move(is_silent));
   }
 
   Task<> probe_disk(DiskReport& disk) {
@@ -97,7 +82,7 @@ struct Prober {
       return disk.record.state == DiskState::Missing ||
              std::ranges::binary_search(progress.silent_disk_ids, disk.record.id);
     };
-    Result<DiskStatus> status = co_await call_daemon(disk.record.address, request, is_silent);
+    Result<DiskStatus> status = co_await call_address(disk.record.address, request, is_silent);
     disk.is_stalled = has_error_code(status, ErrorCode::Io);
     if (status) {
       disk.status = std::move(*status);
@@ -134,7 +119,7 @@ struct Prober {
       return std::ranges::binary_search(progress.silent_agent_names, agent->name);
     };
     Result<VolumeStatus> status =
-        co_await call_daemon(agent->shard_addresses[shard_index], request, is_silent);
+        co_await call_address(agent->shard_addresses[shard_index], request, is_silent);
     if (status) {
       volume.status = std::move(*status);
     } else {

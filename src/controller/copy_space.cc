@@ -18,6 +18,7 @@ constexpr double kActiveFillMax = 4.0 / 3;
 CopySpace::CopySpace(std::span<const VolumeRecord* const> volumes, const SpaceAccounts& accounts,
                      DiskSpaceFunction get_disk_space)
     : accounts_(accounts), get_disk_space_(std::move(get_disk_space)) {
+  absl::flat_hash_map<DiskId, uint64_t> active_bytes;
   for (const VolumeRecord* volume : volumes) {
     for (uint32_t index = 0; index < volume->columns.size(); ++index) {
       const ColumnId column_id{volume->id, index};
@@ -26,10 +27,15 @@ CopySpace::CopySpace(std::span<const VolumeRecord* const> volumes, const SpaceAc
         column_counts_[member.disk_id] += member.state == MemberState::Joining ? 0 : 1;
         if (member.state == MemberState::Active) {
           live_bytes_[member.disk_id] += column_bytes;
-          active_bytes_[member.disk_id] += column_bytes;
+          active_bytes[member.disk_id] += column_bytes;
         }
       }
       add_joining_members(column_id, volume->columns[index]);
+    }
+  }
+  for (const auto& [disk_id, bytes] : active_bytes) {
+    if (const uint64_t usable_bytes = get_disk_space_(disk_id).value_or(DiskSpace()).usable_bytes) {
+      active_fills_[disk_id] = static_cast<double>(bytes) / static_cast<double>(usable_bytes);
     }
   }
   for (const VolumeRecord* volume : volumes) {
@@ -62,13 +68,10 @@ uint64_t CopySpace::get_live_bytes(DiskId disk_id) const {
 double CopySpace::get_partner_fill(const ColumnMembership& membership, DiskId disk_id) const {
   double fill_max = 0;
   for (const ColumnMember& member : membership.members) {
-    const uint64_t usable_bytes =
-        get_disk_space_(member.disk_id).value_or(DiskSpace()).usable_bytes;
-    const auto entry = active_bytes_.find(member.disk_id);
-    if (member.state == MemberState::Active && member.disk_id != disk_id && usable_bytes > 0 &&
-        entry != active_bytes_.end()) {
-      fill_max = std::max(fill_max,
-                          static_cast<double>(entry->second) / static_cast<double>(usable_bytes));
+    const auto entry = active_fills_.find(member.disk_id);
+    if (member.state == MemberState::Active && member.disk_id != disk_id &&
+        entry != active_fills_.end()) {
+      fill_max = std::max(fill_max, entry->second);
     }
   }
   return std::min(fill_max, kActiveFillMax);

@@ -2,10 +2,11 @@
 // fit would fill the disk, and so stop the writes of every column on it.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <optional>
 #include <set>
-#include <unordered_map>
 
 #include "controller/space_accounts.h"
 
@@ -41,11 +42,11 @@ class CopySpace {
 
   const SpaceAccounts& accounts_;
   DiskSpaceFunction get_disk_space_;
-  std::unordered_map<DiskId, uint64_t> live_bytes_;    // Never iterated.
-  std::unordered_map<DiskId, uint64_t> active_bytes_;  // Without the joining members.
+  absl::flat_hash_map<DiskId, uint64_t> live_bytes_;  // Never iterated.
+  absl::flat_hash_map<DiskId, double> active_fills_;  // Without the joining members.
   // The least get_partner_fill() of a disk's columns. Up to it, the disk limits none of them.
-  std::unordered_map<DiskId, double> partner_fills_;
-  std::unordered_map<DiskId, uint32_t> column_counts_;  // Of the members in any state.
+  absl::flat_hash_map<DiskId, double> partner_fills_;
+  absl::flat_hash_map<DiskId, uint32_t> column_counts_;  // Of the members in any state.
   std::set<std::pair<ColumnId, DiskId>> joining_members_;
 };
 

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "client/probe_timeout.h"
 #include "metadata/record_store.h"
 #include "rpc/reachability_messages.h"
 #include "runtime/concurrency.h"
@@ -30,8 +31,8 @@ std::vector<VolumeUser> list_direct_users(const VolumeReport& volume) {
 
 Task<> query_pending_comparisons(RpcClient& rpc, Duration probe_timeout, DiskReport& disk) {
   const ListPendingComparisonsRequest request{disk.record.id};
-  const auto reply = co_await run_with_timeout(rpc.get_runtime(), probe_timeout,
-                                               rpc.call(disk.record.address, request));
+  const auto reply =
+      co_await send_probe(rpc.get_runtime(), rpc, disk.record.address, request, probe_timeout);
   disk.pending_comparisons.clear();
   if (reply) {
     for (const PendingComparison& comparison : reply->comparisons) {
@@ -45,9 +46,8 @@ Task<> query_pending_comparisons(RpcClient& rpc, Duration probe_timeout, DiskRep
 Task<> query_agent_links(RpcClient& rpc, Duration probe_timeout, std::string address,
                          std::set<DiskId> disk_ids, AgentLinks& links) {
   const ProbeDiskLinksRequest request{{disk_ids.begin(), disk_ids.end()}};
-  const auto reply =
-      co_await run_with_timeout(rpc.get_runtime(), probe_timeout + ProbeDiskLinksRequest::kTimeout,
-                                rpc.call(std::move(address), request));
+  const auto reply = co_await send_probe(rpc.get_runtime(), rpc, std::move(address), request,
+                                         probe_timeout + ProbeDiskLinksRequest::kTimeout);
   if (reply) {
     links.probed_disk_ids.merge(disk_ids);
     links.unreachable_disk_ids.insert(reply->unreachable_disk_ids.begin(),

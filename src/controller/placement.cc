@@ -343,23 +343,28 @@ std::optional<size_t> choose_replacement(std::span<const PlacementDisk> disks,
   for (const DiskId partner_id : constraints.partner_ids) {
     partner_hash += hash_pair(0, partner_id);
   }
-  std::vector<std::pair<uint64_t, size_t>> candidates;  // Rendezvous hash and index.
+  std::vector<std::pair<uint64_t, size_t>> heap;  // Rendezvous hash and index.
   for (size_t index = 0; index < disks.size(); ++index) {
     const PlacementDisk& disk = disks[index];
     if (disk.extent_blocks >= constraints.extent_blocks_min &&
         std::ranges::count(constraints.excluded_domains, disk.domain) == 0 &&
-        std::ranges::count(constraints.excluded_ids, disk.id) == 0 &&
-        constraints.is_accepted(disk)) {
-      candidates.emplace_back(hash_pair(partner_hash, disk.id), index);
+        std::ranges::count(constraints.excluded_ids, disk.id) == 0) {
+      heap.emplace_back(hash_pair(partner_hash, disk.id), index);
+    }
+  }
+  // `is_accepted` is expensive, so it sees only the disks with the lowest hashes.
+  std::ranges::make_heap(heap, std::greater{});
+  std::vector<std::pair<uint64_t, size_t>> candidates;
+  for (; !heap.empty() && candidates.size() < constraints.candidate_count; heap.pop_back()) {
+    std::ranges::pop_heap(heap, std::greater{});
+    if (constraints.is_accepted(disks[heap.back().second])) {
+      candidates.push_back(heap.back());
     }
   }
   if (candidates.empty()) {
     return std::nullopt;
   }
-  const auto end = candidates.begin() +
-                   static_cast<ptrdiff_t>(std::min(candidates.size(), constraints.candidate_count));
-  std::ranges::partial_sort(candidates, end);
-  return std::ranges::min_element(candidates.begin(), end, {},
+  return std::ranges::min_element(candidates, {},
                                   [&](const auto& candidate) {
                                     const PlacementDisk& disk = disks[candidate.second];
                                     return std::tuple(std::max(get_live_fill(disk), kAmpleFillMax),

@@ -1,5 +1,7 @@
 #include "controller/repair_planner.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 namespace firn {
@@ -180,9 +182,18 @@ ColumnMembership RepairPlanner::plan_column(const VolumeRecord& volume, uint32_t
     };
     return get_topology().assign_replacement(volume, next, partner_ids, is_accepted);
   };
+  // A plan asks for each member many times.
+  absl::InlinedVector<std::pair<DiskId, MemberObservation>, kMemberCountMax> observations;
   const PlanEnvironment environment{
       [&](DiskId disk_id) {
-        return observe_member({volume.id, column_index}, membership, disk_id);
+        for (const auto& [observed_id, observation] : observations) {
+          if (observed_id == disk_id) {
+            return observation;
+          }
+        }
+        return observations
+            .emplace_back(disk_id, observe_member({volume.id, column_index}, membership, disk_id))
+            .second;
       },
       [&](DiskId first_id, DiskId second_id) { return is_same_domain(first_id, second_id); },
       [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids) {

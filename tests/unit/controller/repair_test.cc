@@ -83,6 +83,30 @@ TEST_F(RepairTest, DeclaringManyDisksLostListsTheRecordsOnlyAFewTimes) {
   }
 }
 
+// Each pass over these columns takes several scans.
+TEST_F(RepairTest, RebuildsThousandsOfColumns) {
+  start_cluster(4, 12);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(create_volume(fmt::format("volume{}", index)));
+  }
+  kill_server(0);
+  const std::set<DiskId> lost_ids(disk_ids_[0].begin(), disk_ids_[0].end());
+  const auto count_incomplete_columns = [&] {
+    size_t count = 0;
+    const auto volumes = world_.run(list_records<VolumeRecord>(client_.get_metadata_store()));
+    for (const VolumeRecord& volume : volumes.value()) {
+      count += std::ranges::count_if(volume.columns, [&](const ColumnMembership& column) {
+        return !is_complete_without(column, lost_ids);
+      });
+    }
+    return count;
+  };
+  ASSERT_GT(count_incomplete_columns(), 1000);
+  ASSERT_TRUE(world_.run(record_disks_lost(client_.get_metadata_store(), lost_ids)));
+  world_.run_for(20s);
+  EXPECT_EQ(count_incomplete_columns(), 0);
+}
+
 TEST_F(RepairTest, IgnoresShortPausesAndStalls) {
   start_with_volume(4, 2);
   const auto get_revisions = [&] {
