@@ -88,6 +88,7 @@ def api(tmp_path_factory):
             host.start_etcd(Path(host.run_command(
                 "cluster", "init", f"--etcd=127.0.0.1:{host.free_ports[0]}",
                 "--set", "agent.threads=1", "--set", f"api.token_directory={name}/tokens",
+                f"--set=server.state_directory={name}/state",
                 *(f"--set=agent.{kind}_directory={name}/{kind}s"
                   for kind in ("buffer", "client", "socket")),
             )["etcd_directory"]))
