@@ -104,8 +104,9 @@ Result<void> check_attachable(const VolumeRecord& record, bool force, uint64_t t
                         record.name);
     }
     return make_error(ErrorCode::Conflict,
-                      "volume {} has an incomplete import or salvage; wait for that command, "
-                      "repeat `firn volume import` if it was interrupted, or delete the volume",
+                      "volume {} has an incomplete import or salvage; wait for that command, or "
+                      "repeat it if it was interrupted; `firn snapshot rollback` returns to the "
+                      "content before an import with --replace",
                       record.name);
   }
   if (record.is_attached() && !force) {

@@ -163,7 +163,12 @@ CommandTask run_salvage(ClusterClient& client, const SalvageArguments& arguments
                          reply.error().message, arguments.destination_name);
   }
   // Otherwise a rebuild of the metadata could find the copy incomplete.
-  co_await publish_volume_label(client, arguments.destination_name);
+  if (const Result<void> published =
+          co_await publish_volume_label(client, arguments.destination_name);
+      !published) {
+    co_return make_error(published.error().code, "{}, after deleting volume '{}'",
+                         published.error().message, arguments.destination_name);
+  }
   co_return describe_salvage(arguments, *reply);
 }
 

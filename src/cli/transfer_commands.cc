@@ -174,6 +174,23 @@ Task<Result<std::string>> save_previous_content(ClusterClient& client, VolumeRec
   co_return name.format();
 }
 
+// Without the label, a rebuild of the metadata could find the import incomplete.
+Task<Result<void>> store_completed_import(ClusterClient& client, std::string name) {
+  const Result<VolumeRecord> volume = co_await get_volume(*client.metadata, name);
+  // A rename or a deletion has followed, and stores its own result.
+  if (has_error_code(volume, ErrorCode::NotFound)) {
+    co_return Result<void>();
+  }
+  if (!volume) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "the import of volume '{}' is complete, but a loss of etcd could revert "
+                         "it: {}; repeat the command if `firn volume list` then shows it as "
+                         "importing",
+                         name, volume.error().message);
+  }
+  co_return co_await store_volume_label(client, *volume);
+}
+
 // Whether an earlier import has given `volume` the content of `source`. Does not consume `source`
 // unless it returns true, or check_importable() refuses the import.
 Result<bool> holds_source(const VolumeRecord& volume, const ImageSource& source,
@@ -228,11 +245,13 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   ImportOptions options{arguments.name, image, arguments.assume_base, create_volume};
   options.needs_verification = source.format == SourceFormat::RbdDiff;
   // An existing volume gains the protections that it lacks, and loses none without --flush-mode.
+  // The limits of a full backup also replace other limits.
   options.change_settings = [&](VolumeRecord& volume) {
     if (arguments.flush_mode || settings.flush_mode == FlushMode::Durable) {
       volume.flush_mode = settings.flush_mode;
     }
-    if (volume.rate_limits == RateLimits()) {
+    if (volume.rate_limits == RateLimits() ||
+        (image.base_snapshot_id == 0 && settings.rate_limits != RateLimits())) {
       volume.rate_limits = settings.rate_limits;
     }
   };
@@ -301,10 +320,10 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
   FIRN_CO_RETURN_IF_ERROR(agent_name);
   // The prompt and the verification may have outlasted a rollback of etcd.
   FIRN_CO_RETURN_IF_ERROR(co_await find_confirmed_volume(client, arguments.name));
-  Result<std::string> previous_snapshot;
   if (saves_content) {
-    previous_snapshot = co_await save_previous_content(client, **existing);
+    const auto previous_snapshot = co_await save_previous_content(client, **existing);
     FIRN_CO_RETURN_IF_ERROR(previous_snapshot);
+    options.previous_snapshot_name = *previous_snapshot;
   }
   ProgressBar progress_bar("import", image.size_bytes);
   const TransferEnvironment environment =
@@ -315,14 +334,11 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
     co_return forward_error(progress);
   }
   progress_bar.update(progress->offset, progress->data_bytes);
-  // Otherwise a rebuild of the metadata could find the import incomplete.
-  if (const auto imported = co_await get_volume(*client.metadata, arguments.name)) {
-    FIRN_CO_RETURN_IF_ERROR(co_await store_volume_label(client, *imported));
-  }
+  FIRN_CO_RETURN_IF_ERROR(co_await store_completed_import(client, arguments.name));
   Json document =
       describe_transfer(arguments, image, *progress, progress_bar.get_elapsed_seconds()).json;
   if (saves_content) {
-    document["previous_snapshot"] = *previous_snapshot;
+    document["previous_snapshot"] = options.previous_snapshot_name;
   }
   co_return report_import(document, options.needs_verification);
 }

@@ -49,7 +49,7 @@ Task<Result<void>> store_changed_label(ClusterClient& client, VolumeRecord volum
     }
   } else if (action == SnapshotAction::Delete || action == SnapshotAction::Flatten ||
              (volume.origin && !has_ancestors)) {
-    co_await publish_volume_label(client, volume.name);
+    co_return co_await publish_volume_label(client, volume.name);
   }
   co_return Result<void>();
 }

@@ -20,7 +20,8 @@ Result<void> check_repeatable(const VolumeRecord& volume, const ImportOptions& o
     return make_error(
         ErrorCode::Conflict,
         "volume '{}' has an incomplete import of another image (size_bytes={} "
-        "snapshot_id={} base_snapshot_id={}); repeat that import, or delete the volume",
+        "snapshot_id={} base_snapshot_id={}); repeat that import, or import a full image with "
+        "--replace",
         volume.name, volume.size_bytes, format_id(import.snapshot_id),
         format_id(import.base_snapshot_id));
   }
@@ -63,6 +64,16 @@ Result<void> check_confirmation(const VolumeRecord& volume, const ImportOptions&
   return {};
 }
 
+// A volume that existed before the import may have snapshots, which its deletion would destroy.
+std::string describe_reversal(const ImportOptions& options) {
+  if (!options.previous_snapshot_name.empty()) {
+    return fmt::format("undo it with `firn snapshot rollback {}`", options.previous_snapshot_name);
+  }
+  return options.confirmed_volume
+             ? "return to a snapshot of the volume, if it has one, with `firn snapshot rollback`"
+             : "delete the volume";
+}
+
 class Import {
  public:
   Import(TransferEnvironment environment, ImportOptions options, ChunkSource source)
@@ -90,8 +101,9 @@ class Import {
       }
       co_return make_error(result.error().code,
                            "{}; volume '{}' cannot be attached while its import is incomplete: "
-                           "repeat the command, or delete the volume",
-                           result.error().message, options_.volume_name);
+                           "repeat the command, or {}",
+                           result.error().message, options_.volume_name,
+                           describe_reversal(options_));
     }
     co_return transfer_.get_progress();
   }

@@ -21,6 +21,8 @@ struct ImportOptions {
   bool replaces_content = false;
   // The image has no checksums, so the import ends with is_unverified().
   bool needs_verification = false;
+  // VOLUME@NAME of the snapshot whose rollback undoes the import, if any. Only errors name it.
+  std::string previous_snapshot_name;
 };
 
 // Returns true if `volume` is unchanged since it received the whole snapshot `snapshot_id`.

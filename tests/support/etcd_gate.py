@@ -9,7 +9,7 @@ import threading
 import time
 import urllib.request
 from pathlib import Path
-from typing import Iterator, Optional
+from typing import Callable, Iterator, Optional
 
 import pytest
 
@@ -64,8 +64,11 @@ class EtcdGate:
         self.response_delay_seconds = 0.0
         self.refuses_status = False
         self.closes_at_next_write = False
+        # While it returns true, every request ends its connection without reaching etcd.
+        self.is_unreachable: Callable[[], bool] = lambda: False
         self.connection_count = 0
         self.json_requests: list[bytes] = []
+        self.grpc_segments: list[bytes] = []
         self._lock = threading.Lock()
         self._hold: Optional[Hold] = None
         config = cluster.config_path.read_text()
@@ -145,7 +148,7 @@ class EtcdGate:
             server.connect(("127.0.0.1", self._etcd_port))
             threading.Thread(target=forward_responses, daemon=True).start()
             request = b""
-            while data := client.recv(65536):
+            while (data := client.recv(65536)) and not self.is_unreachable():
                 # The body may follow the headers in a segment of its own.
                 request = data if data.startswith(b"POST ") else request + data
                 is_grpc = request.startswith(b"PRI ")
@@ -159,6 +162,7 @@ class EtcdGate:
                         client.sendall(_REFUSAL)
                     continue
                 if is_grpc:
+                    self.grpc_segments.append(data)
                     hold = self._take_hold(data)
                 else:
                     hold = self._take_hold(request) if data.endswith(b"}") else None
