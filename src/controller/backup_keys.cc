@@ -4,9 +4,11 @@
 #include <map>
 
 #include "base/threshold.h"
+#include "controller/mirror_cancellation.h"
 #include "controller/tombstone_archive.h"
 #include "metadata/key_creation.h"
 #include "metadata/lost_keys.h"
+#include "metadata/project_records.h"
 #include "metadata/rebuild_state.h"
 #include "metadata/record_store.h"
 #include "metadata/snapshot_group_record.h"
@@ -63,7 +65,8 @@ class BackupKeyRestorer {
     const StoreVersion backup_version = get_backup_version(options_.backup->content);
     is_inventory_later_ = (!inventory_.disks.empty() && inventory_.version > backup_version) ||
                           parse_store_version(mark->value.value_or("")) > backup_version;
-    const std::vector<KeyValue>& entries = options_.backup->content.entries;
+    const std::vector<KeyValue> entries =
+        cancel_saved_mirror_commands(runtime_, options_.backup->content.entries);
     const std::function<Task<Result<void>>(size_t)> restore = [&](size_t index) {
       return restore_key(entries[index]);
     };
@@ -84,7 +87,8 @@ class BackupKeyRestorer {
     if (entry.key == kRebuildStateKey || entry.key == kReservedNamesKey ||
         entry.key == kLogOffsetKey || entry.key == kLacksBackupKey || entry.key == kStoreIdKey ||
         entry.key == kControllerRebuildKey || entry.key.starts_with(kLostKeyPrefix) ||
-        entry.key.starts_with(kRestoredBackupPrefix)) {
+        entry.key.starts_with(kRestoredBackupPrefix) ||
+        entry.key.starts_with(kUnprovenProjectPrefix)) {
       co_return {};
     }
     // Agents and controllers write their own records when they start. A snapshot group has long
@@ -94,6 +98,11 @@ class BackupKeyRestorer {
           SnapshotGroupRecord::kPrefix}) {
       if (entry.key.starts_with(prefix)) {
         co_return {};
+      }
+    }
+    if (entry.key.starts_with(ProjectRecord::kPrefix)) {
+      if (const Result<ProjectRecord> project = decode_record<ProjectRecord>(*entry.value)) {
+        co_return co_await restore_saved_project(metadata_, *project);
       }
     }
     if (!entry.key.starts_with(DiskRecord::kPrefix)) {

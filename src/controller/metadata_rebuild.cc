@@ -5,6 +5,7 @@
 #include "base/threshold.h"
 #include "controller/backup_keys.h"
 #include "controller/cluster_context.h"
+#include "controller/mirror_cancellation.h"
 #include "controller/placeholder_disk.h"
 #include "controller/rebuild_restoration.h"
 #include "controller/rebuild_selection.h"
@@ -170,6 +171,8 @@ Task<Result<RebuildReport>> run_rebuild_pass(RebuildPass& pass) {
   FIRN_CO_RETURN_IF_ERROR(co_await survey_disks(pass));
   if (*is_restored) {
     FIRN_CO_RETURN_IF_ERROR(co_await remove_snapshot_groups(pass));
+    FIRN_CO_RETURN_IF_ERROR(
+        pass.record_write_conflict(co_await cancel_mirror_commands(pass.runtime, pass.metadata)));
     FIRN_CO_RETURN_IF_ERROR(co_await mark_unconfirmed_records(pass));
     // A survey shows nothing about a record that has changed since it began.
     FIRN_CO_RETURN_IF_ERROR(co_await survey_disks(pass));
@@ -200,10 +203,7 @@ Task<Result<RebuildReport>> run_rebuild_pass(RebuildPass& pass) {
     FIRN_CO_RETURN_IF_ERROR(co_await remove_deleted_projects(pass.metadata));
     FIRN_CO_RETURN_IF_ERROR(co_await restore_disk_marks(pass.metadata, pass.inventory));
     FIRN_CO_RETURN_IF_ERROR(co_await restore_lost_keys(pass.metadata));
-    if (pass.options.backup) {
-      FIRN_CO_RETURN_IF_ERROR(co_await renew_unproven_projects(
-          pass.metadata, pass.options.backup->content.entries, pass.runtime));
-    }
+    FIRN_CO_RETURN_IF_ERROR(co_await renew_unproven_projects(pass.metadata, pass.runtime));
     FIRN_CO_RETURN_IF_ERROR(co_await mark_complete(pass));
   } else if (awaits_disks) {
     FIRN_CO_RETURN_IF_ERROR(co_await pass.set_incomplete(true));

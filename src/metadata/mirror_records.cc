@@ -4,23 +4,18 @@
 
 #include <algorithm>
 
+#include "metadata/mirror_index.h"
 #include "metadata/outdated_record.h"
 #include "metadata/record_store.h"
 
 namespace firn {
 namespace {
 
-// Followed by a volume's name. The value is the name of its mirror.
-constexpr std::string_view kMirrorIndexPrefix = "mirrored_volumes/";
 constexpr std::string_view kMirrorSnapshotPrefix = ".mirror-";
 constexpr size_t kIdLength = 16;
 // A mirror is behind when its lag exceeds both of these.
 constexpr int kLagIntervalCountMax = 3;
 constexpr Duration kReportedLagMin = 10s;
-
-std::string get_index_key(std::string_view volume_name) {
-  return std::string(kMirrorIndexPrefix).append(volume_name);
-}
 
 uint64_t parse_name_field(std::string_view name, size_t field_index) {
   const size_t offset = kMirrorSnapshotPrefix.size() + (field_index * (kIdLength + 1));
@@ -44,7 +39,7 @@ Task<Result<MirrorState>> read_mirror_state(MetadataStore& store,
   FIRN_CO_RETURN_IF_ERROR(mirror);
   MirrorState state{*mirror};
   for (const std::string& name : volume_names) {
-    const Result<KeyValue> index = co_await store.get(get_index_key(name));
+    const Result<KeyValue> index = co_await store.get(get_mirror_index_key(name));
     FIRN_CO_RETURN_IF_ERROR(index);
     if (index->value.value_or(volume_names.front()) != volume_names.front() ||
         (state.mirror && state.mirror->list_volume_names() != volume_names)) {
@@ -165,13 +160,13 @@ uint64_t get_mirror_snapshot_id(std::string_view name) {
 
 Task<Result<std::optional<MirrorRecord>>> find_mirror(MetadataStore& store,
                                                       std::string volume_name) {
-  const Result<KeyValue> index = co_await store.get(get_index_key(volume_name));
+  const Result<KeyValue> index = co_await store.get(get_mirror_index_key(volume_name));
   FIRN_CO_RETURN_IF_ERROR(index);
   co_return co_await find_record<MirrorRecord>(store, index->value.value_or(volume_name));
 }
 
 Task<Result<void>> check_not_mirrored(MetadataStore& store, std::string volume_name) {
-  const Result<KeyValue> index = co_await store.get(get_index_key(volume_name));
+  const Result<KeyValue> index = co_await store.get(get_mirror_index_key(volume_name));
   FIRN_CO_RETURN_IF_ERROR(index);
   if (index->value) {
     co_return make_error(ErrorCode::Conflict,

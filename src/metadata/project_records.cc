@@ -3,11 +3,69 @@
 #include <algorithm>
 #include <set>
 
+#include "metadata/lost_keys.h"
+
 namespace firn {
 namespace {
 
 std::string get_project_tombstone_key(uint64_t project_id) {
   return std::string(kProjectTombstonePrefix) + format_id(project_id);
+}
+
+// Returns the latest copy of `project` that a storage server has reported, if any.
+Task<Result<std::optional<ProjectRecord>>> find_lost_project(MetadataStore& store,
+                                                             ProjectIdentity project) {
+  const Result<KeyValueList> copies = co_await store.list(std::string(kLostKeyPrefix));
+  FIRN_CO_RETURN_IF_ERROR(copies);
+  std::optional<ProjectRecord> latest;
+  for (const KeyValue& entry : copies->entries) {
+    const KeyCopy copy = decode_key_copy(entry).value_or(KeyCopy());
+    if (copy.key == get_record_key<ProjectRecord>(project.name)) {
+      const Result<ProjectRecord> record = decode_record<ProjectRecord>(copy.value);
+      if (record && record->id == project.id) {
+        latest = *record;
+      }
+    }
+  }
+  co_return latest;
+}
+
+// Fails with ErrorCode::Conflict if a key has changed meanwhile. As for a deletion, the records of
+// the projects are read before those of the volumes.
+Task<Result<void>> try_renew_projects(MetadataStore& store, Runtime& runtime) {
+  const Result<KeyValueList> marks = co_await store.list(std::string(kUnprovenProjectPrefix));
+  FIRN_CO_RETURN_IF_ERROR(marks);
+  if (marks->entries.empty()) {
+    co_return Result<void>();
+  }
+  const Result<KeyValueList> projects = co_await store.list(std::string(ProjectRecord::kPrefix));
+  FIRN_CO_RETURN_IF_ERROR(projects);
+  const auto volumes = co_await list_readable_records<VolumeRecord>(store);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  std::set<std::string> used_names;
+  for (const VolumeRecord& volume : volumes->records) {
+    if (!volume.is_retired()) {
+      used_names.insert(volume.project);
+    }
+  }
+  for (const KeyValue& mark : marks->entries) {
+    std::vector<KeyValue> writes(1, KeyValue{mark.key, std::nullopt, mark.revision});
+    const std::string name = mark.key.substr(kUnprovenProjectPrefix.size());
+    const auto entry =
+        std::ranges::find(projects->entries, get_record_key<ProjectRecord>(name), &KeyValue::key);
+    Result<ProjectRecord> project = decode_record<ProjectRecord>(
+        entry == projects->entries.end() ? "" : entry->value.value_or(""));
+    if (project && format_id(project->id) == mark.value && !used_names.contains(name)) {
+      Result<KeyValue> tombstone = co_await store.get(get_project_tombstone_key(project->id));
+      FIRN_CO_RETURN_IF_ERROR(tombstone);
+      tombstone->value = name;
+      writes.push_back(*tombstone);
+      project->id = std::max<uint64_t>(runtime.generate_random(), 1);
+      writes.push_back({entry->key, encode_record(*project), entry->revision});
+    }
+    FIRN_CO_RETURN_IF_ERROR(co_await store.commit_writes(std::move(writes)));
+  }
+  co_return Result<void>();
 }
 
 }  // namespace
@@ -130,9 +188,13 @@ Task<Result<void>> restore_project_ids(MetadataStore& store) {
     if (assigned->count(listed.name) != 1 || assigned->find(listed.name)->second == listed.id) {
       continue;
     }
+    const ProjectIdentity project{listed.name, assigned->find(listed.name)->second};
+    const auto copy = co_await find_lost_project(store, project);
+    FIRN_CO_RETURN_IF_ERROR(copy);
     const RecordMutation<ProjectRecord> replace_id = [&](std::optional<ProjectRecord>& record) {
       if (record && record->id == listed.id) {
-        record->id = assigned->find(listed.name)->second;
+        record = copy->value_or(*record);
+        record->id = project.id;
       }
       return Result<void>();
     };
@@ -142,34 +204,26 @@ Task<Result<void>> restore_project_ids(MetadataStore& store) {
   co_return Result<void>();
 }
 
-Task<Result<void>> renew_unproven_projects(MetadataStore& store, std::vector<KeyValue> saved,
-                                           Runtime& runtime) {
-  const auto volumes = co_await list_readable_records<VolumeRecord>(store);
-  FIRN_CO_RETURN_IF_ERROR(volumes);
-  std::set<std::string> used_names;
-  for (const VolumeRecord& volume : volumes->records) {
-    if (!volume.is_retired()) {
-      used_names.insert(volume.project);
-    }
-  }
-  for (const KeyValue& entry : saved) {
-    if (!entry.key.starts_with(ProjectRecord::kPrefix)) {
-      continue;
-    }
-    const Result<ProjectRecord> project = decode_record<ProjectRecord>(entry.value.value_or(""));
-    if (!project || used_names.contains(project->name)) {
-      continue;
-    }
-    const RecordMutation<ProjectRecord> replace_id = [&](std::optional<ProjectRecord>& record) {
-      if (record && record->id == project->id) {
-        record->id = std::max<uint64_t>(runtime.generate_random(), 1);
-      }
-      return Result<void>();
-    };
-    const auto updated = co_await update_record(store, project->name, replace_id);
-    FIRN_CO_RETURN_IF_ERROR(updated);
+Task<Result<void>> restore_saved_project(MetadataStore& store, ProjectRecord saved) {
+  Result<KeyValue> mark = co_await store.get(std::string(kUnprovenProjectPrefix) + saved.name);
+  FIRN_CO_RETURN_IF_ERROR(mark);
+  mark->value = format_id(saved.id);
+  std::vector<KeyValue> writes(1, *mark);
+  writes.push_back({get_record_key<ProjectRecord>(saved.name), encode_record(saved), 0});
+  const Result<Revision> revision = co_await store.commit_writes(std::move(writes));
+  if (!has_error_code(revision, ErrorCode::Conflict)) {
+    FIRN_CO_RETURN_IF_ERROR(revision);
   }
   co_return Result<void>();
+}
+
+Task<Result<void>> renew_unproven_projects(MetadataStore& store, Runtime& runtime) {
+  while (true) {
+    const Result<void> renewed = co_await try_renew_projects(store, runtime);
+    if (!has_error_code(renewed, ErrorCode::Conflict)) {
+      co_return renewed;
+    }
+  }
 }
 
 }  // namespace firn

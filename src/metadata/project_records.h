@@ -14,6 +14,10 @@ namespace firn {
 // Followed by format_id(id). Such a key proves a deletion, whereas a missing record may be lost.
 inline constexpr std::string_view kProjectTombstonePrefix = "deleted_projects/";
 
+// Followed by a project's name, with format_id(id) as its value. Marks a record that a backup has
+// supplied, until renew_unproven_projects().
+inline constexpr std::string_view kUnprovenProjectPrefix = "rebuild/unproven_projects/";
+
 Task<Result<bool>> is_project_deleted(MetadataStore& store, uint64_t project_id);
 // Fails with ErrorCode::NotFound.
 Task<Result<void>> check_project_not_deleted(MetadataStore& store, ProjectIdentity project);
@@ -32,12 +36,16 @@ Task<Result<void>> remove_deleted_projects(MetadataStore& store);
 Task<Result<std::multimap<std::string, uint64_t>>> list_assigned_projects(MetadataStore& store);
 
 // A restored record may be that of a deleted project whose name has passed to another. Gives it the
-// id that the volumes of that name have.
+// id that the volumes of that name have, and the limits of the servers' copy with that id.
 Task<Result<void>> restore_project_ids(MetadataStore& store);
 
-// The projects among `saved`, the keys of a backup, may have been deleted since. Gives each
-// restored one that has no volume a new id, which ends its tokens.
-Task<Result<void>> renew_unproven_projects(MetadataStore& store, std::vector<KeyValue> saved,
-                                           Runtime& runtime);
+// Creates the record of a backup's project, and marks it as unproven. Succeeds without a change if
+// the store has a project of that name.
+Task<Result<void>> restore_saved_project(MetadataStore& store, ProjectRecord saved);
+
+// A project that is marked as unproven may have been deleted since its backup. Gives each one that
+// has no volume a new id, and the previous id a tombstone, which ends its tokens. Removes the
+// marks.
+Task<Result<void>> renew_unproven_projects(MetadataStore& store, Runtime& runtime);
 
 }  // namespace firn

@@ -8,9 +8,23 @@
 #include "base/units.h"
 #include "controller/metadata_backup.h"
 #include "metadata/key_creation.h"
+#include "metadata/provisioning_records.h"
 #include "rpc/history_messages.h"
 
 namespace firn {
+namespace {
+
+// An older store may have a deleted project under the name of the one in `copy`.
+bool has_other_project(const KeyValue& entry, const KeyCopy& copy) {
+  if (!entry.key.starts_with(ProjectRecord::kPrefix)) {
+    return false;
+  }
+  const Result<ProjectRecord> stored = decode_record<ProjectRecord>(entry.value.value_or(""));
+  const Result<ProjectRecord> saved = decode_record<ProjectRecord>(copy.value);
+  return stored && saved && stored->id != saved->id;
+}
+
+}  // namespace
 
 SavedKeys::SavedKeys(MetadataStore& metadata, std::string_view prefix, Path path, KeyKind kind)
     : metadata_(metadata), prefix_(prefix), path_(std::move(path)), kind_(kind) {
@@ -32,7 +46,8 @@ Task<Result<void>> SavedKeys::compare_with_store() {
   FIRN_CO_RETURN_IF_ERROR(listing);
   const std::map<std::string, KeyCopy> previous_entries = entries_;
   for (const auto& [key, copy] : previous_entries) {
-    if (!std::ranges::binary_search(listing->entries, key, {}, &KeyValue::key)) {
+    const auto entry = std::ranges::lower_bound(listing->entries, key, {}, &KeyValue::key);
+    if (entry == listing->entries.end() || entry->key != key || has_other_project(*entry, copy)) {
       const Result<bool> is_needed = co_await restore_key(copy);
       FIRN_CO_RETURN_IF_ERROR(is_needed);
       if (!*is_needed) {
