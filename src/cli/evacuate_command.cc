@@ -1,6 +1,7 @@
 // `firn agent evacuate`: takes every volume from the agent of a dead hypervisor.
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <map>
 
 #include "agent/ownership.h"
 #include "base/checksum.h"
@@ -101,23 +102,70 @@ Task<Result<void>> evacuate_volume(ClusterClient& client, const EvacuateArgument
   co_return Result<void>();
 }
 
+bool needs_evacuation(const VolumeRecord& volume, const std::string& agent_name) {
+  return is_used_by(volume, agent_name) || is_being_evacuated(volume, agent_name);
+}
+
+// Returns one of `agent_names` for each of `evacuated`. The volumes of a guest get the same agent,
+// and that is one which already has a volume of the guest among `all_volumes`, if possible.
+std::vector<std::string> assign_destinations(const std::vector<VolumeRecord>& evacuated,
+                                             const std::vector<VolumeRecord>& all_volumes,
+                                             const std::vector<std::string>& agent_names) {
+  using Guest = std::pair<std::string, std::string>;  // The project and the guest's id.
+  const auto find_guest = [](const VolumeRecord& volume) -> std::optional<Guest> {
+    if (!volume.attachment || volume.attachment->guest_id.empty()) {
+      return std::nullopt;
+    }
+    return Guest(volume.project, volume.attachment->guest_id);
+  };
+  std::map<Guest, std::string> guest_agent_names;
+  for (const VolumeRecord& volume : all_volumes) {
+    const std::optional<Guest> guest = find_guest(volume);
+    if (guest && volume.is_attached() && volume.attachment->transfer_id == 0 &&
+        std::ranges::count(agent_names, volume.attachment->agent_name) != 0) {
+      guest_agent_names.emplace(*guest, volume.attachment->agent_name);
+    }
+  }
+  std::vector<std::string> destination_names;
+  size_t assignment_count = 0;
+  for (const VolumeRecord& volume : evacuated) {
+    const std::optional<Guest> guest = find_guest(volume);
+    if (guest && guest_agent_names.contains(*guest)) {
+      destination_names.push_back(guest_agent_names.at(*guest));
+      continue;
+    }
+    destination_names.push_back(agent_names[assignment_count++ % agent_names.size()]);
+    if (guest) {
+      guest_agent_names.emplace(*guest, destination_names.back());
+    }
+  }
+  return destination_names;
+}
+
 CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& arguments) {
   const auto agent = co_await find_record<AgentRecord>(*client.metadata, arguments.agent_name);
   FIRN_CO_RETURN_IF_ERROR(agent);
-  if (!*agent) {
+  const auto all_volumes = co_await list_records<VolumeRecord>(*client.metadata);
+  FIRN_CO_RETURN_IF_ERROR(all_volumes);
+  std::vector<VolumeRecord> volumes;
+  std::ranges::copy_if(*all_volumes, std::back_inserter(volumes), [&](const VolumeRecord& volume) {
+    return needs_evacuation(volume, arguments.agent_name);
+  });
+  if (!*agent && volumes.empty()) {
     co_return make_error(ErrorCode::NotFound,
                          "no agent named '{}' is registered; `firn agent list` shows the agents",
                          arguments.agent_name);
   }
-  auto volumes = co_await list_records<VolumeRecord>(*client.metadata);
-  FIRN_CO_RETURN_IF_ERROR(volumes);
-  std::erase_if(*volumes, [&](const VolumeRecord& volume) {
-    return !is_used_by(volume, arguments.agent_name) &&
-           !is_being_evacuated(volume, arguments.agent_name);
-  });
+  if (!*agent && !arguments.force) {
+    co_return make_error(ErrorCode::Conflict,
+                         "agent '{}' has {} volume(s), but has not registered since etcd was lost, "
+                         "so its host cannot be probed; start it, which loses no write, or pass "
+                         "--force if that host is down",
+                         arguments.agent_name, volumes.size());
+  }
   CommandOutput output{{{"agent", arguments.agent_name}, {"volumes", Json::array()}},
                        fmt::format("Agent '{}' has no volumes.\n", arguments.agent_name)};
-  if (volumes->empty()) {
+  if (volumes.empty()) {
     co_return output;
   }
   auto destinations = co_await select_evacuation_destinations(client, arguments);
@@ -125,7 +173,7 @@ CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& argumen
   FIRN_CO_RETURN_IF_ERROR(confirm_action(
       fmt::format("This takes {} volume(s) from agent '{}' and destroys the writes that it has "
                   "not saved. Its guests lose their disks.",
-                  volumes->size(), arguments.agent_name),
+                  volumes.size(), arguments.agent_name),
       arguments.assume_yes));
   if (!arguments.assume_yes) {
     // The agent may have returned, and resumed its guests, while the prompt waited.
@@ -134,25 +182,25 @@ CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& argumen
   }
   if (!arguments.force) {
     const Result<void> is_down =
-        co_await check_host_down(client, arguments, **agent, *volumes, *destinations);
+        co_await check_host_down(client, arguments, **agent, volumes, *destinations);
     FIRN_CO_RETURN_IF_ERROR(is_down);
   }
 
-  Json rows(volumes->size(), Json::object());
+  const std::vector<std::string> destination_names =
+      assign_destinations(volumes, *all_volumes, *destinations);
+  Json rows(volumes.size(), Json::object());
   const auto evacuate = [&](size_t index) -> Task<Result<void>> {
-    rows[index] = {{"name", (*volumes)[index].name}, {"state", "failed"}};
-    const Result<void> result =
-        co_await evacuate_volume(client, arguments, (*volumes)[index],
-                                 (*destinations)[index % destinations->size()], rows[index]);
+    rows[index] = {{"name", volumes[index].name}, {"state", "failed"}};
+    const Result<void> result = co_await evacuate_volume(client, arguments, volumes[index],
+                                                         destination_names[index], rows[index]);
     if (!result) {
       rows[index]["error"] = result.error().message;
-      fmt::print(stderr, "firn: volume '{}': {}\n", (*volumes)[index].name, result.error().message);
+      fmt::print(stderr, "firn: volume '{}': {}\n", volumes[index].name, result.error().message);
       output.exit_status = 1;
     }
     co_return Result<void>();
   };
-  co_await run_in_parallel(volumes->size(), kRecoveriesPerAgentMax * destinations->size(),
-                           evacuate);
+  co_await run_in_parallel(volumes.size(), kRecoveriesPerAgentMax * destinations->size(), evacuate);
   output.json["volumes"] = rows;
   output.text = format_table(
       rows, {"name", "state", "recovered_epoch", "recovered_write_time", "agent", "uri"});
