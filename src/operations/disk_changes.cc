@@ -73,6 +73,33 @@ std::set<std::string> list_missing_members(const ColumnMembership& column,
   return names;
 }
 
+// Returns the disks that are active members of `column_ids`, but do not serve them. The records
+// show such a disk as missing only after a delay.
+Task<Result<std::set<std::string>>> list_silent_members(ClusterClient& client,
+                                                        const RecordCache<VolumeRecord>& volumes,
+                                                        std::set<ColumnId> column_ids) {
+  const auto disks =
+      co_await get_disk_reports(*client.runtime, *client.metadata, *client.rpc, kProbeTimeout);
+  FIRN_CO_RETURN_IF_ERROR(disks);
+  std::set<DiskId> member_ids;
+  for (const auto& [name, volume] : volumes.get_records()) {
+    for (uint32_t index = 0; index < volume.columns.size(); ++index) {
+      for (const ColumnMember& member : volume.columns[index].members) {
+        if (member.state == MemberState::Active && column_ids.contains({volume.id, index})) {
+          member_ids.insert(member.disk_id);
+        }
+      }
+    }
+  }
+  std::set<std::string> names;
+  for (const DiskReport& disk : *disks) {
+    if (member_ids.contains(disk.record.id) && !(disk.status && disk.status->failure.empty())) {
+      names.insert(disk.record.name);
+    }
+  }
+  co_return names;
+}
+
 std::string describe_missing_members(const std::set<std::string>& names) {
   return names.empty() ? ""
                        : fmt::format("; waiting for missing members to return or be replaced: {}",
@@ -142,7 +169,15 @@ Task<Result<void>> wait_until_unused(ClusterClient& client, std::set<DiskId> dis
       }
     }
     if (remaining_count == 0) {
-      co_return co_await check_columns_recorded(get_loss_environment(client), disk_ids);
+      const auto silent_names = co_await list_silent_members(client, volumes, column_ids);
+      FIRN_CO_RETURN_IF_ERROR(silent_names);
+      if (silent_names->empty()) {
+        co_return co_await check_columns_recorded(get_loss_environment(client), disk_ids);
+      }
+      printer.print_line(fmt::format("{} columns are moved{}", column_ids.size(),
+                                     describe_missing_members(*silent_names)));
+      co_await client.runtime->sleep_for(kProbeTimeout);
+      continue;
     }
     for (const DiskId disk_id : disk_ids) {
       const auto disk = disks.get_records().find(format_id(disk_id));
