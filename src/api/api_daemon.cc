@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "api/api_operations.h"
+#include "api/growth_queue.h"
 #include "base/text.h"
 #include "config/cluster_key.h"
 #include "support/daemon_process.h"
@@ -146,6 +147,8 @@ class ApiService {
       return make_error(ErrorCode::Io, "the API cannot use the cluster: {}",
                         client.error().message);
     }
+    client->metadata = std::make_unique<GrowthQueue::Store>(growth_queue_, *client->runtime,
+                                                            std::move(client->metadata));
     return client->runtime->run(
         run_with_timeout(*client->runtime, kOperationTimeout,
                          run_api_operation(*client, index_, token_check_, token, *parsed)));
@@ -187,6 +190,7 @@ class ApiService {
 
   const Config& config_;
   VolumeIndex index_;
+  GrowthQueue growth_queue_;
   ProjectTokenCheck token_check_;
   std::mutex mutex_;
   std::condition_variable permit_released_;

@@ -1,5 +1,7 @@
 #include "api/volume_index.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "controller/snapshot_metadata.h"
@@ -10,6 +12,8 @@ namespace firn {
 namespace {
 
 constexpr size_t kDiskQueryConcurrency = 64;
+// Each request has its own thread and event loop, which its timeout needs.
+constexpr Duration kListingPollInterval = 2ms;
 
 // Proves without the records of volumes that `volume_id` does not exist: it has a tombstone, or no
 // disk has a column of it. Fails with ErrorCode::Unavailable if a disk does not respond.
@@ -59,12 +63,13 @@ Task<Result<std::optional<VolumeRecord>>> VolumeIndex::find_volume(ClusterClient
   }
   // Read first: a rebuild that completes after the listing may have restored the volume.
   const Result<void> complete = co_await check_records_complete(metadata);
-  auto listing = co_await list_readable_records<VolumeRecord>(metadata);
+  const SharedListing shared = co_await list_volumes(client);
+  const Result<VolumeListing>& listing = *shared;
   FIRN_CO_RETURN_IF_ERROR(listing);
   const bool is_decodable = std::ranges::count(listing->records, volume_id, &VolumeRecord::id) > 0;
-  std::erase_if(listing->records, [](const VolumeRecord& record) { return record.is_retired(); });
-  replace_hints(listing->records);
-  const auto record = std::ranges::find(listing->records, volume_id, &VolumeRecord::id);
+  const auto record = std::ranges::find_if(listing->records, [&](const VolumeRecord& candidate) {
+    return candidate.id == volume_id && !candidate.is_retired();
+  });
   if (record != listing->records.end()) {
     co_return std::optional(*record);
   }
@@ -83,6 +88,45 @@ Task<Result<std::optional<VolumeRecord>>> VolumeIndex::find_volume(ClusterClient
   co_return std::optional<VolumeRecord>();
 }
 
+Task<VolumeIndex::SharedListing> VolumeIndex::list_volumes(ClusterClient& client) {
+  std::shared_ptr<SharedListing> awaited;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!next_listing_) {
+      next_listing_ = std::make_shared<SharedListing>();
+    }
+    awaited = next_listing_;
+  }
+  while (true) {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (*awaited) {
+        co_return *awaited;
+      }
+      // Also if the request that ran the awaited listing was cancelled.
+      if (!std::exchange(is_listing_, true)) {
+        if (next_listing_ == awaited) {
+          next_listing_.reset();
+        }
+        break;
+      }
+    }
+    co_await client.runtime->sleep_for(kListingPollInterval);
+  }
+  SharedListing shared;
+  const absl::Cleanup end_listing = [&] {
+    const std::scoped_lock lock(mutex_);
+    *awaited = shared;
+    is_listing_ = false;
+  };
+  Result<VolumeListing> listing = co_await list_readable_records<VolumeRecord>(*client.metadata);
+  if (listing) {
+    replace_hints(listing->records);
+  }
+  shared = std::make_shared<const Result<VolumeListing>>(std::move(listing));
+  co_return SharedListing(shared);  // A copy, because `end_listing` reads it.
+}
+
 void VolumeIndex::add_volume(const VolumeRecord& record) {
   const std::scoped_lock lock(mutex_);
   names_[record.id] = record.name;
@@ -98,7 +142,9 @@ void VolumeIndex::replace_hints(const std::vector<VolumeRecord>& records) {
   const std::scoped_lock lock(mutex_);
   names_.clear();
   for (const VolumeRecord& record : records) {
-    names_[record.id] = record.name;
+    if (!record.is_retired()) {
+      names_[record.id] = record.name;
+    }
   }
 }
 
