@@ -267,7 +267,9 @@ Task<> ColumnMonitor::probe_member(uint32_t index, DiskId disk_id) {
 Task<> ColumnMonitor::send_heartbeat(uint32_t index) {
   const HeartbeatRequest request;
   const BufferChain payload;
-  co_await columns_.call_write_set(index, request, payload);
+  if (!columns_.awaits_record(index)) {  // The heartbeats would accumulate.
+    co_await columns_.call_write_set(index, request, payload);
+  }
 }
 
 const DiskRecord& ColumnMonitor::get_disk_record(DiskId disk_id) const {

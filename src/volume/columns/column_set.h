@@ -159,6 +159,8 @@ class ColumnSet {
     }
     const RestartTracker& restarts = columns_[index].restarts;
     const uint64_t change_count = restarts.get_change_count();
+    const uint64_t accepted_restart_count = restarts.get_accepted_restart_count();
+    const uint32_t version = get_membership(index).version;
     MemberIncarnations incarnations;
     const auto call_one = [&](DiskId disk_id) -> Task<> {
       const auto reply = co_await make_call(disk_id);
@@ -175,10 +177,19 @@ class ColumnSet {
     if (outcome && restarts.get_change_count() != change_count) {
       outcome = co_await check_incarnations(index, std::move(incarnations));
     }
+    if (outcome && restarts.get_restart_count() != accepted_restart_count) {
+      outcome = co_await confirm_write_set(index, version);
+    }
     if (outcome) {
+      columns_[index].restarts.record_round(send_time);
       renew_lease(send_time);
     }
     co_return outcome;
+  }
+
+  // Whether run_on_write_set() for this column waits for the metadata store.
+  bool awaits_record(uint32_t index) const {
+    return confirmation_mutex_.is_held() && may_be_obsolete(index);
   }
 
   // The lane of this volume's next append or read.
@@ -294,6 +305,13 @@ class ColumnSet {
   // Fails unless every member still has its incarnation. One that has restarted since its reply
   // may be an old image, which has compared the column before the others had the request.
   Task<Result<void>> check_incarnations(uint32_t index, MemberIncarnations incarnations);
+  // Whether a member has restarted, and each other one has restarted or been unreachable. They may
+  // then be an old image and lost disks, which accept a replaced writer. See spec/restart.pml.
+  bool may_be_obsolete(uint32_t index) const;
+  // If may_be_obsolete(), waits until the metadata store shows this generation. Fails unless the
+  // column still has `version`.
+  Task<Result<void>> confirm_write_set(uint32_t index, uint32_t version);
+  Task<> probe_incarnations();
 
   Duration get_deadline(RpcLane lane) const;
   void set_membership(uint32_t index, const ColumnMembership& membership);
@@ -340,6 +358,8 @@ class ColumnSet {
   bool has_added_columns_ = false;
   bool accepts_uncompared_members_ = false;
   TimePoint lease_expiry_ = TimePoint::min();
+  Semaphore confirmation_mutex_{1};  // All columns share each read of confirm_write_set().
+  TimePoint next_confirmation_time_ = TimePoint::min();
   Result<void> health_;
   Condition lease_changed_;
   Condition health_changed_;
