@@ -117,6 +117,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Connections that survive an agent restart](kept-connections.md)
 - [Double faults](double-faults.md)
 - [Promoting a copy from one member](witness.md)
+- [Members that have left a column](obsolete-members.md)
 - [Growing a volume](volume-resize.md)
 - [Widening volumes and growing disks](widening.md)
 - [One scheduler per thread, and one memory budget](work-scheduler.md)

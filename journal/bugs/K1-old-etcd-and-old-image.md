@@ -41,6 +41,8 @@ write every 5 s, or on average at most every second. While etcd is down, a serve
 with a silent member [asks them first](../store-history.md).
 
 **Limit.** If every running server is as old as etcd, the state equals one after a loss of power, and is served.
+That is still a bug if a running agent or controller has seen the later state: they [keep no history](../obsolete-members.md).
+`StoreHistoryTest.RunningAgentExposesAStoreThatIsAsOldAsAllRunningServers` is expected to fail.
 
 **Test.** In `tests/regression/test_old_etcd.py`: `test_restored_snapshot_and_old_image_serve_no_old_content`,
 `test_copied_etcd_and_old_image_serve_no_old_content`, `test_each_use_of_a_copy_is_reported_once` and

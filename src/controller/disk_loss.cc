@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "client/history_confirmation.h"
 #include "client/probe_timeout.h"
 #include "controller/disk_administration.h"
 #include "controller/tombstone_archive.h"
@@ -39,7 +40,8 @@ class CopySurvey {
     for (const auto& [column_id, membership] : unrecorded_columns_) {
       add_affected_column(column_id, format_id(column_id.volume_id), membership, columns);
     }
-    co_return check_columns(columns);
+    FIRN_CO_RETURN_IF_ERROR(check_columns(columns));
+    co_return co_await check_survivors_current(columns);
   }
 
   Task<Result<void>> check_columns_recorded() {
@@ -241,6 +243,35 @@ class CopySurvey {
                         fmt::join(volume_names, ", "), fmt::join(disk_names, ", "));
     }
     return {};
+  }
+
+  // A second responding member would expose one that an older store wrongly lists as active.
+  Task<Result<void>> check_survivors_current(const std::vector<AffectedColumn>& columns) const {
+    std::set<std::string> volume_names;
+    for (const AffectedColumn& column : columns) {
+      const auto has_column = [&](DiskId id) { return disks_.at(id).columns.contains(column.id); };
+      if (std::ranges::count_if(column.active_ids, has_column) < 2) {
+        volume_names.insert(column.volume_name);
+      }
+    }
+    if (volume_names.empty()) {
+      co_return {};
+    }
+    std::vector<DiskRecord> records;
+    records.reserve(disks_.size());
+    for (const auto& [disk_id, disk] : disks_) {
+      records.push_back(disk.record);
+    }
+    const Result<void> confirmed = co_await check_store_current_for_survivor(
+        environment_.clock, environment_.metadata, make_history_query(environment_.rpc), records);
+    if (!confirmed) {
+      co_return make_error(ErrorCode::Conflict,
+                           "one copy would remain of data of these volumes: {}; it may lack saved "
+                           "writes unless etcd is current: {}. Bring more servers back, or accept "
+                           "that risk with `firn disk declare-lost ID --allow-data-loss`",
+                           fmt::join(volume_names, ", "), confirmed.error().message);
+    }
+    co_return {};
   }
 
   DiskLossEnvironment environment_;

@@ -93,6 +93,37 @@ class ObsoleteMemberTest : public SurvivorTest {
   }
 };
 
+// N1100.
+TEST_F(ObsoleteMemberTest, ReplacedWriterIsNotRevivedByRestartedMembers) {
+  replace_writer_and_restore_members([this] { kill_other_members(); });
+  expect_no_service_by_replaced_writer();
+}
+
+TEST_F(ObsoleteMemberTest, ReplacedWriterIsNotRevivedByPartitionedMembers) {
+  replace_writer_and_restore_members([this] {
+    world.get_network().isolate_host(first.get_host());
+    world.get_network().isolate_host(second.get_host());
+  });
+  expect_no_service_by_replaced_writer();
+}
+
+TEST_F(ObsoleteMemberTest, ReplacedWriterIsNotRevivedByLostMembersThatItReachedThroughout) {
+  replace_writer_and_restore_members([this] {
+    for (const Node* member : {&first, &second}) {
+      world.get_network().isolate_host(member->get_host());
+      world.get_network().unblock_link(member->get_host(), get_agent(0).get_host());
+      world.get_network().unblock_link(get_agent(0).get_host(), member->get_host());
+    }
+    narrow_guest.submit_request({.sector_count = 1});
+    world.run_for(10ms);
+    narrow_guest.stop();
+  });
+  const SyncVolumeRequest request{.name = "narrow",
+                                  .attachment_id = narrow_guest.get_history().get_id()};
+  expect_known_bug("N1100",
+                   [&] { EXPECT_FALSE(world.run(cluster.call(get_agent(0), request, 1min))); });
+}
+
 TEST_F(ObsoleteMemberTest, WriterContinuesAfterAllMembersHaveRestartedOnceItReadsItsRecord) {
   block_writer_from_store();
   for (Node* server : {&survivor, &first, &second}) {
@@ -104,6 +135,18 @@ TEST_F(ObsoleteMemberTest, WriterContinuesAfterAllMembersHaveRestartedOnceItRead
   world.get_network().heal_partitions();
   save_data();
   EXPECT_TRUE(verify_takeover());
+}
+
+// N1101.
+TEST_F(ObsoleteMemberTest, LastMemberIsNotTrustedBeforeHalfOfTheServersConfirmTheStore) {
+  make_survivor_stale();
+  block_servers_from_store();
+  world.run_for(20s);
+  const Result<void> declared = try_declaring_other_members_lost();
+  ASSERT_TRUE(has_error_code(declared, ErrorCode::Conflict));
+  EXPECT_THAT(declared.error().message, HasSubstr("these volumes: narrow"));
+  cluster.start_node(controller);
+  expect_wait_until_members_return();
 }
 
 // N1101: no running server has seen what the older store lacks.

@@ -2,6 +2,7 @@
 #include "client/history_confirmation.h"
 #include "controller/label_publisher.h"
 #include "controller/volume_events.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -100,6 +101,30 @@ TEST_F(StoreHistoryTest, ListedTokensExposeAnOlderStoreBetweenTwoChecks) {
   ASSERT_TRUE(service.compare_and_swap(key, service.get_value(key).revision, old_token->value));
   is_confirmed_by_majority();
   EXPECT_TRUE(is_restored());
+}
+
+TEST_F(StoreHistoryTest, RunningAgentExposesAStoreThatIsAsOldAsAllRunningServers) {
+  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+  world.run_for(10s);
+  const KeyValueList old_content = service.list_values("");
+  const Disk::Image old_image = get_server(1).disks[0]->take_snapshot();
+  const MemoryStateFiles old_files = get_server(1).state_files;
+  Cluster::kill_node(controller);
+  Cluster::kill_node(get_server(0));
+  Guest* writer = world.run(volume.attach_volume(get_agent(0), false)).value();
+  ASSERT_TRUE(is_success(world.run(writer->write_sequentially(5s))));
+  ASSERT_TRUE(verify_and_sync(*writer));
+  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+  Cluster::kill_node(get_server(1));
+  Cluster::kill_node(get_server(2));
+  get_server(1).disks[0]->restore_snapshot(old_image);
+  get_server(1).state_files = old_files;
+  service.restore_values(old_content);
+  cluster.start_node(get_server(0));
+  cluster.start_node(get_server(1));
+  world.run_for(20s);
+  const AttachVolumeRequest request{.name = "volume"};
+  expect_known_bug("K1", [&] { EXPECT_FALSE(world.run(cluster.call(get_agent(0), request))); });
 }
 
 TEST_F(StoreHistoryTest, CurrentStoreServesWithASilentMember) {

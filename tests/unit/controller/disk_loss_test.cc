@@ -44,6 +44,10 @@ TEST_F(DiskLossTest, CountsNoSilentMember) {
   kill_server(1);
   kill_server(2);
   expect_refusal({get_disk_id(0)});
+  // N1101: one of three servers cannot confirm that the remaining member is still active.
+  expect_refusal({get_disk_id(1), get_disk_id(2)});
+  start_server(1);
+  world_.run_for(10s);
   EXPECT_TRUE(world_.run(start_declaration({get_disk_id(1), get_disk_id(2)})));
 }
 
