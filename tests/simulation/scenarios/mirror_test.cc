@@ -11,6 +11,7 @@
 #include "mirror/standby_claim.h"
 #include "rpc/rpc_server.h"
 #include "simulation/cluster/nbd_connection.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -329,6 +330,89 @@ TEST_P(MirrorTest, PromotionsUnderFaultsYieldPrefixes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, testing::Range<uint64_t>(1, 7));
+
+// Expected failures. The README lists the bugs.
+class KnownMirrorTest : public MirrorTest {};
+
+TEST_P(KnownMirrorTest, AgentWithoutLinksToTheServersBlocksNoForcedPromotion) {
+  MirroredGuest guest(world_, *primary_);
+  guest.start_writes();
+  ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+  // The standby's agent has unsaved writes of a transfer when its links fail.
+  Cluster& cluster = standby_->cluster;
+  for (const Node& node : cluster.get_nodes()) {
+    for (Disk* disk : node.disks) {
+      disk->get_conditions().latency = {100ms, 100ms};
+    }
+  }
+  const VolumeRecord volume =
+      world_.run(get_volume(standby_->get_store(), get_volume_name(0))).value();
+  const bool is_first_agent =
+      volume.attachment.value().agent_name == cluster.get_node(Role::Agent, 0).get_name();
+  Node& agent = cluster.get_node(Role::Agent, is_first_agent ? 0 : 1);
+  ASSERT_TRUE(wait_until([&] {
+    const auto status = world_.run(cluster.call(agent, GetVolumeStatusRequest{volume.name}));
+    return status && status->undurable_bytes > 0;
+  }));
+  for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
+    const Host& host = cluster.get_node(Role::Server, index).get_host();
+    world_.get_network().block_link(agent.get_host(), host);
+    world_.get_network().block_link(host, agent.get_host());
+  }
+  guest.detach_volumes();
+  ASSERT_TRUE(is_success(
+      world_.run(record_mirror_command(cluster.get_client(), standby_->get_store(),
+                                       *standby_->read_mirror(), MirrorCommand::ForcePromote))));
+  expect_known_bug("N1192", [&] {
+    EXPECT_TRUE(wait_until([&] { return standby_->has_role(MirrorRole::Primary); }));
+  });
+}
+
+// The mirror takes a snapshot of the detached volumes while one of them is salvaged.
+TEST_P(KnownMirrorTest, SalvageIsNotFencedByTheMirror) {
+  Cluster& cluster = primary_->cluster;
+  const CreateVolumeRequest creation{"copy", kBlockCount * kGuestBlockBytes};
+  ASSERT_TRUE(is_success(world_.run(cluster.call_controller(creation))));
+  primary_->leads = {false, false};
+  world_.run_for(5s);
+  MirroredGuest guest(world_, *primary_);
+  guest.start_writes();
+  world_.run_for(10s);
+  guest.detach_volumes();
+  world_.run_for(30s);
+  Node& agent = cluster.get_node(Role::Agent, 1);
+  world_.get_network().set_receive_rate(agent.get_host(), 400'000);
+  std::optional<Result<SalvageVolumeRequest::Reply>> reply;
+  Condition replied;
+  TaskScope tasks;
+  const SalvageVolumeRequest salvage{get_volume_name(0), "copy"};
+  tasks.spawn(store_result(cluster.call(agent, salvage), reply, replied));
+  world_.run_for(1s);
+  ASSERT_FALSE(reply);
+  primary_->leads = {true, false};
+  ASSERT_TRUE(wait_until([&] { return reply.has_value(); }));
+  expect_known_bug("N1195", [&] { EXPECT_TRUE(is_success(*reply)); }, /*is_strict=*/false);
+}
+
+// Each failed round loads the volumes' catalogs again.
+TEST_P(KnownMirrorTest, UnreachableSiteCausesNoRepeatedReadsOfIdleVolumes) {
+  const auto count_reads = [&] {
+    uint64_t read_count = 0;
+    for (const Node& node : primary_->cluster.get_nodes()) {
+      for (const Disk* disk : node.disks) {
+        read_count += disk->get_counters().data_read_count;
+      }
+    }
+    return read_count;
+  };
+  std::ranges::for_each(standby_->services, &Process::kill);
+  world_.run_for(1min);
+  const uint64_t initial_count = count_reads();
+  world_.run_for(1min);
+  expect_known_bug("N1197", [&] { EXPECT_LT(count_reads() - initial_count, 60); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownMirrorTest, testing::Values(1));
 
 // What the sites report. No fault occurs except those that a test names.
 class MirrorReportTest : public MirrorTest {

@@ -1,0 +1,133 @@
+// Expected failures on overloaded or hung disks. The README lists the bugs.
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "controller/disk_administration.h"
+#include "simulation/scenarios/known_bug.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace firn::sim {
+namespace {
+
+// Equal volumes on several agents overload equal, working disks. The first agent has only the
+// scenario's own volume.
+class KnownOverloadTest : public testing::Test, protected Scenario {
+ protected:
+  static constexpr size_t kServerCount = 4;
+  static constexpr size_t kBusyAgentCount = 24;
+  static constexpr size_t kNeighbourCount = 64;
+
+  static ClusterOptions get_options() {
+    ClusterOptions options{
+        .server_count = kServerCount, .agent_count = 1 + kBusyAgentCount, .disk_bytes = 64 * kGiB};
+    options.volume.replication = ReplicationMode::Relay;
+    return options;
+  }
+
+  KnownOverloadTest() : Scenario(get_options(), 16 * kMiB) {}
+
+  void SetUp() override {
+    for (size_t index = 0; index < kNeighbourCount; ++index) {
+      const CreateVolumeRequest request{.name = fmt::format("neighbour{}", index),
+                                        .size_bytes = kMiB};
+      VolumeClient& neighbour = neighbours.emplace_back(cluster, request);
+      Node& agent = get_agent(1 + (index % kBusyAgentCount));
+      ASSERT_TRUE(is_success(world.run(neighbour.create_volume())));
+      ASSERT_TRUE(is_success(world.run(neighbour.attach_volume(agent, false))));
+      ASSERT_TRUE(is_success(world.run(neighbour.get_guest()->wait_until_idle(1s))));
+    }
+  }
+
+  void start_overload(uint64_t disk_bytes_per_second) {
+    for (size_t index = 0; index < kServerCount; ++index) {
+      get_server(index).disks[0]->get_conditions().write_bytes_per_second = disk_bytes_per_second;
+    }
+    world.run_for(5s);
+    for (VolumeClient& neighbour : neighbours) {
+      writers_.spawn(keep_queue_full(*neighbour.get_guest()));
+    }
+  }
+
+  std::deque<VolumeClient> neighbours;
+
+ private:
+  static Task<> keep_queue_full(Guest& writer) {
+    constexpr uint32_t kRequestSectors = 64;
+    for (uint32_t sector = 0;; sector = (sector + kRequestSectors) % writer.get_sector_count()) {
+      while (writer.get_pending_count() >= 32) {
+        co_await writer.get_change_condition().wait();
+      }
+      writer.submit_request({nbd::Command::Write, sector, kRequestSectors});
+    }
+  }
+
+  TaskScope writers_;
+};
+
+TEST_F(KnownOverloadTest, RecoveryTakesAtMostThirtySeconds) {
+  ASSERT_TRUE(is_success(world.run(guest.write_sequentially(1s))));
+  ASSERT_TRUE(is_success(world.run(guest.sync_volume())));
+  Cluster::kill_node(get_agent(0));  // Before a checkpoint ends the log tail.
+  start_overload(2'000'000);
+  world.run_for(5s);
+  cluster.start_node(get_agent(0));
+  world.run_for(30s);
+  expect_known_bug(
+      "N1182", [&] { EXPECT_TRUE(is_success(world.run(guest.get_status()))); },
+      /*is_strict=*/false);
+}
+
+TEST_F(KnownOverloadTest, WorkingMembersStayActive) {
+  start_overload(1'000'000);
+  size_t degraded_count_max = 0;
+  for (int count = 0; count < 70; ++count) {
+    world.run_for(1s);
+    size_t degraded_count = 0;
+    for (const VolumeRecord& record : cluster.list_records<VolumeRecord>()) {
+      for (const ColumnMembership& column : record.columns) {
+        degraded_count += is_complete_without(column, {}) ? 0 : 1;
+      }
+    }
+    degraded_count_max = std::max(degraded_count_max, degraded_count);
+  }
+  expect_known_bug("N1183", [&] { EXPECT_EQ(degraded_count_max, 0); }, /*is_strict=*/false);
+}
+
+TEST_F(KnownOverloadTest, EveryVolumeGetsAFifthOfItsShare) {
+  start_overload(5'000'000);
+  world.run_for(5s);
+  std::vector<uint64_t> write_counts;
+  write_counts.reserve(neighbours.size());
+  for (VolumeClient& neighbour : neighbours) {
+    write_counts.push_back(neighbour.get_guest()->get_success_count());
+  }
+  world.run_for(10s);
+  for (size_t index = 0; index < neighbours.size(); ++index) {
+    write_counts[index] = neighbours[index].get_guest()->get_success_count() - write_counts[index];
+  }
+  const uint64_t mean_count =
+      std::reduce(write_counts.begin(), write_counts.end()) / write_counts.size();
+  ASSERT_GT(mean_count, 0);
+  expect_known_bug(
+      "N1184", [&] { EXPECT_GE(std::ranges::min(write_counts), mean_count / 5); },
+      /*is_strict=*/false);
+}
+
+// Every column has a member on a hung disk, and some have two working members.
+TEST(KnownHungDiskTest, WritesContinueWhileTwoDisksHang) {
+  Scenario scenario(Scenario::get_default_options(4));
+  ASSERT_TRUE(scenario.raise_credit());
+  for (const size_t index : {0, 1}) {
+    scenario.get_server(index).disks[0]->stall(1min);
+  }
+  scenario.guest.take_latency_max();
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(20s))));
+    scenario.world.run_for(500ms);
+  }
+  expect_known_bug("N58", [&] { EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 1); });
+}
+
+}  // namespace
+}  // namespace firn::sim
