@@ -14,6 +14,11 @@ Task<Result<void>> OwnerClient::find_address() {
   co_return Result<void>{};
 }
 
+// After a failure, the next request tries the previous address.
+Task<> OwnerClient::refresh_address() {
+  co_await find_address();
+}
+
 Task<Result<Buffer>> OwnerClient::read(uint64_t offset, uint64_t size) {
   Buffer content = Buffer::allocate(size);
   for (uint64_t position = 0; position < size; position += kForwardedReadBytesMax) {

@@ -6,6 +6,7 @@
 #include "metadata/record_store.h"
 #include "rpc/migration_messages.h"
 #include "rpc/rpc_client.h"
+#include "runtime/concurrency.h"
 
 namespace firn {
 
@@ -22,7 +23,8 @@ class OwnerClient {
   AttachmentId get_attachment_id() const { return attachment_id_; }
 
   Task<Result<void>> find_address();
-  // Reads the agent's address from the metadata store at first, and after it was unreachable.
+  // Reads the agent's address from the metadata store at first. After the agent was unreachable, it
+  // reads it again in the background, so that a slow store does not delay the next request.
   template <typename Request>
   Task<Result<Message<typename Request::Reply>>> call(Request request) {
     if (address_.empty()) {
@@ -31,9 +33,10 @@ class OwnerClient {
     }
     const BufferChain payload;
     auto reply = co_await rpc_.call_with_payload(address_, std::move(request), payload);
-    if (has_error_code(reply, ErrorCode::Unavailable) ||
-        has_error_code(reply, ErrorCode::NotFound)) {
-      address_.clear();
+    if ((has_error_code(reply, ErrorCode::Unavailable) ||
+         has_error_code(reply, ErrorCode::NotFound)) &&
+        address_refresh_.empty()) {
+      address_refresh_.spawn(refresh_address());
     }
     co_return reply;
   }
@@ -45,12 +48,15 @@ class OwnerClient {
   Task<Result<void>> flush(FlushScope scope);
 
  private:
+  Task<> refresh_address();
+
   MetadataStore& metadata_;
   RpcClient& rpc_;
   std::string volume_name_;
   AttachmentId attachment_id_;
   std::string agent_name_;
   std::string address_;
+  TaskScope address_refresh_;
 };
 
 }  // namespace firn

@@ -322,6 +322,36 @@ TEST_F(AgentTest, ForcedClaimFailsIfAStoppedOwnerHasResumed) {
   EXPECT_TRUE(has_live_attachment(read_volume(), guest.get_history().get_id()));
 }
 
+// The owner reaches no disk until it is asked, so only the direct request can save its write
+// (N1321).
+TEST_F(AgentTest, ForcedAttachDoesNotCountAnAddressLookupAsSilenceOfTheOwner) {
+  kill_owner_with_undurable_writes();
+  MetadataService& service = world.get_metadata_service();
+  const std::string agent_key = get_record_key<AgentRecord>(owner.get_name());
+  const size_t read_count = service.get_read_count(agent_key);
+  service.get_conditions().latency = {600ms, 600ms};
+  const auto restart_after_first_lookup = [&]() -> Task<> {
+    while (service.get_read_count(agent_key) == read_count) {
+      co_await cluster.get_client().sleep_for(1ms);
+    }
+    // The first lookup has returned, and the reply to the second one is in flight.
+    co_await cluster.get_client().sleep_for(1900ms);
+    service.get_conditions().latency = {1ms, 1ms};
+    for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
+      world.get_network().block_link(owner.get_host(), get_server(index).get_host());
+    }
+    cluster.start_node(owner);
+    co_await cluster.get_client().sleep_for(4s);
+    world.get_network().heal_partitions();
+  };
+  TaskScope restart;
+  restart.spawn(restart_after_first_lookup());
+  const Result<Guest*> successor = world.run(volume.attach_volume(get_agent(1), true));
+  ASSERT_TRUE(is_success(successor));
+  ASSERT_TRUE(verify_and_sync(**successor));
+  EXPECT_EQ((*successor)->get_history().get_base_image(), guest.get_history().get_applied_image());
+}
+
 TEST_F(AgentTest, OwnerServesAgainAfterAnAbandonedForcedAttach) {
   for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
     world.get_network().block_link(owner.get_host(), get_server(index).get_host());
