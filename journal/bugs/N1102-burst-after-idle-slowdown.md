@@ -19,7 +19,10 @@ Of the same 250 seeds of `--only-slow-disks`, all without the notice and before 
 
 With 512 to 768 KiB per thread, the start of a burst of 1.1 GB/s on healthy disks waited for more than 1 ms.
 
-**What remains:** The last column. An append takes up to five device operations, so after a jump to 700 ms each, even a single early acknowledgement exceeds 2 s, whatever the credit.
+One of 500 further seeds had 2.2 s with any amount: 100 volumes filled the devices' windows with appends without credit. A disk now shortens its window when appends
+have been outstanding for 128 ms and none is stored. That seed (`simulate_idle_slowdown`) then had 1.87 s, and 760 others passed.
+
+**What remains:** The table's last column. An append takes up to five device operations, so after a jump to 700 ms each, even a single early acknowledgement exceeds 2 s, whatever the credit.
 On real processes, a jump to 1 s still lost writes of 2.07 s; 500 ms held. A writer cannot tell a slowdown just before its acknowledgement from one just after it, except by a round trip to the device, which is `durable` mode.
 So the seeds keep the notice for disks above 250 ms, and only for those. For the same reason, the credit of disks that slow down under load can be too large.
 

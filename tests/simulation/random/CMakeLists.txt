@@ -14,3 +14,5 @@ add_test(NAME simulate_default_extents COMMAND firn_simulate --seed 100000000000
 add_test(NAME simulate_joined_maintenance COMMAND firn_simulate --seed 2270003502)
 # A source that resumes after its handover (journal/bugs/N720-source-resumes-after-handover.md).
 add_test(NAME simulate_resumed_source COMMAND firn_simulate --seed 308)
+# Appends without credit at disks that have just slowed down (journal/bugs/N1102-burst-after-idle-slowdown.md).
+add_test(NAME simulate_idle_slowdown COMMAND firn_simulate --only-slow-disks --seed 990374)
