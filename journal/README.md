@@ -89,6 +89,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Measurements of a fleet](fleet-measurements.md)
 - [The rate of a rebuild, and its cost for guests](rebuild-rate.md)
 - [A shorter lease wait](lease-wait.md)
+- [Reaching an owner through its disks](drain-notice.md)
 - [What a request costs](request-cost.md)
 - [Garbage under snapshots and in detached volumes](retained-garbage.md)
 - [Fields that a release adds](rolling-upgrade.md)

@@ -353,8 +353,8 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
   auto buffer = create_buffer(record, attachment.id);
   FIRN_CO_RETURN_IF_ERROR(buffer);
   if (record.is_attached() && !is_owner(record)) {
-    const Result<void> requested =
-        co_await request_clean_detach(runtime, environment_.metadata, rpc_, record);
+    const Result<void> requested = co_await request_clean_detach(runtime, environment_.metadata,
+                                                                 rpc_, environment_.disks, record);
     if (!requested) {
       buffers_.remove_file({record.name, attachment.id});
       co_return requested;
@@ -403,7 +403,7 @@ Task<Result<void>> AttachmentManager::detach_replaced_attachment(AttachVolumeReq
   }
   FIRN_CO_RETURN_IF_ERROR(check_attachable(*record, request.force, request.transfer_id));
   co_return co_await request_clean_detach(environment_.runtime, environment_.metadata, rpc_,
-                                          *record);
+                                          environment_.disks, *record);
 }
 
 Task<> AttachmentManager::remove_after_failure(std::string name,

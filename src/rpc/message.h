@@ -34,6 +34,7 @@ enum class RpcMethod : uint16_t {
   PutManifestDelta = 20,
   PutManifestPage,
   ReadBatch = 24,
+  DrainWriter = 28,
   ConfirmHistory = 30,  // Also for commands.
   // Storage server, for the controller.
   CreateColumn = 32,

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "base/request_statistics.h"
 #include "base/settings_stamp.h"
+#include "rpc/drain_messages.h"
 #include "rpc/message.h"
 
 namespace firn {
@@ -154,9 +155,10 @@ struct ReplicaStatus {
   uint32_t device_latency_us = 0;
   std::optional<ColumnSpace> column_space;  // Empty from commit 77667fd, whose unit is a slot.
   bool has_refused_reservation = false;     // See HeartbeatRequest::space_request.
+  std::optional<DrainNotice> drain_notice;
   FIRN_FIELDS(newer_state, space_state, space_grant)
   FIRN_ADDED_FIELDS(is_incomplete, free_fraction, incarnation, listing_count, credit_grant,
-                    device_latency_us, column_space, has_refused_reservation)
+                    device_latency_us, column_space, has_refused_reservation, drain_notice)
 };
 
 struct ReplicaReply {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 
+#include "rpc/drain_messages.h"
 #include "runtime/concurrency.h"
 #include "storage/block_set.h"
 #include "storage/chunk_map.h"
@@ -122,6 +123,11 @@ struct Column {
   // of `state`. Not in the journal.
   TimePoint request_time;
   TimePoint earlier_generation_request_time;
+  // These four are not in the journal either. See DrainWriterRequest.
+  TimePoint writer_request_time;
+  DrainNotice drain_notice;
+  TimePoint drain_notice_expiry_time = TimePoint::min();
+  std::optional<DrainReport> drain_report;
   uint64_t reserve_bytes = 0;
   uint64_t used_bytes = 0;              // The chunks that its extents use.
   Generation reserving_generation = 0;  // Its writer reserves space for jobs. Not in the journal.

@@ -70,6 +70,7 @@ void DiskService::set_saved_states(std::unique_ptr<SavedColumnStates> saved_stat
 void DiskService::start_catch_up() {
   for (const auto& [column_id, column] : disk_->get_columns()) {
     column->reset_request_times(clock_.get_time());
+    column->writer_request_time = clock_.get_time();
     catch_ups_.restart_catch_up(column);
   }
 }
@@ -100,6 +101,10 @@ void DiskService::describe_replica(Column* column, ReplicaStatus& status) {
   disk_->describe_space(column, status);
   status.incarnation = disk_->get_incarnation();
   status.listing_count = column != nullptr ? column->listing_count : 0;
+  if (column != nullptr && column->drain_notice.id != 0 &&
+      clock_.get_time() < column->drain_notice_expiry_time) {
+    status.drain_notice = column->drain_notice;
+  }
 }
 
 Result<DiskService::ColumnPointer> DiskService::admit_target(const ReplicaTarget& target,

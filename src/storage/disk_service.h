@@ -48,6 +48,7 @@ class DiskService {
       ListPendingComparisonsRequest request);
   Task<Result<ReplicaReply>> handle_request(CreateColumnRequest request);
   Task<Result<RepairExtentRequest::Reply>> handle_request(RepairExtentRequest request);
+  Task<Result<DrainWriterRequest::Reply>> handle_request(DrainWriterRequest request);
   Task<Result<EmptyReply>> handle_request(PutLabelRequest request);
   Task<Result<ListLabelsRequest::Reply>> handle_request(ListLabelsRequest request);
   Task<Result<CompactRequest::Reply>> handle_request(CompactRequest request);

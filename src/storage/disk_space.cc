@@ -45,6 +45,7 @@ double compute_fraction(uint64_t size_bytes, uint64_t capacity_bytes) {
 void Disk::record_writer(Column& column, uint64_t credit_holder_id) {
   if (credit_holder_id != 0) {
     column.reserving_generation = column.state.generation;
+    column.writer_request_time = runtime_.get_time();
   }
   ledger_.renew_account(column.id, column.reserve_bytes,
                         column.reserving_generation == column.state.generation);

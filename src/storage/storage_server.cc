@@ -152,6 +152,7 @@ struct StorageServer::State {
     add_handler<ProbeDiskRequest>();
     add_handler<HeartbeatRequest>();
     add_handler<FenceRequest>();
+    add_handler<DrainWriterRequest>();
     add_handler<ListTailRequest>();
     add_handler<WriteRootRequest>();
     add_handler<PutManifestRequest>();

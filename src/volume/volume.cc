@@ -176,6 +176,9 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
   admission_.emplace(store_, *log_, *buffer_, *maintenance_, *memory_);
   tasks_.spawn(forward_notifications(store_.columns.get_lease_condition()));
   tasks_.spawn(forward_notifications(maintenance_->get_progress_condition()));
+  last_early_sequence_ = buffer_->get_committed_sequence();
+  tasks_.spawn(
+      store_.columns.get_drain_responder().send_reports([this] { return get_drain_report(); }));
   co_return Result<void>{};
 }
 
@@ -266,6 +269,8 @@ Task<Result<void>> Volume::submit(Operation& operation) {
       late_reason = LateReason::Space;
     } else if (!decision->has_credit) {
       late_reason = LateReason::Credit;
+    } else if (store_.columns.get_drain_responder().is_draining(decision->time)) {
+      late_reason = LateReason::ForcedAttach;
     } else if (decision->exceeds_byte_limit) {
       late_reason = LateReason::ZeroedBytes;
     } else if (operation.flush && early_flush_handler_ &&
@@ -277,6 +282,8 @@ Task<Result<void>> Volume::submit(Operation& operation) {
       must_drain = true;
       late_acknowledgements_.record_operation(
           *late_reason, log_->get_appended_position().watermark.sequence, decision->time);
+    } else {
+      last_early_sequence_ = log_->get_appended_position().watermark.sequence;
     }
   }
   if (must_drain) {
@@ -518,6 +525,11 @@ Task<Result<void>> Volume::wait_for_lease() {
     co_await store_.columns.get_lease_condition().wait();
   }
   co_return check_health();
+}
+
+DrainReport Volume::get_drain_report() const {
+  const uint64_t sequence = log_->get_durable_position().watermark.sequence;
+  return {.durable_sequence = sequence, .is_saved = sequence >= last_early_sequence_};
 }
 
 void Volume::record_unreadable_range(ByteRange range) {

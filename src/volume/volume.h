@@ -145,6 +145,7 @@ class Volume final : public BlockDevice {
   Task<> run_final_checkpoint(bool is_handover);
   Task<Result<void>> wait_for_lease();
   Task<> forward_notifications(Condition& source);
+  DrainReport get_drain_report() const;
   void record_unreadable_range(ByteRange range);
 
   VolumeStore store_;
@@ -154,6 +155,7 @@ class Volume final : public BlockDevice {
   FlushMode flush_mode_;
   std::function<bool(uint64_t epoch)> early_flush_handler_;
   Watermark last_write_;
+  uint64_t last_early_sequence_ = 0;  // No later operation is acknowledged before it is durable.
   bool is_interrupted_ = false;
   bool closes_epochs_ = true;
   bool is_paused_ = false;

@@ -6,6 +6,7 @@
 #include "rpc/admin_messages.h"
 #include "rpc/compaction_messages.h"
 #include "rpc/control_messages.h"
+#include "rpc/drain_messages.h"
 #include "rpc/history_messages.h"
 #include "rpc/manifest_messages.h"
 #include "rpc/migration_messages.h"
@@ -64,16 +65,16 @@ constexpr auto describe_methods() {
 constexpr auto kMessageTypes = describe_methods<
     ProbeDiskRequest, PutLabelRequest, ListLabelsRequest, AddDiskRequest,
     GetControllerProgressRequest, GetVersionRequest, HeartbeatRequest, FenceRequest,
-    ListTailRequest, AppendRequest, ReadBlocksRequest, ReadBatchRequest, WriteRootRequest,
-    PutManifestRequest, PutManifestDeltaRequest, PutManifestPageRequest, ReadManifestPageRequest,
-    RepairExtentRequest, CreateColumnRequest, DropColumnRequest, ListColumnsRequest,
-    CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest, CompactRequest, RelayAppendRequest,
-    ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest, OpenIncomingRequest,
-    ForwardReadRequest, ForwardFlushRequest, PauseVolumeRequest, GetAgentNameRequest,
-    GetCheckpointRootRequest, HandOverRequest, GetVolumeStatusRequest, SyncVolumeRequest,
-    WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest, ListVolumeRangesRequest,
-    ReadVolumeChunkRequest, WriteVolumeChunkRequest, CreateVolumeRequest, DeleteVolumeRequest,
-    ChangeSnapshotsRequest, CreateSnapshotGroupRequest, ListSnapshotsRequest,
+    DrainWriterRequest, ListTailRequest, AppendRequest, ReadBlocksRequest, ReadBatchRequest,
+    WriteRootRequest, PutManifestRequest, PutManifestDeltaRequest, PutManifestPageRequest,
+    ReadManifestPageRequest, RepairExtentRequest, CreateColumnRequest, DropColumnRequest,
+    ListColumnsRequest, CopyColumnRequest, ScrubColumnRequest, ListReplicaRequest, CompactRequest,
+    RelayAppendRequest, ForwardPayloadRequest, AttachVolumeRequest, DetachVolumeRequest,
+    OpenIncomingRequest, ForwardReadRequest, ForwardFlushRequest, PauseVolumeRequest,
+    GetAgentNameRequest, GetCheckpointRootRequest, HandOverRequest, GetVolumeStatusRequest,
+    SyncVolumeRequest, WaitForEpochRequest, ReloadVolumeRequest, SalvageVolumeRequest,
+    ListVolumeRangesRequest, ReadVolumeChunkRequest, WriteVolumeChunkRequest, CreateVolumeRequest,
+    DeleteVolumeRequest, ChangeSnapshotsRequest, CreateSnapshotGroupRequest, ListSnapshotsRequest,
     ListChangedRangesRequest, AttachSnapshotRequest, DetachSnapshotRequest, ProbeControllerRequest,
     InjectFaultRequest, ListMissingRangesRequest, ProbePeerAgentRequest,
     ListPendingComparisonsRequest, ProbeDiskLinksRequest, ConfirmHistoryRequest,

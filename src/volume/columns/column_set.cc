@@ -35,6 +35,8 @@ ColumnSet::ColumnSet(VolumeEnvironment environment, const VolumeRecord& record, 
       generation_(record.generation),
       writer_id_(std::max<uint64_t>(environment.runtime.generate_random(), 1)),
       recorded_attachment_ids_{0, record.attachment ? record.attachment->id : 0},
+      drain_responder_(environment.runtime, environment.disks,
+                       role == ColumnRole::Writer && record.attachment ? record.attachment->id : 0),
       is_lease_wait_pending_(record.lease_wait_pending),
       settings_stamp_(record.get_settings_stamp()),
       columns_(record.get_usable_column_count()),
@@ -406,6 +408,9 @@ void ColumnSet::record_error(uint32_t index, DiskId disk_id, const Error& error)
 }
 
 Result<void> ColumnSet::record_reply(uint32_t index, DiskId disk_id, const ReplicaStatus& status) {
+  if (status.drain_notice) {
+    drain_responder_.record_notice(disk_id, get_column_id(index), *status.drain_notice);
+  }
   if (Replica* replica = find_replica(index, disk_id)) {
     replica->credit->set_grant(status.credit_grant, environment_.runtime.get_time());
     recent_grants_.record_grant(status.credit_grant);

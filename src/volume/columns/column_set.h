@@ -11,6 +11,7 @@
 #include "client/disk_client.h"
 #include "metadata/record_store.h"
 #include "runtime/concurrency.h"
+#include "volume/columns/drain_responder.h"
 #include "volume/columns/restart_tracker.h"
 #include "volume/common/volume_options.h"
 #include "volume/common/work_scheduler.h"
@@ -101,6 +102,7 @@ class ColumnSet {
     return columns_[index].write_set;
   }
   const RecentGrants& get_recent_grants() const { return recent_grants_; }
+  DrainResponder& get_drain_responder() { return drain_responder_; }
 
   // Sends `request` to one member under the current generation and membership. If the disk knows a
   // newer membership, adopts it and fails with ErrorCode::Conflict.
@@ -339,6 +341,7 @@ class ColumnSet {
   Generation generation_;
   uint64_t writer_id_;
   std::vector<AttachmentId> recorded_attachment_ids_;
+  DrainResponder drain_responder_;
   bool is_lease_wait_pending_;
   Generation disk_generation_ = 0;  // The highest with which a disk has rejected a request.
   SettingsStamp settings_stamp_;    // The highest in the record or in a reply to a fence.

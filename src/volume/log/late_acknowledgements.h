@@ -12,7 +12,14 @@
 
 namespace firn {
 
-enum class LateReason : uint8_t { Credit, Space, DurableMode, OtherVolume, ZeroedBytes };
+enum class LateReason : uint8_t {
+  Credit,
+  Space,
+  DurableMode,
+  OtherVolume,
+  ZeroedBytes,
+  ForcedAttach
+};
 
 class LateAcknowledgements {
  public:
@@ -46,8 +53,8 @@ class LateAcknowledgements {
 
  private:
   static constexpr Duration kRecentDuration = 5s;
-  static constexpr std::array<std::string_view, 5> kReasonNames{"credit", "space", "durable_mode",
-                                                                "other_volume", "zeroed_bytes"};
+  static constexpr std::array<std::string_view, 6> kReasonNames{
+      "credit", "space", "durable_mode", "other_volume", "zeroed_bytes", "forced_attach"};
 
   std::array<uint64_t, kReasonNames.size()> counts_{};
   uint64_t last_sequence_ = 0;
