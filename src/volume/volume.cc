@@ -7,6 +7,7 @@
 
 #include "runtime/request_timer.h"
 #include "volume/recovery/recovery.h"
+#include "volume/snapshot/mirror_space.h"
 
 namespace firn {
 namespace {
@@ -599,6 +600,7 @@ VolumeStatus Volume::get_status() const {
       late_acknowledgements_.is_recent(log_->get_durable_position().watermark.sequence, now);
   status.unreachable_disk_ids = list_unreachable_disks(store_, now);
   status.snapshot_bytes = store_.extents.get_retained_space().charged_bytes;
+  status.mirror_snapshot_bytes = get_mirror_snapshot_bytes(store_);
   if (!status.map_counting) {
     status.column_allocated_bytes = store_.extents.get_column_allocated_bytes();
     status.column_live_bytes = store_.extents.get_column_live_bytes();
