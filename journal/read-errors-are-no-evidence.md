@@ -3,7 +3,8 @@
 ## Problem
 
 Two places turned a failed read into a permanent fact. A copy concluded that a block was lost ([N1228](bugs/N1228-move-drops-last-good-copy.md)), and
-the opening of a disk that it had been written ([N1229](bugs/N1229-read-errors-at-start.md)). The options below were compared by reasoning, not measured.
+the opening of a disk that it had been written ([N1229](bugs/N1229-read-errors-at-start.md)). The options below were compared by reasoning, not measured. `spec/read_errors.pml`, written after the code, checks the chosen rules.
+It showed their limit: if two copies of a block are damaged before their disks have recorded them, the third looks like a block that was never written.
 
 ## When a copy may complete without a block
 

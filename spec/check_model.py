@@ -89,6 +89,7 @@ SCENARIOS = [
     Check("restart_with_read_after_any", "WITH_READ_AFTER_ANY_RESTART WITHOUT_SILENT_LOST_MEMBERS",
           model="restart.pml"),
     Check("creation", "", model="creation.pml"),
+    Check("read_errors", "", model="read_errors.pml"),
     Check("disk_host", "", model="disk_host.pml"),
     Check("lease", "", model="lease.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
@@ -208,6 +209,14 @@ MUTATIONS = [
     create_survivor_mutation("recovery_after_copy", SURVIVOR_RECOVERY, DATA_LOSS),
     create_survivor_mutation(
         "saved_survivor_state", SURVIVOR_RECOVERY, "stale_writer_saves_nothing"
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", violation, "read_errors.pml")
+        for rule, violation in [
+            ("unverified_blocks", "damage_implies_write"),
+            ("placeholder_evidence", "damage_implies_write"),
+            ("removal_evidence", "valid_copy_survives"),
+        ]
     ),
     create_witness_mutation("witness_comparison", WITNESS),
     create_witness_mutation("witness_pending_appends", WITNESS),

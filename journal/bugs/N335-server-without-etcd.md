@@ -11,7 +11,7 @@
 
 **Cost:** Placement still offers the server, so each creation first waits for two timeouts, and each copy for 30 s or more. With three failure domains there may be no other disk, and the operation waits as before.
 
-`firn status` does not name the server; the controller's log does. That breaks no promise: the problem table has no such condition, and the server's disks keep serving their
-columns, so `ok` is right. Whatever waits is reported as `volume_creating` or `column_repairing`, or by the waiting command. A new problem code would be a feature.
+**Later:** The health stayed `ok`, although that server could take no repair. A disk's status now says that its server's watch of etcd has failed for 10 s, and `firn status` reports `etcd_unreachable`.
+That adds no request to etcd. A link that silently drops packets is noticed only when the watch times out.
 
-**Test:** The three tests `PartialPartitionTest.*CannotReachTheMetadataStore`.
+**Test:** The four tests `PartialPartitionTest.*CannotReachTheMetadataStore`.

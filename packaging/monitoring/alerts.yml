@@ -60,7 +60,7 @@ groups:
           runbook: runbooks.md#read-errors
           summary: Disk {{ $labels.disk }} keeps failing reads. Replace it; `firn status` tells whether it is drained.
       - alert: FirnLinkDown
-        expr: max by (code, disk, agent, project) (firn_problem_subject{code=~"disk_unreachable|comparison_pending|destination_unreachable"}) > 0
+        expr: max by (code, disk, agent, project) (firn_problem_subject{code=~"disk_unreachable|etcd_unreachable|comparison_pending|destination_unreachable"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

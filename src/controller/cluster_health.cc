@@ -99,6 +99,9 @@ struct Prober {
         if (column.catching_up) {
           disk.catching_up_columns.insert(column.column_id);
         }
+        if (column.is_proven) {
+          disk.proven_columns.insert(column.column_id);
+        }
         if (column.lacks_blocks) {
           disk.incomplete_columns.insert(column.column_id);
         }

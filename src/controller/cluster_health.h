@@ -51,6 +51,8 @@ struct DiskReport {
   // The peers of each column. Only probe_links() fills it.
   std::map<ColumnId, std::vector<DiskId>> pending_comparisons{};
 
+  std::set<ColumnId> proven_columns{};  // See ColumnSummary::is_proven.
+
   bool has_working_replica(ColumnId column_id) const {
     return status && status->failure.empty() && !missing_columns.contains(column_id);
   }

@@ -176,8 +176,8 @@ class CopySurvey {
     co_return {};
   }
 
-  // A copy that is catching up may be an old image. A draining disk may be about to be lost, so its
-  // copy suffices only if no working one is given up in its favour.
+  // A copy that is catching up may be an old image, unless it is proven. A draining disk may be
+  // about to be lost, so its copy suffices only if no working one is given up in its favour.
   bool has_remaining_copy(const AffectedColumn& column) const {
     bool discards_working_copy = false;
     bool has_unsettled_copy = false;
@@ -189,7 +189,8 @@ class CopySurvey {
       }
       if (is_selected(disk_id)) {
         discards_working_copy = true;
-      } else if (summary->second.lacks_blocks || summary->second.catching_up) {
+      } else if (summary->second.lacks_blocks ||
+                 (summary->second.catching_up && !summary->second.is_proven)) {
         continue;
       } else if (disk.record.draining) {
         has_unsettled_copy = true;

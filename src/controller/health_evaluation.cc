@@ -58,7 +58,8 @@ constexpr ProblemType kColumnDegraded{
 constexpr ProblemType kColumnWaitsForSpace{
     Health::Degraded, "column_waits_for_space",
     "a column keeps two copies, because a third would leave its disk too little space for "
-    "overwrites; add disks or delete data, and the repair starts by itself"};
+    "overwrites, or exceed its maximum of columns; add disks or delete data, and the repair starts "
+    "by itself"};
 constexpr ProblemType kColumnSharesDomain{
     Health::Degraded, "column_shares_domain",
     "copies of a column share a server or rack; the controller separates them if a disk in a third "
@@ -75,6 +76,14 @@ constexpr ProblemType kDiskFull{Health::Degraded, "disk_full",
                                 "live data and open extents fill over 90% of these disks, so "
                                 "overwrites are slow and new data may wait; "
                                 "discard data, delete snapshots or volumes, or add disks"};
+constexpr ProblemType kColumnLimitReached{
+    Health::Degraded, "disk_full",
+    "these disks have their maximum of columns, so they take no new volume and no repair; delete "
+    "volumes, or add disks"};
+constexpr ProblemType kMetadataLinkBroken{
+    Health::Degraded, "etcd_unreachable",
+    "the servers of these disks do not reach etcd, so repairs and moves wait or avoid them; check "
+    "the links between their hosts, and see the servers' logs"};
 constexpr ProblemType kFileSystemFull{
     Health::Degraded, "file_system_full",
     "the file system that holds the files of these disks is full, so new data waits; free space "
@@ -264,7 +273,13 @@ class HealthEvaluator {
     compute_disk_spaces(cluster_);
     cluster_.space = compute_cluster_space(cluster_);
     if (const std::optional<WorstLoss>& loss = cluster_.space.worst_loss;
-        loss && loss->headroom_bytes < 0) {
+        loss && loss->excess_column_count > 0) {
+      const std::string message = fmt::format(
+          "after a loss of {}, the other disks would reach their maximum of columns, and {} "
+          "columns would keep two copies; add disks, or delete volumes",
+          loss->name, loss->excess_column_count);
+      add_problem({Health::Degraded, "no_rebuild_space", message}, {}, {});
+    } else if (loss && loss->headroom_bytes < 0) {
       const std::string message = fmt::format(
           "after a loss of {}, the other disks could not hold three copies and serve overwrites; "
           "add disks, or discard {} of data",
@@ -307,8 +322,9 @@ class HealthEvaluator {
                        const std::string& volume_name, uint64_t column_bytes) {
     size_t active_count = 0;  // Without lost disks.
     std::vector<DiskId> working_ids;
-    size_t catching_up_count = 0;  // Of the working members.
-    size_t incomplete_count = 0;   // Likewise.
+    size_t catching_up_count = 0;      // Of the working members.
+    size_t incomplete_count = 0;       // Likewise.
+    bool has_unproven_member = false;  // Among those that are catching up.
     bool is_repairing = false;
     bool may_have_witness = false;  // The server of an active member with a bad device responds.
     std::vector<DiskId> affected_ids;
@@ -324,6 +340,8 @@ class HealthEvaluator {
       active_count += static_cast<size_t>(is_active && !is_lost);
       catching_up_count +=
           static_cast<size_t>(is_active && works && disk->catching_up_columns.contains(column_id));
+      has_unproven_member |= is_active && works && disk->catching_up_columns.contains(column_id) &&
+                             !disk->proven_columns.contains(column_id);
       incomplete_count +=
           static_cast<size_t>(is_active && works && disk->incomplete_columns.contains(column_id));
       is_repairing |= member.state == MemberState::Joining && works;
@@ -358,7 +376,7 @@ class HealthEvaluator {
       add_problem(kColumnLost, affected_ids, {volume_name});
     } else if (!down_active_ids.empty() &&
                !has_enough_sources(working_count - incomplete_count, active_count)) {
-      const ProblemType& type = is_repairing && may_have_witness && catching_up_count == 0
+      const ProblemType& type = is_repairing && may_have_witness && !has_unproven_member
                                     ? kSurvivorCopying
                                     : kColumnNeedsOperator;
       add_problem(working_count == 0 ? kColumnUnavailable : type, down_active_ids, {volume_name});
@@ -540,6 +558,12 @@ class HealthEvaluator {
     }
     if (disk.space.is_full) {
       add_problem(kDiskFull, disk_ids, volume_names);
+    }
+    if (disk.space.count_free_columns() == 0) {
+      add_problem(kColumnLimitReached, disk_ids, {});
+    }
+    if (disk.status->is_metadata_unreachable) {
+      add_problem(kMetadataLinkBroken, disk_ids, {});
     }
     if (disk.status->catching_up_column_count > 0) {
       add_problem(kDiskCatchingUp, disk_ids, volume_names);

@@ -44,6 +44,10 @@ class MovePlanner {
           limit != input.live_bytes_limits.end()) {
         disks_.back().live_bytes_max = static_cast<double>(limit->second);
       }
+      if (const auto limit = input.column_count_limits.find(disk.id);
+          limit != input.column_count_limits.end()) {
+        disks_.back().column_count_max = limit->second;
+      }
     }
     double used_bytes = 0;
     for (MovableColumn& column : columns_) {
@@ -106,6 +110,7 @@ class MovePlanner {
     double used_bytes = 0;
     double live_bytes_max = std::numeric_limits<double>::infinity();
     size_t column_count = 0;
+    size_t column_count_max = SIZE_MAX;
     bool has_no_transfer = false;
     std::map<DiskTriple, Columns> groups;  // A column that has moved is pinned.
   };
@@ -159,6 +164,7 @@ class MovePlanner {
 
   static bool has_room(const MovableColumn& column, const Disk& target) {
     return target.extent_blocks >= column.extent_blocks &&
+           target.column_count < target.column_count_max &&
            target.used_bytes + static_cast<double>(column.used_bytes) <= target.live_bytes_max &&
            target.get_fill(column.used_bytes) <= kTargetFillMax;
   }
@@ -291,7 +297,8 @@ class MovePlanner {
           adds_server_dependency(*column, source, target)) {
         continue;
       }
-      if (transfer.used_bytes + bytes <= bytes_max) {
+      if (transfer.used_bytes + bytes <= bytes_max &&
+          target.column_count + transfer.columns.size() < target.column_count_max) {
         transfer.columns.push_back(column);
         transfer.used_bytes += bytes;
       } else if (bytes > 0 && kCoarseMoveFraction * bytes < leveling_bytes &&

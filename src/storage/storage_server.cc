@@ -275,12 +275,29 @@ struct StorageServer::State {
                                       LastHost last_host) {
     const auto known = co_await find_record<DiskRecord>(metadata, format_id(disk_id));
     FIRN_CO_RETURN_IF_ERROR(known);
-    if (services.contains(disk_id) || (*known && (*known)->state != DiskState::Missing)) {
+    if (*known && (*known)->state == DiskState::Lost) {
+      co_return make_error(ErrorCode::Conflict,
+                           "{} holds disk {}, which is lost; write zeros to its first and last MiB "
+                           "to add it as an empty disk",
+                           disk.path, format_id(disk_id));
+    }
+    if (services.contains(disk_id)) {
+      co_return make_error(ErrorCode::Conflict,
+                           "{} holds disk {}, which is in use by this server; if it has failed, "
+                           "restart the server to open it again",
+                           disk.path, format_id(disk_id));
+    }
+    if (*known && (*known)->state != DiskState::Missing) {
+      const Result<void> checked =
+          co_await run_with_timeout(runtime, kRunningCheckTimeout, check_not_running(disk_id));
+      if (has_error_code(checked, ErrorCode::AlreadyExists)) {
+        co_return checked;
+      }
       co_return make_error(
           ErrorCode::Conflict,
-          "{} holds disk {}, which is in use or lost; unless it is another path "
-          "to a disk in use, write zeros to its first and last MiB to add it as an empty disk",
-          disk.path, format_id(disk_id));
+          "{} holds disk {}, which is still registered as {}; keep its data, stop "
+          "its old server, and repeat this once `firn disk list` shows it as missing",
+          disk.path, format_id(disk_id), (*known)->name);
     }
     co_return co_await check_configured_disk(disk, disk_id, last_host);
   }

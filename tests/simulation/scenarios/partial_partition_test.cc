@@ -270,6 +270,20 @@ TEST(PartialPartitionTest, ExpiredLeaseIsNotReportedAfterAPauseOrForAnIdleVolume
   EXPECT_EQ(scenario.get_backpressure_reason(), "");
 }
 
+// N335.
+TEST(PartialPartitionTest, HealthReportsAServerThatCannotReachTheMetadataStore) {
+  PartitionScenario scenario(5, 2);
+  scenario.block_metadata_service(scenario.get_server(0));
+  scenario.world.run_for(2min);
+  const ClusterHealth health = scenario.world.run(scenario.cluster.get_health()).value();
+  ASSERT_EQ(health.problems.size(), 1);
+  EXPECT_EQ(health.problems[0].code, "etcd_unreachable");
+  EXPECT_EQ(health.problems[0].disks.size(), 2);
+  scenario.world.get_network().heal_partitions();
+  scenario.world.run_for(10s);
+  EXPECT_EQ(scenario.world.run(scenario.cluster.get_health()).value().health, Health::Ok);
+}
+
 TEST(PartialPartitionTest, CreationAvoidsAServerThatCannotReachTheMetadataStore) {
   PartitionScenario scenario(5, 2);
   scenario.block_metadata_service(scenario.get_server(0));

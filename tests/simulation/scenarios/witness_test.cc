@@ -92,6 +92,14 @@ TEST_F(RestartedSurvivorTest, AcceptsItsWitness) {
   EXPECT_TRUE(verify_takeover());
 }
 
+TEST_F(RestartedSurvivorTest, CountsAsTheRemainingCopy) {
+  Cluster::kill_node(second);
+  world.run_for(30s);
+  expect_protective_copy();
+  ASSERT_NO_FATAL_FAILURE(declare_other_members_lost());
+  EXPECT_TRUE(verify_takeover());
+}
+
 TEST_F(WitnessTest, RestartedAgentResumesItsWrites) {
   Cluster::kill_node(first);
   second.disks[0]->stall(1h);

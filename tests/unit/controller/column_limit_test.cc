@@ -67,5 +67,13 @@ TEST_F(ColumnLimitTest, RepairWaitsUntilVolumesAreDeleted) {
   EXPECT_EQ(get_health().degraded_column_count, 0);
 }
 
+TEST_F(ColumnLimitTest, DrainWaitsForRoom) {
+  create_volumes(15);
+  ASSERT_TRUE(world_.run(set_disk_draining(client_.get_metadata_store(), get_disk_id(0), true)));
+  world_.run_for(2min);
+  EXPECT_THAT(get_problem_codes(), Contains("drain_blocked"));
+  expect_constant_memberships();
+}
+
 }  // namespace
 }  // namespace firn

@@ -143,6 +143,21 @@ TEST_F(DiskHostTest, DiskOfAPausedHostWithAWriteInFlightIsNotTakenOver) {
   EXPECT_TRUE(is_success(append(0, TestRecord{.extent_counter = 3})));
 }
 
+// N1219.
+TEST_F(DiskHostTest, EarlyAdditionOfAMovedDiskDoesNotAdviseErasingIt) {
+  stop_server(0);
+  TestServer& server = add_server();
+  server.options.record_added_disk = [](const StorageDiskOptions&) { return Result<void>(); };
+  server.process.get_host()
+      .add_disk("/moved", 4 * kMiB)
+      .restore_snapshot(servers[0].disk.take_snapshot());
+  ASSERT_TRUE(is_success(start_server(2)));
+  const auto reply = call(2, AddDiskRequest{.name = "moved", .path = "/moved"});
+  ASSERT_TRUE(has_error_code(reply, ErrorCode::Conflict));
+  EXPECT_THAT(reply.error().message, HasSubstr("shows it as missing"));
+  EXPECT_THAT(reply.error().message, testing::Not(HasSubstr("zeros")));
+}
+
 TEST_F(DiskHostTest, DiskOfAnUnreachableHostIsNotTakenOver) {
   world.get_network().block_link(servers[1].process.get_host(), servers[0].process.get_host());
   start_with_disk(1);
