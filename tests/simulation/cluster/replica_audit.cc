@@ -24,6 +24,21 @@ bool should_audit_disk(Cluster& cluster, std::string_view check, const DiskRepor
       check, {{"lost_disk", !disk.status && disk.record.state == DiskState::Lost}});
 }
 
+// A disk keeps its read faults for an hour, also across restarts.
+bool reports_injected_read_errors(Cluster& cluster, const ClusterProblem& problem) {
+  size_t faulty_disk_count = 0;
+  for (const Node& node : cluster.get_nodes()) {
+    for (size_t index = 0; index < node.disk_ids.size(); ++index) {
+      if (node.disks[index]->get_counters().failed_read_count >= kReportedReadFaultCountMin) {
+        const std::string suffix = fmt::format("({})", format_id(node.disk_ids[index]));
+        faulty_disk_count += std::ranges::count_if(
+            problem.disks, [&](const std::string& name) { return name.ends_with(suffix); });
+      }
+    }
+  }
+  return problem.code == "disk_read_errors" && faulty_disk_count == problem.disks.size();
+}
+
 Task<Result<void>> verify_extent(Cluster& cluster, std::string address, ReadBlocksRequest request,
                                  uint64_t nonce) {
   const BufferChain payload;
@@ -85,8 +100,8 @@ Task<Result<void>> audit_replicas(Cluster& cluster) {
   const Result<ClusterHealth> health = co_await cluster.get_health();
   FIRN_CO_RETURN_IF_ERROR(health);
   for (const ClusterProblem& problem : health->problems) {
-    // That problem concerns a future loss, and not the present replicas.
-    if (problem.code != "no_rebuild_space") {
+    // These problems concern a future loss, and not the present replicas.
+    if (problem.code != "no_rebuild_space" && !reports_injected_read_errors(cluster, problem)) {
       co_return make_error(ErrorCode::Unavailable, "health={}: {}", format_health(health->health),
                            problem.message);
     }

@@ -16,3 +16,5 @@ add_test(NAME simulate_joined_maintenance COMMAND firn_simulate --seed 227000350
 add_test(NAME simulate_resumed_source COMMAND firn_simulate --seed 308)
 # Appends without credit at disks that have just slowed down (journal/bugs/N1102-burst-after-idle-slowdown.md).
 add_test(NAME simulate_idle_slowdown COMMAND firn_simulate --only-slow-disks --seed 990374)
+# Read faults that a disk still reports after its restart.
+add_test(NAME simulate_stored_read_faults COMMAND firn_simulate --seed 424363)

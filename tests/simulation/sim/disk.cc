@@ -218,6 +218,7 @@ void Disk::complete_operation(Operation& operation) {
       ++counters_.read_count;
       counters_.data_read_count += operation.write.offset == 0 ? 0 : 1;
       operation.has_failed = scheduler_.draw_boolean(conditions_.read_error_probability);
+      counters_.failed_read_count += operation.has_failed ? 1 : 0;
       if (!operation.has_failed) {
         copy_bytes(operation.write.offset, operation.destination);
       }

@@ -28,6 +28,7 @@ struct DiskConditions {
 struct DiskCounters {
   uint64_t read_count = 0;
   uint64_t data_read_count = 0;  // Without the reads of the first block, which has the superblock.
+  uint64_t failed_read_count = 0;  // By DiskConditions::read_error_probability.
   uint64_t write_count = 0;
   uint64_t sync_count = 0;
   uint64_t written_bytes = 0;
