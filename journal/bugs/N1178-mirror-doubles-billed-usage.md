@@ -12,6 +12,4 @@ Otherwise the sweep counts the references of the others, once for each set of th
 
 **Cost:** One more reference scan of a mirrored volume with snapshots, after each change of those and each attach. The record and the status have the new key `mirror_snapshot_bytes`.
 
-**Test:** `test_project_is_not_billed_for_hidden_snapshots` in `tests/integration/test_mirror.py`.
-
-**Open:** `Volume::get_status()` does not yet set `mirror_snapshot_bytes`, so an attached volume is still billed twice. `test_attached_volume_is_not_billed_for_hidden_snapshots` is an expected failure.
+**Test:** `test_project_is_not_billed_for_hidden_snapshots` and `test_attached_volume_is_not_billed_for_hidden_snapshots` in `tests/integration/test_mirror.py`.

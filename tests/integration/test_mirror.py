@@ -10,7 +10,6 @@ import pytest
 from support.api_server import ApiServer
 from support.block_io import open_export
 from support.etcd_recovery import run_etcdctl
-from support.known_bugs import check_promise, mark_known_bug
 from support.mirrors import (
     enable_mirror, get_mirror, list_snapshot_names, read_volume, start_sites, switch_sites,
     wait_for_copy, write_volume,
@@ -461,7 +460,6 @@ def test_project_is_not_billed_for_hidden_snapshots(sites):
     wait_for_usage(2 * VOLUME_BYTES)
 
 
-@mark_known_bug("N1178", is_deterministic=True)
 def test_attached_volume_is_not_billed_for_hidden_snapshots(sites):
     first, second = sites
     first.run_command("project", "create", "tenant")
@@ -470,4 +468,4 @@ def test_attached_volume_is_not_billed_for_hidden_snapshots(sites):
     enable_mirror(first, "disk")
     wait_for_copy(second, "disk")
     used_bytes = get_used_bytes(first, "tenant")
-    check_promise(used_bytes < VOLUME_BYTES + 2 * MIB, f"the project has used_bytes={used_bytes}")
+    assert used_bytes < VOLUME_BYTES + 2 * MIB
