@@ -92,6 +92,7 @@ SCENARIOS = [
     Check("read_errors", "", model="read_errors.pml"),
     Check("disk_host", "", model="disk_host.pml"),
     Check("lease", "", model="lease.pml"),
+    Check("drain_notice", "", model="drain_notice.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
     Check("mirror_roles", "COMMAND_COUNT=4", model="mirror_roles.pml"),
     Check("mirror_roles_with_force", "WITH_FORCE", model="mirror_roles.pml"),
@@ -169,6 +170,12 @@ MUTATIONS = [
         Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "earlier_lease_has_expired",
               "lease.pml")
         for rule in ("least_silence", "membership_silence_reset", "restart_silence_reset")
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "acknowledged_writes_survive",
+              "drain_notice.pml")
+        for rule in ("late_acknowledgement", "save_before_report", "notice_in_fence_reply",
+                     "notice_id", "lease_of_silence")
     ),
     create_migration_mutation("handover_pause", "source_has_stopped_answering"),
     create_migration_mutation("handover_drain", "destination_has_acknowledged_writes"),
