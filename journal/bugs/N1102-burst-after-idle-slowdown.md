@@ -19,6 +19,9 @@ Of the same 250 seeds of `--only-slow-disks`, all without the notice and before 
 
 With 512 to 768 KiB per thread, the start of a burst of 1.1 GB/s on healthy disks waited for more than 1 ms.
 
+The slower start also misled the pacer. It kept the 135 MB/s of a burst that the credit had limited, and delayed a write of the next burst by 6 ms (`JitterDelaysOnlyTheStartOfABurst`).
+It now keeps a rate only from a backlog of at least 100 ms; a shorter one can only raise that rate.
+
 One of 500 further seeds had 2.2 s with any amount: 100 volumes filled the devices' windows with appends without credit. A disk now shortens its window when appends
 have been outstanding for 128 ms and none is stored. That seed (`simulate_idle_slowdown`) then had 1.87 s, and 760 others passed.
 

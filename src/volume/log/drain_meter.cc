@@ -14,6 +14,9 @@ constexpr Duration kIntervalMax = kMeasurementTimeMin / 2;
 constexpr Duration kRecentRateLifetime = 500ms;
 constexpr double kDrainRateMin = 2e6;
 constexpr Duration kTargetTime = 200ms;
+// With a shorter backlog, the guest or the credit may have limited the rate, which is then only a
+// lower bound of the capacity.
+constexpr Duration kSaturatedTimeMin = kTargetTime / 2;
 // Volumes behind one queue see the same delay, at which only equal rates meet all their targets.
 constexpr double kTargetExtraBytes = 3e6;
 // Below this rate the extra bytes shrink, so that the backlog stays within the credit.
@@ -36,9 +39,14 @@ void DrainMeter::record_stored_entry(const Reading& start, uint64_t payload_byte
   event_time_ = now;
   reading_.drain_time += has_backlog ? interval : std::min(interval, kIntervalMax);
   reading_.stored_bytes += payload_bytes;
-  if (const std::optional<double> rate = measure_rate(start);
-      rate || now - recent_rate_time_ > kRecentRateLifetime) {
+  const std::optional<double> rate = measure_rate(start);
+  if (reading_.drain_time - start.drain_time >= kSaturatedTimeMin) {
     recent_rate_ = rate;
+    recent_rate_time_ = now;
+  } else if (now - recent_rate_time_ > kRecentRateLifetime) {
+    recent_rate_.reset();
+  } else if (rate && recent_rate_) {
+    recent_rate_ = std::max(*rate, *recent_rate_);
     recent_rate_time_ = now;
   }
 }

@@ -7,14 +7,14 @@
 namespace firn {
 namespace {
 
-// Drains a backlog at 10 MB/s. Returns the limit for a backlog of 5 MB, the target, after
-// `idle_time`.
-double get_limit_after_idle_time(Duration idle_time) {
+// Drains `entry_count` entries of 10 ms each at 10 MB/s. Returns the limit for a backlog of 5 MB,
+// the target, after `idle_time`.
+double get_limit_after_idle_time(Duration idle_time, int entry_count = 20) {
   DrainMeter meter;
   TimePoint now = TimePoint() + 1h;
   meter.start_draining(now);
   const DrainMeter::Reading start = meter.get_reading();
-  for (int count = 0; count < 20; ++count) {
+  for (int count = 0; count < entry_count; ++count) {
     now += 10ms;
     meter.record_stored_entry(start, 100'000, now);
   }
@@ -25,6 +25,10 @@ double get_limit_after_idle_time(Duration idle_time) {
 TEST(DrainMeterTest, KeepsItsRateBrieflyAfterTheLogHasEmptied) {
   EXPECT_NEAR(get_limit_after_idle_time(400ms), 10e6, 1);
   EXPECT_TRUE(std::isinf(get_limit_after_idle_time(600ms)));
+}
+
+TEST(DrainMeterTest, KeepsNoRateOfAShortBacklog) {
+  EXPECT_TRUE(std::isinf(get_limit_after_idle_time(10ms, /*entry_count=*/6)));
 }
 
 }  // namespace
