@@ -4,6 +4,7 @@
 #include <map>
 #include <system_error>
 
+#include "client/probe_timeout.h"
 #include "metadata/record_store.h"
 #include "rpc/control_messages.h"
 #include "rpc/version_message.h"
@@ -57,9 +58,8 @@ Task<Result<ProbeDiskLinksRequest::Reply>> probe_disk_links(const RecordCache<Di
                                                                          ids_by_address.end());
   const std::function<Task<Result<void>>(size_t)> probe = [&](size_t index) -> Task<Result<void>> {
     const GetVersionRequest request;
-    const auto version =
-        co_await run_with_timeout(rpc.get_runtime(), ProbeDiskLinksRequest::kTimeout,
-                                  rpc.call(servers[index].first, request));
+    const auto version = co_await send_probe(rpc.get_runtime(), rpc, servers[index].first, request,
+                                             ProbeDiskLinksRequest::kTimeout);
     if (!version) {
       std::ranges::copy(servers[index].second, std::back_inserter(reply.unreachable_disk_ids));
     }
