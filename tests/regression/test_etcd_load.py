@@ -88,6 +88,13 @@ def test_slow_authentication_is_not_repeated(etcd_gate, tmp_path):
     assert count_requests(etcd_gate, AUTHENTICATION_PATH) == 1
 
 
+def test_slow_etcd_is_awaited(small_cluster, etcd_gate):
+    small_cluster.run_command("volume", "create", "volume", "--size", MIB)
+    etcd_gate.response_delay_seconds = 2.5  # A request is first abandoned after 2 s.
+    command = CommandLine(etcd_gate.config_path).start_command("volume", "list")
+    assert [volume["name"] for volume in command.wait_for_result()] == ["volume"]
+
+
 def test_transaction_is_not_repeated_when_its_connection_closes(small_cluster, etcd_gate):
     small_cluster.run_command("volume", "create", "volume", "--size", MIB)
     etcd_gate.closes_at_next_write = True
