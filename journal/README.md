@@ -37,6 +37,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Sharing a disk between volumes](disk-scheduling.md)
 - [etcd client: the JSON gateway through libcurl](etcd-client.md)
 - [Many volumes on overloaded servers](fleet-congestion.md)
+- [Bounding the load on etcd](etcd-load.md)
 - [The control plane at 3,000 volumes and 2,000 disks](fleet-control-plane.md)
 - [Faults, overload and scaling on separate machines](fleet-overload.md)
 - [One window and one progress record per disk and server](flow-control.md)

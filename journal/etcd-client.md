@@ -13,7 +13,7 @@ and is slower per transaction, which does not matter at a few writes per second.
 ## Details that matter
 
 - libcurl silently repeats a request when a reused connection closes. A repeated compare-and-swap would
-  conflict with itself, so each one gets a new connection. It moves to another endpoint only if no byte
+  conflict with itself, so [the pool](etcd-load.md) prevents that. It moves to another endpoint only if no byte
   was sent or the member refused it for lack of a leader.
 - A watch starts at the last revision already seen, not the next one. etcd 3.4 can drop a
   deletion event at the compacted revision (https://github.com/etcd-io/etcd/issues/18089; not

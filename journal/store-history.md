@@ -21,7 +21,7 @@ None of the rejected options was built.
 | A read at the saved revision | etcd compacts after an hour, and a server can be down for longer |
 | A chain of tokens that the controller writes | Needs a controller, and a retention period that bounds the detection |
 | A token per server, replaced at each check | Each write changes the revision for all others: 100 writes per second at 500 servers |
-| **A token per server, replaced when one of its disks learns a state, at its start and every minute** | Chosen. The states that the disks learn are the ones whose loss does harm |
+| **A token per server, replaced when one of its disks learns a state, at its start and every minute** | Chosen. The states that the disks learn are the ones whose loss does harm. For a creation or an attach, [two columns suffice](bugs/N1222-simultaneous-forced-attaches.md) |
 
 A token is a counter and a random id. The server writes it to etcd first and to its file afterwards, so a crash or an unknown outcome
 leaves etcd ahead, which is no rollback. The saved revision stays: it costs etcd no write, and is at most 5 s old.

@@ -20,6 +20,10 @@ namespace {
 constexpr double kCoarseMoveFraction = 0.75;
 // How many partner disks with a possible transfer are compared by their effect on the copysets.
 constexpr size_t kComparedPartnerCountMax = 8;
+// With many distinct triples, a complete search would block the controller for seconds. After the
+// first number of triples, a plan ends with its first move, and a search after the second number.
+constexpr size_t kExaminedTripleCountMax = 400'000;
+constexpr size_t kShortSearchTripleCount = 500;
 
 double get_deviation(double fill, double mean_fill) {
   return (fill - mean_fill) / std::max(mean_fill, kMeanFillMin);
@@ -111,6 +115,8 @@ class MovePlanner {
     double live_bytes_max = std::numeric_limits<double>::infinity();
     size_t column_count = 0;
     size_t column_count_max = SIZE_MAX;
+    // Of the smallest column that rebalancing may move.
+    double column_bytes_min = std::numeric_limits<double>::infinity();
     bool has_no_transfer = false;
     std::map<DiskTriple, Columns> groups;  // A column that has moved is pinned.
   };
@@ -274,24 +280,43 @@ class MovePlanner {
     }
   }
 
+  // Half the width of the final band, as a fill.
+  double get_margin() const { return kRebalanceEndDeviation * std::max(mean_fill_, kMeanFillMin); }
+
+  static double get_leveling_bytes(const Disk& source, const Disk& target) {
+    return (source.get_fill() - target.get_fill()) /
+           (1 / source.get_capacity() + 1 / target.get_capacity());
+  }
+
+  // The columns that this excludes together hold less than half of the margin.
+  void exclude_small_columns(Disk& disk) const {
+    const double negligible_bytes = get_margin() / 2 * disk.get_capacity() /
+                                    static_cast<double>(std::max<size_t>(disk.column_count, 1));
+    for (const auto& [triple, group] : disk.groups) {
+      for (const MovableColumn* column : group) {
+        if (const auto bytes = static_cast<double>(column->used_bytes);
+            bytes >= negligible_bytes && !input_.held_members.contains({column->id, disk.id})) {
+          disk.column_bytes_min = std::min(disk.column_bytes_min, bytes);
+        }
+      }
+    }
+  }
+
   // Takes the columns that keep both disks inside the final band, or else a single larger one.
   Transfer select_columns(const Columns& group, Disk& source, Disk& target) const {
-    const double margin = kRebalanceEndDeviation * std::max(mean_fill_, kMeanFillMin);
-    const double leveling_bytes = (source.get_fill() - target.get_fill()) /
-                                  (1 / source.get_capacity() + 1 / target.get_capacity());
+    const double margin = get_margin();
+    const double leveling_bytes = get_leveling_bytes(source, target);
     const double bytes_max =
         std::min({leveling_bytes, (source.get_fill() - mean_fill_ + margin) * source.get_capacity(),
                   target.live_bytes_max - target.used_bytes,
                   (std::min(mean_fill_ + margin, kTargetFillMax) - target.get_fill()) *
                       target.get_capacity()});
-    // All smaller columns of the source together hold less than half of the final band.
-    const double column_bytes_min =
-        margin / 2 * source.get_capacity() / static_cast<double>(source.column_count);
     Transfer transfer{&source, &target};
     MovableColumn* smallest = nullptr;
     for (MovableColumn* column : group) {
       const auto bytes = static_cast<double>(column->used_bytes);
-      if (column->is_pinned || bytes < column_bytes_min || !has_room(*column, target) ||
+      if (column->is_pinned || bytes < source.column_bytes_min ||
+          kCoarseMoveFraction * bytes >= leveling_bytes || !has_room(*column, target) ||
           !can_fill_disk(column->extent_blocks, target) ||
           input_.held_members.contains({column->id, source.id}) ||
           adds_server_dependency(*column, source, target)) {
@@ -301,8 +326,7 @@ class MovePlanner {
           target.column_count + transfer.columns.size() < target.column_count_max) {
         transfer.columns.push_back(column);
         transfer.used_bytes += bytes;
-      } else if (bytes > 0 && kCoarseMoveFraction * bytes < leveling_bytes &&
-                 (smallest == nullptr || column->used_bytes < smallest->used_bytes)) {
+      } else if (smallest == nullptr || column->used_bytes < smallest->used_bytes) {
         smallest = column;
       }
     }
@@ -313,7 +337,12 @@ class MovePlanner {
     return transfer;
   }
 
-  std::optional<Transfer> find_transfer(Disk& source, Disk& target) const {
+  std::optional<Transfer> find_transfer(Disk& source, Disk& target) {
+    // Every pair of disks may be tried, so one without a transfer must cost almost nothing.
+    if (kCoarseMoveFraction * source.column_bytes_min >= get_leveling_bytes(source, target)) {
+      return std::nullopt;
+    }
+    plan_.examined_triple_count += source.groups.size();
     std::optional<Transfer> best;
     const bool may_add_triple = triple_counts_.size() < get_copyset_count_max(targets_.size());
     for (const auto& [triple, group] : source.groups) {
@@ -336,11 +365,15 @@ class MovePlanner {
   }
 
   // Tries the disks at the other end of `targets_`, which is in ascending order of fill.
-  std::optional<Transfer> find_transfer(Disk& disk) const {
+  std::optional<Transfer> find_transfer(Disk& disk) {
     const bool is_source = disk.get_fill() > mean_fill_;
     std::optional<Transfer> best;
     size_t compared_count = 0;
-    for (size_t index = 0; compared_count < kComparedPartnerCountMax; ++index) {
+    const size_t end_count =
+        std::max(kExaminedTripleCountMax, plan_.examined_triple_count + kShortSearchTripleCount);
+    for (size_t index = 0;
+         compared_count < kComparedPartnerCountMax && plan_.examined_triple_count < end_count;
+         ++index) {
       Disk& partner = *targets_[is_source ? index : targets_.size() - 1 - index];
       if (&partner == &disk) {
         break;
@@ -360,7 +393,11 @@ class MovePlanner {
     };
     const auto get_order = [](const Disk* disk) { return std::pair(disk->get_fill(), disk->id); };
     std::ranges::sort(targets_, {}, get_order);
-    while (!targets_.empty() && plan_.moves.size() < kPlannedMoveCountMax) {
+    for (Disk* disk : targets_) {
+      exclude_small_columns(*disk);
+    }
+    while (!targets_.empty() && plan_.moves.size() < kPlannedMoveCountMax &&
+           (plan_.moves.empty() || plan_.examined_triple_count < kExaminedTripleCountMax)) {
       Disk& disk = **std::ranges::max_element(targets_, {}, get_urgency);
       if (get_urgency(&disk) <= kRebalanceEndDeviation) {
         return;

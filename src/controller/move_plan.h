@@ -62,6 +62,7 @@ struct ColumnMove {
 struct MovePlan {
   std::vector<ColumnMove> moves;      // In the order of MoveReason. At most one per column.
   std::set<DiskId> blocked_disk_ids;  // Draining disks with a column that no disk can take.
+  size_t examined_triple_count = 0;   // The work of the search for rebalancing moves.
 };
 
 // Each rebalancing move lowers the sum of capacity times squared fill, so repeated plans end while

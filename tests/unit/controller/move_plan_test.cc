@@ -136,6 +136,22 @@ class MovePlanTest : public testing::Test {
   MovePlanInput input_;
 };
 
+// N1380.
+TEST_F(MovePlanTest, SearchAmongManyDistinctTriplesIsBounded) {
+  add_servers(60, 10, 2200 * kMiB, 3);
+  for (VolumeId volume_id = 1; volume_id <= 30'000; ++volume_id) {
+    MovableColumn column{{volume_id, 0}, {}, (1 + random_.generate_below(8)) * 100 * kKiB, 2048};
+    for (size_t rack = 0; rack < kReplicaCount; ++rack) {
+      const size_t server = (3 * random_.generate_below(20)) + rack;
+      column.disk_ids.at(rack) = input_.disks[(10 * server) + random_.generate_below(10)].id;
+    }
+    input_.columns.push_back(column);
+  }
+  const MovePlan plan = plan_moves(input_);
+  EXPECT_FALSE(plan.moves.empty());
+  EXPECT_LT(plan.examined_triple_count, 500'000);
+}
+
 // N1139.
 TEST_F(MovePlanTest, RebalancingMovesNoColumnThatIsTooSmallToMatter) {
   add_servers(50, 10, 2200 * kMiB, 10);
