@@ -186,9 +186,16 @@ void visit_fields(T& record, Visitor visit) {
     visit("shared", Added{record.is_shared});
     visit("assigned_project", Added{record.assigned_project});
     visit("deleting_snapshot_ids", Added{record.deleting_snapshot_ids});
-    visit("content_change_count", Added{record.content_change_count});
-    visit("mirror_snapshot_bytes", Added{record.mirror_snapshot_bytes});
-    visit("standby_site", Added{record.standby_site});
+    // Default values are omitted, because each byte counts towards a disk's limit on labels.
+    if (!std::is_const_v<T> || record.content_change_count != 0) {
+      visit("content_change_count", Added{record.content_change_count});
+    }
+    if (!std::is_const_v<T> || record.mirror_snapshot_bytes != 0) {
+      visit("mirror_snapshot_bytes", Added{record.mirror_snapshot_bytes});
+    }
+    if (!std::is_const_v<T> || !record.standby_site.empty()) {
+      visit("standby_site", Added{record.standby_site});
+    }
   } else if constexpr (std::is_same_v<Record, ProjectIdentity>) {
     visit("name", record.name);
     visit("id", Hexadecimal{record.id});
