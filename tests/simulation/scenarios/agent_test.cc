@@ -352,6 +352,33 @@ TEST_F(AgentTest, ForcedAttachDoesNotCountAnAddressLookupAsSilenceOfTheOwner) {
   EXPECT_EQ((*successor)->get_history().get_base_image(), guest.get_history().get_applied_image());
 }
 
+// Repeated attaches hold the owner's lock while they wait for etcd, and its pause expires (N1333).
+TEST_F(AgentTest, ForcedAttachLosesNoWriteWhileTheDetachWaitsForALock) {
+  const auto submit_writes = [this]() -> Task<> {
+    for (uint32_t index = 0;; ++index) {
+      if (guest.is_ready() && guest.get_pending_count() == 0) {
+        guest.submit_request({nbd::Command::Write, index % 1024 * 8, 8, true});
+      }
+      co_await cluster.get_client().sleep_for(1ms);
+    }
+  };
+  TaskScope writer;
+  writer.spawn(submit_writes());
+  for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
+    get_server(index).disks[0]->get_conditions().latency = {5ms, 5ms};
+  }
+  world.get_metadata_service().get_conditions().latency = {400ms, 400ms};
+  world.get_network().block_link(owner.get_host(), world.get_metadata_service().get_host());
+  for (size_t index = 0; index < 8; ++index) {
+    ASSERT_FALSE(world.run(cluster.call(owner, AttachVolumeRequest{.name = "volume"}, 1ms)));
+  }
+  const Result<Guest*> successor = world.run(volume.attach_volume(get_agent(1), true));
+  ASSERT_TRUE(is_success(successor));
+  EXPECT_TRUE(verify_and_sync(**successor));
+  // The history then reports every acknowledged write that the successor lacks.
+  guest.get_history().record_clean_end();
+}
+
 TEST_F(AgentTest, OwnerServesAgainAfterAnAbandonedForcedAttach) {
   for (size_t index = 0; index < cluster.count_nodes(Role::Server); ++index) {
     world.get_network().block_link(owner.get_host(), get_server(index).get_host());
