@@ -8,7 +8,7 @@
 // A message gains fields between releases through FIRN_ADDED_FIELDS. They follow the other fields
 // as a 32-bit size and their encodings. A receiver skips those that it does not know, and keeps the
 // default values of those that the sender did not know. A disk format has added fields only
-// for reports, because an earlier release drops them.
+// where their defaults are safe, because an earlier release drops them.
 #pragma once
 
 #include <bit>
