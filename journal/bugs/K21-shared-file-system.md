@@ -18,3 +18,4 @@ ZFS and network mounts are tested only with lines of a mount table.
 
 **Test:** `test_sparse_disk_files_share_the_space_of_their_file_system` in `tests/regression/test_host_faults.py`, and
 `SpaceUsageTest.CountsTheFreeSpaceOfAFileSystemOnce`; `test_disk_files_share_the_space_of_a_file_system_across_mounts` and `FileSystemIdTest`.
+`test_file_system_that_is_mounted_at_two_addresses_counts_once` is the expected failure of the remainder. It mounts one local device under two sources of the form of NFS.

@@ -17,7 +17,8 @@ stalled, and is opened in the background.
 
 A server's start, and the recording of an added disk, look up each disk's path on a helper thread. After 1 s the path counts as present, and the opening reports the disk as stalled.
 
-**Not covered:** A hung device under a local file system may still block the thread, and is not tested. Kernel workers for those transfers would add a handover to each, which is not measured. With fault injection, disks open on the loop.
+**Not covered:** A hung device under a local file system may still block the thread. An attempt did not show it: with ext4 on a loop device whose backing FUSE daemon was stopped, the thread's other disk stayed up
+when idle (`test_hung_device_under_ext4_stops_only_its_own_disk`), and in three runs under writes with flushes. XFS, Btrfs and a full device queue were not tried. Kernel workers for those transfers would add a handover to each, which is not measured. With fault injection, disks open on the loop.
 
 **Cost:** On the other file systems, a thread per status call and a handover per transfer. Not measured.
 

@@ -13,3 +13,4 @@ the records of groups before it ends that state. No new catalog format is needed
 A copy of etcd that no server can detect still has the effect.
 
 **Test.** `test_older_etcd_keeps_the_remaining_snapshots_of_a_group` in `tests/regression/test_missing_records.py`, for a snapshot and for a copy of etcd.
+`test_undetected_copy_of_etcd_keeps_the_remaining_snapshots_of_a_group` is the expected failure of the remainder.

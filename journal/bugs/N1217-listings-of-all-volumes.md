@@ -22,4 +22,4 @@ A cache of records or of the charge was rejected: an older etcd reuses revisions
 
 **Cost.** A request with an unknown id may wait for two listings. A single check still costs one listing, 0.2 s here, and separate processes do not share the queue.
 
-**Test.** `tests/regression/test_api_listings.py`.
+**Test.** `tests/regression/test_api_listings.py`. Its last test is the expected failure of the remaining listing.

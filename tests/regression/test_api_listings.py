@@ -1,5 +1,6 @@
 """N1217: concurrent requests to the API do not multiply the listings of all volumes."""
 
+from support.known_bugs import check_promise, mark_known_bug
 from support.units import MIB
 
 REQUEST_COUNT = 16
@@ -31,3 +32,14 @@ def test_concurrent_growth_repeats_few_checks_of_the_quota(api, etcd_gate, threa
         paths))
     assert statuses.count(200) == REQUEST_COUNT - 1
     assert REQUEST_COUNT <= count_volume_listings(etcd_gate) <= 3 * REQUEST_COUNT
+
+
+@mark_known_bug("N1217", is_deterministic=True)
+def test_quota_check_does_not_list_all_volumes(api, etcd_gate):
+    api.start(etcd_gate.config_path)
+    token = api.create_tenant("acme", 2 * MIB)
+    path = api.create_volume(token, "data")
+    etcd_gate.grpc_segments.clear()
+    assert api.send_request(token, "PUT", f"{path}/size", {"size_bytes": 2 * MIB})[0] == 200
+    listing_count = count_volume_listings(etcd_gate)
+    check_promise(listing_count == 0, f"one resize had listing_count={listing_count}")

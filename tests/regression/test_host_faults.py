@@ -15,7 +15,7 @@ import pytest
 from support.api_server import ApiServer
 from support.block_io import open_export, run_tool, write_pattern
 from support.command_line import get_binary_path
-from support.known_bugs import check_promise
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.signals import stop_processes
 from support.units import MIB
@@ -148,8 +148,8 @@ def test_frozen_file_system_stops_only_its_own_disk(mount_path, plain_cluster):
         check_only_one_disk_is_missing(plain_cluster, "server0/frozen")
 
 
-def add_fuse_disk(stack, cluster, tmp_path):
-    """Adds server0/hung, and returns the process of its file system."""
+def mount_fuse_image(stack, tmp_path):
+    """Returns the path of an empty image, and the process of its file system."""
     disk_path = tmp_path / "fuse" / "hung.img"
     disk_path.parent.mkdir()
     pid_path = tmp_path / "nbdfuse.pid"
@@ -158,8 +158,30 @@ def add_fuse_disk(stack, cluster, tmp_path):
     stack.callback(process.kill)
     wait_until(pid_path.exists, "nbdfuse serves the file")
     stack.callback(run_tool, "umount", "--lazy", disk_path.parent)
+    return disk_path, process
+
+
+def add_fuse_disk(stack, cluster, tmp_path):
+    """Adds server0/hung, and returns the process of its file system."""
+    disk_path, process = mount_fuse_image(stack, tmp_path)
     cluster.run_command("disk", "add", "server0", disk_path)
     return process
+
+
+@pytest.mark.root
+def test_hung_device_under_ext4_stops_only_its_own_disk(stack, plain_cluster, tmp_path):
+    image_path, process = mount_fuse_image(stack, tmp_path)
+    ext4_path = tmp_path / "ext4"
+    ext4_path.mkdir()
+    run_tool("mkfs.ext4", "-q", "-b", "4096", image_path)
+    run_tool("mount", "-o", "loop", image_path, ext4_path)
+    stack.callback(run_tool, "umount", "--lazy", ext4_path)
+    plain_cluster.run_command("disk", "add", "server0", ext4_path / "hung.img", "--size", "80M")
+    stop_processes(process.pid)
+    try:
+        check_only_one_disk_is_missing(plain_cluster, "server0/hung")
+    finally:
+        process.send_signal(signal.SIGCONT)
 
 
 @pytest.mark.root
@@ -254,3 +276,27 @@ def test_disk_files_share_the_space_of_a_file_system_across_mounts(mount_path, s
 
     wait_until(lambda: 256 * MIB < get_added_bytes() < 512 * MIB,
                "the file system of 512 MiB counts once")
+
+
+@pytest.mark.root
+@mark_known_bug("K21", is_deterministic=True)
+def test_file_system_that_is_mounted_at_two_addresses_counts_once(mount_path, start_cluster, stack,
+                                                                  tmp_path):
+    """The mounts are of one local device, with sources in the form ADDRESS:EXPORT of NFS."""
+    cluster = start_cluster(server_count=3, disks_per_server=1, agent_count=1, disk_size="256M")
+    initial_bytes = cluster.run_command("df")["usable_bytes"]
+    device = run_tool("findmnt", "--noheadings", "--output", "SOURCE", mount_path).strip()
+    for index in range(2):
+        source = f"127.0.0.{index + 1}:export"
+        (tmp_path / source).symlink_to(device)
+        path = tmp_path / f"export{index}"
+        path.mkdir()
+        subprocess.run(["mount", "--no-canonicalize", "-t", "ext4", source, path], cwd=tmp_path,
+                       check=True)
+        stack.callback(run_tool, "umount", "--lazy", path)
+        cluster.run_command("disk", "add", f"server{index}", path / f"added{index}.img",
+                            "--size", "1G")
+        cluster.wait_for_disk(f"server{index}/added{index}", "up")
+    added_bytes = cluster.run_command("df")["usable_bytes"] - initial_bytes
+    assert added_bytes > 256 * MIB
+    check_promise(added_bytes < 512 * MIB, f"added_bytes={added_bytes} on 512 MiB")

@@ -10,6 +10,7 @@ from support.api_server import verify_volume, write_volume
 from support.etcd_recovery import (
     begin_recovery, finish_recovery, replace_etcd, run_etcdctl, save_etcd_copy, save_etcd_snapshot,
 )
+from support.known_bugs import check_promise, mark_known_bug
 from support.mirrors import list_snapshot_names
 from support.polling import wait_until
 from support.units import MIB
@@ -86,21 +87,43 @@ def test_defaults_apply_while_the_rebuild_is_incomplete(start_cluster):
     assert status["flush_mode"] == "durable"
 
 
-@pytest.mark.parametrize("save_etcd", [save_etcd_snapshot, save_etcd_copy])
-def test_older_etcd_keeps_the_remaining_snapshots_of_a_group(small_cluster, save_etcd):
-    """N1114."""
-    cluster = small_cluster
+def create_partly_deleted_group(cluster):
+    """Kills the controller. Returns the key and the value of the group during its creation."""
     for name in ("data", "log"):
         cluster.run_command("volume", "create", name, "--size", MIB)
     first_revision = read_keys(cluster)[1]
     cluster.run_command("snapshot", "create", "data@nightly", "log@nightly")
     cluster.run_command("snapshot", "delete", "log@nightly", "--yes")
-    # The saved state has the record as it was during the creation.
     cluster.inject_fault("kill", "controller0")
     [(key, value)] = {
         entry for revision in range(first_revision, read_keys(cluster)[1])
         for entry in read_keys(cluster, revision)[0].items() if "/snapshot_groups/" in entry[0]
     }
+    return key, value
+
+
+@mark_known_bug("N1114", is_deterministic=True)
+def test_undetected_copy_of_etcd_keeps_the_remaining_snapshots_of_a_group(small_cluster):
+    cluster = small_cluster
+    key, value = create_partly_deleted_group(cluster)
+    # No server saves a revision that the copy lacks.
+    cluster.inject_faults("kill", cluster.server_names)
+    run_etcdctl(cluster, "put", key, value)
+    copy_directory = save_etcd_copy(cluster)
+    run_etcdctl(cluster, "del", key)
+    replace_etcd(cluster, copy_directory)
+    assert has_key(cluster, "/snapshot_groups/")
+    cluster.inject_faults("restart", [*cluster.server_names, "controller0"])
+    wait_until(lambda: not has_key(cluster, "/snapshot_groups/"), "the record is removed")
+    check_promise(list_snapshot_names(cluster, "data") == ["nightly"], "data@nightly was deleted")
+
+
+@pytest.mark.parametrize("save_etcd", [save_etcd_snapshot, save_etcd_copy])
+def test_older_etcd_keeps_the_remaining_snapshots_of_a_group(small_cluster, save_etcd):
+    """N1114."""
+    cluster = small_cluster
+    key, value = create_partly_deleted_group(cluster)
+    # The saved state has the record as it was during the creation.
     run_etcdctl(cluster, "put", key, value)
     copy_directory = save_etcd(cluster)
     run_etcdctl(cluster, "del", key)
