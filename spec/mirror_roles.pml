@@ -49,10 +49,13 @@ inline check_invariants() {
   bool switch_loses_nothing = was_forced || ((role[0] != primary || content[0] == ALL_WRITES) &&
                                              (role[1] != primary || content[1] == ALL_WRITES));
   bool every_write_remains = (SAFE_CONTENT(0) | SAFE_CONTENT(1)) == ALL_WRITES;
+  bool one_site_keeps_its_writes = common[0] == 0 || common[1] == 0;
   assert(one_site_is_primary);
   assert(switch_loses_nothing);
   assert(every_write_remains);
-  one_site_is_primary = 0; switch_loses_nothing = 0; every_write_remains = 0
+  assert(one_site_keeps_its_writes);
+  one_site_is_primary = 0; switch_loses_nothing = 0; every_write_remains = 0;
+  one_site_keeps_its_writes = 0
 }
 
 inline add_snapshot(site, snapshot) {
@@ -127,7 +130,7 @@ inline run_round() {
      :: atomic { IS_UNCHANGED -> role[site] = (is_demoted[site] -> demoting : standby); goto finish }
      :: goto finish
      fi
-  :: own_role == demoting && (other_role == primary || other_role == demoting) ->
+  :: own_role == demoting && other_role == primary ->
      if
      :: atomic {
           take_snapshot(0);

@@ -6,7 +6,7 @@
 
 **Cause:** The demotion makes the diverged state the newest mirror snapshot, to which a promotion returned. Nothing started a round at the primary.
 
-**Fix:** The demotion records the newest snapshot that both sites have had, and until the next commit a promotion returns to that one. Without one it is refused, and `mirror disable` returns to the site's own writes. The demotion's query starts a round at the primary.
+**Fix:** The demotion records the newest snapshot that both sites have had, and until the next commit a promotion returns to that one. Without one it is refused. `mirror disable` returns to the site's own writes. The demotion's query starts a round at the primary.
 
 **Cost:** The mirror's record has the new key `common_snapshot_name`. A site that also loses etcd before the next commit loses that name.
 

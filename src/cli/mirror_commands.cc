@@ -120,6 +120,12 @@ CommandTask run_promote(ClusterClient& client, const MirrorArguments& arguments)
         mirror->site,
         lag ? fmt::format("in the last {:.0f} s", to_seconds(*lag)) : "for an unknown time");
   }
+  if (mirror->role == MirrorRole::Standby && mirror->common_snapshot_name) {
+    consequence += fmt::format(
+        " The volumes return to the last state that both sites had. This site's later writes "
+        "remain only in snapshot '{}'.",
+        mirror->diverged_snapshot_name);
+  }
   FIRN_CO_RETURN_IF_ERROR(confirm_action(consequence, arguments.assume_yes));
   const MirrorCommand command =
       arguments.force ? MirrorCommand::ForcePromote : MirrorCommand::Promote;

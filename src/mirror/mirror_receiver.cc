@@ -8,12 +8,15 @@
 #include "format/root.h"
 #include "metadata/provisioning_records.h"
 #include "rpc/connection_limits.h"
+#include "rpc/transient_error.h"
 
 namespace firn {
 namespace {
 
 // Each opening recovers its volumes three times.
 constexpr uint64_t kOpeningCountMax = 16;
+// An opening that keeps failing is repeated after half of the failure's duration, up to this delay.
+constexpr Duration kOpeningRetryDelayMax = 60s;
 // Each chunk decompresses to at most kChunkDataBytesMax.
 constexpr uint64_t kChunkCountMax = 64;
 // A sender has 5 connections, one request for each mirror, and 64 chunks of 1 MiB. The connections
@@ -69,6 +72,7 @@ MirrorReceiver::MirrorReceiver(MirrorContext& context, const Site& site,
       site_(site),
       request_round_(std::move(request_round)),
       write_budget_(context.runtime),
+      opening_budget_(context.runtime),
       opening_permits_(kOpeningCountMax),
       chunk_permits_(kChunkCountMax),
       server_(context.runtime, site.connection.make_credentials()) {
@@ -186,10 +190,10 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
       creation.project = site_.project;
       creation.project_id = (*project)->id;
     }
-    co_await write_budget_.wait_for_credit();
+    co_await opening_budget_.wait_for_credit();
     const Result<EmptyReply> created = co_await context_.call_controller(creation);
     FIRN_CO_RETURN_IF_ERROR(created);
-    write_budget_.charge_volume_changes(1);
+    opening_budget_.charge_volume_changes(1);
   }
   const auto add_mirror = [&](MirrorState& state) -> Result<void> {
     if (state.mirror) {
@@ -283,6 +287,32 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
   co_return reply;
 }
 
+Task<Result<void>> MirrorReceiver::open_writer(Standby& standby, MirrorRecord mirror,
+                                               BeginMirrorTransferRequest request) {
+  std::optional<OpeningFailure>& failure = standby.opening_failure;
+  if (failure && failure->revision != mirror.revision) {
+    failure.reset();
+  }
+  if (failure && context_.runtime.get_time() < failure->retry_time) {
+    co_return std::unexpected(failure->error);
+  }
+  const Semaphore::Permit permit = co_await opening_permits_.acquire();
+  co_await opening_budget_.wait_for_credit();
+  opening_budget_.charge_volume_changes(mirror.volumes.size());
+  auto opened = co_await StandbyWriter::open(context_, write_budget_, mirror, request);
+  if (opened || is_transient(opened.error())) {
+    failure.reset();
+  } else {
+    const TimePoint now = context_.runtime.get_time();
+    const TimePoint first_time = failure ? failure->first_time : now;
+    const Duration delay = std::min((now - first_time) / 2, kOpeningRetryDelayMax);
+    failure = OpeningFailure{mirror.revision, first_time, now + delay, opened.error()};
+  }
+  FIRN_CO_RETURN_IF_ERROR(opened);
+  standby.writer = std::move(*opened);
+  co_return Result<void>();
+}
+
 Task<Result<BeginMirrorTransferRequest::Reply>> MirrorReceiver::begin_transfer(
     BeginMirrorTransferRequest request) {
   if (get_mirror_snapshot_sequence(request.target_name) == 0 ||
@@ -299,10 +329,8 @@ Task<Result<BeginMirrorTransferRequest::Reply>> MirrorReceiver::begin_transfer(
   std::unique_ptr<StandbyWriter>& writer = locked->standby->writer;
   if (!writer || !writer->try_begin(request)) {
     writer.reset();
-    const Semaphore::Permit permit = co_await opening_permits_.acquire();
-    auto opened = co_await StandbyWriter::open(context_, write_budget_, locked->mirror, request);
+    const Result<void> opened = co_await open_writer(*locked->standby, locked->mirror, request);
     FIRN_CO_RETURN_IF_ERROR(opened);
-    writer = std::move(*opened);
   }
   co_return writer->get_position();
 }

@@ -21,12 +21,20 @@ class MirrorReceiver {
   Result<void> listen();
 
  private:
+  // Of consecutive attempts to open a writer that have failed with a permanent error.
+  struct OpeningFailure {
+    uint64_t revision = 0;  // Of the mirror.
+    TimePoint first_time;
+    TimePoint retry_time;
+    Error error;
+  };
   struct Standby {
     // A chunk takes one permit, and any other request all of them.
     static constexpr uint64_t kPermitCount = 16;
     Semaphore permits{kPermitCount};
     std::unique_ptr<StandbyWriter> writer;
     bool has_failed = false;  // `writer` has.
+    std::optional<OpeningFailure> opening_failure;
   };
   struct LockedStandby {
     Standby* standby = nullptr;
@@ -47,12 +55,16 @@ class MirrorReceiver {
   Task<Result<LockedStandby>> lock_stream(std::string mirror_name, uint64_t stream_id,
                                           uint64_t permit_count);
   Task<Result<void>> create_standby(QueryMirrorRequest request);
+  Task<Result<void>> open_writer(Standby& standby, MirrorRecord mirror,
+                                 BeginMirrorTransferRequest request);
   Task<Result<void>> notice_query_at_primary(MirrorRecord mirror, bool is_from_primary);
 
   MirrorContext& context_;
   const Site& site_;
   RoundRequester request_round_;
   WriteBudget write_budget_;
+  // For creating and opening standbys. The rounds of open ones never wait for it.
+  WriteBudget opening_budget_;
   std::map<std::string, Standby> standbys_;  // By the name of a mirror that has existed.
   Semaphore opening_permits_;
   Semaphore chunk_permits_;

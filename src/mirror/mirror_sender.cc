@@ -264,8 +264,14 @@ auto MirrorSender::read_content_version() -> Task<std::optional<ContentVersion>>
 }
 
 Task<Result<bool>> MirrorSender::handle_writable_site(MirrorRole role, MirrorCatalog& catalog) {
-  const bool has_diverged = role == MirrorRole::Primary || role == MirrorRole::Demoting;
-  if (mirror_.role == MirrorRole::Demoting && has_diverged) {
+  // If both sites set their writes aside, a promotion at either would revert them.
+  if (mirror_.role == MirrorRole::Demoting && role == MirrorRole::Demoting) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "site '{}' is demoting too; run `firn mirror promote {} --force` at the "
+                         "site whose writes are to be kept",
+                         mirror_.site, mirror_.get_name());
+  }
+  if (mirror_.role == MirrorRole::Demoting && role == MirrorRole::Primary) {
     const Result<std::string> name = co_await take_snapshot(catalog, kNoSnapshot);
     FIRN_CO_RETURN_IF_ERROR(name);
     const std::string diverged_name =

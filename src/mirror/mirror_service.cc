@@ -21,6 +21,8 @@ constexpr Duration kCommandPollInterval = 100ms;
 constexpr Duration kRoundRetryDelay = 1s;
 // A standby whose lag is unknown asks for a round this often, if the interval is longer.
 constexpr Duration kRoundRequestInterval = 10s;
+// Between two rounds, a primary checks this often that its standby still has the copy.
+constexpr Duration kStandbyCheckInterval = 30s;
 
 struct SiteLink {
   SiteLink(MirrorContext& context, Site settings, MirrorReceiver::RoundRequester request_round)
@@ -116,6 +118,30 @@ class MirrorDriver {
     co_await context_.runtime.sleep_for(kRoundRequestInterval);
   }
 
+  // Requests a round once the other site no longer has the recorded copy.
+  Task<> watch_standby(std::string name) {
+    while (true) {
+      co_await context_.runtime.sleep_for(kStandbyCheckInterval);
+      const MirrorRecord* cached = find_cached_mirror(name);
+      if (cached == nullptr || cached->role != MirrorRole::Primary) {
+        co_return;
+      }
+      const MirrorRecord mirror = *cached;
+      const auto volumes = co_await context_.get_volumes(mirror);
+      const auto link = links_.find(mirror.site);
+      if (!volumes || link == links_.end()) {
+        continue;
+      }
+      const QueryMirrorRequest query{describe_mirrored_volumes(mirror, *volumes),
+                                     mirror.interval_ms, true};
+      const auto reply = co_await link->second.client.query_mirror(query);
+      if (reply ? std::ranges::count(reply->snapshot_names, mirror.snapshot_name) == 0
+                : !is_transient(reply.error())) {
+        request_round(name);
+      }
+    }
+  }
+
   static bool is_same_task(const MirrorRecord& first, const MirrorRecord& second) {
     return first.revision == second.revision && first.role == second.role;
   }
@@ -181,6 +207,8 @@ class MirrorDriver {
       } else if (is_current && !**is_current) {
         continue;
       }
+      TaskScope standby_watch;
+      standby_watch.spawn(watch_standby(name));
       while (!is_interrupted() && runtime.get_time() < next_time) {
         if (worker.is_round_requested) {
           next_time = std::min(next_time, start_time + kMirrorIntervalMin);

@@ -35,9 +35,29 @@ Task<Result<void>> check_other_site(MirrorContext& context, MirrorRecord mirror,
   co_return Result<void>();
 }
 
+// Returns whether a demotion has set aside the writes in the complete snapshot `name`. It takes
+// `diverged-TIME` next, and each volume lists its snapshots oldest first.
+bool is_diverged_snapshot(const MirrorCatalog& catalog, const std::string& name) {
+  const auto has_diverged_name = [](const SnapshotInfo& snapshot) {
+    return snapshot.name.starts_with("diverged-");
+  };
+  return std::ranges::any_of(catalog.snapshots, [&](const std::vector<SnapshotInfo>& list) {
+    return std::any_of(std::ranges::find(list, name, &SnapshotInfo::name), list.end(),
+                       has_diverged_name);
+  });
+}
+
 // Returns the newest snapshot that is a state of the primary, or an empty string.
 std::string find_copy_name(const MirrorRecord& mirror, const MirrorCatalog& catalog) {
   std::string name = catalog.get_newest_complete_name();
+  // `mirror` is older than the demotion, after a restore of the metadata.
+  if (name > mirror.snapshot_name && is_diverged_snapshot(catalog, name)) {
+    const std::string recorded_name = mirror.common_snapshot_name.value_or(mirror.snapshot_name);
+    // A sender deletes its oldest snapshot only when the other site has a later one.
+    const std::string common_name =
+        catalog.is_complete(recorded_name) ? recorded_name : catalog.list_complete_names().front();
+    return common_name == name ? "" : common_name;
+  }
   // A commit takes its snapshot first. One of release 0.2.0 then sets `copied_unix_ms` alone.
   if (!mirror.common_snapshot_name || mirror.copied_unix_ms || name > mirror.snapshot_name) {
     return name;
@@ -55,10 +75,10 @@ Task<Result<std::optional<std::string>>> discard_partial_transfer(MirrorContext&
   }
   auto catalog = co_await MirrorCatalog::load(context, claim.get_volumes());
   FIRN_CO_RETURN_IF_ERROR(catalog);
-  std::string name = find_copy_name(mirror, *catalog);
-  if (name.empty() && mirror.role == MirrorRole::Disabling) {
-    name = catalog->get_newest_complete_name();  // With the writes that a demotion has set aside.
-  }
+  // A site that leaves the mirror keeps the writes that its demotion has set aside.
+  const std::string name = mirror.role == MirrorRole::Disabling
+                               ? catalog->get_newest_complete_name()
+                               : find_copy_name(mirror, *catalog);
   if (name.empty()) {
     co_return std::optional<std::string>();
   }

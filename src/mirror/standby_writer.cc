@@ -41,7 +41,6 @@ std::set<uint64_t> list_restore_times(const std::vector<SnapshotInfo>& snapshots
 Task<Result<std::unique_ptr<StandbyWriter>>> StandbyWriter::open(
     MirrorContext& context, WriteBudget& budget, MirrorRecord mirror,
     BeginMirrorTransferRequest request) {
-  budget.charge_volume_changes(mirror.volumes.size());
   Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
   FIRN_CO_RETURN_IF_ERROR(claim);
   // The volumes' records come back from the disks after a rollback of etcd, unlike the mirror's.

@@ -1,5 +1,5 @@
 // Limits the rate at which one site's requests write to the metadata store, which keeps every
-// version for an hour. etcd's default quota is 2 GiB, and this rate adds a third of that.
+// version for an hour. etcd's default quota is 2 GiB, and each budget adds a third of that.
 #pragma once
 
 #include <algorithm>

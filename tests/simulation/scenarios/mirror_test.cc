@@ -428,9 +428,31 @@ class MirrorReportTest : public MirrorTest {
     return world_.run(get_volume(site.get_store(), get_volume_name(index))).value();
   }
 
-  void change_role(SimulatedSite& site, MirrorCommand command, MirrorRole expected_role) {
+  void record_command(SimulatedSite& site, MirrorCommand command) {
     ASSERT_TRUE(is_success(world_.run(record_mirror_command(
         site.cluster.get_client(), site.get_store(), *site.read_mirror(), command))));
+  }
+
+  // Promotes, writes and demotes the standby, while the primary answers and starts no round.
+  // Returns the state that the demotion has set aside.
+  GuestState diverge_standby() {
+    primary_->leads = {false, false};
+    world_.run_for(2s);
+    RpcServer primary(*primary_->services[0], primary_->site.connection.make_credentials());
+    const auto report_role = [](QueryMirrorRequest) -> Task<Result<QueryMirrorRequest::Reply>> {
+      const QueryMirrorRequest::Reply reply{MirrorRole::Primary, {1, 2}};
+      co_return reply;
+    };
+    primary.add_handler<QueryMirrorRequest>(report_role);
+    EXPECT_TRUE(is_success(primary.listen(standby_->site.connection.addresses[0])));
+    change_role(*standby_, MirrorCommand::ForcePromote, MirrorRole::Primary);
+    const GuestState state = write_volumes(*standby_);
+    change_role(*standby_, MirrorCommand::Demote, MirrorRole::Standby);
+    return state;
+  }
+
+  void change_role(SimulatedSite& site, MirrorCommand command, MirrorRole expected_role) {
+    ASSERT_NO_FATAL_FAILURE(record_command(site, command));
     ASSERT_TRUE(wait_until([&] { return site.has_role(expected_role); }))
         << site.read_mirror()->error << site.read_mirror()->refusal;
   }
@@ -455,13 +477,16 @@ class MirrorReportTest : public MirrorTest {
     return world_.run(site.cluster.call(site.cluster.get_node(Role::Controller, 0), request));
   }
 
-  std::map<std::string, SnapshotId> list_restore_points(size_t index) {
+  MirrorCatalog load_standby_catalog(size_t index) {
     Process& process = standby_->cluster.get_client();
     MirrorContext context(process, standby_->get_store(),
                           standby_->cluster.get_client_credentials(), "",
                           standby_->cluster.get_options().volume);
-    const MirrorCatalog catalog =
-        world_.run(MirrorCatalog::load(context, {read_volume(*standby_, index)})).value();
+    return world_.run(MirrorCatalog::load(context, {read_volume(*standby_, index)})).value();
+  }
+
+  std::map<std::string, SnapshotId> list_restore_points(size_t index) {
+    const MirrorCatalog catalog = load_standby_catalog(index);
     std::map<std::string, SnapshotId> points;
     for (const SnapshotInfo& snapshot : catalog.snapshots[0]) {
       if (parse_restore_point_name(snapshot.name)) {
@@ -537,24 +562,76 @@ TEST_P(MirrorReportTest, RepeatedRollbackIsMirrored) {
 TEST_P(MirrorReportTest, PromotionOmitsTheWritesThatADemotionSetAside) {
   const GuestState expected_state = write_volumes(*primary_);
   ASSERT_NO_FATAL_FAILURE(wait_for_copy());
-  primary_->leads = {false, false};
-  world_.run_for(2s);
-  // The primary answers, and starts no round.
-  RpcServer primary(*primary_->services[0], primary_->site.connection.make_credentials());
-  const auto report_role = [](QueryMirrorRequest) -> Task<Result<QueryMirrorRequest::Reply>> {
-    const QueryMirrorRequest::Reply reply{MirrorRole::Primary, {1, 2}};
-    co_return reply;
-  };
-  primary.add_handler<QueryMirrorRequest>(report_role);
-  ASSERT_TRUE(is_success(primary.listen(standby_->site.connection.addresses[0])));
   for (int round = 0; round < 2; ++round) {
-    ASSERT_NO_FATAL_FAILURE(
-        change_role(*standby_, MirrorCommand::ForcePromote, MirrorRole::Primary));
-    ASSERT_NE(write_volumes(*standby_), expected_state);
-    ASSERT_NO_FATAL_FAILURE(change_role(*standby_, MirrorCommand::Demote, MirrorRole::Standby));
+    ASSERT_NE(diverge_standby(), expected_state);
     EXPECT_FALSE(standby_->get_lag());
   }
   EXPECT_EQ(read_promoted_standby(), expected_state);
+}
+
+TEST_P(MirrorReportTest, PromotionWithARestoredRecordOmitsTheDivergedWrites) {
+  const MirrorRecord saved_mirror = *standby_->read_mirror();
+  const GuestState expected_state = write_volumes(*primary_);
+  ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+  ASSERT_NE(diverge_standby(), expected_state);
+  const auto restore_record = [&](MirrorRecord& mirror) { mirror = saved_mirror; };
+  ASSERT_TRUE(
+      world_.run(update_mirror(standby_->get_store(), *standby_->read_mirror(), restore_record)));
+  EXPECT_EQ(read_promoted_standby(), expected_state);
+}
+
+TEST_P(MirrorReportTest, PromotionWithARestoredRecordNeedsNoDivergedSnapshot) {
+  const GuestState expected_state = write_volumes(*primary_);
+  ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+  const MirrorRecord saved_mirror = *standby_->read_mirror();
+  ASSERT_NE(diverge_standby(), expected_state);
+  const std::string name = standby_->read_mirror()->diverged_snapshot_name;
+  for (size_t index = 0; index < kVolumeCount; ++index) {
+    const SnapshotId snapshot_id = load_standby_catalog(index).find_snapshot(0, name)->id;
+    ASSERT_TRUE(is_success(
+        change_snapshots(*standby_, index, {SnapshotAction::Delete, snapshot_id, name})));
+  }
+  const auto restore_record = [&](MirrorRecord& mirror) { mirror = saved_mirror; };
+  ASSERT_TRUE(
+      world_.run(update_mirror(standby_->get_store(), *standby_->read_mirror(), restore_record)));
+  const GuestState state = read_promoted_standby();
+  expect_known_bug("N1363", [&] { EXPECT_TRUE(state == expected_state); });
+}
+
+TEST_P(MirrorReportTest, DisablingKeepsTheWritesThatADemotionSetAside) {
+  const GuestState expected_state = diverge_standby();
+  ASSERT_NO_FATAL_FAILURE(record_command(*standby_, MirrorCommand::Disable));
+  ASSERT_TRUE(wait_until([&] { return !standby_->read_mirror(); }));
+  EXPECT_EQ(MirroredGuest(world_, *standby_).get_states().front(), expected_state);
+}
+
+TEST_P(MirrorReportTest, ConcurrentDemotionsSetNoWritesAside) {
+  ASSERT_NO_FATAL_FAILURE(change_role(*standby_, MirrorCommand::ForcePromote, MirrorRole::Primary));
+  const GuestState expected_state = write_volumes(*standby_);
+  primary_->leads = standby_->leads = {false, false};
+  world_.run_for(2s);
+  ASSERT_NO_FATAL_FAILURE(record_command(*primary_, MirrorCommand::Demote));
+  ASSERT_NO_FATAL_FAILURE(record_command(*standby_, MirrorCommand::Demote));
+  primary_->leads = standby_->leads = {true, false};
+  world_.run_for(20s);
+  for (const SimulatedSite* site : {primary_, standby_}) {
+    EXPECT_TRUE(site->has_role(MirrorRole::Demoting));
+    EXPECT_THAT(site->read_mirror()->error, testing::HasSubstr("is demoting too"));
+  }
+  EXPECT_EQ(read_promoted_standby(), expected_state);
+  EXPECT_TRUE(wait_until([&] { return primary_->has_role(MirrorRole::Standby); }));
+}
+
+TEST_P(MirrorReportTest, PrimaryWithLongIntervalReportsADisabledStandby) {
+  ASSERT_NO_FATAL_FAILURE(set_interval(24h));
+  const std::string snapshot_name = primary_->read_mirror()->snapshot_name;
+  write_volumes(*primary_);
+  world_.run_for(70s);
+  ASSERT_TRUE(primary_->get_lag());
+  EXPECT_EQ(primary_->read_mirror()->snapshot_name, snapshot_name);
+  ASSERT_NO_FATAL_FAILURE(record_command(*standby_, MirrorCommand::Disable));
+  world_.run_for(40s);
+  EXPECT_FALSE(primary_->get_lag());
 }
 
 TEST_P(MirrorReportTest, PrimaryWithLongIntervalFollowsTheRoleOfTheOtherSite) {
@@ -730,6 +807,47 @@ TEST_F(MirrorProtocolTest, QueriesWriteToTheMetadataStoreAtALimitedRate) {
   }
   EXPECT_GT(write_count * record_bytes, 8 * kMiB);
   EXPECT_LT(write_count * record_bytes, 14 * kMiB);
+}
+
+TEST_F(MirrorProtocolTest, FailingOpeningsDelayNoOtherMirror) {
+  std::vector<MirroredVolume> volumes;
+  while (volumes.size() < kMirrorVolumeCountMax) {
+    volumes.push_back({fmt::format("failing{:02}", volumes.size()), 7, kMiB});
+  }
+  ASSERT_TRUE(is_success(create_standby(volumes)));
+  ASSERT_TRUE(is_success(create_standby(volumes_)));
+  // The standby lacks the base. 30 openings of 32 volumes are twice the burst.
+  const BeginMirrorTransferRequest begin{volumes, make_mirror_snapshot_name(1, 1),
+                                         make_mirror_snapshot_name(2, 1)};
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    ASSERT_TRUE(has_error_code(call_standby(begin), ErrorCode::Unavailable));
+    const Duration start_time = world_.get_elapsed_time();
+    ASSERT_TRUE(is_success(create_standby(volumes_)));
+    ASSERT_LT(world_.get_elapsed_time() - start_time, 1s) << "attempt=" << attempt;
+  }
+}
+
+TEST_F(MirrorProtocolTest, PermanentlyFailingOpeningIsRepeatedWithBackoff) {
+  ASSERT_TRUE(is_success(create_standby(volumes_)));
+  const std::vector<std::string> names{volumes_[0].name};
+  std::optional<ImportRecord> mark;
+  const auto swap_mark = [&](MirrorState& state) -> Result<void> {
+    std::swap(state.volumes[0].import, mark);
+    return {};
+  };
+  mark = ImportRecord();
+  ASSERT_TRUE(world_.run(update_mirror_state(standby_.get_store(), names, swap_mark)));
+  const BeginMirrorTransferRequest begin{volumes_, "", make_mirror_snapshot_name(1, 1)};
+  std::set<uint64_t> transfer_ids;  // Each opening draws one.
+  for (int attempt = 0; attempt < 100; ++attempt) {
+    ASSERT_TRUE(has_error_code(call_standby(begin), ErrorCode::Conflict));
+    transfer_ids.insert(standby_.read_mirror()->transfer_id);
+    world_.run_for(1s);
+  }
+  EXPECT_LT(transfer_ids.size(), 20);
+  ASSERT_TRUE(world_.run(update_mirror_state(standby_.get_store(), names, swap_mark)));
+  world_.run_for(60s);
+  EXPECT_TRUE(is_success(call_standby(begin)));
 }
 
 TEST_F(MirrorProtocolTest, RequestsOfAllConnectionsShareOneMemoryLimit) {
