@@ -741,3 +741,60 @@ The assertion and the timeout are unchanged. The check is slightly less strict: 
 **Open: a probable minor race in the product, which this change hides.** The log has two drains of the same disk, at 9.98 s and 10.53 s, with no new outage between them.
 `UnreliableDiskDrainer` promises a whole new window after a cancelled drain, but clears the outages only if a sample sees `draining`. A drain that is cancelled before that sample is therefore repeated.
 The log does not show the cancellation, so the second message could also be a no-op caused by a stale cached record. No data is at risk. A test that cancels within one `probe_interval` would decide it.
+
+## Changes from a6a2dc52 to 3d9263ad
+
+By an independent reviewer (a model), who wrote none of the changes and built nothing. A verdict comes from reading unless it names a run. Runs used the executable of 368bfc38.
+
+### Not accepted
+
+| Test | Finding | What would restore it |
+|---|---|---|
+| `test_refused_status_does_not_hide_a_restored_snapshot` | It now makes the state files unwritable just before the last start. Since the second fix of [N502](bugs/N502-refused-etcd-status.md), that alone refuses the attach: a control with a copy of etcd and no refusal of `Status` was also refused. No test now requires a majority for `RestoreState::Unknown` | A case in which the members confirm and no majority does. Removing the files instead does not give one on three servers: that run served old content, like a copy, because no running server had a history left |
+| `ShowsTheFullCreditOfDisksWithAModerateLatency` | Not as a test of the same behaviour. The burst fell from 1,536 to 448 KiB, which fits the initial 512 KiB of [N1102](bugs/N1102-burst-after-idle-slowdown.md). The old size is obsolete, and the new assertion on one disk's grant is exact. But a writer that ignores the rest of that grant would pass | A second burst of 48 writes after the first is stored |
+
+### Weaker, and accepted
+
+| Test or promise | What changed | Verdict |
+|---|---|---|
+| `BoundsUndurableBytesAndResumesUnaided`, `BoundsUndurableAgeWhileAllDisksStall`, `KillLosesNoAcknowledgedWrite`, `ForcedAttachWaitsForAnOwnerThatKeepsSaving` | They call `raise_credit()` first | The workload changed, because an idle volume no longer has the credit that their preconditions need. Their bounds are unchanged. They no longer show that a stall from idle is hidden, which is the recorded cost of N1102 |
+| `DiskLossTest.CountsNoSilentMember` | With two of three servers down, it expects a refusal instead of success | The old answer was unsafe (N1101), and the cost is in the changelog. The final success now has a responding server1, so it no longer shows that two silent members can be declared lost |
+| The two tests of a deleted project's token on an older etcd | The kept token reads its project instead of the volumes, and needs a majority | Costs of N1160 and N18. The deleted token's assertions are unchanged, and a new test adds a server that missed the deletion |
+| `test_etcd_with_authentication_works_with_a_user_that_has_only_the_prefix` | `disk list` replaces the first `volume list` | Both read etcd with the credentials. But the old line held for users: a new cluster now refuses `volume list` until a server has started (N1160) |
+| `audit_replicas` | It accepts `disk_read_errors` | Only if every named disk has had at least three injected read failures. Their age is not checked, so a report that never expires would pass this audit |
+| `guest_mapping.sh` | The copy precedes the pause, and a lost device must fail reads instead of disappearing | The old order could deadlock the script, and `sync` still spans the kill. The old assertion required the bug N1152. A new wait requires that `unmap` removes every device |
+| `docs/guarantees.md`, the age limit | "Suddenly slow down" became "slow down abruptly under load, or begin to take over 250 ms per operation" | Narrower for idle disks. The 250 ms clause does not say "suddenly", so it can be read to exempt a gradual slowdown, which P3 covers. It describes the open remainder of N1102, and is no fix |
+| `docs/limits.md` | A new limit of 16,384 columns per disk. The row about a fenced writer and two lost disks is gone, with its advice to wipe them | The remainder of N1100 is still open, and is listed only among the known issues |
+
+### Tightened
+
+Both tests pass.
+
+| Test | Change |
+|---|---|
+| `test_project_at_its_quota_stops_only_its_own_growth` | The detach before a move is right (N1151), but the content was no longer read through the attachment that wrote it. It now is, as well as after the move |
+| `test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_rebuild` | The kept token's list of volumes had lost its assertion. It must be 503 |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| The slow-disk seeds | Stricter: only disks above 250 ms get the notice, instead of those from 150 ms or below 5 MB/s, and 30% of the seeds have no further idle time. Tiny writes and zeros are new, and take 44% of the seeds from the earlier load. The remainder is an expected failure. A seed now draws another run |
+| `check_loss_bounds`, P3 | Stricter: zeros and trims count |
+| `volume list` in `test_metadata_recovery.py`, `ResolvesAnUnknownOutcomeByReading` | The empty list was the bug N1160. The command refuses only an empty list, so the refusal still shows that nothing was restored |
+| `test_copy_that_no_revision_exposes_and_old_image_serve_no_old_content` | It removes the saved revisions instead of making them unwritable, which would now refuse by itself |
+| `test_activation_migrates_from_a_running_guest` | It replays Proxmox's lock and variable (N1179), and keeps its assertions |
+| The expected failures of N3 and N113 | Every earlier enforced case remains. N113 is enforced for up to one attach |
+| `mirror_roles.pml`, `check_model.py` | One more assertion, more models and mutations. No check was removed |
+| The other fixtures, simulator settings and unit tests | New options with the earlier defaults, or new signatures. `.ci/` is unchanged |
+
+### Testers' scripts with obsolete premises
+
+The first three start a migration with a bare activation, which N1179 now refuses, so they prove nothing. The tests are in `tests/regression/test_proxmox_lifecycle.py`.
+
+| Script | Replacement | Difference |
+|---|---|---|
+| `migration_back_uses_outdated_attachment.py` (N1180) | `test_vm_migrates_back_after_a_failed_deactivation` | It omits the deactivation instead of restarting the source's agent, so a restart is not covered. It does not accept a refusal |
+| `activation_on_destination_hangs.py` (N1203) | `test_vm_restarts_after_the_source_of_its_migration_has_died` | It adds a third node, and does not accept a refusal. No client has connected to the destination before |
+| `proxmox_failed_migration.py` (N1204) | `test_failed_migration_ends_when_its_qemu_has_exited` | An NBD client that stays for 2 s replaces QEMU |
+| `proxmox_second_connection.py` (N1206) | `test_cloud_init_and_tpm_state_are_opened_twice` | Only the script's TPM half is obsolete: no VM configuration names its disk as `tpmstate0` |

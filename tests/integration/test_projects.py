@@ -34,6 +34,7 @@ def test_project_at_its_quota_stops_only_its_own_growth(start_cluster):
         status = cluster.run_command("project", "status", "tenant")
         assert (status["charged_bytes"], status["live_bytes"]) == (1024 * MIB, 48 * MIB)
         assert status["used_bytes"] >= 96 * MIB
+        verify_pattern(handle, 3, 48 * MIB)
     for name, project in (("runaway", ""), ("neighbour", "tenant")):
         cluster.detach_volume(name)
         cluster.run_command("volume", "set", name, "--project", project)

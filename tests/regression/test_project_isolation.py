@@ -118,6 +118,7 @@ def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_rebuild(api)
     begin_recovery(cluster, snapshot_directory)
     assert api.send_request(ended, "GET", "/volumes")[0] == 403
     assert api.send_request(kept, "GET", "/projects/kept")[0] == 200
+    assert api.send_request(kept, "GET", "/volumes")[0] == 503  # The list may be incomplete.
 
 
 def test_older_etcd_refuses_the_token_of_a_deleted_project_before_a_server_starts(api):
