@@ -742,7 +742,7 @@ The assertion and the timeout are unchanged. The check is slightly less strict: 
 `UnreliableDiskDrainer` promises a whole new window after a cancelled drain, but clears the outages only if a sample sees `draining`. A drain that is cancelled before that sample is therefore repeated.
 The log does not show the cancellation, so the second message could also be a no-op caused by a stale cached record. No data is at risk. A test that cancels within one `probe_interval` would decide it.
 
-## Changes from a6a2dc52 to 3d9263ad
+## Changes from a6a2dc52 to 29d2f0ef
 
 By an independent reviewer (a model), who wrote none of the changes and built nothing. A verdict comes from reading unless it names a run. Runs used the executable of 368bfc38.
 
@@ -785,7 +785,7 @@ Both tests pass.
 | `test_copy_that_no_revision_exposes_and_old_image_serve_no_old_content` | It removes the saved revisions instead of making them unwritable, which would now refuse by itself |
 | `test_activation_migrates_from_a_running_guest` | It replays Proxmox's lock and variable (N1179), and keeps its assertions |
 | The expected failures of N3 and N113 | Every earlier enforced case remains. N113 is enforced for up to one attach |
-| `mirror_roles.pml`, `check_model.py` | One more assertion, more models and mutations. No check was removed |
+| `mirror_roles.pml`, `check_model.py` | Two more assertions, more models and mutations. No check was removed. Two demoting sites no longer set writes aside, as `ConcurrentDemotionsSetNoWritesAside` requires of the code |
 | The other fixtures, simulator settings and unit tests | New options with the earlier defaults, or new signatures. `.ci/` is unchanged |
 
 ### Testers' scripts with obsolete premises
