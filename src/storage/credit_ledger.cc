@@ -36,12 +36,11 @@ CreditGrant CreditLedger::get_grant(Duration device_latency, TimePoint now) cons
 }
 
 uint64_t CreditLedger::get_window_limit(Duration device_latency, TimePoint now) const {
-  // What an idle disk has shown is obsolete if the first appends of a burst take this long.
+  // What an idle disk has shown may be obsolete, until the first append of a burst is stored.
   const ThroughputMeter::Totals period = ThroughputMeter(meter_).end_period(now);
-  const bool has_slowed_down =
-      period.stored_bytes == 0 && period.busy_seconds >= to_seconds(kWindowQueueTime);
+  const bool is_unproven = period.stored_bytes == 0 && period.busy_seconds > 0;
   const uint64_t storable_bytes =
-      meter_.estimate_storable_bytes(0, has_slowed_down ? 0 : kAssumedDiskBytes, now);
+      meter_.estimate_storable_bytes(0, is_unproven ? 0 : kAssumedDiskBytes, now);
   if (storable_bytes >= kAssumedDiskBytes || device_latency > kCreditedDeviceLatencyMax) {
     return UINT64_MAX;
   }

@@ -169,8 +169,11 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
     column.append_end.notify_all();
   };
 
-  scheduler_.set_window_limit(
-      credits_.get_window_limit(file_->get_least_write_latency(), runtime_.get_time()));
+  const auto update_window = [this] {
+    scheduler_.set_window_limit(
+        credits_.get_window_limit(file_->get_least_write_latency(), runtime_.get_time()));
+  };
+  update_window();
   const IoClass io_class =
       request.kind == ExtentKind::Cold ? IoClass::Cleaning : IoClass::Foreground;
   // One durable write replaces a write and a sync, unless a group sync is due or has others to
@@ -203,6 +206,7 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   }
   if (measurement) {
     measurement->complete(uint64_t{block_count} * kBlockBytes);
+    update_window();
   }
   extent.stored_blocks.add(range);
   extent.unverified_blocks.remove(range);
