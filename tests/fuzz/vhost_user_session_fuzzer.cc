@@ -88,8 +88,10 @@ bool run_input(ByteSpan input) {
                          vhost_user::MessageJournal::create_file().value());
   const holder::KeptConnection connection(store, key);
   const ExportDescription description{.serial = "serial"};
-  vhost_user::Session session(*runtime, description, connection,
-                              vhost_user::MessageJournal::open(connection).value(), {}, [] {});
+  uint64_t reported_size_max = 0;
+  vhost_user::Session session(
+      *runtime, description, connection, vhost_user::MessageJournal::open(connection).value(), {},
+      [] {}, reported_size_max);
   session.set_device(&device);
   const Error reason = runtime->run(session.serve_connection());
   return reason.code == ErrorCode::Closed && device.get_operation_count() > 0;

@@ -38,7 +38,9 @@ void check_round_trip(const T& value, ByteSpan input) {
   const Buffer bytes = encode_value(value);
   size_t size = bytes.size();
   if constexpr (Extensible<T>) {
-    const auto sum_sizes = [](const auto&... fields) { return (get_encoded_size(fields) + ...); };
+    const auto sum_sizes = [](const auto&... fields) {
+      return (get_encoded_size(fields) + ... + size_t{0});
+    };
     size -= sizeof(uint32_t) + std::apply(sum_sizes, value.get_added_fields());
     FIRN_CHECK(are_equal(encode_value(decode_value<T>(bytes.get_span()).value()).get_span(),
                          bytes.get_span()));
