@@ -14,3 +14,22 @@ Any coroutine can be affected after any change, and a stale register could as we
 **Cost:** Not measured. The pass was off at `-O2` before GCC 12, and checksums, ciphers and copies use libraries or intrinsics.
 
 **Test:** `tests/regression/test_idle_connection.py`.
+
+## Temporaries in a co_await
+
+g++ 12 also destroyed a default argument twice, which [corrupted the controller's heap](../mirroring.md#what-went-wrong), and only a comment warned of it.
+A program that records each construction and destruction shows the pattern, at `-O0`. In a full-expression with a `co_await`, these are miscompiled if they have a non-trivial destructor:
+
+- An aggregate that is initialized by braces or parentheses with values, or by `{}`, also as a default argument or for a reference. Default member initializers do not matter, and `T()` is correct.
+- A named aggregate with the `co_await` inside its braces.
+- A closure.
+- The result of `?:`.
+
+**Fix:** CI's `tidy` stage rejects them with clang-query (`tests/compiler/check_coroutines.sh`). The code had no instance. The query cannot tell whether the members of a named aggregate
+have trivial destructors, so it rejects any with a member of class type.
+
+**Cost:** About 1,600 s of CPU time in CI, on 24 jobs.
+
+**Not covered:** Code that Clang does not compile, and other faults of the compiler. No build uses `-fchecking`.
+
+**Test:** The script first checks the query against the examples in `tests/compiler/miscompiled_coroutines.cc`. Built with g++ 12.2, that program reports all eight faulty examples and none of the five others.
