@@ -22,6 +22,11 @@ With 512 to 768 KiB per thread, the start of a burst of 1.1 GB/s on healthy disk
 The slower start also misled the pacer. It kept the 135 MB/s of a burst that the credit had limited, and delayed a write of the next burst by 6 ms (`JitterDelaysOnlyTheStartOfABurst`).
 It now keeps a rate only from a backlog of at least 100 ms; a shorter one can only raise that rate.
 
+A gap in the pacer then showed in `OverloadPacingTest`. One of four volumes behind a saturated link stored entries for 35 ms, just short of a measurement, and then waited 113 ms for its turn.
+It was not paced meanwhile, and its backlog of 20 MB caused a lag of 1.16 s and a write of 265 ms. The first measurement now counts the running interval, once entries have been completing for 20 ms.
+That seed then had 0.64 s and 28 ms, and the longest lag of 30 seeds was 0.84 s. The cost: a stall that begins 20 to 40 ms into a backlog is now paced, like one that begins later.
+The unit test is `DrainMeterTest.MeasuresABacklogBeforeItsNextEntryIsStored`.
+
 One of 500 further seeds had 2.2 s with any amount: 100 volumes filled the devices' windows with appends without credit. A disk now shortens its window when appends
 have been outstanding for 128 ms and none is stored. That seed (`simulate_idle_slowdown`) then had 1.87 s, and 760 others passed.
 

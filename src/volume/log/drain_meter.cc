@@ -60,9 +60,21 @@ std::optional<double> DrainMeter::measure_rate(const Reading& start) const {
   return std::max(stored_bytes / to_seconds(elapsed), kDrainRateMin);
 }
 
-double DrainMeter::get_write_rate_limit(const Reading& start, uint64_t backlog_bytes) const {
+// The next entry of a backlog may wait long behind those of other volumes. That interval will count
+// in full, so the first measurement does not wait for its end.
+std::optional<double> DrainMeter::measure_first_rate(const Reading& start, TimePoint now) const {
+  const Duration elapsed = reading_.drain_time - start.drain_time;
+  if (elapsed < kIntervalMax || elapsed + (now - event_time_) < kMeasurementTimeMin) {
+    return std::nullopt;
+  }
+  return measure_rate({start.stored_bytes, reading_.drain_time - kMeasurementTimeMin});
+}
+
+double DrainMeter::get_write_rate_limit(const Reading& start, uint64_t backlog_bytes,
+                                        TimePoint now) const {
   constexpr double kUnlimited = std::numeric_limits<double>::infinity();
-  const double drain_rate = measure_rate(start).value_or(recent_rate_.value_or(kUnlimited));
+  const double drain_rate = measure_rate(start).value_or(
+      recent_rate_.value_or(measure_first_rate(start, now).value_or(kUnlimited)));
   const double extra_bytes =
       kTargetExtraBytes * std::sqrt(std::min(drain_rate / kFullExtraBytesRateMin, 1.0));
   const double target_bytes = (drain_rate * to_seconds(kTargetTime)) + extra_bytes;

@@ -25,10 +25,11 @@ class DrainMeter {
   const Reading& get_reading() const { return reading_; }
 
   // In bytes per second, or infinite.
-  double get_write_rate_limit(const Reading& start, uint64_t backlog_bytes) const;
+  double get_write_rate_limit(const Reading& start, uint64_t backlog_bytes, TimePoint now) const;
 
  private:
   std::optional<double> measure_rate(const Reading& start) const;
+  std::optional<double> measure_first_rate(const Reading& start, TimePoint now) const;
 
   Reading reading_;
   TimePoint event_time_;

@@ -167,7 +167,7 @@ double LogWriter::get_write_rate_limit() const {
   return drain_meter_.get_write_rate_limit(located_entry_count_ < entries_.size()
                                                ? entries_[located_entry_count_].send_reading
                                                : drain_meter_.get_reading(),
-                                           unstored_bytes_);
+                                           unstored_bytes_, store_.environment.runtime.get_time());
 }
 
 // Indexing on demand costs a workload without reads nothing.
