@@ -56,6 +56,14 @@ failing, because a failure would make the controller replace the disk. An own di
 Each write has one more coroutine frame, which was not measured.
 
 **Not covered.** A disk that commit 77667fd has last opened names no host, so only its record in etcd can tell: the same server name and host, or no record, open it.
-That release also ignores a claim. A false statement of the operator is noticed by a running host's check of the superblock, within 7 s.
+That release also ignores a claim.
+
+## Monitoring before a release
+
+`firn disk release` reads the superblock, the claim and the last batch of the journal twice, 3 s apart, and refuses if they differ. A server records each append in its journal
+within 1 s, so this detects a writing host of any release. The check only adds a refusal, so the model is unchanged. A damaged journal is compared by its error, and stays releasable.
+
+**Not covered.** A host that is paused, or stores nothing during those 3 s, is not detected: the periodic write of an idle server is of zeros. A counter in that write would
+make a device that the operator is erasing non-empty. Such a host notices the takeover by its check of the superblock, within 7 s of running.
 
 [`spec/disk_host.pml`](../spec/README.md#disk-host) models the protocol, and `DiskHostTest` runs its cases in the simulator.

@@ -19,3 +19,6 @@ empty device would draw two ids.
 The superblock now [names its host](../disk-host.md).
 
 **Test:** The first four tests of `tests/regression/test_disk_opening.py`, and `DiskHostTest`.
+
+**Later:** `firn disk release` succeeded while the previous host wrote, and two servers then wrote for up to 7 s. It now [monitors the device first](../disk-host.md#monitoring-before-a-release),
+which costs 3 s per command. The test is `DiskHostTest.ReleaseIsRefusedWhileAnotherHostAppends`.

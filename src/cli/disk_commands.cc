@@ -12,12 +12,14 @@
 #include "operations/disk_changes.h"
 #include "operations/disk_selection.h"
 #include "operations/reports.h"
+#include "runtime/concurrency.h"
 #include "storage/disk_claim.h"
 
 namespace firn {
 namespace {
 
 constexpr size_t kListedNameCountMax = 5;
+constexpr size_t kReleaseConcurrency = 16;
 
 struct DiskArguments {
   std::string disk;
@@ -92,6 +94,16 @@ CommandTask run_declare_lost(ClusterClient& client, const DiskArguments& argumen
       fmt::format("Disk {} is lost. `firn status` shows the repair.\n", (*disk)->name)};
 }
 
+Task<Result<void>> release_device(ClusterClient& client, std::string path) {
+  const Result<void> released =
+      co_await storage::release_disk_by_force(*client.runtime, path, client.config.cluster_id);
+  if (!released) {
+    co_return make_error(released.error().code, "cannot release {}: {}", path,
+                         released.error().message);
+  }
+  co_return released;
+}
+
 CommandTask run_release(ClusterClient& client, const DiskArguments& arguments) {
   const std::string path_list = format_name_list(arguments.paths, kListedNameCountMax);
   FIRN_CO_RETURN_IF_ERROR(confirm_action(
@@ -100,14 +112,12 @@ CommandTask run_release(ClusterClient& client, const DiskArguments& arguments) {
                   "still damage the disk.",
                   path_list),
       arguments.assume_yes));
-  for (const std::string& path : arguments.paths) {
-    const Result<void> released =
-        co_await storage::release_disk_by_force(*client.runtime, path, client.config.cluster_id);
-    if (!released) {
-      co_return make_error(released.error().code, "cannot release {}: {}", path,
-                           released.error().message);
-    }
-  }
+  // Each release first monitors its device for seconds.
+  const auto release_by_index = [&](size_t index) {
+    return release_device(client, arguments.paths[index]);
+  };
+  FIRN_CO_RETURN_IF_ERROR(
+      co_await run_in_parallel(arguments.paths.size(), kReleaseConcurrency, release_by_index));
   co_return CommandOutput{{{"released_paths", arguments.paths}},
                           fmt::format("Released {}. Any server may open it now.\n", path_list)};
 }

@@ -7,6 +7,9 @@
 namespace firn::storage {
 namespace {
 
+// A server records each append in its journal within 1 s.
+constexpr Duration kWriteDetectionPeriod = 3s;
+
 enum class ClaimAction : uint8_t {
   None,       // This host has the claim.
   Contend,    // No host has it.
@@ -104,6 +107,36 @@ Task<Result<void>> overwrite_claim(DiskFile& file, DiskClaim contender, bool is_
   co_return co_await write_claim(file, kClaimOffset, contender);
 }
 
+// The state of a device that changes when a host opens it, grows it or stores data on it.
+struct DeviceState {
+  std::optional<Superblock> superblock;
+  std::optional<DiskClaim> claim;
+  std::string journal_tail;  // The last batch, or the error of a damaged journal.
+  bool operator==(const DeviceState&) const = default;
+};
+
+Task<Result<DeviceState>> read_device_state(DiskFile& file, uint64_t cluster_id) {
+  const auto superblock = co_await inspect_disk(file, cluster_id);
+  if (has_error_code(superblock, ErrorCode::AlreadyExists)) {
+    co_return make_error(ErrorCode::InvalidArgument, "the device holds other data; check the path");
+  }
+  FIRN_CO_RETURN_IF_ERROR(superblock);
+  const StoredClaim claim = co_await read_claim(file, kClaimOffset);
+  if (has_error_code(claim, ErrorCode::UnsupportedVersion)) {
+    co_return forward_error(claim);
+  }
+  DeviceState state{*superblock, claim.value_or(std::nullopt)};
+  if (state.superblock) {
+    const auto journal = co_await read_journal(file, *state.superblock);
+    if (journal) {
+      state.journal_tail = as_string_view(encode_envelope(journal->last_batch).get_span());
+    } else {
+      state.journal_tail = journal.error().message;
+    }
+  }
+  co_return state;
+}
+
 }  // namespace
 
 Task<Result<void>> check_claimable(DiskFile& file, Superblock superblock, DiskHost own_host,
@@ -140,22 +173,23 @@ Task<Result<void>> release_claim(DiskFile& file, DiskHost host) {
 Task<Result<void>> release_disk_by_force(Runtime& runtime, std::string path, uint64_t cluster_id) {
   const auto file = co_await runtime.open_disk_async(path, 0);
   FIRN_CO_RETURN_IF_ERROR(file);
-  auto superblock = co_await inspect_disk(**file, cluster_id);
-  if (has_error_code(superblock, ErrorCode::AlreadyExists)) {
-    co_return make_error(ErrorCode::InvalidArgument, "the device holds other data; check the path");
-  }
-  FIRN_CO_RETURN_IF_ERROR(superblock);
-  const StoredClaim claim = co_await read_claim(**file, kClaimOffset);
-  if (has_error_code(claim, ErrorCode::UnsupportedVersion)) {
-    co_return forward_error(claim);
-  }
-  if (!*superblock && !claim.value_or(std::nullopt)) {
+  const Result<DeviceState> initial_state = co_await read_device_state(**file, cluster_id);
+  FIRN_CO_RETURN_IF_ERROR(initial_state);
+  if (!initial_state->superblock && !initial_state->claim) {
     co_return make_error(ErrorCode::InvalidArgument, "the device is empty; check the path");
   }
+  co_await runtime.sleep_for(kWriteDetectionPeriod);
+  Result<DeviceState> state = co_await read_device_state(**file, cluster_id);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  if (*state != *initial_state) {
+    co_return make_error(ErrorCode::Conflict,
+                         "the device is in use: a server has written to it during this command; "
+                         "stop that server, or disconnect its host from the device");
+  }
   const DiskHost no_host;
-  if (*superblock && !(*superblock)->host) {
-    (*superblock)->host = no_host;  // A claim counts only beside a host.
-    FIRN_CO_RETURN_IF_ERROR(co_await store_superblock(**file, **superblock));
+  if (state->superblock && !state->superblock->host) {
+    state->superblock->host = no_host;  // A claim counts only beside a host.
+    FIRN_CO_RETURN_IF_ERROR(co_await store_superblock(**file, *state->superblock));
   }
   co_return co_await release_claim(**file, no_host);
 }

@@ -68,9 +68,10 @@ class Archive:
         for name in cluster.disk_names:
             write_sparse_file(cluster.get_disk_path(name), self.files[f"disks/{name}"])
         # A disk that names its host was not closed, and that host may be another one.
-        for name in cluster.disk_names:
-            if self.files[f"disks/{name}"][HOST_OFFSET:].startswith(b"FHST"):
-                cluster.run_command("disk", "release", cluster.get_disk_path(name), "--yes")
+        claimed_paths = [cluster.get_disk_path(name) for name in cluster.disk_names
+                         if self.files[f"disks/{name}"][HOST_OFFSET:].startswith(b"FHST")]
+        if claimed_paths:
+            cluster.run_command("disk", "release", *claimed_paths, "--yes")
         # These name the disks that the fixture has replaced.
         for path in cluster.directory.glob("server*/etcd-*@disks"):
             path.unlink()

@@ -183,6 +183,25 @@ TEST_F(DiskHostTest, DiskOfACrashedHostOpensAfterTheOperatorHasReleasedIt) {
   EXPECT_EQ(count_writes(0), write_count);
 }
 
+// N4.
+TEST_F(DiskHostTest, ReleaseIsRefusedWhileAnotherHostAppends) {
+  world.run_for(10s);
+  for (uint32_t block_index = 1; block_index <= 4; ++block_index) {
+    SCOPED_TRACE(block_index);
+    copy_disk(0, 1);
+    const auto result = start_request(release_disk_by_force(
+        servers[1].process, "/disk0", servers[1].options.credentials.cluster_id));
+    world.run_for(500ms);
+    ASSERT_TRUE(is_success(append(0, TestRecord{.extent_counter = 1, .first_block = block_index})));
+    world.run_for(1500ms);
+    copy_disk(0, 1);
+    world.run_for(5s);
+    ASSERT_TRUE(result->has_value());
+    EXPECT_TRUE(has_error_code(**result, ErrorCode::Conflict));
+    EXPECT_EQ(count_writes(1), 0);
+  }
+}
+
 TEST_F(DiskHostTest, RunningHostFailsADiskThatWasReleasedByMistake) {
   world.get_network().block_link(servers[1].process.get_host(), servers[0].process.get_host());
   ASSERT_TRUE(is_success(release_by_force(1)));
