@@ -7,6 +7,7 @@
 #include "agent/ownership.h"
 #include "agent/takeover.h"
 #include "metadata/volume_identity.h"
+#include "rpc/transient_error.h"
 
 namespace firn {
 namespace {
@@ -384,6 +385,9 @@ Task<Result<void>> AttachmentManager::claim_and_start(AttachVolumeRequest reques
     co_await abandon_claim(environment_.metadata, *claim);
   } else {
     result = forward_error(claim);
+    if (is_transient(claim.error())) {
+      tasks_.spawn(settle_failed_claim(record.name));
+    }
   }
   // If the metadata store still names this attachment, it is marked lost for lack of a buffer.
   buffers_.remove_file({record.name, attachment.id});

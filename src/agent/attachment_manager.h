@@ -107,6 +107,8 @@ class AttachmentManager {
   // Resumes the attachment of `file` if a rebuild of the metadata restores it.
   Task<> resume_when_restored(BufferDirectory::File file);
   void reconcile_later(const std::string& name, const Slot& slot);
+  // For a claim with an unknown outcome, which the metadata store could still apply later.
+  Task<> settle_failed_claim(std::string name);
   Task<> resume_until_settled(std::string name);
   // Makes `slot` agree with the metadata store by resuming or dropping its attachment.
   Task<Result<VolumeRecord>> reconcile_slot(std::string name, Slot& slot);

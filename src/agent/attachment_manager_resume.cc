@@ -13,6 +13,17 @@ namespace {
 constexpr Duration kPermanentErrorRetryInterval = 10s;
 constexpr Duration kRestorationPollInterval = 2s;
 
+// Afterwards no earlier write of the record can take effect, because its comparison fails.
+Task<bool> advance_revision(MetadataStore& store, std::string name) {
+  const Result<KeyValue> entry = co_await store.get(get_record_key<VolumeRecord>(name));
+  if (!entry || !entry->value) {
+    co_return entry.has_value();
+  }
+  const Result<Revision> revision =
+      co_await store.compare_and_swap(entry->key, entry->revision, entry->value);
+  co_return revision || revision.error().code == ErrorCode::Conflict;
+}
+
 }  // namespace
 
 bool AttachmentManager::is_permanent(const Error& error) {
@@ -133,6 +144,21 @@ AttachmentManager::NamedAttachments AttachmentManager::list_attachments() const 
 void AttachmentManager::reconcile_later(const std::string& name, const Slot& slot) {
   if (!slot.resume_error) {
     tasks_.spawn(resume_until_settled(name));
+  }
+}
+
+Task<> AttachmentManager::settle_failed_claim(std::string name) {
+  const SlotReference slot(*this, name);
+  for (bool is_settled = false; !stopping_;) {
+    if (!is_settled) {
+      is_settled = co_await advance_revision(environment_.metadata, name);
+    }
+    // A resume in progress may have read the record before the claim took effect.
+    if (is_settled && !slot->resume_error && !stopping_) {
+      reconcile_later(name, *slot);
+      co_return;
+    }
+    co_await environment_.runtime.sleep_for(kRetryInterval);
   }
 }
 
