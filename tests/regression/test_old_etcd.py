@@ -1029,6 +1029,12 @@ def test_second_rebuild_takes_the_latest_quota(cluster):
     assert [row["quota_bytes"] for row in cluster.run_command("project", "list")] == [500 * MIB]
 
 
+def verify_no_volume_record(cluster):
+    """During an incomplete rebuild, an empty list would deny the volumes on the disks."""
+    assert "/volumes/" not in run_etcdctl(cluster, "get", "--prefix", "--keys-only", "/firn")
+    assert "may lack its record" in cluster.run_refused_command("volume", "list")
+
+
 @pytest.mark.parametrize("has_saved_disks", [True, False])
 def test_rebuild_does_not_restore_a_volume_from_its_lost_disks(wide_cluster, has_saved_disks):
     cluster = wide_cluster
@@ -1050,11 +1056,11 @@ def test_rebuild_does_not_restore_a_volume_from_its_lost_disks(wide_cluster, has
         begin_recovery_without_saved_disks(cluster)
         cluster.inject_faults("kill", LAST_SERVERS)
     assert run_rebuild(cluster) == 1
-    assert not list_volumes(cluster)
+    verify_no_volume_record(cluster)
     cluster.inject_fault("kill", "server2")
     cluster.run_command("disk", "declare-lost", "server2/disk0", "--yes")
     assert run_rebuild(cluster) == 1
-    assert not list_volumes(cluster)
+    verify_no_volume_record(cluster)
     cluster.inject_faults("restart", LAST_SERVERS)
     assert run_rebuild(cluster) == 0
     finish_recovery(cluster)
