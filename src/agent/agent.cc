@@ -289,8 +289,8 @@ Task<Result<void>> Agent::start() {
   const Result<void> registered = co_await state_->registration.register_agent();
   FIRN_CO_RETURN_IF_ERROR(registered);
   if (options.uses_holder) {
-    state_->tasks.spawn(close_ended_exports(state_->environment.runtime,
-                                            state_->environment.metadata, state_->exports));
+    state_->tasks.spawn(close_ended_exports(
+        state_->environment.runtime, state_->environment.metadata, state_->rpc, state_->exports));
   }
   const std::vector<VolumeRecord> records = co_await state_->attachments.begin_resume();
   for (const VolumeRecord& record : records) {
