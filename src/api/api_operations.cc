@@ -157,6 +157,7 @@ ApiTask serve_delete_project(ApiCall& call) {
 }
 
 ApiTask serve_list_images(ApiCall& call) {
+  FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(*call.client.metadata));
   const auto listing = co_await list_readable_records<VolumeRecord>(*call.client.metadata);
   FIRN_CO_RETURN_IF_ERROR(listing);
   Json images = Json::array();

@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "cli/listing_check.h"
 #include "operations/attachment.h"
 #include "operations/evacuation_checks.h"
 #include "operations/reports.h"
@@ -145,12 +146,14 @@ std::vector<std::string> assign_destinations(const std::vector<VolumeRecord>& ev
 CommandTask run_evacuate(ClusterClient& client, const EvacuateArguments& arguments) {
   const auto agent = co_await find_record<AgentRecord>(*client.metadata, arguments.agent_name);
   FIRN_CO_RETURN_IF_ERROR(agent);
+  const Result<void> complete = co_await check_records_complete(*client.metadata);
   const auto all_volumes = co_await list_records<VolumeRecord>(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(all_volumes);
   std::vector<VolumeRecord> volumes;
   std::ranges::copy_if(*all_volumes, std::back_inserter(volumes), [&](const VolumeRecord& volume) {
     return needs_evacuation(volume, arguments.agent_name);
   });
+  FIRN_CO_RETURN_IF_ERROR(check_listing(complete, volumes.empty()));
   if (!*agent && volumes.empty()) {
     co_return make_error(ErrorCode::NotFound,
                          "no agent named '{}' is registered; `firn agent list` shows the agents",

@@ -7,6 +7,7 @@
 #include "base/version.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "cli/listing_check.h"
 #include "controller/scrub_request.h"
 #include "operations/cluster_summary.h"
 #include "operations/daemon_query.h"
@@ -126,9 +127,12 @@ CommandOutput describe_scrub(const ScrubOutcome& outcome, const ScrubSelection& 
 }
 
 CommandTask run_scrub(ClusterClient& client, const InspectionArguments& arguments) {
+  const Result<void> complete = co_await check_records_complete(*client.metadata);
   const auto before = co_await query_readable_cluster(client);
   FIRN_CO_RETURN_IF_ERROR(before);
   const Result<ScrubSelection> selection = select_replicas(*before, arguments);
+  const bool is_empty = before->volumes.empty() || has_error_code(selection, ErrorCode::NotFound);
+  FIRN_CO_RETURN_IF_ERROR(check_listing(complete, is_empty));
   FIRN_CO_RETURN_IF_ERROR(selection);
   ProgressPrinter printer(*client.runtime);
   const std::function<void(const ScrubOutcome&)> report_progress =

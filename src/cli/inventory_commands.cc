@@ -4,6 +4,7 @@
 
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "controller/snapshot_metadata.h"
 #include "operations/attachment.h"
 #include "operations/daemon_query.h"
 
@@ -62,10 +63,12 @@ size_t count_used_volumes(const std::vector<VolumeRecord>& volumes, const std::s
 CommandTask run_agent_list(ClusterClient& client, const InventoryArguments& /*arguments*/) {
   auto rows = co_await describe_daemons(client, "agent");
   FIRN_CO_RETURN_IF_ERROR(rows);
+  const Result<void> complete = co_await check_records_complete(*client.metadata);
   const auto volumes = co_await list_records<VolumeRecord>(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(volumes);
   for (Json& row : *rows) {
-    row["volume_count"] = count_used_volumes(*volumes, row["name"]);
+    const size_t volume_count = count_used_volumes(*volumes, row["name"]);
+    row["volume_count"] = complete ? Json(volume_count) : Json();
   }
   co_return CommandOutput{
       *rows, format_table(*rows, {"name", "address", "state", "version", "volume_count", "error"})};
@@ -87,6 +90,7 @@ CommandTask run_forget(ClusterClient& client, const InventoryArguments& argument
   if (agents->front().version) {
     co_return make_error(ErrorCode::Conflict, "agent '{}' responds; stop it first", name);
   }
+  FIRN_CO_RETURN_IF_ERROR(co_await check_records_complete(*client.metadata));
   const auto volumes = co_await list_records<VolumeRecord>(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(volumes);
   if (const size_t volume_count = count_used_volumes(*volumes, name); volume_count != 0) {

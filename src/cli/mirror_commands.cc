@@ -6,6 +6,7 @@
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "cli/listing_check.h"
 #include "operations/mirrors.h"
 
 namespace firn {
@@ -87,8 +88,10 @@ CommandTask run_status(ClusterClient& client, const MirrorArguments& arguments) 
 }
 
 CommandTask run_list(ClusterClient& client, const MirrorArguments& /*arguments*/) {
+  const Result<void> complete = co_await check_records_complete(*client.metadata);
   const auto mirrors = co_await list_records<MirrorRecord>(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(mirrors);
+  FIRN_CO_RETURN_IF_ERROR(check_listing(complete, mirrors->empty()));
   const std::optional<BootTime> controller_time = co_await read_controller_time(client, *mirrors);
   Json rows = Json::array();
   for (const MirrorRecord& mirror : *mirrors) {

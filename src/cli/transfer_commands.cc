@@ -6,6 +6,7 @@
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "controller/snapshot_metadata.h"
 #include "controller/volume_size.h"
 #include "metadata/lost_column.h"
 #include "metadata/unverified_import.h"
@@ -255,6 +256,7 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
       volume.rate_limits = settings.rate_limits;
     }
   };
+  const Result<void> complete = co_await check_records_complete(*client.metadata);
   const auto existing = co_await find_confirmed_volume(client, arguments.name);
   FIRN_CO_RETURN_IF_ERROR(existing);
   // A volume that takes the name later is neither confirmed nor saved in a snapshot.
@@ -278,6 +280,7 @@ CommandTask import_image(ClusterClient& client, const TransferArguments& argumen
                             is_unverified(**existing));
   }
   if (!*existing && image.base_snapshot_id != 0) {
+    FIRN_CO_RETURN_IF_ERROR(complete);
     co_return make_error(ErrorCode::NotFound,
                          "volume '{}' does not exist, and '{}' holds only the changes since "
                          "'{}@{}'; apply the full backup first",

@@ -6,9 +6,9 @@
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
+#include "cli/listing_check.h"
 #include "cli/setting_options.h"
 #include "controller/copysets.h"
-#include "controller/snapshot_metadata.h"
 #include "format/root.h"
 #include "operations/attachment.h"
 #include "operations/reports.h"
@@ -79,12 +79,7 @@ CommandTask run_list(ClusterClient& client, const VolumeArguments& arguments) {
   const Result<void> complete = co_await check_records_complete(*client.metadata);
   auto volumes = co_await report_volumes(client, filter);
   FIRN_CO_RETURN_IF_ERROR(volumes);
-  // During a recovery, the operator needs the records that exist.
-  if (volumes->empty()) {
-    FIRN_CO_RETURN_IF_ERROR(complete);
-  } else if (!complete) {
-    fmt::print(stderr, "This list may be incomplete: {}\n", complete.error().message);
-  }
+  FIRN_CO_RETURN_IF_ERROR(check_listing(complete, volumes->empty()));
   std::erase_if(volumes->get_ref<Json::array_t&>(), [&](const Json& volume) {
     return !arguments.agent_name.empty() && volume["agent"] != arguments.agent_name;
   });
