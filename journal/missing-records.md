@@ -17,6 +17,8 @@ An empty etcd answers every lookup with "no such key", like that of a new cluste
 A store without the mark is new if a server has given it an id, and no server has reported an earlier store. A server reports one before it writes the id if it has saved a revision,
 before it registers a disk that has columns, and with its copy of the disk records. A restored store proves nothing until its rebuild has begun.
 
+A complete rebuild without volumes sets the mark if two servers respond and the saved disk records name the others ([N1354](bugs/N1354-rebuild-without-volumes.md)).
+
 ## What remains
 
 An old copy of etcd's data directory lacks later volumes, and is detected only by a server: at its start, or within 5 s. Until then such a volume is `not_found`.

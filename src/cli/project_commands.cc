@@ -5,6 +5,7 @@
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
 #include "cli/setting_options.h"
+#include "metadata/lost_keys.h"
 #include "operations/initial_settings.h"
 #include "operations/projects.h"
 #include "operations/reports.h"
@@ -61,11 +62,21 @@ CommandTask run_delete(ClusterClient& client, const ProjectArguments& arguments)
                           fmt::format("Deleted project '{}'.\n", arguments.name)};
 }
 
+CommandOutput describe_defaults(const DefaultsRecord& defaults) {
+  Json document = {{"flush_mode", format_flush_mode(defaults.flush_mode)}};
+  document.update(describe_rate_limits(defaults.rate_limits));
+  return make_field_output(document);
+}
+
 CommandTask run_defaults(ClusterClient& client, const SettingOptions& options) {
   const Result<VolumeChange> change = parse_setting_options(options);
   FIRN_CO_RETURN_IF_ERROR(change);
   const Result<DefaultsRecord> current = co_await get_volume_defaults(*client.metadata);
   FIRN_CO_RETURN_IF_ERROR(current);
+  if (*change == VolumeChange()) {
+    co_return describe_defaults(*current);
+  }
+  FIRN_CO_RETURN_IF_ERROR(co_await restore_lost_defaults(*client.metadata));
   const RecordMutation<DefaultsRecord> apply_change =
       [&](std::optional<DefaultsRecord>& record) -> Result<void> {
     DefaultsRecord defaults = record.value_or(*current);
@@ -80,10 +91,7 @@ CommandTask run_defaults(ClusterClient& client, const SettingOptions& options) {
   const std::string name = DefaultsRecord::kVolumeName;
   const auto record = co_await update_record(*client.metadata, name, apply_change);
   FIRN_CO_RETURN_IF_ERROR(record);
-  const DefaultsRecord defaults = record->value_or(*current);
-  Json document = {{"flush_mode", format_flush_mode(defaults.flush_mode)}};
-  document.update(describe_rate_limits(defaults.rate_limits));
-  co_return make_field_output(document);
+  co_return describe_defaults(record->value_or(*current));
 }
 
 }  // namespace

@@ -105,6 +105,12 @@ class BackupKeyRestorer {
         co_return co_await restore_saved_project(metadata_, *project);
       }
     }
+    // The servers may have later defaults. The rebuild selects the latest copy.
+    if (entry.key.starts_with(DefaultsRecord::kPrefix)) {
+      const KeyCopy copy{get_backup_version(options_.backup->content), entry.key, *entry.value};
+      FIRN_CO_RETURN_IF_ERROR(co_await report_lost_key(metadata_, copy));
+      co_return {};
+    }
     if (!entry.key.starts_with(DiskRecord::kPrefix)) {
       co_return co_await create_key(metadata_, entry.key, *entry.value);
     }

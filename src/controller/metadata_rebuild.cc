@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/threshold.h"
+#include "client/history_confirmation.h"
 #include "controller/backup_keys.h"
 #include "controller/cluster_context.h"
 #include "controller/mirror_cancellation.h"
@@ -46,6 +47,21 @@ Task<Result<void>> remove_snapshot_groups(RebuildPass& pass) {
     }
   }
   co_return {};
+}
+
+// Otherwise the rebuild could end before any server has reported its copy of the defaults. A server
+// that fails, or whose release refuses the prefix, still reports when it reaches the store.
+Task<> request_lost_defaults(RebuildPass& pass) {
+  std::vector<DiskRecord> disks;
+  disks.reserve(pass.availability.responding_ids.size());
+  for (const DiskId disk_id : pass.availability.responding_ids) {
+    disks.push_back(pass.disks.at(disk_id));
+  }
+  HistoryQuorum quorum{.disks = select_disk_per_server(std::move(disks)),
+                       .key_prefix = std::string(DefaultsRecord::kPrefix)};
+  quorum.required_count = quorum.disks.size();
+  const HistoryQuery query = make_history_query(pass.rpc);
+  co_await confirm_history(pass.runtime, pass.metadata, query, quorum);
 }
 
 // The responding members of a column may be a stale one and an old image, which agree with a
@@ -107,8 +123,11 @@ Task<Result<void>> mark_complete(RebuildPass& pass) {
   }
   const Result<KeyValue> state = co_await pass.metadata.get(kRebuildStateKey);
   FIRN_CO_RETURN_IF_ERROR(state);
+  // The lost store's disk records name the disks, so two servers also prove that all are empty.
+  const bool are_disks_known =
+      !pass.inventory.disks.empty() && pass.report.responding_server_names.size() >= 2;
   // Without any mark, the next creation asks the disks that have registered by then.
-  if (!state->value && !pass.is_survey_conclusive) {
+  if (!state->value && !pass.is_survey_conclusive && !are_disks_known) {
     co_return {};
   }
   co_return co_await pass.set_incomplete(false);
@@ -170,6 +189,7 @@ Task<Result<RebuildReport>> run_rebuild_pass(RebuildPass& pass) {
   FIRN_CO_RETURN_IF_ERROR(is_restored);
   FIRN_CO_RETURN_IF_ERROR(co_await survey_disks(pass));
   if (*is_restored) {
+    co_await request_lost_defaults(pass);
     FIRN_CO_RETURN_IF_ERROR(co_await remove_snapshot_groups(pass));
     FIRN_CO_RETURN_IF_ERROR(
         pass.record_write_conflict(co_await cancel_mirror_commands(pass.runtime, pass.metadata)));

@@ -62,16 +62,48 @@ Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy) {
   co_return !*obsolete;
 }
 
-Task<Result<std::optional<std::string>>> find_lost_value(MetadataStore& store, std::string key) {
+Task<Result<bool>> is_entry_older(MetadataStore& store, KeyValue entry, KeyCopy copy) {
+  const Result<StoreVersion> origin = co_await get_store_origin(store);
+  FIRN_CO_RETURN_IF_ERROR(origin);
+  // A write under the current id follows every copy under an earlier id.
+  const bool is_comparable =
+      copy.version.store_id == origin->store_id || entry.revision < origin->revision;
+  co_return is_comparable&& entry.revision < copy.version.revision;
+}
+
+Task<Result<KeyValue>> find_lost_defaults(MetadataStore& store) {
   const Result<KeyValueList> copies = co_await store.list(std::string(kLostKeyPrefix));
   FIRN_CO_RETURN_IF_ERROR(copies);
-  std::optional<std::string> value;
+  std::optional<KeyCopy> latest;
   for (const KeyValue& entry : copies->entries) {
-    if (const std::optional<KeyCopy> copy = decode_key_copy(entry); copy && copy->key == key) {
-      value = copy->value;
+    const std::optional<KeyCopy> copy = decode_key_copy(entry);
+    if (copy && copy->key.starts_with(DefaultsRecord::kPrefix)) {
+      latest = copy;
     }
   }
-  co_return value;
+  if (!latest) {
+    co_return KeyValue();
+  }
+  const Result<KeyValue> stored = co_await store.get(latest->key);
+  FIRN_CO_RETURN_IF_ERROR(stored);
+  const Result<bool> is_older = co_await is_entry_older(store, *stored, *latest);
+  FIRN_CO_RETURN_IF_ERROR(is_older);
+  KeyValue lost = *stored;
+  lost.key = latest->key;
+  lost.value = !stored->value || *is_older ? std::optional(latest->value) : std::nullopt;
+  co_return lost;
+}
+
+Task<Result<void>> restore_lost_defaults(MetadataStore& store) {
+  const Result<KeyValue> lost = co_await find_lost_defaults(store);
+  FIRN_CO_RETURN_IF_ERROR(lost);
+  if (lost->value) {
+    const auto written = co_await store.compare_and_swap(lost->key, lost->revision, lost->value);
+    if (!has_error_code(written, ErrorCode::Conflict)) {
+      FIRN_CO_RETURN_IF_ERROR(written);
+    }
+  }
+  co_return {};
 }
 
 Task<Result<void>> restore_lost_keys(MetadataStore& store) {
@@ -80,6 +112,7 @@ Task<Result<void>> restore_lost_keys(MetadataStore& store) {
   if (copies->entries.empty()) {
     co_return {};
   }
+  FIRN_CO_RETURN_IF_ERROR(co_await restore_lost_defaults(store));
   const auto volumes = co_await list_readable_records<VolumeRecord>(store);
   FIRN_CO_RETURN_IF_ERROR(volumes);
   const auto is_assigned_project = [&](const std::string& value) {
@@ -97,9 +130,8 @@ Task<Result<void>> restore_lost_keys(MetadataStore& store) {
     const KeyCopy copy = decode_key_copy(entry).value_or(KeyCopy());
     const Result<bool> obsolete = co_await is_obsolete(store, copy);
     FIRN_CO_RETURN_IF_ERROR(obsolete);
-    if (!*obsolete &&
-        (copy.key.starts_with(DefaultsRecord::kPrefix) ||
-         (copy.key.starts_with(ProjectRecord::kPrefix) && is_assigned_project(copy.value)))) {
+    if (!*obsolete && copy.key.starts_with(ProjectRecord::kPrefix) &&
+        is_assigned_project(copy.value)) {
       FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, copy.key, copy.value));
     }
     const Result<Revision> deleted =

@@ -28,11 +28,17 @@ std::optional<KeyCopy> decode_key_copy(const KeyValue& entry);
 // Returns false, and stores nothing, if no rebuild can need `copy`.
 Task<Result<bool>> report_lost_key(MetadataStore& store, KeyCopy copy);
 
-// Returns the value of the latest reported copy of `key`, if any.
-Task<Result<std::optional<std::string>>> find_lost_value(MetadataStore& store, std::string key);
+// True if `entry` of the store precedes `copy` of the same key, which requires a rollback.
+Task<Result<bool>> is_entry_older(MetadataStore& store, KeyValue entry, KeyCopy copy);
 
-// Creates from their latest copies the missing defaults, and each missing project to which a volume
-// is assigned. Deletes all keys under kLostKeyPrefix. Requires the records of all volumes.
+// Returns the key of the defaults and its revision in the store. The value is that of the latest
+// reported copy, and is absent unless the store's own is missing or older.
+Task<Result<KeyValue>> find_lost_defaults(MetadataStore& store);
+// Writes the result of find_lost_defaults(), if it has a value.
+Task<Result<void>> restore_lost_defaults(MetadataStore& store);
+
+// Restores from their latest copies the defaults, and each missing project to which a volume is
+// assigned. Deletes all keys under kLostKeyPrefix. Requires the records of all volumes.
 Task<Result<void>> restore_lost_keys(MetadataStore& store);
 
 }  // namespace firn

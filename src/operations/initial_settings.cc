@@ -9,26 +9,34 @@
 namespace firn {
 
 Task<Result<DefaultsRecord>> get_volume_defaults(MetadataStore& metadata) {
-  const std::string name = DefaultsRecord::kVolumeName;
+  // A rebuild collects the servers' copies before it ends the restored state.
+  const Result<bool> is_restored = co_await is_store_restored(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_restored);
+  if (*is_restored) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "etcd was rolled back, so it may lack volumes and the latest defaults; "
+                         "run `firn metadata rebuild` until it succeeds");
+  }
   // An incomplete rebuild permits creations. Its completion replaces the copies with the record.
-  const auto copy = co_await find_lost_value(metadata, get_record_key<DefaultsRecord>(name));
+  const Result<KeyValue> copy = co_await find_lost_defaults(metadata);
   FIRN_CO_RETURN_IF_ERROR(copy);
+  if (copy->value) {
+    co_return decode_record<DefaultsRecord>(*copy->value);
+  }
+  const std::string name = DefaultsRecord::kVolumeName;
   const auto defaults = co_await find_record<DefaultsRecord>(metadata, name);
   FIRN_CO_RETURN_IF_ERROR(defaults);
-  if (!*defaults && *copy) {
-    co_return decode_record<DefaultsRecord>(**copy);
-  }
   co_return defaults->value_or(DefaultsRecord());
 }
 
 VolumeSettings get_inherited_settings(const VolumeRecord& volume,
                                       const std::string& snapshot_name) {
   // A standby has the settings that the other site sent last, which may follow the snapshot.
-  if (has_mirror_mark(volume, MirrorMark::Standby)) {
+  // It keeps them after a promotion.
+  if (has_mirror_mark(volume, MirrorMark::Standby) || parse_restore_point_name(snapshot_name)) {
     return {.flush_mode = FlushMode::Durable};
   }
-  const bool is_mode_unknown = is_unlabeled(volume) || parse_restore_point_name(snapshot_name);
-  return {is_mode_unknown ? FlushMode::Durable : volume.flush_mode, volume.rate_limits};
+  return {is_unlabeled(volume) ? FlushMode::Durable : volume.flush_mode, volume.rate_limits};
 }
 
 Task<Result<VolumeSettings>> select_initial_settings(ClusterClient& client,

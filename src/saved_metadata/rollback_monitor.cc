@@ -66,6 +66,10 @@ Task<Result<ConfirmHistoryRequest::Reply>> RollbackMonitor::confirm_history(
     co_return reply;
   }
   const auto keys = std::ranges::find(saved_keys_, request.key_prefix, &SavedKeys::get_prefix);
+  if (request.key_prefix == DefaultsRecord::kPrefix) {
+    FIRN_CO_RETURN_IF_ERROR(co_await keys->report_to_store());
+    co_return reply;
+  }
   if (keys == saved_keys_.end() || keys->get_kind() != SavedKeys::KeyKind::Immutable) {
     co_return make_error(ErrorCode::InvalidArgument,
                          "the server saves no immutable keys with key_prefix='{}'",

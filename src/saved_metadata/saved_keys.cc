@@ -41,13 +41,25 @@ bool SavedKeys::has_saved_keys(uint32_t key_checksum) const {
   return is_saved_ && compute_key_checksum(std::views::keys(entries_)) == key_checksum;
 }
 
-Task<Result<void>> SavedKeys::compare_with_store() {
-  const Result<KeyValueList> listing = co_await metadata_.list(prefix_);
+// Returns the listing of the prefix, without defaults that are older than the saved ones.
+Task<Result<KeyValueList>> SavedKeys::restore_missing_keys() {
+  // Before the listing, so that no copy follows it.
+  const std::map<std::string, KeyCopy> copies = entries_;
+  Result<KeyValueList> listing = co_await metadata_.list(prefix_);
   FIRN_CO_RETURN_IF_ERROR(listing);
-  const std::map<std::string, KeyCopy> previous_entries = entries_;
-  for (const auto& [key, copy] : previous_entries) {
+  for (const auto& [key, copy] : copies) {
     const auto entry = std::ranges::lower_bound(listing->entries, key, {}, &KeyValue::key);
-    if (entry == listing->entries.end() || entry->key != key || has_other_project(*entry, copy)) {
+    bool is_lost =
+        entry == listing->entries.end() || entry->key != key || has_other_project(*entry, copy);
+    if (!is_lost && key.starts_with(DefaultsRecord::kPrefix) && entry->value != copy.value) {
+      const Result<bool> is_older = co_await is_entry_older(metadata_, *entry, copy);
+      FIRN_CO_RETURN_IF_ERROR(is_older);
+      is_lost = *is_older;
+      if (is_lost) {
+        listing->entries.erase(entry);
+      }
+    }
+    if (is_lost) {
       const Result<bool> is_needed = co_await restore_key(copy);
       FIRN_CO_RETURN_IF_ERROR(is_needed);
       if (!*is_needed) {
@@ -55,6 +67,18 @@ Task<Result<void>> SavedKeys::compare_with_store() {
       }
     }
   }
+  co_return listing;
+}
+
+Task<Result<void>> SavedKeys::report_to_store() {
+  FIRN_CO_RETURN_IF_ERROR(co_await restore_missing_keys());
+  co_return {};
+}
+
+Task<Result<void>> SavedKeys::compare_with_store() {
+  const std::map<std::string, KeyCopy> previous_entries = entries_;
+  const Result<KeyValueList> listing = co_await restore_missing_keys();
+  FIRN_CO_RETURN_IF_ERROR(listing);
   const Result<StoreVersion> version = co_await get_store_version(metadata_);
   FIRN_CO_RETURN_IF_ERROR(version);
   store_id_ = version->store_id;

@@ -28,11 +28,14 @@ class SavedKeys {
   // Lists the prefix, restores each saved key that it lacks, and saves it. For immutable keys,
   // calls may overlap each other and follow_changes().
   Task<Result<void>> compare_with_store();
+  // Only restores the saved keys that the store lacks. Calls may overlap all others.
+  Task<Result<void>> report_to_store();
   // Waits for the next changes and saves them. After a failure, calls compare_with_store() instead.
   Task<Result<void>> follow_changes();
 
  private:
   void apply_changes(const KeyValueList& changes);
+  Task<Result<KeyValueList>> restore_missing_keys();
   Task<Result<bool>> restore_key(KeyCopy copy);
   void save_copies();
 

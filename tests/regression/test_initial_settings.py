@@ -75,3 +75,7 @@ def test_copy_of_a_restore_point_ignores_later_settings_of_the_primary(start_clu
     standby.run_command("volume", "export", f"data@{name}", backup_path, "--format", "stream")
     standby.run_command("volume", "import", backup_path, "restored", "--apply")
     assert get_settings(standby, "cloned") == get_settings(standby, "restored") == ("durable", 0)
+
+    standby.run_command("mirror", "promote", "data", "--force", "--yes")  # N1352.
+    standby.run_command("volume", "clone", f"data@{name}", "recovered")
+    assert get_settings(standby, "recovered") == ("durable", 0)
