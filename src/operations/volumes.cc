@@ -174,17 +174,17 @@ Result<void> check_change_allowed(const VolumeRecord& previous, const VolumeReco
 
 Task<Result<VolumeRecord>> create_volume(ClusterClient& client, NewVolume volume) {
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", volume.name));
-  const VolumeSettings inherited =
-      volume.source ? get_inherited_settings(volume.source->volume, volume.source->snapshot.name)
-                    : VolumeSettings();
-  const Result<VolumeSettings> initial = co_await select_initial_settings(client, inherited);
-  FIRN_CO_RETURN_IF_ERROR(initial);
   const auto read_existing = [&] {
     return find_record<VolumeRecord>(*client.metadata, volume.name);
   };
   const auto existing =
       co_await retry_for(*client.runtime, client.config.control.takeover_timeout, read_existing);
   FIRN_CO_RETURN_IF_ERROR(existing);
+  const VolumeSettings inherited =
+      volume.source ? get_inherited_settings(volume.source->volume, volume.source->snapshot.name)
+                    : VolumeSettings();
+  const Result<VolumeSettings> initial = co_await select_initial_settings(client, inherited);
+  FIRN_CO_RETURN_IF_ERROR(initial);
   // A validation error would disclose the settings of another project's volume.
   const bool is_visible = *existing && check_volume_project(**existing, client.required_project);
   bool has_copied_settings = false;
