@@ -26,7 +26,8 @@
 namespace firn {
 namespace {
 
-// For each kind of request. The others wait in their order of arrival.
+// For each kind of request. The others wait in their order of arrival. The VolumeManager has its
+// own limit, which excludes the requests that only wait for a transition.
 constexpr size_t kRunningRequestCountMax = 64;
 
 // Everything that runs only while this controller leads. Destroying it cancels all of it.
@@ -125,12 +126,16 @@ struct Controller::State {
     }
     const uint64_t request_term_number = term_number;
     std::optional<Result<Reply>> reply;
-    Semaphore& permits =
-        leader->request_permits.try_emplace(Request::kMethod, kRunningRequestCountMax)
-            .first->second;
-    leader->requests.spawn(
-        store_result(run_with_permit(permits, ((*leader).*part.*handler)(std::move(request))),
-                     reply, request_finished));
+    Task<Result<Reply>> task = ((*leader).*part.*handler)(std::move(request));
+    if constexpr (std::is_same_v<Part, VolumeManager>) {
+      leader->requests.spawn(store_result(std::move(task), reply, request_finished));
+    } else {
+      Semaphore& permits =
+          leader->request_permits.try_emplace(Request::kMethod, kRunningRequestCountMax)
+              .first->second;
+      leader->requests.spawn(
+          store_result(run_with_permit(permits, std::move(task)), reply, request_finished));
+    }
     while (!reply && term_number == request_term_number) {
       co_await request_finished.wait();
     }

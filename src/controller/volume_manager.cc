@@ -151,7 +151,9 @@ VolumeManager::VolumeManager(ClusterContext& context, const DiskMonitor& monitor
 
 Task<Result<EmptyReply>> VolumeManager::create_volume(CreateVolumeRequest request) {
   FIRN_CO_RETURN_IF_ERROR(validate_request(request));
+  Semaphore::Permit permit = co_await request_permits_.acquire();
   Result<VolumeRecord> volume = co_await write_new_record(request);
+  permit = {};
   FIRN_CO_RETURN_IF_ERROR(volume);
   FIRN_CO_RETURN_IF_ERROR(check_record_current(*volume));
   FIRN_CO_RETURN_IF_ERROR(check_same_parameters(*volume, request));
@@ -249,6 +251,7 @@ Result<void> VolumeManager::check_deletion_allowed(const VolumeRecord& record) c
 
 Task<Result<EmptyReply>> VolumeManager::delete_volume(DeleteVolumeRequest request) {
   FIRN_CO_RETURN_IF_ERROR(validate_name("volume", request.name));
+  Semaphore::Permit permit = co_await request_permits_.acquire();
   const Result<VolumeRecord> volume = co_await get_volume(context_.metadata, request.name);
   FIRN_CO_RETURN_IF_ERROR(volume);
   FIRN_CO_RETURN_IF_ERROR(check_volume_id(*volume, request.volume_id.value_or(volume->id)));
@@ -283,6 +286,7 @@ Task<Result<EmptyReply>> VolumeManager::delete_volume(DeleteVolumeRequest reques
   };
   const auto record = co_await update_record<VolumeRecord>(context_.metadata, request.name, mutate);
   FIRN_CO_RETURN_IF_ERROR(record);
+  permit = {};
   // A running creation task may have read the record before this change.
   if (const auto transition = transitions_.find(volume->id); transition != transitions_.end()) {
     transition->second.task.cancel();
@@ -331,9 +335,9 @@ Task<> VolumeManager::run_transition(std::string name, VolumeId volume_id, Trans
   while (true) {
     Result<bool> finished = false;
     {
-      const Semaphore::Permit permit = co_await transition_permits_.acquire();
+      Semaphore::Permit permit = co_await transition_permits_.acquire();
       while (finished && !*finished) {
-        finished = co_await advance_transition(name, volume_id);
+        finished = co_await advance_transition(name, volume_id, permit);
       }
     }
     if (finished) {
@@ -352,7 +356,8 @@ Task<> VolumeManager::run_transition(std::string name, VolumeId volume_id, Trans
   }
 }
 
-Task<Result<bool>> VolumeManager::advance_transition(std::string name, VolumeId volume_id) {
+Task<Result<bool>> VolumeManager::advance_transition(std::string name, VolumeId volume_id,
+                                                     Semaphore::Permit& permit) {
   const auto record = co_await find_record<VolumeRecord>(context_.metadata, name);
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::optional<VolumeRecord>& volume = *record;
@@ -369,7 +374,7 @@ Task<Result<bool>> VolumeManager::advance_transition(std::string name, VolumeId 
     unused_volume_ids_.erase(volume_id);
     result = check_record_current(*volume);
   } else if (unused_volume_ids_.contains(volume_id)) {
-    result = co_await finish_creation(*volume);
+    result = co_await finish_creation(*volume, permit);
   } else {
     result = co_await confirm_volume_unused(*volume);
   }
@@ -412,7 +417,7 @@ Task<Result<void>> VolumeManager::confirm_volume_unused(VolumeRecord volume) {
   co_return {};
 }
 
-Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
+Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume, Semaphore::Permit& permit) {
   // A record that was placed just before a loss of the store may name a disk that never returns.
   std::set<DiskId> unregistered_ids;
   for (const ReplicaTarget& target : list_replica_targets(volume)) {
@@ -434,7 +439,14 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume) {
   VolumeRecord next = volume;
   replace_dead_members(next, unregistered_ids, failing_ids);
   const bool keeps_members = next == volume;
+  // A clone waits for its parent's agent, which may hang. That must delay no other volume.
+  if (next.origin) {
+    permit = {};
+  }
   const Result<Buffer> root = co_await get_first_root(next);
+  if (next.origin && root) {
+    permit = co_await transition_permits_.acquire();
+  }
   if (has_error_code(root, ErrorCode::NotFound) ||
       has_error_code(root, ErrorCode::InvalidArgument)) {
     spdlog::error("cannot create volume {}: {}", volume.name, root.error().message);

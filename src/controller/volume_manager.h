@@ -29,6 +29,7 @@ class VolumeManager {
   Task<Result<EmptyReply>> delete_volume(DeleteVolumeRequest request);
 
  private:
+  static constexpr size_t kRunningRequestCountMax = 64;
   static constexpr size_t kRunningTransitionCountMax = 16;
 
   struct Transition {
@@ -57,11 +58,12 @@ class VolumeManager {
   Task<Result<void>> wait_for_transition(VolumeRecord volume);
   Task<> run_transition(std::string name, VolumeId volume_id, Transition& transition);
   // Returns true if the volume needs no further step.
-  Task<Result<bool>> advance_transition(std::string name, VolumeId volume_id);
+  Task<Result<bool>> advance_transition(std::string name, VolumeId volume_id,
+                                        Semaphore::Permit& permit);
   // Adds `volume` to `unused_volume_ids_`, or fails until the disks allow that.
   Task<Result<void>> confirm_volume_unused(VolumeRecord volume);
   Result<void> check_deletion_allowed(const VolumeRecord& record) const;
-  Task<Result<void>> finish_creation(VolumeRecord volume);
+  Task<Result<void>> finish_creation(VolumeRecord volume, Semaphore::Permit& permit);
   // Also registers the volume with its project and parent, and sets the `live_bytes` of a clone.
   Task<Result<Buffer>> get_first_root(VolumeRecord& volume);
   Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target, Buffer root,
@@ -79,6 +81,8 @@ class VolumeManager {
   Semaphore listing_permit_{1};
   uint64_t listing_count_ = 0;  // Listings of the disks that have started.
   std::shared_ptr<PlacementSnapshot> placement_snapshot_;
+  // A request holds one until it has written the record.
+  Semaphore request_permits_{kRunningRequestCountMax};
   Semaphore transition_permits_{kRunningTransitionCountMax};
   Condition transition_finished_;
   std::map<VolumeId, Transition> transitions_;

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kBackoffMin = 100ms;
 constexpr Duration kBackoffMax = 1s;
+constexpr Duration kTokenDiscardDelayMin = 10s;
+constexpr Duration kTokenDiscardDelayMax = 80s;
 constexpr Duration kAuthenticationTimeout = 1min;
 constexpr Duration kAuthenticationPollInterval = 5ms;
 
@@ -67,6 +69,7 @@ void EtcdSession::record_success(const std::string& endpoint) {
   const std::lock_guard lock(mutex_);
   backoffs_.erase(endpoint);
   responding_endpoint_ = endpoint;
+  token_discard_delay_ = 0s;
 }
 
 std::string EtcdSession::get_responding_endpoint() {
@@ -85,6 +88,19 @@ void EtcdSession::discard_token(const std::optional<std::string>& refused_token)
   if (token_ == refused_token) {
     token_.reset();
   }
+}
+
+void EtcdSession::record_token_timeout(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (token_discard_delay_ != 0s) {
+    if (now < token_discard_time_) {
+      return;
+    }
+    token_.reset();
+  }
+  token_discard_delay_ =
+      increase_backoff(token_discard_delay_, kTokenDiscardDelayMin, kTokenDiscardDelayMax);
+  token_discard_time_ = now + token_discard_delay_;
 }
 
 void EtcdSession::collect_authentications() {

@@ -33,6 +33,9 @@ class EtcdSession {
   // Empty text while etcd has authentication disabled.
   std::optional<std::string> find_token();
   void discard_token(const std::optional<std::string>& refused_token);
+  // Discards the token after a series of timeouts without a success. An etcd that was restored from
+  // a snapshot never answers a token of its earlier history.
+  void record_token_timeout(TimePoint now);
   // Waits until there is a token. etcd hashes the password for each authentication, so `request` is
   // sent only if none to its endpoint is running, and continues beyond `deadline`.
   Task<Result<void>> fetch_token(Clock& clock, HttpClientRequest request, TimePoint deadline);
@@ -54,6 +57,8 @@ class EtcdSession {
   std::map<std::string, Backoff> backoffs_;  // By endpoint.
   std::string responding_endpoint_;
   std::optional<std::string> token_;
+  Duration token_discard_delay_{};  // 0 after a success.
+  TimePoint token_discard_time_;
   std::map<std::string, std::shared_ptr<HttpExchange>> authentications_;  // By endpoint.
 };
 

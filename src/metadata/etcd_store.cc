@@ -190,6 +190,9 @@ struct EtcdStore::State {
       HttpClientRequest request = make_request(index, path, body, token);
       request.bypasses_queue = priority == Priority::High;
       Result<EtcdResponse> response = co_await send_request(std::move(request), deadline);
+      if (token && has_error_code(response, ErrorCode::Timeout)) {
+        session.record_token_timeout(clock.get_time());
+      }
       if (!has_error_code(response, ErrorCode::Unauthenticated)) {
         co_return response;
       }

@@ -88,6 +88,17 @@ def test_slow_authentication_is_not_repeated(etcd_gate, tmp_path):
     assert count_requests(etcd_gate, AUTHENTICATION_PATH) == 1
 
 
+def test_token_that_gets_no_answer_is_replaced(small_cluster, etcd_gate, tmp_path):
+    """So does an etcd that was restored from a snapshot treat a token of its earlier history."""
+    add_credentials(etcd_gate, tmp_path)
+    etcd_gate.restart_behind_gate("server0")
+    small_cluster.wait_for_disk("server0/disk0", "up")
+    first_count = count_requests(etcd_gate, AUTHENTICATION_PATH)
+    etcd_gate.response_delay_seconds = 100
+    wait_until(lambda: count_requests(etcd_gate, AUTHENTICATION_PATH) > first_count,
+               "the server requests another token")
+
+
 def test_slow_etcd_is_awaited(small_cluster, etcd_gate):
     small_cluster.run_command("volume", "create", "volume", "--size", MIB)
     etcd_gate.response_delay_seconds = 2.5  # A request is first abandoned after 2 s.

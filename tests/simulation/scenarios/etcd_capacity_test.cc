@@ -1,6 +1,7 @@
 // The load that operations put on a metadata store of limited capacity.
 #include "client/history_confirmation.h"
 #include "client/record_confirmation.h"
+#include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -97,6 +98,33 @@ TEST_F(EtcdCapacityTest, ConcurrentCreationsFinishOnASlowStore) {
   etcd.get_conditions().service_time = 4ms;
   EXPECT_EQ(create_volumes_concurrently(200, 30s), 0);
   EXPECT_FALSE(has_unfinished_creation());
+}
+
+// N1391.
+TEST_F(EtcdCapacityTest, ClonesOfAHungAgentDelayNoOtherCreation) {
+  const VolumeRecord parent = volume.read_record();
+  const SnapshotChange change{
+      .action = SnapshotAction::Create, .snapshot_id = 1, .snapshot_name = "base"};
+  ASSERT_TRUE(is_success(world.run(change_snapshots(cluster, parent, change))));
+  get_agent(0).process.pause();
+  const auto create_clone = [&](size_t index) -> Task<> {
+    CreateVolumeRequest request = make_creation(index);
+    request.origin.emplace();
+    request.origin->volume_name = parent.name;
+    request.origin->volume_id = parent.id;
+    request.origin->snapshot_name = change.snapshot_name;
+    request.origin->snapshot_id = change.snapshot_id;
+    co_await cluster.call_controller(request);
+  };
+  TaskScope clones;
+  for (size_t index = 1; index <= 128; ++index) {
+    clones.spawn(create_clone(index));
+  }
+  world.run_for(20s);
+  ASSERT_TRUE(has_unfinished_creation());
+  const TimePoint start_time = cluster.get_client().get_time();
+  ASSERT_TRUE(is_success(world.run(cluster.call_controller(make_creation(0)))));
+  EXPECT_LT(cluster.get_client().get_time() - start_time, 2s);
 }
 
 TEST_F(EtcdCapacityTest, CreationsFinishAfterAnOverload) {
