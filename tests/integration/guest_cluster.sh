@@ -11,6 +11,10 @@ mount -t ext4 /dev/vda /tmp
 ip link set lo up
 export FIRN_CONFIG=/tmp/cluster/firn.toml
 
+firn() {
+  sh /extra/guest_repeat_unconfirmed.sh firn "$@"
+}
+
 expect_failure() {
   if "$@"; then
     echo "unexpected success: $*"

@@ -35,7 +35,7 @@ lose_attachment_during_first_open() {
   reader_id=$!
   sleep 2
   firn dev fault restart agent0
-  expect_within 120 firn volume map "$volume"
+  expect_within 120 sh /extra/guest_repeat_unconfirmed.sh firn volume map "$volume"
   wait $reader_id
 }
 

@@ -5,6 +5,7 @@ set -euo pipefail
 trap 'journalctl --no-pager --lines=40; echo "RESULT failed at line $LINENO"' ERR
 set -o errtrace
 readonly cluster_config=/var/cluster/firn.toml
+readonly repeat_script=/extra/guest_repeat_unconfirmed.sh
 
 wait_until() {
   until "$@"; do sleep 1; done
@@ -20,7 +21,7 @@ start_cluster() {
 # Runs after the agent has stopped.
 check_volume() {
   export FIRN_CONFIG=$cluster_config
-  nbdcopy "$(firn volume attach data --force --json | jq --raw-output .uri)" /var/data.img
+  nbdcopy "$(sh $repeat_script firn volume attach data --force --json | jq --raw-output .uri)" /var/data.img
   [[ $(dumpe2fs -h /var/data.img) != *needs_recovery* ]]
   for name in application guest; do
     [[ $(debugfs -R "cat /$name" /var/data.img) == stopped ]]
@@ -43,12 +44,12 @@ run_steps() {
   wait_until firn volume create guest --size 32M > /dev/null
 
   echo "STEP the mapper outlives the unit of its caller"
-  systemd-run --wait firn volume map data
+  systemd-run --wait sh $repeat_script firn volume map data
   grep -qx firn-map /proc/[0-9]*/comm
 
   echo "STEP a partition of a guest is no disk"
   local device
-  device=$(firn volume map guest)
+  device=$(sh $repeat_script firn volume map guest)
   sgdisk --largest-new=1 --change-name=1:firn-0 "$device"
   udevadm trigger --settle "${device}p1"
   udevadm info "${device}p1" | grep ID_PART_ENTRY_NAME=firn-0

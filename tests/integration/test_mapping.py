@@ -22,7 +22,8 @@ def create_drive(path):
 def run_job(directory, job_name, library_name, programs, arguments, uses_backports=False):
     """The guest has `directory`/extra, with the script `library_name`, in /extra."""
     (directory / "extra").mkdir(exist_ok=True)
-    shutil.copy(Path(__file__).with_name(library_name), directory / "extra")
+    for name in (library_name, "guest_repeat_unconfirmed.sh"):
+        shutil.copy(Path(__file__).with_name(name), directory / "extra")
     boot_files = build_boot_files(
         directory, job_name, ["/usr/sbin/mke2fs", *programs], extra_module_names=MODULE_NAMES,
         extra_directory=directory / "extra", uses_backports=uses_backports)
