@@ -61,7 +61,8 @@ def test_service_queues_no_resume_behind_a_migration(monkeypatch, starts_migrati
 
     replace_functions(
         monkeypatch, resume,
-        open_domain=make_opener(state=get_state, resume=lambda: jobs_at_resume.append(dict(job))),
+        open_domain=make_opener(state=get_state),
+        open_domain_for_monitor=make_opener(resume=lambda: jobs_at_resume.append(dict(job))),
         open_connection=make_opener(
             listAllDomains=lambda flags: [SimpleNamespace(UUIDString=lambda: "guest")]
         ),
