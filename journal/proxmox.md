@@ -45,7 +45,7 @@ A resume needs the identity of the attachment that the saved memory saw ([N1157]
 |---|---|
 | The volume's last attachment is restorable | Wrong after an operator has attached and detached the volume: that attachment is restorable too. Kept only for a volume without a label, from 0.2.0 |
 | A label that the deactivation sets | Refuses a valid state if that deactivation fails, and the node then reboots in order |
-| A label that each activation sets | Chosen. A failed migration leaves the destination's id, so the deactivation of a hibernated VM sets it again |
+| A label that each activation sets | Chosen. A migration's destination adds the source's id ([N1373](bugs/N1373-failed-migration-refuses-resume.md)), and a second label detects later writers ([N1370](bugs/N1370-hibernated-vm-resumes-after-foreign-write.md)) |
 
 ## With the real modules
 

@@ -21,8 +21,10 @@ my $SNAPSHOT_CONNECTION_COUNT_MAX = 64;
 my $RECONNECT_DELAY_SECONDS = 600;
 my $RETRY_TIMEOUT_SECONDS = 30;
 my $RETRY_INTERVAL_SECONDS = 0.1;
-# The label of a volume that names the attachment which its guest received last.
+# The label of a volume that names the attachment which its guest received last, and a migration's source.
 my $ATTACHMENT_LABEL = 'proxmox-attachment';
+# The label with the time of a hibernation, and an attachment that ended with its content, or 'changed'.
+my $HIBERNATION_LABEL = 'proxmox-hibernation';
 our $LINK_DIRECTORY = '/run/firn-proxmox';
 
 sub api { return min(PVE::Storage::APIVER(), $API_VERSION_MAX) }
@@ -140,7 +142,10 @@ my sub load_owner_config ($name) {
         my $owner = PVE::Cluster::get_vmlist()->{ids}{$owner_id};
         return {} if !$owner || $owner->{type} ne 'qemu';
         require PVE::QemuConfig;
-        return PVE::QemuConfig->load_config($owner_id, $owner->{node});
+        my $vm_config = PVE::QemuConfig->load_config($owner_id, $owner->{node});
+        my $modification_time = (stat PVE::QemuConfig->config_file($owner_id, $owner->{node}))[9]
+            // die "cannot stat the configuration of VM $owner_id: $!\n";
+        return { %$vm_config, modification_time => $modification_time };
     }
     # The cached list of VMs is outdated on the source of a migration, which has moved the file.
     return eval { load_config() } // do { PVE::Cluster::cfs_update(); load_config() };
@@ -196,30 +201,61 @@ my sub end_all_attachments ($config, $storage_id, $name) {
     end_remote_attachments($config, $storage_id, $name);
 }
 
-my sub record_attachment ($config, $volume_name, $attachment_id) {
-    run_firn($config, ['volume', 'set', $volume_name, '--label', "$ATTACHMENT_LABEL=$attachment_id"]);
+my sub set_label ($config, $volume_name, $key, @parts) {
+    run_firn($config, ['volume', 'set', $volume_name, '--label', "$key=" . join('.', @parts)]);
+}
+
+# Returns the time that identifies the hibernation, if a later write to the disk `name` invalidates
+# the memory. A resume that fails may have rewritten the TPM state and the UEFI variables.
+my sub get_hibernation_time ($vm_config, $storage_id, $name) {
+    return undef if ($vm_config->{lock} // '') eq 'suspending';
+    return undef if any { $_ eq $name } list_disk_names($vm_config, $storage_id, qw(tpmstate0 efidisk0));
+    return $vm_config->{modification_time};
+}
+
+# Returns the id of an attachment with the content of the hibernation, or 'changed', if one is recorded.
+my sub get_verified_id ($status, $hibernation_time) {
+    return undef if !$hibernation_time;
+    return (($status->{labels}{$HIBERNATION_LABEL} // '') =~ /^$hibernation_time\.(\w+)\z/a)[0];
+}
+
+# Returns whether the live attachment has written since the hibernation, and records that, because
+# the attachment still ends as restorable. `hibernation_time` is rounded down to seconds.
+my sub record_late_write ($config, $status, $hibernation_time) {
+    return 0 if !$hibernation_time || !$status->{written_bytes};
+    return 0 if ($status->{last_write_unix_seconds} // 0) <= $hibernation_time + 1;
+    set_label($config, $status->{name}, $HIBERNATION_LABEL, $hibernation_time, 'changed');
+    return 1;
 }
 
 # Returns the status of a disk of a hibernated VM. Dies unless it has the content that the VM last saw.
-my sub check_hibernated_disk ($config, $storage_id, $name) {
+my sub check_hibernated_disk ($config, $storage_id, $name, $vm_config) {
     my $volume_name = get_volume_name($storage_id, $name);
+    my $owner_id = get_owner_id($name);
+    my $refusal = "volume '$volume_name' may have lost writes or changed since VM $owner_id was hibernated; "
+        . "discard its memory with `qm set $owner_id --delete vmstate`, and start it again\n";
+    my $hibernation_time = get_hibernation_time($vm_config, $storage_id, $name);
     my $status = get_volume_status($config, $volume_name);
+    my $verified_id = get_verified_id($status, $hibernation_time);
     if ($status->{state} eq 'attached') {
+        die $refusal if ($verified_id // '') eq 'changed' || record_late_write($config, $status, $hibernation_time);
         return $status if $status->{attachment_id} eq read_attachment_id($volume_name);
         # Unlike a takeover, this fails if the attachment cannot save its writes.
         run_firn($config, ['volume', 'detach', $volume_name, '--attachment', $status->{attachment_id}]);
         $status = get_volume_status($config, $volume_name);
     }
-    my $owner_id = get_owner_id($name);
     if ($status->{status_error} || $status->{state} eq 'attached') {
         die "cannot tell whether volume '$volume_name' has changed since VM $owner_id was hibernated: "
             . ($status->{status_error} // 'it is attached') . "; repeat the command\n";
     }
     # Release 0.2.0 set no label.
-    my $saved_id = $status->{labels}{$ATTACHMENT_LABEL} // $status->{last_attachment_id} // '';
-    return $status if any { $_->{attachment_id} eq $saved_id } $status->{restorable_attachments}->@*;
-    die "volume '$volume_name' may have lost writes or changed since VM $owner_id was hibernated; "
-        . "discard its memory with `qm set $owner_id --delete vmstate`, and start it again\n";
+    my @received_ids = split /\./, $status->{labels}{$ATTACHMENT_LABEL} // $status->{last_attachment_id} // '';
+    my %is_restorable = map { $_->{attachment_id} => 1 } $status->{restorable_attachments}->@*;
+    my $saved_id = first { $is_restorable{$_} } @received_ids;
+    die $refusal if !$saved_id || ($verified_id && !$is_restorable{$verified_id});
+    # The next attachment may serve another VM. Its first write makes `saved_id` unrestorable.
+    set_label($config, $volume_name, $HIBERNATION_LABEL, $hibernation_time, $saved_id) if $hibernation_time;
+    return $status;
 }
 
 # Whatever may change a volume takes a generation, so none may lie between `status` and `attachment`.
@@ -233,11 +269,12 @@ my sub is_direct_successor ($status, $attachment) {
 my sub prepare_hibernated_detach ($config, $storage_id, $name) {
     my $volume_name = get_volume_name($storage_id, $name);
     my $attachment_id = read_attachment_id($volume_name) or return;
-    my @names = list_hibernated_disks(load_owner_config($name), $storage_id);
+    my $vm_config = load_owner_config($name);
+    my @names = list_hibernated_disks($vm_config, $storage_id);
     return if !any { $_ eq $name } @names;
-    return if $attachment_id ne (get_volume_status($config, $volume_name)->{attachment_id} // '');
-    # After a failed migration, the label names the attachment of its destination.
-    record_attachment($config, $volume_name, $attachment_id);
+    my $status = get_volume_status($config, $volume_name);
+    return if $attachment_id ne ($status->{attachment_id} // '');
+    record_late_write($config, $status, get_hibernation_time($vm_config, $storage_id, $name));
     for my $source (grep { read_uri($_) } map { get_volume_name($storage_id, $_) } @names) {
         run_firn($config, ['volume', 'sync', $source], ignored_code => 'conflict');
     }
@@ -336,7 +373,7 @@ my sub activate_disk ($config, $storage_id, $name) {
     my $volume_name = get_volume_name($storage_id, $name);
     my $vm_config = load_owner_config($name);
     my $is_hibernated = any { $_ eq $name } list_hibernated_disks($vm_config, $storage_id);
-    my $checked_status = $is_hibernated && check_hibernated_disk($config, $storage_id, $name);
+    my $checked_status = $is_hibernated && check_hibernated_disk($config, $storage_id, $name, $vm_config);
     # Any VM can name this disk. Proxmox sets the variable for a start on a migration's destination.
     my $is_migration = $ENV{PVE_MIGRATED_FROM} && ($vm_config->{lock} // '') eq 'migrate';
     # Proxmox opens these again while the VM runs, to regenerate or to back up the content.
@@ -352,8 +389,11 @@ my sub activate_disk ($config, $storage_id, $name) {
         deactivate_source($config, $volume_name);
         die "another command has opened volume '$volume_name' during its activation; repeat the command\n";
     }
-    record_attachment($config, $volume_name, $attachment->{attachment_id})
-        if $attachment->{attachment_id} ne read_attachment_id($volume_name);
+    if ($attachment->{attachment_id} ne read_attachment_id($volume_name)) {
+        # The VM keeps the attachment of the source if its migration fails.
+        my @source_ids = $is_migration ? get_volume_status($config, $volume_name)->{attachment_id} // () : ();
+        set_label($config, $volume_name, $ATTACHMENT_LABEL, $attachment->{attachment_id}, @source_ids);
+    }
     return $attachment;
 }
 
@@ -472,11 +512,18 @@ sub volume_snapshot ($class, $config, $storage_id, $name, $snapshot) {
     return undef;
 }
 
+my sub is_owner_stopped ($name) {
+    return 0 if !load_owner_config($name)->%*;
+    require PVE::QemuServer::Helpers;
+    return !PVE::QemuServer::Helpers::vm_running_locally(get_owner_id($name));
+}
+
 # Proxmox calls this for each disk before it stops the VM and changes the first, and undoes nothing.
 sub volume_rollback_is_possible ($class, $config, $storage_id, $name, $snapshot, @) {
     my $volume_name = get_volume_name($storage_id, $name);
     die "snapshot '$volume_name\@$snapshot' does not exist\n"
         if !any { $_->{name} eq $snapshot } run_firn($config, ['snapshot', 'list', $volume_name, '--brief'])->@*;
+    deactivate_source($config, $volume_name) if is_owner_stopped($name);
     end_remote_attachments($config, $storage_id, $name);
     return 1;
 }

@@ -1,5 +1,6 @@
 #include "operations/activation.h"
 
+#include "agent/agent_probe.h"
 #include "rpc/migration_messages.h"
 
 namespace firn {
@@ -58,13 +59,34 @@ Task<Result<OwnerState>> end_unused_attachment(ClusterClient& client, VolumeReco
   co_return OwnerState::Ended;
 }
 
+// Returns whether the destination of the pending migration of `record` replies to a request.
+Task<Result<bool>> probe_destination(ClusterClient& client, VolumeRecord record) {
+  const auto address =
+      co_await find_agent_address(client, record.incoming->agent_name, record.name);
+  FIRN_CO_RETURN_IF_ERROR(address);
+  const auto attempt = [&] {
+    return run_with_timeout(*client.runtime, kProbeTimeout,
+                            probe_agent(*client.rpc, *address, record.incoming->agent_name));
+  };
+  const Result<void> probed = co_await retry_for(*client.runtime, kAgentStartTimeout, attempt);
+  co_return probed.has_value();
+}
+
 // Completes or cancels the pending migration of `record`, unless the guest still needs the
 // attachment that `agent_name` has in it.
 Task<Result<void>> resolve_pending_migration(ClusterClient& client, std::string agent_name,
                                              VolumeRecord record, MigrationPolicy policy) {
+  const bool is_source = is_owned_by(record, agent_name);
+  if (is_source) {
+    // A destination that does not answer could not return the volume after the handover.
+    const Result<bool> is_responsive = co_await probe_destination(client, record);
+    FIRN_CO_RETURN_IF_ERROR(is_responsive);
+    if (!*is_responsive) {
+      co_return Result<void>();
+    }
+  }
   const Result<OwnerState> source_state = co_await end_unused_attachment(client, record);
   FIRN_CO_RETURN_IF_ERROR(source_state);
-  const bool is_source = is_owned_by(record, agent_name);
   const bool is_destination = record.incoming->agent_name == agent_name;
   if (*source_state == OwnerState::Ended) {
     co_return Result<void>();

@@ -8,6 +8,7 @@ import pytest
 
 from integration.test_proxmox import DISK_BYTES, STORAGE_ID, Node, PluginError, fill_listen_queue
 from support.block_io import open_export, verify_pattern, write_pattern
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import wait_until
 from support.units import KIB, MIB
 
@@ -97,6 +98,114 @@ def test_hibernated_vm_does_not_resume_on_another_content(cluster, nodes, change
         resuming_node.call("deactivate_volume", disk)
     node.write_vm_config(100, scsi0=f"{STORAGE_ID}:{disk}")  # qm set 100 --delete vmstate
     node.call("activate_volume", disk)
+
+
+def write_hibernated_config(node, disk):
+    node.write_vm_config(100, lock="suspended", scsi0=f"{STORAGE_ID}:{disk}", vmstate="local:state")
+
+
+@pytest.mark.parametrize("is_same_attachment", [False, True])
+def test_hibernated_vm_does_not_resume_after_a_write_by_another_vm(nodes, is_same_attachment):
+    """N1370"""
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    write_hibernated_config(node, disk)
+    if is_same_attachment:
+        time.sleep(1.5)  # The plugin reads the time of the hibernation in whole seconds.
+    else:
+        node.call("deactivate_volume", disk)
+    with node.open_disk(disk) as handle:
+        write_pattern(handle, 2, MIB)
+    for _ in range(2):
+        node.call("deactivate_volume", disk)
+        with pytest.raises(PluginError, match=REFUSED_RESUME):
+            node.call("activate_volume", disk)
+
+
+@mark_known_bug("N1370", is_deterministic=True)
+def test_hibernated_vm_does_not_resume_after_a_write_and_a_config_change(nodes):
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    write_hibernated_config(node, disk)
+    node.call("deactivate_volume", disk)
+    with node.open_disk(disk) as handle:
+        write_pattern(handle, 2, MIB)
+    node.call("deactivate_volume", disk)
+    time.sleep(1.5)  # The configuration needs another time in whole seconds.
+    write_hibernated_config(node, disk)
+    with pytest.raises(PluginError, match=REFUSED_RESUME):
+        node.call("activate_volume", disk)
+        check_promise(False, "activate_volume has accepted the changed disk")
+
+
+def test_resumed_vm_is_hibernated_and_resumed_again(nodes):
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    for seed in (2, 3):
+        write_hibernated_config(node, disk)
+        node.call("deactivate_volume", disk)
+        with node.open_disk(disk) as handle:
+            node.write_vm_config(100, scsi0=f"{STORAGE_ID}:{disk}")
+            write_pattern(handle, seed, MIB)
+        time.sleep(1.5)  # The next hibernation needs another time in whole seconds.
+
+
+def test_hibernated_vm_resumes_after_a_failed_migration_without_a_deactivation(nodes):
+    """N1373"""
+    disk = nodes[0].create_disk(100, seed=1)
+    with nodes[0].open_disk(disk):
+        nodes[1].activate_for_migration(disk)
+        nodes[1].call("deactivate_volume", disk)
+    write_hibernated_config(nodes[0], disk)
+    nodes[1].verify_disk(disk, seed=1)
+
+
+@mark_known_bug("N1374", is_deterministic=True)
+def test_hibernated_vm_resumes_after_the_evacuation_of_a_stopped_agent(cluster, nodes):
+    disk = nodes[0].create_disk(100, seed=1)
+    write_hibernated_config(nodes[0], disk)
+    cluster.terminate_process("agent0")
+    cluster.run_command("agent", "evacuate", "agent0", "--yes")
+    try:
+        nodes[1].verify_disk(disk, seed=1)
+    except PluginError as error:
+        check_promise(REFUSED_RESUME not in str(error), str(error))
+        raise
+
+
+def test_rollback_is_refused_while_a_disk_of_a_stopped_vm_has_a_local_client(nodes):
+    """N1376"""
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    node.call("volume_snapshot", disk, "before")
+    node.write_vm_config(100, scsi0=f"{STORAGE_ID}:{disk}")
+    with node.open_disk(disk):
+        with pytest.raises(PluginError, match="connected client"):
+            node.call("volume_rollback_is_possible", disk, "before")
+        (node.vm_config_directory / "100.pid").touch()
+        node.call("volume_rollback_is_possible", disk, "before")
+
+
+def test_vm_restarts_on_the_source_after_the_destination_has_died(cluster, nodes):
+    """N1371"""
+    disk = nodes[0].create_disk(100, seed=1)
+    with nodes[0].open_disk(disk) as handle:
+        nodes[1].activate_for_migration(disk)
+        cluster.inject_fault("kill", "agent1")
+        write_pattern(handle, 2, DISK_BYTES)
+    nodes[0].verify_disk(disk, seed=2)
+
+
+@mark_known_bug("N1371", is_deterministic=True)
+def test_deactivation_gives_no_volume_to_a_dead_destination(cluster, nodes):
+    disk = nodes[0].create_disk(100, seed=1)
+    with nodes[0].open_disk(disk) as handle:
+        nodes[1].activate_for_migration(disk)
+        cluster.inject_fault("kill", "agent1")
+        write_pattern(handle, 2, DISK_BYTES)
+    nodes[0].call("deactivate_volume", disk)
+    owner_name = cluster.run_command("volume", "list")[0]["agent"]
+    check_promise(owner_name != "agent1", "the dead agent1 owns the volume")
 
 
 def test_hibernated_vm_keeps_its_memory_while_disks_do_not_answer(cluster, nodes):
