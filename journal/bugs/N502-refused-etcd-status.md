@@ -21,3 +21,7 @@ The tests are `StoreHistoryTest.ServerThatCannotSaveItsHistoryConfirmsNone` and 
 
 **Test.** `test_refused_status_does_not_hide_a_restored_snapshot` and `test_cluster_works_with_an_etcd_that_refuses_its_status` in
 `tests/regression/test_etcd_history.py`. A proxy gives the refusal; no etcd 3.6 was run.
+
+The first test has six servers, of which only the two responding members run, so that they confirm the old etcd and no majority does.
+Its control, a copy of etcd without the refusal, is served. The three-server case, which unwritable state files refuse by themselves,
+is `test_unwritable_state_files_do_not_hide_a_restored_snapshot`.

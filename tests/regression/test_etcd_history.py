@@ -1,12 +1,13 @@
 """What the storage servers save of etcd: its history, and events that no disk has stored."""
 
+import contextlib
 import json
 
 import pytest
 
 from regression.test_old_etcd import (
     FIRST_SERVERS, LAST_SERVERS, create_volume, list_volumes,
-    read_after_rollback_of_etcd_and_one_disk, run_rebuild, run_without_servers,
+    read_after_rollback_of_etcd_and_one_disk, run_rebuild, run_without_servers, set_maintenance,
     wait_for_missing_disks,
 )
 from support.command_line import CommandLine
@@ -65,13 +66,38 @@ def status_gate(cluster):
     gate.close()
 
 
-def test_refused_status_does_not_hide_a_restored_snapshot(cluster, status_gate):
+def test_unwritable_state_files_do_not_hide_a_restored_snapshot(cluster, status_gate):
     def hide_rollback():
         disable_saved_history(cluster)
         refuse_status(cluster, status_gate)
 
     assert read_after_rollback_of_etcd_and_one_disk(
         cluster, save_etcd_snapshot, hide_rollback) is None
+
+
+@pytest.mark.parametrize("refuses_status", [True, False], ids=["refused", "control"])
+def test_refused_status_does_not_hide_a_restored_snapshot(wide_cluster, refuses_status):
+    """N502. Both responding members confirm the old etcd, but are no majority of the servers.
+
+    The control has a copy, which `Status` does not expose. There the members suffice, and serve the
+    old content (docs/limits.md), so nothing but the refusal of `Status` requires the majority.
+    """
+    cluster = wide_cluster
+
+    def hide_rollback():
+        cluster.inject_faults("kill", LAST_SERVERS)
+        for name in ("server0", "server1"):
+            for kind in ("revision", "history"):
+                for path in cluster.directory.glob(f"{name}/etcd-*@{kind}-*"):
+                    path.unlink()
+        if refuses_status:
+            refuse_status(cluster, gate)
+
+    set_maintenance(cluster, LAST_SERVERS, True)
+    with contextlib.closing(EtcdGate(cluster)) as gate:
+        content = read_after_rollback_of_etcd_and_one_disk(
+            cluster, save_etcd_snapshot if refuses_status else save_etcd_copy, hide_rollback)
+    assert content == (None if refuses_status else b"O")
 
 
 def test_cluster_works_with_an_etcd_that_refuses_its_status(cluster, status_gate):
