@@ -27,8 +27,8 @@ It was not paced meanwhile, and its backlog of 20 MB caused a lag of 1.16 s and 
 That seed then had 0.64 s and 28 ms, and the longest lag of 30 seeds was 0.84 s. The cost: a stall that begins 20 to 40 ms into a backlog is now paced, like one that begins later.
 The unit test is `DrainMeterTest.MeasuresABacklogBeforeItsNextEntryIsStored`.
 
-One of 500 further seeds had 2.2 s with any amount: 100 volumes filled the devices' windows with appends without credit. A disk now shortens its window when appends
-have been outstanding for 128 ms and none is stored. That seed (`simulate_idle_slowdown`) then had 1.87 s, and 760 others passed.
+One of 500 further seeds had 2.2 s with any amount: 100 volumes filled the devices' windows with appends without credit. Shortening the window after 128 ms without a stored append
+gave 1.87 to 2.05 s, because the window was full by then. An idle disk now keeps a short window until the first append of a burst is stored, and that seed (`simulate_idle_slowdown`) has about 1.2 s.
 
 **What remains:** The table's last column. An append takes up to five device operations, so after a jump to 700 ms each, even a single early acknowledgement exceeds 2 s, whatever the credit.
 On real processes, a jump to 1 s still lost writes of 2.07 s; 500 ms held. A writer cannot tell a slowdown just before its acknowledgement from one just after it, except by a round trip to the device, which is `durable` mode.
