@@ -751,7 +751,7 @@ By an independent reviewer (a model), who wrote none of the changes and built no
 | Test | Finding | What would restore it |
 |---|---|---|
 | `test_refused_status_does_not_hide_a_restored_snapshot` | It now makes the state files unwritable just before the last start. Since the second fix of [N502](bugs/N502-refused-etcd-status.md), that alone refuses the attach: a control with a copy of etcd and no refusal of `Status` was also refused. No test now requires a majority for `RestoreState::Unknown` | A case in which the members confirm and no majority does. Removing the files instead does not give one on three servers: that run served old content, like a copy, because no running server had a history left |
-| `ShowsTheFullCreditOfDisksWithAModerateLatency` | Not as a test of the same behaviour. The burst fell from 1,536 to 448 KiB, which fits the initial 512 KiB of [N1102](bugs/N1102-burst-after-idle-slowdown.md). The old size is obsolete, and the new assertion on one disk's grant is exact. But a writer that ignores the rest of that grant would pass | A second burst of 48 writes after the first is stored |
+| `ShowsTheFullCreditOfDisksWithAModerateLatency` | Not as a test of the same behaviour. The burst fell from 1,536 to 448 KiB, which fits the initial 512 KiB of [N1102](bugs/N1102-burst-after-idle-slowdown.md). The old size is obsolete, and the new assertion on one disk's grant is exact. But a writer that ignores the rest of that grant would pass | Repaired: a second burst of 48 writes follows once the first is stored, with the same latency limit |
 
 ### Weaker, and accepted
 

@@ -161,6 +161,13 @@ TEST(IdleMeasurementTest, ShowsTheFullCreditOfDisksWithAModerateLatency) {
   }
   ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
   EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 0.005);
+  // The next burst needs the rest of the grant.
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.sync_volume())));
+  for (uint32_t index = 0; index < 48; ++index) {
+    scenario.guest.submit_request({nbd::Command::Write, index % 8 * 64, 64});
+  }
+  ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(1s))));
+  EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 0.005);
 }
 
 TEST(LateAcknowledgementTest, IsPipelinedAndReportedAndEndsWithItsCause) {
