@@ -70,6 +70,7 @@ struct Disk {
   CreditAccount credit{kUnprovenDiskBytes};
   std::string address;  // Empty while the disk has no record.
   uint64_t address_version = 0;
+  uint64_t incarnation = 0;  // From the latest reply, or 0.
   bool lost = false;
   std::string unreachable_reason;
   // The server answered ErrorCode::Unavailable: a probe decides whether it has the disk at all.
@@ -500,6 +501,11 @@ Task<EncodedReply> DiskClient::call_encoded(DiskId disk_id, RpcMethod method, Bu
 
 void DiskClient::apply_status(DiskId disk_id, const ReplicaStatus& status) {
   Disk& disk = state_->get_disk(disk_id);
+  // A restart between two requests is an outage too, although no connection has failed.
+  if (const uint64_t previous = std::exchange(disk.incarnation, status.incarnation);
+      previous != 0 && previous != status.incarnation && disk.health.reachable) {
+    disk.health.unreachable_time = state_->runtime.get_time();
+  }
   disk.health.space_state = status.space_state;
   disk.health.device_latency = status.device_latency_us * 1us;
   state_->start_probing(disk);

@@ -65,6 +65,39 @@ bool may_have_backlog(const ColumnMembership& membership, const Replica& replica
          replica.health->get_longest_wait(now) >= kBacklogWaitMin;
 }
 
+// Returns the columns that respond, and whose `heartbeat_times` entry precedes an outage of a
+// member's server that has ended. One disk stands for its server, because an idle volume contacts
+// few disks during a restart.
+std::vector<uint32_t> list_returned_columns(const ColumnSet& columns,
+                                            const std::vector<TimePoint>& heartbeat_times,
+                                            TimePoint now) {
+  std::map<const LaneRecords*, TimePoint> outage_times;  // By server.
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    for (const Replica& replica : columns.get_write_set(index)) {
+      const DiskHealth& health = *replica.health;
+      if (health.reachable && health.unreachable_time != TimePoint::min()) {
+        TimePoint& outage_time = outage_times[health.server_records];
+        outage_time = std::max(outage_time, health.unreachable_time);
+      }
+    }
+  }
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = 0; index < columns.size() && !outage_times.empty(); ++index) {
+    const auto has_returned = [&](const Replica& replica) {
+      const auto outage = outage_times.find(replica.health->server_records);
+      return outage != outage_times.end() && outage->second > heartbeat_times[index];
+    };
+    const auto is_responsive = [&](const Replica& replica) {
+      return replica.health->reachable && !columns.is_stalled(*replica.health, now);
+    };
+    if (std::ranges::any_of(columns.get_write_set(index), has_returned) &&
+        std::ranges::all_of(columns.get_write_set(index), is_responsive)) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
 }  // namespace
 
 ColumnMonitor::ColumnMonitor(VolumeEnvironment environment, ColumnSet& columns)
@@ -82,8 +115,14 @@ bool ColumnMonitor::is_lease_outage_detected() const {
 
 Task<> ColumnMonitor::run_scans() {
   Runtime& runtime = environment_.runtime;
+  std::vector<TimePoint> heartbeat_times(columns_.size(), runtime.get_time());
   while (columns_.check_health()) {
     const TimePoint now = runtime.get_time();
+    // Without a round between them, ColumnSet takes successive restarts for simultaneous ones.
+    for (const uint32_t index : list_returned_columns(columns_, heartbeat_times, now)) {
+      heartbeat_times[index] = now;
+      tasks_.spawn(send_heartbeat(index));
+    }
     const TimePoint next_scan_time = scan_columns(now);
     co_await runtime.wait_until(columns_.get_health_condition(), next_scan_time);
     co_await runtime.sleep_until(std::min(next_scan_time, now + kOutageScanInterval / 4));

@@ -137,6 +137,36 @@ TEST_F(ObsoleteMemberTest, WriterContinuesAfterAllMembersHaveRestartedOnceItRead
   EXPECT_TRUE(verify_takeover());
 }
 
+// N1392. With a `downtime` of 0, only the incarnations show the restarts.
+TEST(RollingRestartTest, IdleWideVolumeNeedsNoMetadataStore) {
+  for (const Duration downtime : {0s, 2s}) {
+    ClusterOptions options = Scenario::get_default_options(3);
+    options.disks_per_server = 43;
+    Scenario scenario(options);
+    World& world = scenario.world;
+    ASSERT_GE(scenario.volume.read_record().columns.size(), 40);
+    ASSERT_TRUE(scenario.raise_credit());
+    world.run_for(1min);
+    for (const Node& node : scenario.cluster.get_nodes()) {
+      if (node.role != Role::Server) {
+        world.get_network().block_link(node.get_host(), world.get_metadata_service().get_host());
+      }
+    }
+    for (size_t index = 0; index < 3; ++index) {
+      Cluster::kill_node(scenario.get_server(index));
+      world.run_for(downtime);
+      scenario.cluster.start_node(scenario.get_server(index));
+      world.run_for(4s);
+    }
+    scenario.guest.take_latency_max();
+    for (int pass = 0; pass < 5; ++pass) {
+      ASSERT_TRUE(is_success(world.run(scenario.guest.write_sequentially(5s))));
+      ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+    }
+    EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 0.5);
+  }
+}
+
 // N1101.
 TEST_F(ObsoleteMemberTest, LastMemberIsNotTrustedBeforeHalfOfTheServersConfirmTheStore) {
   make_survivor_stale();
