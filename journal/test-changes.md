@@ -798,3 +798,14 @@ The first three start a migration with a bare activation, which N1179 now refuse
 | `activation_on_destination_hangs.py` (N1203) | `test_vm_restarts_after_the_source_of_its_migration_has_died` | It adds a third node, and does not accept a refusal. No client has connected to the destination before |
 | `proxmox_failed_migration.py` (N1204) | `test_failed_migration_ends_when_its_qemu_has_exited` | An NBD client that stays for 2 s replaces QEMU |
 | `proxmox_second_connection.py` (N1206) | `test_cloud_init_and_tpm_state_are_opened_twice` | Only the script's TPM half is obsolete: no VM configuration names its disk as `tpmstate0` |
+
+### Repairs after this review
+
+Not yet reviewed independently.
+
+| Test | Change |
+|---|---|
+| `test_refused_status_does_not_hide_a_restored_snapshot` | Six servers, of which only the two responding members run, without their saved history. They confirm, and no majority does. Its control, a copy of etcd without the refusal of `Status`, is now a second case and is served. Both pass; no build without the guard was run. The earlier case remains as `test_unwritable_state_files_do_not_hide_a_restored_snapshot` |
+| `test_service_queues_no_resume_behind_a_migration` | It replaces `open_domain_for_monitor()`, which the resume uses since N301. No race: only the case without a migration sends a resume. The assertion is unchanged |
+| The guests of `test_mapping.py` | They repeat a command that reports a change which a loss of etcd could revert, as its message asks. On a saturated host, a server missed the confirmation's 3 s. Any other failure is final |
+| `docs/guarantees.md`, `docs/limits.md` | The 250 ms clause says "suddenly", and the advice to wipe lost disks is back |
