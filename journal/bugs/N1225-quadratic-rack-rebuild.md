@@ -9,4 +9,4 @@ and a replacement checks the space of only the disks that it may choose. The fir
 
 **Cost:** With 3,000 volumes, plans use a topology that is up to 4 s old, and a problem that no event names is found up to 2 s later during a large rebuild.
 
-**Tests:** `RepairTest.DeclaringManyDisksLostListsTheRecordsOnlyAFewTimes` fails without the fix. `RebuildsThousandsOfColumns` covers the slices, but no test bounds the scans' CPU time.
+**Tests:** `RepairTest.DeclaringManyDisksLostListsTheRecordsOnlyAFewTimes` bounds the listings, and was not run without the fix. `RebuildsThousandsOfColumns` covers the slices, but no test bounds the scans' CPU time.

@@ -20,7 +20,7 @@ using LaneRecords = std::array<FlowRecord, 2>;  // By RpcLane.
 struct DiskHealth {
   // False from a connection failure until a background probe succeeds. Requests then fail at once.
   bool reachable = true;
-  TimePoint unreachable_time = TimePoint::min();  // When `reachable` last became false.
+  TimePoint unreachable_time = TimePoint::min();  // Of the last connection failure or restart.
   // False from an Append or WriteRoot that failed with ErrorCode::Io until a background probe
   // reports no failure.
   bool writable = true;

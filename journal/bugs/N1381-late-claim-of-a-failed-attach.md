@@ -1,4 +1,4 @@
-# N1390: A failed attach could take effect later, and no agent served it
+# N1381: A failed attach could take effect later, and no agent served it
 
 **Found by:** The simulator (seed 2878, at an intermediate commit).
 
