@@ -801,7 +801,7 @@ The first three start a migration with a bare activation, which N1179 now refuse
 
 ### Repairs after this review
 
-Not yet reviewed independently.
+The next section reviews the changes of tests. It does not cover the documentation.
 
 | Test | Change |
 |---|---|
@@ -809,3 +809,31 @@ Not yet reviewed independently.
 | `test_service_queues_no_resume_behind_a_migration` | It replaces `open_domain_for_monitor()`, which the resume uses since N301. No race: only the case without a migration sends a resume. The assertion is unchanged |
 | The guests of `test_mapping.py` | They repeat a command that reports a change which a loss of etcd could revert, as its message asks. On a saturated host, a server missed the confirmation's 3 s. Any other failure is final |
 | `docs/guarantees.md`, `docs/limits.md` | The 250 ms clause says "suddenly", and the advice to wipe lost disks is back |
+
+## Changes from 29d2f0ef to ab1c9893
+
+By a second independent reviewer (a model), who wrote none of the changes. The verdicts come from reading; nothing was built or run. No change is refused, and no test was removed.
+
+### The two changes that were not accepted
+
+| Test | Verdict |
+|---|---|
+| `test_refused_status_does_not_hide_a_restored_snapshot` | Repaired. Two of six servers confirm, and the control must be served, so the refusal needs the majority rule. The control also uses a copy instead of a snapshot, and any failure of the attach counts as a refusal. The earlier case is only renamed |
+| `ShowsTheFullCreditOfDisksWithAModerateLatency` | Repaired. The second burst has the original 1,536 KiB and the same limit of 5 ms. It follows a sync, so it is no burst from idle, which is the recorded cost of N1102 |
+
+### Weaker, and accepted
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `guest_cluster.sh`, `guest_mapping_faults.sh`, `guest_systemd_steps.sh`, `test_mapping.py` | They repeat a command that reports a change which a loss of etcd could revert | The original was wrong: that error is an intended answer on a slow host, and asks for the repetition. Other failures are final, and no timeout was raised. But only the existing timeouts bound the repetitions, so these guests no longer detect a confirmation that fails intermittently without cause |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `test_rebuild_does_not_restore_a_volume_from_its_lost_disks` | As strict. The empty list was the bug N1160. It now requires the refusal, and that etcd has no volume record |
+| `test_projects.py`, `test_project_isolation.py`, `test_initial_settings.py` | Stricter: added assertions |
+| `test_service_queues_no_resume_behind_a_migration` | As strict: the mock follows the function that the resume calls, and the assertion is unchanged |
+| `drain_meter_test.cc`, `vhost_user_session_fuzzer.cc`, `inputs.h` | As strict: new parameters, and a sum that also compiles without added fields |
+| `archive.py` | As strict: one command releases the same disks |
+| `QemuConfig.pm`, `.ci/run` | A new function of the mock with the same path, and an added check of coroutines |
