@@ -193,7 +193,7 @@ struct StorageServer::State {
     has_running_original = true;
     co_return make_error(
         ErrorCode::AlreadyExists,
-        "it has the same id as {}, which runs at {}, so it is a copy of that disk or "
+        "it has the same id as {}, which is in use at {}, so it is a copy of that disk or "
         "another path to it; only a copy may be emptied, by zeros in its first and last MiB",
         (*known)->name, (*known)->address);
   }
