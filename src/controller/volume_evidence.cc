@@ -278,8 +278,9 @@ Result<void> check_evidence(const VolumeEvidence& evidence, const DiskAvailabili
   appears_deleted |= evidence.replicas.empty() && (awaited_ids.empty() || !lacking_ids.empty());
   if (appears_deleted) {
     return make_error(ErrorCode::NotFound,
-                      "its members are lost or no longer have its columns; if it was deleted, "
-                      "--discard its id, and otherwise start the servers that are missing");
+                      "its members are lost or no longer have its columns; if it was deleted or "
+                      "its creation never succeeded, --discard its id, and otherwise start the "
+                      "servers that are missing");
   }
   if (!evidence.label) {
     return make_error(ErrorCode::NotFound,

@@ -18,3 +18,5 @@ add_test(NAME simulate_resumed_source COMMAND firn_simulate --seed 308)
 add_test(NAME simulate_idle_slowdown COMMAND firn_simulate --only-slow-disks --seed 990374)
 # Read faults that a disk still reports after its restart.
 add_test(NAME simulate_stored_read_faults COMMAND firn_simulate --seed 424363)
+# An unfinished clone without columns (journal/bugs/N1382-advice-for-an-unfinished-clone.md).
+add_test(NAME simulate_unfinished_clone COMMAND firn_simulate --seed 4341)
