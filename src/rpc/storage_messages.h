@@ -135,6 +135,16 @@ struct CreditGrant {
   FIRN_ADDED_FIELDS()
 };
 
+// What a disk does for all of its requesters. It tells a queue from a failure.
+struct DiskProgress {
+  // For how long the device has had operations without completing one.
+  uint32_t stall_ms = 0;
+  // For how long operations have been waiting for the device without a pause.
+  uint32_t backlog_ms = 0;
+  FIRN_FIELDS(stall_ms, backlog_ms)
+  FIRN_ADDED_FIELDS()
+};
+
 // The field `status` of every reply to a request with a ReplicaTarget.
 struct ReplicaStatus {
   // If set, the request was rejected without effect and the other reply fields are empty.
@@ -156,9 +166,11 @@ struct ReplicaStatus {
   std::optional<ColumnSpace> column_space;  // Empty from commit 77667fd, whose unit is a slot.
   bool has_refused_reservation = false;     // See HeartbeatRequest::space_request.
   std::optional<DrainNotice> drain_notice;
+  std::optional<DiskProgress> progress;  // In a reply to Heartbeat. Empty from commit a6a2dc52.
   FIRN_FIELDS(newer_state, space_state, space_grant)
   FIRN_ADDED_FIELDS(is_incomplete, free_fraction, incarnation, listing_count, credit_grant,
-                    device_latency_us, column_space, has_refused_reservation, drain_notice)
+                    device_latency_us, column_space, has_refused_reservation, drain_notice,
+                    progress)
 };
 
 struct ReplicaReply {

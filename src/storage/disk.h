@@ -99,6 +99,7 @@ class Disk {
   // Makes Column::damaged_blocks durable. Every device check also calls it.
   Task<> store_damaged_ranges();
   const MonitoredFile& get_file() const { return *file_; }
+  DiskScheduler& get_scheduler() { return scheduler_; }
   // Covers completed writes and all earlier mutations.
   Task<Result<void>> sync() { return journal_.sync(); }
 

@@ -21,7 +21,16 @@ constexpr Duration kCreditedWaitMax = 200ms;
 // Another operation starts after credited ones of this multiple of its cost, so that no volume
 // starves.
 constexpr uint64_t kPrioritizedCostFactor = 7;
+// Recoveries get half of the device, or a quarter while credited operations are overdue.
+constexpr uint64_t kOverdueRecoveryDebtFactor = 3;
+constexpr uint64_t kRepairDebtFactor = 9;
+// For a recovery that was abandoned.
+constexpr Duration kRecoveryTimeout = 60s;
 constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 48;
+
+bool is_urgent_class(IoClass io_class) {
+  return io_class == IoClass::Foreground || io_class == IoClass::Recovery;
+}
 
 }  // namespace
 
@@ -37,6 +46,27 @@ void DiskScheduler::set_window_limit(uint64_t limit_bytes) {
   if (configured_window_bytes_ != kUnlimitedBytes) {
     window_bytes_ = round_up(std::min(configured_window_bytes_, limit_bytes), 2 * kBlockBytes);
   }
+}
+
+void DiskScheduler::begin_recovery(VolumeId volume_id) {
+  const TimePoint now = clock_.get_time();
+  absl::erase_if(recovery_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
+  recovery_expiry_times_[volume_id] = now + kRecoveryTimeout;
+  // The fence waits for the appends of the previous writer.
+  for (Operation& operation : queue_) {
+    if (operation.key.first == volume_id && !operation.ShareHook::is_linked()) {
+      recovery_share_.add_operation(operation);
+    }
+  }
+}
+
+bool DiskScheduler::is_recovering(VolumeId volume_id) const {
+  const auto entry = recovery_expiry_times_.find(volume_id);
+  return entry != recovery_expiry_times_.end() && clock_.get_time() < entry->second;
+}
+
+Duration DiskScheduler::get_backlog_duration() const {
+  return queue_.empty() ? 0ns : clock_.get_time() - backlog_start_time_;
 }
 
 Task<Result<void>> DiskScheduler::read(IoSource source, uint64_t offset, Buffer destination) {
@@ -62,7 +92,7 @@ Task<Result<void>> DiskScheduler::discard(uint64_t offset, uint64_t size) {
 }
 
 uint64_t DiskScheduler::get_piece_bytes(IoClass io_class) const {
-  const bool splits = io_class == IoClass::Foreground ? is_shared() : has_short_window();
+  const bool splits = is_urgent_class(io_class) ? is_shared() : has_short_window();
   return splits ? window_bytes_ / 2 : kUnlimitedBytes;
 }
 
@@ -128,6 +158,27 @@ bool DiskScheduler::has_overdue_operation() const {
          clock_.get_time() - credited_queue_.front().queue_time >= kCreditedWaitMax;
 }
 
+DiskScheduler::ReservedShare* DiskScheduler::find_due_share() {
+  for (ReservedShare* share : {&recovery_share_, &repair_share_}) {
+    if (share->debt_cost == 0 && !share->queue.empty()) {
+      return share;
+    }
+  }
+  return nullptr;
+}
+
+void DiskScheduler::charge_shares(const Operation& operation) {
+  for (ReservedShare* share : {&recovery_share_, &repair_share_}) {
+    share->debt_cost -= std::min(share->debt_cost, operation.cost);
+  }
+  if (operation.share == &repair_share_) {
+    repair_share_.debt_cost = operation.cost * kRepairDebtFactor;
+  } else if (operation.share == &recovery_share_) {
+    recovery_share_.debt_cost =
+        operation.cost * (has_overdue_operation() ? kOverdueRecoveryDebtFactor : 1);
+  }
+}
+
 DiskScheduler::Operation& DiskScheduler::select_next_operation() {
   if (!has_overdue_operation()) {
     return *queue_.begin();
@@ -143,11 +194,16 @@ void DiskScheduler::start_queued_operations() {
   const uint64_t window_bytes = std::min(
       get_queue_limit_bytes(), window_bytes_ * (has_short_window() ? 1 : kExclusiveWindowFactor));
   while (!queue_.empty()) {
-    Operation& operation = select_next_operation();
+    ReservedShare* const due_share = find_due_share();
+    Operation& operation =
+        due_share != nullptr ? due_share->queue.front() : select_next_operation();
     if (dequeued_cost_ != 0 && dequeued_cost_ + operation.cost > window_bytes) {
       break;
     }
-    prioritized_cost_ = operation.ListHook::is_linked() ? prioritized_cost_ + operation.cost : 0;
+    charge_shares(operation);
+    if (due_share == nullptr) {
+      prioritized_cost_ = operation.ListHook::is_linked() ? prioritized_cost_ + operation.cost : 0;
+    }
     virtual_time_ = queue_.begin()->start_tag;
     operation.leave_queues();
     dequeued_cost_ += operation.cost;
@@ -163,7 +219,7 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
       cost(std::max(size, kOperationCostMin)),
       read_cost(source.is_read ? cost : 0),
       start_tag(std::max(scheduler.virtual_time_, flow.finish_tag)) {
-  const bool is_foreground = source.io_class == IoClass::Foreground;
+  const bool is_foreground = is_urgent_class(source.io_class);
   if (is_foreground) {
     // Credited operations start ahead of their tags. A flow that had to make up for all of them
     // would later get nothing for seconds.
@@ -208,7 +264,15 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
     scheduler.light_load_until_ = TimePoint::min();
   }
   flow.finish_tag = start_tag + cost * (is_foreground ? 1 : kBackgroundCostFactor);
+  if (scheduler.queue_.empty()) {
+    scheduler.backlog_start_time_ = scheduler.clock_.get_time();
+  }
   scheduler.queue_.insert(*this);
+  if (source.io_class == IoClass::Recovery || scheduler.is_recovering(key.first)) {
+    scheduler.recovery_share_.add_operation(*this);
+  } else if (source.io_class == IoClass::Repair) {
+    scheduler.repair_share_.add_operation(*this);
+  }
   prioritize_flow();
   scheduler.start_queued_operations();
 }
@@ -216,6 +280,7 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
 void DiskScheduler::Operation::leave_queues() {
   QueueHook::unlink();
   ListHook::unlink();
+  ShareHook::unlink();
 }
 
 DiskScheduler::Operation::~Operation() {

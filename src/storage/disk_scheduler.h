@@ -2,8 +2,10 @@
 // journal/disk-scheduling.md has the measurements behind the limits.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
 
 #include "base/ids.h"
@@ -16,7 +18,8 @@ enum class IoClass : uint8_t {
   Foreground,
   Cleaning,  // A quarter of the share of the volume's foreground I/O.
   Repair,    // Includes scrubs and discards. All volumes together get a quarter of one volume's
-             // share.
+             // share, and at least a tenth of the device.
+  Recovery,  // All volumes together get a fixed fraction of the device, however many others use it.
 };
 
 struct IoSource {
@@ -45,12 +48,21 @@ class DiskScheduler {
   uint64_t get_piece_bytes(IoClass io_class) const;
   // Lowers the window of a slow device, also while it is not shared. UINT64_MAX ends that.
   void set_window_limit(uint64_t limit_bytes);
+  // From the first call until the second, or until a timeout, all queued operations of the volume
+  // except repairs have the priority of IoClass::Recovery.
+  void begin_recovery(VolumeId volume_id);
+  void end_recovery(VolumeId volume_id) { recovery_expiry_times_.erase(volume_id); }
+  // For how long the queue has not been empty.
+  Duration get_backlog_duration() const;
 
  private:
   using Transfer = Task<Result<void>> (DiskFile::*)(uint64_t, Buffer);
   using FlowKey = std::pair<VolumeId, IoClass>;
   using QueueHook =
       boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  using ShareHook =
+      boost::intrusive::list_base_hook<boost::intrusive::tag<IoClass>,
+                                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
   struct Flow {
     uint64_t finish_tag = 0;
@@ -58,8 +70,10 @@ class DiskScheduler {
     uint64_t outstanding_read_cost = 0;
   };
 
+  struct ReservedShare;
+
   // Holds a position in the queue, and then a part of a window.
-  struct Operation : QueueHook, ListHook {
+  struct Operation : QueueHook, ListHook, ShareHook {
     Operation(DiskScheduler& owner, IoSource source, uint64_t size);
     Operation(const Operation&) = delete;
     Operation& operator=(const Operation&) = delete;
@@ -75,7 +89,21 @@ class DiskScheduler {
     uint64_t start_tag;
     TimePoint queue_time;
     uint64_t* window_cost = nullptr;  // Null while queued.
+    ReservedShare* share = nullptr;
     Condition started;
+  };
+
+  // Operations that get a least fraction of the device, however many flows there are.
+  struct ReservedShare {
+    void add_operation(Operation& operation) {
+      operation.share = this;
+      queue.push_back(operation);
+    }
+
+    boost::intrusive::list<Operation, boost::intrusive::base_hook<ShareHook>,
+                           boost::intrusive::constant_time_size<false>>
+        queue;               // Its part of `queue_`, oldest first.
+    uint64_t debt_cost = 0;  // Of the other operations that may precede its next one.
   };
 
   static FlowKey get_flow_key(IoSource source);
@@ -85,6 +113,9 @@ class DiskScheduler {
   bool has_short_window() const;
   uint64_t get_queue_limit_bytes() const;
   bool has_overdue_operation() const;
+  bool is_recovering(VolumeId volume_id) const;
+  ReservedShare* find_due_share();
+  void charge_shares(const Operation& operation);
   Operation& select_next_operation();
   void start_queued_operations();
   Task<Result<void>> transfer_pieces(Transfer transfer, IoSource source, uint64_t offset,
@@ -102,6 +133,10 @@ class DiskScheduler {
                              boost::intrusive::constant_time_size<false>>
       queue_;
   IntrusiveList<Operation> credited_queue_;  // The credited ones of `queue_`, oldest first.
+  ReservedShare recovery_share_;
+  ReservedShare repair_share_;
+  absl::flat_hash_map<VolumeId, TimePoint> recovery_expiry_times_;
+  TimePoint backlog_start_time_;
   uint64_t virtual_time_ = 0;      // The least start tag when an operation last left the queue.
   uint64_t prioritized_cost_ = 0;  // Of the credited operations that have started in a row.
   uint64_t dequeued_cost_ = 0;

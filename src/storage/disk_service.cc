@@ -24,6 +24,10 @@ constexpr Duration kVerificationAgeMax = 3s;
 constexpr Duration kSavedStatesRetryInterval = 1s;
 constexpr Duration kReportedMetadataOutageMin = 10s;  // Longer than an election of etcd.
 
+uint32_t to_milliseconds(Duration duration) {
+  return static_cast<uint32_t>(std::min<int64_t>(duration / 1ms, UINT32_MAX));
+}
+
 bool is_joining(const ReplicaTarget& target) {
   const ColumnMember* member = target.state.membership.find_member(target.disk_id);
   return member != nullptr && member->state == MemberState::Joining;
@@ -300,6 +304,8 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, Heartbea
   reply.status.has_refused_reservation =
       request.space_request && !ledger.reserve_space(column->id, *request.space_request);
   reply.status.is_incomplete = column->is_incomplete(disk_->get_id());
+  reply.status.progress = {to_milliseconds(disk_->get_file().get_stall_duration()),
+                           to_milliseconds(disk_->get_scheduler().get_backlog_duration())};
   co_return co_await disk_->wait_until_state_durable(*column);
 }
 
@@ -309,6 +315,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, FenceReq
   if (request.writer_id) {
     disk_->bind_writer(*column, {request.target.state.generation, *request.writer_id});
     disk_->record_writer(*column, request.credit_holder_id);
+    disk_->get_scheduler().begin_recovery(column->id.volume_id);
   }
   reply.writer_silence_ms = static_cast<uint32_t>(
       time_counter_.get_elapsed_time(column->earlier_generation_request_time) / 1ms);
@@ -361,6 +368,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, ListRepl
 DiskService::Outcome DiskService::execute_request(ColumnPointer column, WriteRootRequest& request,
                                                   ReplicaReply& /*reply*/) {
   FIRN_CO_RETURN_IF_ERROR(disk_->put_root(*column, request.root));
+  disk_->get_scheduler().end_recovery(column->id.volume_id);
   if (column->root->stamp != request.root.stamp ||
       !std::ranges::equal(column->root->bytes.get_span(), request.root.bytes.get_span())) {
     co_return make_stamp_conflict(*column, "root", column->root->stamp, request.root.stamp);

@@ -16,7 +16,7 @@ Task<Result<void>> MonitoredFile::track_operation(Task<Result<void>> task) {
   Operation operation;
   begin_operation(operation);
   Result<void> result = co_await task;
-  const TimePoint now = clock_.get_time();
+  const TimePoint now = last_completion_time_ = clock_.get_time();
   if (now >= period_end_time_) {
     period_end_time_ = now + kLatencyPeriod;
     least_latencies_ = {Duration::max(), least_latencies_[0]};
@@ -35,11 +35,21 @@ Result<void> MonitoredFile::check_progress() const {
   return {};
 }
 
+Duration MonitoredFile::get_stall_duration() const {
+  if (operations_.empty()) {
+    return 0ns;
+  }
+  const TimePoint now = clock_.get_time();
+  const Duration age = now - operations_.front().start_time;
+  return age > kStallTimeout ? age : now - std::max(now - age, last_completion_time_);
+}
+
 Task<Result<void>> MonitoredFile::read(uint64_t offset, Buffer destination) {
   const uint64_t size = destination.size();
   Operation operation;
   begin_operation(operation);
   Result<void> result = co_await base_->read(offset, std::move(destination));
+  last_completion_time_ = clock_.get_time();
   if (has_error_code(result, ErrorCode::Io)) {
     read_errors_.record_error(clock_.get_time(), offset, size, result.error());
   }

@@ -24,6 +24,9 @@ class MonitoredFile final : public DiskFile {
   void hold_lock(std::shared_ptr<void> lock) { lock_ = std::move(lock); }
   // Fails with ErrorCode::Io while the device is stalled.
   Result<void> check_progress() const;
+  // For how long operations have been in flight without a completion. While the device is stalled,
+  // the age of the oldest one.
+  Duration get_stall_duration() const;
   uint64_t get_written_bytes() const { return written_bytes_; }
   const ReadErrorHistory& get_read_errors() const { return read_errors_; }
   ReadErrorHistory& get_read_errors() { return read_errors_; }
@@ -59,6 +62,7 @@ class MonitoredFile final : public DiskFile {
   IntrusiveList<Operation> operations_;  // Oldest first.
   uint64_t written_bytes_ = 0;           // Includes failed writes.
   TimePoint last_write_time_ = clock_.get_time();
+  TimePoint last_completion_time_ = TimePoint::min();
   bool has_unsynced_writes_ = false;
   std::array<Duration, 2> least_latencies_{};  // Of the current period and the previous one.
   TimePoint period_end_time_ = TimePoint::min();

@@ -78,7 +78,7 @@ Task<ListedExtent> list_extent(Disk& disk, const Column& column, ExtentIdentity 
   Buffer blocks;
   if (!stored_blocks.empty()) {
     const BlockRange range{0, stored_blocks.get_end()};
-    blocks = co_await disk.read_available_blocks(*extent, range);
+    blocks = co_await disk.read_available_blocks(*extent, range, IoClass::Recovery);
   }
   ListedExtent listed =
       list_extent_records(identity.id, identity.nonce, blocks.get_span(), stored_blocks);

@@ -499,13 +499,14 @@ Task<Result<std::vector<ColumnTail>>> list_tails(VolumeStore& store, RecoveryMod
         page->extents[position].corrupt_end_block = page->corrupt_end_blocks[position];
       }
       std::ranges::move(page->extents, std::back_inserter(listing.extents));
-      if (!page->next_extent_id) {
-        co_return listing;
-      }
-      request.first_extent_id = *page->next_extent_id;
+      request.first_extent_id =
+          page->next_extent_id.value_or(ExtentId{root.stamp.generation, UINT32_MAX});
       if (ExtentId& end_id = listed_end_ids[{index, disk_id}]; end_id < request.first_extent_id) {
         end_id = request.first_extent_id;
         ++store.recovery_progress;
+      }
+      if (!page->next_extent_id) {
+        co_return listing;
       }
     }
   };

@@ -162,8 +162,9 @@ TEST_F(DiskSchedulerTest, ManySmallVolumesDoNotStarveQueue) {
   }
   measure_loads();
   EXPECT_GT(repair.bytes, 0);
+  EXPECT_LE(repair.bytes, 200'000'000);
   for (const LoadResult& result : results_) {
-    EXPECT_GE(result.bytes, repair.bytes / 2);
+    EXPECT_GE(result.bytes, 10'000'000);  // Half of an equal share.
   }
 }
 
@@ -185,6 +186,37 @@ TEST_F(DiskSchedulerTest, AVolumeDoesNotStarveAfterItsCreditedOperationsHadPrior
   const LoadResult& uncredited = start_load({1}, 256 * kKiB, 4);
   measure_loads();
   EXPECT_NEAR(get_ratio(uncredited, other), 1, 0.02);
+}
+
+TEST_F(DiskSchedulerTest, RecoveriesGetHalfOfTheDeviceBesideManyVolumes) {
+  for (VolumeId volume_id = 2; volume_id < 50; ++volume_id) {
+    start_load({volume_id}, kMiB, 2);
+  }
+  const LoadResult& listing = start_load({1, IoClass::Recovery}, kMiB, 2);
+  measure_loads();
+  EXPECT_NEAR(static_cast<double>(listing.bytes), 1e9, 1e8);
+}
+
+TEST_F(DiskSchedulerTest, RepairsGetATenthOfTheDeviceBesideManyVolumes) {
+  for (VolumeId volume_id = 2; volume_id < 50; ++volume_id) {
+    start_load({volume_id}, kMiB, 2);
+  }
+  const LoadResult& repair = start_load({1, IoClass::Repair}, kMiB, 2);
+  measure_loads();
+  EXPECT_NEAR(static_cast<double>(repair.bytes), 2e8, 2e7);
+}
+
+TEST_F(DiskSchedulerTest, RecoveringVolumeHasPriorityUntilItsRecoveryEnds) {
+  for (VolumeId volume_id = 2; volume_id < 50; ++volume_id) {
+    start_load({volume_id}, kMiB, 2);
+  }
+  const LoadResult& load = start_load({1}, kMiB, 2);
+  scheduler_->begin_recovery(1);
+  measure_loads();
+  EXPECT_GT(load.bytes, 900'000'000);
+  scheduler_->end_recovery(1);
+  measure_loads();
+  EXPECT_LT(load.bytes, 100'000'000);
 }
 
 TEST_F(DiskSchedulerTest, CancelledOperationsReleaseTheirWindow) {
