@@ -11,6 +11,7 @@ namespace {
 
 // A probe that a pause of the controller made time out proves nothing by itself.
 constexpr uint32_t kMissingFailureCountMin = 2;
+constexpr Duration kUnreachedTimeout = 24h;  // For a call that its caller cancels.
 
 struct ServerCounts {
   std::set<std::string> all;
@@ -164,29 +165,52 @@ void DiskMonitor::add_unavailable_domain(Topology& topology,
   }
 }
 
+// A probe stays outstanding after it has counted as failed. A server or a link that is overloaded
+// may answer every probe late, and its disks are not missing.
 Task<> DiskMonitor::run_probes(DiskId disk_id, MonitoredDisk& disk) {
   const ProbeDiskRequest request{disk_id};
+  const Duration timeout = context_.options.missing_timeout / kMissingFailureCountMin;
   while (true) {
     const TimePoint start_time = context_.runtime.get_time();
-    Result<DiskStatus> status = co_await context_.call_disk(
-        disk_id, request, context_.options.missing_timeout / kMissingFailureCountMin);
-    const bool is_healthy = status && status->failure.empty();
-    if (is_healthy) {
-      disk.outage_time.reset();
-      disk.grace_period_ended = false;
-      disk.condition = DiskCondition::Healthy;
-    } else if (!disk.outage_time) {
-      disk.outage_time = start_time;
-      disk.condition = DiskCondition::Unknown;
+    std::optional<Result<DiskStatus>> status;
+    Condition replied;
+    TaskScope call;
+    call.spawn(
+        store_result(context_.call_disk(disk_id, request, kUnreachedTimeout), status, replied));
+    if (!status) {
+      co_await context_.runtime.wait_for(replied, timeout);
     }
-    if (status && (!disk.status || disk.status->incarnation != status->incarnation)) {
-      ++return_count_;
+    const bool is_late = !status;
+    if (is_late) {
+      record_probe(disk, std::nullopt, start_time);
+      co_await context_.runtime.wait_for(replied, context_.options.probe_interval + timeout);
     }
-    disk.probe_time = start_time;
-    disk.failure_count = status ? 0 : disk.failure_count + 1;
-    disk.status = status ? std::optional(std::move(*status)) : std::nullopt;
+    call.cancel();
+    if (status && *status) {
+      record_probe(disk, std::move(**status), start_time);
+    } else if (!status || !is_late) {  // A late error may stem from a pause of the controller.
+      record_probe(disk, std::nullopt, start_time);
+    }
     co_await context_.runtime.sleep_for(context_.options.probe_interval);
   }
+}
+
+void DiskMonitor::record_probe(MonitoredDisk& disk, std::optional<DiskStatus> status,
+                               TimePoint start_time) {
+  if (status && status->failure.empty()) {
+    disk.outage_time.reset();
+    disk.grace_period_ended = false;
+    disk.condition = DiskCondition::Healthy;
+  } else if (!disk.outage_time) {
+    disk.outage_time = start_time;
+    disk.condition = DiskCondition::Unknown;
+  }
+  if (status && (!disk.status || disk.status->incarnation != status->incarnation)) {
+    ++return_count_;
+  }
+  disk.probe_time = start_time;
+  disk.failure_count = status ? 0 : disk.failure_count + 1;
+  disk.status = std::move(status);
 }
 
 Task<> DiskMonitor::run_evaluation() {

@@ -76,6 +76,7 @@ class DiskMonitor {
   };
 
   Task<> run_probes(DiskId disk_id, MonitoredDisk& disk);
+  void record_probe(MonitoredDisk& disk, std::optional<DiskStatus> status, TimePoint start_time);
   Task<> run_evaluation();
   Task<> run_record_updates();
   void start_and_stop_probes();

@@ -8,6 +8,8 @@ namespace {
 // How long a listing waits for further members once it has the required ones.
 constexpr Duration kOptionalListingTimeout = 200ms;
 constexpr Duration kBusyRetryInterval = 20ms;
+// Bounds the wait for a disk that works, in multiples of the timeout.
+constexpr int kQueueTimeoutFactor = 10;
 
 Result<void> add_page(ListReplicaRequest::Reply& page, uint32_t extent_blocks,
                       PeerListing& listing) {
@@ -28,6 +30,37 @@ Result<void> add_page(ListReplicaRequest::Reply& page, uint32_t extent_blocks,
 }
 
 }  // namespace
+
+// A request may wait in the queue of an overloaded disk for longer than the timeout. A probe fails
+// only if the device has stalled, or if the disk cannot be reached from here.
+template <typename T>
+Task<Result<T>> PeerClient::run_while_disk_works(DiskId disk_id, Task<Result<T>> task) {
+  const TimePoint start_time = runtime_.get_time();
+  std::optional<Result<T>> result;
+  TimePoint deadline = start_time + timeout_;
+  Condition changed;
+  const auto extend_deadline = [&]() -> Task<> {
+    while (deadline < start_time + (kQueueTimeoutFactor * timeout_)) {
+      co_await runtime_.sleep_until(deadline - (timeout_ / 4));
+      const ProbeDiskRequest request{disk_id};
+      if (const Result<DiskStatus> status = co_await disks_.call(request); !status) {
+        co_return;
+      }
+      deadline += timeout_;
+    }
+  };
+  TaskScope tasks;
+  tasks.spawn(store_result(std::move(task), result, changed));
+  tasks.spawn(extend_deadline());
+  while (!result && runtime_.get_time() < deadline) {
+    co_await runtime_.wait_until(changed, deadline);
+  }
+  if (!result) {
+    co_return make_error(ErrorCode::Timeout, "no response within {:g} s",
+                         to_seconds(deadline - start_time));
+  }
+  co_return std::move(*result);
+}
 
 bool PeerClient::is_disk_lost(DiskId disk_id) const {
   const auto& records = disks_.get_disk_records().get_records();
@@ -62,7 +95,7 @@ Task<> PeerClient::list_replica(const ListingQuery& query, DiskId disk_id, PeerL
                              .page_row_count = page_row_count_};
   Result<void> result;
   while (result) {
-    auto call = run_with_timeout(runtime_, timeout_, disks_.call(request));
+    auto call = run_while_disk_works(disk_id, disks_.call(request));
     Result<ListReplicaRequest::Reply> page = co_await call;
     if (!page) {
       result = forward_error(page);
@@ -125,7 +158,7 @@ Task<Result<Buffer>> PeerClient::read_blocks(DiskId disk_id, ColumnId column_id,
                                   range.begin,
                                   range.get_block_count(),
                                   io_class == IoClass::Repair};
-  return run_with_timeout(runtime_, timeout_, read_blocks_until_admitted(request));
+  return run_while_disk_works(disk_id, read_blocks_until_admitted(request));
 }
 
 Task<Result<Buffer>> PeerClient::read_blocks_until_admitted(ReadBlocksRequest request) {

@@ -88,6 +88,8 @@ class PeerClient {
   RepairWindow& get_repair_window() { return repair_window_; }
 
  private:
+  template <typename T>
+  Task<Result<T>> run_while_disk_works(DiskId disk_id, Task<Result<T>> task);
   bool is_disk_lost(DiskId disk_id) const;
   Task<> list_replica(const ListingQuery& query, DiskId disk_id, PeerListings& output,
                       Condition& answered);

@@ -27,6 +27,9 @@ constexpr Duration kWideCongestionTimeout = 30s;
 constexpr int kOutlierFactor = 3;
 // The controller reports a disk as missing after this silence.
 constexpr Duration kHangDuration = 4s;
+// A device that reports no completion for this long, and for kOutlierFactor appends, hangs. A
+// shorter stall may be one that reaches all disks in turn, and the credit covers a lag of 1 s.
+constexpr Duration kDeviceHangDurationMin = 850ms;
 // The device operations for which an append can wait on a disk that also repairs: those of its own
 // pieces, of the repair, and of two rounds of the journal.
 constexpr int kBusyAppendOperationCount = 12;
@@ -291,10 +294,12 @@ void ColumnMonitor::probe_column(uint32_t index) {
 Task<> ColumnMonitor::probe_member(uint32_t index, DiskId disk_id) {
   const HeartbeatRequest request;
   const BufferChain payload;
+  progress_.record_request(disk_id, environment_.runtime.get_time());
   const auto reply = co_await columns_.call_member(index, disk_id, request, payload);
   outstanding_probes_.erase({index, disk_id});
-  // Once a column has moved off all of its known members, none of them can name the new ones.
   const TimePoint now = environment_.runtime.get_time();
+  progress_.record_reply(disk_id, reply ? reply->status.progress : std::nullopt, now);
+  // Once a column has moved off all of its known members, none of them can name the new ones.
   if (has_error_code(reply, ErrorCode::UnknownColumn) &&
       now >= refresh_time_ + kRefreshIntervalMax &&
       std::ranges::none_of(columns_.get_write_set(index), &Replica::is_operational)) {
@@ -332,18 +337,31 @@ bool ColumnMonitor::are_racks_domains() const {
 // A stalled disk has failed if it has been silent for kOutlierFactor times as long as any request
 // to another failure domain has recently waited. Otherwise its stall may be the onset of a general
 // overload. Two disks that hang do not excuse each other. If all disks are slow, a silence
-// that a backlog explains is no failure.
+// that a backlog explains is no failure. This thread sees only its own requests, so a disk also has
+// not failed while it reports that it works on a queue, and another domain has a queue too.
 std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
+  struct Suspect {
+    Duration silence_duration;
+    bool hangs = false;
+    bool serves_queue = false;
+  };
+  struct Domain {
+    Duration longest_wait{};
+    Duration longest_wait_without_hangs{};
+    bool has_backlog = false;
+  };
   const bool uses_racks = are_racks_domains();
   const auto get_domain_name = [&](DiskId disk_id) {
     const DiskRecord& disk = get_disk_record(disk_id);
     return uses_racks && !disk.rack.empty() ? "rack " + disk.rack : disk.server_name;
   };
-  std::map<std::string, Duration> longest_waits;  // By failure domain.
-  std::map<std::string, Duration> longest_waits_without_hangs;
-  std::map<DiskId, Duration> silence_durations;
+  std::map<std::string, Domain> domains;
+  std::map<DiskId, Suspect> suspects;
+  const Duration append_latency = get_least_append_latency(columns_, now);
   const Duration busy_silence_max =
-      std::min(kBusyAppendOperationCount * get_least_append_latency(columns_, now), kHangDuration);
+      std::min(kBusyAppendOperationCount * append_latency, kHangDuration);
+  const Duration device_hang_duration =
+      std::clamp(kOutlierFactor * append_latency, kDeviceHangDurationMin, kHangDuration);
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     for (const Replica& replica : columns_.get_write_set(index)) {
       const DiskHealth& health = *replica.health;
@@ -352,33 +370,61 @@ std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
       }
       const Duration silence_duration = std::max(health.get_silence(RpcLane::Normal, now),
                                                  health.get_silence(RpcLane::Bulk, now));
-      const std::string domain_name = get_domain_name(replica.disk_id);
-      longest_waits[domain_name] =
-          std::max(longest_waits[domain_name], health.get_longest_wait(now));
-      if (silence_duration < kHangDuration) {
-        Duration& longest_wait = longest_waits_without_hangs[domain_name];
-        longest_wait = std::max(longest_wait, health.get_longest_wait(now));
+      const DiskProgress progress =
+          progress_.get_progress(replica.disk_id, columns_.get_deadline(), now);
+      const Duration stall_duration = progress.stall_ms * 1ms;
+      const bool serves_queue = progress.backlog_ms * 1ms >= silence_duration / kOutlierFactor &&
+                                stall_duration < std::min(silence_duration / 2, kHangDuration);
+      const bool hangs = silence_duration >= kHangDuration ||
+                         (!serves_queue && stall_duration >= device_hang_duration);
+      Domain& domain = domains[get_domain_name(replica.disk_id)];
+      const Duration longest_wait = health.get_longest_wait(now);
+      domain.longest_wait = std::max(domain.longest_wait, longest_wait);
+      if (!hangs) {
+        domain.longest_wait_without_hangs =
+            std::max(domain.longest_wait_without_hangs, longest_wait);
       }
-      const bool may_be_busy = silence_duration < busy_silence_max &&
+      domain.has_backlog |=
+          (serves_queue || !hangs) && progress_.has_recent_backlog(replica.disk_id, now);
+      const bool may_be_busy = !hangs && silence_duration < busy_silence_max &&
                                may_have_backlog(columns_.get_membership(index), replica, now);
       if (columns_.is_stalled(health, now) && !may_be_busy) {
-        silence_durations[replica.disk_id] = silence_duration;
+        suspects[replica.disk_id] = {silence_duration, hangs, serves_queue};
       }
     }
   }
   std::set<DiskId> failed_ids;
-  for (const auto& [disk_id, silence_duration] : silence_durations) {
-    const std::string domain_name = get_domain_name(disk_id);
-    const Duration wait_max = silence_duration / kOutlierFactor;
-    const auto& waits =
-        silence_duration < kHangDuration ? longest_waits : longest_waits_without_hangs;
-    if (std::ranges::all_of(waits, [&](const auto& entry) {
-          return entry.first == domain_name || entry.second < wait_max;
-        })) {
-      failed_ids.insert(disk_id);
+  for (const auto& entry : suspects) {
+    const Suspect& suspect = entry.second;
+    const std::string domain_name = get_domain_name(entry.first);
+    const auto excuses_suspect = [&](const auto& named_domain) {
+      const auto& [name, domain] = named_domain;
+      const Duration wait = suspect.hangs ? domain.longest_wait_without_hangs : domain.longest_wait;
+      return name != domain_name && (wait >= suspect.silence_duration / kOutlierFactor ||
+                                     (suspect.serves_queue && domain.has_backlog));
+    };
+    if (std::ranges::none_of(domains, excuses_suspect)) {
+      failed_ids.insert(entry.first);
     }
   }
   return failed_ids;
+}
+
+// A wide volume probes its columns in turn. Returns whether a report is still to be expected.
+bool ColumnMonitor::request_progress_reports(const std::vector<SilentMembers>& candidates,
+                                             TimePoint now) {
+  bool is_report_pending = false;
+  for (const SilentMembers& candidate : candidates) {
+    const auto lacks_report = [&](const Replica& replica) {
+      return replica.is_operational() && columns_.is_stalled(*replica.health, now) &&
+             progress_.is_report_pending(replica.disk_id, environment_.options.absent_delay, now);
+    };
+    if (std::ranges::any_of(columns_.get_write_set(candidate.column_index), lacks_report)) {
+      probe_column(candidate.column_index);
+      is_report_pending = true;
+    }
+  }
+  return is_report_pending;
 }
 
 // Marks failed members absent where that leaves a usable column, unless a column without failed
@@ -428,6 +474,9 @@ Task<> ColumnMonitor::restore_columns(TimePoint now) {
                    : std::clamp((now - start_time) / 16, kRefreshIntervalMin, kRefreshIntervalMax);
   const bool is_refresh_due = now - std::max(start_time, refresh_time_) >= refresh_interval;
   if (!is_congested) {
+    if (request_progress_reports(silent_members, now)) {
+      silent_members.clear();
+    }
     co_await remove_unsafe_absences(environment_.runtime, columns_, silent_members);
   }
   if (!silent_members.empty() && !is_congested) {

@@ -8,6 +8,7 @@
 
 #include "volume/columns/bottleneck_detector.h"
 #include "volume/columns/column_set.h"
+#include "volume/columns/progress_reports.h"
 
 namespace firn {
 
@@ -37,6 +38,7 @@ class ColumnMonitor {
   const DiskRecord& get_disk_record(DiskId disk_id) const;
   bool are_racks_domains() const;
   std::set<DiskId> find_failed_disks(TimePoint now) const;
+  bool request_progress_reports(const std::vector<SilentMembers>& candidates, TimePoint now);
   void start_restore_if_due(TimePoint start_time, TimePoint now);
   Task<> restore_columns(TimePoint now);
   Task<> exclude_slow_members(std::vector<SilentMembers> slow_members);
@@ -56,6 +58,7 @@ class ColumnMonitor {
   std::optional<TimePoint> unusable_start_time_;  // Since when some column has been unusable.
   std::optional<TimePoint> lease_outage_time_;    // The first scan of the latest lease outage.
   std::set<std::pair<uint32_t, DiskId>> outstanding_probes_;
+  ProgressReports progress_;
   TaskScope tasks_;
 };
 

@@ -73,9 +73,7 @@ TEST_F(KnownOverloadTest, RecoveryTakesAtMostThirtySeconds) {
   world.run_for(5s);
   cluster.start_node(get_agent(0));
   world.run_for(30s);
-  expect_known_bug(
-      "N1182", [&] { EXPECT_TRUE(is_success(world.run(guest.get_status()))); },
-      /*is_strict=*/false);
+  EXPECT_TRUE(is_success(world.run(guest.get_status())));
 }
 
 TEST_F(KnownOverloadTest, WorkingMembersStayActive) {
@@ -91,7 +89,7 @@ TEST_F(KnownOverloadTest, WorkingMembersStayActive) {
     }
     degraded_count_max = std::max(degraded_count_max, degraded_count);
   }
-  expect_known_bug("N1183", [&] { EXPECT_EQ(degraded_count_max, 0); }, /*is_strict=*/false);
+  EXPECT_EQ(degraded_count_max, 0);
 }
 
 TEST_F(KnownOverloadTest, EveryVolumeGetsAFifthOfItsShare) {
@@ -126,7 +124,7 @@ TEST(KnownHungDiskTest, WritesContinueWhileTwoDisksHang) {
     ASSERT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(20s))));
     scenario.world.run_for(500ms);
   }
-  expect_known_bug("N58", [&] { EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 1); });
+  EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 1);
 }
 
 }  // namespace
