@@ -115,7 +115,7 @@ class MovePlanner {
     double live_bytes_max = std::numeric_limits<double>::infinity();
     size_t column_count = 0;
     size_t column_count_max = SIZE_MAX;
-    // Of the smallest column that rebalancing may move.
+    // The live bytes of the smallest column that rebalancing may move.
     double column_bytes_min = std::numeric_limits<double>::infinity();
     bool has_no_transfer = false;
     std::map<DiskTriple, Columns> groups;  // A column that has moved is pinned.
@@ -288,16 +288,23 @@ class MovePlanner {
            (1 / source.get_capacity() + 1 / target.get_capacity());
   }
 
-  // The columns that this excludes together hold less than half of the margin.
+  // Excludes the smallest columns whose live data together is less than half of the margin.
   void exclude_small_columns(Disk& disk) const {
-    const double negligible_bytes = get_margin() / 2 * disk.get_capacity() /
-                                    static_cast<double>(std::max<size_t>(disk.column_count, 1));
+    std::vector<double> sizes;
     for (const auto& [triple, group] : disk.groups) {
       for (const MovableColumn* column : group) {
-        if (const auto bytes = static_cast<double>(column->used_bytes);
-            bytes >= negligible_bytes && !input_.held_members.contains({column->id, disk.id})) {
-          disk.column_bytes_min = std::min(disk.column_bytes_min, bytes);
+        if (!input_.held_members.contains({column->id, disk.id})) {
+          sizes.push_back(static_cast<double>(column->get_live_bytes()));
         }
+      }
+    }
+    std::ranges::sort(sizes);
+    double negligible_bytes = get_margin() / 2 * disk.get_capacity();
+    for (const double bytes : sizes) {
+      negligible_bytes -= bytes;
+      if (negligible_bytes < 0) {
+        disk.column_bytes_min = bytes;
+        return;
       }
     }
   }
@@ -315,7 +322,8 @@ class MovePlanner {
     MovableColumn* smallest = nullptr;
     for (MovableColumn* column : group) {
       const auto bytes = static_cast<double>(column->used_bytes);
-      if (column->is_pinned || bytes < source.column_bytes_min ||
+      if (column->is_pinned ||
+          static_cast<double>(column->get_live_bytes()) < source.column_bytes_min ||
           kCoarseMoveFraction * bytes >= leveling_bytes || !has_room(*column, target) ||
           !can_fill_disk(column->extent_blocks, target) ||
           input_.held_members.contains({column->id, source.id}) ||

@@ -33,7 +33,10 @@ struct MovableColumn {
   DiskTriple disk_ids{};
   uint64_t used_bytes = 0;  // On one member, without garbage.
   uint32_t extent_blocks = 0;
-  bool is_pinned = false;  // It counts towards fill and copysets, but does not move.
+  bool is_pinned = false;   // It counts towards fill and copysets, but does not move.
+  uint64_t open_bytes = 0;  // The unwritten part of `used_bytes`.
+
+  uint64_t get_live_bytes() const { return used_bytes - open_bytes; }
 };
 
 struct MovePlanInput {

@@ -259,6 +259,7 @@ Task<> MoveScheduler::compute_plan() {
       const uint64_t live_bytes = garbage_.get_accounts().get_column_bytes(column_id);
       MovableColumn column{
           column_id, {}, live_bytes, volume->extent_blocks, !is_movable(membership)};
+      column.open_bytes = garbage_.get_accounts().get_column_open_bytes(column_id);
       for (size_t member = 0; member < std::min(kReplicaCount, membership.members.size());
            ++member) {
         column.disk_ids.at(member) = membership.members[member].disk_id;

@@ -176,9 +176,13 @@ SpaceAccounts::SpaceAccounts(std::span<const Volume> volumes, std::span<const Di
   }
   for (const auto& [record, space] : volumes) {
     const VolumeAccount& account = accounts.at(record->id);
-    VolumeSizes& sizes = volumes_[record->id] = {space.mean_live_bytes, {}};
+    VolumeSizes& sizes = volumes_[record->id] = {space.mean_live_bytes, {}, {}};
     for (size_t index = 0; index < record->columns.size(); ++index) {
       sizes.column_bytes.push_back(compute_column_bytes(account, index));
+      sizes.column_open_bytes.push_back(
+          space.has_column_sizes(index)
+              ? subtract_saturating(sizes.column_bytes.back(), space.column_live_bytes[index])
+              : 0);
       for (const ColumnMember& member : record->columns[index].members) {
         if (space.get_garbage_bytes(index) > 0 && member.is_in_write_set()) {
           garbage_bytes_[member.disk_id] += space.get_garbage_bytes(index);
@@ -220,6 +224,12 @@ uint64_t SpaceAccounts::get_column_bytes(ColumnId column_id) const {
   }
   const std::vector<uint64_t>& column_bytes = volume->second.column_bytes;
   return column_id.index < column_bytes.size() ? column_bytes[column_id.index] : 0;
+}
+
+uint64_t SpaceAccounts::get_column_open_bytes(ColumnId column_id) const {
+  return get_column_bytes(column_id) == 0
+             ? 0
+             : volumes_.at(column_id.volume_id).column_open_bytes[column_id.index];
 }
 
 uint64_t SpaceAccounts::get_mean_live_bytes(VolumeId volume_id) const {

@@ -91,12 +91,15 @@ class SpaceAccounts {
   // The bytes that a complete member occupies, and thus that a copy needs. The mean of the volume's
   // columns if neither the volume nor a member has stated them. 0 for a volume without an account.
   uint64_t get_column_bytes(ColumnId column_id) const;
+  // The part of get_column_bytes() that is allocated to open extents, but unwritten. 0 if unstated.
+  uint64_t get_column_open_bytes(ColumnId column_id) const;
   uint64_t get_mean_live_bytes(VolumeId volume_id) const;
 
  private:
   struct VolumeSizes {
     uint64_t mean_live_bytes = 0;
     std::vector<uint64_t> column_bytes;
+    std::vector<uint64_t> column_open_bytes;
   };
 
   // None of these is iterated.

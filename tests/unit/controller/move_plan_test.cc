@@ -164,6 +164,21 @@ TEST_F(MovePlanTest, RebalancingMovesNoColumnThatIsTooSmallToMatter) {
             0);
 }
 
+TEST_F(MovePlanTest, RebalancingMovesNoColumnForTheUnwrittenEndsOfItsExtents) {
+  add_servers(50, 10, 2200 * kMiB, 10);
+  add_volumes(58, 43, 32 * kKiB);
+  for (MovableColumn& column : input_.columns) {
+    column.open_bytes = 512 * kKiB;
+    column.used_bytes += column.open_bytes;
+  }
+  add_volumes(6, 43, 16 * kMiB);
+  const MovePlan plan = plan_moves(input_);
+  EXPECT_FALSE(plan.moves.empty());
+  EXPECT_EQ(std::ranges::count_if(plan.moves,
+                                  [](const ColumnMove& move) { return move.used_bytes < kMiB; }),
+            0);
+}
+
 TEST_F(MovePlanTest, NewDisksOfAFleetTakeLoadWithinTheCopysetLimit) {
   add_servers(200, 10, 4 * kTiB, 10);
   add_volumes(3000, 43, 11 * kGiB);

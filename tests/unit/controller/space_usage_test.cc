@@ -176,6 +176,7 @@ TEST_F(SpaceUsageTest, ColumnHasTheSizeThatItsVolumeOrItsLargestCompleteMemberSt
   volume.status->column_live_bytes = {90, 190, 290, 390};
   evaluate_health(cluster_);
   EXPECT_EQ(cluster_.space_accounts.get_column_bytes({9, 1}), 200);
+  EXPECT_EQ(cluster_.space_accounts.get_column_open_bytes({9, 1}), 10);
 
   volume.status.reset();
   volume.record.attachment.reset();
