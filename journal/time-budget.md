@@ -93,6 +93,36 @@ This one is from a loaded 2.1 GHz Xeon, with the same mix at 11,000 writes/s and
 In an earlier profile, no step of the thread stood out by its processor time. **Nothing was changed:** these gains add up to about 3%, which is less than the deficit. The copy would have to move to other threads ([thread roles](thread-roles.md#the-peak)).
 More slots in the client [did not help](read-threads.md#where-the-long-queues-came-from).
 
+## Commit 29b9b092: the rebuild, and 128 disks beside other agents
+
+A quiet 32-vCPU Zen 3 VM that lost at most 0.22 cores to its host; vhost-user-blk, encryption and relay; 30,000 Zipf writes/s. The rebuild is that of Full at its full size: a server is killed, and declared lost 2 s later.
+The other cluster has 128 disks of 640 MiB and an aged volume of 2 GiB, beside 200 volumes of 39 agents that commit once a second. Ranges cover three runs of 20 to 22 s, and five bursts of 5 to 6 s. Cores are from the scheduler's counters,
+shares from one profile each.
+
+| Phase of a request, ms: typical; slowest 1% | No fault, Full | Rebuild | 128 disks beside 39 agents | Limit |
+|---|---|---|---|---|
+| Write and flush acknowledged | 0.15 to 0.19; 0.35 to 3.0 | 15 to 203; 508 to 1,225 | 1 to 20; 161 to 822 | 0.12; 0.24: the wait for up to seven more writes |
+| Stored on three disks | 5 to 6; 9 to 12 | 19 to 24; 60 to 73 | 6 to 7; 12 to 15 | About 1.3 |
+| Writes/s | 30,000; closed loop 37,400 to 43,300 | 28,600 to 29,600 | 26,400 to 29,000; closed loop 25,500 | 107,000 in the prototype, on Zen 5 |
+
+Half of the nine lost columns were rebuilt after 13.6 to 15.3 s, and the rest not before the load ended, 16 to 18 s after the declaration.
+
+| Threads, in cores: running + waiting for a processor | No fault, Full | Rebuild | 128 disks beside 39 agents |
+|---|---|---|---|
+| The volume's | 1.0 | 1.0 | 0.96 |
+| Its shares: copy and checksums; wake-ups; polling | 29%; 11%; none (closed loop) | 19%; 7%; about 20% | 20%; 9%; about 8% |
+| The agent's send threads | 0.7 + 0.2 | 0.9 + 0.3 | 1.0 + 0.4 |
+| The servers' loops; the busiest | 4.2 to 4.6 + 1.0; 0.39 | 6.6 + 0.4; 0.68 | 5.7 + 2.3; 0.21 |
+| Their shares: checksums; socket copies; wake-ups and switches | 14%; 16%; 14% (closed loop) | 15%; 14%; 14% | 6%; 15%; 16% |
+| Their kernel workers, on disk | 1.8 to 2.1 + 2.0 to 2.5 | 3.0 + 2.9 | 1.6 + 2.6 |
+| Bytes cleaned per written byte | 0.41 to 0.44 | 0.61 to 0.66 | 0.21 to 0.24 |
+
+**Why the last were last.**
+
+- **In the rebuild they waited for others.** The volume's thread still polls for a fifth of its time, and no server's loop exceeds 0.68 cores. Status names `cleaner_backlog` in only 6% of its samples, so the guess that all threads are saturated was wrong: a pacer holds the writes back.
+- **On 128 disks the volume's thread has more work.** The queue starts after 2 to 4 s, with the cleaning. The thread then also receives, copies and checks the cleaner's reads, which are absent from Full's profile.
+- **Beside 39 agents, the first second has a p99.9 of 93 to 136 ms,** against 5 to 27 ms alone. Status showed `undurable_limit`: idle threads hold the credit.
+
 ## The main job on separate machines
 
 **Question:** which share of the hypervisor's link does the main job reach with each of Full's 12 servers on its own machine and disk? Loopback has no link, and tmpfs no sync.
