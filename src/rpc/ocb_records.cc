@@ -174,4 +174,20 @@ Result<size_t> OcbDecrypter::decrypt_records(std::span<uint8_t> destination) {
   return destination.size() - space.size();
 }
 
+Result<size_t> OcbDecrypter::read_records(const JobReceiver::Reader& reader,
+                                          std::span<uint8_t> destination) {
+  size_t total_size = 0;
+  while (total_size < destination.size()) {
+    const size_t input_size = reader(reserve_input().get_span());
+    if (input_size == 0) {
+      break;
+    }
+    commit_input(input_size);
+    const Result<size_t> size = decrypt_records(destination.subspan(total_size));
+    FIRN_RETURN_IF_ERROR(size);
+    total_size += *size;
+  }
+  return total_size;
+}
+
 }  // namespace firn

@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/units.h"
+#include "runtime/job_receiver.h"
 #include "runtime/send_encoder.h"
 
 struct gcry_cipher_handle;
@@ -66,6 +67,9 @@ class OcbDecrypter {
   // record is complete. After an error, `destination` is undefined and no call may follow. It holds
   // unverified bytes during the call, so no guest or other reader may have access to it.
   Result<size_t> decrypt_records(std::span<uint8_t> destination);
+  // After decrypt_records() has returned 0, alternates it with `reader` until `destination` is full
+  // or `reader` has no bytes. Any thread may call it while no other uses this object.
+  Result<size_t> read_records(const JobReceiver::Reader& reader, std::span<uint8_t> destination);
 
  private:
   OcbCipher cipher_;

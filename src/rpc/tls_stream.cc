@@ -8,6 +8,7 @@
 
 #include "base/saturating.h"
 #include "rpc/ocb_records.h"
+#include "runtime/job_receiver.h"
 
 namespace firn {
 namespace {
@@ -218,8 +219,9 @@ class OpensslStream final : public TlsStream {
     encrypter_ = std::make_shared<OcbEncrypter>(
         export_secret(is_client ? kClientSecretLabel : kServerSecretLabel),
         options_.records_per_key_max);
-    decrypter_.emplace(export_secret(is_client ? kServerSecretLabel : kClientSecretLabel),
-                       Buffer::allocate(kReceiveBufferBytes));
+    decrypter_ = std::make_shared<OcbDecrypter>(
+        export_secret(is_client ? kServerSecretLabel : kClientSecretLabel),
+        Buffer::allocate(kReceiveBufferBytes));
     copy_bytes(input_, decrypter_->reserve_input().data());
     decrypter_->commit_input(std::exchange(input_, {}).size());
     receive_buffer_ = {};
@@ -228,7 +230,13 @@ class OpensslStream final : public TlsStream {
 
   Task<Result<size_t>> receive_ocb_records(Buffer destination, size_t pending_size) {
     while (!failure_) {
-      const Result<size_t> size = decrypter_->decrypt_records(destination.get_span());
+      // The pending bytes start with those of an incomplete record.
+      const size_t missing_size = subtract_saturating(pending_size, kOcbRecordBytesMax);
+      Result<size_t> size = decrypter_->decrypt_records(destination.get_span());
+      if (size && *size == 0 && job_receiver_ != nullptr &&
+          job_receiver_->should_receive_in_job(missing_size)) {
+        size = co_await receive_records_in_job(destination, missing_size);
+      }
       if (!size) {
         record_failure(size.error());
         break;
@@ -236,14 +244,24 @@ class OpensslStream final : public TlsStream {
       if (*size != 0) {
         co_return size;
       }
-      // The pending bytes start with those of an incomplete record.
-      const size_t missing_size = subtract_saturating(pending_size, kOcbRecordBytesMax);
       const Result<size_t> received_size =
           co_await base_->receive_batch(decrypter_->reserve_input(), missing_size);
       FIRN_CO_RETURN_IF_ERROR(received_size);
       decrypter_->commit_input(*received_size);
     }
     co_return std::unexpected(*failure_);
+  }
+
+  // Returns 0 if no record has arrived.
+  Task<Result<size_t>> receive_records_in_job(Buffer destination, size_t missing_size) {
+    const auto size = std::make_shared<Result<size_t>>(0);
+    Task<> receiving = job_receiver_->receive_in_job(
+        missing_size,
+        [decrypter = decrypter_, destination, size](const JobReceiver::Reader& reader) {
+          *size = decrypter->read_records(reader, destination.get_span());
+        });
+    co_await receiving;
+    co_return std::move(*size);
   }
 
   Task<Result<size_t>> receive_tls_records(Buffer destination) {
@@ -347,11 +365,12 @@ class OpensslStream final : public TlsStream {
   }
 
   std::unique_ptr<Stream> base_;
+  JobReceiver* job_receiver_ = dynamic_cast<JobReceiver*>(base_.get());  // May be null.
   TlsOptions options_;
   std::unique_ptr<SSL, decltype(&SSL_free)> ssl_{SSL_new(get_context()), SSL_free};
   // Both are set, and `ssl_` is null, after a handshake that has selected OCB records.
   std::shared_ptr<SendEncoder> encrypter_;
-  std::optional<OcbDecrypter> decrypter_;
+  std::shared_ptr<OcbDecrypter> decrypter_;  // A job may have the only reference.
   std::optional<Error> failure_;
 
   Buffer receive_buffer_ = Buffer::allocate(kReceiveBufferBytes);

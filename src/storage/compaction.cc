@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t kGapBlocksMax = 8;
 constexpr uint32_t kReadBlocksMax = 128;
 constexpr size_t kReadsInFlightMax = 16;
+// Gathering less takes about as long as the hand-off of a job.
+constexpr uint32_t kJobBytesMin = 192 * kKiB;
 
 // Few, large and disjoint reads, whose blocks are consecutive in one buffer.
 struct ReadPlan {
@@ -66,7 +68,8 @@ Result<uint32_t> validate_source(const CompactionSource& source, uint32_t extent
   return total_bytes;
 }
 
-Task<Result<CompactedRecord>> build_compacted_record(Disk& disk, const Column& column,
+Task<Result<CompactedRecord>> build_compacted_record(Runtime& runtime, Disk& disk,
+                                                     const Column& column,
                                                      const CompactRequest& request,
                                                      uint32_t record_bytes) {
   const CompactionSource& source = request.source;
@@ -98,10 +101,21 @@ Task<Result<CompactedRecord>> build_compacted_record(Disk& disk, const Column& c
   }
   // The record replaces the source blocks that were just verified, and are therefore cached.
   CompactedRecord record{slice_buffer({0, get_record_block_count(record_bytes)})};
-  const Result<uint32_t> checksum = gather_record(ranges, source.nonce, request.nonce,
-                                                  request.first_block, record.blocks.get_span());
-  FIRN_CO_RETURN_IF_ERROR(checksum);
-  record.checksum = *checksum;
+  const auto checksum = std::make_shared<Result<uint32_t>>();
+  // `blocks` keeps all of `buffer` allocated, also after a cancellation.
+  auto gather = [checksum, ranges = std::move(ranges), blocks = record.blocks,
+                 source_nonce = source.nonce, nonce = request.nonce,
+                 first_block = request.first_block] {
+    *checksum = gather_record(ranges, source_nonce, nonce, first_block, blocks.get_span());
+  };
+  if (record_bytes < kJobBytesMin) {
+    gather();
+  } else {
+    Task<> gathering = runtime.run_job(std::move(gather));
+    co_await gathering;
+  }
+  FIRN_CO_RETURN_IF_ERROR(*checksum);
+  record.checksum = **checksum;
   co_return record;
 }
 

@@ -17,7 +17,8 @@ struct CompactedRecord {
 
 // Builds the record of a `request` for which validate_source() has returned `record_bytes`. Fails
 // if the disk lacks the source extent, or if a block that a range touches is unreadable or invalid.
-Task<Result<CompactedRecord>> build_compacted_record(Disk& disk, const Column& column,
+Task<Result<CompactedRecord>> build_compacted_record(Runtime& runtime, Disk& disk,
+                                                     const Column& column,
                                                      const CompactRequest& request,
                                                      uint32_t record_bytes);
 

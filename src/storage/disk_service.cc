@@ -46,7 +46,7 @@ std::unexpected<Error> make_stamp_conflict(const Column& column, std::string_vie
 DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClient& peers,
                          const ElapsedTimeCounter& time_counter,
                          const StorageServerOptions& options)
-    : clock_(runtime),
+    : runtime_(runtime),
       time_counter_(time_counter),
       disk_(std::move(disk)),
       peers_(peers),
@@ -73,8 +73,8 @@ void DiskService::set_saved_states(std::unique_ptr<SavedColumnStates> saved_stat
 
 void DiskService::start_catch_up() {
   for (const auto& [column_id, column] : disk_->get_columns()) {
-    column->reset_request_times(clock_.get_time());
-    column->writer_request_time = clock_.get_time();
+    column->reset_request_times(runtime_.get_time());
+    column->writer_request_time = runtime_.get_time();
     catch_ups_.restart_catch_up(column);
   }
 }
@@ -97,7 +97,7 @@ Task<> DiskService::reload_saved_states() {
       has_saved_states_ = true;
       co_return;
     }
-    co_await clock_.sleep_for(kSavedStatesRetryInterval);
+    co_await runtime_.sleep_for(kSavedStatesRetryInterval);
   }
 }
 
@@ -106,7 +106,7 @@ void DiskService::describe_replica(Column* column, ReplicaStatus& status) {
   status.incarnation = disk_->get_incarnation();
   status.listing_count = column != nullptr ? column->listing_count : 0;
   if (column != nullptr && column->drain_notice.id != 0 &&
-      clock_.get_time() < column->drain_notice_expiry_time) {
+      runtime_.get_time() < column->drain_notice_expiry_time) {
     status.drain_notice = column->drain_notice;
   }
 }
@@ -125,7 +125,7 @@ Result<DiskService::ColumnPointer> DiskService::admit_target(const ReplicaTarget
     report_metadata_change_();
   }
   disk_->install_state(**column, target.state);
-  (*column)->request_time = clock_.get_time();
+  (*column)->request_time = runtime_.get_time();
   catch_ups_.update_catch_up(*column);
   if (policy == CatchUpPolicy::Reject && (*column)->rejects_requests(disk_->get_id())) {
     return make_error(ErrorCode::Unavailable,
@@ -187,7 +187,7 @@ Task<Result<Message<ReplicaReply>>> DiskService::append(AppendRequest request, B
   const uint64_t bytes = uint64_t{get_append_block_count(payload.size(), form)} * kBlockBytes;
   FIRN_CO_RETURN_IF_ERROR(append_queue_.check_capacity(bytes));
   const RequestQueue::Reservation reservation(append_queue_, bytes);
-  const RequestTimer timer(clock_, appends_, bytes);
+  const RequestTimer timer(runtime_, appends_, bytes);
   const Result<ColumnPointer> column = admit_request(request);
   FIRN_CO_RETURN_IF_ERROR(column);
   Message<ReplicaReply> reply;
@@ -213,7 +213,7 @@ Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest request) {
   status.is_metadata_unreachable =
       peers_.get_metadata_outage_duration() >= kReportedMetadataOutageMin;
   status.probe_timestamp = {status.incarnation,
-                            static_cast<uint64_t>(clock_.get_time().time_since_epoch() / 1ns)};
+                            static_cast<uint64_t>(runtime_.get_time().time_since_epoch() / 1ns)};
   if (request.lists_columns) {
     for (const auto& [column_id, column] : disk_->get_columns()) {
       status.column_usages.push_back({column_id, column->used_bytes});
@@ -250,7 +250,7 @@ Task<Result<ListPendingComparisonsRequest::Reply>> DiskService::handle_request(
 bool DiskService::is_unchanged_since(const DiskTimestamp& timestamp) const {
   const TimePoint time{Duration(timestamp.monotonic_ns)};
   return timestamp.incarnation == disk_->get_incarnation() && time > last_drop_time_ &&
-         time > clock_.get_time() - kVerificationAgeMax;
+         time > runtime_.get_time() - kVerificationAgeMax;
 }
 
 // A delayed request, or one from a controller with an outdated cache, must not recreate a replica
@@ -332,7 +332,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column, ListTail
   const bool is_incomplete = column->is_incomplete(disk_->get_id());
   co_await column->drain_appends();
   reply =
-      co_await list_tail_page(clock_, *disk_, *column, request.first_extent_id, listing_permits_);
+      co_await list_tail_page(runtime_, *disk_, *column, request.first_extent_id, listing_permits_);
   reply.status.is_incomplete = is_incomplete;
   co_return co_await commit_column(*column);
 }
@@ -404,7 +404,7 @@ DiskService::Outcome DiskService::execute_request(ColumnPointer column,
                                                   DropColumnRequest& /*request*/,
                                                   ReplicaReply& /*reply*/) {
   ++drop_count_;
-  last_drop_time_ = clock_.get_time();
+  last_drop_time_ = runtime_.get_time();
   if (column) {
     disk_->drop_column(*column);
   }

@@ -63,7 +63,7 @@ class DiskService {
     const Result<std::shared_ptr<Column>> column = admit_request(request);
     FIRN_CO_RETURN_IF_ERROR(column);
     if constexpr (requires { request.credit_holder_id; }) {
-      disk_->get_credits().renew_holder(request.credit_holder_id, clock_.get_time());
+      disk_->get_credits().renew_holder(request.credit_holder_id, runtime_.get_time());
     }
     typename Request::Reply reply;
     if (*column && (*column)->rejects_state(request.target.state)) {
@@ -123,7 +123,7 @@ class DiskService {
   // Returns when all earlier mutations are durable. Fails if the column was dropped meanwhile.
   Outcome commit_column(const Column& column);
 
-  Clock& clock_;
+  Runtime& runtime_;
   const ElapsedTimeCounter& time_counter_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<SavedColumnStates> saved_states_;

@@ -27,8 +27,8 @@ Task<Result<CompactRequest::Reply>> DiskService::handle_request(CompactRequest r
   std::optional<Result<Message<ReplicaReply>>> appended;
   Condition finished;
   TaskScope steps;
-  steps.spawn(
-      store_result(build_compacted_record(*disk_, **column, request, *size), record, finished));
+  steps.spawn(store_result(build_compacted_record(runtime_, *disk_, **column, request, *size),
+                           record, finished));
   {
     const Semaphore::Permit permit = co_await (*column)->compaction_order.acquire();
     co_await steps.join();

@@ -8,7 +8,7 @@ Task<Result<DrainWriterRequest::Reply>> DiskService::handle_request(DrainWriterR
   const Result<ColumnPointer> found = disk_->find_column(request.column_id);
   FIRN_CO_RETURN_IF_ERROR(found);
   Column& column = **found;
-  const TimePoint now = clock_.get_time();
+  const TimePoint now = runtime_.get_time();
   if (request.report) {
     if (request.report->notice_id == column.drain_notice.id) {
       column.drain_report = request.report;

@@ -51,7 +51,7 @@ Task<Result<Message<EmptyReply>>> DiskService::read_batch(ReadBatchRequest reque
   const uint64_t bytes = uint64_t{*block_count} * kBlockBytes;
   FIRN_CO_RETURN_IF_ERROR(read_queue_.check_capacity(bytes));
   const RequestQueue::Reservation reservation(read_queue_, bytes);
-  const RequestTimer timer(clock_, reads_, bytes);
+  const RequestTimer timer(runtime_, reads_, bytes);
   absl::InlinedVector<PlannedRead, 4> plans;
   uint32_t reply_block_index = 0;
   for (const ReadBlocksRequest& read : request.reads) {

@@ -12,6 +12,7 @@
 
 #include "runtime/close_detector.h"
 #include "runtime/concurrency.h"
+#include "runtime/job_receiver.h"
 #include "runtime/send_queue.h"
 #include "runtime/uring/peer_process.h"
 #include "runtime/uring/socket_address.h"
@@ -24,6 +25,8 @@ constexpr int kUnixSendBufferBytes = 4 * kMiB;
 constexpr size_t kReceiveBytesMax = kGiB;
 // Sending less delays the event loop by at most 50 µs, and costs less than two further wake-ups.
 constexpr size_t kJobBytesMin = 96 * kKiB;
+// A receiving job also costs a wait for its bytes, and leaves them in another processor's cache.
+constexpr size_t kReceiveJobBytesMin = 384 * kKiB;
 // For this long after such a job, the small TCP sends of its loop are jobs too. They mostly
 // accompany a large one, whose wake-up they share.
 constexpr Duration kBulkSendDuration = 5ms;
@@ -57,7 +60,12 @@ ssize_t write_to_socket(const std::shared_ptr<FileDescriptor>& socket,
   return result < 0 ? -errno : result;
 }
 
-class SocketStream final : public Stream, public CloseDetector {
+// A JobReceiver::Reader.
+size_t read_from_socket(int socket, std::span<uint8_t> destination) {
+  return std::max<ssize_t>(::recv(socket, destination.data(), destination.size(), 0), 0);
+}
+
+class SocketStream final : public Stream, public CloseDetector, public JobReceiver {
  public:
   SocketStream(UringRuntime& runtime, FileDescriptor socket, bool is_local,
                std::shared_ptr<CloseOrder> close_order)
@@ -134,6 +142,21 @@ class SocketStream final : public Stream, public CloseDetector {
                : receive_or_wait_for_batch(std::move(destination), pending_size);
   }
 
+  bool should_receive_in_job(size_t pending_size) override {
+    return pending_size >= kReceiveJobBytesMin && !is_local_ &&
+           runtime_.should_offload_job(&JobLoadThresholds::other);
+  }
+
+  Task<> receive_in_job(size_t pending_size, Job job) override {
+    Task<> waiting = wait_for_batch(pending_size);
+    co_await waiting;
+    auto bound_job = [job = std::move(job), socket = socket_]() mutable {
+      job(std::bind_front(read_from_socket, socket->get()));
+    };
+    Task<> running = runtime_.run_job(std::move(bound_job));
+    co_await running;
+  }
+
   void send_encoded(Buffer bytes, const std::shared_ptr<SendEncoder>& encoder) override {
     if (send_error_number_ == 0) {
       send_queue_.push_bytes(std::move(bytes), encoder);
@@ -180,11 +203,16 @@ class SocketStream final : public Stream, public CloseDetector {
       if (size < 0 && errno != EAGAIN && errno != EINTR) {
         co_return make_connection_error(errno);
       }
-      Task<Result<void>> waiting =
-          run_with_timeout(runtime_, kBatchTimeout, wait_for_bytes(get_batch_size(pending_size)));
-      std::ignore = co_await waiting;
+      Task<> waiting = wait_for_batch(pending_size);
+      co_await waiting;
     }
     co_return co_await receive(std::move(destination));
+  }
+
+  Task<> wait_for_batch(size_t pending_size) {
+    Task<Result<void>> waiting =
+        run_with_timeout(runtime_, kBatchTimeout, wait_for_bytes(get_batch_size(pending_size)));
+    std::ignore = co_await waiting;
   }
 
   // Also returns at the end of the stream, and when the receive window closes.
@@ -197,10 +225,11 @@ class SocketStream final : public Stream, public CloseDetector {
 
   // Empty if this thread sends the queued bytes.
   std::optional<JobLength> select_job_length() {
-    if (!runtime_.get_job_pool().has_threads()) {
+    const bool is_large = send_queue_.get_size() >= kJobBytesMin;
+    if (!runtime_.should_offload_job(is_large ? &JobLoadThresholds::large_send
+                                              : &JobLoadThresholds::small_send)) {
       return std::nullopt;
     }
-    const bool is_large = send_queue_.get_size() >= kJobBytesMin;
     if (is_local_) {
       return is_large ? std::optional(JobLength::Long) : std::nullopt;
     }

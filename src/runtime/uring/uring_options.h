@@ -9,6 +9,14 @@ namespace firn {
 
 class JobPool;
 
+// A loop runs a job itself while it needs less than this share of a processor, including its jobs.
+// A hand-off adds processor time, so it pays only where the loop could become the limit.
+struct JobLoadThresholds {
+  double large_send = 0;
+  double small_send = 0;
+  double other = 0;
+};
+
 struct UringOptions {
   // The kernel charges both queues to the user's memlock limit: 20 KiB with these values. Neither
   // limits the number of operations in flight.
@@ -16,6 +24,7 @@ struct UringOptions {
   unsigned completion_queue_entries = 512;
   // Runs the jobs of Runtime::run_job, including large sends. Several loops may share it.
   std::shared_ptr<JobPool> job_pool;
+  JobLoadThresholds job_load_thresholds;
   // While client events follow each other within this time, the loop polls for the next one. That
   // doubles an agent's commit rate at depth 1. Servers leave it off, because it gained nothing
   // there; see journal/hot-path.md.

@@ -14,6 +14,7 @@
 
 #include "base/ids.h"
 #include "runtime/uring/direct_disk.h"
+#include "runtime/uring/load_meter.h"
 #include "runtime/uring/mapped_file.h"
 #include "runtime/uring/memory_jobs.h"
 #include "runtime/uring/peer_process.h"
@@ -67,6 +68,9 @@ struct UringRuntime::State {
   Mailbox mailbox{post_event->get()};
   std::shared_ptr<JobPool> job_pool;
   std::atomic<size_t> job_count = 0;  // Those that may still post to `mailbox`.
+  JobLoadThresholds job_load_thresholds;
+  std::atomic<Duration::rep> job_time_ns = 0;  // Processor time.
+  LoadMeter load_meter;
   TimePoint bulk_send_time;
   TaskScope tasks;
 };
@@ -84,6 +88,7 @@ Result<std::unique_ptr<UringRuntime>> UringRuntime::create(UringOptions options)
   state->ring = std::move(*ring);
   state->boot_id = *boot_id;
   state->job_pool = options.job_pool ? options.job_pool : std::make_shared<JobPool>("", 0);
+  state->job_load_thresholds = options.job_load_thresholds;
   state->tasks.spawn(state->consume_post_events());
   return std::unique_ptr<UringRuntime>(new UringRuntime(std::move(state)));
 }
@@ -121,6 +126,19 @@ JobPool& UringRuntime::get_job_pool() {
   return *state_->job_pool;
 }
 
+// A loop that waits for a processor does not count as loaded, because further threads would only
+// compete with it.
+bool UringRuntime::should_offload_job(double JobLoadThresholds::* threshold) {
+  State& state = *state_;
+  const auto get_work_time = [&state] {
+    return read_clock(CLOCK_THREAD_CPUTIME_ID) - state.ring->get_poll_time() +
+           Duration(state.job_time_ns);
+  };
+  const double load_min = state.job_load_thresholds.*threshold;
+  return state.job_pool->has_threads() &&
+         (load_min == 0 || state.load_meter.measure_load(get_time(), get_work_time) >= load_min);
+}
+
 TimePoint& UringRuntime::get_bulk_send_time() {
   return state_->bulk_send_time;
 }
@@ -138,7 +156,9 @@ Task<Result<std::unique_ptr<Stream>>> UringRuntime::connect(std::string address)
 }
 
 Task<> UringRuntime::run_job(std::move_only_function<void()> job) {
-  return run_pool_job(get_job_pool(), JobLength::Long, std::move(job));
+  return should_offload_job(&JobLoadThresholds::other)
+             ? run_pool_job(get_job_pool(), JobLength::Long, std::move(job))
+             : Runtime::run_job(std::move(job));
 }
 
 Task<> UringRuntime::run_pool_job(JobPool& pool, JobLength length,
@@ -151,7 +171,9 @@ Task<> UringRuntime::run_pool_job(JobPool& pool, JobLength length,
   const auto finished = std::make_shared<Condition>();
   ++state.job_count;
   pool.submit_job(length, [&state, job = std::move(job), finished = finished]() mutable {
+    const Duration start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     job();
+    state.job_time_ns += (read_clock(CLOCK_THREAD_CPUTIME_ID) - start_time).count();
     state.mailbox.post(
         [job = std::move(job), finished = std::move(finished)] { finished->notify_all(); });
     --state.job_count;

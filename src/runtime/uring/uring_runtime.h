@@ -50,6 +50,8 @@ class UringRuntime : public Runtime {
   Task<> run_pool_job(JobPool& pool, JobLength length, std::move_only_function<void()> job);
   // The pool of run_job(). It may have no threads.
   JobPool& get_job_pool();
+  // Whether a job with that threshold should now run on get_job_pool().
+  bool should_offload_job(double JobLoadThresholds::* threshold);
   // When a TCP stream of this runtime last started a long job.
   TimePoint& get_bulk_send_time();
 
