@@ -8,8 +8,8 @@ namespace firn {
 namespace {
 
 constexpr Duration kDecayTime = 1s;
-// Caches and queues absorb a few bytes faster than a disk stores many, so the estimate is at most
-// this multiple of the recently stored bytes.
+// Caches and queues absorb a few bytes faster than a disk stores many, so the estimate exceeds
+// that of an idle meter by at most this multiple of the recently stored bytes.
 constexpr double kExtrapolationFactorMax = 8;
 // A faster append may have been limited by its sender, and shows only a lower bound of the rate.
 constexpr Duration kSaturatedLatencyMin = 100ms;
@@ -55,10 +55,11 @@ uint64_t ThroughputMeter::estimate_storable_bytes(uint64_t assumed_bytes_min,
     return 0;
   }
   const Totals totals = get_totals(now);
-  return static_cast<uint64_t>(std::max(
-      std::clamp(shown_bytes_, static_cast<double>(assumed_bytes_min),
-                 static_cast<double>(assumed_bytes)),
-      std::min(totals.get_storable_bytes(), kExtrapolationFactorMax * totals.stored_bytes)));
+  const double idle_bytes = std::clamp(shown_bytes_, static_cast<double>(assumed_bytes_min),
+                                       static_cast<double>(assumed_bytes));
+  return static_cast<uint64_t>(
+      std::clamp(totals.get_storable_bytes(), idle_bytes,
+                 idle_bytes + (kExtrapolationFactorMax * totals.stored_bytes)));
 }
 
 void ThroughputMeter::set_shown_bytes(double bytes) {

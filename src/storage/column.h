@@ -123,6 +123,7 @@ struct Column {
   // of `state`. Not in the journal.
   TimePoint request_time;
   TimePoint earlier_generation_request_time;
+  uint64_t credit_holder_id = 0;  // Of the writer, whose grant the column's replies carry.
   // These four are not in the journal either. See DrainWriterRequest.
   TimePoint writer_request_time;
   DrainNotice drain_notice;

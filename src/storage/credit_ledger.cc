@@ -5,7 +5,7 @@
 namespace firn::storage {
 namespace {
 
-constexpr Duration kCleanupInterval = 1s;
+constexpr Duration kRecentBytesHalfLife = 500ms;
 // The window of a slow device holds what it transfers within its latency and this time, which also
 // covers a latency that has just risen.
 constexpr Duration kWindowQueueTime = 128ms;
@@ -19,20 +19,46 @@ void CreditLedger::renew_holder(uint64_t holder_id, TimePoint now) {
     if (!has_holder(now)) {
       holder_added_.notify_all();
     }
-    expiry_times_[holder_id] = last_expiry_time_ = now + CreditGrant::kLifetime;
+    holders_[holder_id].expiry_time = last_expiry_time_ = now + CreditGrant::kLifetime;
   }
-  if (now >= next_cleanup_time_) {
-    next_cleanup_time_ = now + kCleanupInterval;
-    absl::erase_if(expiry_times_, [now](const auto& entry) { return entry.second <= now; });
+  if (now - decay_time_ >= kRecentBytesHalfLife) {
+    decay_holders(now);
   }
 }
 
-CreditGrant CreditLedger::get_grant(Duration device_latency, TimePoint now) const {
-  const auto holder_count = static_cast<uint32_t>(std::max<size_t>(expiry_times_.size(), 1));
+void CreditLedger::decay_holders(TimePoint now) {
+  const int64_t halving_count = (now - decay_time_) / kRecentBytesHalfLife;
+  decay_time_ += halving_count * kRecentBytesHalfLife;
+  absl::erase_if(holders_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  recent_bytes_ = 0;
+  for (auto& [holder_id, holder] : holders_) {
+    holder.recent_bytes >>= std::min<int64_t>(halving_count, 63);
+    recent_bytes_ += holder.recent_bytes;
+  }
+}
+
+void CreditLedger::record_stored_entry(uint64_t holder_id, uint64_t bytes) {
+  if (const auto holder = holders_.find(holder_id); holder != holders_.end()) {
+    holder->second.recent_bytes += bytes;
+    recent_bytes_ += bytes;
+  }
+}
+
+CreditGrant CreditLedger::get_grant(uint64_t holder_id, Duration device_latency,
+                                    TimePoint now) const {
+  const auto holder_count = static_cast<uint32_t>(std::max<size_t>(holders_.size(), 1));
   const uint64_t storable_bytes = device_latency > kCreditedDeviceLatencyMax
                                       ? 0
                                       : meter_.estimate_storable_bytes(0, kAssumedDiskBytes, now);
-  return {storable_bytes / holder_count, holder_count};
+  const uint64_t equal_pool_bytes = std::min(storable_bytes, kAssumedDiskBytes);
+  const auto holder = holders_.find(holder_id);
+  const double fraction =
+      holder == holders_.end() || recent_bytes_ == 0
+          ? 0
+          : static_cast<double>(holder->second.recent_bytes) / static_cast<double>(recent_bytes_);
+  const auto proportional_bytes =
+      static_cast<uint64_t>(fraction * static_cast<double>(storable_bytes - equal_pool_bytes));
+  return {(equal_pool_bytes / holder_count) + proportional_bytes, holder_count};
 }
 
 uint64_t CreditLedger::get_window_limit(Duration device_latency, TimePoint now) const {

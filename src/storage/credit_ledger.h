@@ -1,4 +1,5 @@
-// Divides what one disk can store in time equally among the agent threads that write to it.
+// Divides what one disk can store in time among the agent threads: kAssumedDiskBytes equally, for
+// the start of a burst, and the rest in proportion to the bytes that each has lately stored.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -22,19 +23,29 @@ class CreditLedger {
   ThroughputMeter& get_meter() { return meter_; }
   // Counts `holder_id`, unless it is 0, for as long as a grant in the reply is valid.
   void renew_holder(uint64_t holder_id, TimePoint now);
+  // Call it for each log entry that the disk has stored.
+  void record_stored_entry(uint64_t holder_id, uint64_t bytes);
   bool has_holder(TimePoint now) const { return now < last_expiry_time_; }
   // Notified when has_holder() becomes true.
   Condition& get_holder_condition() { return holder_added_; }
   // `device_latency` is as in ReplicaStatus.
-  CreditGrant get_grant(Duration device_latency, TimePoint now) const;
+  CreditGrant get_grant(uint64_t holder_id, Duration device_latency, TimePoint now) const;
   // For DiskScheduler::set_window_limit(). A credited append waits up to three times for all bytes
   // in flight at the device: with its own write, and with those of two journal rounds.
   uint64_t get_window_limit(Duration device_latency, TimePoint now) const;
 
  private:
+  struct Holder {
+    TimePoint expiry_time;
+    uint64_t recent_bytes = 0;  // Stored, and halved at each decay.
+  };
+
+  void decay_holders(TimePoint now);
+
   ThroughputMeter meter_;
-  absl::flat_hash_map<uint64_t, TimePoint> expiry_times_;  // By holder.
-  TimePoint next_cleanup_time_ = TimePoint::min();
+  absl::flat_hash_map<uint64_t, Holder> holders_;
+  uint64_t recent_bytes_ = 0;  // Of all holders.
+  TimePoint decay_time_;
   TimePoint last_expiry_time_ = TimePoint::min();
   Condition holder_added_;
 };

@@ -206,6 +206,7 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   }
   if (measurement) {
     measurement->complete(uint64_t{block_count} * kBlockBytes);
+    credits_.record_stored_entry(request.credit_holder_id, uint64_t{block_count} * kBlockBytes);
     update_window();
   }
   extent.stored_blocks.add(range);

@@ -46,6 +46,7 @@ void Disk::record_writer(Column& column, uint64_t credit_holder_id) {
   if (credit_holder_id != 0) {
     column.reserving_generation = column.state.generation;
     column.writer_request_time = runtime_.get_time();
+    column.credit_holder_id = credit_holder_id;
   }
   ledger_.renew_account(column.id, column.reserve_bytes,
                         column.reserving_generation == column.state.generation);
@@ -146,7 +147,8 @@ void Disk::describe_grant(const Column& column, ReplicaStatus& status) {
 
 void Disk::describe_space(Column* column, ReplicaStatus& status) {
   const Duration device_latency = std::min(file_->get_least_write_latency(), kStallTimeout);
-  status.credit_grant = credits_.get_grant(device_latency, runtime_.get_time());
+  status.credit_grant = credits_.get_grant(column != nullptr ? column->credit_holder_id : 0,
+                                           device_latency, runtime_.get_time());
   status.device_latency_us = device_latency / 1us;
   refresh_backing_space();
   if (column == nullptr || column->dropped) {

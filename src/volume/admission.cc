@@ -54,7 +54,8 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
     const CreditOutcome credit =
         obstacle ? CreditOutcome::Denied : credit_.acquire(operation.get_payload_bytes(), now);
     if (credit == CreditOutcome::Pending) {
-      obstacle = {get_root_cause(BackpressureReason::UndurableLimit, now)};
+      obstacle = {get_root_cause(BackpressureReason::UndurableLimit, now),
+                  credit_.get_retry_delay(now)};
     }
     if (!obstacle) {
       pacer_.add_write(operation.get_payload_bytes());

@@ -412,7 +412,10 @@ Result<void> ColumnSet::record_reply(uint32_t index, DiskId disk_id, const Repli
     drain_responder_.record_notice(disk_id, get_column_id(index), *status.drain_notice);
   }
   if (Replica* replica = find_replica(index, disk_id)) {
-    replica->credit->set_grant(status.credit_grant, environment_.runtime.get_time());
+    // The grant is that of the column's writer.
+    if (role_ == ColumnRole::Writer) {
+      replica->credit->set_grant(status.credit_grant, environment_.runtime.get_time());
+    }
     recent_grants_.record_grant(status.credit_grant);
     record_space(*replica, status);
     if (replica->last_error && environment_.runtime.get_time() >= replica->retry_time) {

@@ -105,7 +105,13 @@ Task<StoredRecord> RecordWriter::write_record(OutgoingRecord record) {
       const auto count = std::ssize(attempts.destinations);
       const Duration deadline = columns_.get_deadline();
       const Duration delay = std::max(deadline, std::min(deadline * count * count, kCopyDelayMax));
-      co_await environment_.runtime.wait_for(attempts.finished, delay);
+      co_await environment_.runtime.wait_for(attempts.finished, deadline);
+      if (!attempts.first_stored && std::ssize(attempts.destinations) == count &&
+          delay > deadline) {
+        // A second stalled column may show that a rack has failed.
+        columns_.report_unusable_column();
+        co_await environment_.runtime.wait_for(attempts.finished, delay - deadline);
+      }
       if (!attempts.first_stored) {
         column_index = co_await wait_for_redirect(record, position, attempts);
       }

@@ -9,10 +9,13 @@ namespace {
 
 // While credit is plentiful, a volume takes this much at once, so that most writes only compare two
 // numbers.
-constexpr uint64_t kBatchBytes = 256 * kKiB;
+constexpr uint64_t kBatchBytes = 1 * kMiB;
 constexpr uint64_t kBatchShareDivisor = 16;
-// An attempt that fails visits every column.
-constexpr Duration kRetryInterval = 1ms;
+// An attempt that fails visits every column, so the next one follows after this fraction of the
+// lag.
+constexpr int kRetryLagDivisor = 16;
+constexpr Duration kRetryDelayMin = 100us;
+constexpr Duration kRetryDelayMax = 20ms;
 constexpr Duration kUnqueuedLagMax = 50ms;
 
 }  // namespace
@@ -42,6 +45,11 @@ CreditOutcome WriteCredit::acquire(uint64_t payload_bytes, TimePoint now) {
   return CreditOutcome::Granted;
 }
 
+Duration WriteCredit::get_retry_delay(TimePoint now) const {
+  return std::clamp(log_.get_durability_lag(now) / kRetryLagDivisor, kRetryDelayMin,
+                    kRetryDelayMax);
+}
+
 bool WriteCredit::try_cover(uint64_t required_bytes, TimePoint now) {
   const uint64_t durable_sequence = log_.get_durable_position().watermark.sequence;
   if (required_bytes <= held_bytes_) {
@@ -53,7 +61,7 @@ bool WriteCredit::try_cover(uint64_t required_bytes, TimePoint now) {
   }
   acquire_up_to(required_bytes, now);
   if (held_bytes_ < required_bytes) {
-    failed_attempt_ = {durable_sequence, required_bytes, now + kRetryInterval};
+    failed_attempt_ = {durable_sequence, required_bytes, now + get_retry_delay(now)};
     release_unused();
     return false;
   }

@@ -24,6 +24,9 @@ class WriteCredit {
   // For the undurable operations and one more with `payload_bytes`. If it is granted, append that
   // operation or call release_unused() before suspending.
   CreditOutcome acquire(uint64_t payload_bytes, TimePoint now);
+  // After CreditOutcome::Pending. Every stored entry adds credit, also one that the watermark has
+  // not reached, and no notification reports that.
+  Duration get_retry_delay(TimePoint now) const;
   void release_unused() { release_beyond(get_charge(log_.get_credited_bytes())); }
 
  private:

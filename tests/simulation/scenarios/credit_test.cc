@@ -238,5 +238,45 @@ TEST(LateAcknowledgementTest, DoesNotAffectABurstOnHealthyDisksBesideIdleVolumes
   EXPECT_EQ(get_status(scenario).late_acknowledgement_count, 0);
 }
 
+// Writes 30,000 times 36 KiB per second for 0.1 s. Returns the longest write in seconds.
+double measure_burst_latency(Scenario& scenario) {
+  scenario.guest.take_latency_max();
+  for (uint32_t index = 0; index < 3000; ++index) {
+    scenario.guest.submit_request({nbd::Command::Write, index % 64 * 72, 72});
+    scenario.world.run_for(33us);
+  }
+  EXPECT_TRUE(is_success(scenario.world.run(scenario.guest.wait_until_idle(10s))));
+  EXPECT_EQ(get_status(scenario).late_acknowledgement_count, 0);
+  return to_seconds(scenario.guest.take_latency_max());
+}
+
+TEST(BurstCreditTest, GrowsWithinARoundTripBesideTheIdleVolumesOfManyAgents) {
+  constexpr size_t kAgentCount = 60;
+  Scenario scenario({.server_count = 12,
+                     .disks_per_server = 2,
+                     .agent_count = kAgentCount,
+                     .disk_bytes = 256 * kGiB});
+  std::deque<VolumeClient> volumes;
+  for (size_t index = 1; index < kAgentCount; ++index) {
+    const CreateVolumeRequest request{.name = fmt::format("idle{}", index), .size_bytes = kMiB};
+    VolumeClient& volume = volumes.emplace_back(scenario.cluster, request);
+    ASSERT_TRUE(is_success(scenario.world.run(volume.create_volume())));
+    ASSERT_TRUE(
+        is_success(scenario.world.run(volume.attach_volume(scenario.get_agent(index), false))));
+  }
+  scenario.world.run_for(20s);
+  EXPECT_LT(measure_burst_latency(scenario), 0.003);
+}
+
+TEST(BurstCreditTest, GrowsWithEntriesThatAreStoredBeforeTheFirstOne) {
+  Scenario scenario({.server_count = 12, .disk_bytes = 256 * kGiB});
+  scenario.world.run_for(20s);
+  for (size_t index = 0; index < 12; ++index) {
+    scenario.get_server(index).disks[0]->get_conditions().latency =
+        index == 0 ? DelayRange{4ms, 4ms} : DelayRange{600us, 600us};
+  }
+  EXPECT_LT(measure_burst_latency(scenario), 0.003);
+}
+
 }  // namespace
 }  // namespace firn::sim
