@@ -99,14 +99,20 @@ void serve_image(RpcServer& server, const VolumeImage& image) {
       [&](ListTailRequest request) -> Task<Result<ListTailRequest::Reply>> {
         co_return list_entries(image, request.target.disk_id);
       });
-  server.add_payload_handler<ReadBlocksRequest>(
-      [extent = build_extent(image)](ReadBlocksRequest request,
-                                     Buffer) -> Task<Result<Message<EmptyReply>>> {
-        if (uint64_t{request.first_block} + request.block_count > kExtentBlocks) {
-          co_return make_error(ErrorCode::InvalidArgument, "read exceeds the extent");
-        }
-        co_return Message<EmptyReply>{
-            {}, extent.slice(request.first_block * kBlockBytes, request.block_count * kBlockBytes)};
+  const auto read_blocks = [extent = build_extent(image)](
+                               ReadBlocksRequest request,
+                               Buffer) -> Task<Result<Message<EmptyReply>>> {
+    if (uint64_t{request.first_block} + request.block_count > kExtentBlocks) {
+      co_return make_error(ErrorCode::InvalidArgument, "read exceeds the extent");
+    }
+    co_return Message<EmptyReply>{
+        {}, extent.slice(request.first_block * kBlockBytes, request.block_count * kBlockBytes)};
+  };
+  server.add_payload_handler<ReadBlocksRequest>(read_blocks);
+  // The reader repeats the parts of a batch whose reply is too short.
+  server.add_payload_handler<ReadBatchRequest>(
+      [read_blocks](const ReadBatchRequest& request, const Buffer& payload) {
+        return read_blocks(request.reads.front(), payload);
       });
   FIRN_CHECK(server.listen(kAddress).has_value());
 }

@@ -65,8 +65,33 @@ bool ExtentReader::Read::may_combine_members() const {
 }
 
 Task<Result<void>> ExtentReader::read(StoredRange range, ScatterList output) {
-  return is_inherited(range) ? inherited_read_({{range, output}})
-                             : execute_read(range, output, std::nullopt);
+  if (is_inherited(range)) {
+    return inherited_read_({{range, output}});
+  }
+  // The cleaner reads hundreds of megabytes of data per second, and the map is small.
+  return range.kind == ExtentKind::Map ? execute_read(range, output, std::nullopt)
+                                       : read_as_batch({range, output});
+}
+
+// Only a batch can run on a read worker. This one is hedged at the deadline, and stays out of the
+// statistics of the clients' reads.
+Task<Result<void>> ExtentReader::read_as_batch(ReadPart part) {
+  FIRN_CO_RETURN_IF_ERROR(columns_.check_health());
+  PartList parts{&part};
+  const Batch batch = take_batch(parts);
+  BlockRead& read = *batch.read;
+  const absl::Cleanup end_batch = [&read] { read.revoke_outputs(); };
+  const TimePoint start_time = environment_.runtime.get_time();
+  const Duration hedge_delay = columns_.get_deadline();
+  environment_.disks.start_read(batch.read);
+  if (!read.is_finished) {
+    co_await environment_.runtime.wait_until(read.finished, start_time + hedge_delay);
+  }
+  if (read.revoke_outputs()) {
+    co_return Result<void>{};
+  }
+  const std::span<const Batch> batches(&batch, 1);
+  co_return co_await finish_batches(batches, start_time, hedge_delay);
 }
 
 Task<Result<void>> ExtentReader::read_parts(std::span<const ReadPart> parts) {

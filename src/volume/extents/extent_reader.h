@@ -23,10 +23,10 @@ class ExtentReader {
 
   // Fills `output`, which has `range.size` bytes. Waits while a member that may have the bytes is
   // unreachable. Fails with ErrorCode::DataLoss if no member has a valid copy of some block.
+  // Another thread may write `output` until the task has ended or is destroyed.
   Task<Result<void>> read(StoredRange range, ScatterList output);
   // Like read() for each of at most kReadBatchCountMax parts. Parts that one disk can serve share
-  // their first request; each is hedged and retried by itself. Another thread may write the outputs
-  // until the task has ended or is destroyed.
+  // their first request; each is hedged and retried by itself.
   Task<Result<void>> read_parts(std::span<const ReadPart> parts);
 
   // Sets what reads the parts whose column index is past the volume's own columns.
@@ -79,6 +79,7 @@ class ExtentReader {
     bool may_combine_members() const;
   };
 
+  Task<Result<void>> read_as_batch(ReadPart part);
   Task<Result<void>> read_own_parts(std::span<const ReadPart> parts);
   Task<Result<void>> read_mixed_parts(std::span<const ReadPart> parts);
   // Removes the first of `parts`, and all others that fit into one request with it.
