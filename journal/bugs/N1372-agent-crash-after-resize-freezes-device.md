@@ -1,4 +1,4 @@
-# N1372: An agent crash soon after a resize freezes a mapped device for 60 s (open)
+# N1372: An agent crash soon after a resize freezes a mapped device for 60 s
 
 **Found by:** An independent tester (a model).
 
@@ -7,6 +7,9 @@
 **Cause:** Since the fix of N1199, `KernelNbd::reconnect()` sets a request timeout of 60 s while a growth is pending. `advance_resize()` still assumes that no request is left 6 s after the next connection,
 and its `resize()` then waits for the queue's freeze with the lock of generic netlink.
 
-**Fix:** Not attempted. The proposal is to raise the timeout only directly before `resize()`, or to wait for the previous connection's timeout.
+**Fix:** Only `resize()` raises the timeout, for the duration of its call. Waiting for the previous connection's timeout instead would have freed the lock, but kept the stall of 60 s.
 
-**Test:** None yet. The case needs a guest kernel and about 3 minutes.
+**Cost:** The requests that are in flight at that call have 5 s instead of 60 s, and fail if they take longer. The call follows 6 s in which no request did, so a device that waits for space no longer reaches it.
+A crash within the call still fails its pending requests, as [N1199](N1199-resize-deadlocks-mapped-device.md) describes.
+
+**Test:** `crash_agent_before_growth` in `tests/integration/guest_mapping_faults.sh`.

@@ -2,9 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <linux/fs.h>
 #include <mntent.h>
-#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -65,16 +63,18 @@ bool contains_device(const DeviceStack& stack, const Path& path) {
   return number && std::ranges::count(stack, number, &StackedDevice::number) != 0;
 }
 
-// Returns the id of a process that has a device of `stack` open.
+// Returns the id of a process that has a device of `stack` open, or mapped into its memory.
 std::optional<pid_t> find_user(const DeviceStack& stack) {
   for (const Path& process : list_directory("/proc")) {
     pid_t pid = 0;
     if (!absl::SimpleAtoi(process.filename().native(), &pid) || pid == ::getpid()) {
       continue;
     }
-    for (const Path& link : list_directory(process / "fd")) {
-      if (contains_device(stack, link)) {
-        return pid;
+    for (const char* directory_name : {"fd", "map_files"}) {
+      for (const Path& link : list_directory(process / directory_name)) {
+        if (contains_device(stack, link)) {
+          return pid;
+        }
       }
     }
   }
@@ -119,10 +119,6 @@ Result<FileDescriptor> open_unused_disk(const std::string& disk_name) {
   }
   if (const std::optional<std::string> loop_name = find_loop_device(stack)) {
     return make_error(ErrorCode::Conflict, "{} is held by /dev/{}", path, *loop_name);
-  }
-  // A partition has a page cache of its own, and may be open without a visible descriptor.
-  if (stack.size() > 1 && ::ioctl(file.get(), BLKRRPART) != 0 && errno == EBUSY) {
-    return make_error(ErrorCode::Conflict, "a partition of {} is open", path);
   }
   return file;
 }

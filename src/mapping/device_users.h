@@ -11,7 +11,7 @@ namespace firn {
 std::vector<Path> list_directory(const Path& directory);
 
 // Opens /dev/`disk_name` exclusively. Fails with ErrorCode::Conflict if it or a partition is
-// mounted, held or open.
+// mounted, held, or open in a visible process.
 Result<FileDescriptor> open_unused_disk(const std::string& disk_name);
 
 // The following functions cover the disk, its partitions, and the devices that hold them, such as

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <linux/nbd-netlink.h>
+#include <linux/nbd.h>
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
 #include <poll.h>
@@ -144,9 +145,7 @@ Result<NbdDevice> KernelNbd::connect(const std::string& backend, const bench::Nb
 
 Result<void> KernelNbd::reconnect(const NbdDevice& device, const bench::NbdSocket& socket) {
   const Message message = create_reconfiguration(device);
-  const bool needs_resize = socket.get_export_info().size != device.read_size_bytes();
-  add_timeouts(message.get(), needs_resize ? kResizeRequestTimeout : kNbdRequestTimeout,
-               kReconnectTimeout);
+  add_timeouts(message.get(), kNbdRequestTimeout, kReconnectTimeout);
   add_socket(message.get(), socket.get_descriptor());
   FIRN_RETURN_IF_ERROR(send_request(message, "reconnect"));
   return {};
@@ -193,6 +192,28 @@ Result<void> KernelNbd::disconnect(const NbdDevice& device) {
   nla_put_u32(message.get(), NBD_ATTR_INDEX, device.index);
   FIRN_RETURN_IF_ERROR(send_request(message, "disconnect"));
   return {};
+}
+
+Result<void> KernelNbd::set_client_flags(const NbdDevice& device, uint64_t flags) {
+  const Message message = create_reconfiguration(device);
+  nla_put_u64(message.get(), NBD_ATTR_CLIENT_FLAGS, flags);
+  FIRN_RETURN_IF_ERROR(send_request(message, "set the client flags of"));
+  return {};
+}
+
+Result<void> KernelNbd::disconnect_if_unused(const NbdDevice& device, FileDescriptor file) {
+  // Only the kernel counts every reference to the device, and it acts on the last one.
+  const Result<void> result = set_client_flags(device, NBD_CFLAG_DISCONNECT_ON_CLOSE);
+  file = FileDescriptor();
+  if (result && device.is_configured()) {
+    // The kernel refuses this once the close of another process has begun to disconnect.
+    std::ignore = set_client_flags(device, 0);
+  }
+  if (!device.is_configured()) {
+    return {};
+  }
+  FIRN_RETURN_IF_ERROR(result);
+  return make_error(ErrorCode::Conflict, "{} or one of its partitions is open", device.get_path());
 }
 
 bool KernelNbd::wait_for_link_failure(const NbdDevice& device, Duration timeout) {

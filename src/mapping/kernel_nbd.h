@@ -44,8 +44,7 @@ class KernelNbd {
 
   // The device holds its requests while it has no connection, until disconnect().
   Result<NbdDevice> connect(const std::string& backend, const bench::NbdSocket& socket);
-  // The socket replaces the connection only if that has failed. If the export has another size,
-  // this prepares resize() by raising the timeout of later requests.
+  // The socket replaces the connection only if that has failed.
   Result<void> reconnect(const NbdDevice& device, const bench::NbdSocket& socket);
   // Adopts the export's size, unless `socket` of the last reconnect() has failed. Call it only
   // while requests complete: Linux 6.12 waits for them, and meanwhile accepts no other command, not
@@ -56,6 +55,9 @@ class KernelNbd {
   Result<void> fail_requests(const NbdDevice& device);
   // Frees the index as soon as the device is closed. Blocks while a request waits for a connection.
   Result<void> disconnect(const NbdDevice& device);
+  // Closes `file`, a descriptor of `device`, and disconnects if that was its last reference.
+  // Otherwise fails with ErrorCode::Conflict.
+  Result<void> disconnect_if_unused(const NbdDevice& device, FileDescriptor file);
   // Returns whether the connection of `device` may have failed, after at most `timeout`.
   bool wait_for_link_failure(const NbdDevice& device, Duration timeout);
 
@@ -67,6 +69,7 @@ class KernelNbd {
       : requests_(std::move(requests)), events_(std::move(events)), family_(family) {}
   Message create_message(uint8_t command, const std::string& backend) const;
   Message create_reconfiguration(const NbdDevice& device) const;
+  Result<void> set_client_flags(const NbdDevice& device, uint64_t flags);
   // Returns the device index in the reply, if there is one.
   Result<std::optional<uint32_t>> send_request(const Message& message, std::string_view action);
 

@@ -263,6 +263,18 @@ Result<void> remove_ended_devices(const std::vector<NbdDevice>& devices) {
   return {};
 }
 
+// Fails with ErrorCode::Conflict while `device` has a user.
+Result<void> remove_unused_device(KernelNbd& kernel, const NbdDevice& device,
+                                  bool is_attachment_live) {
+  Result<FileDescriptor> file = open_unused_disk(device.get_name());
+  FIRN_RETURN_IF_ERROR(file);
+  // The detach reports a lost attachment, whose device fails this.
+  if (::fsync(file->get()) != 0 && is_attachment_live) {
+    return make_file_error("sync", device.get_path(), errno);
+  }
+  return kernel.disconnect_if_unused(device, std::move(*file));
+}
+
 }  // namespace
 
 void run_mapper(ClusterClient& client, const MapRequest& request,
@@ -346,17 +358,13 @@ Task<Result<std::optional<std::string>>> remove_device(ClusterClient& client, st
     std::ignore = kernel->fail_requests(*device);
   }
   const TimePoint deadline = client.runtime->get_time() + kTransientUseTimeout;
-  Result<FileDescriptor> file = open_unused_disk(device->get_name());
-  while (has_error_code(file, ErrorCode::Conflict) && client.runtime->get_time() < deadline) {
+  const bool is_live = has_live_attachment(*record, attachment_id);
+  Result<void> removed = remove_unused_device(*kernel, *device, is_live);
+  while (has_error_code(removed, ErrorCode::Conflict) && client.runtime->get_time() < deadline) {
     co_await client.runtime->sleep_for(kReconnectInterval);
-    file = open_unused_disk(device->get_name());
+    removed = remove_unused_device(*kernel, *device, is_live);
   }
-  FIRN_CO_RETURN_IF_ERROR(file);
-  // The detach reports a lost attachment, whose device fails this.
-  if (::fsync(file->get()) != 0 && has_live_attachment(*record, attachment_id)) {
-    co_return make_file_error("sync", device->get_path(), errno);
-  }
-  FIRN_CO_RETURN_IF_ERROR(kernel->disconnect(*device));
+  FIRN_CO_RETURN_IF_ERROR(removed);
   co_return device->get_path();
 }
 

@@ -16,6 +16,15 @@ has_no_mapper() {
   ! pidof firn-map > /dev/null
 }
 
+stop_process() {
+  kill -STOP "$1"
+  wait_until grep -q "State:.T" "/proc/$1/status"
+}
+
+has_short_request_timeout() {
+  grep -x 5000 "/sys/block/${device#/dev/}/queue/io_timeout"
+}
+
 lose_attachment_of_closed_device() {
   read_device
   firn volume create other --size 32M
@@ -56,6 +65,26 @@ unmap_device_with_indirect_users() {
   rm /dev/partition
   expect_failure firn volume unmap "$volume"
   losetup -d /dev/loop1
+}
+
+unmap_device_without_descriptor() {
+  mkfifo /tmp/holder-input /tmp/holder-output
+  hold_memory_mapping "$device" < /tmp/holder-input > /tmp/holder-output &
+  holder_id=$!
+  exec 3> /tmp/holder-input
+  read -r _ < /tmp/holder-output
+  expect_failure firn volume unmap "$volume" 2> /tmp/error
+  grep "open in process $holder_id" /tmp/error
+  exec 3>&-
+  wait $holder_id
+  # Only the kernel knows of this user.
+  cp -a "$device" /dev/whole
+  losetup /dev/loop0 /dev/whole
+  rm /dev/whole
+  expect_failure firn volume unmap "$volume"
+  # The refusal has not left the device to be disconnected at this last close.
+  losetup -d /dev/loop0
+  test "$(dd if="$device" bs=4096 count=1 iflag=direct | head -c 7)" = written
 }
 
 format_partition_of_mapped_volume() {
@@ -111,6 +140,33 @@ resize_busy_device() {
   expect_within 120 dd if="$device" of=/dev/null bs=4096 count=1 skip=10000 iflag=direct
   touch /tmp/stop
   wait $reader_id
+}
+
+# A request keeps the timeout with which it was issued, and is repeated only after it.
+crash_agent_before_growth() {
+  reader_ids=
+  for _ in 1 2 3 4; do
+    (until [ -e /tmp/stop-readers ]; do dd if="$device" of=/dev/null bs=64k count=500 iflag=direct 2> /dev/null; done) &
+    reader_ids="$reader_ids $!"
+  done
+  sleep 1
+  firn volume resize "$volume" --size 48M --reconnect
+  sleep 1
+  # A crash within the kernel's resize would fail the requests. That call has a longer timeout.
+  mapper_id=$(pidof firn-map)
+  stop_process "$mapper_id"
+  if ! has_short_request_timeout; then
+    kill -CONT "$mapper_id"
+    sleep 0.2
+    stop_process "$mapper_id"
+  fi
+  firn dev fault kill agent0
+  has_short_request_timeout
+  kill -CONT "$mapper_id"
+  firn dev fault restart agent0
+  touch /tmp/stop-readers
+  for reader_id in $reader_ids; do wait "$reader_id"; done
+  expect_within 120 sh -c "until grep -qx 98304 /sys/block/${device#/dev/}/size; do sleep 1; done"
 }
 
 wait_until firn dev up --dir /tmp/cluster --servers 3 --disks-per-server 1 --disk-size 512M --agents 1

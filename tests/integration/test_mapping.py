@@ -41,7 +41,10 @@ def run_job(directory, job_name, library_name, programs, arguments, uses_backpor
 
 def run_cluster_job(directory, job_name, arguments=(), uses_backports=False):
     run_tool("strip", "-o", directory / "firn", get_binary_path())
-    programs = [str(directory / "firn"), "etcd", "nbdcopy", "/usr/sbin/e2fsck", "/usr/sbin/sgdisk"]
+    holder_path = directory / "hold_memory_mapping"
+    run_tool("cc", "-o", holder_path, Path(__file__).with_name("hold_memory_mapping.c"))
+    programs = [str(directory / "firn"), str(holder_path), "etcd", "nbdcopy", "/usr/sbin/e2fsck",
+                "/usr/sbin/sgdisk"]
     run_job(directory, job_name, "guest_cluster.sh", programs, arguments, uses_backports)
 
 
@@ -50,8 +53,9 @@ def test_mapped_volume_survives_restarts_and_fails_after_a_loss(tmp_path):
 
 
 @pytest.mark.parametrize("kernel_version, scenarios", [
-    ("6.1", "lose_attachment_during_first_open,unmap_device_with_indirect_users,empty_etcd"),
-    ("6.12", "resize_busy_device,lose_attachment_of_closed_device,"
+    ("6.1", "lose_attachment_during_first_open,unmap_device_with_indirect_users,"
+            "unmap_device_without_descriptor,empty_etcd"),
+    ("6.12", "crash_agent_before_growth,resize_busy_device,lose_attachment_of_closed_device,"
              "format_partition_of_mapped_volume,revive_device_while_export_is_in_use"),
 ], ids=["6.1", "6.12"])
 def test_mapped_device_scenarios(tmp_path, kernel_version, scenarios):
