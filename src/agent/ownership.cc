@@ -53,6 +53,13 @@ void record_attachment_end(VolumeRecord& record, bool is_abandoned = false) {
   record.incoming.reset();
 }
 
+// For the attachment of `record`, after record_attachment_end().
+void record_restorable_end(VolumeRecord& record) {
+  EndedAttachment& ended = record.add_ended_attachment(record.attachment->id, 0);
+  ended.has_current_content = true;
+  ended.last_write_unix_us = record.attachment->last_write_unix_us;
+}
+
 // For an attachment that has saved everything and answers no request, so no lease wait is due.
 void record_clean_end(VolumeRecord& record, bool has_changed_content = true) {
   std::optional<AttachmentRecord> successor = record.incoming;
@@ -61,12 +68,9 @@ void record_clean_end(VolumeRecord& record, bool has_changed_content = true) {
   }
   record_attachment_end(record);
   for (EndedAttachment& ended : record.ended_attachments) {
-    ended.has_current_content =
-        ended.id == record.attachment->id || (ended.has_current_content && !has_changed_content);
-    if (ended.id == record.attachment->id) {
-      ended.last_write_unix_us = record.attachment->last_write_unix_us;
-    }
+    ended.has_current_content &= !has_changed_content;
   }
+  record_restorable_end(record);
   record.attachment = std::move(successor);
   record.generation += record.attachment ? 1 : 0;
 }
@@ -153,12 +157,18 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
       return make_error(ErrorCode::Unavailable, "agent {} has resumed volume {} during the attach",
                         record.attachment->agent_name, record.name);
     }
+    // The guest of a pending migration may have continued on its destination.
+    const bool is_replaced_restorable = record.is_attached() && record.attachment->stopped_epoch &&
+                                        !record.incoming && !record.lease_wait_pending;
     if (record.attachment) {
       record_attachment_end(record);
       record.lease_wait_pending = true;
     }
     if (record.lease_wait_pending) {
       record.record_content_change();
+    }
+    if (is_replaced_restorable) {
+      record_restorable_end(record);
     }
     claim.replaced_attachment = std::exchange(record.attachment, attachment);
     ++record.generation;
