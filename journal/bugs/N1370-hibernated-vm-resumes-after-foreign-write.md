@@ -1,4 +1,4 @@
-# N1370: A hibernated Proxmox VM resumed on a disk that another VM had written
+# N1370: A hibernated Proxmox VM resumed on a disk that another VM had written (partly fixed)
 
 **Found by:** An independent tester (a model).
 
@@ -6,13 +6,17 @@
 
 **Cause:** Each activation moved the label `proxmox-attachment` to its own attachment, which ended as restorable. A live local attachment passed without a check of its writes.
 
-**Fix:** The modification time of the VM's configuration identifies a hibernation. An activation stores it in the label `proxmox-hibernation`, with the attachment that it has verified, which must stay restorable.
-A live attachment that has written after that time is recorded there as `changed`.
-Keeping `proxmox-attachment` unchanged during a hibernation would refuse the next hibernation of the resumed VM, because the plugin gets no call when a resume completes.
+**Fix:** An activation during a hibernation ends the attachment that the hibernation has left active. It stores the hibernation's id in the label `proxmox-hibernation`, with the attachment that it has verified, which must stay restorable.
+A deactivation that finds writes sets the label to `changed`, until the VM has booted. The id is that of the volume with the memory, which each hibernation allocates anew. If that is on another storage, it is the modification time of the VM's configuration.
 
-**Cost:** One more `volume set` for each disk of a resume. The TPM state and the UEFI variables are exempt, because a resume that fails may have rewritten them.
+| Alternative | Result |
+|---|---|
+| Keep `proxmox-attachment` unchanged during a hibernation | Refuses the next hibernation of the resumed VM, because the plugin gets no call when a resume completes |
+| Reuse the active attachment, and compare its last write with the configuration's time | Built first, and deleted. It missed the first second, trims, an agent's restart and a `volume detach` |
+| Refuse every activation that is not the owner's start | The plugin gets no caller. The title of the worker process would tell, but is no interface |
 
-**Still open, by reading:** Such a write is missed if the VM's configuration changes afterwards. In the attachment that the hibernation has left active, it is also missed within the first second,
-or if the agent restarts or the attachment ends without the plugin's deactivation.
+**Cost:** One `volume status` for each activation. A resume takes another, and a detach if the disk had stayed active. The TPM state and the UEFI variables are exempt, because a resume that fails may have rewritten them.
 
-**Test:** `test_hibernated_vm_does_not_resume_after_a_write_by_another_vm`, and the expected failure `test_hibernated_vm_does_not_resume_after_a_write_and_a_config_change`, in `tests/regression/test_proxmox_lifecycle.py`.
+**Still open:** With the memory on another storage, a write is missed if the hibernated VM's configuration changes before the plugin has deactivated that disk. The plugin then sees the same calls and configurations as for a resume and a second hibernation.
+
+**Test:** The tests `test_hibernated_vm_does_not_resume_after_*` in `tests/regression/test_proxmox_lifecycle.py`. One case of `..._a_config_change_during_a_write` is expected to fail.

@@ -8,7 +8,9 @@
 
 **Fix:** The source probes the destination first. Without an answer, it reuses its own attachment and leaves the migration pending.
 
-**Cost:** Such an activation waits for the probe. N1180 can recur if a VM migrates back while the agent on its current node does not answer.
-A `volume deactivate` on the source still completes the handover to a dead destination, as in 0.2.0.
+`volume deactivate` on the source probes too, and fails without an answer: it cannot tell a failed migration from a completed one whose agent is restarting.
+The Proxmox plugin can. If the VM is on this node without the lock `migrate`, its deactivation first cancels the migration.
 
-**Test:** `test_vm_restarts_on_the_source_after_the_destination_has_died` in `tests/regression/test_proxmox_lifecycle.py`.
+**Cost:** Both commands wait for the probe, and the plugin reads one more status. N1180 can recur if a VM migrates back while the agent on its current node does not answer.
+
+**Test:** `test_vm_restarts_on_the_source_after_the_destination_has_died` and `test_deactivation_gives_no_volume_to_a_dead_destination` in `tests/regression/test_proxmox_lifecycle.py`.

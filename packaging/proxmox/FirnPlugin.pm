@@ -9,6 +9,7 @@ use JSON::PP qw(decode_json);
 use List::Util qw(any first min);
 use POSIX qw(ceil);
 use PVE::Cluster;
+use PVE::INotify;
 use PVE::Tools qw(run_command);
 use Time::HiRes qw(clock_gettime sleep CLOCK_MONOTONIC);
 
@@ -23,8 +24,10 @@ my $RETRY_TIMEOUT_SECONDS = 30;
 my $RETRY_INTERVAL_SECONDS = 0.1;
 # The label of a volume that names the attachment which its guest received last, and a migration's source.
 my $ATTACHMENT_LABEL = 'proxmox-attachment';
-# The label with the time of a hibernation, and an attachment that ended with its content, or 'changed'.
+# The label with the id of a hibernation, an attachment that ended with its content, and the generation
+# of the last activation. It is $CHANGED_LABEL_VALUE from a write during a hibernation until the next boot.
 my $HIBERNATION_LABEL = 'proxmox-hibernation';
+my $CHANGED_LABEL_VALUE = 'changed';
 our $LINK_DIRECTORY = '/run/firn-proxmox';
 
 sub api { return min(PVE::Storage::APIVER(), $API_VERSION_MAX) }
@@ -145,10 +148,22 @@ my sub load_owner_config ($name) {
         my $vm_config = PVE::QemuConfig->load_config($owner_id, $owner->{node});
         my $modification_time = (stat PVE::QemuConfig->config_file($owner_id, $owner->{node}))[9]
             // die "cannot stat the configuration of VM $owner_id: $!\n";
-        return { %$vm_config, modification_time => $modification_time };
+        return { %$vm_config, modification_time => $modification_time, node => $owner->{node} };
     }
     # The cached list of VMs is outdated on the source of a migration, which has moved the file.
     return eval { load_config() } // do { PVE::Cluster::cfs_update(); load_config() };
+}
+
+# Returns whether the VM or container that owns the disk `name` exists, and does not run on this node.
+my sub is_owner_stopped ($name) {
+    my $owner_id = get_owner_id($name);
+    my $owner = PVE::Cluster::get_vmlist()->{ids}{$owner_id} or return 0;
+    if ($owner->{type} eq 'lxc') {
+        require PVE::LXC;
+        return !PVE::LXC::check_running($owner_id);
+    }
+    require PVE::QemuServer::Helpers;
+    return !PVE::QemuServer::Helpers::vm_running_locally($owner_id);
 }
 
 # Returns the names of the disks of `storage_id` that the options `keys` of a VM refer to.
@@ -201,45 +216,66 @@ my sub end_all_attachments ($config, $storage_id, $name) {
     end_remote_attachments($config, $storage_id, $name);
 }
 
-my sub set_label ($config, $volume_name, $key, @parts) {
-    run_firn($config, ['volume', 'set', $volume_name, '--label', "$key=" . join('.', @parts)]);
+my sub set_labels ($config, $volume_name, %labels) {
+    return if !%labels;
+    run_firn($config, ['volume', 'set', $volume_name,
+        map { defined $labels{$_} ? ('--label', "$_=$labels{$_}") : ('--remove-label', $_) } sort keys %labels]);
 }
 
-# Returns the time that identifies the hibernation, if a later write to the disk `name` invalidates
-# the memory. A resume that fails may have rewritten the TPM state and the UEFI variables.
-my sub get_hibernation_time ($vm_config, $storage_id, $name) {
+# Returns the id of the hibernation, if a later write to the disk `name` invalidates the memory.
+# A resume that fails may have rewritten the TPM state and the UEFI variables.
+my sub get_hibernation_id ($config, $storage_id, $name, $vm_config) {
     return undef if ($vm_config->{lock} // '') eq 'suspending';
     return undef if any { $_ eq $name } list_disk_names($vm_config, $storage_id, qw(tpmstate0 efidisk0));
-    return $vm_config->{modification_time};
+    # Each hibernation allocates a new volume. On another storage, the plugin cannot identify it.
+    my ($state_name) = list_disk_names($vm_config, $storage_id, 'vmstate');
+    my $state = $state_name
+        && run_firn($config, ['volume', 'status', get_volume_name($storage_id, $state_name)], ignored_code => 'not_found');
+    return $state ? $state->{id} // die "etcd has not returned the record of volume '$state->{name}'; repeat the command\n"
+        : $vm_config->{modification_time};
 }
 
-# Returns the id of an attachment with the content of the hibernation, or 'changed', if one is recorded.
-my sub get_verified_id ($status, $hibernation_time) {
-    return undef if !$hibernation_time;
-    return (($status->{labels}{$HIBERNATION_LABEL} // '') =~ /^$hibernation_time\.(\w+)\z/a)[0];
+# Returns the attachment id and the generation that an activation during this hibernation has recorded.
+my sub parse_hibernation_label ($status, $hibernation_id) {
+    return () if !$hibernation_id;
+    return ($status->{labels}{$HIBERNATION_LABEL} // '') =~ /^$hibernation_id\.(\w+)\.(\d+)\z/a;
 }
 
-# Returns whether the live attachment has written since the hibernation, and records that, because
-# the attachment still ends as restorable. `hibernation_time` is rounded down to seconds.
-my sub record_late_write ($config, $status, $hibernation_time) {
-    return 0 if !$hibernation_time || !$status->{written_bytes};
-    return 0 if ($status->{last_write_unix_seconds} // 0) <= $hibernation_time + 1;
-    set_label($config, $status->{name}, $HIBERNATION_LABEL, $hibernation_time, 'changed');
-    return 1;
+my sub has_written ($status) { return $status->{written_bytes} || $status->{zeroed_bytes} }
+
+my sub is_marked_changed ($status) { return ($status->{labels}{$HIBERNATION_LABEL} // '') eq $CHANGED_LABEL_VALUE }
+
+# An attachment ends as restorable only if the guest's other disks have saved their flushes.
+my sub prepare_hibernated_detach ($config, $storage_id, $name, $vm_config, $status) {
+    my @names = list_hibernated_disks($vm_config, $storage_id);
+    return if !any { $_ eq $name } @names;
+    my ($verified_id) = parse_hibernation_label($status, get_hibernation_id($config, $storage_id, $name, $vm_config));
+    set_labels($config, $status->{name}, $HIBERNATION_LABEL => $CHANGED_LABEL_VALUE) if $verified_id && has_written($status);
+    for my $source (grep { read_uri($_) } map { get_volume_name($storage_id, $_) } @names) {
+        run_firn($config, ['volume', 'sync', $source], ignored_code => 'conflict');
+    }
 }
 
-# Returns the status of a disk of a hibernated VM. Dies unless it has the content that the VM last saw.
+# Dies unless a disk of a hibernated VM has the content that the VM last saw. Returns its status, and
+# the value of $HIBERNATION_LABEL without the generation, if the next attachment needs one.
 my sub check_hibernated_disk ($config, $storage_id, $name, $vm_config) {
     my $volume_name = get_volume_name($storage_id, $name);
     my $owner_id = get_owner_id($name);
     my $refusal = "volume '$volume_name' may have lost writes or changed since VM $owner_id was hibernated; "
         . "discard its memory with `qm set $owner_id --delete vmstate`, and start it again\n";
-    my $hibernation_time = get_hibernation_time($vm_config, $storage_id, $name);
+    my $hibernation_id = get_hibernation_id($config, $storage_id, $name, $vm_config);
     my $status = get_volume_status($config, $volume_name);
-    my $verified_id = get_verified_id($status, $hibernation_time);
+    die $refusal if is_marked_changed($status);
+    my ($verified_id, $verified_generation) = parse_hibernation_label($status, $hibernation_id);
     if ($status->{state} eq 'attached') {
-        die $refusal if ($verified_id // '') eq 'changed' || record_late_write($config, $status, $hibernation_time);
-        return $status if $status->{attachment_id} eq read_attachment_id($volume_name);
+        if ($status->{attachment_id} eq read_attachment_id($volume_name)) {
+            return $status if !$hibernation_id || !is_owner_stopped($name);
+            # A restart of the agent takes a generation, and resets the counters of writes.
+            return $status if $verified_id && $status->{generation} == $verified_generation
+                && !$status->{status_error} && !has_written($status);
+            # No other VM may write through the attachment that the hibernation has left active.
+            prepare_hibernated_detach($config, $storage_id, $name, $vm_config, $status);
+        }
         # Unlike a takeover, this fails if the attachment cannot save its writes.
         run_firn($config, ['volume', 'detach', $volume_name, '--attachment', $status->{attachment_id}]);
         $status = get_volume_status($config, $volume_name);
@@ -254,8 +290,7 @@ my sub check_hibernated_disk ($config, $storage_id, $name, $vm_config) {
     my $saved_id = first { $is_restorable{$_} } @received_ids;
     die $refusal if !$saved_id || ($verified_id && !$is_restorable{$verified_id});
     # The next attachment may serve another VM. Its first write makes `saved_id` unrestorable.
-    set_label($config, $volume_name, $HIBERNATION_LABEL, $hibernation_time, $saved_id) if $hibernation_time;
-    return $status;
+    return ($status, $hibernation_id && "$hibernation_id.$saved_id");
 }
 
 # Whatever may change a volume takes a generation, so none may lie between `status` and `attachment`.
@@ -265,19 +300,19 @@ my sub is_direct_successor ($status, $attachment) {
         : $attachment->{generation} == $status->{generation} + 1;
 }
 
-# An attachment ends as restorable only if the guest's other disks have saved their flushes.
-my sub prepare_hibernated_detach ($config, $storage_id, $name) {
+# Precedes the end of this node's attachment, which would complete a pending migration.
+my sub prepare_deactivation ($config, $storage_id, $name) {
     my $volume_name = get_volume_name($storage_id, $name);
     my $attachment_id = read_attachment_id($volume_name) or return;
-    my $vm_config = load_owner_config($name);
-    my @names = list_hibernated_disks($vm_config, $storage_id);
-    return if !any { $_ eq $name } @names;
-    my $status = get_volume_status($config, $volume_name);
+    my $status = run_firn($config, ['volume', 'status', $volume_name], ignored_code => 'not_found') or return;
     return if $attachment_id ne ($status->{attachment_id} // '');
-    record_late_write($config, $status, get_hibernation_time($vm_config, $storage_id, $name));
-    for my $source (grep { read_uri($_) } map { get_volume_name($storage_id, $_) } @names) {
-        run_firn($config, ['volume', 'sync', $source], ignored_code => 'conflict');
+    my $vm_config = load_owner_config($name);
+    # A migration holds its lock until it has failed, or has moved the VM to the destination.
+    if ($status->{incoming_attachment_id} && ($vm_config->{lock} // '') ne 'migrate'
+        && ($vm_config->{node} // '') eq PVE::INotify::nodename()) {
+        run_firn($config, ['volume', 'detach', $volume_name, '--force', '--attachment', $status->{incoming_attachment_id}]);
     }
+    prepare_hibernated_detach($config, $storage_id, $name, $vm_config, $status);
 }
 
 sub activate_storage ($class, $storage_id, $config, @) { return 1 }
@@ -373,7 +408,7 @@ my sub activate_disk ($config, $storage_id, $name) {
     my $volume_name = get_volume_name($storage_id, $name);
     my $vm_config = load_owner_config($name);
     my $is_hibernated = any { $_ eq $name } list_hibernated_disks($vm_config, $storage_id);
-    my $checked_status = $is_hibernated && check_hibernated_disk($config, $storage_id, $name, $vm_config);
+    my ($checked_status, $verification) = $is_hibernated ? check_hibernated_disk($config, $storage_id, $name, $vm_config) : ();
     # Any VM can name this disk. Proxmox sets the variable for a start on a migration's destination.
     my $is_migration = $ENV{PVE_MIGRATED_FROM} && ($vm_config->{lock} // '') eq 'migrate';
     # Proxmox opens these again while the VM runs, to regenerate or to back up the content.
@@ -389,11 +424,16 @@ my sub activate_disk ($config, $storage_id, $name) {
         deactivate_source($config, $volume_name);
         die "another command has opened volume '$volume_name' during its activation; repeat the command\n";
     }
+    my $status = get_volume_status($config, $volume_name);
+    my %labels;
     if ($attachment->{attachment_id} ne read_attachment_id($volume_name)) {
         # The VM keeps the attachment of the source if its migration fails.
-        my @source_ids = $is_migration ? get_volume_status($config, $volume_name)->{attachment_id} // () : ();
-        set_label($config, $volume_name, $ATTACHMENT_LABEL, $attachment->{attachment_id}, @source_ids);
+        my @source_ids = $is_migration ? $status->{attachment_id} // () : ();
+        $labels{$ATTACHMENT_LABEL} = join '.', $attachment->{attachment_id}, @source_ids;
     }
+    $labels{$HIBERNATION_LABEL} = "$verification.$attachment->{generation}" if $verification;
+    $labels{$HIBERNATION_LABEL} = undef if !$is_hibernated && is_marked_changed($status);
+    set_labels($config, $volume_name, %labels);
     return $attachment;
 }
 
@@ -410,7 +450,7 @@ sub activate_volume ($class, $storage_id, $config, $name, $snapshot = undef, @) 
 sub deactivate_volume ($class, $storage_id, $config, $name, $snapshot = undef, @) {
     # Another task may have activated a template without having opened it yet.
     return 1 if $name =~ /^base-/;
-    prepare_hibernated_detach($config, $storage_id, $name) if !$snapshot;
+    prepare_deactivation($config, $storage_id, $name) if !$snapshot;
     # Proxmox calls this once, and after a failed migration or a snapshot with RAM before QEMU has
     # closed the disk.
     deactivate_source($config, get_export_source($storage_id, $name, $snapshot || undef), retries => 1);
@@ -510,12 +550,6 @@ sub volume_snapshot_needs_fsfreeze { return 1 }
 sub volume_snapshot ($class, $config, $storage_id, $name, $snapshot) {
     run_firn($config, ['snapshot', 'create', get_export_source($storage_id, $name, $snapshot)]);
     return undef;
-}
-
-my sub is_owner_stopped ($name) {
-    return 0 if !load_owner_config($name)->%*;
-    require PVE::QemuServer::Helpers;
-    return !PVE::QemuServer::Helpers::vm_running_locally(get_owner_id($name));
 }
 
 # Proxmox calls this for each disk before it stops the VM and changes the first, and undoes nothing.

@@ -183,6 +183,17 @@ Task<Result<std::optional<AttachmentRecord>>> deactivate_volume(ClusterClient& c
   if (!own) {
     co_return std::nullopt;
   }
+  if (record->is_attached() && record->incoming && own != record->incoming) {
+    const Result<bool> is_responsive = co_await probe_destination(client, *record);
+    FIRN_CO_RETURN_IF_ERROR(is_responsive);
+    if (!*is_responsive) {
+      co_return make_error(ErrorCode::Unavailable,
+                           "volume '{0}' is migrating to agent '{1}', which does not answer; "
+                           "repeat the command, after `firn volume detach {0} --force --attachment "
+                           "{2}` if that migration has failed",
+                           name, record->incoming->agent_name, format_id(record->incoming->id));
+    }
+  }
   co_return co_await detach_volume(client, name, /*force=*/false, own->id);
 }
 

@@ -24,6 +24,7 @@ Task<Result<AttachVolumeRequest::Reply>> activate_volume(ClusterClient& client,
                                                          MigrationPolicy policy);
 
 // Ends the attachment of `agent_name`, incoming or not, and no other. Returns it, if there was one.
+// On the source of a migration, fails unless the destination answers.
 Task<Result<std::optional<AttachmentRecord>>> deactivate_volume(ClusterClient& client,
                                                                 std::string agent_name,
                                                                 std::string name);

@@ -78,6 +78,7 @@ Json describe_status(const VolumeStatus& status, uint64_t used_bytes) {
       {"whole_column_count", status.whole_column_count},
       {"unreadable_ranges", describe_ranges(status.unreadable_ranges)},
       {"written_bytes", status.written_bytes},
+      {"zeroed_bytes", status.zeroed_bytes},
       {"last_write_unix_seconds", describe_write_time(status.last_write_unix_us)},
       {"recovered_write_time", describe_time(status.recovered_write_unix_us)},
       {"appended_bytes", status.appended_bytes},

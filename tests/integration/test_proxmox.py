@@ -41,8 +41,15 @@ class Node:
         self.vm_config_directory = cluster.directory / "vm-configs"
         self.vm_config_directory.mkdir(exist_ok=True)
         self.migration_source = ""
+        self.name = agent_name
+
+    def register_guest(self, guest_id, guest_type):
+        """Moves the guest to this node."""
+        entry = {"type": guest_type, "node": self.name}
+        (self.vm_config_directory / f"{guest_id}.entry").write_text(json.dumps(entry))
 
     def write_vm_config(self, guest_id, **options):
+        self.register_guest(guest_id, "qemu")
         (self.vm_config_directory / f"{guest_id}.json").write_text(json.dumps(options))
 
     def activate_for_migration(self, name, guest_id=100):
@@ -61,7 +68,7 @@ class Node:
             ["perl", *arguments], capture_output=True, text=True, timeout=TIMEOUT_SECONDS,
             env={"PATH": f"{get_binary_path().parent}:/usr/bin:/bin", "PERL5LIB": libraries,
                  "QMP_PATH": self.qmp_path, "VM_CONFIG_DIRECTORY": self.vm_config_directory,
-                 "PVE_MIGRATED_FROM": self.migration_source})
+                 "PVE_MIGRATED_FROM": self.migration_source, "NODE_NAME": self.name})
         if result.returncode != 0:
             raise PluginError(result.stderr)
         return result.stdout

@@ -1,6 +1,7 @@
 """Replays the plugin calls of qemu-server 9.2 and pve-guest-common 6.0 for a VM's operations."""
 
 import contextlib
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -122,7 +123,11 @@ def test_hibernated_vm_does_not_resume_after_a_write_by_another_vm(nodes, is_sam
             node.call("activate_volume", disk)
 
 
-@mark_known_bug("N1370", is_deterministic=True)
+def change_hibernated_config(node, guest_id=100):
+    path = node.vm_config_directory / f"{guest_id}.json"
+    os.utime(path, (0, path.stat().st_mtime + 10))
+
+
 def test_hibernated_vm_does_not_resume_after_a_write_and_a_config_change(nodes):
     node = nodes[0]
     disk = node.create_disk(100, seed=1)
@@ -131,11 +136,77 @@ def test_hibernated_vm_does_not_resume_after_a_write_and_a_config_change(nodes):
     with node.open_disk(disk) as handle:
         write_pattern(handle, 2, MIB)
     node.call("deactivate_volume", disk)
-    time.sleep(1.5)  # The configuration needs another time in whole seconds.
+    change_hibernated_config(node)
+    with pytest.raises(PluginError, match=REFUSED_RESUME):
+        node.call("activate_volume", disk)
+    node.write_vm_config(100, scsi0=f"{STORAGE_ID}:{disk}")  # qm set 100 --delete vmstate
+    with node.open_disk(disk) as handle:
+        write_pattern(handle, 3, MIB)
     write_hibernated_config(node, disk)
+    node.call("activate_volume", disk)
+
+
+@pytest.mark.parametrize("event", ["none", "trim", "agent-crash", "detach"])
+def test_hibernated_vm_does_not_resume_after_a_write_without_a_deactivation(cluster, nodes, event):
+    """N1370. The hibernation has left the disk active too."""
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    write_hibernated_config(node, disk)
+    with node.open_disk(disk) as handle:
+        if event == "trim":
+            handle.trim(MIB, 0)
+        else:
+            write_pattern(handle, 2, MIB)
+    if event == "agent-crash":
+        cluster.run_command("volume", "sync", get_volume_name(disk))
+        cluster.inject_fault("kill", "agent0")
+        cluster.inject_fault("restart", "agent0")
+        wait_until(lambda: not cluster.get_volume_status(get_volume_name(disk))["status_error"],
+                   "the agent serves the volume")
+    elif event == "detach":
+        cluster.run_command("volume", "detach", get_volume_name(disk))
+    with pytest.raises(PluginError, match=REFUSED_RESUME):
+        node.call("activate_volume", disk)
+
+
+def test_repeated_activation_of_a_hibernated_vm_keeps_the_path(nodes):
+    disk = nodes[0].create_disk(100, seed=1)
+    hibernate_vm(nodes[0], disk)
+    nodes[0].call("activate_volume", disk)
+    path = nodes[0].get_path(disk)
+    nodes[0].call("activate_volume", disk)
+    assert nodes[0].get_path(disk) == path
+
+
+@pytest.mark.parametrize("has_state_on_firn", [
+    True, pytest.param(False, marks=mark_known_bug("N1370", is_deterministic=True)),
+])
+def test_hibernated_vm_does_not_resume_after_a_config_change_during_a_write(
+    nodes, has_state_on_firn
+):
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    (hibernate_vm if has_state_on_firn else write_hibernated_config)(node, disk)
+    with node.open_disk(disk) as handle:
+        write_pattern(handle, 2, MIB)
+        change_hibernated_config(node)
+    node.call("deactivate_volume", disk)
     with pytest.raises(PluginError, match=REFUSED_RESUME):
         node.call("activate_volume", disk)
         check_promise(False, "activate_volume has accepted the changed disk")
+
+
+def test_vm_with_its_state_on_firn_is_hibernated_and_resumed_again(nodes):
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    for seed in (2, 3):
+        hibernate_vm(node, disk)
+        assert try_resume(node, disk) == ""
+        with open_export(node.get_path(disk)) as handle:
+            write_pattern(handle, seed, MIB)
+        node.call("deactivate_volume", STATE_NAME)
+        node.call("free_image", STATE_NAME)
+        node.write_vm_config(100, scsi0=f"{STORAGE_ID}:{disk}")
 
 
 def test_resumed_vm_is_hibernated_and_resumed_again(nodes):
@@ -160,17 +231,22 @@ def test_hibernated_vm_resumes_after_a_failed_migration_without_a_deactivation(n
     nodes[1].verify_disk(disk, seed=1)
 
 
-@mark_known_bug("N1374", is_deterministic=True)
 def test_hibernated_vm_resumes_after_the_evacuation_of_a_stopped_agent(cluster, nodes):
+    """N1374"""
     disk = nodes[0].create_disk(100, seed=1)
     write_hibernated_config(nodes[0], disk)
     cluster.terminate_process("agent0")
     cluster.run_command("agent", "evacuate", "agent0", "--yes")
-    try:
-        nodes[1].verify_disk(disk, seed=1)
-    except PluginError as error:
-        check_promise(REFUSED_RESUME not in str(error), str(error))
-        raise
+    nodes[1].verify_disk(disk, seed=1)
+
+
+def test_hibernated_vm_does_not_resume_after_the_evacuation_of_a_crashed_agent(cluster, nodes):
+    disk = nodes[0].create_disk(100, seed=1)
+    write_hibernated_config(nodes[0], disk)
+    cluster.inject_fault("kill", "agent0")
+    cluster.run_command("agent", "evacuate", "agent0", "--yes", "--force")
+    with pytest.raises(PluginError, match=REFUSED_RESUME):
+        nodes[1].call("activate_volume", disk)
 
 
 def test_rollback_is_refused_while_a_disk_of_a_stopped_vm_has_a_local_client(nodes):
@@ -186,6 +262,19 @@ def test_rollback_is_refused_while_a_disk_of_a_stopped_vm_has_a_local_client(nod
         node.call("volume_rollback_is_possible", disk, "before")
 
 
+def test_rollback_is_refused_while_a_volume_of_a_stopped_container_has_a_local_client(nodes):
+    """N1376"""
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    node.call("volume_snapshot", disk, "before")
+    node.register_guest(100, "lxc")
+    with node.open_disk(disk):
+        with pytest.raises(PluginError, match="connected client"):
+            node.call("volume_rollback_is_possible", disk, "before")
+        (node.vm_config_directory / "100.container-pid").touch()
+        node.call("volume_rollback_is_possible", disk, "before")
+
+
 def test_vm_restarts_on_the_source_after_the_destination_has_died(cluster, nodes):
     """N1371"""
     disk = nodes[0].create_disk(100, seed=1)
@@ -196,16 +285,20 @@ def test_vm_restarts_on_the_source_after_the_destination_has_died(cluster, nodes
     nodes[0].verify_disk(disk, seed=2)
 
 
-@mark_known_bug("N1371", is_deterministic=True)
 def test_deactivation_gives_no_volume_to_a_dead_destination(cluster, nodes):
+    """N1371. The command cannot tell whether the migration has failed, but the plugin can."""
     disk = nodes[0].create_disk(100, seed=1)
     with nodes[0].open_disk(disk) as handle:
         nodes[1].activate_for_migration(disk)
         cluster.inject_fault("kill", "agent1")
+        nodes[0].write_vm_config(100)
         write_pattern(handle, 2, DISK_BYTES)
+    error_text = cluster.run_refused_command("volume", "deactivate", get_volume_name(disk))
+    assert "agent 'agent1', which does not answer" in error_text
+    assert cluster.run_command("volume", "list")[0]["agent"] == "agent0"
     nodes[0].call("deactivate_volume", disk)
-    owner_name = cluster.run_command("volume", "list")[0]["agent"]
-    check_promise(owner_name != "agent1", "the dead agent1 owns the volume")
+    assert cluster.get_volume_status(get_volume_name(disk))["state"] == "detached"
+    nodes[0].verify_disk(disk, seed=2)
 
 
 def test_hibernated_vm_keeps_its_memory_while_disks_do_not_answer(cluster, nodes):
