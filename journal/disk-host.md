@@ -63,7 +63,9 @@ That release also ignores a claim.
 `firn disk release` reads the superblock, the claim and the last batch of the journal twice, 3 s apart, and refuses if they differ. A server records each append in its journal
 within 1 s, so this detects a writing host of any release. The check only adds a refusal, so the model is unchanged. A damaged journal is compared by its error, and stays releasable.
 
-**Not covered.** A host that is paused, or stores nothing during those 3 s, is not detected: the periodic write of an idle server is of zeros. A counter in that write would
-make a device that the operator is erasing non-empty. Such a host notices the takeover by its check of the superblock, within 7 s of running.
+An idle server only writes zeros to one block, every 5 s. A counter in that write would make a device that the operator is erasing non-empty, and servers of 0.2.0 would lack it.
+So the command then writes a marker to that block, and refuses if it is gone 7 s later.
+
+**Not covered.** A paused host is not detected. It notices the takeover by its check of the superblock, within 7 s of running.
 
 [`spec/disk_host.pml`](../spec/README.md#disk-host) models the protocol, and `DiskHostTest` runs its cases in the simulator.

@@ -21,4 +21,7 @@ The superblock now [names its host](../disk-host.md).
 **Test:** The first four tests of `tests/regression/test_disk_opening.py`, and `DiskHostTest`.
 
 **Later:** `firn disk release` succeeded while the previous host wrote, and two servers then wrote for up to 7 s. It now [monitors the device first](../disk-host.md#monitoring-before-a-release),
-which costs 3 s per command. The test is `DiskHostTest.ReleaseIsRefusedWhileAnotherHostAppends`.
+which costs 10 s per command. The tests are `DiskHostTest.ReleaseIsRefusedWhileAnotherHostAppends` and `ReleaseIsRefusedWhileAnotherHostIsIdle`.
+
+**Still open:** A paused host leaves the device exactly as one that is off, so no observation can tell them apart. Only a reservation in the device could stop its next write. The command therefore demands the operator's confirmation.
+`DiskHostTest.ReleaseIsRefusedWhileAnotherHostIsPaused` is expected to fail.

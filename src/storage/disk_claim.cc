@@ -1,5 +1,7 @@
 #include "storage/disk_claim.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "storage/block_io.h"
 #include "storage/journal_reader.h"
@@ -9,6 +11,8 @@ namespace {
 
 // A server records each append in its journal within 1 s.
 constexpr Duration kWriteDetectionPeriod = 3s;
+// An idle server writes zeros to kDeviceCheckOffset every 5 s.
+constexpr Duration kIdleDetectionPeriod = 7s;
 
 enum class ClaimAction : uint8_t {
   None,       // This host has the claim.
@@ -137,6 +141,42 @@ Task<Result<DeviceState>> read_device_state(DiskFile& file, uint64_t cluster_id)
   co_return state;
 }
 
+// Returns whether a server overwrites a marker at kDeviceCheckOffset, which holds no data.
+Task<Result<bool>> detect_idle_server(Clock& clock, DiskFile& file) {
+  const Buffer marker = pad_to_blocks(as_byte_span(std::string_view("firn disk release")));
+  FIRN_CO_RETURN_IF_ERROR(co_await file.write_durably(kDeviceCheckOffset, marker));
+  co_await clock.sleep_for(kIdleDetectionPeriod);
+  const Buffer block = Buffer::allocate_aligned(kBlockBytes);
+  FIRN_CO_RETURN_IF_ERROR(co_await file.read(kDeviceCheckOffset, block));
+  co_return !std::ranges::equal(block.get_span(), marker.get_span());
+}
+
+// Returns the state of the device. Fails with ErrorCode::Conflict if a server uses it.
+Task<Result<DeviceState>> monitor_device(Clock& clock, DiskFile& file, uint64_t cluster_id) {
+  const Result<DeviceState> initial_state = co_await read_device_state(file, cluster_id);
+  FIRN_CO_RETURN_IF_ERROR(initial_state);
+  if (!initial_state->superblock && !initial_state->claim) {
+    co_return make_error(ErrorCode::InvalidArgument, "the device is empty; check the path");
+  }
+  co_await clock.sleep_for(kWriteDetectionPeriod);
+  Result<DeviceState> state = co_await read_device_state(file, cluster_id);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  Result<bool> has_idle_server = false;
+  // A marker would make a device with an incomplete format hold other data.
+  if (*state == *initial_state && state->superblock && state->superblock->format_complete) {
+    has_idle_server = co_await detect_idle_server(clock, file);
+    FIRN_CO_RETURN_IF_ERROR(has_idle_server);
+    state = co_await read_device_state(file, cluster_id);
+    FIRN_CO_RETURN_IF_ERROR(state);
+  }
+  if (*has_idle_server || *state != *initial_state) {
+    co_return make_error(ErrorCode::Conflict,
+                         "the device is in use: a server has written to it during this command; "
+                         "stop that server, or disconnect its host from the device");
+  }
+  co_return state;
+}
+
 }  // namespace
 
 Task<Result<void>> check_claimable(DiskFile& file, Superblock superblock, DiskHost own_host,
@@ -173,19 +213,8 @@ Task<Result<void>> release_claim(DiskFile& file, DiskHost host) {
 Task<Result<void>> release_disk_by_force(Runtime& runtime, std::string path, uint64_t cluster_id) {
   const auto file = co_await runtime.open_disk_async(path, 0);
   FIRN_CO_RETURN_IF_ERROR(file);
-  const Result<DeviceState> initial_state = co_await read_device_state(**file, cluster_id);
-  FIRN_CO_RETURN_IF_ERROR(initial_state);
-  if (!initial_state->superblock && !initial_state->claim) {
-    co_return make_error(ErrorCode::InvalidArgument, "the device is empty; check the path");
-  }
-  co_await runtime.sleep_for(kWriteDetectionPeriod);
-  Result<DeviceState> state = co_await read_device_state(**file, cluster_id);
+  Result<DeviceState> state = co_await monitor_device(runtime, **file, cluster_id);
   FIRN_CO_RETURN_IF_ERROR(state);
-  if (*state != *initial_state) {
-    co_return make_error(ErrorCode::Conflict,
-                         "the device is in use: a server has written to it during this command; "
-                         "stop that server, or disconnect its host from the device");
-  }
   const DiskHost no_host;
   if (state->superblock && !state->superblock->host) {
     state->superblock->host = no_host;  // A claim counts only beside a host.

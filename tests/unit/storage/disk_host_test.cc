@@ -1,5 +1,6 @@
 // A disk whose superblock names another host, or none.
 #include "rpc/admin_messages.h"
+#include "simulation/scenarios/known_bug.h"
 #include "storage/block_io.h"
 #include "storage/disk_claim.h"
 #include "unit/storage/storage_fixture.h"
@@ -55,6 +56,25 @@ struct DiskHostTest : testing::Test, TestCluster {
     servers[index].process.kill();
     return world.run(release_disk_by_force(servers[index].process, "/disk0",
                                            servers[index].options.credentials.cluster_id));
+  }
+
+  // Releases the device of the running server 0 from host 1, as if both shared it.
+  Result<void> release_shared_device() {
+    copy_disk(0, 1);
+    const auto result = start_request(release_disk_by_force(
+        servers[1].process, "/disk0", servers[1].options.credentials.cluster_id));
+    std::string shared_block = read_check_block(0);
+    while (!result->has_value()) {
+      world.run_for(10ms);
+      const size_t source_index = read_check_block(1) != shared_block ? 1 : 0;
+      copy_block(source_index, 1 - source_index, kDeviceCheckOffset);
+      shared_block = read_check_block(0);
+    }
+    return **result;
+  }
+  std::string read_check_block(size_t index) {
+    const Buffer block = servers[index].disk.read_bytes(kDeviceCheckOffset, kBlockBytes);
+    return std::string(as_string_view(block.get_span()));
   }
 
   bool is_released(size_t index) {
@@ -200,6 +220,27 @@ TEST_F(DiskHostTest, ReleaseIsRefusedWhileAnotherHostAppends) {
     EXPECT_TRUE(has_error_code(**result, ErrorCode::Conflict));
     EXPECT_EQ(count_writes(1), 0);
   }
+}
+
+// N4. The releases begin at different times between two checks of the device.
+TEST_F(DiskHostTest, ReleaseIsRefusedWhileAnotherHostIsIdle) {
+  world.run_for(1min);
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    SCOPED_TRACE(attempt);
+    world.run_for(700ms);
+    EXPECT_TRUE(has_error_code(release_shared_device(), ErrorCode::Conflict));
+    EXPECT_FALSE(is_released(1));
+  }
+  EXPECT_TRUE(is_served(0));
+  servers[0].process.kill();
+  EXPECT_TRUE(is_success(release_shared_device()));
+}
+
+TEST_F(DiskHostTest, ReleaseIsRefusedWhileAnotherHostIsPaused) {
+  world.run_for(1min);
+  servers[0].process.pause();
+  const Result<void> released = release_shared_device();
+  sim::expect_known_bug("N4", [&] { EXPECT_FALSE(released.has_value()); });
 }
 
 TEST_F(DiskHostTest, RunningHostFailsADiskThatWasReleasedByMistake) {
