@@ -26,6 +26,7 @@ libvirt resumes the source, whose memory is whole.
 A destination that stays paused, as with `virsh migrate --suspend`, starts no device. That migration succeeded and ended its source, and
 the guest was destroyed at its first resume. The source's service now aborts such a migration while a vhost-user-blk disk is disconnected.
 libvirt calls no hook between the copy and the end of the source, so it polls. Refusing the flag would also refuse every paused guest.
+It aborts a live snapshot in the same way, which with `--halt` ended the guest and left an image that could not be restored. `virsh save` pauses the guest first, and so needs no log.
 
 Holding each completion until QEMU has read its log entries would stall reads for a whole pass over the memory. Keeping the connection open
 across a restart needs a second daemon that speaks the protocol.
@@ -33,11 +34,14 @@ across a restart needs a second daemon that speaks the protocol.
 **Cost:** A restart during a migration repeats the copy of the memory. A migration that completes while its source is disconnected must be
 repeated, and such a save cannot be restored: its pages are not in the image. Each start of a device takes a few more round trips.
 
-**Still open:** The tag has 14 bits, all that the used ring has free, so one such case in 16,383 goes undetected. If the destination's agent
-also ends while it blocks QEMU, the guest runs until QEMU reconnects. The service finds a migration that ends paused within 1 s, and a
+A record of the source's orderly stop in etcd would add almost nothing. The tag is that record, and travels with the memory. The destination's agent blocks a new QEMU for any tag, so a record could only help after that
+QEMU has reconnected, and then for one tag in 16,383. It would make each migration and restore depend on etcd at its switchover, and would repair no image.
+
+**Still open:** If the destination's agent and holder also end while they block QEMU, the guest runs until QEMU reconnects, and is then served in one of 16,383 cases, because the tag has 14 bits.
+The service finds a live snapshot, or a migration that ends paused, within 1 s, and a
 disconnection within 50 ms and one `virsh` call. A guest whose migration completes sooner is still lost.
 
 The last case of `test_restored_guest_has_the_data_of_a_read_during_its_save` shows the lost save, and is expected to fail. No change of the agent can repair that image: QEMU has
 discarded the log and ended before any Firn process runs again. It needs a third keeper of the connection, such as systemd's descriptor store, which is not built.
 
-**Test:** `test_vhost_user_live_save.py`, and the first three tests of `tests/regression/test_vhost_user_memory.py`.
+**Test:** `test_vhost_user_live_save.py`, `test_live_snapshot_with_a_disconnected_disk_does_not_end_its_guest` in `test_libvirt_slow_save.py`, and the first three tests of `tests/regression/test_vhost_user_memory.py`.

@@ -56,7 +56,7 @@ if [ -e /dev/kvm ]; then
   mount --bind kvm /dev/kvm
 fi
 until "$0" resume-guests; do sleep 1; done &  # Restarts it, as systemd does.
-/usr/sbin/libvirtd &
+PATH=$PWD/bin:$PATH /usr/sbin/libvirtd &
 wait
 """
 
@@ -129,7 +129,7 @@ class LibvirtHost:
         self.run_virsh("attach-device", name, self.directory / "disk.xml", "--live")
 
     def wrap_program(self, program_name: str, script: str) -> None:
-        """The hook then runs the shell commands `script` before each call of that program."""
+        """The hook and libvirtd then run the shell commands `script` before that program."""
         wrapper_path = self.directory / "bin" / program_name
         wrapper_path.write_text(
             f'#!/bin/sh\nPATH=${{PATH#*:}}\n{script}\nexec {program_name} "$@"\n'
@@ -196,7 +196,8 @@ class LibvirtHost:
 
 @contextlib.contextmanager
 def run_libvirt(
-    cluster: CommandLine, previous_host: Optional[LibvirtHost] = None, daemon_config: str = ""
+    cluster: CommandLine, previous_host: Optional[LibvirtHost] = None, daemon_config: str = "",
+    qemu_config: str = "",
 ) -> Iterator[LibvirtHost]:
     """Starts with the domain definitions of `previous_host`, like that host after a reboot."""
     with (
@@ -214,6 +215,7 @@ def run_libvirt(
             )
         (directory / "etc/qemu.conf").write_text(
             f"{_QEMU_CONFIG}migration_port_min = {ports[0]}\nmigration_port_max = {ports[-1]}\n"
+            f"{qemu_config}"
         )
         (directory / "etc/libvirtd.conf").write_text(
             f'auth_unix_rw = "none"\nhost_uuid = "{uuid.uuid4()}"\n{daemon_config}'

@@ -20,7 +20,7 @@ import threading
 from firn_guests.attachments import repeat_failed_detaches
 from firn_guests.forgotten_domains import release_forgotten_domains
 from firn_guests.hook import run_hook
-from firn_guests.images import publish_save_records
+from firn_guests.images import publish_save_records, record_image_paths
 from firn_guests.live_metadata import record_attachments
 from firn_guests.migration import cancel_unprepared_later, complete_queued_handovers
 from firn_guests.migration_blocks import remove_abandoned_blocks
@@ -42,6 +42,7 @@ def main(arguments: list[str]) -> int:
             (repeat_failed_detaches, DETACH_RETRY_INTERVAL_SECONDS),
             (complete_queued_handovers, DETACH_RETRY_INTERVAL_SECONDS),
             (publish_save_records, DETACH_RETRY_INTERVAL_SECONDS),
+            (record_image_paths, RESUME_INTERVAL_SECONDS),
             (remove_abandoned_blocks, RESUME_INTERVAL_SECONDS),
             (destroy_outdated_guests, RESUME_INTERVAL_SECONDS),
             (release_forgotten_domains, RESUME_INTERVAL_SECONDS),

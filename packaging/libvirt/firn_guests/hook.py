@@ -16,7 +16,7 @@ from firn_guests.domain_xml import (
     ANY_ATTACHMENT_ID, Disk, Domain, list_socket_paths, parse_domain, resolve_unnamed_disks,
 )
 from firn_guests.forgotten_domains import wait_for_release
-from firn_guests.images import publish_save_records, queue_save_record
+from firn_guests.images import get_image_record_path, publish_save_records, queue_save_record
 from firn_guests.links import (
     LINK_DIRECTORY, list_domain_owners, lock_volume, read_owner, update_owner, write_owner,
 )
@@ -38,6 +38,7 @@ def record_stop(domain: Domain) -> None:
     else:
         for volume_name, owner in owners.items():
             update_owner(volume_name, owner, has_ended_unsaved=True)
+    get_image_record_path(domain).unlink(missing_ok=True)
     # An offline migration leaves incoming attachments, to which a detach would pass the volumes. A
     # guest that is paused without a job may have moved, if libvirtd restarted during a migration.
     if job.get("async") in SAVE_JOBS or (

@@ -8,14 +8,17 @@ import time
 from pathlib import Path
 from typing import Optional
 
+from firn_guests.domain_status import SAVE_JOBS, list_active_domains, read_status
 from firn_guests.domain_xml import Disk, Domain, resolve_unnamed_disks
 from firn_guests.links import LINK_DIRECTORY, write_json
 from firn_guests.programs import HookError, run_volume_command
 
 IMAGE_MAGIC = b"LibvirtQemudSave"
+PARTIAL_IMAGE_MAGIC = b"LibvirtQemudPart"
 IMAGE_HEADER_BYTES = 65536  # Covers the start of the domain XML.
 MANAGED_SAVE_DIRECTORY = Path("/var/lib/libvirt/qemu/save")
 MICROSECONDS_PER_SECOND = 10**6
+TIME_GRANULARITY_US = 10_000  # Some file systems and copy programs round a time down to it.
 
 
 @dataclasses.dataclass
@@ -24,6 +27,14 @@ class Image:
 
     modification_unix_us: int
     is_managed: bool  # libvirt keeps it for `virsh managedsave`.
+
+
+def has_image_header(path: Path, magic: bytes, uuid: str) -> bool:
+    if not path.is_file() or path.stat().st_size <= IMAGE_HEADER_BYTES:
+        return False
+    with path.open("rb") as file:
+        header = file.read(IMAGE_HEADER_BYTES)
+    return header.startswith(magic) and uuid.encode() in header
 
 
 def find_open_images(uuid: str) -> list[Image]:
@@ -42,22 +53,57 @@ def find_open_images(uuid: str) -> list[Image]:
             paths = list(Path(f"/proc/{process_id}/fd").iterdir())
         for path in paths:
             with contextlib.suppress(OSError):
-                if path.is_file() and path.stat().st_size > IMAGE_HEADER_BYTES:
-                    with path.open("rb") as file:
-                        header = file.read(IMAGE_HEADER_BYTES)
-                        if header.startswith(IMAGE_MAGIC) and uuid.encode() in header:
-                            images.append(Image(
-                                os.fstat(file.fileno()).st_mtime_ns // 1000,
-                                path.readlink().parent == MANAGED_SAVE_DIRECTORY.resolve(),
-                            ))
+                if has_image_header(path, IMAGE_MAGIC, uuid):
+                    images.append(Image(
+                        path.stat().st_mtime_ns // 1000,
+                        path.readlink().parent == MANAGED_SAVE_DIRECTORY.resolve(),
+                    ))
     return images
+
+
+def find_partial_image(uuid: str) -> Optional[Path]:
+    """Returns the image that libvirt is writing, whose path is an argument of its helper."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError, IndexError):  # The process has ended.
+            if (process / "exe").readlink().name.startswith("libvirt_iohelper"):
+                path = Path(os.fsdecode((process / "cmdline").read_bytes().split(b"\0")[1]))
+                if has_image_header(path, PARTIAL_IMAGE_MAGIC, uuid):
+                    return path
+    return None
+
+
+def get_image_record_path(domain: Domain) -> Path:
+    return LINK_DIRECTORY / f"{domain.uuid}.image"
+
+
+def record_image_paths() -> None:
+    """For the service. No hook gets the path of an image, or runs while that is open."""
+    for domain in list_active_domains():
+        with contextlib.suppress(HookError):  # The domain has stopped.
+            if (
+                (domain.nbd_paths or domain.vhost_user_paths)
+                and (job := read_status(domain)[1]).get("async") in SAVE_JOBS
+                and (path := find_partial_image(domain.uuid))
+                and read_status(domain)[1].get("asyncStarted") == job["asyncStarted"]
+            ):
+                write_json(get_image_record_path(domain), {job["asyncStarted"]: str(path)})
+
+
+def get_save_interval(domain: Domain, job: dict[str, str]) -> tuple[int, int]:
+    """Returns the bounds of the modification time of the image of `job`, in microseconds."""
+    begin_unix_us, end_unix_us = int(job["asyncStarted"]) * 1000, time.time_ns() // 1000
+    with contextlib.suppress(OSError, KeyError):  # The service has not seen this job.
+        path = json.loads(get_image_record_path(domain).read_text())[job["asyncStarted"]]
+        if begin_unix_us <= (time_us := os.stat(path).st_mtime_ns // 1000) <= end_unix_us:
+            return time_us - time_us % TIME_GRANULARITY_US, time_us
+    return begin_unix_us, end_unix_us
 
 
 def queue_save_record(domain: Domain, job: dict[str, str]) -> None:
     """For the `stopped` hook of the save `job`. publish_save_records() passes it on to etcd."""
-    end_unix_us = time.time_ns() // 1000
+    begin_unix_us, end_unix_us = get_save_interval(domain, job)
     record = {
-        "begin_unix_us": int(job["asyncStarted"]) * 1000,
+        "begin_unix_us": begin_unix_us,
         "end_unix_us": end_unix_us,
         "volume_names": [disk.volume_name for disk in domain.disks],
         "socket_paths": domain.unnamed_socket_paths + domain.readonly_socket_paths,

@@ -64,9 +64,13 @@ def list_unconnected_sockets() -> set[Path]:
     return {path for path, count in count_socket_entries().items() if count == 1}
 
 
-def is_migrating_paused(domain: Domain) -> bool:
+def has_unverified_memory_copy(domain: Domain) -> bool:
+    """Whether libvirt is copying the memory for a destination that starts no device."""
     with contextlib.suppress(HookError):  # The domain has stopped.
         root = parse_status(domain)
+        # A save pauses the guest first. A live snapshot does not, and ends it with --halt.
+        if root.find("job[@async='snapshot']") is not None:
+            return root.get("state") == "running" or root.get("reason") == "migration"
         if (job := root.find(f"job[@async='{OUTGOING_MIGRATION_JOB}']")) is not None:
             # For a guest that is already paused, libvirt passes the flag only to the destination.
             return bool(int(job.get("flags", "0"), 16) & libvirt.VIR_MIGRATE_PAUSED) or (
@@ -76,13 +80,13 @@ def is_migrating_paused(domain: Domain) -> bool:
 
 
 def abort_disconnected_migrations() -> None:
-    """A destination that stays paused starts no device, so its agent cannot fail the migration."""
+    """No agent can fail a migration whose destination stays paused, or a live snapshot."""
     def abort_disconnected_migration(domain: Domain) -> None:
         abort_migration(domain, "which has a disconnected disk")
 
     while domains := [
         domain for domain in list_active_domains()
-        if domain.vhost_user_paths and is_migrating_paused(domain)
+        if domain.vhost_user_paths and has_unverified_memory_copy(domain)
     ]:
         counts = count_socket_entries()
         run_domain_steps(abort_disconnected_migration, [
