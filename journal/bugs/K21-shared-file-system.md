@@ -14,6 +14,8 @@ The figures of a single disk stay, because one disk can take all of the free spa
 
 **Later:** Subvolumes, overlays and hosts that shared a file system had several ids. The id now comes from the mount table: the superblock's device for Btrfs, the pool for ZFS, the server and size for a network mount, and the size for an overlay.
 Comparing only sizes and free bytes was rejected, because it would merge equal hosts with level fill. A server is identified by the mount option `addr`, so its names do not matter. One that is mounted at two IP addresses, or ZFS datasets exported over the network, still count twice; two equally large file systems of one server count once.
+The remainder has no fix with passive evidence: a client sees only the address and the sizes, and those are the same for one server at two addresses and for two equal servers with level fill.
+Comparing device numbers would pass the test below, but hosts do not share them. Allocating space on one mount and watching the other fails while both are written. Disk files on network mounts are too rare for that.
 ZFS and network mounts are tested only with lines of a mount table.
 
 **Test:** `test_sparse_disk_files_share_the_space_of_their_file_system` in `tests/regression/test_host_faults.py`, and

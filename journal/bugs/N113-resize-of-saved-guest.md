@@ -14,6 +14,7 @@ recovered root has. A guest sees only committed sizes, so that is never below th
 | Alternative | Why not |
 |---|---|
 | Report an invented size for a moment | A guest could read it, at every migration and restore |
+| Report a size that differs by one sector, and correct it while the agent still blocks the start | QEMU reads the back end's messages in its main loop, which is the blocked thread. The guest would run first |
 | Refuse a resize while an image is restorable | Firn does not know whether an image exists, and QEMU 10 needs no refusal |
 
 **Still open:** If another attachment or connection has seen the new size between the resize and the restore, the former size is forgotten, and QEMU 7.2 keeps the old one until the next resize or reboot.

@@ -1,4 +1,4 @@
-# N690: Agents of two releases on one host did not order a guest's volumes (partly fixed)
+# N690: Agents of two releases on one host did not order a guest's volumes (only in 0.2.0)
 
 **Found by:** An independent tester (a model).
 
@@ -8,5 +8,5 @@
 
 **Fix:** For the attachments that the guest has open at the upgrade, flushes are durable, and each write asks the other agent to save. `MarkerConversionTest` has both directions.
 
-**Not fixed:** A volume that the guest opens afterwards is not ordered. That needs a running agent of 77667fd, which only 0.2.0 [supports beside it](../../docs/compatibility.md), so no change of a later release
-can help. The upgrade steps of 0.2.0 exclude the case. It has no test, because the tests have no agent of that commit.
+**The remainder cannot occur any more.** A volume that the guest opened afterwards was not ordered. That needs a running agent of 77667fd, which only 0.2.0 [supports beside it](../../docs/compatibility.md).
+A later release runs beside 0.2.0 at the earliest, and both use the guest table. So the case has no test, and is no known issue of this release.
