@@ -95,6 +95,38 @@ TEST_F(BlockTest, GathersRandomRangesInPlace) {
   }
 }
 
+TEST_F(BlockTest, GatheringDetectsEachChangeThatVerifyingDetects) {
+  const uint32_t start_offset = kFirstBlock * kBlockDataBytes;
+  const ByteSpan source(blocks_);
+  const std::vector<CoveredRange> ranges{{start_offset + 96, 1000, source.first(kBlockBytes)},
+                                         {start_offset + 2000, 7000, source}};
+  std::vector<uint8_t> output(size_t{2} * kBlockBytes);
+  for (size_t offset = 0; offset < blocks_.size(); ++offset) {
+    const uint32_t index = offset / kBlockBytes;
+    blocks_[offset] ^= 1;
+    ASSERT_EQ(gather_record(ranges, kNonce, kNonce + 1, 3, output).has_value(),
+              verify_block(get_block(index), kNonce, kFirstBlock + index).has_value())
+        << offset;
+    blocks_[offset] ^= 1;
+  }
+}
+
+TEST_F(BlockTest, GathersRangesThatIncludePadding) {
+  const uint32_t end = record_.size();
+  for (const uint32_t begin : {end - 10, end, end + 10}) {
+    const uint32_t offset = (kFirstBlock * kBlockDataBytes) + begin;
+    const ByteSpan block = ByteSpan(blocks_).last(kBlockBytes);
+    const std::vector<CoveredRange> ranges{{offset, 30, block}, {offset + 40, 30, block}};
+    std::vector<uint8_t> record(60);
+    copy_bytes(ByteSpan(record_).subspan(std::min(begin, end)), record.data());
+    std::vector<uint8_t> expected(kBlockBytes);
+    const uint32_t checksum = frame_record(record, 0, kNonce + 1, 3, expected);
+    std::vector<uint8_t> actual(kBlockBytes, 0xff);
+    EXPECT_EQ(gather_record(ranges, kNonce, kNonce + 1, 3, actual).value(), checksum);
+    EXPECT_EQ(actual, expected);
+  }
+}
+
 TEST_F(BlockTest, DetectsChangeOfEveryByte) {
   for (uint8_t& byte : get_block(1)) {
     byte ^= 1;
