@@ -12,7 +12,7 @@ A deactivation that finds writes sets the label to `changed`, until the VM has b
 | Alternative | Result |
 |---|---|
 | Keep `proxmox-attachment` unchanged during a hibernation | Refuses the next hibernation of the resumed VM, because the plugin gets no call when a resume completes |
-| Reuse the active attachment, and compare its last write with the configuration's time | Built first, and deleted. It missed the first second, trims, an agent's restart and a `volume detach` |
+| Reuse the active attachment, and compare its last write with the configuration's time | Built first. It missed the first second, trims, an agent's restart and a `volume detach`. The comparison remains for a client that connects without the plugin, with all of these gaps but the trims |
 | Refuse every activation that is not the owner's start | The plugin gets no caller. The title of the worker process would tell, but is no interface |
 
 **Cost:** One `volume status` for each activation. A resume takes another, and a detach if the disk had stayed active. The TPM state and the UEFI variables are exempt, because a resume that fails may have rewritten them.

@@ -249,8 +249,14 @@ my sub is_marked_changed ($status) { return ($status->{labels}{$HIBERNATION_LABE
 my sub prepare_hibernated_detach ($config, $storage_id, $name, $vm_config, $status) {
     my @names = list_hibernated_disks($vm_config, $storage_id);
     return if !any { $_ eq $name } @names;
-    my ($verified_id) = parse_hibernation_label($status, get_hibernation_id($config, $storage_id, $name, $vm_config));
-    set_labels($config, $status->{name}, $HIBERNATION_LABEL => $CHANGED_LABEL_VALUE) if $verified_id && has_written($status);
+    my $hibernation_id = get_hibernation_id($config, $storage_id, $name, $vm_config);
+    my ($verified_id) = parse_hibernation_label($status, $hibernation_id);
+    # Without `verified_id` this is the VM's own attachment, to which a client may have connected
+    # without the plugin. `modification_time` is rounded down to seconds.
+    if ($hibernation_id && has_written($status)
+        && ($verified_id || $status->{last_write_unix_seconds} > $vm_config->{modification_time} + 1)) {
+        set_labels($config, $status->{name}, $HIBERNATION_LABEL => $CHANGED_LABEL_VALUE);
+    }
     for my $source (grep { read_uri($_) } map { get_volume_name($storage_id, $_) } @names) {
         run_firn($config, ['volume', 'sync', $source], ignored_code => 'conflict');
     }
@@ -288,7 +294,7 @@ my sub check_hibernated_disk ($config, $storage_id, $name, $vm_config) {
     my @received_ids = split /\./, $status->{labels}{$ATTACHMENT_LABEL} // $status->{last_attachment_id} // '';
     my %is_restorable = map { $_->{attachment_id} => 1 } $status->{restorable_attachments}->@*;
     my $saved_id = first { $is_restorable{$_} } @received_ids;
-    die $refusal if !$saved_id || ($verified_id && !$is_restorable{$verified_id});
+    die $refusal if is_marked_changed($status) || !$saved_id || ($verified_id && !$is_restorable{$verified_id});
     # The next attachment may serve another VM. Its first write makes `saved_id` unrestorable.
     return ($status, $hibernation_id && "$hibernation_id.$saved_id");
 }

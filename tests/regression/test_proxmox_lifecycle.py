@@ -169,6 +169,18 @@ def test_hibernated_vm_does_not_resume_after_a_write_without_a_deactivation(clus
         node.call("activate_volume", disk)
 
 
+def test_hibernated_vm_does_not_resume_after_a_write_without_an_activation(nodes):
+    """N1370. The client uses the attachment that the hibernation has left active."""
+    node = nodes[0]
+    disk = node.create_disk(100, seed=1)
+    write_hibernated_config(node, disk)
+    time.sleep(2)  # The plugin reads the time of the hibernation in whole seconds.
+    with open_export(node.get_path(disk)) as handle:
+        write_pattern(handle, 2, MIB)
+    with pytest.raises(PluginError, match=REFUSED_RESUME):
+        node.call("activate_volume", disk)
+
+
 def test_repeated_activation_of_a_hibernated_vm_keeps_the_path(nodes):
     disk = nodes[0].create_disk(100, seed=1)
     hibernate_vm(nodes[0], disk)
