@@ -18,5 +18,6 @@ A deactivation that finds writes sets the label to `changed`, until the VM has b
 **Cost:** One `volume status` for each activation. A resume takes another, and a detach if the disk had stayed active. The TPM state and the UEFI variables are exempt, because a resume that fails may have rewritten them.
 
 **Still open:** With the memory on another storage, a write is missed if the hibernated VM's configuration changes before the plugin has deactivated that disk. The plugin then sees the same calls and configurations as for a resume and a second hibernation.
+A client that connects without the plugin has the gaps of the table's second row.
 
 **Test:** The tests `test_hibernated_vm_does_not_resume_after_*` in `tests/regression/test_proxmox_lifecycle.py`. One case of `..._a_config_change_during_a_write` is expected to fail.
