@@ -21,6 +21,8 @@ class DeviceConnection {
   // A device calls it after it has copied the payload. Once it is false it stays false, and the
   // requests fail without effect.
   virtual bool may_commit() const { return true; }
+  // Advisory: whether several further requests have arrived, and wait for the device's thread.
+  virtual bool has_backlog() const { return false; }
 };
 
 using ConnectionId = const DeviceConnection*;

@@ -12,6 +12,10 @@ constexpr uint64_t kRequestCountMax = 512;
 constexpr uint64_t kReadBytesInFlightMax = kRequestBytesMax;
 // Requests that start in one iteration of the event loop, and share their interrupts.
 constexpr size_t kBatchRequestCount = 16;
+// With this many requests waiting for the thread, completions share an interrupt up to both limits.
+constexpr size_t kBacklogRequestCount = 4;
+constexpr size_t kUnannouncedCountMax = 12;
+constexpr Duration kInterruptDelayMax = 100us;
 constexpr Duration kLogTagPollInterval = 2ms;
 // A device's cost of a request covers this many descriptors, and one per page of its data.
 constexpr size_t kIncludedDescriptorCount = 16;
@@ -168,9 +172,21 @@ bool QueueProcessor::may_commit() const {
   return !memory_.detect_fault();
 }
 
+bool QueueProcessor::has_backlog() const {
+  size_t count = waiting_modification_count_;
+  for (const Queue& queue : queues_) {
+    count += queue.ring.count_available_requests();
+  }
+  return count >= kBacklogRequestCount;
+}
+
 Task<> QueueProcessor::process_queues() {
   while (true) {
-    co_await work_arrived_.wait();
+    if (interrupt_deadline_) {
+      co_await runtime_.wait_until(work_arrived_, *interrupt_deadline_);
+    } else {
+      co_await work_arrived_.wait();
+    }
     start_polling();
     for (size_t count = std::exchange(batch_allowance_, 0); count > 0 && has_startable_request();
          --count) {
@@ -181,10 +197,24 @@ Task<> QueueProcessor::process_queues() {
         fail(taken.error());
       }
     }
-    for (Queue& queue : queues_) {
-      if (queue.ring.take_interrupt_request()) {
-        queue.settings->send_interrupt();
-      }
+    send_due_interrupts();
+  }
+}
+
+// An interrupt costs more than a write, and requests that have waited complete one per task.
+void QueueProcessor::send_due_interrupts() {
+  if (unannounced_count_ != 0 && unannounced_count_ < kUnannouncedCountMax && has_backlog()) {
+    const TimePoint now = runtime_.get_time();
+    interrupt_deadline_ = interrupt_deadline_.value_or(now + kInterruptDelayMax);
+    if (now < *interrupt_deadline_) {
+      return;
+    }
+  }
+  unannounced_count_ = 0;
+  interrupt_deadline_.reset();
+  for (Queue& queue : queues_) {
+    if (queue.ring.take_interrupt_request()) {
+      queue.settings->send_interrupt();
     }
   }
 }
@@ -291,6 +321,7 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
   memory_.mark_dirty({request->status_byte, 1});
   taken.queue->ring.complete_request(taken.pending.head, data_bytes + 1);
   --request_count_;
+  ++unannounced_count_;
   work_arrived_.notify_all();
 }
 
@@ -302,10 +333,12 @@ bool QueueProcessor::overlaps_modification(const Modification& modification) con
 
 // Returns in arrival order. The caller must start the modification without suspending.
 Task<> QueueProcessor::wait_for_earlier_modifications(const Modification& modification) {
+  ++waiting_modification_count_;
   const Semaphore::Permit permit = co_await modification_order_.acquire();
   while (overlaps_modification(modification)) {
     co_await modification_finished_.wait();
   }
+  --waiting_modification_count_;
 }
 
 Task<Result<void>> QueueProcessor::start_modification(const BlockRequest& request,

@@ -65,10 +65,12 @@ class QueueProcessor final : private PollSource, private DeviceConnection {
   void poll_memory() override;
   void request_wakeup() override;
   bool may_commit() const override;
+  bool has_backlog() const override;
 
   Result<void> open_queues(std::span<const QueueSettings* const> queues);
   Task<> receive_kicks(std::shared_ptr<FileDescriptor> kick_event);
   Task<> process_queues();
+  void send_due_interrupts();
   void set_log_tags();
   Task<> copy_log_tag_of_other_devices();
   void start_polling();
@@ -95,8 +97,11 @@ class QueueProcessor final : private PollSource, private DeviceConnection {
   std::deque<TakenRequest> inherited_requests_;  // Still to be repeated.
   uint64_t request_count_ = 0;
   uint64_t read_bytes_ = 0;
-  IntrusiveList<Modification> modifications_;  // Started and pending.
+  size_t unannounced_count_ = 0;                 // Of the completions since the latest interrupts.
+  std::optional<TimePoint> interrupt_deadline_;  // Set while those are deferred.
+  IntrusiveList<Modification> modifications_;    // Started and pending.
   Semaphore modification_order_{1};
+  size_t waiting_modification_count_ = 0;  // For `modification_order_`, or holding it.
   Condition modification_finished_;
   Condition work_arrived_;
   bool has_set_log_tags_ = false;

@@ -78,6 +78,8 @@ class Virtqueue {
     }
     return available_index_ != taken_index_;
   }
+  // As of the latest has_available_request().
+  uint16_t count_available_requests() const { return available_index_ - taken_index_; }
   // Requires has_available_request(). Returns the head of the chain.
   Result<uint16_t> take_request(uint32_t arrival_number);
   Result<void> read_chain(uint16_t head, DescriptorChain& chain) const;

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/uring/uring_runtime.h"
+#include "simulation/sim/world.h"
 #include "unit/frontend/memory_device.h"
 #include "unit/frontend/virtio_guest.h"
 
@@ -186,6 +187,36 @@ TEST_F(QueueProcessorTest, InterruptsOnlyAtTheGuestsEventIndex) {
     EXPECT_EQ(run_request(VIRTIO_BLK_T_FLUSH), VIRTIO_BLK_S_OK);
     EXPECT_EQ(guest.take_interrupt(), expects_interrupt);
   }
+}
+
+TEST_F(QueueProcessorTest, InterruptsDuringAnEndlessBacklog) {
+  device.holds_writes = true;
+  for (uint16_t head = 1; head < 8; ++head) {
+    add_write(0, head, 0, 1);
+  }
+  guest.take_interrupt();
+  EXPECT_EQ(run_request(VIRTIO_BLK_T_IN, 0, 512), VIRTIO_BLK_S_OK);
+  run_event_loop();
+  EXPECT_TRUE(guest.take_interrupt());
+}
+
+// In simulated time, because a preemption would end the delay of an interrupt.
+TEST(QueueProcessorInterruptTest, CompletionsOfABacklogShareAnInterrupt) {
+  sim::World world;
+  MemoryDevice device{64 * kSectorBytes};
+  device.holds_writes = true;
+  VirtioGuest guest;
+  for (uint16_t head = 0; head < 8; ++head) {
+    guest.add_request(0, head, VIRTIO_BLK_T_OUT, 0, 512);
+  }
+  const QueueProcessor processor(world.add_process("agent"), device, guest.backend_memory,
+                                 guest.list_queues(), {make_feature_mask(VIRTIO_BLK_F_FLUSH)});
+  world.run_for(1ms);
+  guest.take_interrupt();
+  device.release_operations();
+  world.run_for(1ms);
+  EXPECT_EQ(guest.list_used_heads().size(), 8U);
+  EXPECT_THAT(guest.take_interrupt_count(), testing::AllOf(testing::Ge(1U), testing::Le(4U)));
 }
 
 TEST_F(QueueProcessorTest, ReportsUnreadableDataButNotTheEndOfTheAttachment) {

@@ -98,10 +98,11 @@ class VirtioGuest {
     return heads;
   }
 
-  bool take_interrupt() const {
+  uint64_t take_interrupt_count() const {
     eventfd_t count = 0;
-    return ::eventfd_read(settings[0].call_event->get(), &count) == 0;
+    return ::eventfd_read(settings[0].call_event->get(), &count) == 0 ? count : 0;
   }
+  bool take_interrupt() const { return take_interrupt_count() != 0; }
 
   FileDescriptor file{::memfd_create("guest", MFD_CLOEXEC)};
   GuestMemory backend_memory;
