@@ -86,6 +86,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [What the measurements of the release found](release-measurements.md)
 - [Repair control: who may leave a column with few copies](repair-control.md)
 - [When a copy slows guests' writes](rebuild-pacing.md)
+- [What limited the cleaner during a rebuild](cleaner-concurrency.md)
 - [Figures of earlier commits](earlier-figures.md)
 - [Measurements of a fleet](fleet-measurements.md)
 - [The rate of a rebuild, and its cost for guests](rebuild-rate.md)

@@ -1,6 +1,7 @@
 #include "storage/compaction.h"
 
 #include "storage/block_io.h"
+#include "storage/compaction_source.h"
 
 namespace firn::storage {
 namespace {
@@ -69,16 +70,11 @@ Result<uint32_t> validate_source(const CompactionSource& source, uint32_t extent
 }
 
 Task<Result<CompactedRecord>> build_compacted_record(Runtime& runtime, Disk& disk,
-                                                     const Column& column,
+                                                     PeerClient& peers, const Column& column,
                                                      const CompactRequest& request,
                                                      uint32_t record_bytes) {
   const CompactionSource& source = request.source;
-  const std::shared_ptr<Extent> extent = column.find_extent(source.extent_id);
-  if (!extent || extent->identity.nonce != source.nonce) {
-    co_return make_error(ErrorCode::NotFound, "disk {} does not have extent {} with nonce {:#x}",
-                         format_id(disk.get_id()), format_extent_id(source.extent_id),
-                         source.nonce);
-  }
+  const ExtentIdentity identity{.id = source.extent_id, .nonce = source.nonce};
   const ReadPlan plan = plan_reads(source.ranges);
   const Buffer buffer = disk.allocate_blocks(plan.block_count);
   const auto slice_buffer = [&](BlockRange range) {
@@ -86,9 +82,8 @@ Task<Result<CompactedRecord>> build_compacted_record(Runtime& runtime, Disk& dis
   };
   const auto execute_read = [&](size_t index) {
     const auto& [blocks, first_index] = plan.reads[index];
-    return disk.read_blocks(*extent, blocks.begin,
-                            slice_buffer({first_index, first_index + blocks.get_block_count()}),
-                            IoClass::Cleaning);
+    return read_source_blocks(disk, peers, column, identity, blocks.begin,
+                              slice_buffer({first_index, first_index + blocks.get_block_count()}));
   };
   const Result<void> result =
       co_await run_in_parallel(plan.reads.size(), kReadsInFlightMax, execute_read);

@@ -1,8 +1,9 @@
-// Gathers the payload of a CompactRequest from a local extent.
+// Gathers the payload of a CompactRequest from an extent of its column.
 #pragma once
 
 #include "rpc/compaction_messages.h"
 #include "storage/disk.h"
+#include "storage/peer_client.h"
 
 namespace firn::storage {
 
@@ -16,9 +17,9 @@ struct CompactedRecord {
 };
 
 // Builds the record of a `request` for which validate_source() has returned `record_bytes`. Fails
-// if the disk lacks the source extent, or if a block that a range touches is unreadable or invalid.
+// if read_source_blocks() does, or if a block that a range touches is invalid.
 Task<Result<CompactedRecord>> build_compacted_record(Runtime& runtime, Disk& disk,
-                                                     const Column& column,
+                                                     PeerClient& peers, const Column& column,
                                                      const CompactRequest& request,
                                                      uint32_t record_bytes);
 

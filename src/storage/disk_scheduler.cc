@@ -263,7 +263,9 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
   if (is_foreground) {
     scheduler.light_load_until_ = TimePoint::min();
   }
-  flow.finish_tag = start_tag + cost * (is_foreground ? 1 : kBackgroundCostFactor);
+  const bool has_full_share =
+      is_foreground || (source.io_class == IoClass::Cleaning && scheduler.is_space_short_);
+  flow.finish_tag = start_tag + cost * (has_full_share ? 1 : kBackgroundCostFactor);
   if (scheduler.queue_.empty()) {
     scheduler.backlog_start_time_ = scheduler.clock_.get_time();
   }

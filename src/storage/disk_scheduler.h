@@ -48,6 +48,8 @@ class DiskScheduler {
   uint64_t get_piece_bytes(IoClass io_class) const;
   // Lowers the window of a slow device, also while it is not shared. UINT64_MAX ends that.
   void set_window_limit(uint64_t limit_bytes);
+  // While `is_short`, writes depend on cleaning, which then has the share of foreground I/O.
+  void set_space_shortage(bool is_short) { is_space_short_ = is_short; }
   // From the first call until the second, or until a timeout, all queued operations of the volume
   // except repairs have the priority of IoClass::Recovery.
   void begin_recovery(VolumeId volume_id);
@@ -126,6 +128,7 @@ class DiskScheduler {
   const Clock& clock_;
   MonitoredFile& file_;
   uint64_t configured_window_bytes_;
+  bool is_space_short_ = false;
   uint64_t window_bytes_;
   DeviceQueueLimit queue_limit_;
   absl::node_hash_map<FlowKey, Flow> flows_;

@@ -22,13 +22,15 @@ Task<Result<CompactRequest::Reply>> DiskService::handle_request(CompactRequest r
     co_return reply;
   }
   const RequestQueue::Reservation reservation(read_queue_, *size);
+  disk_->get_scheduler().set_space_shortage(disk_->get_ledger().is_space_short());
 
   std::optional<Result<CompactedRecord>> record;
   std::optional<Result<Message<ReplicaReply>>> appended;
   Condition finished;
   TaskScope steps;
-  steps.spawn(store_result(build_compacted_record(runtime_, *disk_, **column, request, *size),
-                           record, finished));
+  steps.spawn(
+      store_result(build_compacted_record(runtime_, *disk_, peers_, **column, request, *size),
+                   record, finished));
   {
     const Semaphore::Permit permit = co_await (*column)->compaction_order.acquire();
     co_await steps.join();

@@ -38,6 +38,7 @@ constexpr Duration kJobStallDuration = 1s;
 // A copy leaves writers this fraction of the disk, beyond the reserve, and new data at most as
 // much.
 constexpr uint64_t kMarginDivisor = 64;
+constexpr uint64_t kShortageMarginFactor = 2;
 // The step that copies declare is at most this fraction of the margin.
 constexpr uint64_t kCopyStepDivisor = 2;
 // While a copy has had no space for this long, its demand covers the whole margin.
@@ -299,6 +300,10 @@ void SpaceLedger::refund_space(ColumnId column_id, uint64_t size_bytes) {
 uint64_t SpaceLedger::get_margin_bytes() const {
   return std::max<uint64_t>(layout_.capacity_bytes / kMarginDivisor / layout_.unit_bytes, 1) *
          layout_.unit_bytes;
+}
+
+bool SpaceLedger::is_space_short() const {
+  return get_shared_bytes() < kShortageMarginFactor * get_margin_bytes();
 }
 
 uint64_t SpaceLedger::get_overwrite_margin_bytes() const {

@@ -64,6 +64,8 @@ class SpaceLedger {
   // The pools, and a partly filled unit for each account.
   uint64_t get_reserve_bytes() const;
   uint64_t get_shared_bytes() const;
+  // Whether the shared space is near the margin that copies leave to writers.
+  bool is_space_short() const;
   // The last shared bytes, which new data does not take. 0 without recent, expensive cleaning.
   uint64_t get_overwrite_margin_bytes() const;
   size_t get_account_count() const { return accounts_.size(); }

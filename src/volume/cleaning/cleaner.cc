@@ -13,6 +13,12 @@ namespace firn {
 namespace {
 
 constexpr size_t kBatchesInFlightMax = 4;
+// A batch ends with its slowest victim. While the servers copy, a batch has this fraction of the
+// records in flight through the agent, and this multiple of batches may run.
+constexpr size_t kRelocatingBatchWeight = 2;
+// A victim is left to a later batch while this many wait for its column. They would hold the
+// permits that other columns need (journal/cleaner-concurrency.md).
+constexpr size_t kQueuedVictimsPerColumnMax = 2;
 // More victims would only wait, while their ranges become obsolete.
 constexpr size_t kVictimsInFlightPerColumn = 3;
 // An idle volume frees little per copied byte, and many may copy on the same disks at once.
@@ -24,6 +30,9 @@ constexpr Duration kLatencyPerRecordInFlight = 200us;
 constexpr Duration kLogLagMax = 100ms;
 // An open extent is half empty on average, so each kind of them wastes at most 1/16 of the volume.
 constexpr uint64_t kLiveExtentsPerOpenExtentMin = 8;
+// In bytes per second. From this rate on, copies through the agent would delay the writes, so an
+// open extent counts only with the unit that it wastes on the disks.
+constexpr double kFastWriteRateMin = 200e6;
 // Packing ends when this many slots per column are free, one for each open extent that it saves.
 constexpr uint64_t kUnpackedFreeSlotsPerColumn = 4;
 // One for the map, and one for data.
@@ -121,7 +130,7 @@ Cleaner::Cleaner(CopyAccess store, LogView log)
       compactor_(store, work_),
       backlog_log_bytes_(log.get_appended_position().byte_count),
       backlog_time_(store.environment.runtime.get_time()),
-      batch_permits_(kBatchesInFlightMax),
+      batch_permits_(kBatchesInFlightMax * kRelocatingBatchWeight),
       victim_permits_(kVictimsInFlightPerColumn * store.columns.size()) {
   selection_.spawn(run_batches());
 }
@@ -182,16 +191,27 @@ bool Cleaner::is_lagging() const {
                           2 * store_.extents.get_occupied_bytes() / kBatchSizeDivisor);
 }
 
-bool Cleaner::can_keep_open_extents(uint32_t count) const {
-  return SpaceView(store_).get_movable_live_bytes() >= kLiveExtentsPerOpenExtentMin * count *
-                                                           store_.columns.size() *
-                                                           store_.extents.get_slot_bytes();
+bool Cleaner::can_keep_open_extents(uint64_t column_bytes) const {
+  return SpaceView(store_).get_movable_live_bytes() >=
+         kLiveExtentsPerOpenExtentMin * store_.columns.size() * column_bytes;
 }
 
 bool Cleaner::uses_compaction() const {
   const CleaningMode mode = store_.environment.options.cleaning;
+  const bool is_fast =
+      log_.get_current_write_rate(store_.environment.runtime.get_time()) >= kFastWriteRateMin;
+  const uint64_t column_bytes =
+      is_fast ? store_.extents.get_unit_bytes() : store_.extents.get_slot_bytes();
   return !store_.writer.get_allocator().is_packing() &&
-         (mode == CleaningMode::Server || (mode == CleaningMode::Auto && can_keep_open_extents(1)));
+         (mode == CleaningMode::Server ||
+          (mode == CleaningMode::Auto && can_keep_open_extents(column_bytes)));
+}
+
+bool Cleaner::can_compact_most_columns() const {
+  const auto is_suitable = [this](uint32_t index) { return compactor_.is_column_suitable(index); };
+  return uses_compaction() &&
+         2 * std::ranges::count_if(std::views::iota(0U, store_.columns.size()), is_suitable) >
+             store_.columns.size();
 }
 
 // More records hide the round trips of a slow network, but only lengthen the queues of overloaded
@@ -242,7 +262,9 @@ Task<> Cleaner::run_batches() {
                                     has_work || is_running());
       continue;
     }
-    Semaphore::Permit permit = co_await batch_permits_.acquire();
+    const bool compacts = can_compact_most_columns();
+    Semaphore::Permit permit =
+        co_await batch_permits_.acquire(compacts ? 1 : kRelocatingBatchWeight);
     Selection selection;
     co_await select_victims(selection);
     has_victims_ = !selection.victims.empty();
@@ -253,9 +275,10 @@ Task<> Cleaner::run_batches() {
       continue;
     }
     const size_t fragment_count = store_.map.get_memory_usage().full_bytes / sizeof(Fragment);
-    const BatchLimits limits =
-        memory.limit_batch({get_relocation_concurrency(), std::min(fragment_count, kRangeCountMax)},
-                           !batches_.empty());
+    const size_t record_count = compacts ? Relocator::kRecordsInFlightMax / kRelocatingBatchWeight
+                                         : get_relocation_concurrency();
+    const BatchLimits limits = memory.limit_batch(
+        {record_count, std::min(fragment_count, kRangeCountMax)}, !batches_.empty());
     // NOLINTNEXTLINE(modernize-make-unique): a Relocator cannot be moved.
     std::unique_ptr<Batch> batch(new Batch{
         std::move(permit), Relocator(store_, work_, relocated_bytes_, limits.record_count),
@@ -321,7 +344,7 @@ Task<> Cleaner::add_victims(Selection& selection, std::vector<int64_t> column_qu
         store_.columns.is_responsive(index, now) && compactor_.is_column_suitable(index);
     queue.scale_column_cost(index, can_compact ? 1 : kRelocationCostFactor);
     // Victims that wait for one saturated disk would hold all batches while the others are idle.
-    if (is_urgent_ && log_.is_busy()) {
+    if (log_.is_busy()) {
       queue.scale_column_cost(index,
                               static_cast<double>(1 + compactor_.get_queued_victim_count(index)));
     }
@@ -366,6 +389,12 @@ Task<> Cleaner::start_victims(Batch& batch, Selection selection) {
     if (is_stopping_ ||
         (is_paced && !batch.victims.empty() && get_excess_bytes(get_allowance_bytes() / 2) < 0)) {
       break;
+    }
+    const uint32_t column_index = store_.extents.get(victim.index).column_index;
+    if (log_.is_busy() && !batch.victims.empty() &&
+        compactor_.get_queued_victim_count(column_index) >= kQueuedVictimsPerColumnMax) {
+      victim = {};
+      continue;
     }
     backlog_bytes_ -= is_paced ? get_freed_bytes(store_.extents, victim.index) : 0;
     const Duration cost = (std::ssize(victim.ranges) + 1) * kSortCostPerRange;
@@ -427,9 +456,10 @@ Task<> Cleaner::clean_extent(SourceExtent victim, Relocator& relocator,
   }
   const auto job = store_.columns.get_reserver().declare_job(
       SpaceUse::Reclamation, uint64_t{get_record_block_count(extent.live_bytes) + 1} * kBlockBytes);
-  const bool separates_tiers =
-      options.cleaning_policy == CleaningPolicy::CostBenefit && can_keep_open_extents(2) &&
-      !store_.writer.get_allocator().is_packing() && !store_.columns.is_full();
+  const bool separates_tiers = options.cleaning_policy == CleaningPolicy::CostBenefit &&
+                               can_keep_open_extents(2 * store_.extents.get_slot_bytes()) &&
+                               !store_.writer.get_allocator().is_packing() &&
+                               !store_.columns.is_full();
   const ColdTier tier =
       separates_tiers && extent.kind == ExtentKind::Cold ? ColdTier::Old : ColdTier::Young;
   // Compaction pads each victim to whole blocks. The relocator packs small victims together.

@@ -48,9 +48,10 @@ class Cleaner {
   void update_backlog();
   bool is_lagging() const;
   size_t get_relocation_concurrency() const;
-  // Whether the volume is large enough for `count` partly filled extents in every column.
-  bool can_keep_open_extents(uint32_t count) const;
+  // Whether the volume is large enough for open extents of `column_bytes` in every column.
+  bool can_keep_open_extents(uint64_t column_bytes) const;
   bool uses_compaction() const;
+  bool can_compact_most_columns() const;
   uint64_t get_copy_budget() const;
   void update_packing();
 

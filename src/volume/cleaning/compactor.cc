@@ -92,9 +92,8 @@ bool Compactor::is_column_suitable(uint32_t column_index) const {
   return columns.check_health() && !columns.is_generation_exhausted() &&
          now >= columns_[column_index].retry_time &&
          std::ranges::all_of(columns.get_write_set(column_index), is_answering) &&
-         (membership.count_members(MemberState::Active) > 2 ||
-          must_keep_two_copies(column_index)) &&
-         membership.count_members(MemberState::Joining) == 0 &&
+         membership.count_members(MemberState::Active) >= 2 &&
+         (columns.get_write_set(column_index).size() > 2 || must_keep_two_copies(column_index)) &&
          columns.can_allocate(column_index, SpaceUse::Reclamation,
                               store_.extents.get_allocated_bytes(
                                   get_record_block_count(get_record_bytes_max(store_.extents))));

@@ -210,6 +210,41 @@ TEST(CleaningModeTest, StalledColumnIsCleanedThroughAgent) {
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
+TEST(CleaningModeTest, ColumnWithAJoiningMemberIsCleanedOnServers) {
+  ClusterOptions options = get_cleaning_options(CleaningMode::Server, 4);
+  options.server.repair_bytes_per_second = 16 * kKiB;
+  options.controller.missing_timeout = options.controller.lost_grace_period = 1s;
+  Scenario scenario(options);
+  fill_volume(scenario);
+  ASSERT_TRUE(scenario.verify_and_sync(scenario.guest));
+  const auto count_joining_members = [&] {
+    size_t member_count = 0;
+    for (const VolumeRecord& record : scenario.cluster.list_records<VolumeRecord>()) {
+      for (const ColumnMembership& column : record.columns) {
+        member_count += column.count_members(MemberState::Joining);
+      }
+    }
+    return member_count;
+  };
+  Cluster::cut_power(scenario.get_server(0));
+  scenario.world.run_for(10s);
+  ASSERT_GT(count_joining_members(), 0);
+  const VolumeStatus before = overwrite_volume(scenario, 1);
+  const VolumeStatus after = overwrite_volume(scenario, 2);
+  ASSERT_GT(count_joining_members(), 0);
+  const uint64_t compacted_bytes = after.compacted_bytes - before.compacted_bytes;
+  EXPECT_GT(compacted_bytes, (after.cleaned_bytes - before.cleaned_bytes) * 9 / 10);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
+TEST(CleaningModeTest, AutoCompactsASmallVolumeThatIsWrittenFast) {
+  Scenario scenario(get_cleaning_options(CleaningMode::Auto), kMiB);
+  fill_volume(scenario);
+  saturate_volume(scenario, 400, 64);
+  EXPECT_GT(scenario.world.run(scenario.guest.get_status())->compacted_bytes, 0);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
 // Compaction would give each victim a whole block, which leaves the new extents as sparse.
 TEST(CleaningModeTest, VictimsSmallerThanABlockArePackedTogether) {
   constexpr uint32_t kStrideSectors = 512;  // One extent.

@@ -126,6 +126,26 @@ TEST_F(CompactionTest, DeclinesMissingAndCorruptSources) {
   expect_stored(request, call(0, request));
 }
 
+TEST_F(CompactionTest, JoiningMemberReadsTheSourceFromAnActiveMember) {
+  const size_t joining = add_joining_server();
+  CompactRequest request = make_request({{512, 1024}, {13 * kBlockDataBytes, 4096}});
+  const auto active_reply = call(0, request);
+  expect_stored(request, active_reply);
+  request.target = get_target(joining);
+  EXPECT_EQ(call(joining, request).value().checksum, active_reply.value().checksum);
+  EXPECT_FALSE(verify_record(joining, kSource));
+}
+
+TEST_F(CompactionTest, JoiningMemberDeclinesCorruptAndMissingSourcesOfAnActiveMember) {
+  const size_t joining = add_joining_server();
+  corrupt_block(0, kSource.extent_counter, 0);
+  CompactRequest request = make_request({{512, 1024}});
+  request.target = get_target(joining);
+  EXPECT_EQ(call(joining, request).value().checksum, std::nullopt);
+  ++request.source.extent_id.counter;
+  EXPECT_EQ(call(joining, request).value().checksum, std::nullopt);
+}
+
 TEST_F(CompactionTest, FenceDuringSourceReadRejectsRequest) {
   servers[0].disk.stall(1s);
   const auto reply = start_request(send(0, make_request({{0, 512}})));

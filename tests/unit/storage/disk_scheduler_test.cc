@@ -155,6 +155,16 @@ TEST_F(DiskSchedulerTest, BackgroundClassesGetAQuarterShare) {
               0.02);
 }
 
+TEST_F(DiskSchedulerTest, CleaningGetsAFullShareWhileSpaceIsShort) {
+  scheduler_->set_space_shortage(true);
+  const LoadResult& foreground = start_load({1}, kMiB, 16);
+  const LoadResult& cleaning = start_load({1, IoClass::Cleaning}, kMiB, 16);
+  const LoadResult& repair = start_load({1, IoClass::Repair}, kMiB, 16);
+  measure_loads();
+  EXPECT_NEAR(get_ratio(cleaning, foreground), 1, 0.05);
+  EXPECT_NEAR(get_ratio(repair, foreground), 0.25, 0.02);
+}
+
 TEST_F(DiskSchedulerTest, ManySmallVolumesDoNotStarveQueue) {
   const LoadResult& repair = start_load({0, IoClass::Repair}, kMiB, 4);
   for (VolumeId volume_id = 1; volume_id <= 100; ++volume_id) {
