@@ -8,6 +8,8 @@
 
 **Fix:** A mirror snapshot that the record does not know has diverged if `diverged-TIME` follows it in the catalog. A promotion then returns to the recorded snapshot, or else to the oldest one. That makes the restored lag true as well.
 
-**Cost:** None, and no new format. The bug remains if the operator also deletes `diverged-TIME` of every volume before the next transfer. Closing that needs a mark in the mirror snapshot's name.
+**Second fix:** The operator could delete `diverged-TIME` first. The id in the name of that mirror snapshot now starts with `44495647`. The first rule remains for demotions by release 0.2.0.
 
-**Tests:** `PromotionWithARestoredRecordOmitsTheDivergedWrites` in `tests/simulation/scenarios/mirror_test.cc`. `PromotionWithARestoredRecordNeedsNoDivergedSnapshot` is the expected failure of the remainder.
+**Cost:** A demotion that had taken its final snapshot before it found the split brain takes another. The name keeps its syntax. One random id in 2^32 has the tag, which matters only after a restore.
+
+**Tests:** `PromotionWithARestoredRecordOmitsTheDivergedWrites` in `tests/simulation/scenarios/mirror_test.cc`. For the second fix: `PromotionWithARestoredRecordNeedsNoDivergedSnapshot`.

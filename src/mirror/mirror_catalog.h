@@ -7,6 +7,9 @@
 
 namespace firn {
 
+// The upper half of the id in the name of a mirror snapshot whose writes a demotion has set aside.
+inline constexpr uint64_t kDivergedSnapshotTag = 0x44495647;
+
 struct MirrorCatalog {
   // Reads the disks.
   static Task<Result<MirrorCatalog>> load(MirrorContext& context,

@@ -140,7 +140,9 @@ Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory
   const bool is_resuming = request.target_name > standby_name;
   if (!is_resuming) {
     const TimePoint time = context_.runtime.get_time();
-    const Result<std::string> name = co_await take_snapshot(catalog, standby_name);
+    const uint64_t id =
+        mirror_.role == MirrorRole::Demoting ? mirror_.transfer_id : context_.generate_id();
+    const Result<std::string> name = co_await take_snapshot(catalog, standby_name, id);
     FIRN_CO_RETURN_IF_ERROR(name);
     request.target_name = taken_snapshot_name_ = *name;
     taken_time_ = time;
@@ -272,7 +274,8 @@ Task<Result<bool>> MirrorSender::handle_writable_site(MirrorRole role, MirrorCat
                          mirror_.site, mirror_.get_name());
   }
   if (mirror_.role == MirrorRole::Demoting && role == MirrorRole::Primary) {
-    const Result<std::string> name = co_await take_snapshot(catalog, kNoSnapshot);
+    const uint64_t id = (kDivergedSnapshotTag << 32) | (mirror_.transfer_id & UINT32_MAX);
+    const Result<std::string> name = co_await take_snapshot(catalog, kNoSnapshot, id);
     FIRN_CO_RETURN_IF_ERROR(name);
     const std::string diverged_name =
         make_timed_snapshot_name("diverged", mirror_.command_unix_ms / 1000);
@@ -299,12 +302,12 @@ bool MirrorSender::is_final_snapshot(const std::string& name) const {
          get_mirror_snapshot_id(name) == mirror_.transfer_id;
 }
 
-// The result is newer than `standby_name`, and than every snapshot in `catalog`.
+// The result has `id`, and is newer than `standby_name` and every other snapshot in `catalog`.
 Task<Result<std::string>> MirrorSender::take_snapshot(MirrorCatalog& catalog,
-                                                      std::string standby_name) {
+                                                      std::string standby_name, uint64_t id) {
   std::string name = catalog.get_newest_name();
   // Repeated attempts of a demotion complete the same snapshot.
-  if (!is_final_snapshot(name) || name <= standby_name) {
+  if (get_mirror_snapshot_id(name) != id || name <= standby_name) {
     const uint64_t sequence =
         std::max(get_mirror_snapshot_sequence(name), get_mirror_snapshot_sequence(standby_name));
     if (sequence >= kSequenceMax ||
@@ -312,9 +315,7 @@ Task<Result<std::string>> MirrorSender::take_snapshot(MirrorCatalog& catalog,
       co_return make_error(ErrorCode::Corrupt, "site '{}' reports an invalid snapshot",
                            mirror_.site);
     }
-    const bool is_final = mirror_.role == MirrorRole::Demoting;
-    name = make_mirror_snapshot_name(sequence + 1,
-                                     is_final ? mirror_.transfer_id : context_.generate_id());
+    name = make_mirror_snapshot_name(sequence + 1, id);
   }
   const auto snapshots = co_await create_snapshots(name);
   FIRN_CO_RETURN_IF_ERROR(snapshots);

@@ -41,7 +41,8 @@ class MirrorSender {
   Task<std::optional<ContentVersion>> read_content_version();
   Task<Result<void>> record_remote_ids(std::vector<VolumeId> remote_ids);
   Task<Result<bool>> handle_writable_site(MirrorRole role, MirrorCatalog& catalog);
-  Task<Result<std::string>> take_snapshot(MirrorCatalog& catalog, std::string standby_name);
+  Task<Result<std::string>> take_snapshot(MirrorCatalog& catalog, std::string standby_name,
+                                          uint64_t id);
   Task<Result<std::vector<SnapshotInfo>>> create_snapshots(std::string name);
   Task<Result<bool>> finish_demotion(std::string snapshot_name, std::string diverged_name);
   bool is_final_snapshot(const std::string& name) const;

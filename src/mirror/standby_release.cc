@@ -35,9 +35,13 @@ Task<Result<void>> check_other_site(MirrorContext& context, MirrorRecord mirror,
   co_return Result<void>();
 }
 
-// Returns whether a demotion has set aside the writes in the complete snapshot `name`. It takes
-// `diverged-TIME` next, and each volume lists its snapshots oldest first.
+// Returns whether a demotion has set aside the writes in the complete snapshot `name`. One of
+// release 0.2.0 sets no tag. It takes `diverged-TIME` next, and each volume lists its snapshots
+// oldest first.
 bool is_diverged_snapshot(const MirrorCatalog& catalog, const std::string& name) {
+  if (get_mirror_snapshot_id(name) >> 32 == kDivergedSnapshotTag) {
+    return true;
+  }
   const auto has_diverged_name = [](const SnapshotInfo& snapshot) {
     return snapshot.name.starts_with("diverged-");
   };

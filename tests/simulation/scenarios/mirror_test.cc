@@ -594,8 +594,7 @@ TEST_P(MirrorReportTest, PromotionWithARestoredRecordNeedsNoDivergedSnapshot) {
   const auto restore_record = [&](MirrorRecord& mirror) { mirror = saved_mirror; };
   ASSERT_TRUE(
       world_.run(update_mirror(standby_->get_store(), *standby_->read_mirror(), restore_record)));
-  const GuestState state = read_promoted_standby();
-  expect_known_bug("N1363", [&] { EXPECT_TRUE(state == expected_state); });
+  EXPECT_EQ(read_promoted_standby(), expected_state);
 }
 
 TEST_P(MirrorReportTest, DisablingKeepsTheWritesThatADemotionSetAside) {
