@@ -27,7 +27,7 @@ A snapshot exists only after a successful release, and releases follow all holds
 if all exist they stay, and otherwise they are deleted. The record in etcd only says which volumes to ask.
 
 The first design committed by deleting that record, and rolled back whatever had one. An etcd that returned to an image with the record would then have deleted confirmed snapshots.
-Such an image, after a user has deleted one snapshot of the group, looks like a failed creation. So a deletion [requires a current etcd](bugs/N1114-older-etcd-deletes-group-snapshots.md).
+Such an image, after a user has deleted one snapshot of the group, looks like a failed creation. So a deletion [requires evidence from the catalogs, and a current etcd](bugs/N1114-older-etcd-deletes-group-snapshots.md).
 
 ## Checks
 

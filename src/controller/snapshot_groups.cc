@@ -28,7 +28,8 @@ Result<void> validate_members(const std::vector<SnapshotGroupMember>& members) {
 }
 
 // An older store may have the record of a group that was completed, and of which a user has deleted
-// a snapshot since. A rebuild removes such records before it ends the restored state.
+// a snapshot since. A writer of release 0.2.0 drops the evidence of that deletion. A rebuild
+// removes such records before it ends the restored state.
 Task<Result<void>> confirm_group_record(ClusterContext& context, KeyValue entry) {
   const HistoryQuorum quorum{.disks = select_disk_per_server(context.list_disks()),
                              .required_count = 2};
@@ -205,6 +206,8 @@ Task<Result<SnapshotGroups::Snapshots>> SnapshotGroups::attempt_creation(
 Task<Result<std::vector<std::optional<SnapshotInfo>>>> SnapshotGroups::abort_attempts(
     SnapshotGroupRecord group) {
   std::vector<std::optional<SnapshotInfo>> snapshots(group.members.size());
+  std::vector<std::optional<uint64_t>> horizons(group.members.size());
+  std::optional<uint64_t> created_unix_seconds;
   const auto abort_member = [&](size_t index) -> Task<Result<void>> {
     const SnapshotGroupMember& member = group.members[index];
     const auto volume =
@@ -222,11 +225,22 @@ Task<Result<std::vector<std::optional<SnapshotInfo>>>> SnapshotGroups::abort_att
         co_await coordinator_.get_dispatcher().apply_change(volume->name, volume->id, change, 0);
     FIRN_CO_RETURN_IF_ERROR(state);
     snapshots[index] = state->snapshot;
+    horizons[index] = state->deletion_horizon_unix_seconds;
+    if (state->snapshot) {
+      created_unix_seconds = state->snapshot->created_unix_seconds;
+    } else if (state->is_snapshot_deleted) {
+      snapshots[index].emplace();
+    }
     co_return Result<void>();
   };
   const Result<void> aborted =
       co_await run_in_parallel(snapshots.size(), snapshots.size(), abort_member);
   FIRN_CO_RETURN_IF_ERROR(aborted);
+  for (size_t index = 0; created_unix_seconds && index < snapshots.size(); ++index) {
+    if (!snapshots[index] && horizons[index] >= created_unix_seconds) {
+      snapshots[index].emplace();
+    }
+  }
   co_return snapshots;
 }
 
@@ -256,6 +270,7 @@ Task<Result<void>> SnapshotGroups::resolve_record(std::string name) {
     FIRN_CO_RETURN_IF_ERROR(volume);
     ChangeSnapshotsRequest deletion{volume->name, volume->id};
     deletion.change = {SnapshotAction::Delete, snapshot.id, snapshot.name};
+    deletion.change.attempt_id = context_.runtime.generate_random() | 1;
     const auto deleted = co_await coordinator_.change_snapshots(deletion);
     FIRN_CO_RETURN_IF_ERROR(deleted);
   }

@@ -24,10 +24,11 @@ class SnapshotGroups {
   // Fails with ErrorCode::Busy if a step came too late.
   Task<Result<Snapshots>> attempt_creation(CreateSnapshotGroupRequest request,
                                            Duration hold_timeout);
-  // Ends the attempts of `group`, and returns the snapshots that they have created. A deleted
-  // volume has one with the id 0, and a volume without a snapshot has no value.
+  // Ends the attempts of `group`, and returns the snapshots that they have created. One that may
+  // have been deleted since, also with its volume, has the id 0. One that never existed has no
+  // value.
   Task<Result<std::vector<std::optional<SnapshotInfo>>>> abort_attempts(SnapshotGroupRecord group);
-  // Deletes the snapshots of the record `name` unless all exist, and then the record.
+  // Deletes the snapshots of the record `name` if one never existed, and then the record.
   Task<Result<void>> resolve_record(std::string name);
   Task<> run_reconciliation();
 

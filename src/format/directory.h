@@ -36,6 +36,7 @@ struct Directory {
   uint64_t live_bytes = 0;               // An estimate of the mapped bytes.
   SnapshotCatalog catalog;
   FIRN_FIELDS(extents, chunks, live_bytes, catalog)
+  FIRN_ADDED_FIELDS(catalog.deleted_snapshots)
 };
 
 // Lists the parts of a directory, or of a lower index, that does not fit in one record.

@@ -12,6 +12,7 @@
 namespace firn {
 
 inline constexpr size_t kSnapshotCountMax = 1024;
+inline constexpr size_t kDeletedSnapshotCountMax = 16;
 inline constexpr size_t kCloneCountMax = 65536;
 // The columns of a volume and of all its ancestors share one 16-bit index.
 inline constexpr size_t kAncestorCountMax = 128;
@@ -49,6 +50,13 @@ struct SnapshotEntry {
   bool is_created_by_tenant() const { return request_id >> 32 == kTenantRequestTag; }
 };
 
+// Tells a snapshot of a group that was deleted from one that was never created.
+struct DeletedSnapshot {
+  uint64_t request_id = 0;
+  uint64_t created_unix_seconds = 0;
+  FIRN_FIELDS(request_id, created_unix_seconds)
+};
+
 // The state of a snapshot from which clones start. The extents that it refers to are never moved.
 // It outlives the snapshot.
 struct CloneBase {
@@ -67,6 +75,9 @@ struct SnapshotCatalog {
   std::optional<StoredBlob> moves;  // A MoveList that not every map reflects yet.
   bool sweep_due = false;
   bool flatten_requested = false;
+  // The kDeletedSnapshotCountMax that were created last, in that order. Encoded by the Directory,
+  // because this struct cannot gain fields.
+  std::vector<DeletedSnapshot> deleted_snapshots;
   FIRN_FIELDS(snapshots, clone_bases, ancestors, moves, sweep_due, flatten_requested)
 
   std::vector<VolumeId> list_clone_ids() const {

@@ -61,7 +61,8 @@ struct SnapshotChange {
   std::optional<ProjectIdentity> required_project;
   // For Create by a project's token, the controller sets the project's limit. Encoded likewise.
   std::optional<uint32_t> snapshot_limit;
-  // These two are for the steps of a group. Encoded likewise.
+  // These two are for the steps of a group. Encoded likewise. A Delete with an `attempt_id` undoes
+  // a failed creation, and leaves no DeletedSnapshot.
   uint64_t attempt_id = 0;
   uint64_t hold_timeout_us = 0;
   // Lets Create proceed during an import. Not encoded: see ChangeStandbySnapshotsRequest.
@@ -81,9 +82,13 @@ struct SnapshotState {
   uint64_t inherited_bytes = 0;   // The live bytes in the extents of ancestors.
   std::string sweep_error;        // Why the latest sweep failed.
   uint64_t clone_live_bytes = 0;  // After AddClone: the snapshot's mapped bytes, or 0 if unknown.
+  // These two follow AbortGroup. The first tells that a user has deleted the request's snapshot.
+  // That is unknown for a snapshot which was created no later than the second.
+  bool is_snapshot_deleted = false;
+  std::optional<uint64_t> deletion_horizon_unix_seconds;
   FIRN_FIELDS(snapshot, clone_root, clone_ids, has_ancestors, flattening, reclaiming,
               inherited_bytes, sweep_error)
-  FIRN_ADDED_FIELDS(clone_live_bytes)
+  FIRN_ADDED_FIELDS(clone_live_bytes, is_snapshot_deleted, deletion_horizon_unix_seconds)
 };
 
 // Sent to the controller, which forwards it to the agent that has the volume attached, or else

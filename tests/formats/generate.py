@@ -143,7 +143,14 @@ class Generator:
         }
         assert len(record) == 1
         self.cluster.run_command("snapshot", "delete", "sparse@group", "--yes")
-        return record
+        # `sparse` remembers that deletion, so the record names a volume without the snapshot.
+        sparse_id, clone_id = (
+            self.cluster.get_volume_status(name)["id"] for name in ("sparse", "clone")
+        )
+        return {
+            key: value.replace(sparse_id, clone_id).replace('"sparse"', '"clone"')
+            for key, value in record.items()
+        }
 
     def add_mirrors(self, remote: DevCluster) -> dict[str, Any]:
         """`sent` is a primary. Both `standby-*` have a restore point, and a partial transfer."""

@@ -10,7 +10,6 @@ from support.api_server import verify_volume, write_volume
 from support.etcd_recovery import (
     begin_recovery, finish_recovery, replace_etcd, run_etcdctl, save_etcd_copy, save_etcd_snapshot,
 )
-from support.known_bugs import check_promise, mark_known_bug
 from support.mirrors import list_snapshot_names
 from support.polling import wait_until
 from support.units import MIB
@@ -102,8 +101,8 @@ def create_partly_deleted_group(cluster):
     return key, value
 
 
-@mark_known_bug("N1114", is_deterministic=True)
 def test_undetected_copy_of_etcd_keeps_the_remaining_snapshots_of_a_group(small_cluster):
+    """N1114."""
     cluster = small_cluster
     key, value = create_partly_deleted_group(cluster)
     # No server saves a revision that the copy lacks.
@@ -115,7 +114,7 @@ def test_undetected_copy_of_etcd_keeps_the_remaining_snapshots_of_a_group(small_
     assert has_key(cluster, "/snapshot_groups/")
     cluster.inject_faults("restart", [*cluster.server_names, "controller0"])
     wait_until(lambda: not has_key(cluster, "/snapshot_groups/"), "the record is removed")
-    check_promise(list_snapshot_names(cluster, "data") == ["nightly"], "data@nightly was deleted")
+    assert list_snapshot_names(cluster, "data") == ["nightly"]
 
 
 @pytest.mark.parametrize("save_etcd", [save_etcd_snapshot, save_etcd_copy])

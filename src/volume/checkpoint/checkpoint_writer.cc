@@ -169,16 +169,17 @@ Task<std::vector<DirectoryExtent>> list_retained_extents(SpaceView store, WorkQu
 }
 
 Task<Buffer> encode_directory(const Directory& directory, WorkQueue& work) {
-  const Buffer envelope = Buffer::allocate(
-      kEnvelopeHeaderBytes + get_encoded_size(Directory{.catalog = directory.catalog}) +
-      (directory.extents.size() * get_encoded_size(DirectoryExtent{})) +
-      (directory.chunks.size() * get_encoded_size(DirectoryChunk{})));
+  const Buffer frame =
+      encode_value(Directory{.live_bytes = directory.live_bytes, .catalog = directory.catalog});
+  const Buffer envelope =
+      Buffer::allocate(kEnvelopeHeaderBytes + frame.size() +
+                       (directory.extents.size() * get_encoded_size(DirectoryExtent{})) +
+                       (directory.chunks.size() * get_encoded_size(DirectoryChunk{})));
   uint8_t* output = envelope.data() + kEnvelopeHeaderBytes;
   uint32_t checksum = 0;
   co_await encode_rows<DirectoryExtent>(directory.extents, output, checksum, work);
   co_await encode_rows<DirectoryChunk>(directory.chunks, output, checksum, work);
-  encode_into(directory.live_bytes, output);
-  encode_into(directory.catalog, output + sizeof(directory.live_bytes));
+  std::ranges::copy(frame.get_span().subspan(2 * sizeof(uint32_t)), output);  // After both counts.
   checksum = extend_checksum(checksum, ByteSpan(output, envelope.data() + envelope.size()));
   write_envelope_header(Directory::kFormat, envelope.get_span(), checksum);
   co_return envelope;

@@ -67,13 +67,45 @@ Task<Result<uint32_t>> find_own_column_count(VolumeStore& store, CloneBase base)
 }
 
 // Returns the snapshot that an earlier request with the name and id of `change` has created.
+bool is_same_request(uint64_t stored_id, uint64_t request_id) {
+  return stored_id == request_id || stored_id == make_tenant_request_id(request_id);
+}
+
+// Returns whether the snapshot existed.
+bool delete_snapshot(SnapshotCatalog& catalog, const SnapshotChange& change) {
+  const auto entry = std::ranges::find(catalog.snapshots, change.snapshot_id, &SnapshotEntry::id);
+  if (entry == catalog.snapshots.end()) {
+    return false;
+  }
+  if (change.attempt_id == 0) {
+    std::vector<DeletedSnapshot>& deleted = catalog.deleted_snapshots;
+    deleted.insert(std::ranges::upper_bound(deleted, entry->created_unix_seconds, {},
+                                            &DeletedSnapshot::created_unix_seconds),
+                   {entry->request_id, entry->created_unix_seconds});
+    if (deleted.size() > kDeletedSnapshotCountMax) {
+      deleted.erase(deleted.begin());
+    }
+  }
+  catalog.snapshots.erase(entry);
+  return true;
+}
+
+void report_deletions(const SnapshotCatalog& catalog, uint64_t request_id, SnapshotState& state) {
+  const std::vector<DeletedSnapshot>& deleted = catalog.deleted_snapshots;
+  state.is_snapshot_deleted = std::ranges::any_of(deleted, [&](const DeletedSnapshot& snapshot) {
+    return is_same_request(snapshot.request_id, request_id);
+  });
+  if (deleted.size() >= kDeletedSnapshotCountMax) {
+    state.deletion_horizon_unix_seconds = deleted.front().created_unix_seconds;
+  }
+}
+
 std::optional<SnapshotInfo> find_created_snapshot(const SnapshotCatalog& catalog,
                                                   const SnapshotChange& change) {
   const auto existing =
       std::ranges::find(catalog.snapshots, change.snapshot_name, &SnapshotEntry::name);
   if (existing == catalog.snapshots.end() ||
-      (existing->request_id != change.request_id &&
-       existing->request_id != make_tenant_request_id(change.request_id))) {
+      !is_same_request(existing->request_id, change.request_id)) {
     return std::nullopt;
   }
   return describe_snapshot(catalog, *existing);
@@ -207,6 +239,7 @@ Task<Result<void>> SnapshotManager::run_action(Call& call, SnapshotState& state)
       co_return co_await create_snapshot(call, state);
     case SnapshotAction::AbortGroup:
       state.snapshot = find_created_snapshot(catalog_, change);
+      report_deletions(catalog_, change.request_id, state);
       break;
     case SnapshotAction::AddClone:
       co_return co_await add_clone(change, state);
@@ -214,9 +247,7 @@ Task<Result<void>> SnapshotManager::run_action(Call& call, SnapshotState& state)
       co_return make_error(ErrorCode::Conflict, "volume {} is in use and cannot be rolled back",
                            store_.name);
     case SnapshotAction::Delete:
-      is_changed = std::erase_if(catalog_.snapshots, [&](const SnapshotEntry& snapshot) {
-                     return snapshot.id == change.snapshot_id;
-                   }) > 0;
+      is_changed = delete_snapshot(catalog_, change);
       break;
     case SnapshotAction::Flatten:
       is_changed = !catalog_.ancestors.empty() && !catalog_.flatten_requested;

@@ -1,4 +1,5 @@
 // One snapshot of the volumes `log` and `data`, whose guest commits to them in turn.
+#include "format/snapshot_catalog.h"
 #include "metadata/snapshot_group_record.h"
 #include "rpc/snapshot_group_messages.h"
 #include "simulation/cluster/snapshot_client.h"
@@ -146,6 +147,49 @@ TEST_F(SnapshotGroupTest, CreatesAllOrNoneThroughCrashes) {
     ASSERT_TRUE(is_success(world.run(create_group(request))));
     expect_one_state(name, counter_min);
   }
+}
+
+// N1114. The record returns as with an undetected copy of the store.
+TEST_F(SnapshotGroupTest, OldRecordKeepsTheRemainderOfAGroup) {
+  commit_interval = 100ms;
+  uint64_t unix_seconds = 0;
+  const auto create_and_delete_from_log = [&](const std::string& name) {
+    CreateSnapshotGroupRequest request = make_request(name);
+    request.created_unix_seconds = ++unix_seconds;
+    const auto reply = world.run(cluster.call(get_controller(), request, 1min)).value();
+    const auto log =
+        std::ranges::find(request.members, log_volume.name, &SnapshotGroupMember::volume_name);
+    ChangeSnapshotsRequest deletion{log->volume_name, log->volume_id};
+    deletion.change = {SnapshotAction::Delete, reply.snapshots[log - request.members.begin()].id,
+                       name};
+    EXPECT_TRUE(is_success(world.run(cluster.call(get_controller(), deletion, 1min))));
+    return SnapshotGroupRecord{request.request_id, request.members};
+  };
+  const auto resolve_group = [&](const SnapshotGroupRecord& group) {
+    ASSERT_TRUE(world.get_metadata_service().compare_and_swap(
+        get_record_key<SnapshotGroupRecord>("old"), 0, encode_record(group)));
+    ASSERT_TRUE(
+        world.run_until([&] { return cluster.list_records<SnapshotGroupRecord>().empty(); }, 20s));
+  };
+  const SnapshotGroupRecord group = create_and_delete_from_log("first");
+  resolve_group(group);
+  EXPECT_TRUE(has_snapshot(data_volume, "first"));
+  for (size_t index = 0; index < kDeletedSnapshotCountMax; ++index) {
+    create_and_delete_from_log(fmt::format("later{}", index));
+  }
+  resolve_group(group);
+  EXPECT_TRUE(has_snapshot(data_volume, "first"));
+
+  // A later group that only `data` has is still undone.
+  CreateSnapshotGroupRequest partial = make_request("partial");
+  partial.created_unix_seconds = ++unix_seconds;
+  const SnapshotGroupRecord failed_group{partial.request_id, partial.members};
+  const auto data =
+      std::ranges::find(partial.members, data_volume.name, &SnapshotGroupMember::volume_name);
+  partial.members = {*data};
+  ASSERT_TRUE(is_success(world.run(create_group(partial))));
+  resolve_group(failed_group);
+  EXPECT_FALSE(has_snapshot(data_volume, "partial"));
 }
 
 TEST_F(SnapshotGroupTest, DeletesTheSnapshotOfOneVolumeAfterFailover) {
