@@ -41,4 +41,4 @@ Any difference, a running check or a failed one leads to the earlier comparison,
 
 ## Agents and controllers as further witnesses of the history (K1)
 
-Not built. They may write no file that outlasts a boot, and a token of each agent would double the idle load on etcd. A running writer already exposes an older record of its own volume.
+[Built later](store-history.md#agents-and-controllers), without idle load. A stale last member now also needs the writer's agent and every controller to have restarted, or to be cut off from etcd.

@@ -49,6 +49,23 @@ With only the server of the old image, it has 1,245,840 states.
 | The growth of a project with a quota (N680) | A majority | Between the reads of the project's record and of the restored mark |
 | An attach, detach or deletion that the disks have not stored | Two | They save the event |
 
+## Agents and controllers
+
+All servers can be as old as etcd while an agent or a controller has kept running. Those may write no file that outlasts a boot, so their tokens are in memory.
+
+| Option | Verdict |
+|---|---|
+| The servers' monitor, with files in memory | Not built. Its check every 5 s, in each of some hundred agent threads, would double the idle load on etcd |
+| Remember the revision and value of the last volume record that the process wrote | Not built. It needs no write, but a copy that has passed that revision and changed the record hides the rollback |
+| The token in the transaction of each change | Not built. All concurrent changes of one thread would conflict on it |
+| **A token after each written or watched change of a volume or snapshot group, at most once a second** | Chosen. An agent is silent while idle |
+
+The token is compared at two points of one wrapper of the store. Every decision that an old copy endangers reads the restored mark, so that read compares first.
+A replacement of etcd ends every watch, so a failed watch starts a comparison for the benefit of other processes. Asking all agents before a recovery would close
+the seconds until then, but any dead hypervisor would either block that recovery or have to be ignored.
+
+Wrong guess: that the existing tests would not notice. Their "undetectable" copies of etcd were now exposed by the running controller, so their fixture also hides the replacement from the tokens.
+
 ## Costs
 
 - With a silent member, a recovery waits for a responding member whose server cannot reach etcd, or has a hung state directory.

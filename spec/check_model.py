@@ -75,6 +75,7 @@ FORK_REBUILD = "CHANGE_COUNT=4 WITH_REBUILD"
 SCENARIOS = [
     Check("migration", "", model="migration.pml"),
     Check("history", "", model="history.pml"),
+    Check("history_with_client", "WITH_CLIENT", model="history.pml"),
     Check("survivor_twice", SURVIVOR_TWICE, model="survivor.pml"),
     Check("survivor_with_recovery", SURVIVOR_RECOVERY, model="survivor.pml"),
     Check("survivor_with_old_etcd", SURVIVOR_OLD_ETCD, model="survivor.pml"),
@@ -192,6 +193,7 @@ MUTATIONS = [
         for rule, definitions in (
             ("survivor_confirmation", "SERVER_COUNT=5"),
             ("informed_servers", "SERVER_COUNT=5"),
+            ("removal_majority", "SERVER_COUNT=4 WITH_WRITER_WAIT"),
             ("spare_server", REMOVAL_WITH_WAIT),
             ("full_witness_comparison", REMOVAL_WITH_WITNESS),
         )
@@ -207,6 +209,8 @@ MUTATIONS = [
     create_history_mutation("restored_check"),
     create_history_mutation("second_record_read"),
     create_history_mutation("newer_server"),
+    Check("without_client_check", "WITH_CLIENT WITHOUT_CLIENT_CHECK", "recovery_has_saved_write",
+          "history.pml"),
     create_survivor_mutation("survivor_proof", SURVIVOR_RECOVERY, DATA_LOSS),
     create_survivor_mutation("recorded_comparison", SURVIVOR_TWICE, DATA_LOSS),
     create_survivor_mutation("survivor_incarnation", SURVIVOR_RECOVERY, DATA_LOSS),

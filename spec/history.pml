@@ -10,6 +10,9 @@
 /* The members are symmetric, so these two represent every pair. */
 #define STALE_MEMBER 0
 #define OLD_IMAGE_MEMBER 1
+/* WITH_CLIENT: every server's state directory returns to the earlier time too, and a running agent
+ * or controller has the token of this index. It keeps no revision. */
+#define CLIENT 2
 #define UNRELATED_WRITE_COUNT 3
 #define RENEWAL_COUNT 3
 
@@ -66,6 +69,13 @@ inline check_history(r) {
   d_step { compare_history(r) }
 }
 
+inline check_client_token() {
+  d_step {
+    compare_history(CLIENT);
+    saved_revisions[CLIENT] = 0
+  }
+}
+
 inline write_token(r) {
   d_step {
     renewal_count < RENEWAL_COUNT && pending_tokens[r] == 0 && !IS_BEHIND_SERVER(r);
@@ -99,17 +109,26 @@ inline install_version(r) {
 /* The documented limit: without a newer server, the state equals one after a loss of power. */
 #ifdef WITHOUT_NEWER_SERVER
 #define HAS_NEWER_SERVER true
+#elif defined(WITH_CLIENT)
+#define HAS_NEWER_SERVER CONTAINS(newer_server_set, CLIENT)
 #else
 #define HAS_NEWER_SERVER CONTAINS(newer_server_set, OLD_IMAGE_MEMBER)
 #endif
 
 active proctype run_environment() {
   do
+#ifdef WITH_CLIENT
+  :: write_token(CLIENT)
+  :: save_token(CLIENT)
+  :: d_step { pending_tokens[CLIENT] != 0; pending_tokens[CLIENT] = 0 } /* An unknown outcome. */
+  :: check_client_token()
+#else
   /* Any other server can only add a detection. */
   :: check_history(OLD_IMAGE_MEMBER)
   :: write_token(OLD_IMAGE_MEMBER)
   :: save_token(OLD_IMAGE_MEMBER)
   :: restart_server(OLD_IMAGE_MEMBER)
+#endif
   FOR_ANY_MEMBER(install_version)
   :: d_step {
        unrelated_write_count < UNRELATED_WRITE_COUNT;
@@ -151,7 +170,9 @@ inline fence_member(r) {
 inline confirm_history(r) {
   d_step {
     CONTAINS(answer_set & ~confirmed_set, r);
+#ifndef WITH_CLIENT
     compare_history(r);
+#endif
     confirmed_set = confirmed_set | BIT(r)
   }
 }
@@ -178,6 +199,10 @@ end_fence:
     FOR_ANY_MEMBER(confirm_history)
     :: IS_CONFIRMED -> break
     od;
+    /* The recovery runs in the client. In any other process it can precede the client's check. */
+#if defined(WITH_CLIENT) && !defined(WITHOUT_CLIENT_CHECK)
+    check_client_token();
+#endif
 #ifndef WITHOUT_RESTORED_CHECK
 end_restored:
     !etcd.is_restored;

@@ -18,6 +18,8 @@ bool saved_data_survives = true;
 /* An old image of the witness's host takes one server from the intersection of the two quorums. */
 #if defined(WITH_OLD_WITNESS) && !defined(WITHOUT_SPARE_SERVER)
 #define IS_REMOVAL_SAVED (COUNT_SERVERS(informed_set) > SERVER_COUNT / 2 + 1)
+#elif defined(WITHOUT_REMOVAL_MAJORITY) /* The writer continues with half of the servers. */
+#define IS_REMOVAL_SAVED (COUNT_SERVERS(informed_set) >= SERVER_COUNT / 2)
 #else
 #define IS_REMOVAL_SAVED (COUNT_SERVERS(informed_set) > SERVER_COUNT / 2)
 #endif

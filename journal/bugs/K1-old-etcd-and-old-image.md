@@ -40,12 +40,18 @@ write every 5 s, or on average at most every second. While etcd is down, a serve
 **Third fix.** The copy could pass the saved revision, and an attach could precede the report. Servers now also save a token, and a recovery
 with a silent member [asks them first](../store-history.md).
 
-**Limit.** If every running server is as old as etcd, the state equals one after a loss of power, and is served.
-That is still a bug if a running agent or controller has seen the later state: they [keep no history](../obsolete-members.md).
-`StoreHistoryTest.RunningAgentExposesAStoreThatIsAsOldAsAllRunningServers` is expected to fail.
+**Fourth fix.** Every running server could be as old as etcd, although a running agent or controller had seen the later state. Those now
+[keep a token in memory](../store-history.md#agents-and-controllers), and mark an etcd that lacks it.
+
+**Cost of the fourth fix.** Two reads and one write after a change of a volume, at most once a second per agent thread and controller, and one read
+before each read of the restored mark. An idle agent adds nothing. One key per agent thread and controller remains in etcd.
+
+**Limit.** If no running process that reaches etcd is newer than it, the state equals one after a loss of power, and is served. A process
+compares its token before its own attach, and otherwise within a few seconds of reaching the copy. An attach on another agent can precede that.
 
 **Test.** In `tests/regression/test_old_etcd.py`: `test_restored_snapshot_and_old_image_serve_no_old_content`,
 `test_copied_etcd_and_old_image_serve_no_old_content`, `test_each_use_of_a_copy_is_reported_once` and
 `test_restored_snapshot_and_old_image_export_no_old_snapshot`. The tests of the disks' own checks now disable the saved
 revisions, so that they still meet an undetected rollback.
 For the third fix: `StoreHistoryTest`, and the two tests `test_copy_*` in `tests/regression/test_etcd_history.py`.
+For the fourth: `OldServersTest`, `test_running_agent_exposes_a_copy_that_no_server_recognizes`, and `history_with_client` of `spec/history.pml`.

@@ -27,6 +27,14 @@ to the disks and deletes the key. The key of a deletion remains until its tombst
 
 **Third fix.** A rebuild forgot a flatten that waited for its first slot. The label now has that request, which takes 28 bytes while it waits. The test is `MetadataRebuildTest.KeepsAFlattenThatWaitsForSpace`.
 
+**Still open.** A rebuild completes without a volume whose servers are all down, if no running server has a copy of their disk records. That takes servers that were added
+while all the running ones were down, or the loss of all those state directories. The volume keeps its data, and the next rebuild after its servers' return restores it.
+
+The running machines then have exactly the state of a cluster that never had those servers, in which the rebuild must complete. So only an earlier refusal could help:
+no placement on a new server before all but one of the earlier servers, or a majority that the rebuild then requires, have saved its record. That would stop
+repair onto new servers while older ones are down, which is when they are added, and does nothing for lost state directories. It was not built.
+`test_rebuild_waits_for_servers_that_no_saved_record_names` is expected to fail.
+
 **Cost.** A resize fails unless two of the up to six disks with the label respond. Five watches and files per server. The copy of the disk records is one key, which etcd's request limit of 1.5 MiB restricts to
 some 6,000 disks (an estimate). An
 attach or detach adds three reads of etcd and one synced write on the disks.

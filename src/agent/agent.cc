@@ -11,6 +11,7 @@
 #include "agent/salvage_reports.h"
 #include "agent/snapshot_service.h"
 #include "agent/transfer_service.h"
+#include "metadata/history_tracking_store.h"
 #include "metadata/outdated_record.h"
 #include "metadata/volume_identity.h"
 #include "rpc/rpc_server.h"
@@ -33,8 +34,9 @@ Result<void> AgentOptions::check_shard(std::string_view volume_name) const {
 }
 
 struct Agent::State {
-  State(Runtime& runtime, MetadataStore& metadata, AgentOptions agent_options)
+  State(Runtime& runtime, MetadataStore& store, AgentOptions agent_options)
       : options(std::move(agent_options)),
+        metadata(runtime, store, fmt::format("agent/{}/{}", options.name, options.shard_index)),
         exports(runtime),
         rpc(runtime, options.credentials),
         disks(runtime, metadata, rpc, options.volume.bulk_backlog_bytes_min),
@@ -234,6 +236,7 @@ struct Agent::State {
   }
 
   AgentOptions options;
+  HistoryTrackingStore metadata;
   KeptExports exports;
   RpcClient rpc;
   DiskClient disks;

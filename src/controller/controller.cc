@@ -20,6 +20,7 @@
 #include "controller/usage_recorder.h"
 #include "controller/volume_manager.h"
 #include "controller/volume_widener.h"
+#include "metadata/history_tracking_store.h"
 #include "rpc/control_messages.h"
 #include "rpc/rpc_server.h"
 
@@ -86,8 +87,9 @@ Task<T> run_with_permit(Semaphore& permits, Task<T> task) {
 }  // namespace
 
 struct Controller::State {
-  State(Runtime& runtime, MetadataStore& metadata, ControllerOptions options)
-      : context(runtime, metadata, std::move(options)),
+  State(Runtime& runtime, MetadataStore& store, ControllerOptions options)
+      : metadata(runtime, store, "controller/" + options.name),
+        context(runtime, metadata, std::move(options)),
         server(runtime, context.options.credentials) {}
 
   Task<> run_elections(std::string address) {
@@ -173,6 +175,7 @@ struct Controller::State {
     co_return progress;
   }
 
+  HistoryTrackingStore metadata;
   ClusterContext context;
   Condition request_finished;
   uint64_t term_number = 0;

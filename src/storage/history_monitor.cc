@@ -1,9 +1,9 @@
 #include "storage/history_monitor.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "base/ids.h"
+#include "metadata/history_token.h"
 #include "metadata/key_creation.h"
 #include "metadata/rebuild_state.h"
 
@@ -18,23 +18,9 @@ constexpr Duration kIdleRenewalInterval = 1min;
 // Limit the requested checks, because every attach in the cluster may request one.
 constexpr Duration kMeanCheckIntervalMin = 1s;
 constexpr int kCheckBurstCount = 32;
-constexpr int kStoreIdRandomBitCount = 20;
 // Both are followed by the id of the store.
 constexpr const char* kRevisionFilePrefix = "revision-";
 constexpr const char* kTokenFilePrefix = "history-";
-
-// Returns the number at the start of `text`, or 0.
-int64_t parse_counter(const std::string& text) {
-  int64_t counter = 0;
-  return absl::SimpleAtoi(text.substr(0, text.find(' ')), &counter) ? counter : 0;
-}
-
-// The store has a higher counter if the server has stopped before it saved a token.
-bool lacks_token(const std::string& stored_token, const std::string& saved_token) {
-  const int64_t saved_counter = parse_counter(saved_token);
-  return saved_counter != 0 && stored_token != saved_token &&
-         parse_counter(stored_token) <= saved_counter;
-}
 
 }  // namespace
 
@@ -132,7 +118,7 @@ Task<Result<HistoryMonitor::CheckResult>> HistoryMonitor::join_next_check(bool m
 }
 
 Task<Result<HistoryMonitor::CheckResult>> HistoryMonitor::compare_and_save(bool may_renew_token) {
-  const std::optional<std::string> new_id = format_id(generate_store_id());
+  const std::optional<std::string> new_id = generate_store_id(runtime_);
   while (true) {
     // The read is linearizable, so a lagging member of etcd cannot return a lower revision.
     const Result<KeyValueList> listing = co_await metadata_.list(kStoreIdKey);
@@ -203,8 +189,7 @@ Task<Result<std::optional<HistoryMonitor::CheckResult>>> HistoryMonitor::compare
 }
 
 Task<Result<void>> HistoryMonitor::renew_token(KeyValue entry, std::string file_name) {
-  const std::optional<std::string> token = fmt::format(
-      "{} {}", parse_counter(entry.value.value_or("")) + 1, format_id(runtime_.generate_random()));
+  const std::optional<std::string> token = generate_next_token(runtime_, entry.value.value_or(""));
   // Before the write, so that a request during it causes another renewal.
   renewal_time_ = runtime_.get_time() + kIdleRenewalInterval;
   const auto written = co_await metadata_.compare_and_swap(token_key_, entry.revision, token);
@@ -213,12 +198,6 @@ Task<Result<void>> HistoryMonitor::renew_token(KeyValue entry, std::string file_
     co_return forward_error(written);
   }
   co_return files_.write_file(file_name, *token);
-}
-
-uint64_t HistoryMonitor::generate_store_id() {
-  const auto unix_ms = static_cast<uint64_t>(runtime_.get_unix_time() / 1ms);
-  return (unix_ms << kStoreIdRandomBitCount) |
-         (runtime_.generate_random() >> (64 - kStoreIdRandomBitCount));
 }
 
 }  // namespace firn

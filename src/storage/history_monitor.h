@@ -59,7 +59,6 @@ class HistoryMonitor {
                                                            bool may_renew_token);
   // `entry` is the current token. Leaves the renewal due unless the store takes the next one.
   Task<Result<void>> renew_token(KeyValue entry, std::string file_name);
-  uint64_t generate_store_id();
 
   Runtime& runtime_;
   MetadataStore& metadata_;

@@ -13,8 +13,8 @@ from regression.test_old_etcd import (
 from support.command_line import CommandLine
 from support.etcd_gate import EtcdGate
 from support.etcd_recovery import (
-    begin_recovery, disable_saved_history, replace_etcd, run_etcdctl, save_etcd_copy,
-    save_etcd_snapshot, wait_for_labels,
+    begin_recovery, disable_saved_history, list_problem_codes, replace_etcd, run_etcdctl,
+    save_etcd_copy, save_etcd_snapshot, wait_for_labels,
 )
 from support.polling import wait_until
 from support.volume_content import fill_volume, verify_volume
@@ -51,6 +51,23 @@ def test_copy_with_a_later_revision_and_old_image_serve_no_old_content(cluster):
 
     assert read_after_rollback_of_etcd_and_one_disk(
         cluster, save_etcd_copy, pass_saved_revisions) is None
+
+
+def test_running_agent_exposes_a_copy_that_no_server_recognizes(cluster):
+    """K1."""
+    def count_agent_tokens():
+        return run_etcdctl(cluster, "get", "--prefix", "/firn/").count("/client_history/agent/")
+
+    create_volume(cluster, "data")
+    disable_saved_history(cluster)
+    cluster.terminate_process("controller0")
+    copy_directory = save_etcd_copy(cluster)
+    cluster.run_command("volume", "attach", "data")
+    wait_until(count_agent_tokens, "the agent has written a token")
+    cluster.detach_volume("data")
+    cluster.inject_faults("kill", cluster.server_names)
+    replace_etcd(cluster, copy_directory)
+    wait_until(lambda: "metadata_incomplete" in list_problem_codes(cluster), "etcd is marked")
 
 
 def refuse_status(cluster, gate):

@@ -18,7 +18,7 @@ from support.etcd_recovery import (
     run_etcdctl, save_etcd_copy, save_etcd_snapshot, save_undetectable_etcd_copy, wait_for_labels,
 )
 from support.images import start_piped_command
-from support.known_bugs import check_promise
+from support.known_bugs import check_promise, mark_known_bug
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import MIB
 from support.volume_content import fill_volume, verify_volume
@@ -876,6 +876,23 @@ def test_rebuild_without_a_backup_waits_for_servers_that_no_column_names(wide_cl
     cluster.start()
     wait_for_rebuild(cluster)
     verify_volume(cluster, "db", 1)
+
+
+@mark_known_bug("K9", is_deterministic=True)
+def test_rebuild_waits_for_servers_that_no_saved_record_names(wide_cluster):
+    cluster = wide_cluster
+    create_unrecorded_volume(cluster, lambda cluster: None)
+    cluster.inject_faults("kill", cluster.server_names)
+    # The running servers then know FIRST_SERVERS as little as ones that were added in their outage.
+    for name in LAST_SERVERS:
+        [path] = cluster.directory.glob(f"{name}/etcd-*@disks")
+        path.unlink()
+    begin_recovery(cluster, None, FIRST_SERVERS)
+    is_complete = run_rebuild(cluster) == 0
+    cluster.start()
+    wait_for_rebuild(cluster)
+    verify_volume(cluster, "db", 1)
+    check_promise(not is_complete, "the rebuild was complete without the volume db")
 
 
 def test_server_that_missed_a_whole_etcd_restores_no_quota(spare_server_cluster):

@@ -4,13 +4,16 @@ import contextlib
 import json
 import re
 import shutil
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Optional
 
+from formats.etcd_keys import read_keys
 from support.block_io import run_tool
 from support.dev_cluster import DevCluster
 from support.polling import wait_until
+
+_UNDETECTABLE_COPY_NAME = "undetectable-etcd-copy"
 
 
 def run_etcdctl(cluster: DevCluster, *arguments: object) -> str:
@@ -66,16 +69,33 @@ def disable_saved_history(cluster: DevCluster) -> None:
 def save_undetectable_etcd_copy(cluster: DevCluster) -> Path:
     """Like save_etcd_copy(), but only the disks can expose this copy."""
     disable_saved_history(cluster)
-    return save_etcd_copy(cluster)
+    return save_etcd_copy(cluster, _UNDETECTABLE_COPY_NAME)
+
+
+@contextlib.contextmanager
+def _keep_client_tokens(cluster: DevCluster) -> Iterator[None]:
+    """Hides a replacement of etcd from the history tokens of running agents and controllers."""
+    names = [
+        name for name, process in cluster.list_processes().items()
+        if name.startswith(("agent", "controller")) and process["running"] and not process["paused"]
+    ]
+    cluster.inject_faults("pause", names)
+    keys = [key for key in read_keys(cluster)[0] if names and "/rebuild/client_history/" in key]
+    yield
+    for key in keys:
+        run_etcdctl(cluster, "put", key, "1000000 0")
+    cluster.inject_faults("resume", names)
 
 
 def replace_etcd(cluster: DevCluster, copy_directory: Optional[Path] = None) -> None:
     """Restarts etcd from `copy_directory`, or empty. All other processes keep running."""
-    cluster.inject_fault("kill", "etcd0")
-    shutil.rmtree(cluster.directory / "etcd0")
-    if copy_directory:
-        shutil.copytree(copy_directory, cluster.directory / "etcd0")
-    cluster.inject_fault("restart", "etcd0")
+    is_undetectable = copy_directory and copy_directory.name == _UNDETECTABLE_COPY_NAME
+    with _keep_client_tokens(cluster) if is_undetectable else contextlib.nullcontext():
+        cluster.inject_fault("kill", "etcd0")
+        shutil.rmtree(cluster.directory / "etcd0")
+        if copy_directory:
+            shutil.copytree(copy_directory, cluster.directory / "etcd0")
+        cluster.inject_fault("restart", "etcd0")
 
 
 def begin_recovery(

@@ -24,7 +24,7 @@ class ObsoleteMemberTest : public SurvivorTest {
   }
 
   // Saves writes without `survivor`, stops all that know it, and restores the earlier store.
-  void make_survivor_stale() {
+  void make_survivor_stale(bool keeps_agent = false) {
     world.run_for(10s);
     Cluster::kill_node(controller);
     block_servers_from_store();
@@ -33,7 +33,11 @@ class ObsoleteMemberTest : public SurvivorTest {
     save_data();
     ASSERT_FALSE(is_active(survivor));
     narrow.allow_ends();
-    Cluster::cut_power(get_agent(0));
+    if (keeps_agent) {
+      ASSERT_TRUE(is_success(world.run(narrow.detach_volume())));
+    } else {
+      Cluster::cut_power(get_agent(0));
+    }
     kill_other_members();
     service.restore_values(old_content);
     world.get_network().heal_partitions();
@@ -179,7 +183,13 @@ TEST_F(ObsoleteMemberTest, LastMemberIsNotTrustedBeforeHalfOfTheServersConfirmTh
   expect_wait_until_members_return();
 }
 
-// N1101: no running server has seen what the older store lacks.
+TEST_F(ObsoleteMemberTest, LastMemberIsNotTrustedAfterARollbackThatOnlyAnAgentDetects) {
+  make_survivor_stale(/*keeps_agent=*/true);
+  world.run_for(20s);
+  EXPECT_TRUE(has_error_code(try_declaring_other_members_lost(), ErrorCode::Conflict));
+}
+
+// N1101: no running process has seen what the older store lacks.
 TEST_F(ObsoleteMemberTest, LastMemberIsNotTrustedAfterARollbackThatNoServerDetects) {
   make_survivor_stale();
   world.run_for(20s);

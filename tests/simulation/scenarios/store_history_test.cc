@@ -2,7 +2,7 @@
 #include "client/history_confirmation.h"
 #include "controller/label_publisher.h"
 #include "controller/volume_events.h"
-#include "simulation/scenarios/known_bug.h"
+#include "metadata/history_tracking_store.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -103,28 +103,86 @@ TEST_F(StoreHistoryTest, ListedTokensExposeAnOlderStoreBetweenTwoChecks) {
   EXPECT_TRUE(is_restored());
 }
 
-TEST_F(StoreHistoryTest, RunningAgentExposesAStoreThatIsAsOldAsAllRunningServers) {
-  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
-  world.run_for(10s);
-  const KeyValueList old_content = service.list_values("");
-  const Disk::Image old_image = get_server(1).disks[0]->take_snapshot();
-  const MemoryStateFiles old_files = get_server(1).state_files;
+// K1. The writer's agent is agent0. Leaves server2 stopped, and starts the others from old images.
+class OldServersTest : public StoreHistoryTest {
+ protected:
+  void roll_back_store_and_servers(const std::function<void()>& precede_rollback) {
+    ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+    world.run_for(10s);
+    const KeyValueList old_content = service.list_values("");
+    const Disk::Image old_image = get_server(1).disks[0]->take_snapshot();
+    const MemoryStateFiles old_files = get_server(1).state_files;
+    Cluster::kill_node(get_server(0));
+    Guest* writer = world.run(volume.attach_volume(get_agent(0), false)).value();
+    ASSERT_TRUE(is_success(world.run(writer->write_sequentially(5s))));
+    ASSERT_TRUE(verify_and_sync(*writer));
+    ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
+    Cluster::kill_node(get_server(1));
+    Cluster::kill_node(get_server(2));
+    get_server(1).disks[0]->restore_snapshot(old_image);
+    get_server(1).state_files = old_files;
+    precede_rollback();
+    service.restore_values(old_content);
+    cluster.start_node(get_server(0));
+    cluster.start_node(get_server(1));
+  }
+
+  void expect_attach_to_wait_for_current_server(Node& agent) {
+    const AttachVolumeRequest request{.name = "volume"};
+    EXPECT_FALSE(world.run(cluster.call(agent, request)));
+    cluster.start_node(get_server(2));
+    if (!controller.is_running) {
+      cluster.start_node(controller);
+    }
+    world.run_for(1min);
+    EXPECT_FALSE(is_restored());
+    const Result<Guest*> reader = world.run(volume.attach_volume(agent, true));
+    ASSERT_TRUE(is_success(reader));
+    EXPECT_TRUE(verify_and_sync(**reader));
+  }
+};
+
+TEST_F(OldServersTest, RunningAgentExposesTheStoreToItsOwnAttach) {
   Cluster::kill_node(controller);
-  Cluster::kill_node(get_server(0));
-  Guest* writer = world.run(volume.attach_volume(get_agent(0), false)).value();
-  ASSERT_TRUE(is_success(world.run(writer->write_sequentially(5s))));
-  ASSERT_TRUE(verify_and_sync(*writer));
-  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
-  Cluster::kill_node(get_server(1));
-  Cluster::kill_node(get_server(2));
-  get_server(1).disks[0]->restore_snapshot(old_image);
-  get_server(1).state_files = old_files;
-  service.restore_values(old_content);
-  cluster.start_node(get_server(0));
-  cluster.start_node(get_server(1));
+  roll_back_store_and_servers([] {});
+  expect_attach_to_wait_for_current_server(get_agent(0));
+}
+
+TEST_F(OldServersTest, RunningAgentExposesTheStoreToAnotherAgent) {
+  Cluster::kill_node(controller);
+  roll_back_store_and_servers([] {});
   world.run_for(20s);
-  const AttachVolumeRequest request{.name = "volume"};
-  expect_known_bug("K1", [&] { EXPECT_FALSE(world.run(cluster.call(get_agent(0), request))); });
+  expect_attach_to_wait_for_current_server(get_agent(1));
+}
+
+TEST_F(OldServersTest, RunningControllerExposesTheStore) {
+  roll_back_store_and_servers([this] { Cluster::cut_power(get_agent(0)); });
+  world.run_for(20s);
+  expect_attach_to_wait_for_current_server(get_agent(1));
+}
+
+TEST_F(StoreHistoryTest, IdleAgentWritesNoToken) {
+  save_data();
+  world.run_for(10s);
+  const auto get_latest_token_revision = [this] {
+    const KeyValueList tokens = service.list_values(fmt::format("{}agent/", kClientTokenPrefix));
+    return tokens.entries.at(0).revision;
+  };
+  const Revision revision = get_latest_token_revision();
+  world.run_for(5min);
+  EXPECT_EQ(get_latest_token_revision(), revision);
+}
+
+TEST_F(StoreHistoryTest, UnknownOutcomesOfClientTokensReportNoRollback) {
+  service.get_conditions().unknown_outcome_probability = 0.3;
+  volume.allow_ends();
+  for (size_t index = 0; index < 40; ++index) {
+    std::ignore = world.run(volume.attach_volume(get_agent(index % 2), true));
+  }
+  service.get_conditions().unknown_outcome_probability = 0;
+  world.run_for(10s);
+  EXPECT_EQ(service.list_values(std::string(kClientTokenPrefix)).entries.size(), 3);
+  EXPECT_FALSE(service.get_value(kLogOffsetKey).value);
 }
 
 TEST_F(StoreHistoryTest, CurrentStoreServesWithASilentMember) {
