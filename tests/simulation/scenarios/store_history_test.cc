@@ -103,7 +103,7 @@ TEST_F(StoreHistoryTest, ListedTokensExposeAnOlderStoreBetweenTwoChecks) {
   EXPECT_TRUE(is_restored());
 }
 
-// K1. The writer's agent is agent0. Leaves server2 stopped, and starts the others from old images.
+// K1: agent0 writes, server0 stays stale, server1 returns to an old image, and server2 stays down.
 class OldServersTest : public StoreHistoryTest {
  protected:
   void roll_back_store_and_servers(const std::function<void()>& precede_rollback) {
@@ -123,11 +123,11 @@ class OldServersTest : public StoreHistoryTest {
     get_server(1).state_files = old_files;
     precede_rollback();
     service.restore_values(old_content);
-    cluster.start_node(get_server(0));
-    cluster.start_node(get_server(1));
   }
 
   void expect_attach_to_wait_for_current_server(Node& agent) {
+    cluster.start_node(get_server(0));
+    cluster.start_node(get_server(1));
     const AttachVolumeRequest request{.name = "volume"};
     EXPECT_FALSE(world.run(cluster.call(agent, request)));
     cluster.start_node(get_server(2));
