@@ -11,6 +11,6 @@ The first writer then confirmed a durable flush that the volume lacked.
 
 **Cost.** One heartbeat per member and one read of etcd per volume after such an event. If etcd is down then, the volume waits for it.
 
-**Still open.** A disk that was declared lost although the writer could reach it throughout still vouches for the old image.
+**Still open.** A disk that was declared lost although the writer could reach it throughout still vouches for the old image. The writer [cannot tell that](../obsolete-members.md#a-replaced-writer-n1100) from a restart during an outage of etcd.
 
 **Test.** `ObsoleteMemberTest.ReplacedWriterIsNotRevivedBy*`, of which `LostMembersThatItReachedThroughout` is expected to fail, and `spec/restart.pml`.

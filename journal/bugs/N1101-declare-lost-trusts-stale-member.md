@@ -10,6 +10,6 @@
 
 **Cost.** With most servers down, such as two of three, the command needs `--allow-data-loss`.
 
-**Still open.** If none of those servers has seen anything that the older etcd lacks, the stale member is trusted. The design that closes this is modelled, and not built.
+**Still open.** If none of those servers has seen anything that the older etcd lacks, and [no running agent or controller](K1-old-etcd-and-old-image.md) has, the stale member is trusted. The design that closes this [was tried, and stops writers](../obsolete-members.md#an-attempt-at-the-writers-wait).
 
-**Test.** `ObsoleteMemberTest.LastMemberIsNotTrustedBeforeHalfOfTheServersConfirmTheStore`, and `spec/removal.pml`. `LastMemberIsNotTrustedAfterARollbackThatNoServerDetects` is expected to fail.
+**Test.** `ObsoleteMemberTest.LastMemberIsNotTrustedBeforeHalfOfTheServersConfirmTheStore`, `LastMemberIsNotTrustedAfterARollbackThatOnlyAnAgentDetects` and `spec/removal.pml`. `LastMemberIsNotTrustedAfterARollbackThatNoServerDetects` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** If a server restarts while a second member is down and still active, and its disk then fails, the column needs the operator.
 
-**Still open.** A lost history with over 1,024 changes of the column, which half of the servers have not noticed: the remainder of [N1101](../obsolete-members.md). `spec/witness.pml` still has no ordinary copies.
+**Still open.** A lost history with over 1,024 changes of the column, which neither half of the servers nor a running agent or controller has noticed: the remainder of [N1101](../obsolete-members.md). `spec/witness.pml` still has no ordinary copies.
 
 **Test.** `ObsoleteMemberTest.OldImageThatOnlyTheSurvivorHasCheckedIsNoWitness`, and `without_full_witness_comparison` of `spec/removal.pml`.
