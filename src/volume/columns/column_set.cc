@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <set>
 
-#include "client/history_confirmation.h"
 #include "metadata/outdated_record.h"
 #include "runtime/concurrency.h"
 
@@ -252,28 +251,6 @@ Task<Result<void>> ColumnSet::update_own_record(std::function<void(VolumeRecord&
   if (const Result<void> current = check_record_current(*record); !current) {
     fail(current.error());
     co_return current;
-  }
-  // A majority of the servers saves the revision of a removal before this writer uses it.
-  bool has_removal = false;
-  for (uint32_t index = 0; record->id == volume_id_ && index < size(); ++index) {
-    for (const ColumnMember& member : get_membership(index).members) {
-      const ColumnMember* recorded = record->columns[index].find_member(member.disk_id);
-      has_removal |= member.state == MemberState::Active &&
-                     (recorded == nullptr || !recorded->is_in_write_set());
-    }
-  }
-  if (has_removal) {
-    std::vector<DiskRecord> disks;
-    for (const auto& [key, disk] : environment_.disks.get_disk_records().get_records()) {
-      disks.push_back(disk);
-    }
-    HistoryQuorum majority = make_majority_quorum(std::move(disks));
-    majority.lists_tokens = false;
-    const HistoryQuery query = [this](const DiskRecord& /*disk*/, ConfirmHistoryRequest request) {
-      return environment_.disks.call(std::move(request));
-    };
-    FIRN_CO_RETURN_IF_ERROR(
-        co_await confirm_history(environment_.runtime, environment_.metadata, query, majority));
   }
   co_return adopt_record(*record);
 }

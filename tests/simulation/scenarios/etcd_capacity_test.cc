@@ -78,20 +78,6 @@ TEST_F(EtcdCapacityTest, ForcedAttachCostsFewRequests) {
   EXPECT_LE(count_added_requests(attach_volume), 80);
 }
 
-TEST_F(EtcdCapacityTest, MeasureAttachesWithASilentServer) {
-  ASSERT_TRUE(is_success(world.run(volume.detach_volume())));
-  ASSERT_EQ(create_volumes_concurrently(8, 1min), 0);
-  Cluster::kill_node(get_server(0));
-  world.run_for(30s);
-  const auto attach_volumes = [&] {
-    for (size_t index = 0; index < 8; ++index) {
-      const AttachVolumeRequest request{.name = make_creation(index).name};
-      ASSERT_TRUE(is_success(world.run(cluster.call(get_agent(0), request))));
-    }
-  };
-  fmt::print("request_count={}\n", count_added_requests(attach_volumes));
-}
-
 TEST_F(EtcdCapacityTest, ConfirmationByAMajorityCostsFewRequests) {
   const auto confirm_store = [&] {
     Process& client = cluster.get_client();
