@@ -112,6 +112,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Sharing spare space: a price instead of two ratios](space-policy.md)
 - [One hand-off for a saturated loop](stream-offload.md)
 - [One thread acknowledges, and others carry the bytes](thread-roles.md)
+- [Other threads copy a write before its admission](staged-writes.md)
 - [Review of changed tests](test-changes.md)
 - [TLS between hosts, and key rotation](tls-and-key-rotation.md)
 - [A record layer of AES-128-OCB](record-layer.md)

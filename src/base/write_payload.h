@@ -27,6 +27,13 @@ class WritePayload {
 
   // The bytes that are still to be copied.
   size_t size() const { return size_; }
+  // Returns the same bytes without a reference to their buffer, for another thread.
+  WritePayload get_view() const {
+    WritePayload view;
+    view.cursor_ = cursor_;
+    view.size_ = size_;
+    return view;
+  }
   // Whether its owner can still change it.
   bool is_mutable() const { return size_ != 0 && buffer_.empty(); }
   // Consumes as many bytes as `destination` has.

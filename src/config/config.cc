@@ -232,6 +232,15 @@ bool has_spare_processors() {
   return get_processor_count() >= 8;
 }
 
+uint32_t get_send_thread_count(const Config& config) {
+  return config.send_thread_count.value_or(std::min<uint32_t>(
+      get_processor_count() / kProcessorsPerSendThread, kDefaultSendThreadCountMax));
+}
+
+Duration get_agent_poll_duration(const Config& config) {
+  return config.poll_duration.value_or(has_spare_processors() ? 200us : 0us);
+}
+
 }  // namespace
 
 std::string DaemonConfig::get_listen_address(size_t thread_index) const {
@@ -338,6 +347,10 @@ uint32_t get_read_thread_count(const Config& config) {
       get_processor_count() / kProcessorsPerReadThread, kDefaultReadThreadCountMax));
 }
 
+uint32_t get_fill_thread_count(const Config& config) {
+  return get_agent_poll_duration(config) == 0ns ? 0 : get_send_thread_count(config) / 2;
+}
+
 uint64_t get_agent_memory_limit(const Config& config) {
   // The guests need the rest.
   constexpr uint64_t kHostMemoryDivisor = 8;
@@ -358,10 +371,8 @@ UringOptions get_server_loop_options(const Config& config) {
 }
 
 UringOptions get_agent_loop_options(const Config& config) {
-  const uint32_t thread_count = config.send_thread_count.value_or(std::min<uint32_t>(
-      get_processor_count() / kProcessorsPerSendThread, kDefaultSendThreadCountMax));
-  return {.job_pool = std::make_shared<JobPool>("firn-send", thread_count),
-          .poll_duration = config.poll_duration.value_or(has_spare_processors() ? 200us : 0us)};
+  return {.job_pool = std::make_shared<JobPool>("firn-send", get_send_thread_count(config)),
+          .poll_duration = get_agent_poll_duration(config)};
 }
 
 }  // namespace firn

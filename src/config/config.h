@@ -93,6 +93,8 @@ std::string get_default_disk_name(const Path& path);
 uint32_t get_server_thread_count(const Config& config, size_t disk_count);
 uint32_t get_agent_thread_count(const Config& config);
 uint32_t get_read_thread_count(const Config& config);
+// Half of the send threads. Fill threads poll, so an agent that must not poll has none.
+uint32_t get_fill_thread_count(const Config& config);
 uint64_t get_agent_memory_limit(const Config& config);
 UringOptions get_server_loop_options(const Config& config);
 UringOptions get_agent_loop_options(const Config& config);

@@ -24,6 +24,7 @@
 #include "daemon/disk_path.h"
 #include "daemon/guest_partition.h"
 #include "daemon/mirror_shard.h"
+#include "daemon/thread_fill_pool.h"
 #include "operations/cluster_client.h"
 #include "operations/diagnosis.h"
 #include "storage/storage_server.h"
@@ -330,6 +331,9 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
   volume_options.memory_budget = std::make_shared<MemoryBudget>(memory_limit);
   volume_options.idle_buffer_budget =
       std::make_shared<MemoryBudget>(std::min(memory_limit / 8, 256 * kMiB));
+  if (const uint32_t thread_count = get_fill_thread_count(config); thread_count != 0) {
+    volume_options.fill_pool = std::make_shared<ThreadFillPool>(thread_count);
+  }
   return run_shards(
       config, development, {"agent", config.agent.name}, shard_count,
       get_agent_loop_options(config), [&](const ShardContext& context) {

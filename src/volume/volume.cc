@@ -251,13 +251,19 @@ Task<Result<void>> Volume::submit(Operation& operation) {
                          .sector_count = static_cast<uint32_t>(operation.size / kSectorBytes),
                          .kind = operation.kind,
                          .ends_epoch = operation.flush};
+    StagedWrite staged;
+    stager_.stage_write(staged, operation.offset, operation.payload,
+                        store_.writer.get_payload_bytes_max(), operation.connection_id);
+    if (stager_.must_wait(staged)) {
+      co_await stager_.wait_for_fills(staged);
+    }
     const Result<Admission::Decision> decision =
         co_await admission_->admit(piece, operation.payload);
     if (!decision) {
       co_return record_refusal(forward_error(decision));
     }
     if (!append_operation(piece, std::exchange(operation.payload, {}), *decision,
-                          operation.connection_id)) {
+                          operation.connection_id, &staged)) {
       admission_->cancel_admission();
       co_return make_error(ErrorCode::Closed, "the connection has failed: offset={} size={}",
                            operation.offset, operation.size);
@@ -285,6 +291,9 @@ Task<Result<void>> Volume::submit(Operation& operation) {
           *late_reason, log_->get_appended_position().watermark.sequence, decision->time);
     } else {
       last_early_sequence_ = log_->get_appended_position().watermark.sequence;
+    }
+    if (staged.is_filling()) {
+      co_await stager_.wait_for_overdue_fill(staged);
     }
   }
   if (must_drain) {
@@ -317,16 +326,17 @@ bool Volume::has_queries() {
 }
 
 bool Volume::append_operation(OperationPiece operation, WritePayload payload,
-                              const Admission::Decision& decision, ConnectionId connection_id) {
+                              const Admission::Decision& decision, ConnectionId connection_id,
+                              StagedWrite* staged) {
   const Watermark& previous = log_->get_appended_position().watermark;
   operation.sequence = previous.sequence + 1;
   operation.epoch = previous.epoch + 1;
   operation.ends_operation = true;
   const uint64_t payload_bytes = payload.size();
   BufferedPieces pieces = buffer_->append(
-      operation, std::move(payload), store_.writer.get_payload_bytes_max(), [connection_id] {
-        return connection_id == kSoleConnectionId || connection_id->may_commit();
-      });
+      operation, std::move(payload), store_.writer.get_payload_bytes_max(),
+      [connection_id] { return connection_id == kSoleConnectionId || connection_id->may_commit(); },
+      staged);
   if (pieces.empty()) {
     return false;
   }

@@ -11,6 +11,7 @@
 #include "volume/columns/column_monitor.h"
 #include "volume/log/late_acknowledgements.h"
 #include "volume/log/volume_reader.h"
+#include "volume/log/write_stager.h"
 #include "volume/maintenance.h"
 #include "volume/recovery/fence_timing.h"
 #include "volume/snapshot/snapshot_manager.h"
@@ -139,7 +140,8 @@ class Volume final : public BlockDevice {
   // Returns false, and has no effect, if the connection may not commit.
   bool append_operation(OperationPiece operation, WritePayload payload,
                         const Admission::Decision& decision,
-                        ConnectionId connection_id = kSoleConnectionId);
+                        ConnectionId connection_id = kSoleConnectionId,
+                        StagedWrite* staged = nullptr);
   void apply_pause();
   Task<> run_temporary_pause();
   Task<> run_final_checkpoint(bool is_handover);
@@ -152,6 +154,7 @@ class Volume final : public BlockDevice {
   Runtime& runtime_;
   VolumeReader reader_{store_};
   std::unique_ptr<WriteBuffer> buffer_;
+  WriteStager stager_{runtime_, *buffer_, store_.environment.options.fill_pool};
   FlushMode flush_mode_;
   std::function<bool(uint64_t epoch)> early_flush_handler_;
   Watermark last_write_;

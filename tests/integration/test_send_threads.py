@@ -1,13 +1,19 @@
-"""The send and memory threads of an agent, through both front ends."""
+"""The send, fill and memory threads of an agent."""
+
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from support.polling import wait_until
 from support.threads import count_thread_wakeups
 
 LOAD = (
     "--yes", "--verify", "--bytes", "64M", "--sizes", "512,16K,64K,1M", "--flush-interval", 8,
     "--segment-size", "4K",
 )
+FILL_SETTINGS = {"agent.send_threads": "4", "agent.poll_duration": "200us"}
+# Writes that overlap wait for each other, which is a backlog at any speed of the client.
+BACKLOG = ("--depth", 128, "--pattern", "zipf")
 
 
 @pytest.mark.parametrize("protocol", ["nbd", "vhost-user-blk"])
@@ -28,3 +34,43 @@ def test_writes_are_correct_while_servers_pause_and_end(start_cluster, protocol)
     cluster.run_command("volume", "detach", "volume")
     assert count_thread_wakeups(process_id, "firn-memory")
     cluster.terminate_process("agent0")
+
+
+def test_fill_threads_copy_only_during_a_backlog(start_cluster):
+    cluster = start_cluster(agent_count=1, settings=FILL_SETTINGS)
+    cluster.run_command("volume", "create", "volume", "--size", "32M")
+    uri = cluster.run_command("volume", "attach", "volume", "--protocol", "vhost-user-blk")["uri"]
+    process_id = cluster.list_processes()["agent0"]["pid"]
+    initial_counts = count_thread_wakeups(process_id, "firn-fill")
+    assert len(initial_counts) == 2
+
+    load = ("bench", uri, "--yes", "--verify", "--bytes", "32M", "--segment-size", "4K")
+    cluster.run_command(*load, "--depth", 1)
+    assert count_thread_wakeups(process_id, "firn-fill") == initial_counts
+
+    def has_load_woken_a_thread():
+        cluster.run_command(*load, *BACKLOG)
+        return sum(count_thread_wakeups(process_id, "firn-fill")) > sum(initial_counts)
+
+    wait_until(has_load_woken_a_thread, "a fill thread has run")
+
+
+def test_agent_is_killed_while_fill_threads_copy(start_cluster):
+    cluster = start_cluster(agent_count=1, settings=FILL_SETTINGS)
+    cluster.run_command("volume", "create", "volume", "--size", "32M")
+    uri = cluster.run_command("volume", "attach", "volume", "--protocol", "vhost-user-blk")["uri"]
+    for _ in range(2):
+        process_id = cluster.list_processes()["agent0"]["pid"]
+        initial_count = sum(count_thread_wakeups(process_id, "firn-fill"))
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(
+                cluster.run_command, "bench", uri, "--yes", "--verify", "--bytes", "256M", *BACKLOG
+            )
+            wait_until(
+                lambda: sum(count_thread_wakeups(process_id, "firn-fill")) > initial_count
+                or load.done(),
+                "a fill thread has run",
+            )
+            cluster.inject_fault("kill", "agent0")
+            cluster.inject_fault("restart", "agent0")
+            assert load.result()["total"]["write"]["count"] > 0

@@ -429,6 +429,28 @@ MUTATIONS = (
         ),
     ),
     Mutation(
+        "operation_follows_staged_writes",
+        "An operation is admitted after the earlier writes that other threads are copying.",
+        (
+            Substitution(
+                "src/volume/volume.cc",
+                "if (stager_.must_wait(staged)) {",
+                "if (staged.has_range()) {",
+            ),
+        ),
+    ),
+    Mutation(
+        "staged_range_is_padding",
+        "A restarted agent finds the records after a staged write that was discarded.",
+        (
+            Substitution(
+                "src/volume/log/write_buffer.cc",
+                "encode_buffer_record_header({padding}, header_.attachment_id, record);",
+                "std::fill_n(record, kBufferRecordHeaderBytes, padding.sequence);",
+            ),
+        ),
+    ),
+    Mutation(
         "new_process_waits",
         "A new process waits for the unsaved flushes of the attachment's earlier clients.",
         (

@@ -27,8 +27,8 @@ struct JobPool::Worker {
   std::thread thread;
 };
 
-JobPool::JobPool(std::string thread_name, size_t thread_count)
-    : thread_name_(std::move(thread_name)) {
+JobPool::JobPool(std::string thread_name, size_t thread_count, Duration poll_duration)
+    : thread_name_(std::move(thread_name)), poll_duration_(poll_duration) {
   // The threads inherit the mask, and must leave these signals to the one that waits for them.
   sigset_t stop_signals;
   sigset_t previous_signals;
@@ -72,6 +72,7 @@ void JobPool::submit_job(JobLength length, Job job) {
 }
 
 void JobPool::unlock_and_wake(std::unique_lock<AdaptiveMutex>& lock) {
+  has_jobs_.store(!jobs_.empty(), std::memory_order_relaxed);
   if (idle_workers_.empty() || jobs_.size() <= available_count_ * kQueuedJobCountMax) {
     lock.unlock();
     return;
@@ -85,13 +86,30 @@ void JobPool::unlock_and_wake(std::unique_lock<AdaptiveMutex>& lock) {
   ::sem_post(&worker.woken);
 }
 
+bool JobPool::poll_for_job(std::unique_lock<AdaptiveMutex>& lock) {
+  if (poll_duration_ == 0ns || std::exchange(has_polling_worker_, true)) {
+    return false;
+  }
+  const TimePoint end_time = std::chrono::steady_clock::now() + poll_duration_;
+  for (bool has_time = true; has_time && jobs_.empty(); lock.lock()) {
+    lock.unlock();
+    while (has_time && !has_jobs_.load(std::memory_order_relaxed)) {
+      // Another thread may be waiting for this processor.
+      std::this_thread::yield();
+      has_time = std::chrono::steady_clock::now() < end_time;
+    }
+  }
+  has_polling_worker_ = false;
+  return !jobs_.empty();
+}
+
 void JobPool::run_worker(Worker& worker) {
   ::pthread_setname_np(::pthread_self(), thread_name_.c_str());
   while (true) {
     while (::sem_wait(&worker.woken) != 0) {
     }
     std::unique_lock lock(mutex_);
-    while (!jobs_.empty()) {
+    while (!jobs_.empty() || poll_for_job(lock)) {
       QueuedJob next = std::move(jobs_.front());
       jobs_.pop_front();
       const size_t long_count = next.length == JobLength::Long ? 1 : 0;

@@ -1,6 +1,7 @@
 // Threads that run the jobs of all event loops of a process. See Runtime::run_job.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -8,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/units.h"
 #include "runtime/uring/adaptive_mutex.h"
 
 namespace firn {
@@ -23,8 +25,9 @@ class JobPool {
  public:
   using Job = std::move_only_function<void()>;
 
-  // Starts the threads at once, or fewer at a resource limit of the process.
-  JobPool(std::string thread_name, size_t thread_count);
+  // Starts the threads at once, or fewer at a resource limit of the process. A thread without a job
+  // polls for `poll_duration` before it sleeps, unless another one does.
+  JobPool(std::string thread_name, size_t thread_count, Duration poll_duration = 0ns);
   // Runs the remaining jobs first.
   ~JobPool();
 
@@ -43,13 +46,18 @@ class JobPool {
 
   // Releases `lock`, and wakes a thread if the queued jobs need one.
   void unlock_and_wake(std::unique_lock<AdaptiveMutex>& lock);
+  // Releases `lock` meanwhile. Returns whether there is a job.
+  bool poll_for_job(std::unique_lock<AdaptiveMutex>& lock);
   void run_worker(Worker& worker);
 
   std::string thread_name_;
-  AdaptiveMutex mutex_;  // Guards the following four members.
+  Duration poll_duration_;
+  std::atomic<bool> has_jobs_ = false;  // Lets a thread poll `jobs_` without the lock.
+  AdaptiveMutex mutex_;                 // Guards the following five members.
   std::deque<QueuedJob> jobs_;
   std::vector<Worker*> idle_workers_;
   size_t available_count_ = 0;  // Of threads that are neither idle nor in a long job.
+  bool has_polling_worker_ = false;
   bool is_stopping_ = false;
   std::vector<std::unique_ptr<Worker>> workers_;
 };

@@ -10,6 +10,8 @@
 
 namespace firn {
 
+class FillPool;
+
 // All agents of a cluster must agree on these two, so they are not options.
 inline constexpr Duration kLeaseDuration = 2s;
 // Covers a clock rate difference of up to 10% between two hosts.
@@ -106,6 +108,8 @@ struct VolumeOptions {
   std::shared_ptr<MemoryBudget> memory_budget = MemoryBudget::create_unlimited();
   // Likewise: the part of it that the write buffers of idle volumes keep for their next burst.
   std::shared_ptr<MemoryBudget> idle_buffer_budget = std::make_shared<MemoryBudget>(0);
+  // Likewise. May be null. See WriteStager.
+  std::shared_ptr<FillPool> fill_pool;
   // Bounds the changes to the block map that no checkpoint has stored, at 8 bytes each.
   uint64_t map_change_bytes_max = 16 * kMiB;
   // Recovery loads a block map of up to this size. A larger one is loaded while the volume serves.

@@ -12,8 +12,40 @@ namespace {
 constexpr uint64_t kReleaseSliceBytes = 64 * kKiB;
 // On a virtual machine, one thread gets new memory more slowly than a burst fills it.
 constexpr size_t kPrefaultCountMax = 4;
+// Bounds the staged and the discarded bytes together.
+constexpr uint64_t kStagingSegmentCountMax = 4;
+
+// `record_end` is the end of a record in `segment`. A scan must stop there, and not continue into
+// payload of an earlier use.
+void terminate_records(const Buffer& segment, size_t record_end) {
+  if (record_end < segment.size()) {
+    std::memset(segment.data() + record_end, 0, kBufferRecordHeaderBytes);
+  }
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
 
 }  // namespace
+
+void StagedWrite::discard_range() {
+  if (!has_range()) {
+    return;
+  }
+  unlink();
+  fill_->try_cancel();
+  if (buffer_->discarded_bytes_ == 0) {
+    buffer_->discard_sequence_ = buffer_->committed_sequence_ + 1;
+  }
+  buffer_->discarded_bytes_ += range_.size();
+  buffer_->staged_bytes_ -= range_.size();
+}
+
+void StagedWrite::cancel_fill() {
+  discard_range();
+  if (is_filling()) {
+    pool_->wait_for_fill(*fill_);
+  }
+  range_ = {};
+}
 
 // Lives until the WriteBuffer and all payloads are gone: a send to a paused server can outlast the
 // attachment.
@@ -71,6 +103,7 @@ WriteBuffer::WriteBuffer(const std::shared_ptr<Mapping>& mapping, const BufferFi
 }
 
 WriteBuffer::~WriteBuffer() {
+  cancel_staging();
   mapping_->has_write_buffer = false;
   mapping_->remove_reference();
 }
@@ -189,17 +222,98 @@ bool WriteBuffer::reserve(uint64_t payload_bytes, uint32_t piece_bytes_max) {
   const uint64_t segment_count = divide_rounding_up(required_bytes + kSplitBytes - current_bytes,
                                                     header_.segment_bytes - kSplitBytes);
   while (mapping_->free_segments.size() < segment_count) {
-    if (!allocate_segment()) {
+    if (!allocate_segment() && !cancel_staging()) {
       return false;
     }
   }
   return true;
 }
 
+void WriteBuffer::stage_write(StagedWrite& staged, uint64_t volume_offset,
+                              const WritePayload& payload, FillPool& pool) {
+  const size_t size = payload.size();
+  if (size > header_.segment_bytes / 2 ||
+      staged_bytes_ + discarded_bytes_ + size > kStagingSegmentCountMax * header_.segment_bytes) {
+    return;
+  }
+  if (staging_offset_ + kBufferRecordHeaderBytes + size > staging_segment_.size()) {
+    if (mapping_->free_segments.empty()) {
+      return;
+    }
+    staging_segment_ = take_free_segment();
+    staging_offset_ = 0;
+  }
+  uint8_t* const record = staging_segment_.data() + staging_offset_;
+  staged.buffer_ = this;
+  staged.pool_ = &pool;
+  staged.payload_ = payload;
+  staged.range_ = staging_segment_.slice(staging_offset_ + kBufferRecordHeaderBytes, size);
+  staging_offset_ += kBufferRecordHeaderBytes + size;
+  terminate_records(staging_segment_, staging_offset_);
+  // Sequence number 0 is always durable, so a scan skips the range.
+  const OperationPiece padding{.sector_count = static_cast<uint32_t>(size / kSectorBytes)};
+  encode_buffer_record_header({padding}, header_.attachment_id, record);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  staged_writes_.push_back(staged);
+  staged_bytes_ += size;
+  staged.fill_ = std::make_shared<PayloadFill>(payload, volume_offset, staged.range_.get_span());
+  pool.submit_fill(staged.fill_);
+}
+
+bool WriteBuffer::cancel_staging() {
+  while (!staged_writes_.empty()) {
+    staged_writes_.back().cancel_fill();
+  }
+  return !std::exchange(staging_segment_, {}).empty();
+}
+
 BufferedPieces WriteBuffer::append(const OperationPiece& operation, WritePayload payload,
-                                   uint32_t piece_bytes_max, absl::FunctionRef<bool()> may_commit) {
+                                   uint32_t piece_bytes_max, absl::FunctionRef<bool()> may_commit,
+                                   StagedWrite* staged) {
   FIRN_CHECK(operation.sequence == committed_sequence_ + 1);
   BufferedPieces pieces;
+  const std::optional<uint32_t> staged_checksum =
+      staged != nullptr && operation.kind == OperationKind::Write ? staged->get_checksum()
+                                                                  : std::nullopt;
+  if (!staged_checksum) {
+    append_pieces(operation, std::move(payload), piece_bytes_max, pieces);
+  }
+  // A refused staged write stays padding, because other connections may commit the ranges after it.
+  const bool is_committed = may_commit();
+  if (is_committed && staged_checksum) {
+    pieces.push_back(append_staged_piece(operation, *staged, *staged_checksum));
+  } else if (staged != nullptr) {
+    staged->discard_range();
+  }
+  if (!is_committed) {
+    erase_uncommitted_pieces(pieces);
+    return {};
+  }
+  const bool has_only_flushed = operation.kind == OperationKind::Flush && !may_have_written();
+  committed_sequence_ = operation.sequence;
+  store_mark(BufferFileHeader::kCommittedMarkOffset, committed_sequence_);
+  // Follows the commit mark, because a write may reuse an uncommitted sequence number.
+  if (has_only_flushed) {
+    flush_only_sequence_ = committed_sequence_;
+    store_word(BufferFileHeader::kFlushOnlySequenceOffset, flush_only_sequence_);
+  }
+  return pieces;
+}
+
+BufferedPiece WriteBuffer::append_staged_piece(const OperationPiece& operation, StagedWrite& staged,
+                                               uint32_t checksum) {
+  FIRN_CHECK(&staged == &staged_writes_.front() &&
+             staged.range_.size() == operation.get_payload_bytes());
+  staged.unlink();
+  staged_bytes_ -= staged.range_.size();
+  Buffer stored = std::exchange(staged.range_, {});
+  encode_buffer_record_header({operation, 0, checksum}, header_.attachment_id,
+                              stored.data() - kBufferRecordHeaderBytes);
+  return {operation, std::move(stored), checksum};
+}
+
+void WriteBuffer::append_pieces(const OperationPiece& operation, WritePayload payload,
+                                uint32_t piece_bytes_max, BufferedPieces& pieces) {
   if (operation.kind != OperationKind::Write) {
     append_piece(operation, payload, pieces);
   }
@@ -229,19 +343,6 @@ BufferedPieces WriteBuffer::append(const OperationPiece& operation, WritePayload
       payload.skip_bytes(run.zero_bytes);
     }
   }
-  if (!may_commit()) {
-    erase_uncommitted_pieces(pieces);
-    return {};
-  }
-  const bool has_only_flushed = operation.kind == OperationKind::Flush && !may_have_written();
-  committed_sequence_ = operation.sequence;
-  store_mark(BufferFileHeader::kCommittedMarkOffset, committed_sequence_);
-  // Follows the commit mark, because a write may reuse an uncommitted sequence number.
-  if (has_only_flushed) {
-    flush_only_sequence_ = committed_sequence_;
-    store_word(BufferFileHeader::kFlushOnlySequenceOffset, flush_only_sequence_);
-  }
-  return pieces;
 }
 
 void WriteBuffer::append_piece(const OperationPiece& piece, WritePayload& payload,
@@ -253,11 +354,7 @@ void WriteBuffer::append_piece(const OperationPiece& piece, WritePayload& payloa
   Buffer stored = current_segment_.slice(segment_offset_ + kBufferRecordHeaderBytes, size);
   header.payload_checksum = payload.copy_with_checksum(stored.get_span());
   segment_offset_ += kBufferRecordHeaderBytes + size;
-  // A scan must stop after this record, and not continue into payload of an earlier use.
-  if (segment_offset_ < current_segment_.size()) {
-    std::memset(stored.data() + size, 0, kBufferRecordHeaderBytes);
-  }
-  std::atomic_signal_fence(std::memory_order_seq_cst);
+  terminate_records(current_segment_, segment_offset_);
   encode_buffer_record_header(header, header_.attachment_id, record);
   pieces.push_back({piece, std::move(stored), header.payload_checksum});
 }
@@ -277,6 +374,9 @@ void WriteBuffer::erase_uncommitted_pieces(const BufferedPieces& pieces) {
 
 void WriteBuffer::set_durable_sequence(uint64_t sequence) {
   durable_sequence_ = sequence;
+  if (sequence >= discard_sequence_) {
+    discarded_bytes_ = 0;
+  }
   store_mark(BufferFileHeader::kDurableMarkOffset, sequence);
 }
 
@@ -320,7 +420,7 @@ bool WriteBuffer::release_slice() {
     // One segment stays, so that small writes proceed when the file system is full.
     const size_t retained_count = current_segment_.empty() ? 1 : 0;
     if (free.size() <= retained_count) {
-      return false;
+      return cancel_staging();
     }
     file_[BufferFileHeader::kSegmentFlagsOffset + free.back()] = 0;
     unallocated_segments_.push_back(free.back());
@@ -350,12 +450,16 @@ bool WriteBuffer::allocate_segment() {
   return true;
 }
 
+Buffer WriteBuffer::take_free_segment() {
+  FIRN_CHECK(!mapping_->free_segments.empty());
+  const uint32_t index = mapping_->free_segments.back();
+  mapping_->free_segments.pop_back();
+  return mapping_->reference_segment(index);
+}
+
 uint64_t WriteBuffer::prepare_piece_capacity() {
   if (get_piece_capacity() == 0) {
-    FIRN_CHECK(!mapping_->free_segments.empty());
-    const uint32_t index = mapping_->free_segments.back();
-    mapping_->free_segments.pop_back();
-    current_segment_ = mapping_->reference_segment(index);
+    current_segment_ = take_free_segment();
     segment_offset_ = 0;
   }
   return get_piece_capacity();

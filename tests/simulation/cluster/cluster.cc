@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulation/cluster/simulated_fill_pool.h"
 #include "simulation/sim/worker_loop.h"
 
 namespace firn::sim {
@@ -205,7 +206,11 @@ AgentOptions Cluster::get_agent_options(const Node& node) const {
 }
 
 Task<> Cluster::run_agent(Node& node) {
-  const AgentOptions options = get_agent_options(node);
+  AgentOptions options = get_agent_options(node);
+  if (options_.send_job_probability != 0) {
+    options.volume.fill_pool =
+        std::make_shared<SimulatedFillPool>(node.process, options_.send_job_probability);
+  }
   node.process.enable_job_threads(options_.send_job_probability);
   node.agent =
       &node.process.create_object<Agent>(node.process, node.process.get_metadata_store(), options);
