@@ -27,6 +27,13 @@ class ColumnBalance {
                : std::nullopt;
   }
 
+  // For a column in an outage. Otherwise all volumes would send everything to a server that has
+  // just returned.
+  void clear_lag(uint32_t index) {
+    add_bytes(index,
+              std::clamp<int64_t>(mean_bytes_ - column_bytes_[index], 0, kDeviationBytesMax));
+  }
+
   void add_bytes(uint32_t index, int64_t size) {
     mean_bytes_ += size / std::ssize(column_bytes_);
     column_bytes_[index] = size + std::clamp(column_bytes_[index], mean_bytes_ - kDeviationBytesMax,
@@ -36,7 +43,7 @@ class ColumnBalance {
  private:
   static constexpr int64_t kToleranceBytes = 512 * kKiB;
   static constexpr int64_t kLagBytesMax = 3 * kMiB / 2;
-  // Bounds the burst that a column receives when it returns after an outage.
+  // Bounds the burst that a column receives when it returns after a stall.
   static constexpr int64_t kDeviationBytesMax = 16 * kMiB;
 
   int64_t mean_bytes_ = 0;

@@ -32,6 +32,8 @@ constexpr Duration kSharedSendInterval = 500us;
 constexpr uint64_t kSharedDiskBytesMax = 512 * kKiB;
 // Only every Nth log entry prefers a lagging column, which may have just returned.
 constexpr uint64_t kCatchUpEntryInterval = 4;
+// A shorter silence is a stall, after which the column makes up for the entries that it has missed.
+constexpr Duration kOutageSilenceMin = 500ms;
 
 // Returns the first column of `layout` with the most members on servers to which the thread is
 // about to send anyway, or nothing if no column has such a member.
@@ -54,6 +56,14 @@ std::optional<uint32_t> find_shared_column(const ColumnSet& columns, Layout& lay
     }
   }
   return best_index;
+}
+
+bool has_outage(const ColumnSet& columns, uint32_t column_index, TimePoint now) {
+  return std::ranges::any_of(columns.get_write_set(column_index), [&](const auto& replica) {
+    return !replica.is_operational() ||
+           std::max(replica.health->get_silence(RpcLane::Normal, now),
+                    replica.health->get_silence(RpcLane::Bulk, now)) >= kOutageSilenceMin;
+  });
 }
 
 // Whether a full column can still store three copies of a record in an open extent.
@@ -193,6 +203,9 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
     const uint32_t index = step == 0 ? *preferred_index : layout_.get_column(position, step - 1);
     const RecordDestination destination{index, columns_.get_membership(index).version};
     ColumnGrade grade = columns_.get_grade(index, now);
+    if (grade == ColumnGrade::Unusable && has_outage(columns_, index, now)) {
+      balance_.clear_lag(index);
+    }
     if (conserves_slots && grade == ColumnGrade::Full &&
         !allocator_.needs_slot(destination, record) && lacks_only_slots(columns_, index)) {
       grade = ColumnGrade::Whole;

@@ -130,6 +130,23 @@ TEST_P(RebuildLoadTest, LossAndRebuildOfARackDelayNoWriteBy50Ms) {
   }
 }
 
+TEST_P(RebuildLoadTest, ReturnOfARackDelaysNoWriteBy50Ms) {
+  start_load();
+  world_.run_for(2s);
+  for (size_t index = 0; index < kServerCount; index += kRackCount) {
+    Cluster::cut_power(cluster_.get_node(Role::Server, index));
+  }
+  world_.run_for(3s);
+  take_latency_max_ms("loss");
+  for (size_t index = 0; index < kServerCount; index += kRackCount) {
+    cluster_.start_node(cluster_.get_node(Role::Server, index));
+  }
+  world_.run_for(5s);
+  EXPECT_LE(take_latency_max_ms("return"), kLatencyMsMax);
+  EXPECT_EQ(count_degraded_columns(), 0);
+  EXPECT_THAT(cluster_.get_report().get_violations(), testing::IsEmpty());
+}
+
 // The entries that follow a delayed one are stored at once, so slower writes would shorten no
 // queue.
 TEST(DelayedEntryTest, EntriesThatAreStoredBehindItDoNotPaceWrites) {
