@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kColumnPollIntervalMin = 200us;
 constexpr Duration kColumnPollIntervalMax = 20ms;
 constexpr Duration kRedirectPollInterval = 5ms;
+constexpr Duration kAbsencePollIntervalMax = 50ms;
 constexpr Duration kCopyDelayMax = 500ms;
 // A closed window may mean that the other column has the same slow member.
 constexpr Duration kClosedWindowWaitMin = 1s;
@@ -162,7 +163,8 @@ Task<std::optional<uint32_t>> RecordWriter::wait_for_redirect(const OutgoingReco
     }
     // No notification reports that a silent member has become absent.
     const bool expects_absence = runtime.get_time() - start_time < kStalledColumnDelay;
-    const Duration poll_interval = expects_absence ? deadline / 4 : deadline;
+    const Duration poll_interval =
+        std::min(expects_absence ? deadline / 4 : deadline, kAbsencePollIntervalMax);
     co_await runtime.wait_for(attempts.finished,
                               time_until_stall > 0ns ? time_until_stall : poll_interval);
   }
