@@ -27,10 +27,6 @@ class ColumnBalance {
                : std::nullopt;
   }
 
-  bool is_lagging(uint32_t index) const {
-    return column_bytes_[index] < mean_bytes_ - kLagBytesMax;
-  }
-
   // For a column in an outage. Otherwise all volumes would send everything to a server that has
   // just returned.
   void clear_lag(uint32_t index) {

@@ -32,10 +32,6 @@ constexpr Duration kSharedSendInterval = 500us;
 constexpr uint64_t kSharedDiskBytesMax = 512 * kKiB;
 // Only every Nth log entry prefers a lagging column, which may have just returned.
 constexpr uint64_t kCatchUpEntryInterval = 4;
-// See get_queue_level() and journal/queue-aware-selection.md.
-constexpr Duration kQueueStepMin = 10ms;
-constexpr int kQueueStepsPerDeadline = 6;
-constexpr int64_t kQueueExcessBytesMax = kMiB;
 // A shorter silence is a stall, after which the column makes up for the entries that it has missed.
 constexpr Duration kOutageSilenceMin = 500ms;
 
@@ -60,22 +56,6 @@ std::optional<uint32_t> find_shared_column(const ColumnSet& columns, Layout& lay
     }
   }
   return best_index;
-}
-
-// Returns the longest wait of the thread's requests to the column's servers, in steps that are too
-// large for a server without a queue. The requests to a disk that hangs do not count for the others
-// of its server.
-int64_t get_queue_level(const ColumnSet& columns, uint32_t column_index, TimePoint now) {
-  const RpcLane lane = columns.get_lane(now);
-  const Duration deadline = columns.get_deadline();
-  TimePoint send_time = now;
-  for (const ColumnSet::Replica& replica : columns.get_write_set(column_index)) {
-    const FlowRecord& server = replica.health->get_server_record(lane);
-    const FlowRecord& record =
-        server.get_silence(now) < deadline ? server : replica.health->get_record(lane);
-    send_time = std::min(send_time, record.get_oldest_send_time());
-  }
-  return (now - send_time) / std::max(kQueueStepMin, deadline / kQueueStepsPerDeadline);
 }
 
 bool has_outage(const ColumnSet& columns, uint32_t column_index, TimePoint now) {
@@ -191,8 +171,8 @@ bool ColumnSelector::should_conserve_slots(TimePoint now) const {
 }
 
 // Among the columns of the best grade, prefers an open window, and then disks that are not fuller
-// than the others. A log entry then prefers low latency if flushes wait for it, then a short queue,
-// and then the column that exceeds its share least.
+// than the others. A log entry then prefers low latency if flushes wait for it, and then the column
+// that exceeds its share least.
 //
 // In the reserve, copies fill one extent at a time. Each slot that they take then empties a victim.
 // A volume that conserves slots fills one extent at a time with every kind of record.
@@ -202,9 +182,9 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
   const TimePoint now = runtime_.get_time();
   const bool is_log = record.kind == ExtentKind::Log;
   const bool is_awaited = is_log && flush_mode == FlushMode::Durable;
-  using Rank = std::tuple<ColumnGrade, bool, WindowState, bool, bool, int64_t, int64_t>;
-  constexpr Rank kBestRank(ColumnGrade::Whole, false, WindowState::Open, false, false, 0, 0);
-  Rank best_rank(ColumnGrade::Unusable, false, WindowState::Open, false, false, 0, 0);
+  using Rank = std::tuple<ColumnGrade, bool, WindowState, bool, bool, int64_t>;
+  constexpr Rank kBestRank(ColumnGrade::Whole, false, WindowState::Open, false, false, 0);
+  Rank best_rank(ColumnGrade::Unusable, false, WindowState::Open, false, false, 0);
   const double price_max = get_space_price_max(now);
   const bool conserves_slots = should_conserve_slots(now);
   std::optional<Selection> best;
@@ -237,10 +217,6 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
     const Rank rank(
         grade, is_packed && allocator_.needs_slot(destination, record), window,
         get_space_price(index) > price_max, is_awaited && should_avoid_for_latency(index, now),
-        !is_log || balance_.is_lagging(index) ? 0
-        : balance_.get_excess_bytes(index) > kQueueExcessBytesMax
-            ? INT64_MAX
-            : get_queue_level(columns_, index, now),
         is_log ? std::max<int64_t>(balance_.get_excess_bytes(index) - allowed_bytes, 0) : 0);
     if (rank < best_rank && std::ranges::count(excluded, destination) == 0) {
       if (const uint64_t added_bytes = allocator_.get_added_bytes(destination, record);
