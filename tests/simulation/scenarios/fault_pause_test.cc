@@ -75,5 +75,16 @@ TEST(FaultPauseTest, WaitingGuestIsSavedWithinTheAgeLimitAfterAStallOfAllDisks) 
   EXPECT_EQ(scenario.world.run(scenario.guest.get_status()).value().undurable_bytes, 0);
 }
 
+TEST(LateProbeTest, DiskThatAnswersEveryProbeLateIsNotMissing) {
+  Scenario scenario(Scenario::get_default_options(4));
+  scenario.world.get_network().set_extra_delay(scenario.get_server(0).get_host(), {1200ms, 1200ms});
+  for (int second = 0; second < 20; ++second) {
+    scenario.world.run_for(1s);
+    for (const DiskRecord& disk : scenario.cluster.list_records<DiskRecord>()) {
+      ASSERT_EQ(disk.state, DiskState::Up) << disk.name << " after " << second << " s";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace firn::sim
