@@ -46,7 +46,7 @@ The build was `fcadc52a` with the window's first steps and the gradual catch-up 
 Without load, the window cost too much. A read of 1 MiB takes over 10 ms on these machines, so it stayed at its minimum. A rack of 58 GB ran at 35 MB/s per server instead of 59, 90% of its columns were done
 after 19 s, and the last after 36 s, while one server was busy and the others idle. **So the window applies only within 1 s of an append.** That version has not run on separate machines.
 
-## The return of a rack: not fixed
+## The return of a rack
 
 A return delayed writes by 207 to 339 ms in the simulator. By the code, `ColumnBalance` then gives all other columns an excess, so every volume sends everything to the returned servers.
-A catch-up at 1.25 times the others' rate (the commit "Experiment: let a returning column catch up gradually") was tried, but N950 hid its effect. It also left one column at 74% of the mean in `test_writes_spread_over_all_disks`, which requires 80%, so it was dropped.
+A catch-up at 1.25 times the others' rate (the commit "Experiment: let a returning column catch up gradually") was tried, but N950 hid its effect. It also left one column at 74% of the mean in `test_writes_spread_over_all_disks`, which requires 80%, so it was dropped. [N1121](bugs/N1121-returning-rack-takes-all-writes.md) has the later fix.

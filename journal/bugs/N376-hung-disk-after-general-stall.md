@@ -11,3 +11,9 @@
 **Cost:** If several appends meet the stall and none follows, the 4 s remain. The agent then sees the same as at the onset of slow disks ([K52](K52-lag-on-slow-disks.md)).
 
 **Test:** `SlowDiskTest.AHungDiskIsDroppedWithinTheAgeLimitAfterAShortStallOfAllDisks`.
+
+## The remaining 4 s
+
+A device that reports no completion for three times the least append latency [hangs](../disk-progress.md#hangs), whatever its backlog. It is dropped after 1.2 s here.
+A trace then showed another second: the stall had raised the deadline to 1 s, and a record looked for a column only that often. It now does so every 50 ms.
+A steady guest on three servers still waits 750 ms for credit. **Test:** `FaultPauseTest.WaitingGuestIsSavedWithinTheAgeLimitAfterAStallOfAllDisks`.

@@ -13,3 +13,5 @@ the appends of that disk stop counting for the server. The window of the disk st
 **Cost:** Writes can still pause for about a second at the start of the hang.
 
 **Test:** `BackpressureTest.HungDiskDoesNotCloseTheWindowOfItsServer`.
+
+The pause did not show at 13 MB/s on disks of 20 MB/s: no write took 1 ms in nine runs of `FaultPauseTest.HungDiskOfAServerWithTwoDelaysNoWrite`. A guest that saturates the disks was not measured.
