@@ -40,6 +40,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Bounding the load on etcd](etcd-load.md)
 - [The control plane at 3,000 volumes and 2,000 disks](fleet-control-plane.md)
 - [Faults, overload and scaling on separate machines](fleet-overload.md)
+- [Telling a queue from a failure](disk-progress.md)
 - [One window and one progress record per disk and server](flow-control.md)
 - [Credits: acknowledge early only what the disks can store in time](credits.md)
 - [Frame authentication and spliced memory](frame-authentication.md)

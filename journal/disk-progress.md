@@ -18,7 +18,7 @@ A path that is broken for one requester returns no report, so its disk is droppe
 
 ## Hangs
 
-Two devices that report a hang do not excuse each other. The first threshold was 300 ms. It failed two tests of promises: stalls of 800 ms that reach the servers in turn drop no copy, and a writer first waits for a congested column.
+Two devices that report a hang, or answer no heartbeat, do not excuse each other. The first threshold was 300 ms. It failed two tests of promises: stalls of 800 ms that reach the servers in turn drop no copy, and a writer first waits for a congested column.
 No report can tell such a stall from a hang, so the threshold is 850 ms. Until then a volume without a whole column runs on its credit, and then waits.
 With a whole column left, no write of `FaultPauseTest` takes 1 ms while a disk stalls, a server pauses or a server loses power.
 

@@ -15,4 +15,4 @@
 ## The 4 s
 
 A disk whose heartbeat [reports a device without a completion](../disk-progress.md#hangs) for 850 ms no longer excuses another. At 13 MB/s on four servers, where no column stays whole, the longest write was 400 to 421 ms in three seeds.
-Two servers that answer nothing still take 4 s. **Test:** `KnownHungDiskTest.WritesContinueWhileTwoDisksHang`.
+The same holds for a disk that answers no heartbeat for that long. **Tests:** `KnownHungDiskTest.WritesContinueWhileTwoDisksHang`, `FaultPauseTest.TwoPausedServersDelayNoWriteByASecond`.

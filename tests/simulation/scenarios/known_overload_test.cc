@@ -1,4 +1,4 @@
-// Expected failures on overloaded or hung disks. The README lists the bugs.
+// Overloaded or hung disks. The README lists the bugs of the expected failures.
 #include <gmock/gmock.h>
 
 #include <numeric>
