@@ -27,8 +27,8 @@ constexpr Duration kWideCongestionTimeout = 30s;
 constexpr int kOutlierFactor = 3;
 // The controller reports a disk as missing after this silence.
 constexpr Duration kHangDuration = 4s;
-// A device that reports no completion for this long, and for kOutlierFactor appends, hangs. A
-// shorter stall may be one that reaches all disks in turn, and the credit covers a lag of 1 s.
+// A disk hangs if it reports no completion, or answers no probe, for this long and for
+// kOutlierFactor appends. A shorter stall may be one that reaches all disks in turn.
 constexpr Duration kDeviceHangDurationMin = 850ms;
 // The device operations for which an append can wait on a disk that also repairs: those of its own
 // pieces, of the repair, and of two rounds of the journal.
@@ -376,7 +376,8 @@ std::set<DiskId> ColumnMonitor::find_failed_disks(TimePoint now) const {
       const bool serves_queue = progress.backlog_ms * 1ms >= silence_duration / kOutlierFactor &&
                                 stall_duration < std::min(silence_duration / 2, kHangDuration);
       const bool hangs = silence_duration >= kHangDuration ||
-                         (!serves_queue && stall_duration >= device_hang_duration);
+                         (!serves_queue && stall_duration >= device_hang_duration) ||
+                         progress_.is_silent(replica.disk_id, device_hang_duration, now);
       Domain& domain = domains[get_domain_name(replica.disk_id)];
       const Duration longest_wait = health.get_longest_wait(now);
       domain.longest_wait = std::max(domain.longest_wait, longest_wait);

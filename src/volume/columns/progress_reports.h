@@ -43,6 +43,10 @@ class ProgressReports {
     return now >= report.expiry_time && !report.is_silent(timeout, now);
   }
 
+  bool is_silent(DiskId disk_id, Duration timeout, TimePoint now) const {
+    return get_report(disk_id).is_silent(timeout, now);
+  }
+
   bool has_recent_backlog(DiskId disk_id, TimePoint now) const {
     return now < get_report(disk_id).backlog_expiry_time;
   }

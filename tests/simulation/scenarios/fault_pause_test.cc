@@ -62,6 +62,14 @@ TEST(FaultPauseTest, HungDiskOfAServerWithTwoDelaysNoWrite) {
   }
 }
 
+// Every column has a member on one of them.
+TEST(FaultPauseTest, TwoPausedServersDelayNoWriteByASecond) {
+  SteadyWriteScenario scenario(4, 1, 2500us);
+  scenario.get_server(0).process.pause();
+  scenario.get_server(1).process.pause();
+  EXPECT_LT(scenario.measure_latency_ms(5s), 1000);
+}
+
 // The appends that meet the stall are the only measure of the disks' latency.
 TEST(FaultPauseTest, WaitingGuestIsSavedWithinTheAgeLimitAfterAStallOfAllDisks) {
   SteadyWriteScenario scenario(3, 1, 100ms);
