@@ -245,6 +245,14 @@ my sub has_written ($status) { return $status->{written_bytes} || $status->{zero
 
 my sub is_marked_changed ($status) { return ($status->{labels}{$HIBERNATION_LABEL} // '') eq $CHANGED_LABEL_VALUE }
 
+# Must precede the end of the attachment in `status`, which would complete a pending migration.
+my sub cancel_failed_migration ($config, $vm_config, $status) {
+    # A migration holds its lock until it has failed, or has moved the VM to the destination.
+    return if !$status->{incoming_attachment_id} || ($vm_config->{lock} // '') eq 'migrate'
+        || ($vm_config->{node} // '') ne PVE::INotify::nodename();
+    run_firn($config, ['volume', 'detach', $status->{name}, '--force', '--attachment', $status->{incoming_attachment_id}]);
+}
+
 # An attachment ends as restorable only if the guest's other disks have saved their flushes.
 my sub prepare_hibernated_detach ($config, $storage_id, $name, $vm_config, $status) {
     my @names = list_hibernated_disks($vm_config, $storage_id);
@@ -282,6 +290,7 @@ my sub check_hibernated_disk ($config, $storage_id, $name, $vm_config) {
             # No other VM may write through the attachment that the hibernation has left active.
             prepare_hibernated_detach($config, $storage_id, $name, $vm_config, $status);
         }
+        cancel_failed_migration($config, $vm_config, $status);
         # Unlike a takeover, this fails if the attachment cannot save its writes.
         run_firn($config, ['volume', 'detach', $volume_name, '--attachment', $status->{attachment_id}]);
         $status = get_volume_status($config, $volume_name);
@@ -306,18 +315,13 @@ my sub is_direct_successor ($status, $attachment) {
         : $attachment->{generation} == $status->{generation} + 1;
 }
 
-# Precedes the end of this node's attachment, which would complete a pending migration.
 my sub prepare_deactivation ($config, $storage_id, $name) {
     my $volume_name = get_volume_name($storage_id, $name);
     my $attachment_id = read_attachment_id($volume_name) or return;
     my $status = run_firn($config, ['volume', 'status', $volume_name], ignored_code => 'not_found') or return;
     return if $attachment_id ne ($status->{attachment_id} // '');
     my $vm_config = load_owner_config($name);
-    # A migration holds its lock until it has failed, or has moved the VM to the destination.
-    if ($status->{incoming_attachment_id} && ($vm_config->{lock} // '') ne 'migrate'
-        && ($vm_config->{node} // '') eq PVE::INotify::nodename()) {
-        run_firn($config, ['volume', 'detach', $volume_name, '--force', '--attachment', $status->{incoming_attachment_id}]);
-    }
+    cancel_failed_migration($config, $vm_config, $status);
     prepare_hibernated_detach($config, $storage_id, $name, $vm_config, $status);
 }
 
