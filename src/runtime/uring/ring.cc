@@ -176,9 +176,6 @@ void Ring::poll_and_wait(const Clock& clock, TimePoint deadline, Mailbox& mailbo
   poll_sources();
   if (poll_end_time > now || !is_idle()) {
     submit_and_wait(0ns);
-    if (is_idle()) {
-      yield_policy_.start_wait(now);
-    }
     std::unique_lock lock(polling_mutex, std::defer_lock);
     for (update_time(); is_idle() && now < poll_end_time && (lock || lock.try_lock());
          poll_sources()) {
@@ -187,15 +184,10 @@ void Ring::poll_and_wait(const Clock& clock, TimePoint deadline, Mailbox& mailbo
         update_time();
         continue;
       }
+      // The scheduler often queues a thread that this one woke on this processor.
+      std::this_thread::yield();
       const TimePoint previous_time = now;
-      if (yield_policy_.should_yield(now)) {
-        std::this_thread::yield();
-        update_time();
-        yield_policy_.record_yield(now - previous_time, now);
-      } else {
-        __builtin_ia32_pause();
-        update_time();
-      }
+      update_time();
       wakeup_policy_.record_idle_time(now);
       poll_time_.store(get_poll_time() + (now - previous_time), std::memory_order_relaxed);
     }

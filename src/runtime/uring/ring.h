@@ -17,7 +17,6 @@
 #include "runtime/uring/mailbox.h"
 #include "runtime/uring/uring_options.h"
 #include "runtime/uring/wakeup_thread.h"
-#include "runtime/uring/yield_policy.h"
 
 namespace firn {
 
@@ -117,7 +116,6 @@ class Ring {
   std::atomic<Duration> poll_time_{0ns};
   ClientPollPolicy client_poll_policy_{options_.poll_duration};
   WakeupPolicy wakeup_policy_;
-  YieldPolicy yield_policy_;
   std::deque<Request> requests_;
   std::vector<Request*> free_requests_;
   Condition iteration_ended_;
