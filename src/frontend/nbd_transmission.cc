@@ -186,10 +186,6 @@ void Transmission::start_request(const Request& request, Buffer payload,
   }
 }
 
-bool Transmission::has_backlog() const {
-  return reader_.get_unread_bytes().size() >= kReceiveBufferBytes / 4;
-}
-
 Transmission::Usage Transmission::get_usage(const Request& request) {
   switch (request.command) {
     case Command::Write:

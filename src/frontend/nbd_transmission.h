@@ -64,8 +64,6 @@ class Transmission : private DeviceConnection {
     uint64_t read_bytes = 0;
   };
 
-  bool has_backlog() const override;
-
   static Usage get_usage(const Request& request);
   bool has_capacity(const Request& request) const;
   bool has_reply_capacity();
