@@ -37,7 +37,31 @@ Now up to 12 completions share one while four requests wait. A rule by the numbe
 
 ## Gains
 
-Full at half its size on Zen 3, saturated, in three alternating runs of 2 s: 35,600, 35,800 and 33,900 writes/s before; 42,400, 37,200 and 35,500 with shared interrupts; and 42,800, 40,100 and 38,200 with both. The host withheld up to four cores.
+All on Zen 3 VMs with 32 vCPUs, whose host withheld up to four cores in some runs. The variants alternated within one aged cluster, in runs of 2 s with Zipf writes of 16 to 64 KiB, through vhost-user-blk unless stated.
+
+| Saturated, writes/s: mean (worst to best) | Without | With |
+|---|---|---|
+| Shared interrupts, by the rule of pending requests; Full at half size, three runs | 35,100 (33,900 to 35,800) | 38,400 (35,500 to 42,400) |
+| Staging on top of that, same series | 38,400 | 40,400 (38,200 to 42,800) |
+| Staging, final code; Full at a third of its size, six runs | 39,600 (37,700 to 41,600) | 42,300 (37,700 to 45,500) |
+| The same after deleting the idle volumes | 39,200 (30,500 to 45,900) | 43,400 (33,600 to 50,000) |
+| The same through NBD | 32,800 (26,300 to 37,600) | 32,500 (26,400 to 36,500) |
+
+The final rule for interrupts was timed only on a contended Zen 5: 44,900 to 53,600 writes/s, against 51,900 for the other rule.
+
+At saturation, 64 to 89% of the writes are staged, the fill threads take 0.5 cores, and 0.2% of the fills are overdue. The saturated p99.9 is worse: 5.8 to 13.1 ms against 3.8 to 6.0 on Full.
+At 30,000 writes/s beside 13,000 reads/s, the fill threads take 0.01 to 0.13 cores, and the p99.9 was 1.4 to 5.6 ms, against 2.5 to 179 ms without them. That comparison is biased: each run without them directly followed a saturated one.
+
+| What gained nothing | Evidence |
+|---|---|
+| Staging NBD writes (the commit "Stage the writes of an NBD backlog", reverted) | The table's last row, with staging forced, for 0.8 more cores. Presumably the receive has left the payload in the cache of the volume's thread |
+| No prefetch of the payload on the volume's thread | 43,300 and 42,000 writes/s, against 42,300 and 43,400 |
+| Polling with `pause` instead of `sched_yield` | 40,500 against 40,400 |
+| Staging on a machine without idle processors | Zen 5 with a load average of 50: 49,500 against 53,600 writes/s, before overdue fills were bypassed. The volume's thread waited for a processor for 26% of the time instead of 18% |
+
+**The guess was 30%, and the gain is 7 to 11%. 60,000 writes/s are not reached by this alone.** Copy, checksum and the test for zeros fell from 32% of the thread to 8%, but other limits follow closely.
+In that profile the kernel took 29%, half of it wake-ups, and no other function exceeded 3.5%. From 41,000 writes/s on, `cleaner_backlog` appears on Full.
+Clock reads (3%), allocation (2%) and the virtqueue (2%) were left as they are. A hand-off costs the thread about 0.5 µs, mostly the cache miss of the next header.
 
 ## Tests
 

@@ -73,7 +73,7 @@ Shares of the saturated thread, at 45,000 writes/s:
 | Huge pages for the heap | Within the noise | no |
 | `eventfd_write` instead of `io_submit` | Not built: nine tenths of that call are the wake-up itself | |
 
-**100,000 writes/s is out of reach for this design.** No part exceeds a third, so the next step is to copy on other threads, which needs records that are filled before they are committed.
+**100,000 writes/s is out of reach for this design.** No part exceeds a third, so the next step is to copy on other threads, which [staged writes](staged-writes.md) now do.
 
 ## NBD
 
