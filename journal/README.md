@@ -101,6 +101,8 @@ One file per design decision: the problem, the options with their figures, and w
 - [Extents in chunks](chunks.md)
 - [What a write costs the servers, and what a disk delivers](server-cost.md)
 - [The servers' CPU time per write](server-data-path.md)
+- [One pass for framing, and one for gathering](server-checksum-passes.md)
+- [Job threads for a loaded server loop](server-job-threads.md)
 - [A server's memory grew under overwrites](server-memory-growth.md)
 - [One guest, several volumes](several-volumes.md)
 - [Write order across a guest's volumes, with early flushes](guest-order.md)

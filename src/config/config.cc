@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <limits>
 #include <set>
 #include <sstream>
 
@@ -365,8 +366,19 @@ uint64_t get_agent_memory_limit(const Config& config) {
   return std::min(host_bytes / kHostMemoryDivisor, cgroup_bytes / kCgroupMemoryDivisor);
 }
 
-UringOptions get_server_loop_options(const Config& config) {
-  return {.disk_poll_duration =
+// journal/server-job-threads.md has the gain and the cost of each kind of job.
+UringOptions get_server_loop_options(const Config& config, size_t loop_count) {
+  constexpr size_t kJobThreadsPerLoop = 2;
+  // The jobs of a loop can need as much time as the loop, so fewer threads would limit the loops.
+  const size_t thread_count =
+      get_processor_count() < 2 * loop_count
+          ? 0
+          : std::min(kJobThreadsPerLoop * loop_count, get_processor_count() - loop_count);
+  return {.job_pool = std::make_shared<JobPool>("firn-job", thread_count),
+          .job_load_thresholds = {.large_send = 0.55,
+                                  .small_send = std::numeric_limits<double>::infinity(),
+                                  .other = 0.85},
+          .disk_poll_duration =
               config.disk_poll_duration.value_or(has_spare_processors() ? 250us : 0us)};
 }
 

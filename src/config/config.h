@@ -96,7 +96,7 @@ uint32_t get_read_thread_count(const Config& config);
 // Half of the send threads. Fill threads poll, so an agent that must not poll has none.
 uint32_t get_fill_thread_count(const Config& config);
 uint64_t get_agent_memory_limit(const Config& config);
-UringOptions get_server_loop_options(const Config& config);
+UringOptions get_server_loop_options(const Config& config, size_t loop_count);
 UringOptions get_agent_loop_options(const Config& config);
 
 }  // namespace firn

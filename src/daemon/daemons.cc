@@ -277,7 +277,7 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
   const uint32_t host_id = compute_host_id(config.server);
   return run_shards(
       config, development, {"server", config.server.name}, shard_count,
-      get_server_loop_options(config), [&](const ShardContext& context) {
+      get_server_loop_options(config, shard_count), [&](const ShardContext& context) {
         StorageServerOptions options = config.storage;
         options.server_name = config.server.name;
         options.host_id = host_id;

@@ -1,4 +1,4 @@
-"""The send, fill and memory threads of an agent."""
+"""The send, fill and memory threads of an agent, and the job threads of a server."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -74,3 +74,17 @@ def test_agent_is_killed_while_fill_threads_copy(start_cluster):
             cluster.inject_fault("kill", "agent0")
             cluster.inject_fault("restart", "agent0")
             assert load.result()["total"]["write"]["count"] > 0
+
+
+def test_loaded_servers_relay_and_compact_correctly(start_cluster):
+    settings = {
+        "cluster.tls": "true", "agent.replication": "relay", "agent.busy_space_ratio": "1.25",
+        "agent.space_slack_bytes": "0",
+    }
+    # A stream that injects faults never receives in a job.
+    cluster = start_cluster(agent_count=1, server_count=3, settings=settings, injects_faults=False)
+    cluster.run_command("volume", "create", "volume", "--size", "32M")
+    uri = cluster.run_command("volume", "attach", "volume")["uri"]
+    cluster.run_command("bench", uri, "--yes", "--verify", "--bytes", "256M", "--sizes", "64K,256K")
+    assert count_thread_wakeups(cluster.list_processes()["server0"]["pid"], "firn-job")
+    cluster.terminate_process("server0")
