@@ -15,6 +15,10 @@ constexpr uint64_t kBackgroundCostFactor = 4;
 constexpr uint64_t kBypassWindowDivisor = 4;
 // A device is shared for this long after two users followed each other within this time.
 constexpr Duration kSharingInterval = 10s;
+// For this long after a cleaning operation, a repair does not count as a user. The small window is
+// too slow for a busy volume that must also free the repair's space
+// (journal/cleaner-concurrency.md).
+constexpr Duration kCleaningInterval = 1s;
 constexpr uint64_t kExclusiveWindowFactor = 16;
 // Longer than the queues that the writers' windows aim at, so that fairness is the rule.
 constexpr Duration kCreditedWaitMax = 200ms;
@@ -109,10 +113,15 @@ DiskScheduler::FlowKey DiskScheduler::get_flow_key(IoSource source) {
 void DiskScheduler::record_user(IoSource source) {
   const TimePoint now = clock_.get_time();
   const VolumeId user = get_flow_key(source).first;
-  if (user != last_user_ && now < last_use_time_ + kSharingInterval) {
-    shared_until_ = now + kSharingInterval;
+  if (source.io_class == IoClass::Cleaning) {
+    cleaning_until_ = now + kCleaningInterval;
   }
-  last_user_ = user;
+  if (source.io_class != IoClass::Repair || now >= cleaning_until_) {
+    if (user != last_user_ && now < last_use_time_ + kSharingInterval) {
+      shared_until_ = now + kSharingInterval;
+    }
+    last_user_ = user;
+  }
   last_use_time_ = now;
 }
 

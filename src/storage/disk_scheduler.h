@@ -129,6 +129,7 @@ class DiskScheduler {
   MonitoredFile& file_;
   uint64_t configured_window_bytes_;
   bool is_space_short_ = false;
+  TimePoint cleaning_until_ = TimePoint::min();
   uint64_t window_bytes_;
   DeviceQueueLimit queue_limit_;
   absl::node_hash_map<FlowKey, Flow> flows_;

@@ -91,7 +91,10 @@ uint64_t Maintenance::get_headroom() const {
 
 double Maintenance::get_write_rate_limit(TimePoint now) const {
   const double reclaim_seconds = to_seconds(estimate_reclaim_time(LogView(log_), now));
-  const double limit = static_cast<double>(get_headroom()) / reclaim_seconds;
+  // Dead extents are freed within that time. They alone admit nothing: the checkpoint may stall.
+  const uint64_t headroom_bytes = get_headroom();
+  const uint64_t dead_bytes = std::min(store_.extents.get_dead_bytes(), headroom_bytes);
+  const double limit = static_cast<double>(headroom_bytes + dead_bytes) / reclaim_seconds;
   // The disks are full, or a write or a copy waits for their free space. That grows only if this
   // volume leaves a part of what its cleaner frees.
   if (store_.columns.get_space_offer().mean_free_fraction == 0 && cleaner_.is_running() &&

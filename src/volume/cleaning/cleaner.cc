@@ -42,6 +42,11 @@ constexpr uint64_t kWrittenVolumeExtentCountMin = 2;
 constexpr int64_t kPaceRangeDivisor = 4;
 // With an excess of this fraction of the allowance, cleaning takes precedence over writes.
 constexpr int64_t kUrgentExcessDivisor = 3;
+// A cleaner that frees more per byte written saturates the disks, and the durability lag then
+// lowers the write rate that the headroom allows (journal/cleaner-concurrency.md).
+constexpr double kFreedBytesPerWrittenByteMax = 1.2;
+// In slots per second. That limit applies from this write rate on.
+constexpr double kLimitedWriteRateMin = 25;
 // Independently of writes, an excess is freed at its size per this time.
 constexpr Duration kExcessTime = 1s;
 
@@ -168,6 +173,10 @@ void Cleaner::update_backlog() {
   const uint64_t log_bytes = log_.get_appended_position().byte_count;
   const uint64_t written_bytes = log_bytes - std::exchange(backlog_log_bytes_, log_bytes);
   const Duration elapsed = now - std::exchange(backlog_time_, now);
+  freeing_credit_bytes_ = std::min(
+      freeing_credit_bytes_ +
+          static_cast<int64_t>(kFreedBytesPerWrittenByteMax * static_cast<double>(written_bytes)),
+      static_cast<int64_t>(get_batch_bytes(store_.extents)));
   const int64_t allowance_bytes = get_allowance_bytes();
   const int64_t excess_bytes = get_excess_bytes(allowance_bytes);
   is_urgent_ = excess_bytes > allowance_bytes / kUrgentExcessDivisor;
@@ -184,6 +193,16 @@ void Cleaner::update_backlog() {
   if (!log_.is_busy() && excess_bytes > 0) {
     backlog_bytes_ = std::max(backlog_bytes_, excess_bytes);
   }
+}
+
+// Only scarce space lowers the allowance suddenly. No limit applies while a write or a copy waits
+// for space, or while writes are about to be slowed.
+bool Cleaner::exceeds_freeing_rate() const {
+  const double free_fraction = store_.columns.get_space_offer().mean_free_fraction;
+  return freeing_credit_bytes_ < 0 && free_fraction > 0 && free_fraction < kScarceFreeFraction &&
+         log_.get_current_write_rate(store_.environment.runtime.get_time()) >=
+             kLimitedWriteRateMin * static_cast<double>(store_.extents.get_slot_bytes()) &&
+         SpacePolicy(store_, log_).get_garbage_allowance() > 0;
 }
 
 bool Cleaner::is_lagging() const {
@@ -396,7 +415,12 @@ Task<> Cleaner::start_victims(Batch& batch, Selection selection) {
       victim = {};
       continue;
     }
-    backlog_bytes_ -= is_paced ? get_freed_bytes(store_.extents, victim.index) : 0;
+    const int64_t freed_bytes = get_freed_bytes(store_.extents, victim.index);
+    backlog_bytes_ -= is_paced ? freed_bytes : 0;
+    // Victims that started without the limit leave no lasting debt.
+    freeing_credit_bytes_ =
+        std::max(freeing_credit_bytes_, -static_cast<int64_t>(store_.extents.get_slot_bytes())) -
+        freed_bytes;
     const Duration cost = (std::ssize(victim.ranges) + 1) * kSortCostPerRange;
     batch.victims.spawn(clean_extent(std::move(victim), batch.relocator, std::move(permit)));
     if (work_.add_cost(cost)) {
@@ -409,8 +433,9 @@ Task<> Cleaner::wait_for_demand(uint64_t copied_bytes, bool is_paced) {
   for (int count = 0;; ++count) {
     update_backlog();
     const bool lacks_space = copying_bytes_ + relocating_bytes_ + copied_bytes > get_copy_budget();
-    const bool is_early = (is_paced && backlog_bytes_ < 0 && log_.is_busy()) ||
-                          (lacks_space && store_.extents.get_dead_bytes() > 0);
+    const bool is_early =
+        (log_.is_busy() && ((is_paced && backlog_bytes_ < 0) || exceeds_freeing_rate())) ||
+        (lacks_space && store_.extents.get_dead_bytes() > 0);
     if ((is_early && count < kDemandPollCountMax) || (lacks_space && relocating_bytes_ > 0)) {
       co_await store_.environment.runtime.sleep_for(kDemandPollInterval);
     } else if (lacks_space && copying_bytes_ > 0) {

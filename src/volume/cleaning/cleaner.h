@@ -46,6 +46,7 @@ class Cleaner {
   int64_t get_allowance_bytes() const;
   bool has_column_excess() const { return SpacePolicy(store_, log_).sum_column_excess() > 0; }
   void update_backlog();
+  bool exceeds_freeing_rate() const;
   bool is_lagging() const;
   size_t get_relocation_concurrency() const;
   // Whether the volume is large enough for open extents of `column_bytes` in every column.
@@ -70,6 +71,8 @@ class Cleaner {
   Compactor compactor_;
   // The bytes that should have been freed by now, less those of the victims that have started.
   int64_t backlog_bytes_ = 0;
+  // The bytes that victims may still free for the recent writes.
+  int64_t freeing_credit_bytes_ = 0;
   uint64_t backlog_log_bytes_;  // The log position and the time of the last update.
   TimePoint backlog_time_;
   // What the victims in progress copy and free.

@@ -148,6 +148,31 @@ TEST(CleanerBacklogTest, VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns) {
   EXPECT_TRUE(scenario.verify_recovery());
 }
 
+TEST(CleanerBacklogTest, ScarceSpaceIsFreedInProportionToFastWrites) {
+  ClusterOptions options = get_cleaning_options(CleaningMode::Server, 6);
+  options.disk_bytes = 32 * kMiB;
+  Scenario scenario(options, 32 * kMiB);
+  World& world = scenario.world;
+  fill_volume(scenario);
+  const auto write_for = [&](Duration duration) {
+    for (int64_t count = 0; count < duration / 1ms; ++count) {
+      scenario.guest.submit_request({nbd::Command::Write, 0, kWriteSectors});
+      world.run_for(1ms);
+    }
+    return world.run(scenario.guest.get_status()).value().cleaned_bytes;
+  };
+  const uint64_t previous_bytes = write_for(300ms);
+  // Each victim then copies as much as it frees.
+  for (uint32_t sector = 0; sector < scenario.guest.get_sector_count(); sector += kWriteSectors) {
+    scenario.guest.submit_request({nbd::Command::Trim, sector, kWriteSectors / 2});
+  }
+  const uint64_t cleaned_bytes = write_for(200ms) - previous_bytes;
+  // The writes have 3.1 MiB, and freeing their own garbage copies nothing.
+  EXPECT_GT(cleaned_bytes, 256 * kKiB);
+  EXPECT_LT(cleaned_bytes, 2 * kMiB);
+  EXPECT_TRUE(scenario.verify_recovery());
+}
+
 TEST(CleaningModeTest, AutoCompactsOnlyLargeVolumesOnServers) {
   for (const uint64_t size_bytes : {1 * kMiB, 4 * kMiB}) {
     Scenario scenario(get_cleaning_options(CleaningMode::Auto), size_bytes);

@@ -165,6 +165,17 @@ TEST_F(DiskSchedulerTest, CleaningGetsAFullShareWhileSpaceIsShort) {
   EXPECT_NEAR(get_ratio(repair, foreground), 0.25, 0.02);
 }
 
+TEST_F(DiskSchedulerTest, RepairDoesNotSplitTheWritesOfASoleVolumeThatCleans) {
+  start_load({1, IoClass::Cleaning}, kMiB, 2);
+  start_load({1}, kMiB, 4);
+  start_load({2, IoClass::Repair}, kMiB, 1);
+  measure_loads();
+  EXPECT_GE(scheduler_->get_piece_bytes(IoClass::Foreground), kMiB);
+  start_load({3}, kMiB, 4);
+  measure_loads();
+  EXPECT_LT(scheduler_->get_piece_bytes(IoClass::Foreground), kMiB);
+}
+
 TEST_F(DiskSchedulerTest, ManySmallVolumesDoNotStarveQueue) {
   const LoadResult& repair = start_load({0, IoClass::Repair}, kMiB, 4);
   for (VolumeId volume_id = 1; volume_id <= 100; ++volume_id) {
