@@ -44,6 +44,16 @@ Full at its full size on Zen 3 VMs, 30,000 Zipf writes/s. **Each row is one run,
 | Without the limit of 1.2 | 0.37 | 1,426 | Half after 10 |
 | A limit of 1.12, and two lags instead of four; 60 ms before the fault | 1.27 | 2,058 | Half after 14 |
 
+The final code, with the write path's new threads, in three successive runs of 20 s on one VM:
+
+| Steal, cores | p99.9 of the first two seconds, before the fault, ms | Server loops, cores | p99.9; longest write, ms | Rebuilt after, s |
+|---|---|---|---|---|
+| 0.09 | 24, 4.1 | 7.8 | 523; 522 | Half after 11.5, not all after 16 |
+| 0.21 | 150, 115 | 7.6 | 1,063; 1,063 | 13.8 |
+| 0.02 | 1.4, 3.1 | 6.0 | 17; 21 | 9.6 |
+
+In the slow runs the servers needed 30% more CPU time for the same writes, and the load queued before the fault. Whether the host or the servers' own queues caused that was not traced.
+
 `FullRebuildTest` with a shorter aging and disks of 700 MB/s, seed 1:
 
 | Variant | Scale | Longest write, ms | Rebuilt after, s |
@@ -61,7 +71,7 @@ Wrong guesses: that the volume's thread was the limit on Zen 3, and that a faste
 
 ## What remains
 
-**The target of 10 ms is missed.** The best run had 36 ms when the replacements joined, at a lag of 93 ms, and 40 ms after the rebuild. Neither was traced.
+**The target of 10 ms is missed.** The two good runs had peaks of 12 to 41 ms from the joins of the replacements on, which were not traced.
 With eleven disks, Full copies 0.7 bytes per byte written for good, so a host that withholds CPU time still forms a queue of seconds.
 Change 4 helps only a disk with one writing volume: any other has the small window all the time, and needs one that follows the device's latency.
 

@@ -14,6 +14,6 @@
 
 **Draws:** `VictimsOfASaturatedDiskDoNotDelayThoseOfOtherColumns` fails with `FIRN_SCENARIO_SEED` 950011 and 950020. The cleaner then compacts 4.4 MiB instead of over 6, as it did before the change, and the recovery check passes. The cause is not traced.
 
-**Second attempt.** [Five further causes](../cleaner-concurrency.md) are removed. The best run on Zen 3 has a longest write of 40 ms, so the target of 10 ms is still missed.
+**Second attempt.** [Five further causes](../cleaner-concurrency.md) are removed. Three runs on Zen 3 have a longest write of 21, 522 and 1,063 ms, so the target of 10 ms is still missed.
 Tests: `CleaningModeTest.ColumnWithAJoiningMemberIsCleanedOnServers`, `CleanerBacklogTest.ScarceSpaceIsFreedInProportionToFastWrites`, `CompactionTest.JoiningMember*`,
 `DiskSchedulerTest.CleaningGetsAFullShareWhileSpaceIsShort` and `DiskSchedulerTest.RepairDoesNotSplitTheWritesOfASoleVolumeThatCleans`.
