@@ -12,6 +12,6 @@
 **Cost:** Placement still offers the server, so each creation first waits for two timeouts, and each copy for 30 s or more. With three failure domains there may be no other disk, and the operation waits as before.
 
 **Later:** The health stayed `ok`, although that server could take no repair. A disk's status now says that its server's watch of etcd has failed for 10 s, and `firn status` reports `etcd_unreachable`.
-That adds no request to etcd. A link that silently drops packets is noticed only when the watch times out.
+That worked only in the simulator: see [N1482](N1482-etcd-outage-of-a-server-is-hidden.md).
 
 **Test:** The four tests `PartialPartitionTest.*CannotReachTheMetadataStore`.

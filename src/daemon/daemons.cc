@@ -297,6 +297,8 @@ Result<void> run_server(const Config& config, const DevelopmentOptions& developm
         options.report_metadata_change = [monitor] { monitor->request_token_renewal(); };
         options.confirm_history = std::bind_front(&RollbackMonitorLink::confirm_history, monitor,
                                                   std::ref(context.event_loop));
+        options.get_metadata_outage_duration =
+            std::bind_front(&RollbackMonitorLink::get_outage_duration, monitor);
         options.state_files = {std::bind_front(&RollbackMonitorLink::read_state_file, monitor,
                                                std::ref(context.event_loop)),
                                std::bind_front(&RollbackMonitorLink::write_state_file, monitor,

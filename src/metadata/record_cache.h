@@ -41,10 +41,6 @@ class RecordCache {
   }
 
   bool is_loaded() const { return loaded_; }
-  // For how long all requests to the store have failed. 0 if the latest one succeeded.
-  Duration get_outage_duration() const {
-    return failure_time_ ? clock_.get_time() - *failure_time_ : 0ns;
-  }
   // By name. References are invalid after the caller's next suspension.
   const std::map<std::string, Record>& get_records() const { return records_; }
   // The records are as of this revision of the store.
@@ -65,7 +61,6 @@ class RecordCache {
       if (!changes) {
         // The store may return from a snapshot, and reach `revision` again with other changes.
         revision.reset();
-        failure_time_ = failure_time_.value_or(clock_.get_time());
         co_await clock_.sleep_for(kRetryInterval);
         continue;
       }
@@ -79,7 +74,6 @@ class RecordCache {
       }
       revision = revision_;
       loaded_ = true;
-      failure_time_.reset();
       changed_.notify_all();
     }
   }
@@ -134,7 +128,6 @@ class RecordCache {
   std::map<std::string, Record> records_;
   Revision revision_ = 0;
   bool loaded_ = false;
-  std::optional<TimePoint> failure_time_;  // Of the first request in a series of failures.
   Condition changed_;
   IntrusiveList<Subscription> subscriptions_;
   TaskScope tasks_;

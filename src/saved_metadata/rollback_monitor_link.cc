@@ -50,6 +50,11 @@ void RollbackMonitorLink::request_check() {
   post_to_monitor([](RollbackMonitor& monitor) { monitor.get_history().request_check(); });
 }
 
+Duration RollbackMonitorLink::get_outage_duration(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  return monitor_ != nullptr ? monitor_->get_history().get_outage_duration(now) : 0ns;
+}
+
 void RollbackMonitorLink::request_token_renewal() {
   post_to_monitor([](RollbackMonitor& monitor) { monitor.get_history().request_token_renewal(); });
 }

@@ -20,6 +20,7 @@ class RollbackMonitorLink {
   // See HistoryMonitor.
   void request_check();
   void request_token_renewal();
+  Duration get_outage_duration(TimePoint now);
   // `caller` is the runtime of the calling thread.
   Task<Result<ConfirmHistoryRequest::Reply>> confirm_history(UringRuntime& caller,
                                                              ConfirmHistoryRequest request);

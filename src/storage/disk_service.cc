@@ -51,6 +51,7 @@ DiskService::DiskService(Runtime& runtime, std::unique_ptr<Disk> disk, PeerClien
       disk_(std::move(disk)),
       peers_(peers),
       report_metadata_change_(options.report_metadata_change),
+      get_metadata_outage_duration_(options.get_metadata_outage_duration),
       append_queue_("append", options.queue_limits.append_count_max,
                     options.queue_limits.append_bytes_max, &disk_->get_file()),
       read_queue_("read", options.queue_limits.read_count_max, options.queue_limits.read_bytes_max,
@@ -211,7 +212,7 @@ Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest request) {
   status.reads = reads_;
   status.appends = appends_;
   status.is_metadata_unreachable =
-      peers_.get_metadata_outage_duration() >= kReportedMetadataOutageMin;
+      get_metadata_outage_duration_(runtime_.get_time()) >= kReportedMetadataOutageMin;
   status.probe_timestamp = {status.incarnation,
                             static_cast<uint64_t>(runtime_.get_time().time_since_epoch() / 1ns)};
   if (request.lists_columns) {

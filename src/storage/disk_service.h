@@ -130,6 +130,7 @@ class DiskService {
   bool has_saved_states_ = false;  // See reload_saved_states().
   PeerClient& peers_;
   std::function<void()> report_metadata_change_;
+  std::function<Duration(TimePoint)> get_metadata_outage_duration_;
   uint64_t drop_count_ = 0;  // Including requests for unknown columns.
   TimePoint last_drop_time_ = TimePoint::min();
   RequestStatistics reads_;

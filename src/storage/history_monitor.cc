@@ -56,6 +56,10 @@ Task<> HistoryMonitor::run_checks() {
   }
 }
 
+Duration HistoryMonitor::get_outage_duration(TimePoint now) const {
+  return now - std::min(outage_start_time_.load(), now);
+}
+
 void HistoryMonitor::request_check() {
   is_check_requested_ = true;
   check_requested_.notify_all();
@@ -106,7 +110,10 @@ Task<Result<HistoryMonitor::CheckResult>> HistoryMonitor::join_next_check(bool m
   if (check_count_ == earlier_count || may_renew_token) {
     ++check_count_;
     last_result_ = make_error(ErrorCode::Unavailable, "the check of etcd was cancelled");
+    const TimePoint start_time = runtime_.get_time();
     Result<CheckResult> result = co_await compare_and_save(may_renew_token);
+    outage_start_time_ =
+        result ? TimePoint::max() : std::min(outage_start_time_.load(), start_time);
     const TimePoint now = runtime_.get_time();
     if (!last_contact_time_ || now - *last_contact_time_ >= kContactGapMin) {
       contact_start_time_ = now;

@@ -5,6 +5,7 @@
 // one that has passed the revision with other changes. spec/history.pml is the model.
 #pragma once
 
+#include <atomic>
 #include <optional>
 #include <string>
 
@@ -42,6 +43,8 @@ class HistoryMonitor {
   void request_token_renewal();
   // Ignores `request.key_prefix`.
   Task<Result<ConfirmHistoryRequest::Reply>> confirm_history(ConfirmHistoryRequest request);
+  // For how long every check has failed to reach the store. Thread-safe.
+  Duration get_outage_duration(TimePoint now) const;
 
  private:
   struct CheckResult {
@@ -70,6 +73,8 @@ class HistoryMonitor {
   TimePoint renewal_time_ = TimePoint::min();
   std::optional<TimePoint> last_contact_time_;  // Empty after a failed check.
   TimePoint contact_start_time_;                // Of the latest series of checks without a gap.
+  // The start of the first check in a series of failures, or the maximum.
+  std::atomic<TimePoint> outage_start_time_ = TimePoint::max();
   bool is_check_requested_ = true;
   Condition check_requested_;
 };

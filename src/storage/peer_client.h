@@ -76,9 +76,6 @@ class PeerClient {
   // joining member or, for a request with a root, a member of a volume that is being created.
   Task<Result<void>> check_creation(const CreateColumnRequest& request);
 
-  Duration get_metadata_outage_duration() const {
-    return disks_.get_disk_records().get_outage_duration();
-  }
   // Empty until the disk records are loaded.
   std::optional<int64_t> count_registered_disks() const {
     const RecordCache<DiskRecord>& records = disks_.get_disk_records();

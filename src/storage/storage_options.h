@@ -62,6 +62,8 @@ struct StorageServerOptions {
   std::function<void()> report_metadata_change = [] {};
   // If empty, the server has seen no history, and confirms any.
   std::function<Task<Result<ConfirmHistoryRequest::Reply>>(ConfirmHistoryRequest)> confirm_history;
+  // For how long the server has not reached the metadata store, at the given time.
+  std::function<Duration(TimePoint)> get_metadata_outage_duration = [](TimePoint) { return 0ns; };
   StateFileAccess state_files;
   // Whether open_disks() waits for a hung file system. Otherwise its disk counts as stalled.
   bool waits_for_file_system = false;

@@ -6,7 +6,7 @@ import nbd
 import pytest
 
 from support.block_io import make_pattern, open_export, verify_pattern, write_pattern
-from support.etcd_recovery import list_volume_servers
+from support.etcd_recovery import list_problem_codes, list_volume_servers
 from support.known_bugs import check_promise
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import KIB, MIB
@@ -31,6 +31,18 @@ def drain_volume_servers(cluster, volume_name):
     server_names = list_volume_servers(cluster, volume_name)
     cluster.run_command("disk", "drain", *(f"{name}/disk0" for name in server_names), "--wait")
     return server_names
+
+
+def test_health_reports_a_server_that_cannot_reach_etcd(small_cluster, etcd_gate):
+    """N1482"""
+    etcd_gate.restart_behind_gate("server0")
+    small_cluster.wait_for_disk("server0/disk0", "up")
+    etcd_gate.is_unreachable = lambda: True
+    wait_until(lambda: "etcd_unreachable" in list_problem_codes(small_cluster),
+               "status reports the outage", timeout_seconds=60)
+    etcd_gate.is_unreachable = lambda: False
+    wait_until(lambda: "etcd_unreachable" not in list_problem_codes(small_cluster),
+               "status reports the end of the outage")
 
 
 def test_server_restarts_without_etcd(start_cluster):

@@ -45,9 +45,12 @@ def test_transfer_does_not_resume_on_rolled_back_content(start_cluster):
     data = os.urandom(VOLUME_BYTES)
     write_volume(first, "disk", data)
     first.inject_fault("restart", "controller0")
-    progress = wait_until(
-        lambda: json.loads(read_mirror_record(second)[1])["progress"], "progress is recorded")
-    assert 0 < progress["offsets"][0] < VOLUME_BYTES
+
+    def read_offset():
+        progress = json.loads(read_mirror_record(second)[1])["progress"]
+        return progress and progress["offsets"][0]
+
+    assert 0 < wait_until(read_offset, "progress beyond offset 0 is recorded") < VOLUME_BYTES
     first.inject_fault("kill", "controller0")
     volume_key = read_mirror_record(second)[0].replace("/mirrors/", "/volumes/")
     mark = json.loads(read_keys(second)[0][volume_key])["import"]

@@ -155,6 +155,8 @@ Task<> Cluster::run_server(Node& node) {
   if (options_.saves_history) {
     options.report_metadata_change = [&] { history.request_token_renewal(); };
     options.confirm_history = std::bind_front(&HistoryMonitor::confirm_history, &history);
+    options.get_metadata_outage_duration =
+        std::bind_front(&HistoryMonitor::get_outage_duration, &history);
     co_await run_with_timeout(node.process, 1s, history.check_history());
     checks.spawn(history.run_checks());
   }

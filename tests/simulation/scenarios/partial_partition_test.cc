@@ -13,17 +13,19 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-ClusterOptions make_options(size_t server_count, size_t disks_per_server) {
+ClusterOptions make_options(size_t server_count, size_t disks_per_server,
+                            bool saves_history = false) {
   ClusterOptions options = Scenario::get_default_options(server_count);
   options.disks_per_server = disks_per_server;
+  options.saves_history = saves_history;
   options.controller.lost_grace_period = 10s;
   options.controller.rebalance_interval = 0s;
   return options;
 }
 
 struct PartitionScenario : Scenario {
-  PartitionScenario(size_t server_count, size_t disks_per_server)
-      : Scenario(make_options(server_count, disks_per_server)) {
+  PartitionScenario(size_t server_count, size_t disks_per_server, bool saves_history = false)
+      : Scenario(make_options(server_count, disks_per_server, saves_history)) {
     FIRN_CHECK(world.run(guest.write_sequentially(200ms)));
     FIRN_CHECK(verify_and_sync(guest));
     world.run_for(1min);
@@ -272,7 +274,7 @@ TEST(PartialPartitionTest, ExpiredLeaseIsNotReportedAfterAPauseOrForAnIdleVolume
 
 // N335.
 TEST(PartialPartitionTest, HealthReportsAServerThatCannotReachTheMetadataStore) {
-  PartitionScenario scenario(5, 2);
+  PartitionScenario scenario(5, 2, /*saves_history=*/true);
   scenario.block_metadata_service(scenario.get_server(0));
   scenario.world.run_for(2min);
   const ClusterHealth health = scenario.world.run(scenario.cluster.get_health()).value();
