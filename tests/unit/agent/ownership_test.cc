@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/sim/world.h"
 
 namespace firn {
@@ -24,6 +25,31 @@ TEST(OwnershipTest, ForcedClaimReplacesOnlyTheAttachmentThatItRead) {
   ASSERT_TRUE(current);
   EXPECT_EQ(current->record.generation, 2);
   EXPECT_TRUE(current->record.lease_wait_pending);
+}
+
+// Returns whether a stopped attachment is restorable after a claim has replaced it.
+bool is_restorable_after_claim(bool is_first_claim_abandoned) {
+  sim::World world;
+  MetadataStore& store = world.add_process("agent").get_metadata_store();
+  VolumeRecord record{.name = "volume", .id = 1, .lifecycle = VolumeLifecycle::Ready};
+  record.attachment = {.id = 1, .agent_name = "stopped", .stopped_epoch = 5};
+  FIRN_CHECK(world.run(
+      store.compare_and_swap(get_record_key<VolumeRecord>("volume"), 0, encode_record(record))));
+  if (is_first_claim_abandoned) {
+    const Claim abandoned = world.run(claim_volume(store, record, {2, "other"}, true)).value();
+    FIRN_CHECK(world.run(abandon_claim(store, abandoned)));
+    record = world.run(get_volume(store, "volume")).value();
+  }
+  const Claim claim = world.run(claim_volume(store, record, {3, "other"}, true)).value();
+  return std::ranges::any_of(claim.record.ended_attachments, [](const EndedAttachment& ended) {
+    return ended.id == 1 && ended.has_current_content;
+  });
+}
+
+TEST(OwnershipTest, StoppedAttachmentStaysRestorableAfterAnAbandonedClaim) {
+  ASSERT_TRUE(is_restorable_after_claim(false));
+  const bool is_restorable = is_restorable_after_claim(true);
+  sim::expect_known_bug("N1483", [&] { EXPECT_TRUE(is_restorable); });
 }
 
 }  // namespace
