@@ -19,14 +19,19 @@ inline constexpr uint64_t kAssumedLinkBytes = 1 * kMiB;
 // per second, and these grants show whether the older ones of the other columns still hold.
 class RecentGrants {
  public:
-  void record_grant(const std::optional<CreditGrant>& grant);
+  void record_status(const ReplicaStatus& status);
   // For all holders of a disk. The median, so that one slow disk does not limit the others.
   uint64_t get_disk_bytes() const;
   // Whether most disks have less than the credit of an idle, fast one.
   bool has_slow_disks() const;
+  // Moving averages of the fields of CreditGrant and ReplicaStatus.
+  double get_mean_write_rate() const { return mean_write_rate_; }
+  Duration get_device_latency() const { return device_latency_; }
 
  private:
   std::array<uint64_t, 3> disk_bytes_{UINT64_MAX, UINT64_MAX, UINT64_MAX};  // Newest first.
+  double mean_write_rate_ = 0;
+  Duration device_latency_{};
 };
 
 class CreditAccount {
@@ -48,12 +53,12 @@ class CreditAccount {
   // Likewise for a disk that gets no requests. Nothing can refresh its credit, so the last known
   // amount does not expire, and has a minimum.
   uint64_t get_available_bytes_while_absent(uint64_t held_bytes, TimePoint now) const;
+  uint64_t get_limit_bytes(TimePoint now) const;
   uint64_t get_used_bytes() const { return used_bytes_; }
   void acquire(uint64_t bytes) { used_bytes_ += bytes; }
   void release(uint64_t bytes) { used_bytes_ -= bytes; }
 
  private:
-  uint64_t get_limit_bytes(TimePoint now) const;
   uint64_t get_share_bytes(uint64_t limit_bytes, uint64_t held_bytes) const;
 
   uint64_t assumed_bytes_;

@@ -460,6 +460,11 @@ CreditAccount& DiskClient::get_link_credit() {
   return state_->link_credit;
 }
 
+uint64_t DiskClient::get_link_share_bytes() const {
+  return state_->link_credit.get_limit_bytes(state_->runtime.get_time()) /
+         state_->lanes.get_busy_volume_count();
+}
+
 uint64_t DiskClient::get_credit_holder_id() {
   while (state_->credit_holder_id == 0) {
     state_->credit_holder_id = state_->runtime.generate_random();

@@ -138,6 +138,8 @@ class DiskClient {
   // These two references stay valid for the lifetime of this client.
   CreditAccount& get_disk_credit(DiskId disk_id);
   CreditAccount& get_link_credit();
+  // The link's credit, divided by the volumes with outstanding requests.
+  uint64_t get_link_share_bytes() const;
   // See CreditGrant.
   uint64_t get_credit_holder_id();
   // See FlowRecord::claim_window.

@@ -13,8 +13,6 @@ constexpr Duration kStatisticsPeriod = 500ms;
 // Per volume. Threads that share a disk see one latency, at which only equal rates of their volumes
 // satisfy all their windows.
 constexpr uint64_t kWindowExtraBytes = 256 * kKiB;
-// The extra bytes of more volumes would make a long queue by themselves.
-constexpr uint32_t kWindowVolumeCountMax = 4;
 // Bounds the memory that one unresponsive disk can pin, on both sides of the connection.
 constexpr uint64_t kCapacityBytes = 16 * kMiB;
 // Volumes whose rates differ by less compete freely.
@@ -77,7 +75,7 @@ void FlowRecord::record_synced_append(const Request& request, Duration target_la
   // By Little's law, this many bytes in flight have the target latency.
   const auto estimate_window = [&](uint64_t queued_bytes, Duration elapsed) {
     return (queued_bytes * (target_latency / 1us) / (elapsed / 1us)) +
-           (kWindowExtraBytes * std::min(volume_count, kWindowVolumeCountMax));
+           (kWindowExtraBytes * volume_count);
   };
   if (latency > target_latency) {
     // An append can be slow without a queue before it, which says little about the rate.

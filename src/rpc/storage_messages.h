@@ -130,9 +130,12 @@ struct CreditGrant {
   static constexpr Duration kLifetime = 30s;
 
   uint64_t bytes = 0;
-  uint32_t holder_count = 1;  // Each has an equal grant.
+  uint32_t holder_count = 1;  // Each has an equal part of the disk's credit for a burst.
+  // Of AppendRequest::write_rate, weighted by the bytes of about the last second. A volume that
+  // waits for the disk adopts it. 0 without such appends, and from commit a6a2dc52.
+  float mean_write_rate = 0;
   FIRN_FIELDS(bytes, holder_count)
-  FIRN_ADDED_FIELDS()
+  FIRN_ADDED_FIELDS(mean_write_rate)
 };
 
 // What a disk does for all of its requesters. It tells a queue from a failure.
@@ -371,8 +374,10 @@ struct AppendRequest {
   uint32_t checksum = 0;          // Of the payload. A mismatch fails with ErrorCode::Corrupt.
   uint64_t credit_holder_id = 0;  // See CreditGrant.
   bool is_credited = false;       // An acknowledged write is undurable until this record is stored.
+  // Of a log entry: the bytes per second that its volume has lately stored on all disks, or 0.
+  float write_rate = 0;
   FIRN_FIELDS(target, extent_id, nonce, kind, first_block, header_bytes, checksum)
-  FIRN_ADDED_FIELDS(credit_holder_id, is_credited)
+  FIRN_ADDED_FIELDS(credit_holder_id, is_credited, write_rate)
 };
 
 // The reply's payload is the raw blocks, which the caller verifies. Served in every generation and

@@ -1,11 +1,18 @@
 #include "storage/credit_ledger.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "format/block.h"
 
 namespace firn::storage {
 namespace {
 
 constexpr Duration kRecentBytesHalfLife = 500ms;
+// Credited entries have priority. If one without credit has waited this long behind them, the disk
+// suspends all grants, or a thread that has lost its credit would never regain any.
+constexpr Duration kStarvedLatencyMin = 1s;
+constexpr Duration kSuspensionTime = 1s;
 // The window of a slow device holds what it transfers within its latency and this time, which also
 // covers a latency that has just risen.
 constexpr Duration kWindowQueueTime = 128ms;
@@ -30,15 +37,28 @@ void CreditLedger::decay_holders(TimePoint now) {
   const int64_t halving_count = (now - decay_time_) / kRecentBytesHalfLife;
   decay_time_ += halving_count * kRecentBytesHalfLife;
   absl::erase_if(holders_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  const auto shift = static_cast<int>(std::min<int64_t>(halving_count, 63));
+  rated_bytes_ = std::ldexp(rated_bytes_, -shift);
+  weighted_rate_sum_ = std::ldexp(weighted_rate_sum_, -shift);
   recent_bytes_ = 0;
   for (auto& [holder_id, holder] : holders_) {
-    holder.recent_bytes >>= std::min<int64_t>(halving_count, 63);
+    holder.recent_bytes >>= shift;
     recent_bytes_ += holder.recent_bytes;
   }
 }
 
-void CreditLedger::record_stored_entry(uint64_t holder_id, uint64_t bytes) {
-  if (const auto holder = holders_.find(holder_id); holder != holders_.end()) {
+void CreditLedger::record_stored_entry(const AppendRequest& request, uint64_t bytes,
+                                       Duration latency, TimePoint now) {
+  if (request.is_credited) {
+    credited_entry_time_ = now;
+  } else if (latency >= kStarvedLatencyMin && now < credited_entry_time_ + kSuspensionTime) {
+    suspension_end_time_ = now + kSuspensionTime;
+  }
+  if (std::isnormal(request.write_rate) && request.write_rate > 0) {
+    rated_bytes_ += static_cast<double>(bytes);
+    weighted_rate_sum_ += static_cast<double>(bytes) * request.write_rate;
+  }
+  if (const auto holder = holders_.find(request.credit_holder_id); holder != holders_.end()) {
     holder->second.recent_bytes += bytes;
     recent_bytes_ += bytes;
   }
@@ -47,9 +67,10 @@ void CreditLedger::record_stored_entry(uint64_t holder_id, uint64_t bytes) {
 CreditGrant CreditLedger::get_grant(uint64_t holder_id, Duration device_latency,
                                     TimePoint now) const {
   const auto holder_count = static_cast<uint32_t>(std::max<size_t>(holders_.size(), 1));
-  const uint64_t storable_bytes = device_latency > kCreditedDeviceLatencyMax
-                                      ? 0
-                                      : meter_.estimate_storable_bytes(0, kAssumedDiskBytes, now);
+  const uint64_t storable_bytes =
+      device_latency > kCreditedDeviceLatencyMax || now < suspension_end_time_
+          ? 0
+          : meter_.estimate_storable_bytes(0, kAssumedDiskBytes, now);
   const uint64_t equal_pool_bytes = std::min(storable_bytes, kAssumedDiskBytes);
   const auto holder = holders_.find(holder_id);
   const double fraction =
@@ -58,7 +79,8 @@ CreditGrant CreditLedger::get_grant(uint64_t holder_id, Duration device_latency,
           : static_cast<double>(holder->second.recent_bytes) / static_cast<double>(recent_bytes_);
   const auto proportional_bytes =
       static_cast<uint64_t>(fraction * static_cast<double>(storable_bytes - equal_pool_bytes));
-  return {(equal_pool_bytes / holder_count) + proportional_bytes, holder_count};
+  return {(equal_pool_bytes / holder_count) + proportional_bytes, holder_count,
+          static_cast<float>(rated_bytes_ >= kBlockBytes ? weighted_rate_sum_ / rated_bytes_ : 0)};
 }
 
 uint64_t CreditLedger::get_window_limit(Duration device_latency, TimePoint now) const {

@@ -24,7 +24,8 @@ class CreditLedger {
   // Counts `holder_id`, unless it is 0, for as long as a grant in the reply is valid.
   void renew_holder(uint64_t holder_id, TimePoint now);
   // Call it for each log entry that the disk has stored.
-  void record_stored_entry(uint64_t holder_id, uint64_t bytes);
+  void record_stored_entry(const AppendRequest& request, uint64_t bytes, Duration latency,
+                           TimePoint now);
   bool has_holder(TimePoint now) const { return now < last_expiry_time_; }
   // Notified when has_holder() becomes true.
   Condition& get_holder_condition() { return holder_added_; }
@@ -45,7 +46,11 @@ class CreditLedger {
   ThroughputMeter meter_;
   absl::flat_hash_map<uint64_t, Holder> holders_;
   uint64_t recent_bytes_ = 0;  // Of all holders.
+  double rated_bytes_ = 0;     // Like `recent_bytes_`, of the entries with a write rate.
+  double weighted_rate_sum_ = 0;
   TimePoint decay_time_;
+  TimePoint credited_entry_time_ = TimePoint::min();  // When the latest one was stored.
+  TimePoint suspension_end_time_ = TimePoint::min();  // Until then, every grant is 0.
   TimePoint last_expiry_time_ = TimePoint::min();
   Condition holder_added_;
 };

@@ -141,7 +141,8 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
                          payload.size(), request.header_bytes, request.first_block,
                          superblock_.extent_blocks);
   }
-  credits_.renew_holder(request.credit_holder_id, runtime_.get_time());
+  const TimePoint start_time = runtime_.get_time();
+  credits_.renew_holder(request.credit_holder_id, start_time);
   const BlockRange range{request.first_block, request.first_block + block_count};
   const SpaceUse use = get_space_use(request.kind, payload.size() > request.header_bytes);
   Buffer blocks = form == RecordForm::Framed ? payload : buffers_.allocate_record_blocks(payload);
@@ -206,7 +207,9 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   }
   if (measurement) {
     measurement->complete(uint64_t{block_count} * kBlockBytes);
-    credits_.record_stored_entry(request.credit_holder_id, uint64_t{block_count} * kBlockBytes);
+    const TimePoint now = runtime_.get_time();
+    credits_.record_stored_entry(request, uint64_t{block_count} * kBlockBytes, now - start_time,
+                                 now);
     update_window();
   }
   extent.stored_blocks.add(range);

@@ -48,14 +48,11 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
     }
     const TimePoint now = runtime.get_time();
     std::optional<Obstacle> obstacle = find_obstacle(operation, now);
-    // A short entry would lower the throughput for which the pacer and the credit are waiting.
-    const bool needs_send =
-        obstacle ? obstacle->retry_delay == kPollInterval : !log_.has_entry_in_flight();
     const CreditOutcome credit =
         obstacle ? CreditOutcome::Denied : credit_.acquire(operation.get_payload_bytes(), now);
     if (credit == CreditOutcome::Pending) {
       obstacle = {get_root_cause(BackpressureReason::UndurableLimit, now),
-                  credit_.get_retry_delay(now)};
+                  credit_.get_retry_delay(now), !log_.has_entry_in_flight()};
     }
     if (!obstacle) {
       pacer_.add_write(operation.get_payload_bytes());
@@ -68,7 +65,7 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
     if (obstacle->reason == BackpressureReason::ClusterFull) {
       space_.request_space(operation, now);
     }
-    if (needs_send) {
+    if (obstacle->needs_send) {
       log_.request_send();
     }
     co_await runtime.wait_for(log_.get_durable_condition(), obstacle->retry_delay);
@@ -169,7 +166,8 @@ std::optional<Admission::Obstacle> Admission::check_pace(TimePoint now) {
   }
   return Obstacle{space_limit <= drain_limit ? BackpressureReason::CleanerBacklog
                                              : get_root_cause(BackpressureReason::LogBacklog, now),
-                  std::min(delay, kPollInterval)};
+                  std::min(delay, kPollInterval),
+                  space_limit <= drain_limit && delay >= kPollInterval};
 }
 
 BackpressureReason Admission::get_root_cause(BackpressureReason limit, TimePoint now) const {

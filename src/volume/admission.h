@@ -65,6 +65,8 @@ class Admission {
   struct Obstacle {
     BackpressureReason reason;
     Duration retry_delay = kPollInterval;
+    // A short entry would lower the throughput for which the pacer and the credit are waiting.
+    bool needs_send = true;
   };
   struct Waiter : ListHook {
     Condition became_first;

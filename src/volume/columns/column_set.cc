@@ -416,7 +416,7 @@ Result<void> ColumnSet::record_reply(uint32_t index, DiskId disk_id, const Repli
     if (role_ == ColumnRole::Writer) {
       replica->credit->set_grant(status.credit_grant, environment_.runtime.get_time());
     }
-    recent_grants_.record_grant(status.credit_grant);
+    recent_grants_.record_status(status);
     record_space(*replica, status);
     if (replica->last_error && environment_.runtime.get_time() >= replica->retry_time) {
       replica->last_error.reset();

@@ -29,6 +29,7 @@ Replicator::Replicator(VolumeEnvironment environment, ColumnSet& columns)
 Task<Result<void>> Replicator::append(uint32_t column_index, AppendRequest request,
                                       const BufferChain& payload) {
   const uint64_t record_bytes = get_total_size(payload);
+  request.write_rate = request.kind == ExtentKind::Log ? write_rate_ : 0;
   outstanding_bytes_ += record_bytes;
   const absl::Cleanup subtract_bytes = [&] { outstanding_bytes_ -= record_bytes; };
   Transfer transfer{column_index,

@@ -23,6 +23,10 @@ class Replicator {
                             const BufferChain& payload);
 
   void set_flush_mode(FlushMode mode) { flush_mode_ = mode; }
+  // For AppendRequest::write_rate of the following log entries.
+  void set_write_rate(double bytes_per_second) {
+    write_rate_ = static_cast<float>(bytes_per_second);
+  }
   FlushMode get_flush_mode() const { return flush_mode_; }
   // Of the records that were stored through a relay, in whole blocks.
   uint64_t get_relayed_bytes() const { return relayed_bytes_; }
@@ -59,6 +63,7 @@ class Replicator {
   std::map<DiskId, TimePoint> slow_relay_end_times_;
   // The extent and first block of each unfinished append that uses RelayAppend.
   std::set<std::pair<ExtentId, uint32_t>> unfinished_positions_;
+  float write_rate_ = 0;
   uint64_t outstanding_bytes_ = 0;
   uint64_t relayed_bytes_ = 0;
 };

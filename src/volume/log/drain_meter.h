@@ -1,41 +1,44 @@
-// Measures how fast the log is stored, and derives the write rate that keeps its backlog short.
-// journal/admission-pacing.md compares the control laws.
+// Measures how fast the log is stored, and derives the write rate that keeps its backlog short and
+// its share of the disks fair. journal/fair-pacing.md derives the control law.
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/units.h"
 
 namespace firn {
 
-// Measures over the lifetime of the oldest entry in flight. `start` is the reading at which that
-// entry was sent.
 class DrainMeter {
  public:
-  struct Reading {
-    uint64_t stored_bytes = 0;
-    Duration drain_time{};  // Omits most of a stall that interrupts a log without a backlog.
+  // What the volume's disks and its thread state about the other writers.
+  struct Sharing {
+    double mean_write_rate = 0;     // See CreditGrant.
+    Duration device_latency{};      // See ReplicaStatus.
+    uint64_t link_share_bytes = 0;  // The thread's credit, divided by its busy volumes.
   };
 
   // The log had no entry in flight until `now`.
-  void start_draining(TimePoint now);
-  // Entries may be stored in any order.
-  void record_stored_entry(const Reading& start, uint64_t payload_bytes, TimePoint now);
-  const Reading& get_reading() const { return reading_; }
+  void start_draining(TimePoint now) { event_time_ = now; }
+  // Entries may be stored in any order. `latency` includes the wait for a column.
+  void record_stored_entry(uint64_t payload_bytes, Duration latency, TimePoint now);
 
-  // In bytes per second, or infinite.
-  double get_write_rate_limit(const Reading& start, uint64_t backlog_bytes, TimePoint now) const;
+  // The recent peak latency of the entries, or 0 if it shows no queue. Writes are then not paced.
+  Duration get_queue_latency(bool has_entry_in_flight, TimePoint now) const;
+  // See AppendRequest::write_rate.
+  double get_write_rate() const;
+  // In bytes per second. `latency` is a positive result of get_queue_latency().
+  double get_write_rate_limit(const Sharing& sharing, uint64_t backlog_bytes,
+                              Duration latency) const;
 
  private:
-  std::optional<double> measure_rate(const Reading& start) const;
-  std::optional<double> measure_first_rate(const Reading& start, TimePoint now) const;
+  bool is_streaming(TimePoint now) const;
 
-  Reading reading_;
-  TimePoint event_time_;
-  // The latest measurement. Without it, an overloaded log that has emptied would fill at once.
-  std::optional<double> recent_rate_;
-  TimePoint recent_rate_time_;
+  // With exponentially decaying weights.
+  double stored_bytes_ = 0;
+  double busy_seconds_ = 0;
+  Duration peak_latency_{};
+  TimePoint stored_time_;  // Of the latest entry.
+  TimePoint event_time_;   // That time, or the later start of draining.
 };
 
 }  // namespace firn

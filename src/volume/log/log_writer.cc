@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "base/checksum.h"
 #include "volume/log/entry_deadline.h"
@@ -13,7 +14,8 @@ namespace {
 constexpr uint32_t kPayloadBytesPerPiece = 256;
 // Paced writes arrive one at a time, and an entry for each would fill the disks with padding.
 constexpr double kPacedEntryBytes = 256 * kKiB;
-constexpr Duration kPacedEntryDelayMax = 40ms;
+// Such an entry stays open for 3/4 of the latency of the others, and at most for this time.
+constexpr Duration kPacedEntryDelayMax = 250ms;
 // After a request has waited for an entry, further ones are expected to wait for this long.
 constexpr Duration kAwaitedDuration = 1s;
 // The first credit of a burst returns when its first entry is stored, which takes 0.1 s for 1 MiB
@@ -21,6 +23,9 @@ constexpr Duration kAwaitedDuration = 1s;
 // this time.
 constexpr double kFirstEntryBytes = 128 * kKiB;
 constexpr Duration kFullEntryDuration = 20ms;
+// Under overload, one such entry fills the window of a disk, and the other members wait for it.
+constexpr Duration kOverloadedLatencyMin = 100ms;
+constexpr Duration kOverloadedFullEntryDuration = 5ms;
 // A stalled entry holds back thousands of pieces, and each takes the map about 1 µs. So the
 // watermark advances by entries until it has passed this many, and then lets requests run.
 constexpr size_t kAdvancePieceCount = 24;
@@ -70,15 +75,23 @@ void LogWriter::append(BufferedPiece buffered, TimePoint append_time, bool has_c
     open_extent_bytes_ = estimate_entry_bytes() <= free_bytes ? free_bytes : UINT64_MAX;
     const double write_rate = current_write_rate_.get_rate(append_time);
     const std::chrono::duration<double> fill_time(kPacedEntryBytes / get_write_rate_limit());
+    // Only of stored entries: during a stall, the working members should get the writes soon.
+    const Duration latency =
+        drain_meter_.get_queue_latency(/*has_entry_in_flight=*/false, append_time);
     const Duration offset = get_tick_offset(store_.environment);
     open_entry_deadline_ = std::max(
         compute_entry_deadline(append_time + offset, store_.environment.options.entry_delay,
                                write_rate, /*is_awaited=*/append_time < awaited_end_time_) -
             offset,
-        append_time + std::min(std::chrono::ceil<Duration>(fill_time), kPacedEntryDelayMax));
+        append_time + std::min({std::chrono::ceil<Duration>(fill_time), latency * 3 / 4,
+                                kPacedEntryDelayMax}));
+    const Duration full_duration =
+        latency >= kOverloadedLatencyMin ? kOverloadedFullEntryDuration : kFullEntryDuration;
+    const double full_bytes_min = std::clamp(drain_meter_.get_write_rate() * to_seconds(latency),
+                                             kFirstEntryBytes, kPacedEntryBytes);
     open_entry_bytes_max_ = std::min<uint64_t>(
         entry_bytes_max_,
-        std::llround(std::max(kFirstEntryBytes, write_rate * to_seconds(kFullEntryDuration))));
+        std::llround(std::max(full_bytes_min, write_rate * to_seconds(full_duration))));
     open_entry_changed_.notify_all();
   }
   open_payload_bytes_ += payload_bytes;
@@ -164,10 +177,15 @@ bool LogWriter::is_idle() const {
 
 // Entries that are stored behind a delayed one are undurable, but in no queue that pacing shortens.
 double LogWriter::get_write_rate_limit() const {
-  return drain_meter_.get_write_rate_limit(located_entry_count_ < entries_.size()
-                                               ? entries_[located_entry_count_].send_reading
-                                               : drain_meter_.get_reading(),
-                                           unstored_bytes_, store_.environment.runtime.get_time());
+  const TimePoint now = store_.environment.runtime.get_time();
+  const Duration latency = drain_meter_.get_queue_latency(has_entry_in_flight(), now);
+  if (latency == 0ns) {
+    return std::numeric_limits<double>::infinity();
+  }
+  const RecentGrants& grants = store_.columns.get_recent_grants();
+  const DrainMeter::Sharing sharing{grants.get_mean_write_rate(), grants.get_device_latency(),
+                                    store_.environment.disks.get_link_share_bytes()};
+  return drain_meter_.get_write_rate_limit(sharing, unstored_bytes_, latency);
 }
 
 // Indexing on demand costs a workload without reads nothing.
@@ -230,7 +248,7 @@ void LogWriter::send_open_entry() {
     drain_meter_.start_draining(store_.environment.runtime.get_time());
   }
   entries_.push_back({static_cast<uint32_t>(std::exchange(open_piece_count_, 0)),
-                      record.header_bytes, drain_meter_.get_reading(), header.write_unix_us});
+                      record.header_bytes, now, header.write_unix_us});
   const auto is_flush = [](const OperationPiece& piece) {
     return piece.kind == OperationKind::Flush;
   };
@@ -238,6 +256,7 @@ void LogWriter::send_open_entry() {
       flush_entry_handler_(appended_)) {
     return;
   }
+  store_.writer.get_replicator().set_write_rate(drain_meter_.get_write_rate());
   tasks_.spawn(store_entry(std::move(record)));
 }
 
@@ -249,8 +268,9 @@ Task<> LogWriter::store_entry(OutgoingRecord record) {
 }
 
 void LogWriter::complete_entry(uint64_t entry_index, uint64_t payload_bytes, StoredRecord stored) {
-  drain_meter_.record_stored_entry(entries_[located_entry_count_].send_reading, payload_bytes,
-                                   store_.environment.runtime.get_time());
+  const TimePoint now = store_.environment.runtime.get_time();
+  const TimePoint send_time = entries_[entry_index - durable_.entry_index].send_time;
+  drain_meter_.record_stored_entry(payload_bytes, now - send_time, now);
   unstored_bytes_ -= payload_bytes;
   entries_[entry_index - durable_.entry_index].stored = std::move(stored);
   if (!is_advance_deferred_) {

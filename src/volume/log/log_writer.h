@@ -132,7 +132,7 @@ class LogWriter {
   struct SentEntry {
     uint32_t piece_count = 0;
     uint32_t header_bytes = 0;
-    DrainMeter::Reading send_reading;
+    TimePoint send_time;
     uint64_t write_unix_us = 0;
     std::optional<StoredRecord> stored;
   };

@@ -17,6 +17,9 @@ constexpr int kRetryLagDivisor = 16;
 constexpr Duration kRetryDelayMin = 100us;
 constexpr Duration kRetryDelayMax = 20ms;
 constexpr Duration kUnqueuedLagMax = 50ms;
+// While other volumes of the thread hold its credit, a volume has about this many bytes without
+// credit in flight. Whole guest queues would be a backlog of seconds.
+constexpr uint64_t kContendedLateBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -28,7 +31,10 @@ WriteCredit::WriteCredit(VolumeEnvironment environment, const ColumnSet& columns
 CreditOutcome WriteCredit::acquire(uint64_t payload_bytes, TimePoint now) {
   const bool has_credited_backlog = log_.get_credited_bytes() > 0;
   if (!try_cover(get_charge(log_.estimate_log_bytes(payload_bytes)), now)) {
-    return has_credited_backlog ? CreditOutcome::Pending : CreditOutcome::Denied;
+    // This volume then holds none of the used credit.
+    const bool is_contended = environment_.disks.get_link_credit().get_used_bytes() > 0 &&
+                              log_.get_undurable_bytes() >= kContendedLateBytes;
+    return has_credited_backlog || is_contended ? CreditOutcome::Pending : CreditOutcome::Denied;
   }
   // The operation will be durable no sooner than its predecessors. Those without credit have no
   // priority, so they must be on disks without a queue.

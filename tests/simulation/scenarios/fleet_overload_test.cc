@@ -89,11 +89,13 @@ TEST_P(FleetOverloadTest, KeepsTheAgeLimitAndTheDisksBusy) {
   const double utilization = total_bytes / seconds / capacity;
   SCOPED_TRACE(fmt::format("agent_count={} volume_count={} capacity={} queue_depth={}",
                            options.agent_count, volume_count, capacity, queue_depth));
-  EXPECT_LE(lag_max, to_seconds(kUndurableAgeMax));
-  EXPECT_GE(utilization, 0.8);
+  EXPECT_LE(lag_max, 1);
+  for (const double bytes : written_bytes) {
+    EXPECT_NEAR(bytes / mean_bytes, 1, 0.4);
+  }
+  EXPECT_GE(utilization, 0.9);
   const auto check_goals = [&] {
     EXPECT_LE(latency_max, 0.05 + (2 * mean_latency));
-    EXPECT_LE(lag_max, 1);
     EXPECT_GE(utilization, 0.95);
     for (const double bytes : written_bytes) {
       EXPECT_NEAR(bytes / mean_bytes, 1, 0.2);

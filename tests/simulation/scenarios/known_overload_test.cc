@@ -107,9 +107,7 @@ TEST_F(KnownOverloadTest, EveryVolumeGetsAFifthOfItsShare) {
   const uint64_t mean_count =
       std::reduce(write_counts.begin(), write_counts.end()) / write_counts.size();
   ASSERT_GT(mean_count, 0);
-  expect_known_bug(
-      "N1184", [&] { EXPECT_GE(std::ranges::min(write_counts), mean_count / 5); },
-      /*is_strict=*/false);
+  EXPECT_GE(std::ranges::min(write_counts), mean_count / 5);
 }
 
 // Every column has a member on a hung disk, and some have two working members.

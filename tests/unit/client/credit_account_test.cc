@@ -21,5 +21,14 @@ TEST(CreditAccountTest, OnlyAFractionOfASlowDisksCreditAddsToThatOfOtherDisks) {
   EXPECT_NEAR(get_available_fraction(kAssumedDiskBytes / 4, kAssumedDiskBytes / 24), 0.5, 0.01);
 }
 
+TEST(CreditAccountTest, TheShareForALoneCommitDoesNotAddToTheCreditOfOtherDisks) {
+  constexpr uint32_t kHolderCount = 16;
+  const TimePoint now;
+  CreditAccount account(512 * kKiB);
+  account.set_grant(CreditGrant{kAssumedDiskBytes / kHolderCount, kHolderCount}, now);
+  EXPECT_GE(account.get_available_bytes(0, now), 72 * kKiB);
+  EXPECT_LE(account.get_available_bytes(0, now, UINT64_MAX, 72 * kKiB), 512 * kKiB / kHolderCount);
+}
+
 }  // namespace
 }  // namespace firn

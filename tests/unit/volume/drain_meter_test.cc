@@ -7,52 +7,76 @@
 namespace firn {
 namespace {
 
-// Drains `entry_count` entries of 10 ms each at 10 MB/s. Returns the limit for a backlog of 5 MB,
-// the target, after `idle_time`.
-double get_limit_after_idle_time(Duration idle_time, int entry_count = 20) {
-  DrainMeter meter;
-  TimePoint now = TimePoint() + 1h;
-  meter.start_draining(now);
-  const DrainMeter::Reading start = meter.get_reading();
-  for (int count = 0; count < entry_count; ++count) {
-    now += 10ms;
-    meter.record_stored_entry(start, 100'000, now);
+class DrainMeterTest : public testing::Test {
+ protected:
+  // Stores one entry every 10 ms for 2 s.
+  void drain_at_rate(double bytes_per_second, Duration latency) {
+    meter_.start_draining(now_);
+    for (int count = 0; count < 200; ++count) {
+      now_ += 10ms;
+      meter_.record_stored_entry(static_cast<uint64_t>(bytes_per_second / 100), latency, now_);
+    }
   }
-  meter.start_draining(now + idle_time);
-  return meter.get_write_rate_limit(meter.get_reading(), 5'000'000, now + idle_time);
-}
-
-TEST(DrainMeterTest, KeepsItsRateBrieflyAfterTheLogHasEmptied) {
-  EXPECT_NEAR(get_limit_after_idle_time(400ms), 10e6, 1);
-  EXPECT_TRUE(std::isinf(get_limit_after_idle_time(600ms)));
-}
-
-TEST(DrainMeterTest, KeepsNoRateOfAShortBacklog) {
-  EXPECT_TRUE(std::isinf(get_limit_after_idle_time(10ms, /*entry_count=*/6)));
-}
-
-// Drains `entry_count` entries of 10 ms each at 20 MB/s. Returns the limit for a backlog of 5 MB
-// after `wait_time` without a stored entry.
-double get_limit_after_wait_time(Duration wait_time, int entry_count) {
-  DrainMeter meter;
-  TimePoint now = TimePoint() + 1h;
-  meter.start_draining(now);
-  const DrainMeter::Reading start = meter.get_reading();
-  for (int count = 0; count < entry_count; ++count) {
-    now += 10ms;
-    meter.record_stored_entry(start, 200'000, now);
+  double get_limit(const DrainMeter::Sharing& sharing, uint64_t backlog_bytes) const {
+    return meter_.get_write_rate_limit(sharing, backlog_bytes,
+                                       meter_.get_queue_latency(true, now_));
   }
-  return meter.get_write_rate_limit(start, 5'000'000, now + wait_time);
+
+  DrainMeter meter_;
+  TimePoint now_ = TimePoint() + 1h;
+};
+
+TEST_F(DrainMeterTest, KeepsTheDrainRateAtTheTargetBacklog) {
+  drain_at_rate(10e6, 300ms);
+  EXPECT_NEAR(meter_.get_write_rate(), 10e6, 1);
+  EXPECT_NEAR(get_limit({}, 3'000'000), 10e6, 1);
+  EXPECT_NEAR(get_limit({}, 1'500'000), 15e6, 1);
+  EXPECT_NEAR(get_limit({}, 100'000'000), 6e6, 1);
 }
 
-TEST(DrainMeterTest, MeasuresABacklogBeforeItsNextEntryIsStored) {
-  EXPECT_TRUE(std::isinf(get_limit_after_wait_time(19ms, /*entry_count=*/2)));
-  EXPECT_NEAR(get_limit_after_wait_time(20ms, /*entry_count=*/2), 10e6, 1);
-  EXPECT_NEAR(get_limit_after_wait_time(1s, /*entry_count=*/2), 10e6, 1);
+TEST_F(DrainMeterTest, MovesToTheMeanRateOfTheDisksWriters) {
+  drain_at_rate(10e6, 300ms);
+  EXPECT_NEAR(get_limit({.mean_write_rate = 8e6}, 3'000'000), 8e6, 1);
+  EXPECT_NEAR(get_limit({.mean_write_rate = 20e6}, 3'000'000), 20e6, 1);
+  EXPECT_NEAR(get_limit({.mean_write_rate = 20e6, .link_share_bytes = 7'500'000}, 3'000'000), 10e6,
+              1);
 }
 
-TEST(DrainMeterTest, DoesNotMeasureAStallWithoutABacklog) {
-  EXPECT_TRUE(std::isinf(get_limit_after_wait_time(1s, /*entry_count=*/1)));
+TEST_F(DrainMeterTest, KeepsItsRateBrieflyAfterTheLogHasEmptied) {
+  drain_at_rate(10e6, 300ms);
+  EXPECT_EQ(meter_.get_queue_latency(false, now_ + 900ms), 300ms);
+  EXPECT_EQ(meter_.get_queue_latency(false, now_ + 1100ms), 0ns);
+}
+
+TEST_F(DrainMeterTest, DoesNotPaceAShortBacklog) {
+  drain_at_rate(10e6, 60ms);
+  EXPECT_GT(get_limit({}, 600'000), 100e6);
+}
+
+TEST_F(DrainMeterTest, DoesNotPaceForTheLatencyOfADevice) {
+  drain_at_rate(10e6, 1s);
+  EXPECT_TRUE(std::isinf(get_limit({.device_latency = 300ms}, 10'000'000)));
+}
+
+TEST_F(DrainMeterTest, DoesNotPaceForOneDelayedEntry) {
+  drain_at_rate(10e6, 50ms);
+  meter_.record_stored_entry(100'000, 900ms, now_);
+  EXPECT_GT(get_limit({}, 500'000), 15e6);
+}
+
+TEST_F(DrainMeterTest, PacesABacklogBeforeItsFirstEntryIsStored) {
+  meter_.start_draining(now_);
+  EXPECT_EQ(meter_.get_queue_latency(true, now_ + 9ms), 0ns);
+  now_ += 20ms;
+  EXPECT_NEAR(get_limit({.link_share_bytes = 750'000}, 600'000), 0.6e6, 1);
+}
+
+TEST_F(DrainMeterTest, DoesNotMeasureAStallWithoutABacklog) {
+  drain_at_rate(1e9, 1ms);
+  now_ += 500ms;
+  EXPECT_EQ(meter_.get_queue_latency(true, now_), 0ns);
+  meter_.record_stored_entry(1'000'000, 500ms, now_);
+  EXPECT_GT(meter_.get_write_rate(), 0.85e9);
 }
 
 }  // namespace
