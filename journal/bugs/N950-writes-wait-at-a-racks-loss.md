@@ -28,3 +28,5 @@ These meet the target. But volumes of 7 to 130 MB/s would send up to 2.5 times a
 The simulator has no processor cost, so it cannot show that loss of capacity. A fix needs the rate of a column's links, which the agent does not measure apart from their queues.
 
 [The rebuild's journal](../rebuild-rate.md) has the return of a rack, and real machines.
+
+**With [the pace per share](../fair-pacing.md),** no write exceeded 50 ms at the loss or during the rebuild in 20 seeds, and the test enforces that. One of them had 72 ms at the start of the load. Real machines were not measured again.

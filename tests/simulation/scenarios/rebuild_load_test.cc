@@ -5,7 +5,6 @@
 #include <cstdlib>
 
 #include "controller/copysets.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -120,14 +119,7 @@ TEST_P(RebuildLoadTest, LossAndRebuildOfARackDelayNoWriteBy50Ms) {
   EXPECT_EQ(count_degraded_columns(), 0);
   EXPECT_THAT(cluster_.get_report().get_violations(), testing::IsEmpty());
   const int rebuild_latency_ms = take_latency_max_ms("rebuild");
-  const auto check_latency = [&] {
-    EXPECT_LE(std::max(loss_latency_ms, rebuild_latency_ms), kLatencyMsMax);
-  };
-  if (has_short_entry_delay()) {
-    check_latency();
-  } else {
-    expect_known_bug("N950", check_latency, /*is_strict=*/false);
-  }
+  EXPECT_LE(std::max(loss_latency_ms, rebuild_latency_ms), kLatencyMsMax);
 }
 
 TEST_P(RebuildLoadTest, ReturnOfARackDelaysNoWriteBy50Ms) {
