@@ -1,4 +1,4 @@
-# Wake-ups leave the volume's thread
+# A thread for wake-ups, and the profile of the volume's thread
 
 ## Problem
 
@@ -20,11 +20,13 @@ Shares of the thread at commit 29b9b092, in percent, from 15,000 to 35,000 sampl
 
 A wake-up costs its caller about 13 µs in a VM, nearly all of it for the inter-processor interrupt. The scheduler also queued the woken client on the thread's processor, for 4 to 7% of the time.
 
-## A wake-up thread
+## A wake-up thread, reverted
+
+The commit "Give a saturated loop's wake-ups to another thread" has the code and its tests.
 
 A helper gains nothing if it must be woken itself. So it checks a mailbox on a timer, and only while the loop is saturated: for 20 ms after the loop has been busy for 1 ms without a pause.
 A loop with idle time, and so every light volume, never starts it. One queue keeps the order of the functions, which the posts to a read thread need.
-An interrupt can now follow the stop of its queue. That loses none, because every start of a queue sends one.
+An interrupt can follow the stop of its queue. That loses none, because every start of a queue sends one.
 
 Quiet Zen 3, Full at a quarter of its size, loads of 2 or 3 s with a switch in one executable. Runs in which the host withheld processors are omitted: in one of them, both variants reached only 18,000 writes/s.
 
@@ -35,10 +37,22 @@ Quiet Zen 3, Full at a quarter of its size, loads of 2 or 3 s with a switch in o
 | The agent's cores in those runs | 2.77, 2.79 | 3.02, 2.86 | 0.6 more than the timer |
 | Saturated writes/s, with fill threads | 41,400, 42,900 | 40,700, 43,700 | 43,400, 45,700, in another series |
 
-The timer was chosen. The saturated rate did not change; in the other series it had `cleaner_backlog` and a durability lag of 16 to 24 ms.
+The timer was chosen, on an early version of the fill threads. The saturated rate did not change; in the other series it had `cleaner_backlog` and a durability lag of 16 to 24 ms.
 
 **It loses where processors are scarce.** With the servers, the client and compilers on 16 cores, the helper waited for a processor for 42% of the time, and the mixed job fell from 28,000 to 30,000 writes/s to 22,000 to 25,000.
 So the helper times its own steps, and is suspended once those above 0.5 ms exceed a twentieth of the time. The same machine then reached 28,200 and 28,900.
+
+**It was reverted, because the gain did not repeat with the final fill threads.** A third quiet series, with loads of 3 s, had:
+
+| Beside reads | Inline | Helper | Helper, with reads spread over more read threads |
+|---|---|---|---|
+| p99.9 in ms | 2.1, 2.9, 6.8 | 4.1 to 26, in six runs | 3.1 to 22, in nine runs |
+| The same, of a run's median second | 1.6 to 3.4 | 0.9 to 4.0 | 0.7 to 3.3 |
+| The agent's cores | 2.5 to 2.6 | 2.7 to 3.1 | 2.8 to 3.2 |
+
+The saturated rate was 41,700 to 42,300 writes/s inline, and 42,000 to 45,200 with the helper. A fourth series lost about four cores to its host, and showed no difference.
+So the helper pays only while the loop is saturated by the mixed job itself. The long episodes with it were not traced; a client that spins on the helper's processor would explain them.
+A trigger of 4 ms instead of 1 ms is the next thing to measure.
 
 ## On 128 disks
 
@@ -62,5 +76,8 @@ and nearly all were below 0.2 ms. Two sends took 0.6 and 0.8 ms. Four steps of 0
 
 ## What remains
 
-Beside reads, the p99.9 is about 2 ms and not 1 ms. A read takes 0.6 ms, and 3.3 to 3.5 ms at its p99, so slow reads can occupy all 32 slots of the client. In a trace, the client waited for a slot for over 0.3 ms 16 times a second,
+Beside reads, the p99.9 is 2 to 7 ms and not 1 ms. A read takes 0.4 to 0.6 ms, and about 3 ms at its p99, so slow reads can occupy all 32 slots of the client. In a trace with the helper, the client waited for a slot for over 0.3 ms 16 times a second,
 while the volume's thread never waited that long for a processor. Without reads, single seconds have a p99.9 of 0.4 to 5 ms although neither thread was descheduled, which points to the host.
+
+Saturated at 42,000 to 43,000 writes/s on Zen 3, with fill threads and the helper, the thread polls for under 3% of its time and has no large part: taking and staging requests 22%,
+buffer headers and log entries 9%, `recv` and the ring 8%, watermark and map 6%, admission 6%, the cleaner 6%. 60,000 writes/s would need 30% less.

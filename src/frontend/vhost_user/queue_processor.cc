@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "frontend/vhost_user/peer_event.h"
-#include "runtime/uring/wakeup_thread.h"
 
 namespace firn::vhost_user {
 namespace {
@@ -69,7 +68,7 @@ Segments split_segments(Segments& segments, size_t size) {
 
 void QueueSettings::send_interrupt() const {
   if (call_event) {
-    run_wakeup([event = call_event] { signal_event(*event); });
+    signal_event(*call_event);
   }
 }
 

@@ -166,7 +166,6 @@ void Ring::submit_and_wait(std::optional<Duration> timeout) {
 void Ring::poll_and_wait(const Clock& clock, TimePoint deadline, Mailbox& mailbox) {
   TimePoint now = clock.get_time();
   client_poll_policy_.start_wait(now);
-  wakeup_policy_.record_busy_time(now);
   const TimePoint poll_end_time =
       std::max(disk_poll_policy_.get_poll_end_time(now), client_poll_policy_.get_poll_end_time());
   const auto update_time = [&] { client_poll_policy_.extend_wait(now = clock.get_time()); };
@@ -188,7 +187,6 @@ void Ring::poll_and_wait(const Clock& clock, TimePoint deadline, Mailbox& mailbo
       std::this_thread::yield();
       const TimePoint previous_time = now;
       update_time();
-      wakeup_policy_.record_idle_time(now);
       poll_time_.store(get_poll_time() + (now - previous_time), std::memory_order_relaxed);
     }
   }
@@ -202,10 +200,7 @@ void Ring::poll_and_wait(const Clock& clock, TimePoint deadline, Mailbox& mailbo
     submit_and_wait(deadline == TimePoint::max() ? std::nullopt : std::optional(deadline - now));
     mailbox.end_sleep();
     update_time();
-    wakeup_policy_.record_idle_time(now);
   }
-  // A loop that may not poll has no processor to spare for a wake-up thread either.
-  set_wakeups_delegated(options_.poll_duration > 0ns && wakeup_policy_.should_delegate(now));
 }
 
 void Ring::poll_sources() {

@@ -16,7 +16,6 @@
 #include "runtime/uring/disk_poll_policy.h"
 #include "runtime/uring/mailbox.h"
 #include "runtime/uring/uring_options.h"
-#include "runtime/uring/wakeup_thread.h"
 
 namespace firn {
 
@@ -115,7 +114,6 @@ class Ring {
   DiskPollPolicy disk_poll_policy_{options_.disk_poll_duration};
   std::atomic<Duration> poll_time_{0ns};
   ClientPollPolicy client_poll_policy_{options_.poll_duration};
-  WakeupPolicy wakeup_policy_;
   std::deque<Request> requests_;
   std::vector<Request*> free_requests_;
   Condition iteration_ended_;

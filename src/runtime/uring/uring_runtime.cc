@@ -21,7 +21,6 @@
 #include "runtime/uring/posix_host_ipc.h"
 #include "runtime/uring/socket_listener.h"
 #include "runtime/uring/socket_stream.h"
-#include "runtime/uring/wakeup_thread.h"
 
 namespace firn {
 namespace {
@@ -170,18 +169,13 @@ Task<> UringRuntime::run_pool_job(JobPool& pool, JobLength length,
     co_return;
   }
   const auto finished = std::make_shared<Condition>();
-  // The job may end before submit_job() returns, which therefore counts too.
-  state.job_count += 2;
-  auto pool_job = [&state, job = std::move(job), finished = finished]() mutable {
+  ++state.job_count;
+  pool.submit_job(length, [&state, job = std::move(job), finished = finished]() mutable {
     const Duration start_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
     job();
     state.job_time_ns += (read_clock(CLOCK_THREAD_CPUTIME_ID) - start_time).count();
     state.mailbox.post(
         [job = std::move(job), finished = std::move(finished)] { finished->notify_all(); });
-    --state.job_count;
-  };
-  run_wakeup([&state, &pool, length, pool_job = std::move(pool_job)]() mutable {
-    pool.submit_job(length, std::move(pool_job));
     --state.job_count;
   });
   co_await finished->wait();

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "runtime/uring/processor_exclusion.h"
-#include "runtime/uring/wakeup_thread.h"
 
 namespace firn {
 namespace {
@@ -15,7 +14,7 @@ class WorkerThread final : public WorkerLoop {
 
   ~WorkerThread() override {
     if (worker_ != nullptr) {
-      post_to_worker([this] { stop_requested_.notify_all(); });
+      worker_->post([this] { stop_requested_.notify_all(); });
     }
   }
 
@@ -32,10 +31,8 @@ class WorkerThread final : public WorkerLoop {
   }
 
   void post_to_worker(Function function) override {
-    run_wakeup([this, handle = thread_.native_handle(), function = std::move(function)]() mutable {
-      exclusion_.exclude_current_processor(handle);
-      worker_->post(std::move(function));
-    });
+    exclusion_.exclude_current_processor(thread_.native_handle());
+    worker_->post(std::move(function));
   }
   void post_to_owner(Function function) override { owner_.post(std::move(function)); }
   Runtime& get_runtime() override { return *worker_; }
