@@ -38,3 +38,6 @@ So the seeds keep the notice for disks above 250 ms, and only for those. For the
 In the simulator, the first writes of a burst of 1.1 GB/s wait for less than 1 ms, and none is acknowledged late.
 
 **Test:** `AgeLimitTest.HoldsForABurstAtTheInstantAtWhichIdleDisksSlowDown`, and `LateAcknowledgementTest.DoesNotAffectTheLoneCommitsOfManyAgents` for the minimum. The remainder is an expected failure in `AgeLimitTest`.
+
+**Measured again** with [the pace per share](../fair-pacing.md): after a jump to 1 s per operation, real processes lost writes that were 2.5 s old in 8 of 9 runs, and in 5 of 8 before it. The runs cut the power at that lag.
+Pacing cannot help, because the first 14 writes are acknowledged before any reply is due. Fewer serial operations per append would raise the tolerated latency, and were not tried.

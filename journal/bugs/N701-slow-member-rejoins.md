@@ -28,3 +28,8 @@ since it was last fast can still rejoin behind a large backlog, and is dropped a
 Seed 4109019100 had a lag of 2.72 s with five agents on four equal disks. One agent took 3.6 MB of credit at 7 MB/s. It then kept only 0.5 MB in flight, while others had 3.5 MB
 at the same latency of 0.45 s, and its rate fell to 1.2 MB/s. Old credited entries passed the windows only if another volume *of the same thread* competed. Now they also do if a disk
 names another holder of credit, and the seed has 1.52 s. `SharedWindowTest` failed with 2 of 60 seeds before, and with none after. The unequal shares themselves remain (K63).
+
+## With the pace per share
+
+[The pacer](../fair-pacing.md) keeps the backlog at about 0.3 s, and 50 seeds of `SlowThirdServerTest` and `SlowRelayFollowerTest` passed. Credit is still not bound to the columns of an entry.
+Splitting the first entries so that they spread like their credit [gained little](N1440-many-agents-burst-on-slowed-disks.md). No priority for appends on a link was tried.
