@@ -6,6 +6,7 @@
 #include "agent/client_connections.h"
 #include "agent/ownership.h"
 #include "agent/takeover.h"
+#include "metadata/mirror_records.h"
 #include "metadata/volume_identity.h"
 #include "rpc/transient_error.h"
 
@@ -121,6 +122,8 @@ Task<Result<AttachVolumeRequest::Reply>> AttachmentManager::attach(AttachVolumeR
     FIRN_CO_RETURN_IF_ERROR(record);
     const Result<void> started = co_await claim_and_start(request, std::move(*record), *slot);
     FIRN_CO_RETURN_IF_ERROR(started);
+  } else if (record && request.transfer_id == 0) {
+    FIRN_CO_RETURN_IF_ERROR(check_not_standby(*record));
   }
   if (!slot->attachment || !slot->attachment->is_serving()) {
     co_return make_error(ErrorCode::Unavailable,

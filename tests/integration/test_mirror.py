@@ -285,6 +285,18 @@ def test_limited_first_copy_resumes_after_restart_of_both_controllers(sites):
     assert read_volume(second, "disk") == data
 
 
+def test_attach_during_a_transfer_names_the_standby(sites):
+    """N1383"""
+    first, second = sites
+    first.run_command("site", "set", "remote", "--bandwidth-limit", "1MiB")
+    create_filled_volume(first, "disk")
+    enable_mirror(first, "disk")
+    wait_until(lambda: second.get_volume_status("disk")["live_bytes"], "a partial copy")
+    for agent_name in second.agent_names:
+        assert "standby" in second.run_refused_command(
+            "volume", "attach", "disk", "--agent", agent_name)
+
+
 def test_demotion_without_other_site_can_be_undone(sites):
     first, second = sites
     data = create_filled_volume(first, "disk")
