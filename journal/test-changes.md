@@ -837,3 +837,49 @@ By a second independent reviewer (a model), who wrote none of the changes. The v
 | `drain_meter_test.cc`, `vhost_user_session_fuzzer.cc`, `inputs.h` | As strict: new parameters, and a sum that also compiles without added fields |
 | `archive.py` | As strict: one command releases the same disks |
 | `QemuConfig.pm`, `.ci/run` | A new function of the mock with the same path, and an added check of coroutines |
+
+## Changes after ab1c9893
+
+By an independent reviewer (a model), who wrote none of the changes. The last commit covered is "Name the standby when an attach meets a mirror's transfer".
+The verdicts come from reading; nothing was built, and only `OldServersTest` was run. `.ci/` is unchanged, and no model check, mutation or simulator exemption was weakened.
+
+### Weaker
+
+| Test | What changed | What restores it |
+|---|---|---|
+| `DrainMeterTest.DoesNotMeasureAStallWithoutABacklog` | Workload. It stalled after one entry of 200 kB, and required no limit. It now stalls after 2 s at 1 GB/s. The original case would fail: a writer with under 16 MB of recent entries is paced after 10 ms of a stall. No cost entry says so | The original case, or that cost in the journal and a scenario in which a light writer's burst meets a stall of all disks. `FaultPauseTest` bounds latency only while other columns work |
+| `OldServersTest.*ExposesTheStore`, `*ToAnotherAgent` | Timing. The old servers started at the rollback, and now start 20 s later. The attach follows their start at once, and any failure of it passes | Start them at the rollback, and assert `is_restored()` before the attach. Add an expected failure for an attach on another agent that precedes the comparison |
+| `OldServersTest.RunningAgentExposesTheStoreToItsOwnAttach`, the former expected failure of K1 | Timing. It no longer waits 20 s for the servers, which tests the earlier window, but a server that is not ready would pass it too. Its log shows the agent's detection | Assert `is_restored()` after the refusal |
+| `Node.activate_for_migration` of the Proxmox tests | It registers the VM on the destination. Proxmox does that only after a success, and the plugin now reads that node. So `test_vm_restarts_on_the_source_after_the_destination_has_died` and the other failed migrations run with the wrong node, unless they rewrite the configuration. No assertion changed | Keep the VM's node there, and move it in the tests of a successful migration |
+
+### As strict or stricter
+
+| Test | Verdict |
+|---|---|
+| `DiskSchedulerTest.ManySmallVolumesDoNotStarveQueue` | Accepted, with the same load. A repair may take its new tenth of the device instead of twice a volume's bytes, and a new test requires that tenth. Each volume needs half of an equal share, instead of half of the repair's bytes |
+| The other `DrainMeterTest` cases | Ported to the new law. A rate is kept for 1 s instead of 0.5 s, and a short backlog has a limit of over ten times its rate instead of none. Pacing now starts before the first stored entry. The scenarios of those promises, `OverloadPacingTest` and `JitterDelaysOnlyTheStartOfABurst`, are unchanged |
+| `FleetOverloadTest` | Stricter, with the same draws: a lag of 1 s instead of 2 s, 90% instead of 80% of the capacity, and shares within 40%. "Grant a disk's credit to the threads that write" only adds tests |
+| The expected failures of N58, N950, N1114, N1182, N1183, N1184, N1363 and N1374 | Enforced, with the same limits, workloads and seeds |
+| The expected failures of N1370 and N1371 | Enforced, with more assertions. N1370 sets the file's time instead of sleeping, and its remainder is a new expected failure. N1371 puts the VM on the source, as Proxmox does |
+| `replace_etcd` | As strict. For an undetectable copy only, it pauses agents and controllers and forges their tokens. Otherwise the tokens would expose the copy, and the disks' checks would go untested. `read_after_rollback_of_etcd_and_one_disk` kills those processes, so the servers' checks stay isolated too |
+| `formats/generate.py` | As strict. A deleted member no longer represents a failed creation (N1114), so the record names a volume that never had the snapshot. The assertion and the older fixtures are unchanged |
+| `PVE/Cluster.pm`, `INotify.pm`, `LXC.pm` | As strict, except as above: guests now have a type and a node |
+| `test_transfer_does_not_resume_on_rolled_back_content` | The original was wrong: a first record may state offset 0. It waits for a later one, and keeps the bounds |
+| `HealthReportsAServerThatCannotReachTheMetadataStore` | As strict: its servers run the history monitor, as real ones do. A test on real processes is added |
+| The simulator's fill pool | More coverage. Seeds with send jobs draw other runs, so a pinned one may no longer reach its bug |
+| `history.pml`, `removal.pml`, `check_model.py`, `mutation_table.py` | Only added variants and mutations |
+| `recovery_fuzzer.cc`, `test_mapping.py`, `libvirt_host.py`, `virtio_guest.h`, `make_survivor_stale` | New handlers, scenarios and options with the earlier defaults |
+| The tests of the wake-up thread and of the writer's wait | Added and reverted together with their mechanisms |
+
+### Promises and lists of bugs
+
+`docs/guarantees.md` is unchanged. Every bug that left the lists has a fix and an enforced test, except as follows.
+
+| Bug | Finding |
+|---|---|
+| K1 | Fixed in part. An attach on another agent can still serve old content for some seconds after the running agent has reached etcd. `docs/limits.md` omits those seconds, the README omits the bug, and no expected failure shows it |
+| N57 | Its pause of about a second left the list because it did not show at 13 MB/s on disks of 20 MB/s. A saturating guest was not measured, and no commit claims a fix |
+| N690 | Removed without a fix or a test. Accepted: it needs an agent that is two releases old |
+| N376 | Fixed for a waiting guest. A steady guest on three servers still waits 750 ms, which no list states |
+| N950 | Still listed, but it no longer has the expected failure that `docs/known-issues.md` claims for it |
+| N1102 | "Slightly over 2 s" became "over 2 s", after 2.5 s was measured both before and after the new pacing |
