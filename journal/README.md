@@ -131,6 +131,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Many moderate volumes](density.md)
 - [Even delays under overload](overload.md)
 - [Credit for the threads that write, and one pace per share](fair-pacing.md)
+- [Bursts and the main job on separate machines](fleet-bursts.md)
 - [Zero blocks in writes](zero-blocks.md)
 - [What the correctness fixes cost in speed](cost-of-fixes.md)
 - [3e4a602 against 5078e2d: peak rate, a stalled disk, jitter and recovery](cost-of-the-fixes.md)
