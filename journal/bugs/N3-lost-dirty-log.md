@@ -27,6 +27,7 @@ A destination that stays paused, as with `virsh migrate --suspend`, starts no de
 the guest was destroyed at its first resume. The source's service now aborts such a migration while a vhost-user-blk disk is disconnected.
 libvirt calls no hook between the copy and the end of the source, so it polls. Refusing the flag would also refuse every paused guest.
 It aborts a live snapshot in the same way, which with `--halt` ended the guest and left an image that could not be restored. `virsh save` pauses the guest first, and so needs no log.
+With a compressed format, that abort can trigger a bug of libvirt ([N1475](N1475-aborted-compressed-snapshot.md)).
 
 Holding each completion until QEMU has read its log entries would stall reads for a whole pass over the memory. Keeping the connection open
 across a restart needs a second daemon that speaks the protocol.

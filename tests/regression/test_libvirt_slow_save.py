@@ -35,7 +35,10 @@ def block_compression(host):
     path = host.directory / "unblocked"
     # libvirt writes the file in units of 1 MiB, and empty members do not change the content.
     (host.directory / "padding.gz").write_bytes(gzip.compress(b"") * 100_000)
+    # libvirtd corrupts its memory if a compressor's stderr is still open after an abort (N1475).
+    # Closing it first ends libvirtd's reader thread, which the default format, raw, does not have.
     host.wrap_program("gzip", f"""if [ "$1" = -c ]; then
+        exec 2>/dev/null
         cat {host.directory}/padding.gz
         touch {host.directory}/blocked
         until [ -e {path} ]; do sleep 0.1; done; fi""")
