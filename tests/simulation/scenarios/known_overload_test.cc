@@ -10,6 +10,16 @@
 namespace firn::sim {
 namespace {
 
+Task<> keep_queue_full(Guest& writer) {
+  constexpr uint32_t kRequestSectors = 64;
+  for (uint32_t sector = 0;; sector = (sector + kRequestSectors) % writer.get_sector_count()) {
+    while (writer.get_pending_count() >= 32) {
+      co_await writer.get_change_condition().wait();
+    }
+    writer.submit_request({nbd::Command::Write, sector, kRequestSectors});
+  }
+}
+
 // Equal volumes on several agents overload equal, working disks. The first agent has only the
 // scenario's own volume.
 class KnownOverloadTest : public testing::Test, protected Scenario {
@@ -52,16 +62,6 @@ class KnownOverloadTest : public testing::Test, protected Scenario {
   std::deque<VolumeClient> neighbours;
 
  private:
-  static Task<> keep_queue_full(Guest& writer) {
-    constexpr uint32_t kRequestSectors = 64;
-    for (uint32_t sector = 0;; sector = (sector + kRequestSectors) % writer.get_sector_count()) {
-      while (writer.get_pending_count() >= 32) {
-        co_await writer.get_change_condition().wait();
-      }
-      writer.submit_request({nbd::Command::Write, sector, kRequestSectors});
-    }
-  }
-
   TaskScope writers_;
 };
 
@@ -123,6 +123,29 @@ TEST(KnownHungDiskTest, WritesContinueWhileTwoDisksHang) {
     scenario.world.run_for(500ms);
   }
   EXPECT_LT(to_seconds(scenario.guest.take_latency_max()), 1);
+}
+
+// The agent's link carries 300 MB/s.
+uint64_t count_writes_under_jitter(Duration jitter_max) {
+  ClusterOptions options{.server_count = 6, .disk_bytes = 64 * kGiB};
+  options.volume.space_slack_bytes = 4 * kGiB;
+  options.volume.replication = ReplicationMode::Relay;
+  Scenario scenario(options, 8 * kMiB);
+  scenario.world.get_network().set_send_rate(scenario.get_agent(0).get_host(), 300'000'000);
+  scenario.world.get_network().get_conditions().latency = {50us, jitter_max};
+  TaskScope writer;
+  writer.spawn(keep_queue_full(scenario.guest));
+  scenario.world.run_for(2s);
+  const uint64_t initial_count = scenario.guest.get_success_count();
+  scenario.world.run_for(1s);
+  return scenario.guest.get_success_count() - initial_count;
+}
+
+TEST(KnownJitterTest, DoesNotCutTheWriteRateFivefold) {
+  const uint64_t plain_count = count_writes_under_jitter(1ms);
+  const uint64_t jitter_count = count_writes_under_jitter(40ms);
+  ASSERT_GT(plain_count, 5000);
+  expect_known_bug("N1490", [&] { EXPECT_GT(jitter_count, plain_count / 5); });
 }
 
 }  // namespace
