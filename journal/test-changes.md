@@ -883,3 +883,13 @@ The verdicts come from reading; nothing was built, and only `OldServersTest` was
 | N376 | Fixed for a waiting guest. A steady guest on three servers still waits 750 ms, which no list states |
 | N950 | Still listed, but it no longer has the expected failure that `docs/known-issues.md` claims for it |
 | N1102 | "Slightly over 2 s" became "over 2 s", after 2.5 s was measured both before and after the new pacing |
+
+### Repairs
+
+| Finding | Repair |
+|---|---|
+| `OldServersTest.*ExposesTheStore`, `*ToAnotherAgent` | The old servers start at the rollback again, and `is_restored()` is asserted before the attach. The controller's test polls it, because its rebuild ends that state within 0.1 s |
+| `OldServersTest.RunningAgentExposesTheStoreToItsOwnAttach` | It asserts `is_restored()` after the refusal |
+| `Node.activate_for_migration` | The VM stays on the source. Tests move it after a successful migration, or when its source has died. No assertion changed |
+| K1 | The README and `docs/limits.md` state the remaining seconds. `AttachOnAnotherAgentWaitsForTheCheckOfARunningAgent` is its expected failure |
+| N57, N376, N950 | The first two are listed again, and all three are among the ids without an expected failure |

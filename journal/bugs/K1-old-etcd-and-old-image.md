@@ -48,6 +48,7 @@ before each read of the restored mark. An idle agent adds nothing. One key per a
 
 **Limit.** If no running process that reaches etcd is newer than it, the state equals one after a loss of power, and is served. A process
 compares its token before its own attach, and otherwise within a few seconds of reaching the copy. An attach on another agent can precede that.
+This stays open, with the expected failure `OldServersTest.AttachOnAnotherAgentWaitsForTheCheckOfARunningAgent`.
 
 **Test.** In `tests/regression/test_old_etcd.py`: `test_restored_snapshot_and_old_image_serve_no_old_content`,
 `test_copied_etcd_and_old_image_serve_no_old_content`, `test_each_use_of_a_copy_is_reported_once` and

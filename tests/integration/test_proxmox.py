@@ -52,15 +52,18 @@ class Node:
         self.register_guest(guest_id, "qemu")
         (self.vm_config_directory / f"{guest_id}.json").write_text(json.dumps(options))
 
-    def activate_for_migration(self, name, guest_id=100):
-        """Replays the lock of QemuMigrate::phase1, and `qm start --migratedfrom` on this node."""
-        self.write_vm_config(guest_id, lock="migrate")
+    def activate_for_migration(self, name, source, guest_id=100):
+        """Replays the lock of QemuMigrate::phase1, and `qm start --migratedfrom` on this node.
+
+        The VM stays on `source`. After a successful migration, call register_guest().
+        """
+        source.write_vm_config(guest_id, lock="migrate")
         self.migration_source = "source"
         try:
             self.call("activate_volume", name)
         finally:
             self.migration_source = ""
-            self.write_vm_config(guest_id)
+            source.write_vm_config(guest_id)
 
     def run_perl(self, *arguments):
         libraries = f"{os.environ.get('FIRN_PROXMOX_LIBRARY', '')}:{STAND_IN_DIRECTORY}"
@@ -216,16 +219,17 @@ def test_activation_migrates_from_a_running_guest(cluster, nodes):
     disk = source.create_disk(100, seed=1)
     volume_name = f"{STORAGE_ID}.{disk}"
     with source.open_disk(disk) as source_handle:
-        destination.activate_for_migration(disk)
+        destination.activate_for_migration(disk, source)
         destination.call("deactivate_volume", disk)  # A failed migration.
         write_pattern(source_handle, 2, DISK_BYTES)
         assert cluster.get_volume_status(volume_name)["incoming_agent"] is None
-        destination.activate_for_migration(disk)
-        destination.activate_for_migration(disk)
+        destination.activate_for_migration(disk, source)
+        destination.activate_for_migration(disk, source)
         with open_export(destination.get_path(disk)) as handle:
             write_pattern(source_handle, 3, DISK_BYTES)
             verify_pattern(handle, 3, DISK_BYTES)
             write_pattern(handle, 4, DISK_BYTES)
+    destination.register_guest(100, "qemu")
     source.call("deactivate_volume", disk)
     status = cluster.get_volume_status(volume_name)
     assert (status["agent"], status["guest"]) == ("agent1", "pve-100")

@@ -59,7 +59,7 @@ def test_hibernated_vm_resumes_on_any_node(nodes, is_deactivated):
     """N1207. Each resume stands for a start that fails afterwards, or for `qm showcmd`."""
     disk = nodes[0].create_disk(100, seed=1)
     with nodes[0].open_disk(disk):
-        nodes[1].activate_for_migration(disk)
+        nodes[1].activate_for_migration(disk, nodes[0])
         nodes[1].call("deactivate_volume", disk)
     hibernate_vm(nodes[0], disk)
     if is_deactivated:
@@ -237,7 +237,7 @@ def test_hibernated_vm_resumes_after_a_failed_migration_without_a_deactivation(n
     """N1373"""
     disk = nodes[0].create_disk(100, seed=1)
     with nodes[0].open_disk(disk):
-        nodes[1].activate_for_migration(disk)
+        nodes[1].activate_for_migration(disk, nodes[0])
         nodes[1].call("deactivate_volume", disk)
     write_hibernated_config(nodes[0], disk)
     nodes[1].verify_disk(disk, seed=1)
@@ -247,7 +247,7 @@ def test_hibernated_vm_resumes_after_a_migration_to_a_dead_destination(cluster, 
     """N1480"""
     disk = nodes[0].create_disk(100, seed=1)
     with nodes[0].open_disk(disk):
-        nodes[1].activate_for_migration(disk)
+        nodes[1].activate_for_migration(disk, nodes[0])
         cluster.inject_fault("kill", "agent1")
     hibernate_vm(nodes[0], disk)
     assert try_resume(nodes[0], disk) == ""
@@ -314,7 +314,7 @@ def test_vm_restarts_on_the_source_after_the_destination_has_died(cluster, nodes
     """N1371"""
     disk = nodes[0].create_disk(100, seed=1)
     with nodes[0].open_disk(disk) as handle:
-        nodes[1].activate_for_migration(disk)
+        nodes[1].activate_for_migration(disk, nodes[0])
         cluster.inject_fault("kill", "agent1")
         write_pattern(handle, 2, DISK_BYTES)
     nodes[0].verify_disk(disk, seed=2)
@@ -324,7 +324,7 @@ def test_deactivation_gives_no_volume_to_a_dead_destination(cluster, nodes):
     """N1371. The command cannot tell whether the migration has failed, but the plugin can."""
     disk = nodes[0].create_disk(100, seed=1)
     with nodes[0].open_disk(disk) as handle:
-        nodes[1].activate_for_migration(disk)
+        nodes[1].activate_for_migration(disk, nodes[0])
         cluster.inject_fault("kill", "agent1")
         nodes[0].write_vm_config(100)
         write_pattern(handle, 2, DISK_BYTES)
@@ -395,7 +395,7 @@ def test_other_vm_does_not_take_the_disk_of_a_running_vm(cluster, nodes):
             with pytest.raises(PluginError, match="is in use by guest 'pve-100'"):
                 other_node.call("activate_volume", disk)
             other_node.call("deactivate_volume", disk)
-        other_node.activate_for_migration(disk)  # It fails, and its deactivation too.
+        other_node.activate_for_migration(disk, node)  # It fails, and its deactivation too.
         with pytest.raises(PluginError, match="is in use by guest 'pve-100'"):
             other_node.call("activate_volume", disk)
         write_pattern(handle, 2, DISK_BYTES)
@@ -407,12 +407,14 @@ def test_vm_migrates_back_after_a_failed_deactivation(nodes):
     first, second = nodes
     disk = first.create_disk(100, seed=1)
     with first.open_disk(disk):
-        second.activate_for_migration(disk)
+        second.activate_for_migration(disk, first)
+    second.register_guest(100, "qemu")
     with contextlib.ExitStack() as stack:
         with open_export(second.get_path(disk)) as moved_handle:
-            first.activate_for_migration(disk)
+            first.activate_for_migration(disk, second)
             returned_handle = stack.enter_context(open_export(first.get_path(disk)))
             write_pattern(moved_handle, 2, DISK_BYTES)
+        first.register_guest(100, "qemu")
         second.call("deactivate_volume", disk)
         verify_pattern(returned_handle, 2, DISK_BYTES)
         write_pattern(returned_handle, 3, DISK_BYTES)
@@ -446,7 +448,7 @@ def test_failed_migration_ends_when_its_qemu_has_exited(cluster, nodes):
     source, destination = nodes
     disk = source.create_disk(100, seed=1)
     with source.open_disk(disk), ThreadPoolExecutor() as executor:
-        destination.activate_for_migration(disk)
+        destination.activate_for_migration(disk, source)
         with open_export(destination.get_path(disk)):
             deactivation = executor.submit(destination.call, "deactivate_volume", disk)
             time.sleep(2)
@@ -462,11 +464,12 @@ def test_vm_restarts_after_the_source_of_its_migration_has_died(start_cluster, r
     disk = nodes[0].create_disk(100, seed=1)
     cluster.run_command("volume", "sync", get_volume_name(disk))
     with nodes[0].open_disk(disk):
-        nodes[1].activate_for_migration(disk)
+        nodes[1].activate_for_migration(disk, nodes[0])
     address = next(agent["address"] for agent in cluster.run_command("agent", "list")
                    if agent["name"] == "agent0")
     cluster.pause_processes(["agent0"])
     fill_listen_queue(address)
+    nodes[restart_index].register_guest(100, "qemu")  # The HA manager recovers the VM.
 
     def try_activation():
         with contextlib.suppress(PluginError):

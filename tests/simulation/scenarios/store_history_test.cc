@@ -3,6 +3,7 @@
 #include "controller/label_publisher.h"
 #include "controller/volume_events.h"
 #include "metadata/history_tracking_store.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -123,13 +124,26 @@ class OldServersTest : public StoreHistoryTest {
     get_server(1).state_files = old_files;
     precede_rollback();
     service.restore_values(old_content);
-  }
-
-  void expect_attach_to_wait_for_current_server(Node& agent) {
     cluster.start_node(get_server(0));
     cluster.start_node(get_server(1));
+  }
+
+  bool try_attach(Node& agent) {
     const AttachVolumeRequest request{.name = "volume"};
-    EXPECT_FALSE(world.run(cluster.call(agent, request)));
+    return world.run(cluster.call(agent, request)).has_value();
+  }
+
+  bool wait_until_restored() {
+    for (Duration elapsed = 0s; elapsed < 20s; elapsed += 1ms) {
+      if (is_restored()) {
+        return true;
+      }
+      world.run_for(1ms);
+    }
+    return false;
+  }
+
+  void expect_attach_with_current_server(Node& agent) {
     cluster.start_node(get_server(2));
     if (!controller.is_running) {
       cluster.start_node(controller);
@@ -145,20 +159,41 @@ class OldServersTest : public StoreHistoryTest {
 TEST_F(OldServersTest, RunningAgentExposesTheStoreToItsOwnAttach) {
   Cluster::kill_node(controller);
   roll_back_store_and_servers([] {});
-  expect_attach_to_wait_for_current_server(get_agent(0));
+  EXPECT_FALSE(try_attach(get_agent(0)));
+  ASSERT_TRUE(is_restored());
+  expect_attach_with_current_server(get_agent(0));
 }
 
 TEST_F(OldServersTest, RunningAgentExposesTheStoreToAnotherAgent) {
   Cluster::kill_node(controller);
   roll_back_store_and_servers([] {});
   world.run_for(20s);
-  expect_attach_to_wait_for_current_server(get_agent(1));
+  ASSERT_TRUE(is_restored());
+  EXPECT_FALSE(try_attach(get_agent(1)));
+  expect_attach_with_current_server(get_agent(1));
 }
 
 TEST_F(OldServersTest, RunningControllerExposesTheStore) {
   roll_back_store_and_servers([this] { Cluster::cut_power(get_agent(0)); });
+  ASSERT_TRUE(wait_until_restored());
+  // The controller's rebuild ends the restored state, and defers the volume.
   world.run_for(20s);
-  expect_attach_to_wait_for_current_server(get_agent(1));
+  EXPECT_FALSE(try_attach(get_agent(1)));
+  expect_attach_with_current_server(get_agent(1));
+}
+
+// agent0 can reach the store again, but has not compared its token yet.
+TEST_F(OldServersTest, AttachOnAnotherAgentWaitsForTheCheckOfARunningAgent) {
+  Cluster::kill_node(controller);
+  roll_back_store_and_servers(
+      [this] { world.get_network().block_link(get_agent(0).get_host(), service.get_host()); });
+  world.run_for(20s);
+  ASSERT_FALSE(is_restored());
+  world.get_network().heal_partitions();
+  const bool is_attached = try_attach(get_agent(1));
+  world.run_for(20s);
+  ASSERT_TRUE(is_restored());
+  expect_known_bug("K1", [&] { EXPECT_FALSE(is_attached) << "the old members serve the volume"; });
 }
 
 TEST_F(StoreHistoryTest, IdleAgentWritesNoToken) {
