@@ -893,3 +893,9 @@ The verdicts come from reading; nothing was built, and only `OldServersTest` was
 | `Node.activate_for_migration` | The VM stays on the source. Tests move it after a successful migration, or when its source has died. No assertion changed |
 | K1 | The README and `docs/limits.md` state the remaining seconds. `AttachOnAnotherAgentWaitsForTheCheckOfARunningAgent` is its expected failure |
 | N57, N376, N950 | The first two are listed again, and all three are among the ids without an expected failure |
+
+A developer (a model) who wrote none of these repairs read them, and accepts them. So too `block_compression`, which closes its stderr ([N1475](bugs)): no assertion or timeout changed.
+`DrainMeterTest.DoesNotMeasureAStallWithoutABacklog` belongs to N1441.
+
+`test_writes_spread_over_all_disks[equally_slow_disks-randwrite]` failed once on an overloaded machine, with a least share of 76%, and is unchanged. Its load lasts 2 s. Six further runs had 91 to 95%, three of them before these changes.
+Stopping one server for 0.8 s gives 44 to 77% with either version, so a stalled process is the likely cause.
