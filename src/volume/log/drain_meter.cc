@@ -31,6 +31,9 @@ constexpr Duration kRatedTimeMin = 30ms;
 // says nothing about the capacity, and counts at most as kStallIntervalMax.
 constexpr double kStreamingBytesMin = 16e6;
 constexpr Duration kStallIntervalMax = 20ms;
+// If the first entry after an empty log is faster than the peak latency by this factor, the peak
+// was a stall, or its queue has drained.
+constexpr int kObsoletePeakFactor = 4;
 
 }  // namespace
 
@@ -43,6 +46,10 @@ void DrainMeter::record_stored_entry(uint64_t payload_bytes, Duration latency, T
   Duration interval = now - event_time_;
   if (is_streaming(now) && peak_latency_ < kQueueTimeMin) {
     interval = std::min(interval, kStallIntervalMax);
+  }
+  const bool follows_empty_log = event_time_ > stored_time_;
+  if (follows_empty_log && kObsoletePeakFactor * latency < peak_latency_) {
+    peak_latency_ = latency;
   }
   stored_bytes_ = (stored_bytes_ * weight) + static_cast<double>(payload_bytes);
   busy_seconds_ = (busy_seconds_ * weight) + to_seconds(interval);

@@ -215,6 +215,60 @@ TEST(UnpacedWriteTest, JitterDelaysOnlyTheStartOfABurst) {
   EXPECT_LT(to_seconds(measure_peak_latency(scenario, 0ms, 400ms, add_jitter)), 0.001);
 }
 
+enum class StallKind : uint8_t { Disks, AgentLink };
+
+// The integers are in ms: the round-trip time, the time from the first write to the stall, and the
+// stall's duration.
+class StallRecoveryTest : public testing::TestWithParam<std::tuple<StallKind, int, int, int>> {};
+
+// N1441. The writer is an open loop, so a write's latency is the time that it has fallen behind.
+TEST_P(StallRecoveryTest, AStartingWriterFallsBehindByLittleMoreThanTheStall) {
+  constexpr size_t kLightVolumeCount = 16;
+  constexpr size_t kServerCount = 6;
+  const auto [stall_kind, round_trip_ms, delay_ms, stall_ms] = GetParam();
+  ClusterOptions options = get_options(kServerCount);
+  options.agent_count = kLightVolumeCount;
+  Scenario scenario(options, kVolumeBytes);
+  World& world = scenario.world;
+  std::deque<VolumeClient> volumes;
+  TaskScope writers;
+  for (size_t index = 0; index < kLightVolumeCount; ++index) {
+    const CreateVolumeRequest request{.name = fmt::format("light{}", index), .size_bytes = kMiB};
+    VolumeClient& volume = volumes.emplace_back(scenario.cluster, request);
+    ASSERT_TRUE(is_success(world.run(volume.create_volume())));
+    ASSERT_TRUE(is_success(world.run(volume.attach_volume(scenario.get_agent(index), false))));
+    ASSERT_TRUE(is_success(world.run(volume.get_guest()->wait_until_idle(1s))));
+    writers.spawn(submit_writes(scenario.cluster, *volume.get_guest(), {1e5, 8, 32}));
+  }
+  const Duration round_trip_time = round_trip_ms * 1ms;
+  world.get_network().get_conditions().latency = {round_trip_time / 3, round_trip_time * 2 / 3};
+  world.get_network().get_conditions().socket_buffer_bytes = 4 * kMiB;
+  world.run_for(2s);
+
+  const Duration stall_time = stall_ms * 1ms;
+  scenario.guest.take_latency_max();
+  writers.spawn(submit_writes(scenario.cluster, scenario.guest, {15e6, SIZE_MAX, 72}));
+  world.run_for(delay_ms * 1ms);
+  if (stall_kind == StallKind::Disks) {
+    for (size_t index = 0; index < kServerCount; ++index) {
+      scenario.get_server(index).disks[0]->stall(stall_time);
+    }
+  } else {
+    world.get_network().isolate_host(scenario.get_agent(0).get_host());
+  }
+  world.run_for(stall_time);
+  world.get_network().heal_partitions();
+  world.run_for(2s);
+  writers.cancel();
+  ASSERT_TRUE(is_success(world.run(scenario.guest.wait_until_idle(10s))));
+  EXPECT_LE(to_seconds(scenario.guest.take_latency_max()), to_seconds(stall_time + 100ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(Stalls, StallRecoveryTest,
+                         testing::Combine(testing::Values(StallKind::Disks, StallKind::AgentLink),
+                                          testing::Values(1, 15), testing::Values(0, 30, 200),
+                                          testing::Values(100, 300)));
+
 uint64_t measure_written_bytes(size_t slow_disk_count) {
   Scenario scenario(get_options(6), 32 * kMiB);
   for (size_t index = 0; index < slow_disk_count; ++index) {

@@ -79,5 +79,21 @@ TEST_F(DrainMeterTest, DoesNotMeasureAStallWithoutABacklog) {
   EXPECT_GT(meter_.get_write_rate(), 0.85e9);
 }
 
+TEST_F(DrainMeterTest, StopsPacingALightWriterAtTheFirstFastEntryAfterAStall) {
+  meter_.start_draining(now_);
+  now_ += 500ms;
+  meter_.record_stored_entry(200'000, 500ms, now_);
+  meter_.start_draining(now_ + 10ms);
+  now_ += 11ms;
+  meter_.record_stored_entry(200'000, 1ms, now_);
+  EXPECT_EQ(meter_.get_queue_latency(false, now_), 0ns);
+}
+
+TEST_F(DrainMeterTest, KeepsThePeakLatencyAfterAFastEntryWithinABacklog) {
+  drain_at_rate(10e6, 300ms);
+  meter_.record_stored_entry(100'000, 1ms, now_);
+  EXPECT_EQ(meter_.get_queue_latency(true, now_), 300ms);
+}
+
 }  // namespace
 }  // namespace firn
