@@ -21,7 +21,7 @@ The main job ran on a further, filled volume of 4 GiB, through vhost-user-blk. A
 | The same, in the run with its rebuild | 6 | 59 | 113 |
 
 **The waits of seconds did not recur with `a6a2dc52` at this size,** so this run cannot show that the new credit ends them. They were seen on one-core servers with 100 agents.
-The two long waits are new, and status named `log_backlog`: see N1441 in the [bug journal](bugs).
+The two long waits are new, and status named `log_backlog`: see [N1441](bugs/N1441-pacing-outlasts-a-stall.md).
 
 ## The main job
 

@@ -895,7 +895,7 @@ The verdicts come from reading; nothing was built, and only `OldServersTest` was
 | N57, N376, N950 | The first two are listed again, and all three are among the ids without an expected failure |
 
 A developer (a model) who wrote none of these repairs read them, and accepts them. So too `block_compression`, which closes its stderr ([N1475](bugs)): no assertion or timeout changed.
-`DrainMeterTest.DoesNotMeasureAStallWithoutABacklog` belongs to N1441.
+The original case of `DrainMeterTest.DoesNotMeasureAStallWithoutABacklog` is not restored, because a light writer is now paced during a stall. `StallRecoveryTest` bounds that cost ([N1441](bugs/N1441-pacing-outlasts-a-stall.md)).
 
 `test_writes_spread_over_all_disks[equally_slow_disks-randwrite]` failed once on an overloaded machine, with a least share of 76%, and is unchanged. Its load lasts 2 s. Six further runs had 91 to 95%, three of them before these changes.
 Stopping one server for 0.8 s gives 44 to 77% with either version, so a stalled process is the likely cause.

@@ -2,7 +2,7 @@
 
 **Found by:** A developer (a model), on separate machines whose entries take 10 to 30 ms and whose hosts stall for 50 to 300 ms at times.
 
-**Symptom:** Without an overload, a volume that began to write 15 MB/s fell behind by 1.8 s and 0.67 s in 2 of 30 bursts, with the reason `log_backlog`.
+**Symptom:** Without an overload, a volume that began to write 15 MB/s fell behind by 1.8 s and 0.67 s in 2 of 28 bursts, with the reason `log_backlog`.
 With a6a2dc52, the longest wait in 24 bursts was 0.11 s. In the simulator, a stall of 0.3 s at the start of such a burst delayed writes by up to 0.83 s.
 
 **Cause:** A volume that has stored little counts a stall as busy time, so its rate is a few MB/s, and the disks' mean is that of light volumes.
