@@ -110,6 +110,85 @@ TEST_F(KnownOverloadTest, EveryVolumeGetsAFifthOfItsShare) {
   EXPECT_GE(std::ranges::min(write_counts), mean_count / 5);
 }
 
+// Three of eight disks are slow. The busy volumes have the default width, and the light volume has
+// only the slow disks and an agent of its own.
+class MixedDiskSpeedTest : public testing::Test, protected Scenario {
+ protected:
+  static constexpr size_t kServerCount = 8;
+  static constexpr size_t kBusyAgentCount = 16;
+  static constexpr size_t kBusyVolumeCount = 32;
+
+  MixedDiskSpeedTest()
+      : Scenario({.server_count = kServerCount,
+                  .agent_count = 1 + kBusyAgentCount,
+                  .disk_bytes = 64 * kGiB}),
+        light_volume(cluster, {.name = "light", .size_bytes = kMiB, .stripe_width = 3}),
+        light_guest(attach_new_volume(light_volume)) {}
+
+  void SetUp() override {
+    for (size_t index = 0; index < kBusyVolumeCount; ++index) {
+      const CreateVolumeRequest request{.name = fmt::format("busy{}", index), .size_bytes = kMiB};
+      VolumeClient& busy = busy_volumes.emplace_back(cluster, request);
+      Node& agent = get_agent(1 + (index % kBusyAgentCount));
+      ASSERT_TRUE(is_success(world.run(busy.create_volume())));
+      ASSERT_TRUE(is_success(world.run(busy.attach_volume(agent, false))));
+      ASSERT_TRUE(is_success(world.run(busy.get_guest()->wait_until_idle(1s))));
+    }
+  }
+
+  // Both rates are in bytes per second.
+  void start_overload(uint64_t slow_rate, uint64_t fast_rate) {
+    const VolumeRecord record = light_volume.read_record();
+    for (size_t index = 0; index < kServerCount; ++index) {
+      Node& server = get_server(index);
+      const bool is_slow = std::ranges::count(record.columns.at(0).members, server.disk_ids.at(0),
+                                              &ColumnMember::disk_id) != 0;
+      server.disks[0]->get_conditions().write_bytes_per_second = is_slow ? slow_rate : fast_rate;
+    }
+    world.run_for(8s);
+    for (VolumeClient& busy : busy_volumes) {
+      writers_.spawn(keep_queue_full(*busy.get_guest()));
+    }
+  }
+
+  // Commits 16 KiB to the light volume every 0.2 s.
+  void run_light_load(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 200ms) {
+      if (light_guest.get_pending_count() == 0) {
+        light_guest.submit_request({nbd::Command::Write, 0, 32, true});
+      }
+      world.run_for(200ms);
+    }
+  }
+
+  double get_lag_max_seconds(Guest& writer) {
+    const VolumeStatus status = world.run(writer.get_status()).value();
+    return std::max(status.durability_lag_max_seconds, status.durability_lag_seconds);
+  }
+
+  VolumeClient light_volume;
+  Guest& light_guest;
+  std::deque<VolumeClient> busy_volumes;
+
+ private:
+  TaskScope writers_;
+};
+
+TEST_F(MixedDiskSpeedTest, AgeLimitHolds) {
+  start_overload(1'000'000, 40'000'000);
+  run_light_load(6s);
+  const double light_lag_seconds = get_lag_max_seconds(light_guest);
+  double busy_lag_seconds = 0;
+  for (VolumeClient& busy : busy_volumes) {
+    busy_lag_seconds = std::max(busy_lag_seconds, get_lag_max_seconds(*busy.get_guest()));
+  }
+  ASSERT_GT(light_guest.get_success_count(), 1);
+  expect_known_bug("N1500", [&] {
+    EXPECT_LE(light_lag_seconds, to_seconds(kUndurableAgeMax));
+    EXPECT_LE(busy_lag_seconds, to_seconds(kUndurableAgeMax));
+  });
+}
+
 // Every column has a member on a hung disk, and some have two working members.
 TEST(KnownHungDiskTest, WritesContinueWhileTwoDisksHang) {
   Scenario scenario(Scenario::get_default_options(4));
