@@ -116,6 +116,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [One hand-off for a saturated loop](stream-offload.md)
 - [One thread acknowledges, and others carry the bytes](thread-roles.md)
 - [Other threads copy a write before its admission](staged-writes.md)
+- [A thread for wake-ups, and the profile of the volume's thread](wakeup-thread.md)
 - [Review of changed tests](test-changes.md)
 - [TLS between hosts, and key rotation](tls-and-key-rotation.md)
 - [A record layer of AES-128-OCB](record-layer.md)

@@ -123,6 +123,58 @@ Half of the nine lost columns were rebuilt after 13.6 to 15.3 s, and the rest no
 - **On 128 disks the volume's thread has more work.** The queue starts after 2 to 4 s, with the cleaning. The thread then also receives, copies and checks the cleaner's reads, which are absent from Full's profile.
 - **Beside 39 agents, the first second has a p99.9 of 93 to 136 ms,** against 5 to 27 ms alone. Status showed `undurable_limit`: idle threads hold the credit.
 
+## Commit 264df046 against a6a2dc52
+
+Two 32-vCPU Zen 3 VMs, one per cluster; vhost-user-blk, encryption and relay. The clusters are those of the last section, and the load is `firn bench`. The two executables alternated three times, each time on a new cluster.
+Every data check passed; the closed loop on 128 disks had none. Status was polled in the rebuild and in the bursts. Cells list the runs in order.
+
+| Load | Commit | Writes/s | p99.9 of write and flush, ms | Longest write, ms | Steal, cores |
+|---|---|---|---|---|---|
+| Full, alone, 60 s | `264df046` | 30,000 in all | 1.95; 2.02; 0.85 | 3.7; 3.3; 2.3 | 0.03; 0; 0.01 |
+| | `a6a2dc52` | 30,000; 30,000; 29,985 | 1.74; 1.34; 155 | 2.6; 2.7; 160 | 0.01; 0; 1.23 |
+| Beside reads, 60 s | `264df046` | 30,100; 30,095; 30,082 | 15.9; 4.2; 11.9 | 26; 7.2; 13 | 0.01; 0.01; 0.03 |
+| | `a6a2dc52` | 27,280; 30,104; 25,430 | 8,302; 29.9; 11,135 | 8,301; 33; 11,135 | 1.57; 0.01; 2.21 |
+| Closed loop, 8 s | `264df046` | 43,267; 46,340; 44,658 | 4.6; 4.2; 5.1 | 5.9; 4.2; 5.3 | 0.01; 0.02; 0.08 |
+| | `a6a2dc52` | 39,593; 41,883; 37,158 | 4.6; 6.6; 5.6 | 7.2; 9.4; 9.2 | 0.82; 0.01; 1.50 |
+| Rebuild, 35 s; done in 9.5; 10.0; 9.1 s | `264df046` | 30,000; 30,000; 29,998 | 8.5; 23.1; 34.1 | 14; 25; 36 | 0.01; 0.01; 0.02 |
+| Done in 21.6; 11.3; 31.9 s | `a6a2dc52` | 30,000; 30,000; 29,712 | 577; 74.4; 1,245 | 576; 84; 1,244 | 0.71; 0.01; 1.13 |
+| 128 disks, alone, 6 s | `264df046` | 29,998; 29,998; 29,999 | 22.3; 43; 14.5 | 23; 43; 16 | 1.83; 1.99; 0 |
+| | `a6a2dc52` | 23,836; 25,921; 23,205 | 1,552; 948; 1,762 | 1,551; 947; 1,761 | 5.04; 1.88; 3.26 |
+| Beside 39 agents, first burst of 6 s | `264df046` | 29,998; 29,999; 29,998 | 9.0; 6.1; 3.7 | 9.1; 7.0; 4.9 | 5.12; 4.63; 0.01 |
+| | `a6a2dc52` | 22,227; 25,208; 25,272 | 2,099; 1,146; 1,123 | 2,097; 1,145; 1,122 | 7.76; 4.05; 0.91 |
+| Second burst | `264df046` | 29,998; 29,999; 29,998 | 5.8; 7.9; 12.2 | 6.0; 8.1; 12 | 5.44; 4.63; 0.01 |
+| | `a6a2dc52` | 23,280; 25,459; 26,196 | 1,735; 1,065; 877 | 1,734; 1,070; 876 | 6.83; 3.05; 0.38 |
+| Closed loop beside them, 3 s, profiled | `264df046` | 36,752; 32,691; 45,486 | 6.5; 8.3; 3.8 | 6.5; 8.2; 3.6 | 6.86; 7.96; 0.03 |
+| | `a6a2dc52` | 23,068; 27,253; 28,038 | 10.6; 8.2; 6.8 | 15; 7.5; 5.8 | 6.17; 3.48; 0.39 |
+
+**On Full, all steal fell on `a6a2dc52`, so only its second run compares.** Against that run, the p99.9 is 2 to 7 times lower beside reads and 2 to 9 times in the rebuild. The peak is 3 to 11% higher, on 7 to 23% more cores.
+Alone, nothing is gained: two runs are worse than both quiet runs of the release, and one is better. How the new code bears steal on Full was not measured.
+On 128 disks it holds the rate even with steal, at a write amplification of 1.43 alone instead of 1.36 to 1.38. Late acknowledgements were 2 in one of six bursts, against 5 and 8 in two. Fleet and Crowded were not measured, and a run with 100 light volumes gave no result.
+
+The rest is `264df046`, over all runs.
+
+| Phase of a request, ms: typical; slowest 1% | No fault, Full | Rebuild | 128 disks beside 39 agents | Limit |
+|---|---|---|---|---|
+| Write and flush acknowledged | 0.16; 0.36 to 0.53 | 0.16 to 0.19; 2.5 to 22 | 0.16 to 0.21; 0.63 to 10 | 0.12; 0.24 |
+| Stored on three disks | 4.0 to 4.3; 8.6 to 9.1 | 4.7 to 6.6; 18 to 29 | 4.7 to 7.0; 8.6 to 18 | About 1.3 |
+
+| Threads, in cores: running + waiting for a processor | No fault, Full | Rebuild | 128 disks beside 39 agents |
+|---|---|---|---|
+| The volume's, which polls | 1.0 | 1.0 | 0.93 to 1.0 |
+| The agent's send threads; fill threads | 0.7 to 0.8 + 0.2; below 0.03 | 0.8 to 0.9 + 0.3; below 0.1 | 0.7 to 0.9 + 0.2; at most 0.11 |
+| The servers' loops; the busiest | 3.4 to 3.6 + 0.8; 0.30 | 4.6 to 5.0 + 0.7; 0.50 | 4.7 to 5.4 + 1.2 to 2.7; 0.20 |
+| Their job threads | Below 0.03 | 0.9 to 1.6 + 0.4 to 0.7 | Below 0.03 |
+| Their kernel workers, on disk | 1.3 to 1.5 + 1.4 to 1.6 | 2.5 to 3.1 + 2.4 to 2.6 | 1.9 to 2.2 + 2.5 to 2.8 |
+| Bytes cleaned per written byte | 0.44 to 0.45 | 0.67 to 0.71 | 0.33 to 0.36 |
+
+**Why the last were last, and what stands in the way.**
+
+- **T1 alone:** the p99.9 of the client's delay in issuing a request is only 0.06 to 0.22 ms, so the tail is not a queue. It consists of pauses of up to 4 ms, which were not traced; [earlier traces](wakeup-thread.md#what-remains) point to the host.
+- **T1 beside reads:** the last waited to be issued, for 15, 3.1 and 11 ms at the p99.9. Of 60 seconds, 4, 1 and 16 had a p99.9 above 5 ms, against 33 in the release's quiet run. Reads take 3 to 9 ms at their p99, and [can occupy the client's 32 slots](wakeup-thread.md#what-remains).
+- **T2:** they also waited to be issued, for 6.6, 21 and 32 ms. No status sample shows backpressure, and [job threads](server-job-threads.md) keep the busiest loop at 0.50 instead of 0.67. Peaks of 14 to 21 ms recur after the rebuild has ended, when eleven disks [clean 0.7 bytes per written byte](cleaner-concurrency.md#what-remains). They were not traced.
+- **T4:** the volume's thread runs for 98% of the time, and the busiest server loop for 50%. In the quiet profile on 128 disks, the kernel has 25% of the thread, and wake-ups alone 15%. [Staging](staged-writes.md) lowered copy and checksums from 23% to 6%, and no other function exceeds 4%.
+- **T15:** with [credit by stored bytes](fair-pacing.md), a burst's first second has a p99.9 of 3 to 13 ms instead of 98 to 315. In the run without steal, every later second has about 1 ms, so the start is what misses the target. Alone, the first second has 17 to 44 ms, which was not traced.
+
 ## The main job on separate machines
 
 **Question:** which share of the hypervisor's link does the main job reach with each of Full's 12 servers on its own machine and disk? Loopback has no link, and tmpfs no sync.
