@@ -269,6 +269,7 @@ Task<Result<void>> ExtentReader::execute_read(StoredRange range, ScatterList out
   co_return Result<void>{};
 }
 
+// An attempt for all of `range` may still fill `output`, so no read worker may write to it.
 Task<Result<void>> ExtentReader::read_halves(StoredRange range, ScatterList output) {
   const uint32_t middle_block = ((range.offset / kBlockDataBytes) + get_end_block(range)) / 2;
   StoredRange first_half = range;
@@ -277,8 +278,8 @@ Task<Result<void>> ExtentReader::read_halves(StoredRange range, ScatterList outp
   second_half.offset += first_half.size;
   second_half.size -= first_half.size;
   const ScatterList first_output = output.take_prefix(first_half.size);
-  FIRN_CO_RETURN_IF_ERROR(co_await read(first_half, first_output));
-  co_return co_await read(second_half, output);
+  FIRN_CO_RETURN_IF_ERROR(co_await execute_read(first_half, first_output, std::nullopt));
+  co_return co_await execute_read(second_half, output, std::nullopt);
 }
 
 std::optional<DiskId> ExtentReader::select_member(Read& read) {
