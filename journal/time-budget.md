@@ -149,7 +149,7 @@ Every data check passed; the closed loop on 128 disks had none. Status was polle
 
 **On Full, all steal fell on `a6a2dc52`, so only its second run compares.** Against that run, the p99.9 is 2 to 7 times lower beside reads and 2 to 9 times in the rebuild. The peak is 3 to 11% higher, on 7 to 23% more cores.
 Alone, nothing is gained: two runs are worse than both quiet runs of the release, and one is better. How the new code bears steal on Full was not measured.
-On 128 disks it holds the rate even with steal, at a write amplification of 1.43 alone instead of 1.36 to 1.38. Late acknowledgements were 2 in one of six bursts, against 5 and 8 in two. Fleet and Crowded were not measured, and a run with 100 light volumes gave no result.
+On 128 disks it holds the rate even with steal, at a write amplification of 1.43 alone instead of 1.36 to 1.38. Late acknowledgements were 2 in one of six bursts, against 5 and 8 in two. Fleet was not measured, and [Crowded is worse](bugs/N1384-crowded-waits-behind-cleaning.md), and a run with 100 light volumes gave no result.
 
 The rest is `264df046`, over all runs.
 

@@ -9,3 +9,6 @@ With all disks slow it lost none. The wide volumes reported lags of up to 8.3 s,
 
 **Cause, from reading:** Credit is not bound to the column that an entry uses, as in N701. Wide volumes take credit from fast columns, and send credited entries to the slow disks too, far beyond their grants there.
 The disk serves credited appends oldest first, so the entry of a volume that kept to its grant waits behind them.
+
+**An attempt, not merged:** Column selection skipped a slow member whose credit the entry would exceed. The tester's script then had a lag of 0.5 s, and all scenarios and 600 fresh seeds passed.
+Disks of 3 and 60 MB/s still reached 2.08 s. The change has had no process tests, sanitizers or benchmarks.

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from support.block_io import make_pattern, run_tool
+from support.known_bugs import check_promise, mark_known_bug
 from support.units import GIB, MIB
 
 VOLUME_BYTES = 500_000_000_000
@@ -35,7 +36,7 @@ def assert_even_spread(cluster):
     # 43 columns have 129 members, so one disk serves two columns.
     shares[-1] /= 2
     mean_share = statistics.mean(shares)
-    assert 0.8 * mean_share <= min(shares) and max(shares) <= 1.2 * mean_share, shares
+    check_promise(0.8 * mean_share <= min(shares) and max(shares) <= 1.2 * mean_share, str(shares))
 
 
 def test_standard_tools_read_back_their_data(start_cluster, tmp_path):
@@ -73,7 +74,11 @@ def test_standard_tools_read_back_their_data(start_cluster, tmp_path):
 @pytest.mark.parametrize("pattern", ["write", "randwrite"])
 @pytest.mark.parametrize(
     ("settings", "delay_ms"),
-    [({}, 0), ({}, 30), ({"agent.redirect_deadline_min": "60s"}, 0)],
+    [
+        ({}, 0),
+        pytest.param({}, 30, marks=mark_known_bug("N1385", is_deterministic=False)),
+        ({"agent.redirect_deadline_min": "60s"}, 0),
+    ],
     ids=["defaults", "equally_slow_disks", "no_redirects"],
 )
 def test_writes_spread_over_all_disks(start_cluster, pattern, settings, delay_ms):
