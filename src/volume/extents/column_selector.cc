@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "volume/columns/space_reserver.h"
+#include "volume/extents/column_credit_check.h"
 
 namespace firn {
 namespace {
@@ -32,8 +33,6 @@ constexpr Duration kSharedSendInterval = 500us;
 constexpr uint64_t kSharedDiskBytesMax = 512 * kKiB;
 // Only every Nth log entry prefers a lagging column, which may have just returned.
 constexpr uint64_t kCatchUpEntryInterval = 4;
-// A shorter silence is a stall, after which the column makes up for the entries that it has missed.
-constexpr Duration kOutageSilenceMin = 500ms;
 
 // Returns the first column of `layout` with the most members on servers to which the thread is
 // about to send anyway, or nothing if no column has such a member.
@@ -56,14 +55,6 @@ std::optional<uint32_t> find_shared_column(const ColumnSet& columns, Layout& lay
     }
   }
   return best_index;
-}
-
-bool has_outage(const ColumnSet& columns, uint32_t column_index, TimePoint now) {
-  return std::ranges::any_of(columns.get_write_set(column_index), [&](const auto& replica) {
-    return !replica.is_operational() ||
-           std::max(replica.health->get_silence(RpcLane::Normal, now),
-                    replica.health->get_silence(RpcLane::Bulk, now)) >= kOutageSilenceMin;
-  });
 }
 
 // Whether a full column can still store three copies of a record in an open extent.
@@ -170,9 +161,10 @@ bool ColumnSelector::should_conserve_slots(TimePoint now) const {
          append_rate_.get_rate(now) < static_cast<double>(extents_.get_slot_bytes());
 }
 
-// Among the columns of the best grade, prefers an open window, and then disks that are not fuller
-// than the others. A log entry then prefers low latency if flushes wait for it, and then the column
-// that exceeds its share least.
+// Among the columns of the best grade, a log entry prefers those whose credit it does not exceed.
+// Every record then prefers an open window, and then disks that are not fuller than the others. A
+// log entry then prefers low latency if flushes wait for it, and then the column that exceeds its
+// share least.
 //
 // In the reserve, copies fill one extent at a time. Each slot that they take then empties a victim.
 // A volume that conserves slots fills one extent at a time with every kind of record.
@@ -182,11 +174,13 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
   const TimePoint now = runtime_.get_time();
   const bool is_log = record.kind == ExtentKind::Log;
   const bool is_awaited = is_log && flush_mode == FlushMode::Durable;
-  using Rank = std::tuple<ColumnGrade, bool, WindowState, bool, bool, int64_t>;
-  constexpr Rank kBestRank(ColumnGrade::Whole, false, WindowState::Open, false, false, 0);
-  Rank best_rank(ColumnGrade::Unusable, false, WindowState::Open, false, false, 0);
+  using Rank = std::tuple<ColumnGrade, bool, bool, WindowState, bool, bool, int64_t>;
+  constexpr Rank kBestRank(ColumnGrade::Whole, false, false, WindowState::Open, false, false, 0);
+  Rank best_rank(ColumnGrade::Unusable, false, false, WindowState::Open, false, false, 0);
   const double price_max = get_space_price_max(now);
   const bool conserves_slots = should_conserve_slots(now);
+  ColumnCreditCheck credit_check(columns_, record, now);
+  bool best_exceeds_credit = false;
   std::optional<Selection> best;
   uint64_t lacking_bytes = 0;
   std::optional<uint32_t> preferred_index;
@@ -211,11 +205,13 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
       grade = ColumnGrade::Whole;
     }
     const WindowState window = get_window_state(index, now);
+    const bool exceeds_credit =
+        is_log && grade != ColumnGrade::Unusable && credit_check.exceeds_credit(index);
     const bool is_packed =
         conserves_slots || (!is_log && (allocator_.is_packing() || grade == ColumnGrade::Full));
     const int64_t allowed_bytes = is_awaited && step == 0 ? kSerialExcessBytes : 0;
     const Rank rank(
-        grade, is_packed && allocator_.needs_slot(destination, record), window,
+        grade, is_packed && allocator_.needs_slot(destination, record), exceeds_credit, window,
         get_space_price(index) > price_max, is_awaited && should_avoid_for_latency(index, now),
         is_log ? std::max<int64_t>(balance_.get_excess_bytes(index) - allowed_bytes, 0) : 0);
     if (rank < best_rank && std::ranges::count(excluded, destination) == 0) {
@@ -227,6 +223,20 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
       }
       best = {index, window};
       best_rank = rank;
+      best_exceeds_credit = exceeds_credit;
+    }
+  }
+  if (best_exceeds_credit) {
+    const uint32_t index = credit_check.get_reference_column();
+    const uint64_t added_bytes =
+        allocator_.get_added_bytes({index, columns_.get_membership(index).version}, record);
+    if (!excluded.empty()) {
+      // No credit covers a further copy, so it waits as for a closed window.
+      best->window = std::max(best->window, WindowState::Closed);
+    } else if (columns_.get_grade(index, now) == ColumnGrade::Unusable &&
+               (added_bytes == 0 || columns_.can_allocate(index, record.get_use(), added_bytes))) {
+      // A fast column looks stalled at the onset of an overload, and a slow, idle one does not.
+      best = {index, get_window_state(index, now)};
     }
   }
   if (std::get<ColumnGrade>(best_rank) == ColumnGrade::Full) {

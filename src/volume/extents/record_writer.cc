@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/checksum.h"
+#include "volume/extents/column_credit_check.h"
 
 namespace firn {
 namespace {
@@ -239,11 +240,12 @@ std::optional<uint32_t> RecordWriter::select_stalled_column(const OutgoingRecord
   const auto accepts_appends = [](const ColumnSet::Replica& replica) {
     return replica.is_operational() && !replica.last_error;
   };
+  ColumnCreditCheck credit_check(columns_, record, now);
   for (uint32_t step = 0; step < columns_.size(); ++step) {
     const uint32_t index = selector_.get_layout_column(position, step);
     const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(index);
     if (write_set.size() >= 2 && std::ranges::all_of(write_set, accepts_appends) &&
-        columns_.get_free_fraction(index) > 0 &&
+        columns_.get_free_fraction(index) > 0 && !credit_check.exceeds_credit(index) &&
         (is_overdue ? selector_.get_window_state(index, now) != WindowState::AtCapacity
                     : selector_.get_window_state(index, now) == WindowState::Open &&
                           std::ranges::all_of(write_set, is_stalled))) {

@@ -166,6 +166,15 @@ class MixedDiskSpeedTest : public testing::Test, protected Scenario {
     return std::max(status.durability_lag_max_seconds, status.durability_lag_seconds);
   }
 
+  void expect_age_limit_holds() {
+    run_light_load(6s);
+    ASSERT_GT(light_guest.get_success_count(), 1);
+    EXPECT_LE(get_lag_max_seconds(light_guest), to_seconds(kUndurableAgeMax));
+    for (VolumeClient& busy : busy_volumes) {
+      EXPECT_LE(get_lag_max_seconds(*busy.get_guest()), to_seconds(kUndurableAgeMax));
+    }
+  }
+
   VolumeClient light_volume;
   Guest& light_guest;
   std::deque<VolumeClient> busy_volumes;
@@ -176,17 +185,13 @@ class MixedDiskSpeedTest : public testing::Test, protected Scenario {
 
 TEST_F(MixedDiskSpeedTest, AgeLimitHolds) {
   start_overload(1'000'000, 40'000'000);
-  run_light_load(6s);
-  const double light_lag_seconds = get_lag_max_seconds(light_guest);
-  double busy_lag_seconds = 0;
-  for (VolumeClient& busy : busy_volumes) {
-    busy_lag_seconds = std::max(busy_lag_seconds, get_lag_max_seconds(*busy.get_guest()));
-  }
-  ASSERT_GT(light_guest.get_success_count(), 1);
-  expect_known_bug("N1500", [&] {
-    EXPECT_LE(light_lag_seconds, to_seconds(kUndurableAgeMax));
-    EXPECT_LE(busy_lag_seconds, to_seconds(kUndurableAgeMax));
-  });
+  expect_age_limit_holds();
+}
+
+// Until the burst, the slow disks grant as much credit as the fast ones.
+TEST_F(MixedDiskSpeedTest, AgeLimitHoldsIfIdleDisksHaveEqualCredit) {
+  start_overload(3'000'000, 60'000'000);
+  expect_age_limit_holds();
 }
 
 // Every column has a member on a hung disk, and some have two working members.
