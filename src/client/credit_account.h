@@ -41,6 +41,7 @@ class CreditAccount {
   // An empty `grant` is from a server that grants no credit, and leaves the meter as the limit.
   void set_grant(const std::optional<CreditGrant>& grant, TimePoint now);
   uint32_t get_holder_count() const { return std::max(grant_.holder_count, 1U); }
+  uint64_t get_grant_bytes() const { return grant_.bytes; }
   // Of this thread's log entries. It includes the network, which the disk's grant does not.
   ThroughputMeter& get_meter() { return meter_; }
 

@@ -40,6 +40,8 @@ class ThroughputMeter {
   // lower amount that was shown, but not to less than `assumed_bytes_min`.
   uint64_t estimate_storable_bytes(uint64_t assumed_bytes_min, uint64_t assumed_bytes,
                                    TimePoint now) const;
+  // When an append last ended, or began while none was outstanding.
+  TimePoint get_update_time() const { return update_time_; }
   // Replaces what earlier appends have shown with a more recent measurement.
   void set_shown_bytes(double bytes);
   // Returns the totals since the previous call. If the load has dropped, it forgets earlier ones.

@@ -15,7 +15,11 @@ constexpr Duration kSlowMemberLatencyMin = 20ms;
 // An idle, fast disk gives a thread more credit than the lesser of these two.
 constexpr uint64_t kLowThreadCreditBytesMax = 72 * kKiB;
 constexpr uint64_t kLowDiskCreditBytesMax = kAssumedDiskBytes * 7 / 8;  // For all holders.
-// Only entries refresh a disk's meter, so every Nth one ignores measurements that may be obsolete.
+// Only entries refresh the thread's measurements of a disk, which may show a stall that has ended.
+// They expire after this time per holder, which limits the rate of all threads' probing entries.
+constexpr Duration kMeasurementLifetimePerHolder = 500ms;
+constexpr Duration kMeasurementLifetimeMax = 4s;
+// Likewise, the grant of a disk with a high latency rises only with entries. Every Nth ignores it.
 constexpr uint64_t kProbeEntryInterval = 64;
 
 }  // namespace
@@ -37,12 +41,15 @@ bool ColumnCreditCheck::exceeds_credit(uint32_t column_index) {
     if (health.outstanding_bytes + entry_bytes <= limit_bytes) {
       return false;
     }
+    const uint32_t holder_count = replica.credit->get_holder_count();
+    const bool is_obsolete =
+        now_ - replica.credit->get_meter().get_update_time() >
+        std::min(holder_count * kMeasurementLifetimePerHolder, kMeasurementLifetimeMax);
     const bool has_low_credit =
-        !is_probe &&
-        limit_bytes < std::min(kLowThreadCreditBytesMax,
-                               kLowDiskCreditBytesMax / replica.credit->get_holder_count());
+        !is_probe && (is_obsolete ? replica.credit->get_grant_bytes() : limit_bytes) <
+                         std::min(kLowThreadCreditBytesMax, kLowDiskCreditBytesMax / holder_count);
     const Duration latency =
-        std::max(health.get_longest_wait(now_), is_probe ? 0ns : health.last_append_latency);
+        std::max(health.get_longest_wait(now_), is_obsolete ? 0ns : health.last_append_latency);
     if (!has_low_credit && latency < kSlowMemberLatencyMin) {
       return false;
     }

@@ -175,12 +175,12 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
   const bool is_log = record.kind == ExtentKind::Log;
   const bool is_awaited = is_log && flush_mode == FlushMode::Durable;
   using Rank = std::tuple<ColumnGrade, bool, bool, WindowState, bool, bool, int64_t>;
+  constexpr size_t kCreditRankIndex = 2;
   constexpr Rank kBestRank(ColumnGrade::Whole, false, false, WindowState::Open, false, false, 0);
   Rank best_rank(ColumnGrade::Unusable, false, false, WindowState::Open, false, false, 0);
   const double price_max = get_space_price_max(now);
   const bool conserves_slots = should_conserve_slots(now);
   ColumnCreditCheck credit_check(columns_, record, now);
-  bool best_exceeds_credit = false;
   std::optional<Selection> best;
   uint64_t lacking_bytes = 0;
   std::optional<uint32_t> preferred_index;
@@ -205,15 +205,17 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
       grade = ColumnGrade::Whole;
     }
     const WindowState window = get_window_state(index, now);
-    const bool exceeds_credit =
-        is_log && grade != ColumnGrade::Unusable && credit_check.exceeds_credit(index);
     const bool is_packed =
         conserves_slots || (!is_log && (allocator_.is_packing() || grade == ColumnGrade::Full));
     const int64_t allowed_bytes = is_awaited && step == 0 ? kSerialExcessBytes : 0;
-    const Rank rank(
-        grade, is_packed && allocator_.needs_slot(destination, record), exceeds_credit, window,
-        get_space_price(index) > price_max, is_awaited && should_avoid_for_latency(index, now),
-        is_log ? std::max<int64_t>(balance_.get_excess_bytes(index) - allowed_bytes, 0) : 0);
+    Rank rank(grade, is_packed && allocator_.needs_slot(destination, record), false, window,
+              get_space_price(index) > price_max,
+              is_awaited && should_avoid_for_latency(index, now),
+              is_log ? std::max<int64_t>(balance_.get_excess_bytes(index) - allowed_bytes, 0) : 0);
+    // The check is costly and can only worsen the rank, so most columns of a wide stripe skip it.
+    std::get<kCreditRankIndex>(rank) = is_log && rank < best_rank &&
+                                       grade != ColumnGrade::Unusable &&
+                                       credit_check.exceeds_credit(index);
     if (rank < best_rank && std::ranges::count(excluded, destination) == 0) {
       if (const uint64_t added_bytes = allocator_.get_added_bytes(destination, record);
           added_bytes > 0 && grade != ColumnGrade::Unusable &&
@@ -223,10 +225,9 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
       }
       best = {index, window};
       best_rank = rank;
-      best_exceeds_credit = exceeds_credit;
     }
   }
-  if (best_exceeds_credit) {
+  if (std::get<kCreditRankIndex>(best_rank)) {
     const uint32_t index = credit_check.get_reference_column();
     const uint64_t added_bytes =
         allocator_.get_added_bytes({index, columns_.get_membership(index).version}, record);
