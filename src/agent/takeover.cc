@@ -46,8 +46,9 @@ Task<Result<void>> check_takeover(MetadataStore& metadata, RpcClient& rpc, Volum
     co_return refuse_takeover(fmt::format("its host has been silent for only {:.0f} of {:g} s",
                                           to_seconds(silence), to_seconds(silence_min)));
   }
+  // DHCP and clouds withdraw the name of a dead host. The controller probes its last address.
   const HostResponse response = co_await probe_host(rpc, host->address);
-  if (response != HostResponse::Silent) {
+  if (response == HostResponse::DaemonAnswers || response == HostResponse::HostAnswers) {
     co_return refuse_takeover("its host answers this one");
   }
   co_return Result<void>();

@@ -32,6 +32,9 @@ Task<HostResponse> probe_host(RpcClient& rpc, std::string address) {
     co_return HostResponse::DaemonAnswers;
   }
   const auto stream = co_await run_with_timeout(runtime, kProbeTimeout, runtime.connect(address));
+  if (!stream && stream.error().message.starts_with("cannot resolve host")) {
+    co_return HostResponse::NameUnresolved;
+  }
   co_return !stream && indicates_silence(stream.error()) ? HostResponse::Silent
                                                          : HostResponse::HostAnswers;
 }

@@ -12,6 +12,8 @@ enum class HostResponse : uint8_t {
   // It accepts or refuses connections. Also any failure that says nothing about the host.
   HostAnswers,
   Silent,
+  // This host has no address for its name, and so could not ask it.
+  NameUnresolved,
 };
 
 // Probes the daemon at `address`, and then its port. Takes at most 2 s.

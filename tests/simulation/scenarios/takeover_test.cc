@@ -50,6 +50,22 @@ TEST_F(TakeoverTest, SilentHostIsTakenOverAfterTheDuration) {
   EXPECT_TRUE(verify_and_sync(**successor));
 }
 
+TEST_F(TakeoverTest, SilentHostWhoseNameIsWithdrawnIsTakenOver) {
+  network.isolate_host(owner.get_host());
+  network.withdraw_name(get_agent(1).get_host(), owner.get_host());
+  world.run_for(1min);
+  EXPECT_TRUE(is_success(world.run(take_over(1))));
+}
+
+TEST_F(TakeoverTest, RunningHostWhoseNameNobodyResolvesIsNotTakenOver) {
+  network.withdraw_name(get_agent(1).get_host(), owner.get_host());
+  network.withdraw_name(controller.get_host(), owner.get_host());
+  Cluster::kill_node(controller);
+  cluster.start_node(controller);
+  world.run_for(2min);
+  expect_refusal("does not find its host silent");
+}
+
 TEST_F(TakeoverTest, AnswerRestartsTheDuration) {
   network.isolate_host(owner.get_host());
   world.run_for(25s);

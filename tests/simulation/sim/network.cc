@@ -143,8 +143,8 @@ Result<Network::Endpoint> Network::resolve_address(Host& local_host, const std::
   const std::string name = address.substr(0, separator);
   const bool is_local = name == "127.0.0.1" || name == "0.0.0.0" || name == "localhost";
   Host* host = is_local ? &local_host : world_.find_host(name);
-  if (host == nullptr) {
-    return make_error(ErrorCode::Unavailable, "unknown host: address={}", address);
+  if (host == nullptr || withdrawn_names_.contains({&local_host, host})) {
+    return make_error(ErrorCode::Unavailable, "cannot resolve host '{}'", name);
   }
   return Endpoint(host, address.substr(separator + 1));
 }

@@ -37,6 +37,10 @@ class Network {
   // Blocks both directions between `host` and every other host, including the metadata service.
   void isolate_host(const Host& host);
   void heal_partitions();
+  // Makes the name of `host` unknown on `observer`. Other hosts keep their cached address.
+  void withdraw_name(const Host& observer, const Host& host) {
+    withdrawn_names_.emplace(&observer, &host);
+  }
   // Adds `delay` to each packet that `host` exchanges with another host.
   void set_extra_delay(const Host& host, DelayRange delay) { extra_delays_[&host] = delay; }
   // Limits the TCP payload that `host` sends to other hosts. Segments queue in order.
@@ -87,6 +91,7 @@ class Network {
   NetworkConditions conditions_;
   // The containers that pointers order are only searched, never iterated.
   std::set<std::pair<const Host*, const Host*>> blocked_links_;
+  std::set<std::pair<const Host*, const Host*>> withdrawn_names_;
   std::map<const Host*, DelayRange> extra_delays_;
   std::map<const Host*, Uplink> uplinks_;
   std::map<const Host*, Uplink> downlinks_;  // Of the switch to each host.
