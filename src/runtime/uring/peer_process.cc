@@ -9,6 +9,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <optional>
 
 #include "runtime/runtime.h"
@@ -40,8 +41,12 @@ std::string format_pid(pid_t pid) {
   return fmt::format("pid-{}", pid);
 }
 
+FileDescriptor open_process(pid_t pid) {
+  return FileDescriptor(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+}
+
 bool may_be_running_as(pid_t pid, const std::string& process_id) {
-  const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+  const FileDescriptor process = open_process(pid);
   if (!process.is_open()) {
     return is_resource_shortage(errno);
   }
@@ -49,6 +54,31 @@ bool may_be_running_as(pid_t pid, const std::string& process_id) {
   pollfd exit_event{.fd = process.get(), .events = POLLIN};
   return (process_id == format_pid(pid) || process_id == find_pidfs_id(process)) &&
          ::poll(&exit_event, 1, 0) != 1;
+}
+
+using PidIndex = std::map<std::string, pid_t>;  // By both forms of a process's id.
+
+// Returns no value after a failure. Takes about 5 µs per process.
+std::optional<PidIndex> index_processes() {
+  PidIndex pids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    pid_t pid = 0;
+    if (!absl::SimpleAtoi(entry->path().filename().native(), &pid)) {
+      continue;
+    }
+    const FileDescriptor process = open_process(pid);
+    if (!process.is_open() && is_resource_shortage(errno)) {
+      return std::nullopt;
+    }
+    pids[format_pid(pid)] = pid;
+    if (const std::optional<std::string> pidfs_id = find_pidfs_id(process)) {
+      pids[*pidfs_id] = pid;
+    }
+  }
+  // With `hidepid`, /proc lacks the processes of other users.
+  return !error && std::filesystem::exists("/proc/1", error) ? std::optional(pids) : std::nullopt;
 }
 
 // Returns no value if this process lacks the resources to tell.
@@ -88,16 +118,17 @@ std::string identify_peer_process(int socket) {
 
 bool has_peer_process_ended(const std::string& suffixed_id) {
   const std::string process_id = suffixed_id.substr(0, suffixed_id.find(kMapperProcessSuffix));
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
-       entry.increment(error)) {
-    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid) &&
-                       may_be_running_as(pid, process_id)) {
+  // A process keeps its PID, so one scan serves all clients that were running then.
+  thread_local PidIndex pids;
+  if (!pids.contains(process_id)) {
+    std::optional<PidIndex> current_pids = index_processes();
+    if (!current_pids) {
       return false;
     }
+    pids = std::move(*current_pids);
   }
-  // With `hidepid`, /proc lacks the processes of other users.
-  return !error && std::filesystem::exists("/proc/1", error);
+  const auto entry = pids.find(process_id);
+  return entry == pids.end() || !may_be_running_as(entry->second, process_id);
 }
 
 }  // namespace firn
