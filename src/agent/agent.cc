@@ -309,7 +309,7 @@ Task<Result<void>> Agent::stop(Duration timeout) {
   constexpr Duration kNbdRequestTimeout = 5s;
   Runtime& runtime = state_->environment.runtime;
   const TimePoint deadline = runtime.get_time() + timeout;
-  co_await state_->exports.prepare_stop(std::min(kNbdRequestTimeout, timeout / 2));
+  co_await state_->exports.prepare_stop(std::min(kNbdRequestTimeout, timeout / 4));
   timeout = deadline - runtime.get_time();
   const Result<void> saved =
       co_await run_with_timeout(runtime, timeout, state_->attachments.stop());

@@ -255,6 +255,8 @@ Result<void> KeptExports::store_description(uint64_t export_id, const Export& de
 }
 
 Task<> KeptExports::prepare_stop(Duration timeout) {
+  // No successor can continue such a connection. The other clients are served meanwhile.
+  co_await wait_for_nbd_servers(timeout, &NbdServer::is_disconnecting);
   is_stopping_ = true;
   if (!store_->has_holder()) {
     co_return;
@@ -265,11 +267,15 @@ Task<> KeptExports::prepare_stop(Duration timeout) {
           std::bind_front(&KeptExports::keep_nbd_connection, this, export_id));
     }
   }
-  const auto is_suspending = [](const auto& entry) {
-    return entry.second->nbd && entry.second->nbd->is_suspending();
+  co_await wait_for_nbd_servers(timeout, &NbdServer::is_suspending);
+}
+
+Task<> KeptExports::wait_for_nbd_servers(Duration timeout, bool (NbdServer::*is_busy)() const) {
+  const auto has_busy_server = [is_busy](const auto& entry) {
+    return entry.second->nbd && std::invoke(is_busy, *entry.second->nbd);
   };
   for (const TimePoint deadline = runtime_.get_time() + timeout;
-       std::ranges::any_of(exports_, is_suspending) && runtime_.get_time() < deadline;) {
+       std::ranges::any_of(exports_, has_busy_server) && runtime_.get_time() < deadline;) {
     co_await runtime_.sleep_for(kSuspensionPollInterval);
   }
 }

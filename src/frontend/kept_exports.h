@@ -38,6 +38,7 @@ class KeptExports {
                                                 NbdExportOptions options);
   // From now on, destroying a server leaves its connections to the next process. Waits up to
   // `timeout` for the started NBD requests; a connection that still has one then is not kept.
+  // Before that, it waits as long for the requests of clients that have disconnected.
   Task<> prepare_stop(Duration timeout);
 
   // Returns the volume names by export id, as soon as there is one.
@@ -58,6 +59,7 @@ class KeptExports {
                             const NbdExportOptions& options);
   Result<void> listen_for_vhost_user(uint64_t export_id, Export& claimed);
   Result<void> store_description(uint64_t export_id, const Export& described);
+  Task<> wait_for_nbd_servers(Duration timeout, bool (NbdServer::*is_busy)() const);
   void keep_nbd_connection(uint64_t export_id, int socket, ByteSpan state);
   Task<> continue_nbd_connections(uint64_t export_id);
   void release_export(uint64_t export_id);

@@ -347,6 +347,13 @@ bool NbdServer::is_suspending() const {
   return std::ranges::any_of(state_->connections, &Connection::is_suspending);
 }
 
+bool NbdServer::is_disconnecting() const {
+  return std::ranges::any_of(state_->connections, [](const Connection& connection) {
+    return (connection.is_closing || connection.socket.has_peer_closed()) &&
+           !connection.has_finished_requests;
+  });
+}
+
 Result<void> NbdServer::continue_connection(const FileDescriptor& socket, const Buffer& state) {
   if (const uint32_t version = decode_value<uint32_t>(state.get_span()).value_or(0);
       version != SuspendedState::kVersion) {

@@ -38,6 +38,8 @@ class NbdServer final : public FrontendServer {
   void suspend_connections(KeepFunction keep);
   // Whether `keep` may still be called.
   bool is_suspending() const;
+  // Whether a client has disconnected, and the requests that it sent before may still be running.
+  bool is_disconnecting() const;
   // Requires listen(). Duplicates `socket`.
   Result<void> continue_connection(const FileDescriptor& socket, const Buffer& state);
 
