@@ -78,6 +78,16 @@ Result<std::vector<std::string>> read_cluster_keys(const Path& path) {
   return keys;
 }
 
+Result<bool> reload_cluster_keys(const Path& path, KeyRing& ring) {
+  const auto keys = read_cluster_keys(path);
+  FIRN_RETURN_IF_ERROR(keys);
+  if (*keys == ring.get_keys()) {
+    return false;
+  }
+  ring.set_keys(*keys);
+  return true;
+}
+
 Result<void> replace_cluster_keys(const Path& path, const std::vector<std::string>& keys) {
   std::error_code error;
   const Path target = std::filesystem::canonical(path, error);

@@ -11,6 +11,10 @@ Result<std::string> read_private_file(std::string_view key, const Path& path);
 // Returns the keys in `path`, one per line and oldest first. Refuses a file that its group or
 // others can access. Ignores empty lines and surrounding whitespace.
 Result<std::vector<std::string>> read_cluster_keys(const Path& path);
+inline constexpr std::chrono::seconds kKeyReloadInterval{1};
+// Returns whether the keys have changed. An invalid file, such as one that is being copied, leaves
+// them as they are.
+Result<bool> reload_cluster_keys(const Path& path, KeyRing& ring);
 // Replaces the existing file atomically, and keeps its owner.
 Result<void> replace_cluster_keys(const Path& path, const std::vector<std::string>& keys);
 std::string generate_cluster_key();

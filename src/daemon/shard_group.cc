@@ -30,19 +30,18 @@ namespace {
 // Limits how long a hung state directory delays the start of a server.
 constexpr Duration kRollbackCheckTimeout = 10s;
 
-// An invalid key file, such as one that is being copied, leaves the keys as they are.
 void reload_keys_until_signal(const Path& key_file, KeyRing ring, const sigset_t& signals) {
-  constexpr timespec kReloadInterval{.tv_sec = 1};
+  constexpr timespec kTimeout{.tv_sec = kKeyReloadInterval.count()};
   std::string previous_error;
-  while (::sigtimedwait(&signals, nullptr, &kReloadInterval) < 0) {
-    const auto keys = read_cluster_keys(key_file);
-    if (keys && *keys != ring.get_keys()) {
-      ring.set_keys(*keys);
-      spdlog::info("the cluster keys are now {}", fmt::join(compute_key_ids(*keys), ", "));
-    } else if (!keys && keys.error().message != previous_error) {
-      spdlog::error("keeping the current cluster keys: {}", keys.error().message);
+  while (::sigtimedwait(&signals, nullptr, &kTimeout) < 0) {
+    const Result<bool> changed = reload_cluster_keys(key_file, ring);
+    if (changed && *changed) {
+      spdlog::info("the cluster keys are now {}",
+                   fmt::join(compute_key_ids(ring.get_keys()), ", "));
+    } else if (!changed && changed.error().message != previous_error) {
+      spdlog::error("keeping the current cluster keys: {}", changed.error().message);
     }
-    previous_error = keys ? "" : keys.error().message;
+    previous_error = changed ? "" : changed.error().message;
   }
 }
 

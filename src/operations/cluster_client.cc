@@ -4,6 +4,17 @@
 #include "metadata/agent_address.h"
 
 namespace firn {
+namespace {
+
+// A transfer can outlast a rotation of the keys.
+Task<> reload_keys_periodically(Clock& clock, Path key_file, KeyRing ring) {
+  while (true) {
+    co_await clock.sleep_for(kKeyReloadInterval);
+    std::ignore = reload_cluster_keys(key_file, ring);
+  }
+}
+
+}  // namespace
 
 Result<ClusterClient> ClusterClient::create(const Path& config_path) {
   auto config = load_config(config_path);
@@ -19,8 +30,10 @@ Result<ClusterClient> ClusterClient::create(Config config) {
   auto metadata = EtcdStore::create(**runtime, config.etcd);
   FIRN_RETURN_IF_ERROR(metadata);
   auto rpc = std::make_unique<RpcClient>(**runtime, *credentials);
-  return ClusterClient{std::move(config), std::move(*runtime), std::move(*metadata),
-                       std::move(rpc)};
+  auto key_reload_task = std::make_unique<TaskScope>();
+  key_reload_task->spawn(reload_keys_periodically(**runtime, config.key_file, credentials->keys));
+  return ClusterClient{std::move(config), std::move(*runtime), std::move(*metadata), std::move(rpc),
+                       std::move(key_reload_task)};
 }
 
 Task<Result<std::string>> find_agent_address(ClusterClient& client, std::string agent_name,

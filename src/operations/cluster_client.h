@@ -28,6 +28,7 @@ struct ClusterClient {
   std::unique_ptr<UringRuntime> runtime;
   std::unique_ptr<MetadataStore> metadata;
   std::unique_ptr<RpcClient> rpc;
+  std::unique_ptr<TaskScope> key_reload_task;
   // That of an API token. Each change of a volume compares it where it takes effect.
   std::optional<ProjectIdentity> required_project{};
 };
