@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kForwardRetryInterval = 50ms;
 // After this time a forwarded flush checks whether the source still owns the volume.
 constexpr Duration kForwardedFlushTimeout = 5s;
+constexpr size_t kCopySliceBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -205,7 +206,12 @@ void Endpoint::sample_other_volumes(WritePayload& payload, WriteOrder& write_ord
 Task<> Endpoint::copy_and_sample(WritePayload& payload, WriteOrder& write_order) {
   write_order.copy_permit = co_await copied_bytes_.acquire(payload.size());
   Buffer copy = Buffer::allocate(payload.size());
-  payload.copy_to(copy.get_span());
+  std::span<uint8_t> remainder = copy.get_span();
+  for (; remainder.size() > kCopySliceBytes; remainder = remainder.subspan(kCopySliceBytes)) {
+    co_await overhead_queue_.charge_copy(kCopySliceBytes);
+    payload.copy_to(remainder.first(kCopySliceBytes));
+  }
+  payload.copy_to(remainder);
   payload = std::move(copy);
   write_order.sample = order_->take_sample();
 }

@@ -13,13 +13,22 @@ class OverheadQueue {
 
   // Returns when the queue has credit, and has been charged for `overhead`.
   Task<> charge_overhead(RequestOverhead overhead) {
-    if (work_.must_wait()) {
-      co_await work_.wait_for_slice();
-    }
-    work_.add_cost(kRequestCost + (kDescriptorCost * overhead.descriptor_count));
+    return charge_cost(kRequestCost + (kDescriptorCost * overhead.descriptor_count));
+  }
+  // Likewise for a copy of `size` bytes into new memory.
+  Task<> charge_copy(size_t size) {
+    return charge_cost(Duration(size / kCopiedBytesPerNanosecond));
   }
 
  private:
+  Task<> charge_cost(Duration cost) {
+    if (work_.must_wait()) {
+      co_await work_.wait_for_slice();
+    }
+    work_.add_cost(cost);
+  }
+
+  static constexpr size_t kCopiedBytesPerNanosecond = 2;
   static constexpr Duration kRequestCost = 1us;
   static constexpr Duration kDescriptorCost = 25ns;
 

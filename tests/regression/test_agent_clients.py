@@ -1,4 +1,4 @@
-"""Expected failures of agents and their clients. The README lists the bugs."""
+"""Requests and transfers of one client beside a neighbour, a stop of the agent or a key rotation."""
 
 import contextlib
 import os
@@ -10,7 +10,6 @@ import time
 from regression.test_nbd_closed_connections import DISCONNECT, WRITE, connect_socket, encode_request
 from support.block_io import open_export
 from support.command_line import get_binary_path
-from support.known_bugs import check_promise, mark_known_bug
 from support.nbd_requests import BLOCK_BYTES, make_block
 from support.polling import TIMEOUT_SECONDS, wait_until
 from support.units import KIB, MIB
@@ -22,7 +21,6 @@ def start_one_agent(start_cluster, **options):
     return start_cluster(server_count=3, disks_per_server=1, agent_count=1, **options)
 
 
-@mark_known_bug("N1188", is_deterministic=False)
 def test_largest_write_of_a_guest_with_two_disks_delays_no_neighbour(start_cluster):
     request_bytes = 126 * 256 * KIB  # The advertised maximum.
     cluster = start_one_agent(start_cluster, settings={"agent.threads": "1"})
@@ -46,11 +44,9 @@ def test_largest_write_of_a_guest_with_two_disks_delays_no_neighbour(start_clust
                 driver.poll_queue(TIMEOUT_SECONDS)
     assert not any(results)
     latency = statistics.median(latencies)
-    check_promise(latency < 0.003, f"the neighbour's median read took {latency:.4f} s")
+    assert latency < 0.003, f"the neighbour's median read took {latency:.4f} s"
 
 
-# Not strict: the writes finish before the signal if the test is delayed.
-@mark_known_bug("N1212", is_deterministic=False)
 def test_stop_of_the_agent_finishes_the_requests_before_a_disconnect(start_cluster):
     write_count, reply_bytes = 30, 16
     cluster = start_one_agent(start_cluster)
@@ -69,10 +65,9 @@ def test_stop_of_the_agent_finishes_the_requests_before_a_disconnect(start_clust
                "the volume serves")
     with open_export(uri) as handle:
         stored_count = handle.pread(write_count * BLOCK_BYTES, 0).count(block)
-    check_promise(stored_count == write_count, f"stored_count={stored_count} of {write_count}")
+    assert stored_count == write_count, f"stored_count={stored_count} of {write_count}"
 
 
-@mark_known_bug("N1214", is_deterministic=True)
 def test_export_outlives_a_key_rotation(start_cluster):
     cluster = start_one_agent(start_cluster)
     cluster.run_command("volume", "create", "data", "--size", "16M")
@@ -95,4 +90,4 @@ def test_export_outlives_a_key_rotation(start_cluster):
             stderr = export.communicate(timeout=TIMEOUT_SECONDS)[1].decode()
         finally:
             export.kill()
-    check_promise(export.returncode == 0, stderr)
+    assert export.returncode == 0, stderr
