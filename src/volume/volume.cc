@@ -378,7 +378,7 @@ Task<Result<void>> Volume::sync(std::optional<uint64_t> sync_id) {
 }
 
 Task<Result<void>> Volume::wait_for_epoch(uint64_t epoch) {
-  while (log_->get_durable_position().watermark.epoch < epoch) {
+  while (get_durable_epoch() < epoch) {
     FIRN_CO_RETURN_IF_ERROR(check_health());
     co_await log_->get_durable_condition().wait();
   }
@@ -556,7 +556,7 @@ VolumeStatus Volume::get_status() const {
       .attachment_id = buffer_->get_attachment_id(),
       .generation = store_.columns.get_generation(),
       .acknowledged_epoch = log_->get_appended_position().watermark.epoch,
-      .durable_epoch = log_->get_durable_position().watermark.epoch,
+      .durable_epoch = get_durable_epoch(),
       // After a restart, the ranges include zeroings that were never acknowledged.
       .undurable_bytes = std::min(log_->get_undurable_range_bytes(),
                                   store_.environment.options.undurable_bytes_max),

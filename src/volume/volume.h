@@ -94,7 +94,7 @@ class Volume final : public BlockDevice {
   void set_early_flush_handler(std::function<bool(uint64_t epoch)> handler) {
     early_flush_handler_ = std::move(handler);
   }
-  uint64_t get_durable_epoch() const { return log_->get_durable_position().watermark.epoch; }
+  uint64_t get_durable_epoch() const { return log_->get_durable_epoch(); }
   // Sends the open log entry without its usual delay.
   void request_send() { log_->request_send(); }
   // Whether a BlockDevice request is in progress.

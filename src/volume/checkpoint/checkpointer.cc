@@ -72,6 +72,9 @@ Task<> Checkpointer::write_checkpoint(Options options) {
       co_return;
     }
   }
+  while (log_.get_writer() != nullptr && log_.get_writer()->is_entry_partly_applied()) {
+    co_await log_.get_writer()->get_durable_condition().wait();
+  }
 
   // S, the deletable extents and the dirty pages are noted without a suspension between them.
   const LogPosition start = log_.get_durable_position();

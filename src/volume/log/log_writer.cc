@@ -29,6 +29,8 @@ constexpr Duration kOverloadedFullEntryDuration = 5ms;
 // A stalled entry holds back thousands of pieces, and each takes the map about 1 µs. So the
 // watermark advances by entries until it has passed this many, and then lets requests run.
 constexpr size_t kAdvancePieceCount = 24;
+// Of the thread's time, for each fragment that a zeroing removes from the map.
+constexpr Duration kFragmentCost = 55ns;
 
 // Replay costs time per piece as well as per byte.
 uint64_t get_replay_cost(const OperationPiece& piece) {
@@ -248,7 +250,7 @@ void LogWriter::send_open_entry() {
     drain_meter_.start_draining(store_.environment.runtime.get_time());
   }
   entries_.push_back({static_cast<uint32_t>(std::exchange(open_piece_count_, 0)),
-                      record.header_bytes, now, header.write_unix_us});
+                      record.header_bytes, now, header.write_unix_us, appended_.watermark.epoch});
   const auto is_flush = [](const OperationPiece& piece) {
     return piece.kind == OperationKind::Flush;
   };
@@ -281,6 +283,9 @@ void LogWriter::complete_entry(uint64_t entry_index, uint64_t payload_bytes, Sto
 Task<> LogWriter::continue_advance() {
   is_advance_deferred_ = true;
   co_await store_.environment.runtime.yield();
+  if (is_entry_partly_applied_) {
+    co_await unmap_work_.wait_for_slice();
+  }
   is_advance_deferred_ = false;
   advance_watermark();
 }
@@ -288,34 +293,21 @@ Task<> LogWriter::continue_advance() {
 void LogWriter::advance_watermark() {
   const TimePoint now = store_.environment.runtime.get_time();
   const uint64_t previous_sequence = durable_.watermark.sequence;
-  for (size_t piece_count = 0;
-       located_entry_count_ < entries_.size() && entries_[located_entry_count_].stored &&
-       durable_.entry_index + located_entry_count_ < barrier_entry_index_;
-       ++located_entry_count_) {
+  for (size_t piece_count = 0; is_entry_ready(located_entry_count_); ++located_entry_count_) {
     if (piece_count >= kAdvancePieceCount) {
       tasks_.spawn(continue_advance());
       break;
     }
-    const SentEntry& entry = entries_[located_entry_count_];
-    piece_count += entry.piece_count;
-    durable_.write_unix_us = entry.write_unix_us;
-    Location location = entry.stored->location;
-    location.offset += entry.header_bytes;
-    mark_entry_durable(entry);
-    for (uint32_t index = 0; index < entry.piece_count; ++index) {
-      if (const size_t ahead = located_piece_count_ + BlockMap::kPrefetchDistance;
-          ahead < pieces_.size()) {
-        store_.map.prefetch_sector(pieces_[ahead].buffered.piece.sector);
-      }
-      PendingPiece& pending = pieces_[located_piece_count_++];
-      pending.location = location;
-      location.offset += pending.buffered.payload.size();
-      if (pending.buffered.piece.ends_operation) {
-        latest_lag_ = now - pending.append_time;
-        lag_histogram_.record_lag(pending.has_credit ? latest_lag_ : 0ns);
-        apply_first_operation();
-      }
+    SentEntry& entry = entries_[located_entry_count_];
+    if (!locate_pieces(entry, now)) {
+      is_entry_partly_applied_ = true;
+      advance_stored_epoch();
+      tasks_.spawn(continue_advance());
+      break;
     }
+    // A checkpoint that waits for the end of this entry starts before the next one.
+    piece_count +=
+        std::exchange(is_entry_partly_applied_, false) ? kAdvancePieceCount : entry.piece_count;
   }
   const uint64_t first_entry_index =
       pieces_.empty() ? appended_.entry_index : pieces_.front().entry_index;
@@ -330,6 +322,66 @@ void LogWriter::advance_watermark() {
   }
 }
 
+bool LogWriter::locate_pieces(SentEntry& entry, TimePoint now) {
+  if (entry.located_count == 0) {
+    mark_entry_durable(entry);
+  }
+  for (; entry.located_count < entry.piece_count; ++entry.located_count) {
+    if (const size_t ahead = located_piece_count_ + BlockMap::kPrefetchDistance;
+        ahead < pieces_.size()) {
+      store_.map.prefetch_sector(pieces_[ahead].buffered.piece.sector);
+    }
+    PendingPiece& pending = pieces_[located_piece_count_];
+    const OperationPiece& piece = pending.buffered.piece;
+    // The zero blocks of a write are limited by its size.
+    if (piece.kind == OperationKind::Zero && piece.ends_operation && located_piece_count_ == 0 &&
+        !unmap_sectors(piece)) {
+      return false;
+    }
+    ++located_piece_count_;
+    pending.location = entry.stored->location;
+    pending.location.offset += entry.header_bytes + entry.located_payload_bytes;
+    entry.located_payload_bytes += pending.buffered.payload.size();
+    if (piece.ends_operation) {
+      latest_lag_ = now - pending.append_time;
+      lag_histogram_.record_lag(pending.has_credit ? latest_lag_ : 0ns);
+      apply_first_operation();
+    }
+  }
+  durable_.write_unix_us = entry.write_unix_us;
+  return true;
+}
+
+// Reads find the zeroing among the pending pieces until it is complete.
+bool LogWriter::unmap_sectors(const OperationPiece& piece) {
+  while (unmapped_sector_count_ < piece.sector_count) {
+    if (unmap_work_.must_wait()) {
+      return false;
+    }
+    const uint64_t sector = piece.sector + unmapped_sector_count_;
+    const uint32_t sector_count = std::min<uint64_t>(piece.sector_count - unmapped_sector_count_,
+                                                     kPageSectors - (sector % kPageSectors));
+    if (const MapPage* page = store_.map.find_page(sector / kPageSectors)) {
+      unmap_work_.add_cost(kFragmentCost *
+                           std::min<uint64_t>(sector_count, page->fragments.size() + 1));
+    }
+    store_.map.assign(sector, sector_count, std::nullopt);
+    unmapped_sector_count_ += sector_count;
+  }
+  return true;
+}
+
+// The guest's other volumes wait for its flushes to be stored, and need not wait for the map.
+void LogWriter::advance_stored_epoch() {
+  const uint64_t previous_epoch = get_durable_epoch();
+  for (size_t index = located_entry_count_; is_entry_ready(index); ++index) {
+    stored_epoch_ = entries_[index].epoch;
+  }
+  if (stored_epoch_ > previous_epoch) {
+    durable_advanced_.notify_all();
+  }
+}
+
 // `entry` is the first one that is not located. Its last operation may continue in the next.
 void LogWriter::mark_entry_durable(const SentEntry& entry) {
   const OperationPiece& last = pieces_[located_piece_count_ + entry.piece_count - 1].buffered.piece;
@@ -340,7 +392,9 @@ void LogWriter::apply_first_operation() {
   for (; located_piece_count_ > 0; --located_piece_count_) {
     const PendingPiece& pending = pieces_.front();
     const OperationPiece& piece = pending.buffered.piece;
-    store_.map.apply_piece(piece, pending.location);
+    if (std::exchange(unmapped_sector_count_, 0) == 0) {
+      store_.map.apply_piece(piece, pending.location);
+    }
     if (indexed_piece_count_ > 0) {
       pending_index_.remove(piece);
       --indexed_piece_count_;

@@ -2,6 +2,7 @@
 // earlier operations are stored.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -72,6 +73,11 @@ class LogWriter {
   void remove_barrier();
 
   const LogPosition& get_durable_position() const { return durable_; }
+  // While a zeroing enters the map, this is ahead of the durable position.
+  uint64_t get_durable_epoch() const { return std::max(stored_epoch_, durable_.watermark.epoch); }
+  // Whether the map has only a part of an entry's zeroings, and so matches no position. The durable
+  // condition is notified when that ends.
+  bool is_entry_partly_applied() const { return is_entry_partly_applied_; }
   // Like get_durable_position(), but covering every appended operation.
   const LogPosition& get_appended_position() const { return appended_; }
   // The payload of the undurable operations, which omits zero blocks.
@@ -134,7 +140,10 @@ class LogWriter {
     uint32_t header_bytes = 0;
     TimePoint send_time;
     uint64_t write_unix_us = 0;
+    uint64_t epoch = 0;  // The last one that has ended with this entry.
     std::optional<StoredRecord> stored;
+    uint32_t located_count = 0;  // Of its pieces.
+    uint32_t located_payload_bytes = 0;
   };
 
   // Of the undurable pieces and one more with `payload_bytes`, including their headers.
@@ -145,9 +154,18 @@ class LogWriter {
   void send_open_entry();
   Task<> store_entry(OutgoingRecord record);
   void complete_entry(uint64_t entry_index, uint64_t payload_bytes, StoredRecord stored);
+  // Whether `entries_[index]` exists, is stored and precedes the barrier.
+  bool is_entry_ready(size_t index) const {
+    return index < entries_.size() && entries_[index].stored &&
+           durable_.entry_index + index < barrier_entry_index_;
+  }
   void advance_watermark();
   Task<> continue_advance();
   Task<> pass_barrier();
+  // These return false if they have stopped at the end of a slice, and must be called again.
+  bool locate_pieces(SentEntry& entry, TimePoint now);
+  bool unmap_sectors(const OperationPiece& piece);
+  void advance_stored_epoch();
   void mark_entry_durable(const SentEntry& entry);
   void apply_first_operation();
 
@@ -186,6 +204,10 @@ class LogWriter {
   std::deque<SentEntry> entries_;
   size_t located_entry_count_ = 0;
   bool is_advance_deferred_ = false;
+  bool is_entry_partly_applied_ = false;
+  uint64_t stored_epoch_ = 0;
+  uint32_t unmapped_sector_count_ = 0;  // Of the first piece.
+  WorkQueue unmap_work_{*store_.environment.work_group, WorkClass::Urgent};
   uint64_t barrier_entry_index_ = UINT64_MAX;
   bool are_flushes_held_ = false;
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "format/map_page.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -203,6 +204,36 @@ TEST(NeighbourTest, LightWriterReturnsItsBufferToAFullFileSystem) {
   }
   EXPECT_EQ(other_guest.get_pending_count(), 0);
   EXPECT_EQ(scenario.guest.get_pending_count(), 0);
+}
+
+TEST(NeighbourTest, TrimOfAFragmentedMapRunsInSlices) {
+  constexpr uint32_t kPageCount = 2;
+  constexpr uint32_t kFragmentsPerPage = 1024;
+  ClusterOptions options = Scenario::get_default_options(4);
+  options.volume.simulated_time_factor = 100;
+  Scenario scenario(options, kPageCount * kPageSectors * kSectorBytes);
+  World& world = scenario.world;
+  Guest& guest = scenario.guest;
+  for (uint32_t sector = 0; sector < guest.get_sector_count();
+       sector += kPageSectors / kFragmentsPerPage) {
+    guest.submit_request({nbd::Command::Write, sector, 1});
+  }
+  ASSERT_TRUE(scenario.verify_and_sync(guest));
+
+  guest.submit_request({nbd::Command::Trim, 0, kPageCount * kPageSectors});
+  guest.submit_request({nbd::Command::Write, 8, 8, true});
+  bool is_saved_between_pages = false;
+  for (int step = 0; step < 200; ++step) {
+    const VolumeStatus status = world.run(guest.get_status()).value();
+    is_saved_between_pages |= status.live_bytes == kFragmentsPerPage * kSectorBytes &&
+                              status.durable_epoch == status.acknowledged_epoch;
+    guest.submit_request({nbd::Command::Read, (step % kPageCount) * kPageSectors, 64});
+    world.run_for(1ms);
+  }
+  EXPECT_TRUE(is_saved_between_pages);
+  EXPECT_TRUE(scenario.verify_and_sync(guest));
+  EXPECT_EQ(world.run(guest.get_status()).value().live_bytes, 8 * kSectorBytes);
+  EXPECT_TRUE(scenario.verify_recovery());
 }
 
 TEST(InvalidRequestTest, IsChargedToTheThreadAndToTheRateLimit) {
