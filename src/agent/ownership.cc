@@ -27,6 +27,15 @@ Task<Result<void>> update_if_attached(MetadataStore& store, std::string name,
   co_return Result<void>{};
 }
 
+bool has_written(const VolumeStatus& status) {
+  return status.written_bytes != 0 || status.zeroed_bytes != 0;
+}
+
+// Each resume starts a generation, and records the writes of the earlier ones as a change.
+bool is_stopped_without_writes(const VolumeRecord& record) {
+  return record.unwritten_generation != 0 && record.unwritten_generation == record.generation;
+}
+
 void record_saved_state(VolumeRecord& record, const VolumeStatus& status) {
   record.attachment->stopped_epoch = status.durable_epoch;
   record.attachment->last_write_unix_us = status.last_write_unix_us;
@@ -73,6 +82,14 @@ void record_clean_end(VolumeRecord& record, bool has_changed_content = true) {
   record_restorable_end(record);
   record.attachment = std::move(successor);
   record.generation += record.attachment ? 1 : 0;
+}
+
+// Only abandon_claim() leaves such an attachment, and the abandoned claim has served no client.
+bool has_restorable_lost_attachment(const VolumeRecord& record) {
+  return record.attachment && record.attachment->lost && record.attachment->stopped_epoch &&
+         std::ranges::any_of(record.ended_attachments, [&](const EndedAttachment& ended) {
+           return ended.id == record.attachment->id && ended.has_current_content;
+         });
 }
 
 // For a writer of `generation` that has ended without changing the content.
@@ -160,11 +177,13 @@ Task<Result<Claim>> claim_volume(MetadataStore& store, VolumeRecord expected,
     // The guest of a pending migration may have continued on its destination.
     const bool is_replaced_restorable = record.is_attached() && record.attachment->stopped_epoch &&
                                         !record.incoming && !record.lease_wait_pending;
+    const bool is_content_kept = is_replaced_restorable ? is_stopped_without_writes(record)
+                                                        : has_restorable_lost_attachment(record);
     if (record.attachment) {
       record_attachment_end(record);
       record.lease_wait_pending = true;
     }
-    if (record.lease_wait_pending) {
+    if (record.lease_wait_pending && !is_content_kept) {
       record.record_content_change();
     }
     if (is_replaced_restorable) {
@@ -286,7 +305,7 @@ Task<Result<void>> end_unbuffered_attachment(MetadataStore& store, std::string n
   return update_if_attached(store, std::move(name), attachment_id, [](VolumeRecord& record) {
     // A resumed writer clears `stopped_epoch` before it serves.
     if (record.attachment->stopped_epoch) {
-      record_clean_end(record);
+      record_clean_end(record, !is_stopped_without_writes(record));
     } else {
       record_attachment_end(record);
       record.attachment->lost = true;
@@ -297,12 +316,13 @@ Task<Result<void>> end_unbuffered_attachment(MetadataStore& store, std::string n
 
 Task<Result<void>> mark_attachment_stopped(MetadataStore& store, std::string name,
                                            VolumeStatus status) {
-  return update_if_attached(store, std::move(name), status.attachment_id,
-                            [status](VolumeRecord& record) {
-                              if (record.generation == status.generation) {
-                                record_saved_state(record, status);
-                              }
-                            });
+  return update_if_attached(
+      store, std::move(name), status.attachment_id, [status](VolumeRecord& record) {
+        if (record.generation == status.generation) {
+          record_saved_state(record, status);
+          record.unwritten_generation = has_written(status) ? 0 : status.generation;
+        }
+      });
 }
 
 Task<Result<void>> release_volume(MetadataStore& store, std::string name, VolumeStatus status,
@@ -310,11 +330,10 @@ Task<Result<void>> release_volume(MetadataStore& store, std::string name, Volume
   return update_if_attached(
       store, std::move(name), status.attachment_id, [status, is_restorable](VolumeRecord& record) {
         record_saved_state(record, status);
-        const bool has_written = status.written_bytes != 0 || status.zeroed_bytes != 0;
-        if (!has_written && !record.incoming) {
+        if (!has_written(status) && !record.incoming) {
           record_unchanged_generation(record, status.generation);
         }
-        record_clean_end(record, has_written);
+        record_clean_end(record, has_written(status));
         for (EndedAttachment& ended : record.ended_attachments) {
           ended.has_current_content &= is_restorable || ended.id != status.attachment_id;
         }

@@ -24,6 +24,7 @@ VolumeLabel make_volume_label(VolumeRecord volume, Revision revision) {
   volume.provisional_incoming_id = 0;
   volume.migration_blocked_id = 0;
   volume.memory_saves.clear();
+  volume.unwritten_generation = 0;
   return {volume.generation, revision, column_count, encode_record(volume)};
 }
 

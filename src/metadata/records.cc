@@ -193,6 +193,9 @@ void visit_fields(T& record, Visitor visit) {
     if (!std::is_const_v<T> || record.mirror_snapshot_bytes != 0) {
       visit("mirror_snapshot_bytes", Added{record.mirror_snapshot_bytes});
     }
+    if (!std::is_const_v<T> || record.unwritten_generation != 0) {
+      visit("unwritten_generation", Added{record.unwritten_generation});
+    }
     if (!std::is_const_v<T> || !record.standby_site.empty()) {
       visit("standby_site", Added{record.standby_site});
     }

@@ -173,6 +173,8 @@ struct VolumeRecord {
   std::string standby_site;  // The only site that may write it while it is a standby, if known.
   // The part of `snapshot_bytes` that only a mirror retains. No project is billed for it.
   uint64_t mirror_snapshot_bytes = 0;
+  // The generation whose writer has stopped without a write or zeroing, or 0.
+  Generation unwritten_generation = 0;
   bool operator==(const VolumeRecord&) const = default;
 
   // A generation uses as many columns as this returned when it was claimed.

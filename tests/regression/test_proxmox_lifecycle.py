@@ -254,16 +254,13 @@ def test_hibernated_vm_resumes_after_a_migration_to_a_dead_destination(cluster, 
     nodes[0].verify_disk(disk, seed=1)
 
 
-@mark_known_bug("N1481", is_deterministic=True)
 def test_hibernated_vm_resumes_after_an_unused_activation_and_an_evacuation(cluster, nodes):
     disk = nodes[0].create_disk(100, seed=1)
     hibernate_vm(nodes[0], disk)
     assert try_resume(nodes[0], disk) == ""  # `qm showcmd` makes the same calls.
     cluster.terminate_process("agent0")
     cluster.run_command("agent", "evacuate", "agent0", "--yes")
-    error_text = try_resume(nodes[1], disk)
-    check_promise(REFUSED_RESUME not in error_text, error_text)
-    assert error_text == ""
+    assert try_resume(nodes[1], disk) == ""
 
 
 def test_hibernated_vm_resumes_after_the_evacuation_of_a_stopped_agent(cluster, nodes):

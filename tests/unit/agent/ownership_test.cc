@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/sim/world.h"
 
 namespace firn {
@@ -48,8 +47,7 @@ bool is_restorable_after_claim(bool is_first_claim_abandoned) {
 
 TEST(OwnershipTest, StoppedAttachmentStaysRestorableAfterAnAbandonedClaim) {
   ASSERT_TRUE(is_restorable_after_claim(false));
-  const bool is_restorable = is_restorable_after_claim(true);
-  sim::expect_known_bug("N1483", [&] { EXPECT_TRUE(is_restorable); });
+  EXPECT_TRUE(is_restorable_after_claim(true));
 }
 
 }  // namespace
