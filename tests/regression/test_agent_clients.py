@@ -1,4 +1,4 @@
-"""Requests and transfers of one client beside a neighbour, a stop of the agent or a key rotation."""
+"""One client beside a neighbour, a stop of the agent or a key rotation."""
 
 import contextlib
 import os
