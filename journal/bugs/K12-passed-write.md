@@ -13,7 +13,9 @@ process per connection.
 Requests that are still in the sockets of two open connections have no order that the agent can see, because a Unix stream has no
 timestamps. They arrive when their connection is below its limits.
 
-**Cost:** A volume with a waiting write accepts no trim. A full cluster is left by deleting data, adding disks, or trimming a volume without
-a waiting write.
+**Second fix:** A volume with a waiting write then accepted no trim, so its guest could not free its own space. Now the waiting operations up to a trim are admitted in order,
+from the write pool, if together they add no data. See [net growth](../net-growth.md).
 
-**Test:** `ConnectionOrderTest.OnlyReadsPassAWaitingWrite`.
+**Cost:** A flush, an overwrite or a smaller trim still waits behind a write that adds data.
+
+**Test:** `ConnectionOrderTest.OnlyReadsPassAWaitingWrite`, `ConnectionOrderTest.ATrimThatFreesMoreFollowsTheWaitingWrite` and `KnownSpaceTest.GuestWithAWaitingWriteFreesItsOwnSpace`.

@@ -1,4 +1,4 @@
-# N203: A large overwrite waits on a full cluster (fixed)
+# N203: A large overwrite waits on a full cluster (narrowed)
 
 **Found by:** An independent tester (a model), core part.
 
@@ -17,6 +17,8 @@
 Neither was kept. The first only doubles the limit, and leaves no room for a redirected copy. The second stops other volumes.
 
 **Fix:** An overwrite that exceeds the grants reserves its size in the write pool of one column, and is acknowledged when stored. Busy neighbours return their shares for it. See [the ledger](../space-ledger.md).
-On a disk below about 500 MB, the pool is smaller than the largest write.
 
-**Test:** `LargeOverwriteTest`.
+**Not fixed:** On a disk below about 500 MB, the pool is smaller than the largest write. [Admission by net growth](../net-growth.md) does not help: a write is atomic, so its old and its new data must fit at once.
+A pool for 32 MiB would take over a third of the smallest disks, and was not built.
+
+**Test:** `LargeOverwriteTest`. `KnownLargeWriteTest.OverwriteCompletesOnFullDisks` is expected to fail.

@@ -78,8 +78,9 @@ constexpr size_t get_use_index(SpaceUse use) {
 struct SpaceRequest {
   SpaceUse use = SpaceUse::Data;
   uint32_t size_bytes = 0;
+  uint32_t growth_bytes = 0;  // Of a write: the part that it adds, which must be shared space.
   FIRN_FIELDS(use, size_bytes)
-  FIRN_ADDED_FIELDS()
+  FIRN_ADDED_FIELDS(growth_bytes)
 };
 
 // What one column may allocate on one disk now, including its grant and its reservations.

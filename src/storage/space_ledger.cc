@@ -160,6 +160,16 @@ uint64_t SpaceLedger::get_unheld_bytes(SpaceUse use) const {
   return subtract_saturating(get_free_bytes_(), held_bytes_ + floor_bytes);
 }
 
+// As far as the writes have not been stored yet.
+uint64_t SpaceLedger::sum_reserved_growth() const {
+  uint64_t growth_bytes = 0;
+  for (const auto& [column_id, account] : accounts_) {
+    growth_bytes += std::min(account.growth_bytes,
+                             account.reservations[get_use_index(SpaceUse::Data)].size_bytes);
+  }
+  return growth_bytes;
+}
+
 uint64_t SpaceLedger::compute_share(const Account& account) const {
   const uint64_t equal_pool_bytes = write_pool_bytes_ / kEqualPoolDivisor;
   const uint64_t busy_pool_bytes = subtract_saturating(
@@ -221,6 +231,11 @@ bool SpaceLedger::reserve_space(ColumnId column_id, const SpaceRequest& request)
   uint64_t size_bytes = request.size_bytes;
   uint64_t available_bytes = get_unheld_bytes(request.use);
   if (request.use == SpaceUse::Data) {
+    found->growth_bytes = request.growth_bytes;
+    if (request.growth_bytes > 0 &&
+        request.growth_bytes + sum_reserved_growth() > get_shared_bytes()) {
+      return false;
+    }
     available_bytes = subtract_saturating(
         available_bytes + found->promised_bytes,
         found->debt_bytes > found->promised_bytes ? write_pool_bytes_ / kDebtorPoolDivisor : 0);

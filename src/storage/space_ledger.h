@@ -38,7 +38,7 @@ class SpaceLedger {
   // ColumnSpace::kGrantLifetime. 0 without an account.
   uint64_t renew_grant(ColumnId column_id);
   // Replaces the column's reservation for `request.use`. Holds all of the bytes, up to the size of
-  // their pool, or nothing.
+  // their pool, or nothing. The growth of all reserved writes must fit into the shared space.
   bool reserve_space(ColumnId column_id, const SpaceRequest& request);
 
   uint64_t get_available_bytes(ColumnId column_id, SpaceUse use) const;
@@ -89,6 +89,7 @@ class SpaceLedger {
     TimePoint promise_end_time;
     uint64_t recent_bytes = 0;  // Allocated for log entries. Halves every second.
     uint64_t debt_bytes = 0;    // Taken from the reserve since the disk became full, less refunds.
+    uint64_t growth_bytes = 0;  // Of the latest reservation for SpaceUse::Data.
     std::array<Reservation, kReservableUseCount> reservations;
 
     // A reservation for SpaceUse::Data includes the grant.
@@ -115,6 +116,7 @@ class SpaceLedger {
   uint64_t get_margin_bytes() const;
   // The free bytes that are not held, less those that `use` must leave of the job pool.
   uint64_t get_unheld_bytes(SpaceUse use) const;
+  uint64_t sum_reserved_growth() const;
   uint64_t compute_share(const Account& account) const;
   void raise_demand(uint64_t demand_bytes);
 

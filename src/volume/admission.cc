@@ -7,8 +7,6 @@
 namespace firn {
 namespace {
 
-constexpr Duration kOverwriteLookupTimeout = 1s;
-
 // Of the thread's time, until the operation is in the map (journal/work-scheduler.md).
 Duration estimate_cost(const OperationPiece& operation) {
   constexpr Duration kOperationCost = 2us;
@@ -25,12 +23,15 @@ Admission::Admission(Access store, LogWriter& log, WriteBuffer& buffer, Maintena
     : store_(store), log_(log), buffer_(buffer), maintenance_(maintenance), memory_(memory) {}
 
 Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
-                                                   const WritePayload& payload) {
+                                                   WritePayload& payload) {
   Runtime& runtime = store_.environment.runtime;
-  Waiter waiter;
+  WaitingOperation waiter(operation, payload, arrival_count_++);
   waiters_.push_back(waiter);
   const absl::Cleanup remove_waiter = [this, &waiter] {
     waiter.unlink();
+    if (!waiter.is_admitted) {
+      lookahead_.record_cancellation(waiter.index);
+    }
     if (!waiters_.empty()) {
       waiters_.front().became_first.notify_all();
     }
@@ -47,7 +48,7 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
       convert_zero_write(operation, payload);
     }
     const TimePoint now = runtime.get_time();
-    std::optional<Obstacle> obstacle = find_obstacle(operation, now);
+    std::optional<Obstacle> obstacle = find_obstacle(waiter, now);
     const CreditOutcome credit =
         obstacle ? CreditOutcome::Denied : credit_.acquire(operation.get_payload_bytes(), now);
     if (credit == CreditOutcome::Pending) {
@@ -57,27 +58,38 @@ Task<Result<Admission::Decision>> Admission::admit(OperationPiece& operation,
     if (!obstacle) {
       pacer_.add_write(operation.get_payload_bytes());
       work_.add_cost(estimate_cost(operation));
-      co_return Decision{now, credit == CreditOutcome::Granted,
-                         space_.has_reserved_space(operation), exceeds_byte_limit(operation)};
+      waiter.is_admitted = true;
+      admitted_index_ = waiter.index;
+      co_return Decision{now, credit == CreditOutcome::Granted, space_.has_reserved_space(waiter),
+                         exceeds_byte_limit(operation)};
     }
     waiter.wait_start_time = std::min(waiter.wait_start_time, now);
     waiter.reason = obstacle->reason;
     if (obstacle->reason == BackpressureReason::ClusterFull) {
       space_.request_space(operation, now);
+      excluder_.exclude_member(now - waiter.wait_start_time);
     }
     if (obstacle->needs_send) {
       log_.request_send();
     }
     co_await runtime.wait_for(log_.get_durable_condition(), obstacle->retry_delay);
-    // Only a resident page shows that the write is an overwrite.
+    // Only resident pages show what the write replaces.
     if (operation.kind == OperationKind::Write &&
         (obstacle->reason == BackpressureReason::ClusterFull || store_.columns.is_full()) &&
         !store_.map.access_range(operation.sector, operation.sector_count)) {
-      pages = co_await run_with_timeout(
-          runtime, kOverwriteLookupTimeout,
-          store_.pager.load_range(operation.sector, operation.sector_count));
+      pages = co_await growth_.load_pages(operation.sector, operation.sector_count);
+    } else if (operation.kind == OperationKind::Write &&
+               obstacle->reason == BackpressureReason::ClusterFull &&
+               growth_.measure_growth(waiter) > 0) {
+      growth_.load_references(operation.sector, operation.sector_count);
+      co_await lookahead_.prepay_operations();
     }
   }
+}
+
+void Admission::cancel_admission() {
+  credit_.release_unused();
+  lookahead_.record_cancellation(admitted_index_);
 }
 
 void Admission::convert_zero_write(OperationPiece& operation, const WritePayload& payload) {
@@ -90,7 +102,10 @@ void Admission::convert_zero_write(OperationPiece& operation, const WritePayload
 }
 
 bool Admission::try_admit_flush(TimePoint now) {
-  return !find_obstacle({.kind = OperationKind::Flush}, now);
+  OperationPiece flush{.kind = OperationKind::Flush};
+  WritePayload payload;
+  WaitingOperation waiter(flush, payload, arrival_count_);
+  return !find_obstacle(waiter, now);
 }
 
 std::optional<BackpressureReason> Admission::get_backpressure_reason(TimePoint now) const {
@@ -105,9 +120,10 @@ Duration Admission::get_wait_time(TimePoint now) const {
   return waiters_.empty() ? 0ns : now - std::min(waiters_.front().wait_start_time, now);
 }
 
-std::optional<Admission::Obstacle> Admission::find_obstacle(const OperationPiece& operation,
+std::optional<Admission::Obstacle> Admission::find_obstacle(WaitingOperation& waiter,
                                                             TimePoint now) {
-  if (const std::optional<BackpressureReason> reason = check_limits(operation, now)) {
+  const OperationPiece& operation = waiter.piece;
+  if (const std::optional<BackpressureReason> reason = check_limits(waiter, now)) {
     return Obstacle{*reason};
   }
   if (operation.kind == OperationKind::Write) {
@@ -121,8 +137,8 @@ std::optional<Admission::Obstacle> Admission::find_obstacle(const OperationPiece
   return std::nullopt;
 }
 
-std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& operation,
-                                                          TimePoint now) {
+std::optional<BackpressureReason> Admission::check_limits(WaitingOperation& waiter, TimePoint now) {
+  const OperationPiece& operation = waiter.piece;
   const uint64_t payload_bytes = operation.get_payload_bytes();
   const VolumeOptions& options = store_.environment.options;
   if (paused_) {
@@ -146,7 +162,7 @@ std::optional<BackpressureReason> Admission::check_limits(const OperationPiece& 
   if (maintenance_.is_tail_full()) {
     return BackpressureReason::CheckpointBacklog;
   }
-  const std::optional<BackpressureReason> reason = space_.check_space(operation);
+  const std::optional<BackpressureReason> reason = space_.check_space(waiter);
   return reason ? std::optional(get_root_cause(*reason, now)) : std::nullopt;
 }
 

@@ -25,17 +25,17 @@ bool is_growth_refused(const ColumnSet& columns) {
 
 }  // namespace
 
-std::optional<BackpressureReason> SpaceAdmission::check_space(const OperationPiece& operation) {
-  const bool is_write = operation.kind == OperationKind::Write;
+std::optional<BackpressureReason> SpaceAdmission::check_space(WaitingOperation& operation) {
+  const bool is_write = operation.piece.kind == OperationKind::Write;
   const bool is_full = columns_.is_full();
-  if (is_write && (is_full || is_growth_refused(columns_)) && !is_overwrite(operation)) {
+  if (is_write && (is_full || is_growth_refused(columns_)) && get_growth_bytes(operation) > 0) {
     return BackpressureReason::ClusterFull;
   }
   // Up to one extent keeps the log pipelined without any grant. A write beyond the reserved space
   // waits for the whole backlog, so with a larger grant it waits here, for a part of it.
-  const uint64_t reserved_bytes = get_reserved_bytes(operation);
+  const uint64_t required_bytes = log_.estimate_required_space(operation.piece.get_payload_bytes());
+  const uint64_t reserved_bytes = get_reserved_bytes(operation, required_bytes);
   const uint64_t shared_bytes = is_full ? 0 : columns_.get_space_offer().shared_bytes;
-  const uint64_t required_bytes = log_.estimate_required_space(operation.get_payload_bytes());
   const uint64_t slot_bytes = extents_.get_slot_bytes();
   if (required_bytes <= (is_write ? std::max(reserved_bytes, std::min(shared_bytes, slot_bytes))
                                   : reserved_bytes + slot_bytes)) {
@@ -47,18 +47,19 @@ std::optional<BackpressureReason> SpaceAdmission::check_space(const OperationPie
   if (is_write && required_bytes > reserved_bytes + shared_bytes) {
     // It is acknowledged only when stored, so it needs no space for a redirected copy.
     const uint64_t stored_bytes = get_record_block_count(required_bytes / 2) * kBlockBytes;
-    if (!is_overwrite(operation) || !reserver_.reserve_overwrite(stored_bytes)) {
+    const uint64_t growth_bytes = get_growth_bytes(operation);
+    if (growth_bytes > shared_bytes || !reserver_.reserve_write(stored_bytes, growth_bytes)) {
       return BackpressureReason::ClusterFull;
     }
   }
   return std::nullopt;
 }
 
-bool SpaceAdmission::has_reserved_space(const OperationPiece& operation) {
-  reserver_.consume_overwrite_reservation();
+bool SpaceAdmission::has_reserved_space(WaitingOperation& operation) {
+  reserver_.consume_write_reservation();
   requester_.end_wait();
-  return log_.estimate_required_space(operation.get_payload_bytes()) <=
-         get_reserved_bytes(operation);
+  const uint64_t required_bytes = log_.estimate_required_space(operation.piece.get_payload_bytes());
+  return required_bytes <= get_reserved_bytes(operation, required_bytes);
 }
 
 void SpaceAdmission::request_space(const OperationPiece& operation, TimePoint now) {
@@ -66,23 +67,12 @@ void SpaceAdmission::request_space(const OperationPiece& operation, TimePoint no
 }
 
 // A write that adds data would keep its part of the reserve of a full disk for good.
-uint64_t SpaceAdmission::get_reserved_bytes(const OperationPiece& operation) {
+uint64_t SpaceAdmission::get_reserved_bytes(WaitingOperation& operation, uint64_t required_bytes) {
   const ColumnSet::SpaceOffer& offer = columns_.get_space_offer();
-  const bool may_use_full_columns =
-      offer.overwrite_reserved_bytes > offer.reserved_bytes &&
-      (operation.kind != OperationKind::Write || is_overwrite(operation));
-  return may_use_full_columns ? offer.overwrite_reserved_bytes : offer.reserved_bytes;
-}
-
-bool SpaceAdmission::is_overwrite(const OperationPiece& operation) {
-  uint64_t replaced_sector_count = 0;
-  if (map_.access_range(operation.sector, operation.sector_count)) {
-    map_.visit_range(operation.sector, operation.sector_count, [&](const MappedRange& range) {
-      const Extent& extent = extents_.get(range.location.extent_index);
-      replaced_sector_count += extents_.is_movable(extent) ? range.sector_count : 0;
-    });
-  }
-  return replaced_sector_count == operation.sector_count;
+  const bool uses_full_columns = required_bytes > offer.reserved_bytes &&
+                                 offer.overwrite_reserved_bytes > offer.reserved_bytes &&
+                                 get_growth_bytes(operation) == 0;
+  return uses_full_columns ? offer.overwrite_reserved_bytes : offer.reserved_bytes;
 }
 
 }  // namespace firn

@@ -16,17 +16,19 @@ constexpr Duration kOverwriteReservationAgeMax = 1s;
 void SpaceReserver::request_reservation(SpaceUse use, uint64_t size_bytes) {
   State& state = get_state(use);
   if (!std::exchange(state.is_requesting, true)) {
-    tasks_.spawn(reserve_space(use, std::max(size_bytes, state.declared_bytes)));
+    tasks_.spawn(reserve_space(use, std::max(size_bytes, state.declared_bytes), 0));
   }
 }
 
-bool SpaceReserver::reserve_overwrite(uint64_t size_bytes) {
+bool SpaceReserver::reserve_write(uint64_t size_bytes, uint64_t growth_bytes) {
   State& state = get_state(SpaceUse::Data);
-  if (state.reserved_bytes >= size_bytes &&
+  if (state.reserved_bytes >= size_bytes && state.growth_bytes >= growth_bytes &&
       runtime_.get_time() < state.reservation_time + kOverwriteReservationAgeMax) {
     return true;
   }
-  request_reservation(SpaceUse::Data, size_bytes);
+  if (!std::exchange(state.is_requesting, true)) {
+    tasks_.spawn(reserve_space(SpaceUse::Data, size_bytes, growth_bytes));
+  }
   return false;
 }
 
@@ -40,7 +42,7 @@ void SpaceReserver::end_job(SpaceUse use, uint64_t size_bytes) {
 }
 
 // Tries each column once. The random delay keeps two volumes from refusing each other in turn.
-Task<> SpaceReserver::reserve_space(SpaceUse use, uint64_t size_bytes) {
+Task<> SpaceReserver::reserve_space(SpaceUse use, uint64_t size_bytes, uint64_t growth_bytes) {
   State& state = get_state(use);
   const uint32_t first_index = state.column_index.value_or(next_column_index_++);
   bool is_reserved = false;
@@ -52,7 +54,8 @@ Task<> SpaceReserver::reserve_space(SpaceUse use, uint64_t size_bytes) {
     }
     const uint64_t rounded_bytes = divide_rounding_up(size_bytes, *unit_bytes) * *unit_bytes;
     const SpaceRequest request{
-        use, static_cast<uint32_t>(std::min<uint64_t>(rounded_bytes, SpaceGrant::kBytesMax))};
+        use, static_cast<uint32_t>(std::min<uint64_t>(rounded_bytes, SpaceGrant::kBytesMax)),
+        static_cast<uint32_t>(growth_bytes)};
     is_reserved = co_await send_request(index, request);
     state.column_index = is_reserved ? std::optional(index) : std::nullopt;
     if (!is_reserved) {
@@ -61,6 +64,7 @@ Task<> SpaceReserver::reserve_space(SpaceUse use, uint64_t size_bytes) {
     }
   }
   state.reserved_bytes = is_reserved ? size_bytes : 0;
+  state.growth_bytes = growth_bytes;
   state.reservation_time = runtime_.get_time();
   state.retry_delay = is_reserved
                           ? kRetryDelayMin

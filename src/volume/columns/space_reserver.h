@@ -1,4 +1,4 @@
-// Reserves space on full disks for a volume's jobs and large overwrites.
+// Reserves space on full disks for a volume's jobs and large writes.
 //
 // A job declares its upper bound before it starts. It allocates shared space and its column's grant
 // without a request. Before it takes a byte of a disk's job pool, all members of one column reserve
@@ -26,10 +26,11 @@ class SpaceReserver {
   // Call it for as long as a record of `size_bytes` has no column with space. After a success,
   // ColumnSet::can_allocate() is true for one.
   void request_reservation(SpaceUse use, uint64_t size_bytes);
-  // Whether a column has reserved space for an overwrite of `size_bytes`. Requests it otherwise.
-  bool reserve_overwrite(uint64_t size_bytes);
+  // Whether a column has reserved space for a write of `size_bytes`, with `growth_bytes` of them
+  // outside the reserve. Requests it otherwise.
+  bool reserve_write(uint64_t size_bytes, uint64_t growth_bytes);
   // Call it when an operation is admitted: a reservation serves one.
-  void consume_overwrite_reservation() { get_state(SpaceUse::Data).reserved_bytes = 0; }
+  void consume_write_reservation() { get_state(SpaceUse::Data).reserved_bytes = 0; }
 
  private:
   struct State {
@@ -38,12 +39,13 @@ class SpaceReserver {
     Duration retry_delay{};
     std::optional<uint32_t> column_index;  // Of the latest reservation.
     uint64_t reserved_bytes = 0;
+    uint64_t growth_bytes = 0;  // Of the latest request.
     TimePoint reservation_time;
   };
 
   State& get_state(SpaceUse use) { return states_[get_use_index(use)]; }
   void end_job(SpaceUse use, uint64_t size_bytes);
-  Task<> reserve_space(SpaceUse use, uint64_t size_bytes);
+  Task<> reserve_space(SpaceUse use, uint64_t size_bytes, uint64_t growth_bytes);
   Task<> release_space(SpaceUse use);
   Task<bool> send_request(uint32_t column_index, SpaceRequest space_request);
 

@@ -272,9 +272,11 @@ BufferedPieces WriteBuffer::append(const OperationPiece& operation, WritePayload
                                    StagedWrite* staged) {
   FIRN_CHECK(operation.sequence == committed_sequence_ + 1);
   BufferedPieces pieces;
+  // The admission may have replaced a mutable payload by a copy, which differs from the staged one.
+  const bool has_staged_payload = staged != nullptr && operation.kind == OperationKind::Write &&
+                                  staged->payload_.is_mutable() == payload.is_mutable();
   const std::optional<uint32_t> staged_checksum =
-      staged != nullptr && operation.kind == OperationKind::Write ? staged->get_checksum()
-                                                                  : std::nullopt;
+      has_staged_payload ? staged->get_checksum() : std::nullopt;
   if (!staged_checksum) {
     append_pieces(operation, std::move(payload), piece_bytes_max, pieces);
   }

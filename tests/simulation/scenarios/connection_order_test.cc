@@ -90,21 +90,22 @@ class ConnectionOrderTest : public testing::Test, public Scenario {
   TaskScope tasks;
 };
 
-TEST_F(ConnectionOrderTest, ATrimFreesSpaceOnceTheWaitingWriteHasLostItsConnection) {
-  const uint64_t trim_cookie = send_request(*second, nbd::Command::Trim, 0, kSharedBytes);
-  EXPECT_FALSE(completes(trim_cookie));
-  close_first_connection();
-  ASSERT_TRUE(completes(trim_cookie));
+TEST_F(ConnectionOrderTest, ATrimThatFreesMoreFollowsTheWaitingWrite) {
+  const uint64_t write_cookie = next_cookie - 1;
+  ASSERT_TRUE(completes(send_request(*second, nbd::Command::Trim, 0, kSharedBytes)));
+  EXPECT_TRUE(completes(write_cookie));
   EXPECT_EQ(read_value(0), 0);
   EXPECT_EQ(read_value(blocked_offset), 0);
   EXPECT_TRUE(completes(send_write(*second, blocked_offset, 2)));
 }
 
+// Together, the trims free less than the waiting write adds. One range is trimmed twice.
 TEST_F(ConnectionOrderTest, OnlyReadsPassAWaitingWrite) {
   const std::array cookies{send_request(*first, nbd::Command::Trim, blocked_offset, kBlockSize),
                            send_request(*first, nbd::Command::Flush, 0, 0),
                            send_write(*second, 0, 2),
-                           send_request(*second, nbd::Command::Trim, kMiB, 8 * kMiB),
+                           send_request(*second, nbd::Command::Trim, kMiB, kBlockSize * 3 / 4),
+                           send_request(*second, nbd::Command::Trim, kMiB, kBlockSize * 3 / 4),
                            send_request(*second, nbd::Command::Flush, 0, 0)};
   for (const uint64_t cookie : cookies) {
     EXPECT_FALSE(completes(cookie)) << cookie;

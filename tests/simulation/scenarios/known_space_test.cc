@@ -1,4 +1,4 @@
-// Expected failures on disks that are nearly full. The README lists the bugs.
+// Known bugs on disks that are nearly full. The README lists those that are still expected to fail.
 #include <gmock/gmock.h>
 
 #include <cstring>
@@ -54,7 +54,7 @@ TEST_F(KnownSpaceTest, PageWithABlockOfZerosIsRewritten) {
   ASSERT_TRUE(write_page(1, 4 * kKiB));
   ASSERT_NO_FATAL_FAILURE(fill_disks());
   ASSERT_TRUE(write_page(0, 0));
-  expect_known_bug("N1185", [&] { EXPECT_TRUE(write_page(1, 4 * kKiB)); });
+  EXPECT_TRUE(write_page(1, 4 * kKiB));  // N1185.
 }
 
 TEST_F(KnownSpaceTest, DataThatIsNewerThanTheLastSnapshotIsOverwritten) {
@@ -69,7 +69,7 @@ TEST_F(KnownSpaceTest, DataThatIsNewerThanTheLastSnapshotIsOverwritten) {
   ASSERT_TRUE(is_success(run_request(last_write)));
   ASSERT_NO_FATAL_FAILURE(fill_disks());
   ASSERT_TRUE(is_success(run_request(last_write)));
-  expect_known_bug("N1186", [&] { EXPECT_TRUE(is_success(run_request(first_write))); });
+  EXPECT_TRUE(is_success(run_request(first_write)));  // N1186.
 }
 
 TEST_F(KnownSpaceTest, GuestWithAWaitingWriteFreesItsOwnSpace) {
@@ -79,9 +79,7 @@ TEST_F(KnownSpaceTest, GuestWithAWaitingWriteFreesItsOwnSpace) {
   }
   ASSERT_NO_FATAL_FAILURE(fill_disks());
   ASSERT_FALSE(run_request({nbd::Command::Write, 4 * kSectorsPerMiB, kSectorsPerMiB / 4}));
-  expect_known_bug("K12", [&] {
-    EXPECT_TRUE(is_success(run_request({nbd::Command::Trim, 0, 4 * kSectorsPerMiB})));
-  });
+  EXPECT_TRUE(is_success(run_request({nbd::Command::Trim, 0, 4 * kSectorsPerMiB})));  // K12.
 }
 
 class KnownLargeWriteTest : public KnownSpaceTest {
@@ -119,9 +117,7 @@ TEST_F(KnownLargeWriteTest, WriteThatAddsLessThanTheWritableBytesCompletes) {
   world.run_for(10s);
   ASSERT_GT(get_health(*this).space.writable_bytes, kLargeWriteSectors * kSectorBytes);
   // Only its last 8 sectors are new.
-  expect_known_bug("N1104", [&] {
-    EXPECT_TRUE(is_success(run_request({nbd::Command::Write, 8, kLargeWriteSectors})));
-  });
+  EXPECT_TRUE(is_success(run_request({nbd::Command::Write, 8, kLargeWriteSectors})));  // N1104.
 }
 
 // Snapshots that differ in every section of their directories share none.
@@ -173,9 +169,7 @@ TEST(KnownFileSystemTest, WritesContinueBesideAServerThatStatesAFullFileSystem) 
   Cluster::kill_node(server);
   scenario.cluster.start_node(server);
   scenario.world.run_for(10s);
-  expect_known_bug("N1112", [&] {
-    EXPECT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1min))));
-  });
+  EXPECT_TRUE(is_success(scenario.world.run(scenario.guest.write_sequentially(1min))));  // N1112.
 }
 
 // A label lists the volume's last 16 attachments, and a disk has 1 KiB per possible column.

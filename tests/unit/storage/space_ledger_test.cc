@@ -126,6 +126,21 @@ TEST_F(SpaceLedgerTest, CopyLeavesTheReserveAndTheMarginHoweverLongItWaits) {
   EXPECT_EQ(ledger_.get_demand_bytes(), kMarginBytes + kMiB);
 }
 
+TEST_F(SpaceLedgerTest, GrowthOfAllReservedWritesFitsIntoTheSharedSpace) {
+  renew_account(0);
+  renew_account(1);
+  free_bytes_ = ledger_.get_reserve_bytes() + (40 * kMiB);
+  const auto reserve_write = [&](uint64_t index, uint32_t growth_bytes) {
+    return ledger_.reserve_space(get_column_id(index), {SpaceUse::Data, 32 * kMiB, growth_bytes});
+  };
+  ASSERT_TRUE(reserve_write(0, 32 * kMiB));
+  EXPECT_FALSE(reserve_write(1, 9 * kMiB));
+  EXPECT_TRUE(reserve_write(1, 8 * kMiB));
+  ASSERT_TRUE(allocate_space(0, 32 * kMiB, SpaceUse::Data));
+  EXPECT_FALSE(reserve_write(0, kMiB));
+  EXPECT_TRUE(reserve_write(0, 0));
+}
+
 TEST_F(SpaceLedgerTest, OverwritesHaveAMarginOnlyWhileCleaningIsExpensive) {
   const auto clean_extents = [&](uint64_t copied_bytes, uint64_t deleted_bytes) {
     renew_account(0);

@@ -191,6 +191,19 @@ TEST_F(WriteStagerTest, AppendsTheCopyOfAFinishedFill) {
   EXPECT_TRUE(std::ranges::equal(pieces_[0].payload.get_span(), original.get_span()));
 }
 
+// The admission has counted the zero block of the copy, which the fill did not see.
+TEST_F(WriteStagerTest, IgnoresTheFillOfAPayloadThatWasReplacedByACopy) {
+  const Buffer guest_memory = generate_payload(8 * kKiB);
+  const std::array<ByteSpan, 1> segments{guest_memory.get_span()};
+  StagedWrite staged;
+  stager_->stage_write(staged, 0, {segments, guest_memory.size()}, kPieceBytesMax, &connection_);
+  ASSERT_TRUE(staged.try_fill());
+  std::fill_n(guest_memory.data(), 4 * kKiB, 0);
+  ASSERT_TRUE(append_write(Buffer::copy_from(guest_memory.get_span()), &staged));
+  ASSERT_EQ(pieces_.size(), 2U);
+  EXPECT_EQ(pieces_[0].piece.kind, OperationKind::Zero);
+}
+
 TEST_F(WriteStagerTest, DoesNotStoreZeroBlocks) {
   const Buffer payload = generate_payload(12 * kKiB);
   std::fill_n(payload.data() + (4 * kKiB), 4 * kKiB, 0);
