@@ -497,7 +497,8 @@ sub qemu_blockdev_options ($class, $config, $storage_id, $name, $machine_version
 sub map_volume ($class, $storage_id, $config, $name, $snapshot = undef, @) {
     $class->activate_volume($storage_id, $config, $name, $snapshot);
     my $source = get_export_source($storage_id, $name, $snapshot || undef);
-    return run_firn($config, ['volume', 'map', $source])->{device};
+    my @guest_option = $source =~ /@/ ? () : ('--guest', get_guest_name($name));
+    return run_firn($config, ['volume', 'map', $source, @guest_option])->{device};
 }
 
 sub unmap_volume ($class, $storage_id, $config, $name, $snapshot = undef) {

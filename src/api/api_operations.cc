@@ -322,19 +322,12 @@ ApiTask serve_attach_volume(ApiCall& call) {
 }
 
 ApiTask serve_detach_volume(ApiCall& call) {
-  const auto has_id = [&](const std::optional<AttachmentRecord>& attachment) {
-    return attachment && attachment->id == call.attachment_id;
-  };
-  bool was_lost = !has_saved_all_writes(call.volume, call.attachment_id);
-  if (has_id(call.volume.attachment) || has_id(call.volume.incoming)) {
-    const bool force = call.get_parameter("force") == "true";
-    const auto ended =
-        co_await detach_volume(call.client, call.volume.name, force, call.attachment_id);
-    call.is_error_final = call.volume.is_attached() && has_error_code(ended, ErrorCode::Conflict);
-    FIRN_CO_RETURN_IF_ERROR(ended);
-    was_lost = *ended && (*ended)->lost;
-  }
-  const Json document = {{"detached", true}, {"was_lost", was_lost}};
+  const bool force = call.get_parameter("force") == "true";
+  const auto ended =
+      co_await detach_volume(call.client, call.volume.name, force, call.attachment_id);
+  call.is_error_final = call.volume.is_attached() && has_error_code(ended, ErrorCode::Conflict);
+  FIRN_CO_RETURN_IF_ERROR(ended);
+  const Json document = {{"detached", true}, {"was_lost", *ended && (*ended)->lost}};
   co_return document;
 }
 

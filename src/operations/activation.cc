@@ -1,17 +1,19 @@
 #include "operations/activation.h"
 
+#include <algorithm>
+
 #include "agent/agent_probe.h"
+#include "client/record_confirmation.h"
 #include "rpc/migration_messages.h"
 
 namespace firn {
 namespace {
 
 Task<Result<AttachVolumeRequest::Reply>> open_incoming(ClusterClient& client,
-                                                       std::string agent_name,
-                                                       VolumeRecord record) {
-  const OpenIncomingRequest request{.name = record.name,
-                                    .source_id = record.attachment->id,
-                                    .max_connections = record.attachment->max_connections};
+                                                       std::string agent_name, VolumeRecord record,
+                                                       uint32_t max_connections) {
+  const OpenIncomingRequest request{
+      .name = record.name, .source_id = record.attachment->id, .max_connections = max_connections};
   co_return co_await attach_volume(client, agent_name, request);
 }
 
@@ -139,8 +141,16 @@ Task<Result<AttachVolumeRequest::Reply>> reuse_or_attach(ClusterClient& client,
     if (!request.guest_id.empty()) {
       FIRN_CO_RETURN_IF_ERROR(check_guest(*record, request.guest_id));
     }
+    if (own == record->incoming && request.guest_id.empty()) {
+      co_return make_error(
+          ErrorCode::Conflict,
+          "volume '{0}' is attached to agent '{1}', and a write on this host would take it away; "
+          "to continue the migration of a guest, name it with --guest, or cancel the migration "
+          "with `firn volume detach {0} --attachment {2}`",
+          record->name, record->attachment->agent_name, format_id(own->id));
+    }
     if (own == record->incoming) {
-      co_return co_await open_incoming(client, agent_name, *record);
+      co_return co_await open_incoming(client, agent_name, *record, own->max_connections);
     }
     request.max_connections = own->max_connections;
     request.export_alias = own->export_alias;
@@ -162,13 +172,20 @@ Task<Result<AttachVolumeRequest::Reply>> activate_volume(ClusterClient& client,
     record = co_await get_volume(*client.metadata, request.name);
     FIRN_CO_RETURN_IF_ERROR(record);
   }
-  if (record->is_attached() && !find_agent_attachment(*record, agent_name)) {
+  if (record->is_attached() && is_owned_by(*record, agent_name) && !record->incoming &&
+      record->attachment->max_connections < request.max_connections) {
+    FIRN_CO_RETURN_IF_ERROR(check_guest(*record, request.guest_id));
+    const Result<OwnerState> owner_state = co_await end_unused_attachment(client, *record);
+    FIRN_CO_RETURN_IF_ERROR(owner_state);
+  } else if (record->is_attached() && !find_agent_attachment(*record, agent_name)) {
     FIRN_CO_RETURN_IF_ERROR(check_guest(*record, request.guest_id));
     const Result<OwnerState> owner_state = co_await end_unused_attachment(client, *record);
     FIRN_CO_RETURN_IF_ERROR(owner_state);
     if (*owner_state == OwnerState::HasClient) {
       FIRN_CO_RETURN_IF_ERROR(check_migration_allowed(*record, policy));
-      co_return co_await open_incoming(client, agent_name, *record);
+      const uint32_t max_connections =
+          std::max(record->attachment->max_connections, request.max_connections);
+      co_return co_await open_incoming(client, agent_name, *record, max_connections);
     }
   }
   co_return co_await reuse_or_attach(client, agent_name, request);
@@ -181,6 +198,10 @@ Task<Result<std::optional<AttachmentRecord>>> deactivate_volume(ClusterClient& c
   FIRN_CO_RETURN_IF_ERROR(record);
   const std::optional<AttachmentRecord> own = find_agent_attachment(*record, agent_name);
   if (!own) {
+    // Only the disks can show an attachment that etcd has lost.
+    const auto confirmed = co_await get_confirmed_volume(
+        *client.runtime, *client.metadata, *client.rpc, name, SilentDiskPolicy::Ignore);
+    FIRN_CO_RETURN_IF_ERROR(confirmed);
     co_return std::nullopt;
   }
   if (record->is_attached() && record->incoming && own != record->incoming) {

@@ -7,7 +7,7 @@
 namespace firn {
 
 // Returns the attachment of `request.name` that `agent_name` has, incoming or not, with the options
-// that it was created with. Otherwise sends `request`.
+// that it was created with. Otherwise sends `request`. An incoming one requires `request.guest_id`.
 Task<Result<AttachVolumeRequest::Reply>> reuse_or_attach(ClusterClient& client,
                                                          std::string agent_name,
                                                          AttachVolumeRequest request);
@@ -17,7 +17,7 @@ enum class MigrationPolicy : uint8_t { Allow, Refuse };
 // Like reuse_or_attach(). If another agent has the volume for `request.guest_id`, ends that
 // attachment if it has no client, and otherwise migrates from it if `policy` allows. If that agent
 // does not answer, `request.takeover_after_ms` decides. First ends a pending migration that lacks a
-// client.
+// client, and an unused attachment of `agent_name` that allows too few connections.
 Task<Result<AttachVolumeRequest::Reply>> activate_volume(ClusterClient& client,
                                                          std::string agent_name,
                                                          AttachVolumeRequest request,

@@ -48,6 +48,18 @@ lose_attachment_during_first_open() {
   wait $reader_id
 }
 
+get_status_field() {
+  firn volume status "$volume" --json | sed -n "s/.*\"$1\": *\"\([0-9a-f]*\)\".*/\1/p" | head -n 1
+}
+
+map_on_destination_of_failed_migration() {
+  sed s/agent0/agent1/g "$FIRN_CONFIG" > /tmp/cluster/destination.toml
+  firn volume attach "$volume" --agent agent1 --migrate-from "$(get_status_field attachment_id)"
+  firn --config /tmp/cluster/destination.toml volume map "$volume" 2>&1 | grep "name it with --guest"
+  firn volume detach "$volume" --attachment "$(get_status_field incoming_attachment_id)"
+  dd if=/dev/zero of="$device" bs=4096 count=1 oflag=direct
+}
+
 unmap_device_with_indirect_users() {
   sgdisk --largest-new=1 "$device"
   cp -a "$device" /dev/alias
@@ -169,7 +181,7 @@ crash_agent_before_growth() {
   expect_within 120 sh -c "until grep -qx 98304 /sys/block/${device#/dev/}/size; do sleep 1; done"
 }
 
-wait_until firn dev up --dir /tmp/cluster --servers 3 --disks-per-server 1 --disk-size 512M --agents 1
+wait_until firn dev up --dir /tmp/cluster --servers 3 --disks-per-server 1 --disk-size 512M --agents 2
 # shellcheck disable=SC2154
 for scenario in $(echo "$scenarios" | tr , ' '); do
   echo "STEP $scenario"

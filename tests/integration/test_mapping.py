@@ -54,7 +54,7 @@ def test_mapped_volume_survives_restarts_and_fails_after_a_loss(tmp_path):
 
 @pytest.mark.parametrize("kernel_version, scenarios", [
     ("6.1", "lose_attachment_during_first_open,unmap_device_with_indirect_users,"
-            "unmap_device_without_descriptor,empty_etcd"),
+            "unmap_device_without_descriptor,map_on_destination_of_failed_migration,empty_etcd"),
     ("6.12", "crash_agent_before_growth,resize_busy_device,lose_attachment_of_closed_device,"
              "format_partition_of_mapped_volume,revive_device_while_export_is_in_use"),
 ], ids=["6.1", "6.12"])

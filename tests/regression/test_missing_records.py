@@ -65,6 +65,23 @@ def test_volume_is_not_reported_as_deleted_before_the_rebuild(api, state):
     verify_volume(cluster, "data", 1)
 
 
+def test_attachment_that_an_older_etcd_lacks_is_not_reported_as_ended(api):
+    """N1524."""
+    cluster, token = api.cluster, api.administrator
+    path = api.create_volume(token, "data")
+    copy_directory = save_etcd_snapshot(cluster)
+    attachment_id = cluster.run_command("volume", "attach", "data")["attachment_id"]
+    begin_recovery(cluster, copy_directory)
+    target = f"{path}/attachments/{attachment_id}?force=true"
+    assert api.send_request(token, "DELETE", target)[0] == 503
+    assert get_error_code(cluster, "volume", "deactivate", "data") == "unavailable"
+
+    cluster.run_command("metadata", "rebuild", "--yes")
+    finish_recovery(cluster)
+    wait_until(lambda: api.send_request(token, "DELETE", target)[0] == 200, "the detach succeeds")
+    assert cluster.get_volume_status("data")["state"] == "detached"
+
+
 def start_servers(cluster, names):
     cluster.inject_faults("restart", names)
     for name in names:

@@ -489,6 +489,21 @@ def test_cloud_init_and_tpm_state_are_opened_twice(nodes):
             verify_pattern(first_handle, 1, MIB)
 
 
+@pytest.mark.parametrize("is_migrated", [False, True])
+def test_tpm_state_that_was_activated_before_its_config_is_opened_twice(nodes, is_migrated):
+    """N1520. A clone activates its disks before it writes the configuration."""
+    disk = nodes[0].create_disk(100, seed=1)
+    with contextlib.ExitStack() as stack:
+        if is_migrated:
+            stack.enter_context(nodes[0].open_disk(disk))
+        node = nodes[int(is_migrated)]
+        nodes[0].write_vm_config(100, tpmstate0=f"{STORAGE_ID}:{disk},size=4M,version=v2.0",
+                                 **({"lock": "migrate"} if is_migrated else {}))
+        node.migration_source = "source" if is_migrated else ""
+        with node.open_disk(disk), node.open_disk(disk) as second_handle:
+            verify_pattern(second_handle, 1, DISK_BYTES)
+
+
 def test_fractional_size_is_rounded_up(nodes):
     """N1210. ImportDisk::do_import passes bytes / 1024."""
     disk = nodes[0].call("alloc_image", 100, "raw", None, 1024.5)
