@@ -89,6 +89,9 @@ SCENARIOS = [
     Check("restart", "", model="restart.pml"),
     Check("restart_with_read_after_any", "WITH_READ_AFTER_ANY_RESTART WITHOUT_SILENT_LOST_MEMBERS",
           model="restart.pml"),
+    Check("hidden_volume", "", model="hidden_volume.pml"),
+    Check("stop_record", "", model="stop_record.pml"),
+    Check("reserved_generation", "", model="reserved_generation.pml"),
     Check("creation", "", model="creation.pml"),
     Check("read_errors", "", model="read_errors.pml"),
     Check("disk_host", "", model="disk_host.pml"),
@@ -202,6 +205,20 @@ MUTATIONS = [
         Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "stale_writer_saves_nothing",
               "restart.pml")
         for rule in ("record_read", "unreachable_members", "silent_lost_members")
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", violation, f"{model}.pml")
+        for model, rule, violation in (
+            ("hidden_volume", "three_domain_creation", "name_is_taken_once"),
+            ("hidden_volume", "silent_domain_limit", "name_is_taken_once"),
+            ("hidden_volume", "earlier_domains", "name_is_taken_once"),
+            ("stop_record", "clean_stop", DATA_LOSS),
+            ("stop_record", "record_in_etcd", DATA_LOSS),
+            ("stop_record", "etcd_at_start", DATA_LOSS),
+            ("reserved_generation", "single_use", "generation_has_one_writer"),
+            ("reserved_generation", "reservation_in_all_agents", "generation_has_one_writer"),
+            ("reserved_generation", "revocation_by_migration", "source_has_stopped_answering"),
+        )
     ),
     create_history_mutation("history_confirmation"),
     create_history_mutation("confirmation_by_each_member"),

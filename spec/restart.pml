@@ -8,7 +8,8 @@
 #define CONTAINS(set, index) (((set) & BIT(index)) != 0)
 #define FOR_ANY_MEMBER(step) :: step(0) :: step(1) :: step(2)
 
-bool is_replaced;          /* etcd has a later generation or membership. */
+byte declared_set;         /* Declared lost, so etcd has a later membership. */
+bool is_replaced;          /* A successor has served. */
 bool survivor_rejects;     /* The survivor, or its state directory, has that state. */
 byte new_incarnation_set;  /* These have restarted since their last reply to the writer. */
 byte disconnected_set;     /* The writer cannot reach these. */
@@ -51,12 +52,22 @@ inline receive_reply(r) {
 #define NEEDS_RECORD (restarted_set != 0 && (restarted_set | unreachable_set) == ALL_MEMBERS)
 #endif
 
-/* The assumption: a member that is declared lost is down or cut off, for the writer too. */
+/* `disk declare-lost` needs evidence, or the operator's statement, that the writer does not reach the
+ * member. The survivor then has a later membership. A restarted one would not be trusted again. */
 #ifdef WITHOUT_SILENT_LOST_MEMBERS
-#define MAY_DECLARE_LOST true
+#define MAY_DECLARE_LOST(r) true
 #else
-#define MAY_DECLARE_LOST ((disconnected_set & LOST_MEMBERS) == LOST_MEMBERS)
+#define MAY_DECLARE_LOST(r) CONTAINS(disconnected_set, r)
 #endif
+
+inline declare_lost(r) {
+  d_step {
+    r != SURVIVOR && !CONTAINS(declared_set, r) && MAY_DECLARE_LOST(r) &&
+        (declared_set == 0 || survivor_rejects);
+    declared_set = declared_set | BIT(r);
+    survivor_rejects = true
+  }
+}
 
 active proctype run_steps() {
 end:
@@ -65,10 +76,11 @@ end:
   FOR_ANY_MEMBER(connect_member)
   FOR_ANY_MEMBER(restart_member)
   FOR_ANY_MEMBER(receive_reply)
-  :: d_step { !is_replaced && MAY_DECLARE_LOST; is_replaced = true; survivor_rejects = true }
+  FOR_ANY_MEMBER(declare_lost)
+  :: d_step { declared_set == LOST_MEMBERS && survivor_rejects; is_replaced = true }
   :: d_step { survivor_rejects; survivor_rejects = false; restart_member(SURVIVOR) }
   /* The writer reads its record. */
-  :: d_step { !is_replaced; restarted_set = 0 }
+  :: d_step { declared_set == 0; restarted_set = 0 }
   :: d_step {
        reply_set == ALL_MEMBERS && !NEEDS_RECORD;
        stale_writer_saves_nothing = !is_round_stale;
@@ -78,7 +90,7 @@ end:
      }
   /* A round that succeeds covers only the failures from before its start. */
   :: d_step {
-       reply_set == 0 && disconnected_set == 0 && new_incarnation_set == 0 && !is_replaced &&
+       reply_set == 0 && disconnected_set == 0 && new_incarnation_set == 0 && declared_set == 0 &&
            !NEEDS_RECORD;
        restarted_set = 0;
        unreachable_set = 0
