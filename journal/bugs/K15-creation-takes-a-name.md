@@ -25,3 +25,16 @@ and `RackLossTest.ControllerThatHasNeverSeenTheRackCreatesVolumes`.
 
 **Renames.** `volume rename` does not involve the controller, so it probes one disk of each server itself, and is refused while servers of two failure domains are silent.
 That costs one listing of the disks, and renames during such an outage. The test is `test_rename_does_not_take_the_name_of_an_unreachable_volume`.
+
+**Two silent domains.** That refusal stopped creations after any change of the leader beside two dead servers. `spec/hidden_volume.pml` has the first, third and last design:
+
+| Design | Result |
+|---|---|
+| Accept a majority of servers that confirm etcd's history | Refuted: `without_silent_domain_limit`. A creation waits only for its own disks, so no other server need know it. |
+| The leader stores in etcd which silent servers it has audited | Not built. The old copy has those marks too, so half of the servers would have to save the withdrawal of each. It also gives no evidence after a loss of power. |
+| Tolerate two silent domains in a cluster that has five now | Refuted: `without_earlier_domains`. It may have had fewer when the volume was created, and operators add servers in such an outage. |
+| **A cluster of five or more domains creates volumes only on three. Two silent ones are tolerated if five have records from before their last history token** | Chosen. It stores nothing, and renames use the same function. |
+
+A cluster of five or more domains of which only two work no longer creates volumes. The refusal remains for three silent domains, and for two of four, because those can hold a whole volume. `firn status` reports it as `creation_blocked`.
+A disk whose record has changed during the outage is no evidence. The argument assumes that the lost history has not reduced the cluster to four domains, and that no controller of 0.2.0 created the volume.
+The tests are `SilentDomainTest` and `GrownClusterTest`.

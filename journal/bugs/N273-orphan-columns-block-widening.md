@@ -19,7 +19,7 @@ that have a generation. It drops none unless all disks respond, the record is un
 Two other fixes were rejected. Generation 0 for unlabeled columns would let the auditor drop, on an old etcd, columns that the label counts.
 Dropping every replica with a generation would destroy data after a rebuild that has missed its servers.
 
-**Cost.** One listing of all disks per rejected attempt. If a condition does not hold, the volume keeps its width, and the controller logs the reason.
+**Cost.** One listing of all disks per rejected attempt. If a condition does not hold, the volume keeps its width, and `firn status` reports `widening_blocked` with the reason.
 
 **Test.** `WideningTest.IsRepeatedAfterARollbackThatPrecedesItsLabel`. `KeepsAllOrphanReplicasIfOneHasAnExtent` and
-`KeepsAllOrphanReplicasIfAWriterHasFencedOne` cover the first two conditions.
+`KeepsAllOrphanReplicasIfAWriterHasFencedOne` cover the first two conditions, and the report.

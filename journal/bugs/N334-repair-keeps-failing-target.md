@@ -7,8 +7,9 @@
 **Cause:** A copy needs two sources. The controller gave up a target that answered its probes only for lack of space.
 
 **Fix:** After three failures over at least 30 s, during which all members were healthy, the target becomes absent and a disk on another server joins in the same change.
-Without such a disk, or without two complete sources, the target is retried as before. The message of `column_repairing` refers to the controller's log, which names the cause.
+Without such a disk, or without two complete sources, the target is retried as before. Once its retries are 30 s apart, `firn status` reports `repair_failing` with the last error and the disks.
+So it does for a last member that gets no proof or no witness. No other source can be tried: a copy needs both.
 
 **Cost:** If a source is at fault, the copy starts again on other disks, until the column has six members. The last target is then retried without limit.
 
-**Test:** `PartialPartitionTest.RepairReplacesATargetThatCannotReachASource`.
+**Test:** `PartialPartitionTest.RepairReplacesATargetThatCannotReachASource` and `BlockedOperationTest.SourceThatBlocksARepairIsReported`.

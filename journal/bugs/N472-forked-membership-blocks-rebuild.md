@@ -11,6 +11,8 @@
 **One common member:** The rebuild defers the volume, because that member may be an old image, and neither of the others has the writes of both histories to compare it with.
 `--accept-fork ID` is the operator's statement that it is none. The other members then copy from it. Recording the column as lost instead would have made a salvage omit intact data.
 
+While the controller runs the rebuild, `firn status` reports each deferred volume as `volume_deferred`, with the reason that names its remedy. That also covers [N426](N426-rebuild-after-interrupted-creation.md) and [N416](N416-rebuild-with-lost-column.md).
+
 **Cost:** One more request per such disk.
 
 **Test:** `ForkedMembershipTest`, and `without_fork_intersection` of `spec/witness.pml`.

@@ -7,6 +7,7 @@
 #include "base/threshold.h"
 #include "controller/label_publisher.h"
 #include "controller/placeholder_disk.h"
+#include "controller/silent_domains.h"
 #include "controller/tombstone_archive.h"
 #include "metadata/outdated_record.h"
 #include "metadata/rebuild_state.h"
@@ -25,6 +26,7 @@ ColumnAuditor::ColumnAuditor(ClusterContext& context, const DiskMonitor& monitor
     : context_(context), monitor_(monitor), repair_(repair) {
   tasks_.spawn(run_audits());
   tasks_.spawn(run_member_checks());
+  tasks_.spawn(run_creation_checks());
 }
 
 std::vector<DiskRecord> ColumnAuditor::list_unaudited_disks(TimePoint start_time) const {
@@ -63,37 +65,50 @@ std::vector<VolumeId> ColumnAuditor::list_unrecorded_volumes() const {
   return {volume_ids.begin(), volume_ids.end()};
 }
 
-// The store may be an old copy that no running server recognizes. A volume spans two failure
-// domains, and a running server with one of its columns would report the rollback.
-Result<void> ColumnAuditor::check_no_hidden_volume() const {
+std::vector<DiskRecord> ColumnAuditor::list_unseen_server_disks() const {
   std::set<std::string_view> running_server_names;
-  std::vector<const DiskRecord*> silent_disks;
+  std::vector<DiskRecord> silent_disks;
   for (const auto& [key, record] : context_.disks.get_records()) {
     const auto disk = disks_.find(record.id);
     if (monitor_.find_status(record.id) != nullptr) {
       running_server_names.insert(record.server_name);
     } else if (record.state != DiskState::Lost &&
                (disk == disks_.end() || !disk->second.audit_time)) {
-      silent_disks.push_back(&record);
+      silent_disks.push_back(record);
     }
   }
-  std::erase_if(silent_disks, [&](const DiskRecord* record) {
-    return running_server_names.contains(record->server_name);
+  std::erase_if(silent_disks, [&](const DiskRecord& record) {
+    return running_server_names.contains(record.server_name);
   });
+  return silent_disks;
+}
+
+// The store may be an old copy that no running server recognizes.
+Task<Result<void>> ColumnAuditor::check_no_hidden_volume() const {
+  std::vector<DiskRecord> silent_disks = list_unseen_server_disks();
   if (silent_disks.size() < 2) {
-    return {};
+    co_return {};
   }
-  const Topology topology(context_.list_disks());
-  for (const DiskRecord* record : silent_disks) {
-    if (!topology.is_same_domain(silent_disks.front()->id, record->id)) {
-      return make_error(ErrorCode::Unavailable,
-                        "servers {} and {} have not responded to this controller, and may hold a "
-                        "volume that etcd does not record; start one of them, or declare its disks "
-                        "lost",
-                        silent_disks.front()->server_name, record->server_name);
-    }
+  co_return co_await check_silent_domains(context_.metadata, context_.list_disks(),
+                                          std::move(silent_disks));
+}
+
+Task<> ColumnAuditor::run_creation_checks() {
+  while (true) {
+    co_await context_.runtime.sleep_for(context_.options.retry_delay_max);
+    std::vector<DiskRecord> silent_disks = list_unseen_server_disks();
+    creation_check_ = co_await check_no_hidden_volume();
+    checked_disks_ = std::move(silent_disks);
   }
-  return {};
+}
+
+void ColumnAuditor::report_blocked_creations(ControllerProgress& progress) const {
+  if (!creation_check_ && std::ranges::equal(checked_disks_, list_unseen_server_disks(), {},
+                                             &DiskRecord::id, &DiskRecord::id)) {
+    progress.blocked_operations.push_back(
+        {.code = "creation_blocked",
+         .message = "no volume can be created: " + creation_check_.error().message});
+  }
 }
 
 Task<Result<void>> ColumnAuditor::check_name_unused(std::string name) const {

@@ -31,7 +31,9 @@ class ColumnAuditor {
   // ErrorCode::Unavailable if a rebuild has reserved it.
   Task<Result<void>> check_name_unused(std::string name) const;
   // Fails with ErrorCode::Unavailable if silent servers may hold all disks of an unrecorded volume.
-  Result<void> check_no_hidden_volume() const;
+  Task<Result<void>> check_no_hidden_volume() const;
+  // Adds a recent failure of that check, if the same disks are still silent.
+  void report_blocked_creations(ControllerProgress& progress) const;
 
  private:
   struct AuditedDisk {
@@ -48,6 +50,9 @@ class ColumnAuditor {
     bool refreshes_manifests = false;
   };
 
+  // The disks of the silent servers, except those that this leader has audited.
+  std::vector<DiskRecord> list_unseen_server_disks() const;
+  Task<> run_creation_checks();
   Task<> run_audits();
   std::vector<Listing> select_due_disks();
   Task<Result<void>> list_columns(Listing& listing);
@@ -68,6 +73,8 @@ class ColumnAuditor {
   std::map<DiskId, AuditedDisk> disks_;
   std::map<VolumeId, std::string> unrecorded_names_;
   Revision store_revision_ = 0;  // As of the last selection of disks.
+  Result<void> creation_check_;
+  std::vector<DiskRecord> checked_disks_;  // The silent disks of `creation_check_`.
   TaskScope tasks_;
 };
 

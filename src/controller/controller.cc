@@ -167,6 +167,10 @@ struct Controller::State {
     progress.silent_disk_ids = leader->monitor.list_silent_disks();
     progress.boot_time = make_boot_time(context.runtime.get_boot_id(), context.runtime.get_time());
     progress.silent_hosts = leader->hosts.list_silent_hosts();
+    leader->repair.report_blocked_repairs(progress);
+    leader->auditor.report_blocked_creations(progress);
+    leader->restorer.report_deferred_volumes(progress);
+    leader->widener.report_blocked_widenings(progress);
     std::ranges::copy(leader->garbage.get_silent_agents(),
                       std::back_inserter(progress.silent_agent_names));
     for (const auto& [volume_id, usage] : leader->garbage.get_usages()) {

@@ -10,6 +10,7 @@
 #include "controller/copysets.h"
 #include "controller/link_probe.h"
 #include "controller/membership_plan.h"
+#include "controller/record_restorer.h"
 #include "controller/stop_check.h"
 #include "controller/topology.h"
 #include "rpc/backpressure_reason.h"
@@ -214,6 +215,17 @@ class HealthEvaluator {
     if (!cluster_.progress.blocked_disk_ids.empty()) {
       add_problem(kDrainBlocked, cluster_.progress.blocked_disk_ids, {});
     }
+    for (const ControllerProgress::BlockedOperation& blocked :
+         cluster_.progress.blocked_operations) {
+      // An operator's rebuild can end between two attempts of the controller.
+      if (blocked.code == kVolumeDeferredCode && !cluster_.is_rebuild_incomplete) {
+        continue;
+      }
+      const Health severity = blocked.degrades_health ? Health::Degraded : Health::Ok;
+      add_problem(
+          {severity, blocked.code, blocked.message}, blocked.disk_ids,
+          blocked.volume_name.empty() ? std::set<std::string>() : std::set{blocked.volume_name});
+    }
     cluster_.problems.clear();
     for (const auto& [key, subjects] : problems_) {
       cluster_.problems.push_back({subjects.severity,
@@ -384,7 +396,9 @@ class HealthEvaluator {
       add_problem(kColumnSingleCopy, affected_ids, {volume_name});
     } else {
       add_problem(is_repairing ? kColumnRepairing : kColumnDegraded, affected_ids, {volume_name});
-      if (!is_repairing && lacks_copy_space(column_id, column, working_ids)) {
+      if (!is_repairing && (std::ranges::binary_search(cluster_.progress.space_waiting_volume_ids,
+                                                       column_id.volume_id) ||
+                            lacks_copy_space(column_id, column, working_ids))) {
         add_problem(kColumnWaitsForSpace, {}, {volume_name});
       }
     }

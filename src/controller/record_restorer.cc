@@ -10,6 +10,16 @@ RecordRestorer::RecordRestorer(ClusterContext& context) : context_(context) {
   tasks_.spawn(run_restorations());
 }
 
+void RecordRestorer::report_deferred_volumes(ControllerProgress& progress) const {
+  for (const DeferredVolume& volume : deferred_volumes_) {
+    progress.blocked_operations.push_back(
+        {.code = kVolumeDeferredCode,
+         .message =
+             fmt::format("`firn metadata rebuild` cannot restore a volume yet: {}", volume.reason),
+         .volume_name = volume.name.empty() ? format_id(volume.id) : volume.name});
+  }
+}
+
 Task<> RecordRestorer::run_restorations() {
   const RecordSelection<VolumeRecord> outdated(
       context_.volumes, [](const VolumeRecord& volume) { return volume.is_outdated; });
@@ -90,6 +100,7 @@ Task<Result<RebuildReport>> RecordRestorer::attempt_rebuild() {
 Task<> RecordRestorer::rebuild_until_complete() {
   for (Duration retry_delay{};;) {
     const Result<RebuildReport> report = co_await attempt_rebuild();
+    deferred_volumes_ = report ? report->deferred_volumes : std::vector<DeferredVolume>();
     if (!report) {
       spdlog::warn("cannot rebuild the metadata: {}", report.error().message);
     } else if (report->is_complete) {

@@ -5,12 +5,18 @@
 
 #include "controller/cluster_context.h"
 #include "controller/metadata_rebuild.h"
+#include "rpc/admin_messages.h"
 
 namespace firn {
+
+inline constexpr const char* kVolumeDeferredCode = "volume_deferred";
 
 class RecordRestorer {
  public:
   explicit RecordRestorer(ClusterContext& context);
+
+  // Adds the volumes that the latest attempt has deferred, with their reasons.
+  void report_deferred_volumes(ControllerProgress& progress) const;
 
  private:
   Task<> run_restorations();
@@ -22,6 +28,7 @@ class RecordRestorer {
 
   ClusterContext& context_;
   TimePoint next_initialization_time_ = TimePoint::min();  // Of kLogOffsetKey.
+  std::vector<DeferredVolume> deferred_volumes_;
   TaskScope tasks_;
 };
 

@@ -160,8 +160,8 @@ bool RepairPlanner::is_same_domain(DiskId first_id, DiskId second_id) const {
   return domain_topology_->is_same_domain(first_id, second_id);
 }
 
-ColumnMembership RepairPlanner::plan_column(const VolumeRecord& volume, uint32_t column_index,
-                                            std::optional<Topology>& topology) const {
+ColumnPlan RepairPlanner::plan_column(const VolumeRecord& volume, uint32_t column_index,
+                                      std::optional<Topology>& topology) const {
   const ColumnMembership& membership = volume.columns[column_index];
   const auto get_topology = [&]() -> Topology& {
     if (!topology) {
@@ -174,11 +174,16 @@ ColumnMembership RepairPlanner::plan_column(const VolumeRecord& volume, uint32_t
     }
     return *topology;
   };
+  bool has_full_candidate = false;
   const auto choose_disk = [&](const ColumnMembership& next, const std::vector<DiskId>& partner_ids,
                                const std::set<DiskId>& failed_ids) {
     const auto is_accepted = [&](DiskId disk_id) {
-      return !context_.shares_server(disk_id, failed_ids) &&
-             has_space_for_copy({volume.id, column_index}, next, disk_id);
+      if (context_.shares_server(disk_id, failed_ids)) {
+        return false;
+      }
+      const bool has_space = has_space_for_copy({volume.id, column_index}, next, disk_id);
+      has_full_candidate |= !has_space && garbage_.has_column_sizes();
+      return has_space;
     };
     return get_topology().assign_replacement(volume, next, partner_ids, is_accepted);
   };
@@ -218,7 +223,16 @@ ColumnMembership RepairPlanner::plan_column(const VolumeRecord& volume, uint32_t
         }
         return choose_disk(next, partner_ids, failed_ids);
       }};
-  return plan_membership(membership, environment);
+  ColumnMembership next = plan_membership(membership, environment);
+  // A healthy disk is replaceable only for lack of space.
+  const auto is_full_member = [&](const ColumnMember& member) {
+    return monitor_.get_condition(member.disk_id) == DiskCondition::Healthy &&
+           environment.observe_member(member.disk_id).condition == DiskCondition::Replaceable;
+  };
+  const bool lacks_space =
+      next.members.size() - next.count_members(MemberState::Absent) < kReplicaCount &&
+      (has_full_candidate || std::ranges::any_of(next.members, is_full_member));
+  return {std::move(next), lacks_space};
 }
 
 void RepairPlanner::reset_caches() {

@@ -11,6 +11,11 @@
 
 namespace firn {
 
+struct ColumnPlan {
+  ColumnMembership membership;
+  bool lacks_space = false;  // The write set stays incomplete, because a disk has no space for it.
+};
+
 class RepairPlanner {
  public:
   // All arguments must outlive this object.
@@ -35,8 +40,8 @@ class RepairPlanner {
   CopySpace& get_copy_space() const;
   MemberObservation observe_member(ColumnId column_id, const ColumnMembership& membership,
                                    DiskId disk_id) const;
-  ColumnMembership plan_column(const VolumeRecord& volume, uint32_t column_index,
-                               std::optional<Topology>& topology) const;
+  ColumnPlan plan_column(const VolumeRecord& volume, uint32_t column_index,
+                         std::optional<Topology>& topology) const;
   // Reserves the space of the joining members of a plan that the cache of records lacks.
   void record_joining_members(ColumnId column_id, const ColumnMembership& membership);
   void reset_copy_space() { copy_space_.reset(); }

@@ -14,6 +14,8 @@ constexpr int kScanRateFactor = 20;
 constexpr size_t kColumnsPerScanMax = 1000;
 // The caches that cover all volumes last one `reconcile_interval` longer for this many volumes.
 constexpr size_t kVolumesPerCacheInterval = 400;
+// One cause usually blocks many columns, and each has a message of its own.
+constexpr size_t kReportedFailureCountMax = 16;
 
 std::string describe_membership(const ClusterContext& context, const ColumnMembership& membership) {
   std::string text;
@@ -52,6 +54,53 @@ void RepairScheduler::verify_replica(ColumnId column_id, DiskId disk_id) {
 void RepairScheduler::record_catch_ups(DiskId disk_id, const std::vector<ColumnSummary>& columns) {
   for (const ColumnId column_id : planner_.record_catch_ups(disk_id, columns)) {
     verify_replica(column_id, disk_id);
+  }
+}
+
+void RepairScheduler::report_blocked_repairs(ControllerProgress& progress) const {
+  const ControllerOptions& options = context_.options;
+  const TimePoint now = context_.runtime.get_time();
+  // A request that has run for long is probably copying blocks.
+  const auto keeps_failing = [&](const auto& work) {
+    return work.retry_delay >= options.retry_delay_max &&
+           now < work.retry_time + options.retry_delay_max;
+  };
+  std::vector<VolumeId>& waiting_ids = progress.space_waiting_volume_ids;
+  size_t failure_count = 0;
+  for (const auto& [column_id, column] : columns_) {
+    if (column.lacks_space && (waiting_ids.empty() || waiting_ids.back() != column_id.volume_id)) {
+      waiting_ids.push_back(column_id.volume_id);
+    }
+    const auto name = volume_names_.lower_bound({column_id.volume_id, ""});
+    if (failure_count == kReportedFailureCountMax || name == volume_names_.end() ||
+        name->first != column_id.volume_id) {
+      continue;
+    }
+    ControllerProgress::BlockedOperation blocked{.code = "repair_failing",
+                                                 .volume_name = name->second};
+    for (const auto& [disk_id, replica] : column.replicas) {
+      if (replica.state == MemberState::Joining && keeps_failing(replica)) {
+        blocked.message = fmt::format(
+            "the copy of column {} to disk {} keeps failing: {}; check the links between the "
+            "servers "
+            "of these disks, or run `firn disk replace DISK` for a faulty one",
+            column_id.index, context_.describe_disk(disk_id), replica.last_error);
+      }
+      if (replica.state != MemberState::Absent) {
+        blocked.disk_ids.push_back(disk_id);
+      }
+    }
+    if (keeps_failing(column.survivor_proof)) {
+      blocked.message = fmt::format(
+          "the last working member of column {} is not trusted alone: {}; bring another member "
+          "back, "
+          "or run `firn disk declare-lost ID --yes` for each that is gone for good",
+          column_id.index, column.survivor_proof.last_error);
+    }
+    if (!blocked.message.empty()) {
+      progress.blocked_operations.push_back(std::move(blocked));
+      ++failure_count;
+    }
   }
 }
 
@@ -191,9 +240,11 @@ void RepairScheduler::scan_volume(const VolumeRecord& volume, bool is_full) {
     install_state(volume, index, column);
     prove_survivor(volume, index, column);
     collect_copy(volume, index, column, copies_[volume.id]);
-    needs_update =
-        needs_update || (!updates_.contains(volume.id) &&
-                         planner_.plan_column(volume, index, scan_topology_) != membership);
+    if (!needs_update && !updates_.contains(volume.id)) {
+      const ColumnPlan plan = planner_.plan_column(volume, index, scan_topology_);
+      needs_update = plan.membership != membership;
+      column.lacks_space = plan.lacks_space;
+    }
   }
   if (needs_update) {
     updates_[volume.id].spawn(update_columns(volume.name, volume.id));
@@ -401,7 +452,7 @@ Task<> RepairScheduler::update_columns(std::string name, VolumeId volume_id) {
         previous = volume;
       }
       for (uint32_t index = 0; index < volume.columns.size(); ++index) {
-        volume.columns[index] = planner_.plan_column(volume, index, update_topology_);
+        volume.columns[index] = planner_.plan_column(volume, index, update_topology_).membership;
         planner_.record_joining_members({volume.id, index}, volume.columns[index]);
       }
     }
@@ -543,6 +594,7 @@ void RepairScheduler::handle_failure(TrackedReplica& replica, const ReplicaTarge
   }
   replica.retry_delay = context_.options.increase_retry_delay(replica.retry_delay);
   replica.retry_time = now + replica.retry_delay;
+  replica.last_error = error.message;
   spdlog::warn("repair of volume {} column {} on disk {} failed, retrying in {:g} s: {}",
                format_id(target.column_id.volume_id), target.column_id.index,
                context_.describe_disk(target.disk_id), to_seconds(replica.retry_delay),

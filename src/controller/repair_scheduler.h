@@ -9,6 +9,7 @@
 #include "controller/cluster_context.h"
 #include "controller/disk_monitor.h"
 #include "controller/repair_planner.h"
+#include "rpc/admin_messages.h"
 
 namespace firn {
 
@@ -23,6 +24,10 @@ class RepairScheduler {
   void record_catch_ups(DiskId disk_id, const std::vector<ColumnSummary>& columns);
   // Returns the disks that have been removed from a column since the last call.
   std::vector<DiskId> take_removed_members() { return std::exchange(removed_members_, {}); }
+
+  // Adds the columns that wait for space, and some of those whose retries have reached
+  // `retry_delay_max`.
+  void report_blocked_repairs(ControllerProgress& progress) const;
 
   // See RepairPlanner for these five.
   bool has_catch_ups(DiskId disk_id) const { return planner_.has_catch_ups(disk_id); }

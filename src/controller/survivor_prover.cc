@@ -73,6 +73,7 @@ Task<> SurvivorProver::obtain_proof(SurvivorProof& proof, ReplicaTarget target) 
     co_return;
   }
   delay_retry(proof);
+  proof.last_error = replica.error().message;
   spdlog::warn("volume {} column {} cannot be copied from disk {} alone, retrying in {:g} s: {}",
                format_id(target.column_id.volume_id), target.column_id.index,
                context_.describe_disk(target.disk_id), to_seconds(proof.retry_delay),
@@ -127,6 +128,7 @@ Task<> SurvivorProver::obtain_witness(SurvivorProof& proof, ReplicaTarget target
     co_return;
   }
   delay_retry(proof);
+  proof.last_error = fmt::format("no witness confirms it ({})", absl::StrJoin(causes, "; "));
   spdlog::warn("volume {} column {} has no witness for the copy of disk {}, retrying in {:g} s: {}",
                format_id(target.column_id.volume_id), target.column_id.index,
                context_.describe_disk(target.disk_id), to_seconds(proof.retry_delay),

@@ -28,7 +28,8 @@ struct SurvivorProof {
   uint32_t version = 0;
   TimePoint retry_time;
   Duration retry_delay{};
-  TaskScope request;  // At most one.
+  std::string last_error;  // Of the failure that has set `retry_delay`.
+  TaskScope request;       // At most one.
 };
 
 class SurvivorProver {

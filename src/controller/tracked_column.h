@@ -28,6 +28,7 @@ struct TrackedReplica {
   TimePoint no_space_time;      // Until then the member is replaced instead of retried.
   bool has_column = false;      // It has accepted a state, so it may hold a partial copy.
   FailureSeries failures;
+  std::string last_error;  // Of the failure that has set `retry_delay`.
   TimePoint retry_time;
   Duration retry_delay{};
   // A member that writers keep marking absent, although it answers probes, waits ever longer.
@@ -48,7 +49,8 @@ struct TrackedColumn {
   // This leader has reached `skipped_version` by `skip_count` consecutive skips of the margin.
   uint32_t skipped_version = 0;
   uint32_t skip_count = 0;
-  TimePoint expiry_time;  // Extended while work remains.
+  bool lacks_space = false;  // See ColumnPlan.
+  TimePoint expiry_time;     // Extended while work remains.
   uint64_t scan_number = 0;
 };
 

@@ -97,6 +97,7 @@ Task<Result<bool>> UnreliableDiskDrainer::drain_one_server(
     const std::string reason = fmt::format("missing for over half of {:g} s", to_seconds(window_));
     for (const DiskId disk_id : disk_ids) {
       FIRN_CO_RETURN_IF_ERROR(co_await drain_unreliable_disk(context_.metadata, disk_id, reason));
+      outages_.erase(disk_id);  // A cancellation can precede the next sample.
       spdlog::warn("disk {} was {}, and is drained", context_.describe_disk(disk_id), reason);
     }
     co_return true;

@@ -1,4 +1,5 @@
 #include "controller/volume_manager.h"
+#include "controller/silent_domains.h"
 
 #include <algorithm>
 
@@ -111,6 +112,25 @@ Task<Result<bool>> have_columns(ClusterContext& context, const std::vector<DiskR
   co_return has_column;
 }
 
+// A member can go down after the placement. The first column has the label, and so the name.
+Result<void> check_domain_count(const VolumeRecord& volume, const std::vector<DiskRecord>& disks) {
+  std::vector<DiskId> disk_ids;
+  for (const ColumnMember& member : volume.columns.front().members) {
+    if (member.is_in_write_set()) {
+      disk_ids.push_back(member.disk_id);
+    }
+  }
+  if (Topology(disks).count_domains(disk_ids) < kReplicaCount &&
+      !permits_two_domain_creation(disks)) {
+    return make_error(
+        ErrorCode::Unavailable,
+        "a new volume of this cluster needs working disks in {} failure domains; start "
+        "the servers that `firn status` names, or declare their disks lost",
+        kReplicaCount);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> check_same_parameters(const VolumeRecord& volume, const CreateVolumeRequest& request) {
@@ -182,13 +202,15 @@ auto VolumeManager::get_placement_snapshot() -> Task<Result<std::shared_ptr<Plac
     co_await monitor_.wait_for_registered_disks(*disks);
     auto snapshot = std::make_shared<PlacementSnapshot>(
         PlacementSnapshot{listing_count_, monitor_.build_topology(*disks)});
-    monitor_.add_unavailable_domain(snapshot->topology, *disks);
+    if (permits_two_domain_creation(*disks)) {
+      monitor_.add_unavailable_domain(snapshot->topology, *disks);
+    }
     // Fewer disks hold no new volume, and say too little about a store that may be a lost one.
     if (snapshot->topology.get_usable_disks().size() >= kReplicaCount) {
       const auto probe = [&] { return have_columns(context_, *disks); };
       const Result<void> available = co_await check_names_available(context_.metadata, probe);
       FIRN_CO_RETURN_IF_ERROR(available);
-      FIRN_CO_RETURN_IF_ERROR(auditor_.check_no_hidden_volume());
+      FIRN_CO_RETURN_IF_ERROR(co_await auditor_.check_no_hidden_volume());
     }
     placement_snapshot_ = std::move(snapshot);
   }
@@ -454,6 +476,7 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume, Semaphore
     next.lifecycle = VolumeLifecycle::Deleting;
   } else if (keeps_members) {
     FIRN_CO_RETURN_IF_ERROR(root);
+    FIRN_CO_RETURN_IF_ERROR(check_domain_count(volume, context_.list_disks()));
     std::vector<ReplicaTarget> targets = list_replica_targets(volume);
     std::erase_if(targets, [](const ReplicaTarget& target) {
       return !target.state.membership.find_member(target.disk_id)->is_in_write_set();

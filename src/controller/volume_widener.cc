@@ -61,6 +61,25 @@ VolumeWidener::VolumeWidener(ClusterContext& context, const DiskMonitor& monitor
   tasks_.spawn(run_releases());
 }
 
+void VolumeWidener::report_blocked_widenings(ControllerProgress& progress) const {
+  for (const auto& [volume_id, backoff] : backoffs_) {
+    const VolumeRecord* volume = context_.find_volume(backoff.volume_name, volume_id);
+    if (!backoff.orphan_error.empty() && volume != nullptr &&
+        volume->stripe_width < volume->stripe_width_max) {
+      const std::string message = fmt::format(
+          "a volume keeps its stripe width, because disks hold replicas of a widening that etcd "
+          "has lost: {}; bring all disks back or declare them lost, and run `firn metadata "
+          "rebuild` "
+          "if a replica may be in use",
+          backoff.orphan_error);
+      progress.blocked_operations.push_back({.code = "widening_blocked",
+                                             .message = message,
+                                             .volume_name = volume->name,
+                                             .degrades_health = false});
+    }
+  }
+}
+
 Task<> VolumeWidener::run_scans() {
   std::set<DiskId> previous_ids;
   std::string logged_message;
@@ -148,9 +167,12 @@ Task<Result<void>> VolumeWidener::widen_volume(std::string name, Topology& topol
     co_return {};
   }
   std::ranges::transform(*copysets, std::back_inserter(plan.added_columns), make_membership);
-  const Result<void> added = co_await add_columns(volume, plan);
+  std::string orphan_error;
+  const Result<void> added = co_await add_columns(volume, plan, orphan_error);
   if (!added) {
     Backoff& backoff = backoffs_[volume.id];
+    backoff.volume_name = name;
+    backoff.orphan_error = std::move(orphan_error);
     backoff.delay =
         increase_backoff(backoff.delay, context_.options.retry_delay_min, kRetryDelayMax);
     backoff.retry_time = context_.runtime.get_time() + backoff.delay;
@@ -169,7 +191,8 @@ Task<Result<void>> VolumeWidener::widen_volume(std::string name, Topology& topol
 // Each attempt gives all columns a version that no earlier attempt has used. So the replicas that a
 // failed attempt leaves are older than any later column with their index, and the disks of the
 // existing columns contradict a store that was rolled back across the attempt.
-Task<Result<void>> VolumeWidener::add_columns(VolumeRecord volume, Plan plan) {
+Task<Result<void>> VolumeWidener::add_columns(VolumeRecord volume, Plan plan,
+                                              std::string& orphan_error) {
   const auto set_width = [&](VolumeRecord& record) { record.stripe_width = plan.stripe_width; };
   if (plan.added_columns.empty()) {
     FIRN_CO_RETURN_IF_ERROR(co_await update_if_unchanged(context_.metadata, volume, set_width));
@@ -208,6 +231,7 @@ Task<Result<void>> VolumeWidener::add_columns(VolumeRecord volume, Plan plan) {
   } else if (has_error_code(result, ErrorCode::Fenced)) {
     const Result<void> dropped = co_await drop_orphan_replicas(*reserved);
     if (!dropped) {
+      orphan_error = dropped.error().message;
       result =
           make_error(ErrorCode::Fenced, "{}; cannot drop the replicas of an earlier widening: {}",
                      result.error().message, dropped.error().message);

@@ -17,6 +17,9 @@ class VolumeWidener {
   VolumeWidener(ClusterContext& context, const DiskMonitor& monitor, ColumnAuditor& auditor,
                 const LabelPublisher& labels);
 
+  // Adds the volumes whose latest attempt has met replicas that it cannot drop.
+  void report_blocked_widenings(ControllerProgress& progress) const;
+
  private:
   struct Plan {
     uint32_t stripe_width = 0;
@@ -25,12 +28,14 @@ class VolumeWidener {
   struct Backoff {
     Duration delay{};
     TimePoint retry_time;
+    std::string volume_name;
+    std::string orphan_error;  // Why the latest attempt has kept the replicas of an earlier one.
   };
 
   Task<> run_scans();
   bool is_candidate(const VolumeRecord& volume) const;
   Task<Result<void>> widen_volume(std::string name, Topology& topology);
-  Task<Result<void>> add_columns(VolumeRecord volume, Plan plan);
+  Task<Result<void>> add_columns(VolumeRecord volume, Plan plan, std::string& orphan_error);
   // Fails unless every member accepts the state that `volume` has for it.
   Task<Result<void>> install_states(const VolumeRecord& volume);
   Task<Result<void>> create_replicas(const VolumeRecord& widened, uint32_t first_column_index);

@@ -66,6 +66,15 @@ struct ControllerProgress {
     uint64_t silence_ms = 0;
     FIRN_FIELDS(agent_name, address, silence_ms)
   };
+  // Work that the controller refuses or keeps retrying. See ClusterProblem.
+  struct BlockedOperation {
+    std::string code;
+    std::string message;
+    std::string volume_name;  // Empty if it concerns no single volume.
+    std::vector<DiskId> disk_ids;
+    bool degrades_health = true;
+    FIRN_FIELDS(code, message, volume_name, disk_ids, degrades_health)
+  };
 
   uint32_t queued_column_count = 0;  // Planned moves that have not started.
   uint64_t queued_bytes = 0;
@@ -79,9 +88,13 @@ struct ControllerProgress {
   std::vector<VolumeUsage> sampled_usages;  // The last answers of the writers in projects.
   std::vector<SilentHost> silent_hosts;
   std::optional<BootTime> boot_time;  // The controller's clock, which measures the lag of mirrors.
+  std::vector<BlockedOperation> blocked_operations;
+  // In ascending order. A column of each has no target for a copy, for lack of space.
+  std::vector<VolumeId> space_waiting_volume_ids;
   FIRN_FIELDS(queued_column_count, queued_bytes, copied_bytes_per_second, blocked_disk_ids,
               outdated_label_count, unrecorded_volume_ids)
-  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_usages, silent_hosts, boot_time)
+  FIRN_ADDED_FIELDS(silent_disk_ids, silent_agent_names, sampled_usages, silent_hosts, boot_time,
+                    blocked_operations, space_waiting_volume_ids)
 };
 
 // Answered by the leading controller.

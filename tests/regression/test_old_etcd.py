@@ -287,8 +287,9 @@ def test_rename_does_not_take_the_name_of_an_unreachable_volume(wide_cluster):
     assert "may hold a volume" in cluster.run_refused_command("volume", "rename", "other", "db")
 
 
-def test_creation_waits_only_for_servers_that_the_controller_has_never_seen(wide_cluster):
-    cluster = wide_cluster
+def test_creation_waits_only_for_servers_that_the_controller_has_never_seen(start_cluster):
+    """A cluster of four failure domains can have created a volume on the two silent ones."""
+    cluster = start_cluster(server_count=4, disks_per_server=1, agent_count=1)
     create_volume(cluster, "first")
     wait_for_labels(cluster)
     disk_ids = [cluster.wait_for_disk(f"{name}/disk0", "up")["id"] for name in FIRST_SERVERS[:2]]
@@ -298,7 +299,7 @@ def test_creation_waits_only_for_servers_that_the_controller_has_never_seen(wide
     cluster.inject_fault("kill", "controller0")
     cluster.inject_fault("restart", "controller0")
     message = cluster.run_refused_command("volume", "create", "third", "--size", "4M")
-    assert "have not responded to this controller" in message
+    assert "may hold a volume" in message
     cluster.run_command("disk", "declare-lost", disk_ids[0], "--yes")
     cluster.run_command("volume", "create", "third", "--size", "4M")
 

@@ -64,4 +64,10 @@ testing::AssertionResult Scenario::wait_until_repaired() {
   return is_success(world.run(retry_until_success(cluster, 1min, audit)));
 }
 
+std::optional<ClusterProblem> Scenario::find_problem(std::string_view code) {
+  const ClusterHealth health = world.run(cluster.get_health()).value();
+  const auto problem = std::ranges::find(health.problems, code, &ClusterProblem::code);
+  return problem == health.problems.end() ? std::nullopt : std::optional(*problem);
+}
+
 }  // namespace firn::sim

@@ -37,6 +37,8 @@ struct Scenario {
   // Cuts the power of agent0, attaches to agent1 and compares the content with the history.
   testing::AssertionResult verify_recovery();
   testing::AssertionResult wait_until_repaired();
+  // Returns the first problem with `code` that `firn status` would report.
+  std::optional<ClusterProblem> find_problem(std::string_view code);
 
   World world;
   SimulatedLog log;

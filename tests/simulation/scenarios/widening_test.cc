@@ -114,6 +114,7 @@ class WideningTest : public testing::Test, protected Scenario {
           std::ranges::count(reply.value().columns, orphan.column_id, &ColumnSummary::column_id),
           1);
     }
+    EXPECT_TRUE(find_problem("widening_blocked"));  // N273.
   }
 
   std::vector<ReplicaTarget> orphans;
