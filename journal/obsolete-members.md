@@ -18,6 +18,12 @@ so no rule can refuse one and serve the other.
 Two later ideas separate the cases only in part, and were not built. Reading the record only after a member's host has rebooted misses a container or a restored state directory, and stops a volume at each reboot during an outage of etcd.
 Asking a majority of the servers whether a member is lost fails with four or five servers, where the three members are one.
 
+A third idea is a lease: the writer reads its record only if the restarted member was silent for longer than some time, and a promotion from one member waits that long. It was not built, because a reboot
+during an outage of etcd would exceed any time that an operator can be asked to wait in an emergency.
+
+So the assumption is now checked where it is made: [`declare-lost` refuses](bugs/N1100-replaced-writer-on-restarted-members.md) while a writer may reach the disk. The model declares the two members separately, as the command does.
+Reusing `--allow-data-loss` for the operator's statement was rejected, because it skips every other check.
+
 A read per column would cost a wide volume hundreds of reads after a loss of power. So the writer first sends a heartbeat to all members, and one read covers every restart that it has seen.
 
 ## A stale last member (N1101, N1116, N510)

@@ -32,6 +32,7 @@ struct DiskArguments {
   std::string size = "0";
   bool assume_yes = false;
   bool allow_data_loss = false;
+  bool is_powered_off = false;
   bool cancel = false;
   bool wait = false;
 };
@@ -87,7 +88,9 @@ CommandTask run_declare_lost(ClusterClient& client, const DiskArguments& argumen
     FIRN_CO_RETURN_IF_ERROR(co_await declare_disk_lost(*client.metadata, *disk_id, true));
   } else {
     const std::set<DiskId> disk_ids{*disk_id};
-    FIRN_CO_RETURN_IF_ERROR(co_await declare_disks_lost(get_loss_environment(client), disk_ids));
+    DiskLossEnvironment environment = get_loss_environment(client);
+    environment.are_disks_powered_off = arguments.is_powered_off;
+    FIRN_CO_RETURN_IF_ERROR(co_await declare_disks_lost(environment, disk_ids));
   }
   co_return CommandOutput{
       {{"id", id_text}, {"name", (*disk)->name}, {"state", "lost"}},
@@ -357,6 +360,8 @@ void add_disk_commands(CLI::App& app, CommandContext& context) {
   add_yes_flag(declare, arguments->assume_yes);
   declare.add_flag("--allow-data-loss", arguments->allow_data_loss,
                    "Proceed even if no other working disk holds the data of a column");
+  declare.add_flag("--powered-off", arguments->is_powered_off,
+                   "State that no host can reach the disk, if its writers cannot confirm that");
   set_cluster_action(declare, context, arguments, run_declare_lost);
 }
 

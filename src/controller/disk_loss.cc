@@ -6,12 +6,15 @@
 #include <map>
 
 #include "client/history_confirmation.h"
+#include "client/host_probe.h"
 #include "client/probe_timeout.h"
 #include "controller/disk_administration.h"
 #include "controller/tombstone_archive.h"
 #include "controller/volume_evidence.h"
+#include "metadata/agent_address.h"
 #include "metadata/outdated_record.h"
 #include "metadata/record_store.h"
+#include "rpc/reachability_messages.h"
 #include "runtime/concurrency.h"
 
 namespace firn {
@@ -41,7 +44,8 @@ class CopySurvey {
       add_affected_column(column_id, format_id(column_id.volume_id), membership, columns);
     }
     FIRN_CO_RETURN_IF_ERROR(check_columns(columns));
-    co_return co_await check_survivors_current(columns);
+    FIRN_CO_RETURN_IF_ERROR(co_await check_survivors_current(columns));
+    co_return co_await check_writers_disconnected(columns, *volumes);
   }
 
   Task<Result<void>> check_columns_recorded() {
@@ -246,12 +250,16 @@ class CopySurvey {
     return {};
   }
 
+  size_t count_responding_members(const AffectedColumn& column) const {
+    return std::ranges::count_if(
+        column.active_ids, [&](DiskId id) { return disks_.at(id).columns.contains(column.id); });
+  }
+
   // A second responding member would expose one that an older store wrongly lists as active.
   Task<Result<void>> check_survivors_current(const std::vector<AffectedColumn>& columns) const {
     std::set<std::string> volume_names;
     for (const AffectedColumn& column : columns) {
-      const auto has_column = [&](DiskId id) { return disks_.at(id).columns.contains(column.id); };
-      if (std::ranges::count_if(column.active_ids, has_column) < 2) {
+      if (count_responding_members(column) < 2) {
         volume_names.insert(column.volume_name);
       }
     }
@@ -271,6 +279,85 @@ class CopySurvey {
                            "writes unless etcd is current: {}. Bring more servers back, or accept "
                            "that risk with `firn disk declare-lost ID --allow-data-loss`",
                            fmt::join(volume_names, ", "), confirmed.error().message);
+    }
+    co_return {};
+  }
+
+  // Only the remaining member will know that the write set is obsolete. If its host returns to an
+  // old image, a replaced writer notices that only if the other members have been down for it.
+  Task<Result<void>> check_writers_disconnected(const std::vector<AffectedColumn>& columns,
+                                                const std::vector<VolumeRecord>& volumes) const {
+    if (environment_.are_disks_powered_off) {
+      co_return {};
+    }
+    std::map<DiskId, std::set<VolumeId>> volume_ids;
+    for (const AffectedColumn& column : columns) {
+      for (const DiskId disk_id : column.active_ids) {
+        if (is_selected(disk_id) && count_responding_members(column) < 2) {
+          volume_ids[disk_id].insert(column.id.volume_id);
+        }
+      }
+    }
+    const std::vector<std::pair<DiskId, std::set<VolumeId>>> entries(volume_ids.begin(),
+                                                                     volume_ids.end());
+    const auto check_disk = [&](size_t index) {
+      return check_disk_unreachable(disks_.at(entries[index].first).record, entries[index].second,
+                                    volumes);
+    };
+    co_return co_await run_in_parallel(entries.size(), kDiskConcurrency, check_disk);
+  }
+
+  // A host that answers shows that the disk is down. A silent one may only be cut off from this
+  // one.
+  Task<Result<void>> check_disk_unreachable(const DiskRecord& disk,
+                                            const std::set<VolumeId>& volume_ids,
+                                            const std::vector<VolumeRecord>& volumes) const {
+    const HostResponse response = co_await probe_host(environment_.rpc, disk.address);
+    if (response == HostResponse::DaemonAnswers || response == HostResponse::HostAnswers) {
+      co_return {};
+    }
+    std::vector<const VolumeRecord*> written_volumes;
+    for (const VolumeRecord& volume : volumes) {
+      if (volume_ids.contains(volume.id) && (volume.attachment || volume.lease_wait_pending)) {
+        written_volumes.push_back(&volume);
+      }
+    }
+    const auto check_volume = [&](size_t index) -> Task<Result<void>> {
+      const VolumeRecord& volume = *written_volumes[index];
+      const Result<void> checked = co_await check_writer_link(volume, disk.id);
+      if (!checked) {
+        co_return make_error(ErrorCode::Conflict,
+                             "disk {0} may only be cut off from this host, and a writer of volume "
+                             "'{1}' may still use "
+                             "it: {2}. Repair the network, or power off or disconnect server {3}, "
+                             "and run `firn disk "
+                             "declare-lost {4} --powered-off`",
+                             disk.name, volume.name, checked.error().message, disk.server_name,
+                             format_id(disk.id));
+      }
+      co_return {};
+    };
+    co_return co_await run_in_parallel(written_volumes.size(), kDiskConcurrency, check_volume);
+  }
+
+  // Succeeds if the only possible writer of `volume` reports that it does not reach the disk.
+  Task<Result<void>> check_writer_link(const VolumeRecord& volume, DiskId disk_id) const {
+    if (volume.lease_wait_pending) {
+      co_return make_error(ErrorCode::Conflict, "an earlier attachment has not been fenced");
+    }
+    const std::string& agent_name = volume.attachment->agent_name;
+    const Result<std::string> address =
+        co_await find_agent_address(environment_.metadata, agent_name, volume.name);
+    FIRN_CO_RETURN_IF_ERROR(address);
+    const ProbeDiskLinksRequest request{{disk_id}};
+    const auto reply = co_await send_probe(environment_.clock, environment_.rpc, *address, request,
+                                           kRequestTimeout + ProbeDiskLinksRequest::kTimeout);
+    if (!reply) {
+      co_return make_error(ErrorCode::Conflict, "agent {} does not answer ({})", agent_name,
+                           reply.error().message);
+    }
+    if (reply->unreachable_disk_ids.empty()) {
+      co_return make_error(ErrorCode::Conflict, "agent {} reaches that disk", agent_name);
     }
     co_return {};
   }

@@ -13,11 +13,14 @@ struct DiskLossEnvironment {
   Clock& clock;
   MetadataStore& metadata;
   RpcClient& rpc;
+  // The operator states that no host can reach the disks. Otherwise that needs evidence.
+  bool are_disks_powered_off = false;
 };
 
 // Changes nothing. Fails with ErrorCode::Conflict unless each column with an active member in
 // `disk_ids` has another active member that responds, works and lists the column. Includes the
-// columns that the disks have and the metadata store lacks.
+// columns that the disks have and the metadata store lacks. If one member remains, also fails if a
+// writer may still reach a disk that is silent here; see spec/restart.pml.
 Task<Result<void>> check_disk_loss(DiskLossEnvironment environment, std::set<DiskId> disk_ids);
 
 // Changes nothing. Fails with ErrorCode::Conflict if one of `disk_ids` holds a column that a drain

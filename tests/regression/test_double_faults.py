@@ -1,6 +1,8 @@
 """Faults that stay in place, and the commands that concern them."""
 
+import contextlib
 import json
+import socket
 import time
 
 import pytest
@@ -9,6 +11,19 @@ from support.api_server import ApiServer
 from support.block_io import open_export, verify_pattern, write_pattern
 from support.polling import wait_until
 from support.units import MIB
+
+
+@contextlib.contextmanager
+def drop_connection_requests(addresses):
+    """Makes the ports of stopped daemons silent: Linux drops a SYN while the backlog is full."""
+    with contextlib.ExitStack() as stack:
+        for address in addresses:
+            host, port = address.rsplit(":", 1)
+            stack.enter_context(socket.create_server((host, int(port)), backlog=0))
+            filler = stack.enter_context(socket.socket())
+            filler.setblocking(False)
+            filler.connect_ex((host, int(port)))
+        yield
 
 
 def test_volume_attaches_after_two_failed_disks_of_a_column_are_declared_lost(start_cluster):
@@ -25,6 +40,33 @@ def test_volume_attaches_after_two_failed_disks_of_a_column_are_declared_lost(st
         cluster.run_command("disk", "declare-lost", disk["id"], "--yes")
 
     with open_export(cluster.run_command("volume", "attach", "data")["uri"]) as handle:
+        verify_pattern(handle, 1, 4 * MIB)
+
+
+def test_silent_disks_of_a_silent_writer_are_declared_lost_only_if_powered_off(start_cluster):
+    """N1100."""
+    cluster = start_cluster(server_count=5, disks_per_server=1, agent_count=2)
+    cluster.run_command("volume", "create", "data", "--size", "4M", "--stripe-width", 3,
+                        "--flush-mode", "durable")
+    attachment = cluster.run_command("volume", "attach", "data", "--agent", "agent0")
+    with open_export(attachment["uri"]) as handle:
+        write_pattern(handle, 1, 4 * MIB)
+        handle.flush()
+    survivor, *others = cluster.get_volume_status("data")["columns"][0]["disks"]
+    server_names = [disk["name"].split("/")[0] for disk in others]
+    cluster.inject_faults("kill", ["agent0", *server_names])
+    wait_until(lambda: list(cluster.directory.rglob(f"*@survivor-{survivor['id']}")),
+               "the survivor's saved membership")
+    addresses = [disk["address"] for disk in cluster.run_command("disk", "list")
+                 if disk["name"].split("/")[0] in server_names]
+    with drop_connection_requests(addresses):
+        message = cluster.run_refused_command("disk", "declare-lost", others[0]["id"], "--yes")
+        assert "--powered-off" in message
+        for disk in others:
+            cluster.run_command("disk", "declare-lost", disk["id"], "--yes", "--powered-off")
+
+    attachment = cluster.run_command("volume", "attach", "data", "--agent", "agent1", "--force")
+    with open_export(attachment["uri"]) as handle:
         verify_pattern(handle, 1, 4 * MIB)
 
 

@@ -43,10 +43,31 @@ class ObsoleteMemberTest : public SurvivorTest {
     world.get_network().heal_partitions();
   }
 
-  Result<void> try_declaring_other_members_lost() {
+  Result<void> try_declaring_other_members_lost(bool are_disks_powered_off = false) {
     Process& client = cluster.get_client();
-    return world.run(declare_disks_lost({client, client.get_metadata_store(), cluster.get_rpc()},
-                                        {first.disk_ids[0], second.disk_ids[0]}));
+    return world.run(declare_disks_lost(
+        {client, client.get_metadata_store(), cluster.get_rpc(), are_disks_powered_off},
+        {first.disk_ids[0], second.disk_ids[0]}));
+  }
+
+  void expect_refusal_for_writer(const std::string& cause) {
+    const Result<void> declared = try_declaring_other_members_lost();
+    ASSERT_TRUE(has_error_code(declared, ErrorCode::Conflict));
+    EXPECT_THAT(declared.error().message, HasSubstr(cause));
+    EXPECT_THAT(declared.error().message, HasSubstr("--powered-off"));
+  }
+
+  void isolate_other_members() {
+    world.get_network().isolate_host(first.get_host());
+    world.get_network().isolate_host(second.get_host());
+  }
+
+  void isolate_other_members_except_from_writer() {
+    isolate_other_members();
+    for (const Node* member : {&first, &second}) {
+      world.get_network().unblock_link(member->get_host(), get_agent(0).get_host());
+      world.get_network().unblock_link(get_agent(0).get_host(), member->get_host());
+    }
   }
 
   // `remove_members` makes the other members silent for the controller. They return together with
@@ -66,7 +87,8 @@ class ObsoleteMemberTest : public SurvivorTest {
     block_writer_from_store();
     remove_members();
     world.run_for(1min);
-    declare_other_members_lost();
+    ASSERT_TRUE(is_success(try_declaring_other_members_lost(/*are_disks_powered_off=*/true)));
+    world.run_for(10s);
     const Result<Guest*> successor = world.run(narrow.attach_volume(get_agent(1), true));
     ASSERT_TRUE(is_success(successor));
     save_data();
@@ -104,20 +126,58 @@ TEST_F(ObsoleteMemberTest, ReplacedWriterIsNotRevivedByRestartedMembers) {
 }
 
 TEST_F(ObsoleteMemberTest, ReplacedWriterIsNotRevivedByPartitionedMembers) {
-  replace_writer_and_restore_members([this] {
-    world.get_network().isolate_host(first.get_host());
-    world.get_network().isolate_host(second.get_host());
-  });
+  replace_writer_and_restore_members([this] { isolate_other_members(); });
   expect_no_service_by_replaced_writer();
 }
 
+TEST_F(ObsoleteMemberTest, MembersThatTheWriterReachesAreNotDeclaredLost) {
+  isolate_other_members_except_from_writer();
+  world.run_for(1min);
+  expect_refusal_for_writer("reaches that disk");
+}
+
+TEST_F(ObsoleteMemberTest, MembersThatASilentWriterMayReachAreNotDeclaredLost) {
+  narrow.allow_ends();
+  world.get_network().isolate_host(get_agent(0).get_host());
+  isolate_other_members_except_from_writer();
+  world.run_for(1min);
+  expect_refusal_for_writer("does not answer");
+  // The record then names another agent, which reaches neither member.
+  const AttachVolumeRequest request{.name = "narrow", .force = true};
+  EXPECT_FALSE(world.run(cluster.call(get_agent(1), request, 1min)));
+  expect_refusal_for_writer("has not been fenced");
+}
+
+TEST_F(ObsoleteMemberTest, SilentMembersAreDeclaredLostIfTheWriterDoesNotReachThem) {
+  isolate_other_members();
+  world.run_for(1min);
+  declare_other_members_lost();
+  save_data();
+}
+
+TEST_F(ObsoleteMemberTest, SilentMembersAreDeclaredLostWhileTheWriterWaitsToResume) {
+  isolate_other_members();
+  Cluster::kill_node(get_agent(0));
+  cluster.start_node(get_agent(0));
+  world.run_for(1min);
+  declare_other_members_lost();
+  world.run_for(1min);
+  save_data();
+}
+
+TEST_F(ObsoleteMemberTest, StoppedMembersAreDeclaredLostBesideASilentWriter) {
+  narrow.allow_ends();
+  world.get_network().isolate_host(get_agent(0).get_host());
+  kill_other_members();
+  world.run_for(1min);
+  declare_other_members_lost();
+  EXPECT_TRUE(verify_takeover());
+}
+
+// The operator's statement that the members are powered off is wrong.
 TEST_F(ObsoleteMemberTest, ReplacedWriterIsNotRevivedByLostMembersThatItReachedThroughout) {
   replace_writer_and_restore_members([this] {
-    for (const Node* member : {&first, &second}) {
-      world.get_network().isolate_host(member->get_host());
-      world.get_network().unblock_link(member->get_host(), get_agent(0).get_host());
-      world.get_network().unblock_link(get_agent(0).get_host(), member->get_host());
-    }
+    isolate_other_members_except_from_writer();
     narrow_guest.submit_request({.sector_count = 1});
     world.run_for(10ms);
     narrow_guest.stop();
@@ -228,6 +288,20 @@ TEST_F(ObsoleteMemberTest, SalvageWithASilentMemberNeedsAConfirmationOfTheStore)
   world.get_network().heal_partitions();
   world.run_for(20s);
   EXPECT_TRUE(is_success(salvage_volume("copy")));
+}
+
+TEST_F(ObsoleteMemberTest, LastMemberThatHasRestartedAloneIsTrusted) {
+  Cluster::kill_node(first);
+  save_data();
+  ASSERT_FALSE(is_active(first));
+  Cluster::kill_node(second);
+  restart_survivor();
+  world.run_for(2min);
+  const std::optional<ClusterProblem> problem = find_problem("repair_failing");
+  ASSERT_TRUE(problem);
+  EXPECT_THAT(problem->message, HasSubstr("is not trusted alone"));
+  expect_known_bug("N1119",
+                   [this] { EXPECT_TRUE(is_success(try_declaring_other_members_lost())); });
 }
 
 TEST_F(ObsoleteMemberTest, CopyIsPromotedWhileTwoServersAreDown) {
