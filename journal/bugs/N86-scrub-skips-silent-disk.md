@@ -6,8 +6,9 @@
 
 **Cause:** A disk that was not healthy counted as done.
 
-**Fix:** Such replicas are kept in a list, which is tried every 5 s. A change of the leading controller forgets that list.
+**Fix:** Such replicas are kept in a list, which is tried every 5 s. etcd has the range of their slots for each disk, from which a new leader derives the list.
+Holding the cycle's position back instead would make each new leader repeat all scrubs since the disk fell silent.
 
-**Cost:** None.
+**Cost:** One key, which exists only while a scrub is deferred. A new leader may scrub some replicas of such a disk twice.
 
-**Test:** `RepairTest.ScrubsAReplicaWhoseDiskWasSilentAtItsTime`.
+**Test:** `DeferredScrubTest.ScrubsAReplicaWhoseDiskWasSilentAtItsTime`.

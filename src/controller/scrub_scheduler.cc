@@ -1,6 +1,7 @@
 #include "controller/scrub_scheduler.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "base/threshold.h"
 
@@ -15,6 +16,21 @@ constexpr Duration kScrubTimeout = 365 * 24h;
 constexpr int kAttemptCountMax = 3;
 constexpr Duration kDeferredScrubInterval = 5s;
 constexpr const char* kCursorKey = "scrub/next_slot";
+// One line per disk: its id, the index of its first slot with a deferred replica, and the number of
+// slots up to the last.
+constexpr const char* kDeferredSlotsKey = "scrub/deferred_slots";
+
+uint32_t get_slot_index(ColumnId column_id) {
+  return hash_pair(column_id.volume_id, column_id.index) % kSlotCount;
+}
+
+Task<Result<void>> replace_value(MetadataStore& metadata, std::string key,
+                                 std::optional<std::string> value) {
+  const Result<KeyValue> entry = co_await metadata.get(key);
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  FIRN_CO_RETURN_IF_ERROR(co_await metadata.compare_and_swap(key, entry->revision, value));
+  co_return {};
+}
 
 }  // namespace
 
@@ -27,8 +43,9 @@ ScrubScheduler::ScrubScheduler(ClusterContext& context, const DiskMonitor& monit
 Task<> ScrubScheduler::run_deferred_scrubs() {
   while (true) {
     co_await context_.runtime.sleep_for(kDeferredScrubInterval);
-    const auto replicas = std::exchange(deferred_replicas_, {});
-    for (const auto& [volume_name, column_id, disk_id] : replicas) {
+    retried_replicas_ = std::exchange(deferred_replicas_, {});
+    for (; !retried_replicas_.empty(); retried_replicas_.erase(retried_replicas_.begin())) {
+      const auto& [volume_name, column_id, disk_id] = *retried_replicas_.begin();
       co_await scrub_member(volume_name, column_id, disk_id);
     }
   }
@@ -38,15 +55,13 @@ Task<> ScrubScheduler::run_slots() {
   Runtime& runtime = context_.runtime;
   const ControllerOptions& options = context_.options;
   co_await runtime.sleep_for(options.missing_timeout);  // Until all disks have been probed.
-  Result<KeyValue> cursor = co_await context_.metadata.get(kCursorKey);
-  while (!cursor) {
-    co_await runtime.sleep_for(options.retry_delay_min);
-    cursor = co_await context_.metadata.get(kCursorKey);
-  }
+  const std::optional<std::string> cursor = co_await wait_for_value(kCursorKey);
   uint32_t slot_index = 0;
-  if (!absl::SimpleAtoi(cursor->value.value_or(""), &slot_index) || slot_index >= kSlotCount) {
+  if (!absl::SimpleAtoi(cursor.value_or(""), &slot_index) || slot_index >= kSlotCount) {
     slot_index = 0;
   }
+  saved_deferred_slots_ = co_await wait_for_value(kDeferredSlotsKey);
+  restore_deferred_replicas(saved_deferred_slots_.value_or(""));
   TimePoint save_time = runtime.get_time();
   TimePoint due_time = save_time;
   // A slot starts on time although earlier ones still run, and late ones catch up.
@@ -58,7 +73,8 @@ Task<> ScrubScheduler::run_slots() {
       for (const auto& [column_id, number] : running_columns_) {
         unfinished_number = std::min(unfinished_number, number);
       }
-      const Result<void> saved = co_await save_cursor(unfinished_number % kSlotCount);
+      const Result<void> saved =
+          co_await save_cursor(unfinished_number % kSlotCount, format_deferred_slots(slot_number));
       save_time = saved ? now : save_time;
     }
     due_time =
@@ -67,14 +83,71 @@ Task<> ScrubScheduler::run_slots() {
   }
 }
 
-Task<Result<void>> ScrubScheduler::save_cursor(uint32_t slot_index) {
-  const Result<KeyValue> cursor = co_await context_.metadata.get(kCursorKey);
-  FIRN_CO_RETURN_IF_ERROR(cursor);
-  const std::optional<std::string> value = std::to_string(slot_index);
-  const Result<Revision> revision =
-      co_await context_.metadata.compare_and_swap(kCursorKey, cursor->revision, value);
-  FIRN_CO_RETURN_IF_ERROR(revision);
-  co_return {};
+Task<std::optional<std::string>> ScrubScheduler::wait_for_value(std::string key) {
+  while (true) {
+    Result<KeyValue> entry = co_await context_.metadata.get(key);
+    if (entry) {
+      co_return std::move(entry->value);
+    }
+    co_await context_.runtime.sleep_for(context_.options.retry_delay_min);
+  }
+}
+
+// The cursor passes a deferred replica only after the store has it.
+Task<Result<void>> ScrubScheduler::save_cursor(uint32_t slot_index,
+                                               std::optional<std::string> deferred_slots) {
+  if (deferred_slots != saved_deferred_slots_) {
+    saved_deferred_slots_ = "";  // Equals no formatted value, because the outcome may be unknown.
+    FIRN_CO_RETURN_IF_ERROR(
+        co_await replace_value(context_.metadata, kDeferredSlotsKey, deferred_slots));
+    saved_deferred_slots_ = std::move(deferred_slots);
+  }
+  co_return co_await replace_value(context_.metadata, kCursorKey, std::to_string(slot_index));
+}
+
+std::optional<std::string> ScrubScheduler::format_deferred_slots(uint64_t slot_number) const {
+  std::map<DiskId, std::set<uint32_t>> distances;  // From each slot to `slot_number`.
+  for (const ReplicaSet* replicas : {&deferred_replicas_, &retried_replicas_}) {
+    for (const auto& [volume_name, column_id, disk_id] : *replicas) {
+      distances[disk_id].insert((slot_number + kSlotCount - get_slot_index(column_id)) %
+                                kSlotCount);
+    }
+  }
+  std::string text;
+  for (const auto& [disk_id, values] : distances) {
+    text += fmt::format("{} {} {}\n", format_id(disk_id),
+                        (slot_number + kSlotCount - *values.rbegin()) % kSlotCount,
+                        *values.rbegin() - *values.begin() + 1);
+  }
+  return text.empty() ? std::nullopt : std::optional(text);
+}
+
+void ScrubScheduler::restore_deferred_replicas(const std::string& deferred_slots) {
+  struct SlotRange {
+    uint32_t first_index = 0;
+    uint32_t count = 0;
+  };
+  std::map<DiskId, SlotRange> ranges;
+  for (const absl::string_view line : absl::StrSplit(deferred_slots, '\n')) {
+    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
+    if (SlotRange range; fields.size() == 3 && absl::SimpleAtoi(fields[1], &range.first_index) &&
+                         absl::SimpleAtoi(fields[2], &range.count)) {
+      ranges[parse_id(fields[0]).value_or(0)] = range;
+    }
+  }
+  for (const auto& [name, volume] : context_.volumes.get_records()) {
+    for (uint32_t index = 0; index < volume.columns.size(); ++index) {
+      const ColumnId column_id{volume.id, index};
+      for (const ColumnMember& member : volume.columns[index].members) {
+        if (const auto range = ranges.find(member.disk_id);
+            range != ranges.end() &&
+            (get_slot_index(column_id) + kSlotCount - range->second.first_index) % kSlotCount <
+                range->second.count) {
+          deferred_replicas_.emplace(name, column_id, member.disk_id);
+        }
+      }
+    }
+  }
 }
 
 Task<> ScrubScheduler::start_slot(uint64_t slot_number) {
@@ -82,7 +155,7 @@ Task<> ScrubScheduler::start_slot(uint64_t slot_number) {
   for (const auto& [name, volume] : context_.volumes.get_records()) {
     for (uint32_t index = 0; index < volume.columns.size(); ++index) {
       if (volume.lifecycle == VolumeLifecycle::Ready &&
-          hash_pair(volume.id, index) % kSlotCount == slot_number % kSlotCount) {
+          get_slot_index({volume.id, index}) == slot_number % kSlotCount) {
         columns.emplace_back(name, ColumnId{volume.id, index});
       }
     }

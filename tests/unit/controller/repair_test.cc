@@ -398,7 +398,12 @@ TEST_F(RepairTest, ScrubsEveryReplicaOncePerIntervalAcrossRestarts) {
   EXPECT_THAT(get_disk(0).get_counters().data_read_count - read_count, testing::AnyOf(1, 2));
 }
 
-TEST_F(RepairTest, ScrubsAReplicaWhoseDiskWasSilentAtItsTime) {
+// N86. The parameter says whether the controller restarts during the silence.
+class DeferredScrubTest : public RepairTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Restart, DeferredScrubTest, testing::Bool());
+
+TEST_P(DeferredScrubTest, ScrubsAReplicaWhoseDiskWasSilentAtItsTime) {
   options_.scrub_interval = 200s;
   options_.lost_grace_period = 1h;
   start_with_volume(3, 1);
@@ -417,6 +422,10 @@ TEST_F(RepairTest, ScrubsAReplicaWhoseDiskWasSilentAtItsTime) {
   ASSERT_TRUE(wait_until([&] { return get_read_count(1) > initial_counts[1]; }, 250s));
   world_.run_for(20s);
   ASSERT_EQ(get_read_count(0), initial_counts[0]);
+  if (GetParam()) {
+    controller_process_.kill();
+    start_controller(controller_process_);
+  }
   world_.get_network().heal_partitions();
   EXPECT_TRUE(wait_until([&] { return get_read_count(0) > initial_counts[0]; }, 60s));
 }
