@@ -10,6 +10,8 @@
 A pass deletes the list before it removes a record, accepts a restored store, or works on a volume with another name.
 
 **Still refused:** All names, while disks of two servers are silent, or while a deferred volume lacks its label or a column and those may be on silent or unknown disks. Such disks can hold further volumes.
-Growth in a project with a quota also waits, because its charge is unknown and the quota itself is restored only at the completion.
 
-**Tests:** `ForkedMembershipTest.OutdatedVolumeBlocksNoCreation` and `ForkedMembershipTest.UnrecordedVolumeReservesOnlyItsName`.
+**Quotas:** The list also names the projects of the deferred volumes, and such a pass restores the projects of the recorded ones. Any other project may grow.
+All with a quota wait if the project of a deferred volume is unknown. So does one with a deleted parent whose clone has no record.
+
+**Tests:** `OutdatedVolumeBlocksNoCreation`, `UnrecordedVolumeReservesOnlyItsName` and `OnlyTheProjectOfAnUnrecordedVolumeCannotGrow` of `ForkedMembershipTest`.

@@ -159,14 +159,29 @@ bool may_be_on_unknown_disks(const RebuildPass& pass, const DeferredVolume& volu
             has_dropped_latest_column(evidence, pass.availability)));
 }
 
-// Lets creations take every name except those of the deferred volumes.
+// Returns no entry unless the labels show the project of every deferred volume.
+std::set<std::string> list_reserved_projects(const RebuildPass& pass) {
+  std::set<std::string> entries;
+  for (const DeferredVolume& volume : pass.report.deferred_volumes) {
+    const auto evidence = pass.volumes.find(volume.id);
+    if (evidence == pass.volumes.end() || volume.name.empty() ||
+        evidence->second.settings.project != evidence->second.get_labeled_record().project) {
+      return {};
+    }
+    entries.insert(format_reserved_project(evidence->second.settings.project));
+  }
+  return entries;
+}
+
+// Lets creations take every name except those of the deferred volumes, and other projects grow.
 Task<Result<void>> reserve_deferred_names(RebuildPass& pass) {
   FIRN_CO_RETURN_IF_ERROR(co_await detect_unsurveyed_disks(pass));
   ReservedNames names;
   if (pass.is_survey_conclusive && !pass.has_unsurveyed_disks &&
       std::ranges::none_of(pass.report.deferred_volumes,
                            std::bind_front(may_be_on_unknown_disks, std::cref(pass)))) {
-    names.emplace();
+    FIRN_CO_RETURN_IF_ERROR(co_await restore_lost_projects(pass.metadata));
+    names = list_reserved_projects(pass);
     for (const DeferredVolume& volume : pass.report.deferred_volumes) {
       names->insert(volume.name);
     }

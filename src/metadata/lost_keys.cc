@@ -19,6 +19,32 @@ Task<Result<bool>> is_obsolete(MetadataStore& store, KeyCopy copy) {
   co_return false;
 }
 
+// `copies` are in the order of their keys.
+Task<Result<void>> restore_assigned_projects(MetadataStore& store, std::vector<KeyValue> copies) {
+  const auto volumes = co_await list_readable_records<VolumeRecord>(store);
+  FIRN_CO_RETURN_IF_ERROR(volumes);
+  const auto is_assigned_project = [&](const std::string& value) {
+    const Result<ProjectRecord> project = decode_record<ProjectRecord>(value);
+    return project && std::ranges::any_of(volumes->records, [&](const VolumeRecord& volume) {
+             // Commit 5078e2d recorded only the name.
+             const ProjectIdentity assigned = volume.get_project();
+             return !volume.is_retired() && (assigned.id == 0 ? assigned.name == project->name
+                                                              : assigned.id == project->id);
+           });
+  };
+  std::ranges::reverse(copies);
+  for (const KeyValue& entry : copies) {
+    const KeyCopy copy = decode_key_copy(entry).value_or(KeyCopy());
+    const Result<bool> obsolete = co_await is_obsolete(store, copy);
+    FIRN_CO_RETURN_IF_ERROR(obsolete);
+    if (!*obsolete && copy.key.starts_with(ProjectRecord::kPrefix) &&
+        is_assigned_project(copy.value)) {
+      FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, copy.key, copy.value));
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 std::string format_store_version(StoreVersion version) {
@@ -106,34 +132,22 @@ Task<Result<void>> restore_lost_defaults(MetadataStore& store) {
   co_return {};
 }
 
-Task<Result<void>> restore_lost_keys(MetadataStore& store) {
+Task<Result<void>> restore_lost_projects(MetadataStore& store) {
   Result<KeyValueList> copies = co_await store.list(std::string(kLostKeyPrefix));
+  FIRN_CO_RETURN_IF_ERROR(copies);
+  co_return co_await restore_assigned_projects(store, std::move(copies->entries));
+}
+
+Task<Result<void>> restore_lost_keys(MetadataStore& store) {
+  const Result<KeyValueList> copies = co_await store.list(std::string(kLostKeyPrefix));
   FIRN_CO_RETURN_IF_ERROR(copies);
   if (copies->entries.empty()) {
     co_return {};
   }
   FIRN_CO_RETURN_IF_ERROR(co_await restore_lost_defaults(store));
-  const auto volumes = co_await list_readable_records<VolumeRecord>(store);
-  FIRN_CO_RETURN_IF_ERROR(volumes);
-  const auto is_assigned_project = [&](const std::string& value) {
-    const Result<ProjectRecord> project = decode_record<ProjectRecord>(value);
-    return project && std::ranges::any_of(volumes->records, [&](const VolumeRecord& volume) {
-             // Commit 5078e2d recorded only the name.
-             const ProjectIdentity assigned = volume.get_project();
-             return !volume.is_retired() && (assigned.id == 0 ? assigned.name == project->name
-                                                              : assigned.id == project->id);
-           });
-  };
+  FIRN_CO_RETURN_IF_ERROR(co_await restore_assigned_projects(store, copies->entries));
   const std::optional<std::string> no_value;
-  std::ranges::reverse(copies->entries);
   for (const KeyValue& entry : copies->entries) {
-    const KeyCopy copy = decode_key_copy(entry).value_or(KeyCopy());
-    const Result<bool> obsolete = co_await is_obsolete(store, copy);
-    FIRN_CO_RETURN_IF_ERROR(obsolete);
-    if (!*obsolete && copy.key.starts_with(ProjectRecord::kPrefix) &&
-        is_assigned_project(copy.value)) {
-      FIRN_CO_RETURN_IF_ERROR(co_await create_key(store, copy.key, copy.value));
-    }
     const Result<Revision> deleted =
         co_await store.compare_and_swap(entry.key, entry.revision, no_value);
     if (!has_error_code(deleted, ErrorCode::Conflict)) {

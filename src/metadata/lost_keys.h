@@ -37,8 +37,10 @@ Task<Result<KeyValue>> find_lost_defaults(MetadataStore& store);
 // Writes the result of find_lost_defaults(), if it has a value.
 Task<Result<void>> restore_lost_defaults(MetadataStore& store);
 
-// Restores from their latest copies the defaults, and each missing project to which a volume is
-// assigned. Deletes all keys under kLostKeyPrefix. Requires the records of all volumes.
+// Restores from its latest copy each missing project to which a recorded volume is assigned.
+Task<Result<void>> restore_lost_projects(MetadataStore& store);
+// Restores the defaults and the projects, and deletes all keys under kLostKeyPrefix. Requires the
+// records of all volumes.
 Task<Result<void>> restore_lost_keys(MetadataStore& store);
 
 }  // namespace firn

@@ -74,15 +74,19 @@ Result<void> check_limits(const ProjectRecord& project, const Charge& total, con
   return {};
 }
 
+std::unexpected<Error> make_unknown_charge_error(const ProjectRecord& project) {
+  return make_error(
+      ErrorCode::Unavailable,
+      "the charge of project '{}' is unknown until `firn metadata rebuild` is complete",
+      project.name);
+}
+
 // Returns the charge of `project` with `next` in place of the record of that name.
 Task<Result<Charge>> load_charge(MetadataStore& store, ProjectRecord project, VolumeRecord next) {
-  const Result<bool> is_incomplete = co_await is_rebuild_incomplete(store);
-  FIRN_CO_RETURN_IF_ERROR(is_incomplete);
-  if (*is_incomplete) {
-    co_return make_error(ErrorCode::Unavailable,
-                         "the charge of project '{}' is unknown until `firn metadata rebuild` is "
-                         "complete",
-                         project.name);
+  const Result<ProjectRecords> state = co_await get_project_records_state(store, project.name);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  if (*state == ProjectRecords::Incomplete) {
+    co_return make_unknown_charge_error(project);
   }
   // A record that cannot be decoded may be in the project.
   const auto records = co_await list_records<VolumeRecord>(store);
@@ -93,8 +97,17 @@ Task<Result<Charge>> load_charge(MetadataStore& store, ProjectRecord project, Vo
       volumes.push_back(&record);
     }
   }
+  const std::vector<const VolumeRecord*> charged = list_charged_volumes(volumes);
+  // A deleted parent is charged for its clones, of which a deferred one has no record.
+  if (*state == ProjectRecords::OthersDeferred &&
+      std::ranges::any_of(volumes, [&](const VolumeRecord* volume) {
+        return volume->is_retired() && is_charged_to(*volume, project) &&
+               std::ranges::count(charged, volume->id, &VolumeRecord::id) == 0;
+      })) {
+    co_return make_unknown_charge_error(project);
+  }
   Charge charge;
-  for (const VolumeRecord* volume : list_charged_volumes(volumes)) {
+  for (const VolumeRecord* volume : charged) {
     if (is_charged_to(*volume, project)) {
       FIRN_CO_RETURN_IF_ERROR(check_record_current(*volume));
       charge.add_volume(*volume);

@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "metadata/disk_inventory.h"
 #include "metadata/restore_detection.h"
 
@@ -110,6 +112,30 @@ Task<Result<void>> set_reserved_names(MetadataStore& metadata, ReservedNames nam
         co_await metadata.compare_and_swap(kReservedNamesKey, entry->revision, value));
   }
   co_return {};
+}
+
+std::string format_reserved_project(std::string_view project_name) {
+  return fmt::format("project/{}", project_name);
+}
+
+Task<Result<ProjectRecords>> get_project_records_state(MetadataStore& metadata,
+                                                       std::string project_name) {
+  const Result<bool> is_incomplete = co_await is_rebuild_incomplete(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_incomplete);
+  if (!*is_incomplete) {
+    co_return ProjectRecords::Complete;
+  }
+  // Read first, because a rebuild deletes the names before it ends this condition.
+  const Result<bool> is_restored = co_await is_store_restored(metadata);
+  FIRN_CO_RETURN_IF_ERROR(is_restored);
+  const Result<ReservedNames> names = co_await get_reserved_names(metadata);
+  FIRN_CO_RETURN_IF_ERROR(names);
+  const auto is_project = [](const std::string& name) {
+    return name.starts_with(format_reserved_project(""));
+  };
+  const bool is_unaffected = !*is_restored && *names && std::ranges::any_of(**names, is_project) &&
+                             !(*names)->contains(format_reserved_project(project_name));
+  co_return is_unaffected ? ProjectRecords::OthersDeferred : ProjectRecords::Incomplete;
 }
 
 Task<Result<bool>> is_name_reserved(MetadataStore& metadata, std::string name) {

@@ -33,6 +33,18 @@ Task<Result<void>> set_rebuild_incomplete(MetadataStore& metadata, bool is_incom
 using ReservedNames = std::optional<std::set<std::string>>;
 Task<Result<ReservedNames>> get_reserved_names(MetadataStore& metadata);
 Task<Result<void>> set_reserved_names(MetadataStore& metadata, ReservedNames names);
+// The entry of ReservedNames for the project of a deferred volume, which is no valid volume name.
+// If the projects of all are known, each has one, also for the empty `project_name`.
+std::string format_reserved_project(std::string_view project_name);
+enum class ProjectRecords : uint8_t {
+  Complete,
+  // The rebuild is incomplete, but defers no volume of the project.
+  OthersDeferred,
+  Incomplete,
+};
+// Whether the store has the records of all volumes of `project_name`.
+Task<Result<ProjectRecords>> get_project_records_state(MetadataStore& metadata,
+                                                       std::string project_name);
 // Whether a rebuild may still write a record with `name`.
 Task<Result<bool>> is_name_reserved(MetadataStore& metadata, std::string name);
 

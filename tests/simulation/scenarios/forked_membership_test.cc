@@ -1,5 +1,6 @@
 // A rollback of the metadata store has let one version of a column name different members.
 #include "controller/metadata_rebuild.h"
+#include "metadata/provisioning_records.h"
 #include "metadata/record_store.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -161,6 +162,65 @@ TEST_F(ForkedMembershipTest, OutdatedVolumeBlocksNoCreation) {
     EXPECT_TRUE(is_success(create_volume(fmt::format("other{}", index))));
     world.run_for(3s);
   }
+}
+
+// N472.
+TEST_F(ForkedMembershipTest, StatusNamesTheRemedyForADeferredVolume) {
+  install_distant_forks();
+  cluster.start_node(cluster.get_node(Role::Controller, 0));
+  world.run_for(20s);
+  const std::optional<ClusterProblem> problem = find_problem("volume_deferred");
+  ASSERT_TRUE(problem);
+  EXPECT_TRUE(problem->message.contains("--accept-fork " + format_id(record.id)))
+      << problem->message;
+  EXPECT_EQ(problem->volumes, std::vector<std::string>{"volume"});
+  ASSERT_TRUE(run_rebuild({.accepted_fork_ids = {record.id}}).is_complete);
+  EXPECT_FALSE(find_problem("volume_deferred"));
+}
+
+// N1012.
+TEST_F(ForkedMembershipTest, OnlyTheProjectOfAnUnrecordedVolumeCannotGrow) {
+  MetadataService& service = world.get_metadata_service();
+  MetadataStore& metadata = cluster.get_client().get_metadata_store();
+  const std::array<ProjectRecord, 2> projects{{{"deferred", 7, kGiB}, {"other", 8, 2 * kMiB}}};
+  const auto create_in_project = [&](const std::string& name, const ProjectRecord& project) {
+    const CreateVolumeRequest request{
+        .name = name, .size_bytes = kMiB, .project = project.name, .project_id = project.id};
+    return world.run(cluster.call_controller(request));
+  };
+  const auto store_projects = [&] {
+    for (const ProjectRecord& project : projects) {
+      ASSERT_TRUE(service.compare_and_swap(get_record_key<ProjectRecord>(project.name), 0,
+                                           encode_record(project)));
+    }
+  };
+  const auto assign_project = [&](std::optional<VolumeRecord>& stored) {
+    stored->project = "deferred";
+    ++stored->settings_version;
+    return Result<void>();
+  };
+  store_projects();
+  ASSERT_TRUE(is_success(world.run(
+      update_record<VolumeRecord>(metadata, "volume", assign_project, QuotaCheck::Skip))));
+  Node& controller = cluster.get_node(Role::Controller, 0);
+  cluster.start_node(controller);
+  ASSERT_TRUE(is_success(create_in_project("first", projects[1])));
+  world.run_for(20s);
+  Cluster::kill_node(controller);
+  install_distant_forks();
+  service.erase_values();
+  for (Node& node : cluster.get_nodes()) {
+    Cluster::kill_node(node);
+    cluster.start_node(node);
+  }
+  world.run_for(10s);
+  store_projects();
+  ASSERT_EQ(run_rebuild().deferred_volumes.size(), 1);
+  EXPECT_TRUE(is_success(create_in_project("second", projects[1])));
+  EXPECT_TRUE(has_error_code(create_in_project("third", projects[1]), ErrorCode::QuotaExceeded));
+  const Result<EmptyReply> refused = create_in_project("fourth", projects[0]);
+  ASSERT_FALSE(refused);
+  EXPECT_TRUE(refused.error().message.contains("is unknown until")) << refused.error().message;
 }
 
 TEST_F(ForkedMembershipTest, UnrecordedVolumeReservesOnlyItsName) {
