@@ -901,3 +901,14 @@ The original case of `DrainMeterTest.DoesNotMeasureAStallWithoutABacklog` is not
 Stopping one server for 0.8 s gives 44 to 77% with either version, so a stalled process is the likely cause.
 
 It then failed again, so its two cases on slow disks are now expected failures ([N1385](bugs/N1385-uneven-spread-on-slow-disks.md)). **That weakens the test, and has had no independent review.**
+
+## Changes for double faults
+
+These have had no independent review yet.
+
+| Test | Change |
+|---|---|
+| `test_creation_waits_only_for_servers_that_the_controller_has_never_seen` | It has four servers instead of six, where the refusal [remains](bugs/K15-creation-takes-a-name.md), and expects the message that creations now share with renames |
+| `ObsoleteMemberTest.ReplacedWriterIsNotRevivedBy*` | They declare the members lost as powered off, because the command otherwise [refuses](bugs/N1100-replaced-writer-on-restarted-members.md) in two of them |
+| `SourceThatBlocksARepairIsReported` | It is enforced, and looks for the source among the problem's disks instead of in its message |
+| `NewLeaderCreatesAVolumeWhileTwoServersAreDown` | It is enforced. It runs 10 s longer before the fault, and a minute after the change of the leader |

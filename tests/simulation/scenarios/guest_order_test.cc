@@ -148,6 +148,19 @@ TEST_F(GuestOrderTest, ProcessThatReattachesTheLostVolumeWritesOnlyToNewAttachme
   EXPECT_TRUE(has_succeeded(start(connect_and_write(data_volume, client))));
 }
 
+// N1137. The attachment may have other processes of the guest, which have not seen the loss.
+TEST_F(GuestOrderTest, LossOfADeclaredGuestLastsUntilItsProcessHasReopenedAndOthersAreDetached) {
+  declare_guest();
+  flush_log_early();
+  lose_log();
+  attach(log_volume, 0);
+  reattach(data_volume);
+  EXPECT_TRUE(has_succeeded(start(connect_and_write(log_volume, client))));
+  expect_refusal_after_loss(data_volume, client);
+  reattach(data_volume);
+  EXPECT_TRUE(has_succeeded(start(connect_and_write(data_volume, client))));
+}
+
 TEST_F(GuestOrderTest, FlushThatTheRecoveryFindsIsNotLost) {
   connect(data_volume, client);
   connect(log_volume, client);
