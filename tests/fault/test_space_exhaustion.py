@@ -9,7 +9,8 @@ import pytest
 
 from support.block_io import make_pattern, open_export, run_tool, verify_pattern, write_pattern
 from support.polling import wait_until
-from support.units import GIB, MIB
+from support.units import GIB, KIB, MIB
+from support.vhost_user import open_device
 
 DISK_BYTES = 768 * MIB
 
@@ -68,6 +69,28 @@ def test_waiting_write_continues_when_another_volume_frees_space(small_cluster, 
         wait_until(lambda: poll_command(handle, cookie, 1), "the waiting write is acknowledged")
         write_pattern(handle, 1, 16 * MIB, start=acknowledged_bytes + MIB)
         verify_pattern(handle, 1, acknowledged_bytes + 17 * MIB)
+
+
+def test_vhost_user_guest_moves_its_zero_block_on_a_full_cluster(start_cluster):
+    """N1185. Unlike that of an NBD request, its payload can change, and is copied first."""
+    cluster = start_cluster(server_count=3, disks_per_server=1, disk_size=str(256 * MIB))
+    cluster.run_command("volume", "create", "volume", "--size", "16M")
+    attachment = cluster.run_command("volume", "attach", "volume", "--protocol", "vhost-user-blk")
+    with open_device(attachment["socket_path"]) as device, \
+            open_export(cluster.attach_new_volume("filler", GIB)["uri"]) as handle:
+        assert device.run_request("write", 0, bytearray(b"A" * 12 * KIB + bytes(4 * KIB))) == 0
+        cluster.run_command("volume", "sync", "volume")
+        offset = 0
+        while poll_command(handle, handle.aio_pwrite(
+                nbd.Buffer.from_bytearray(bytearray(b"F" * 64 * KIB)), offset), 5):
+            offset += 64 * KIB
+        page = bytearray(bytes(4 * KIB) + b"B" * 12 * KIB)
+        for _ in range(100):
+            page.reverse()
+            assert device.run_request("write", 0, page) == 0
+        content = bytearray(len(page))
+        assert device.run_request("read", 0, content) == 0
+        assert content == page
 
 
 @pytest.mark.parametrize("disk_delay_ms", [0, 20, 400])
