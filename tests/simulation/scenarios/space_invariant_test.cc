@@ -54,10 +54,14 @@ class SpaceInvariantTest : public testing::TestWithParam<int> {
         ASSERT_TRUE(is_success(world_.run(client.attach_volume(scenario_.get_agent(0)))));
       }
     }
-    for (uint64_t index = draws_.draw_integer(2, 4); index > 0; --index) {
+    // Many volumes with large writes all count on the same free space.
+    const bool is_crowded = GetParam() % 3 == 2;
+    for (uint64_t index = is_crowded ? 12 : draws_.draw_integer(2, 4); index > 0; --index) {
       const CreateVolumeRequest request{.name = fmt::format("filler{}", index),
-                                        .size_bytes = 30 * kMiB};
-      Filler& filler = fillers_.emplace_back(cluster_, request, draw_block_count() * 8);
+                                        .size_bytes = (is_crowded ? 12 : 30) * kMiB};
+      const uint32_t block_count =
+          is_crowded ? world_.draw_integer(1, kWriteBlockCountMax) : draw_block_count();
+      Filler& filler = fillers_.emplace_back(cluster_, request, block_count * 8);
       scenario_.attach_new_volume(filler.volume);
     }
   }
