@@ -134,6 +134,16 @@ Result<KeyValue> decode_entry(const Json& json, std::string_view key_prefix) {
   return remove_key_prefix(std::move(entry), key_prefix);
 }
 
+Result<void> append_range_entries(const Json& range, std::string_view key_prefix,
+                                  std::vector<KeyValue>& entries) {
+  for (const Json& key_value : get_field(range, "kvs")) {
+    Result<KeyValue> entry = decode_entry(key_value, key_prefix);
+    FIRN_RETURN_IF_ERROR(entry);
+    entries.push_back(std::move(*entry));
+  }
+  return {};
+}
+
 // This function and the next throw protozero::exception for a malformed message.
 KeyValue read_entry(protozero::pbf_reader message) {
   KeyValue entry{.value = ""};
@@ -236,10 +246,23 @@ std::string encode_etcd_list(std::string_view prefix, std::string_view first_key
 }
 
 std::string encode_etcd_transaction(const std::string& key_prefix,
-                                    const std::vector<KeyValue>& writes) {
+                                    const std::vector<KeyValue>& writes, const DeletionMarks& marks,
+                                    Revision observed_revision) {
   Json transaction;
   for (const KeyValue& write : writes) {
     add_conditional_write(transaction, key_prefix + write.key, write.revision, write.value);
+  }
+  for (const auto& [key, value] : marks.written) {
+    transaction["success"].emplace_back()["request_put"] = {
+        {"key", encode_base64(key_prefix + key)}, {"value", encode_base64(value)}};
+  }
+  for (const auto& [key, value] : marks.compared) {
+    const std::string encoded_key = encode_base64(key_prefix + key);
+    transaction["compare"].push_back({{"key", encoded_key},
+                                      {"target", "MOD"},
+                                      {"result", "LESS"},
+                                      {"mod_revision", std::to_string(observed_revision + 1)}});
+    transaction["failure"].emplace_back()["request_range"] = {{"key", encoded_key}};
   }
   return transaction.dump();
 }
@@ -282,10 +305,10 @@ Result<EtcdResponse> decode_etcd_response(std::string_view body, std::string_vie
     return make_error(ErrorCode::Unavailable, "not an etcd v3 response: {}",
                       quote_text(body.substr(0, kQuotedBodyBytesMax)));
   }
-  for (const Json& key_value : get_field(json, "kvs")) {
-    Result<KeyValue> entry = decode_entry(key_value, key_prefix);
-    FIRN_RETURN_IF_ERROR(entry);
-    response.entries.push_back(std::move(*entry));
+  FIRN_RETURN_IF_ERROR(append_range_entries(json, key_prefix, response.entries));
+  for (const Json& operation : get_field(json, "responses")) {
+    FIRN_RETURN_IF_ERROR(
+        append_range_entries(get_field(operation, "response_range"), key_prefix, response.entries));
   }
   for (const Json& event : get_field(json, "events")) {
     Result<KeyValue> entry = decode_entry(get_field(event, "kv"), key_prefix);

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "metadata/deletion_marks.h"
 #include "metadata/metadata_store.h"
 
 namespace firn {
@@ -26,14 +27,17 @@ std::string encode_etcd_get(std::string_view key);
 // Requests the keys with `prefix` from `first_key` on. `revision` 0 is the current revision.
 std::string encode_etcd_list(std::string_view prefix, std::string_view first_key,
                              uint32_t key_count_max, Revision revision, bool keys_only = false);
-// See MetadataStore::commit_writes(). The keys of `writes` lack `key_prefix`.
+// See MetadataStore::commit_writes(). The keys of `writes` and `marks` lack `key_prefix`. The
+// transaction also writes `marks.written`. It fails if one of `marks.compared` has changed after
+// `observed_revision`, and the response to a failure has the entries of those keys.
 std::string encode_etcd_transaction(const std::string& key_prefix,
-                                    const std::vector<KeyValue>& writes);
+                                    const std::vector<KeyValue>& writes, const DeletionMarks& marks,
+                                    Revision observed_revision);
 std::string encode_etcd_watch(std::string_view prefix, Revision first_revision);
 
 struct EtcdResponse {
   Revision revision = 0;          // Of the store.
-  std::vector<KeyValue> entries;  // The keys of a range, or the events of a watch.
+  std::vector<KeyValue> entries;  // The keys of a range or transaction, or the events of a watch.
   bool more = false;              // The range has further keys.
   bool succeeded = false;         // The transaction's comparison held.
   bool created = false;           // Confirms a watch, and says nothing about its progress.

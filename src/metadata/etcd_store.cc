@@ -255,9 +255,15 @@ struct EtcdStore::State {
     for (size_t attempt_count = 1;; ++attempt_count) {
       const size_t index = endpoint_index;
       const TimePoint deadline = first_deadline + get_timeout_extension();
+      const Revision previous_revision = observed_revision;
       Result<EtcdResponse> response = co_await call_endpoint(
           index, path, body, std::min(deadline, clock.get_time() + options.request_timeout),
           priority);
+      // A lower revision shows a rollback, unless a concurrent response has overtaken this one.
+      if (response &&
+          (response->revision > observed_revision || observed_revision == previous_revision)) {
+        observed_revision = response->revision;
+      }
       if (response || !is_transient(response.error())) {
         co_return response;
       }
@@ -268,6 +274,35 @@ struct EtcdStore::State {
       }
       if (attempt_count % options.endpoints.size() == 0) {
         co_await clock.sleep_for(kRetryDelay);
+      }
+    }
+  }
+
+  // Repeats a transaction that has failed because another key shares its deletion mark. A late
+  // repetition would defeat the comparison, so none starts after `request_timeout`.
+  Task<Result<EtcdResponse>> send_transaction(const std::vector<KeyValue>& writes,
+                                              Priority priority) {
+    const DeletionMarks marks = get_deletion_marks(writes);
+    const TimePoint deadline = clock.get_time() + options.request_timeout;
+    while (true) {
+      const Revision revision = observed_revision;
+      Result<EtcdResponse> response = co_await call_cluster(
+          kEtcdTransactionPath,
+          encode_etcd_transaction(options.key_prefix, writes, marks, revision), priority);
+      FIRN_CO_RETURN_IF_ERROR(response);
+      std::vector<KeyValue>& changed_marks = response->entries;
+      std::erase_if(changed_marks, [&](const KeyValue& mark) { return mark.revision <= revision; });
+      if (changed_marks.empty()) {
+        co_return response;
+      }
+      const auto is_of_created_key = [&](const KeyValue& mark) {
+        const auto compared = marks.compared.find(mark.key);
+        return compared != marks.compared.end() && compared->second == mark.value;
+      };
+      if (clock.get_time() >= deadline || std::ranges::any_of(changed_marks, is_of_created_key)) {
+        co_return make_error(ErrorCode::Unavailable,
+                             "metadata key {} may have been deleted after revision {}; try again",
+                             writes[0].key, revision);
       }
     }
   }
@@ -384,6 +419,7 @@ struct EtcdStore::State {
   std::string password;
   EtcdSession& session;
   size_t endpoint_index = 0;
+  Revision observed_revision = 0;  // Of the store, in the latest response to call_cluster().
   TimePoint last_watch_move_time = TimePoint::min();
   std::map<std::string, Watch> idle_watches;  // By prefix, between two calls.
 };
@@ -495,9 +531,8 @@ Task<Result<Revision>> EtcdStore::commit_writes(std::vector<KeyValue> writes) {
   // A leader whose renewal waited behind its own work would lose its term, and repeat that work.
   const bool is_renewal = writes.size() == 1 && writes[0].key == get_record_key<ControllerRecord>(
                                                                      ControllerRecord::kLeaderName);
-  const Result<EtcdResponse> response = co_await state_->call_cluster(
-      kEtcdTransactionPath, encode_etcd_transaction(state_->options.key_prefix, writes),
-      is_renewal ? Priority::High : Priority::Normal);
+  const Result<EtcdResponse> response =
+      co_await state_->send_transaction(writes, is_renewal ? Priority::High : Priority::Normal);
   FIRN_CO_RETURN_IF_ERROR(response);
   if (!response->succeeded) {
     std::string causes;

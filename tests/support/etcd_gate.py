@@ -71,6 +71,8 @@ class EtcdGate:
         self.grpc_segments: list[bytes] = []
         self._lock = threading.Lock()
         self._hold: Optional[Hold] = None
+        self._intercepted_key: Optional[bytes] = None
+        self._intercepted_request = b""
         config = cluster.config_path.read_text()
         [port] = set(re.findall(r"http://127.0.0.1:(\d+)", config))
         self._etcd_port = int(port)
@@ -87,9 +89,27 @@ class EtcdGate:
     def put_value(self, key: str, value: str) -> None:
         fields = {"key": self._key_prefix + key, "value": value}
         body = {name: base64.b64encode(text.encode()).decode() for name, text in fields.items()}
+        self._post_request("put", json.dumps(body).encode())
+
+    def intercept_next_write(self, key: str) -> None:
+        """Closes the connection of the next transaction on `key`, a prefix as in hold_next()."""
+        self._intercepted_key = self._encode_key_prefix(key)
+
+    def deliver_intercepted_write(self) -> bool:
+        """Returns whether etcd has committed the transaction."""
+        assert self._intercepted_request, "no transaction was intercepted"
+        body = self._intercepted_request.partition(b"\r\n\r\n")[2]
+        return bool(json.loads(self._post_request("txn", body)).get("succeeded"))
+
+    def _post_request(self, method: str, body: bytes) -> bytes:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        url = f"http://127.0.0.1:{self._etcd_port}/v3/kv/put"
-        opener.open(url, json.dumps(body).encode(), TIMEOUT_SECONDS).close()
+        url = f"http://127.0.0.1:{self._etcd_port}/v3/kv/{method}"
+        with opener.open(url, body, TIMEOUT_SECONDS) as response:
+            return bytes(response.read())
+
+    def _encode_key_prefix(self, key: str) -> bytes:
+        full_key = (self._key_prefix + key).encode()
+        return base64.b64encode(full_key[:len(full_key) // 3 * 3])
 
     def restart_behind_gate(self, process_name: str) -> None:
         config = self._cluster.config_path.read_text()
@@ -105,10 +125,9 @@ class EtcdGate:
 
         `key` is a prefix of the request's key, of which the last two characters may be ignored.
         """
-        full_key = (self._key_prefix + key).encode()
-        encoded_key = base64.b64encode(full_key[:len(full_key) // 3 * 3])
+        encoded_key = self._encode_key_prefix(key)
         if path == LIST_PATH:
-            encoded_key = full_key
+            encoded_key = (self._key_prefix + key).encode()
         hold = self._hold = Hold(path, encoded_key, holds_response, skip_count)
         try:
             yield hold
@@ -156,6 +175,10 @@ class EtcdGate:
                     self.json_requests.append(request)
                     if self.closes_at_next_write and WRITE_PATH in request:
                         self.closes_at_next_write = False
+                        break
+                    key = self._intercepted_key
+                    if key and WRITE_PATH in request and key in request:
+                        self._intercepted_key, self._intercepted_request = None, request
                         break
                 if self.refuses_status and STATUS_PATH in request:
                     if data.endswith(b"}"):

@@ -100,6 +100,41 @@ TEST_F(EtcdStoreTest, ComparesAndSwapsArbitraryBytes) {
   EXPECT_EQ(runtime_->run(store_->get(key)).value().revision, 0);
 }
 
+TEST_F(EtcdStoreTest, CreatesKeyOnlyAfterObservingItsDeletion) {
+  start_cluster(1);
+  const std::unique_ptr<EtcdStore> other_store = create_store(options_);
+  EXPECT_FALSE(runtime_->run(other_store->get("key")).value().value);
+  write_value("key", write_value("key", 0, "1"), std::nullopt);
+  EXPECT_TRUE(has_error_code(runtime_->run(other_store->compare_and_swap("key", 0, "2")),
+                             ErrorCode::Unavailable));
+  EXPECT_FALSE(runtime_->run(store_->get("key")).value().value);
+  EXPECT_TRUE(runtime_->run(other_store->compare_and_swap("key", 0, "2")));
+}
+
+TEST_F(EtcdStoreTest, DeletionOfKeyWithSameMarkCausesNoError) {
+  start_cluster(1);
+  const auto get_mark_key = [](const std::string& key) {
+    return get_deletion_marks({{key, "", 0}}).compared.begin()->first;
+  };
+  std::string other_key;
+  for (int index = 0; other_key.empty() || get_mark_key(other_key) != get_mark_key("key");) {
+    other_key = std::to_string(index++);
+  }
+  options_.request_timeout = 60s;
+  const std::unique_ptr<EtcdStore> other_store = create_store(options_);
+  const auto delete_and_create = [&] {
+    write_value(other_key, write_value(other_key, 0, ""), std::nullopt);
+    return runtime_->run(other_store->compare_and_swap("key", 0, ""));
+  };
+  const Result<Revision> revision = delete_and_create();
+  ASSERT_TRUE(revision) << revision.error().message;
+  EXPECT_TRUE(has_error_code(delete_and_create(), ErrorCode::Conflict));
+  // One transaction may write a key only once.
+  const Revision other_revision = write_value(other_key, 0, "");
+  EXPECT_TRUE(runtime_->run(store_->commit_writes(
+      {{"key", std::nullopt, *revision}, {other_key, std::nullopt, other_revision}})));
+}
+
 TEST_F(EtcdStoreTest, ListsPagesOfOneRevisionWithinTheClusterPrefix) {
   start_cluster(1);
   Revision revision = 0;
