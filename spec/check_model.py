@@ -93,6 +93,7 @@ SCENARIOS = [
     Check("stop_record", "", model="stop_record.pml"),
     Check("reserved_generation", "", model="reserved_generation.pml"),
     Check("creation", "", model="creation.pml"),
+    Check("late_transaction", "", model="late_transaction.pml"),
     Check("read_errors", "", model="read_errors.pml"),
     Check("disk_host", "", model="disk_host.pml"),
     Check("lease", "", model="lease.pml"),
@@ -186,6 +187,8 @@ MUTATIONS = [
     create_migration_mutation("pause_until_outcome", "source_has_stopped_answering"),
     create_migration_mutation("resume_update", "source_has_stopped_answering"),
     create_migration_mutation("incoming_end", "destination_has_acknowledged_writes"),
+    Check("without_deletion_mark", "WITHOUT_DELETION_MARK", "deleted_key_stays_absent",
+          "late_transaction.pml"),
     *(
         Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "replica_is_not_recreated",
               "creation.pml")
