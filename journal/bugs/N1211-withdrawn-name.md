@@ -1,4 +1,4 @@
-# N1211: A dead host whose name no longer resolved was never taken over
+# N1211: A dead host whose name no longer resolved was never taken over (partly fixed)
 
 **Found by:** an independent tester (a model).
 
@@ -11,4 +11,4 @@ Counting it as silence in the controller too was rejected: a mistake in DNS woul
 
 **Cost:** Without an address, the attaching agent gives no second opinion. A controller that has never resolved the name finds no silence, so that case still needs `--force`.
 
-**Test:** `TakeoverTest.SilentHostWhoseNameIsWithdrawnIsTakenOver`, and `RunningHostWhoseNameNobodyResolvesIsNotTakenOver` for the rejected fix.
+**Test:** `TakeoverTest.SilentHostWhoseNameIsWithdrawnIsTakenOver`, and `RunningHostWhoseNameNobodyResolvesIsNotTakenOver` for the rejected fix. `KnownTakeoverTest` is the expected failure of the remainder.

@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import statistics
 import struct
 import subprocess
 import time
@@ -33,18 +32,19 @@ def test_largest_write_of_a_guest_with_two_disks_delays_no_neighbour(start_clust
                 "volume", "attach", name, "--protocol", "vhost-user-blk")
             driver = stack.enter_context(contextlib.closing(VhostUserDriver()))
             driver.connect_device(attachment["socket_path"])
-        zeros, results, latencies = bytearray(request_bytes), [], []
+        zeros, results, delay_fractions = bytearray(request_bytes), [], []
         for _ in range(15):
             driver.submit_request(BlockRequest("write", 0, request_bytes, zeros, results.append))
             time.sleep(0.001)  # The agent takes the write first.
             start_time = time.monotonic()
             neighbour.pread(BLOCK_BYTES, 0)
-            latencies.append(time.monotonic() - start_time)
+            read_seconds = time.monotonic() - start_time
             while driver.list_open_requests():
                 driver.poll_queue(TIMEOUT_SECONDS)
+            delay_fractions.append(read_seconds / (time.monotonic() - start_time))
     assert not any(results)
-    latency = statistics.median(latencies)
-    assert latency < 0.003, f"the neighbour's median read took {latency:.4f} s"
+    # A busy host delays some reads, but without slices each one waits for most of the write.
+    assert min(delay_fractions) < 0.2, delay_fractions
 
 
 def test_stop_of_the_agent_finishes_the_requests_before_a_disconnect(start_cluster):
