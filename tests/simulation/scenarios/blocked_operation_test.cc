@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/disk_administration.h"
+#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -178,6 +179,13 @@ class GrownClusterTest : public SilentDomainTest {
  protected:
   GrownClusterTest() : SilentDomainTest(3) {}
 };
+
+TEST_F(GrownClusterTest, NewLeaderCreatesAVolumeWhileTwoOfFourServersAreDown) {
+  kill_servers(2);
+  ASSERT_TRUE(is_success(create_volume("before")));
+  restart_controller();
+  expect_known_bug("K15", [this] { EXPECT_TRUE(is_success(create_volume("after"))); });
+}
 
 // The cluster of four may have created a volume on the two servers alone.
 TEST_F(GrownClusterTest, ServersThatWereAddedDuringTheOutagePermitNoCreation) {

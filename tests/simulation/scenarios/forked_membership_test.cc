@@ -1,5 +1,6 @@
 // A rollback of the metadata store has let one version of a column name different members.
 #include "controller/metadata_rebuild.h"
+#include "metadata/lost_keys.h"
 #include "metadata/provisioning_records.h"
 #include "metadata/record_store.h"
 #include "simulation/scenarios/scenario.h"
@@ -188,18 +189,16 @@ TEST_F(ForkedMembershipTest, OnlyTheProjectOfAnUnrecordedVolumeCannotGrow) {
         .name = name, .size_bytes = kMiB, .project = project.name, .project_id = project.id};
     return world.run(cluster.call_controller(request));
   };
-  const auto store_projects = [&] {
-    for (const ProjectRecord& project : projects) {
-      ASSERT_TRUE(service.compare_and_swap(get_record_key<ProjectRecord>(project.name), 0,
-                                           encode_record(project)));
-    }
+  const auto store_project = [&](const ProjectRecord& project) {
+    ASSERT_TRUE(service.compare_and_swap(get_record_key<ProjectRecord>(project.name), 0,
+                                         encode_record(project)));
   };
   const auto assign_project = [&](std::optional<VolumeRecord>& stored) {
     stored->project = "deferred";
     ++stored->settings_version;
     return Result<void>();
   };
-  store_projects();
+  std::ranges::for_each(projects, store_project);
   ASSERT_TRUE(is_success(world.run(
       update_record<VolumeRecord>(metadata, "volume", assign_project, QuotaCheck::Skip))));
   Node& controller = cluster.get_node(Role::Controller, 0);
@@ -214,7 +213,10 @@ TEST_F(ForkedMembershipTest, OnlyTheProjectOfAnUnrecordedVolumeCannotGrow) {
     cluster.start_node(node);
   }
   world.run_for(10s);
-  store_projects();
+  // As the servers report their copies. The project without a recorded volume is not restored.
+  const KeyCopy copy{{1, 1}, get_record_key<ProjectRecord>("other"), encode_record(projects[1])};
+  ASSERT_TRUE(is_success(world.run(report_lost_key(metadata, copy))));
+  store_project(projects[0]);
   ASSERT_EQ(run_rebuild().deferred_volumes.size(), 1);
   EXPECT_TRUE(is_success(create_in_project("second", projects[1])));
   EXPECT_TRUE(has_error_code(create_in_project("third", projects[1]), ErrorCode::QuotaExceeded));
