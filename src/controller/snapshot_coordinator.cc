@@ -28,6 +28,11 @@ Task<Result<VolumeRecord>> SnapshotCoordinator::check_request(ChangeSnapshotsReq
     co_return make_error(ErrorCode::NotFound, "volume '{}' was renamed", request.volume_name);
   }
   FIRN_CO_RETURN_IF_ERROR(check_change(*record, change));
+  // A mirror waits for a salvage. The SpaceReclaimer ends one whose agent has died.
+  if (record->is_salvaging() && record->reclaim_request_count == 0 &&
+      is_mirror_snapshot_name(change.snapshot_name)) {
+    FIRN_CO_RETURN_IF_ERROR(co_await request_reclaim(context_.metadata, record->name, record->id));
+  }
   if (change.action == SnapshotAction::Create && change.required_project) {
     const auto project = co_await find_record<ProjectRecord>(context_.metadata, record->project);
     FIRN_CO_RETURN_IF_ERROR(project);

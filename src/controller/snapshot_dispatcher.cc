@@ -75,8 +75,9 @@ Task<Result<SnapshotState>> SnapshotDispatcher::apply_change(std::string name, V
   co_return state;
 }
 
-Task<Result<SnapshotDispatcher::Route>> SnapshotDispatcher::open_route(VolumeRecord record) {
-  return run_request(record.name, find_route(record, {}, {}));
+Task<Result<SnapshotDispatcher::Route>> SnapshotDispatcher::open_route(VolumeRecord record,
+                                                                       SnapshotChange change) {
+  return run_request(record.name, find_route(record, std::move(change), {}));
 }
 
 Task<Result<SnapshotState>> SnapshotDispatcher::send_change(Route route, SnapshotChange change) {
@@ -215,7 +216,8 @@ Task<Result<VolumeRecord>> SnapshotDispatcher::claim_generation(WriterSlot& slot
       return make_error(ErrorCode::Fenced, "volume '{}' has generation {} instead of {}",
                         record.name, current.generation, record.generation);
     }
-    if (current.is_salvaging() && current.generation > mode.fenced_salvage_max) {
+    if (current.is_salvaging() && (current.generation > mode.fenced_salvage_max ||
+                                   is_mirror_snapshot_name(change.snapshot_name))) {
       return make_error(ErrorCode::Unavailable, "a salvage of volume '{}' has begun", record.name);
     }
     ++current.generation;
@@ -251,17 +253,30 @@ Task<Result<void>> SnapshotDispatcher::open_writer(WriterSlot& slot, VolumeRecor
   const VolumeEnvironment environment = co_await get_volume_environment();
   Result<VolumeRecord> claimed = co_await claim_generation(slot, record, change, mode);
   FIRN_CO_RETURN_IF_ERROR(claimed);
+  bool ends_standby = false;
+  if (change.action == SnapshotAction::Rollback && is_standby(*claimed)) {
+    const auto mirror = co_await find_mirror(context_.metadata, record.name);
+    FIRN_CO_RETURN_IF_ERROR(mirror);
+    ends_standby = *mirror && (*mirror)->role != MirrorRole::Standby;
+  }
+  const auto make_writer = [&] {
+    auto writer = std::make_shared<DetachedVolume>(environment, *claimed);
+    if (ends_standby) {
+      writer->allow_rollback_in_reserve();
+    }
+    return writer;
+  };
   if (change.action == SnapshotAction::Rollback) {
     // A refused rollback must not be recorded. One that is written needs a generation of its own,
     // because a rebuild of the metadata trusts any label that has the generation of the root.
-    DetachedVolume checker(environment, *claimed);
-    const Result<void> checked = co_await checker.check_rollback(change);
+    const std::shared_ptr<DetachedVolume> checker = make_writer();
+    const Result<void> checked = co_await checker->check_rollback(change);
     FIRN_CO_RETURN_IF_ERROR(checked);
     mode.records_rollback = true;
     claimed = co_await claim_generation(slot, record, change, mode);
     FIRN_CO_RETURN_IF_ERROR(claimed);
   }
-  const auto writer = std::make_shared<DetachedVolume>(environment, *claimed);
+  const std::shared_ptr<DetachedVolume> writer = make_writer();
   const Result<void> recovered = co_await writer->recover(change);
   FIRN_CO_RETURN_IF_ERROR(recovered);
   slot.writer = writer;

@@ -30,12 +30,13 @@ class SnapshotDispatcher {
       : context_(context), data_rpc_(context.runtime, context.options.credentials) {}
 
   // On success the change is saved. After ErrorCode::Unavailable or ErrorCode::Timeout its outcome
-  // is unknown. Fences no salvage whose generation is above `fenced_salvage_max`.
+  // is unknown. Fences no salvage whose generation is above `fenced_salvage_max`, and none
+  // for a snapshot of a mirror.
   Task<Result<SnapshotState>> apply_change(std::string name, VolumeId volume_id,
                                            SnapshotChange change,
                                            Generation fenced_salvage_max = kAnyGeneration);
   // The steps of apply_change(), for changes that must follow each other closely.
-  Task<Result<Route>> open_route(VolumeRecord record);
+  Task<Result<Route>> open_route(VolumeRecord record, SnapshotChange change);
   Task<Result<SnapshotState>> send_change(Route route, SnapshotChange change);
   // Stores the space figures of a detached volume in its record.
   Task<Result<void>> record_content(Route route, bool is_rollback = false);

@@ -135,7 +135,7 @@ Task<Result<SnapshotGroups::Snapshots>> SnapshotGroups::attempt_creation(
     FIRN_CO_RETURN_IF_ERROR(volume);
     volumes[index] = *volume;
     changes[index] = creation.change;
-    const auto route = co_await coordinator_.get_dispatcher().open_route(*volume);
+    const auto route = co_await coordinator_.get_dispatcher().open_route(*volume, creation.change);
     FIRN_CO_RETURN_IF_ERROR(route);
     routes[index] = *route;
     co_return Result<void>();

@@ -144,7 +144,7 @@ Task<Result<void>> DetachedVolume::replace_map(std::optional<SnapshotChange> sna
   if (entry == catalog.snapshots.end()) {
     co_return make_missing_snapshot_error(store_.name, snapshot->snapshot_name);
   }
-  if (lacks_checkpoint_space(store_, *root)) {
+  if (!may_roll_back_in_reserve_ && lacks_checkpoint_space(store_, *root)) {
     co_return make_error(ErrorCode::NoSpace,
                          "the disks of volume '{}' are full, and the rollback would free nothing; "
                          "free space or add disks first",

@@ -29,6 +29,8 @@ class DetachedVolume {
   // `record` carries the generation that this writer owns.
   DetachedVolume(VolumeEnvironment environment, const VolumeRecord& record);
 
+  // Lets a rollback that frees nothing take a slot of the reserve of full disks for its checkpoint.
+  void allow_rollback_in_reserve() { may_roll_back_in_reserve_ = true; }
   // Commits a root of this generation. If `first_change` is a rollback, that root has the
   // snapshot's map. The root of a retired volume has only what its clones need.
   Task<Result<void>> recover(SnapshotChange first_change);
@@ -61,6 +63,7 @@ class DetachedVolume {
   Task<> free_space();
 
   VolumeStore store_;
+  bool may_roll_back_in_reserve_ = false;
   bool is_space_freed_ = false;
   std::optional<ColumnMonitor> monitor_;
   std::optional<LogView> log_;
