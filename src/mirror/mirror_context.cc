@@ -2,26 +2,58 @@
 
 #include "client/record_confirmation.h"
 #include "metadata/agent_address.h"
+#include "metadata/lost_column.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
 
-Task<VolumeEnvironment> MirrorContext::get_volume_environment() {
+DiskClient& MirrorContext::get_disk_client() {
   if (!disks_) {
     disks_.emplace(runtime, metadata, data_rpc_);
   }
-  while (!disks_->get_disk_records().is_loaded()) {
-    co_await disks_->get_disk_records().get_change_condition().wait();
-  }
-  co_return VolumeEnvironment{runtime, metadata, *disks_, options_, scheduler_};
+  return *disks_;
 }
 
-const VolumeRecord* MirrorContext::find_cached_volume(const std::string& name) {
+Task<VolumeEnvironment> MirrorContext::get_volume_environment() {
+  DiskClient& disks = get_disk_client();
+  while (!disks.get_disk_records().is_loaded()) {
+    co_await disks.get_disk_records().get_change_condition().wait();
+  }
+  co_return VolumeEnvironment{runtime, metadata, disks, options_, scheduler_};
+}
+
+const std::map<std::string, VolumeRecord>& MirrorContext::get_cached_volumes() {
   if (!volumes_) {
     volumes_.emplace(runtime, metadata);
   }
-  const auto volume = volumes_->get_records().find(name);
-  return volume == volumes_->get_records().end() ? nullptr : &volume->second;
+  return volumes_->get_records();
+}
+
+const VolumeRecord* MirrorContext::find_cached_volume(const std::string& name) {
+  const std::map<std::string, VolumeRecord>& volumes = get_cached_volumes();
+  const auto volume = volumes.find(name);
+  return volume == volumes.end() ? nullptr : &volume->second;
+}
+
+const DiskRecord* MirrorContext::find_cached_disk(DiskId disk_id) {
+  const auto& disks = get_disk_client().get_disk_records().get_records();
+  const auto disk = disks.find(format_id(disk_id));
+  return disk == disks.end() ? nullptr : &disk->second;
+}
+
+bool MirrorContext::has_lost_column(const VolumeRecord& volume) {
+  const auto is_lost = [&](const ColumnMembership& column) {
+    std::set<DiskId> lost_ids;
+    for (const ColumnMember& member : column.members) {
+      if (const DiskRecord* disk = find_cached_disk(member.disk_id);
+          disk != nullptr && disk->state == DiskState::Lost) {
+        lost_ids.insert(member.disk_id);
+      }
+    }
+    return is_column_lost(column, lost_ids);
+  };
+  return volume.lifecycle == VolumeLifecycle::Ready && !volume.is_outdated &&
+         std::ranges::any_of(volume.columns, is_lost);
 }
 
 Task<Result<std::string>> MirrorContext::find_agent_address(std::string agent_name,

@@ -37,8 +37,12 @@ class MirrorContext {
   // Fails if a volume of `mirror` does not exist any more.
   Task<Result<std::vector<VolumeRecord>>> get_volumes(MirrorRecord mirror);
 
-  // Returns null for an unknown volume. The record may be outdated, and lasts until a suspension.
+  // The records of these three may be outdated, and last until a suspension. Null means unknown.
+  const std::map<std::string, VolumeRecord>& get_cached_volumes();
   const VolumeRecord* find_cached_volume(const std::string& name);
+  const DiskRecord* find_cached_disk(DiskId disk_id);
+  // Whether all copies of a column were declared lost. A disk that is merely silent never counts.
+  bool has_lost_column(const VolumeRecord& volume);
   // The address may be outdated. Every request that changes a volume names its attachment or id.
   Task<Result<std::string>> find_agent_address(std::string agent_name, std::string volume_name);
 
@@ -65,13 +69,15 @@ class MirrorContext {
   RpcClient rpc;
 
  private:
+  DiskClient& get_disk_client();
+
   uint64_t boot_id_ = runtime.get_boot_id();
   std::string controller_address_;
   VolumeOptions options_;
   RpcClient data_rpc_;
-  std::optional<RecordCache<AgentRecord>> agents_;  // These two are created with their first use.
+  std::optional<RecordCache<AgentRecord>> agents_;  // These three are created with their first use.
   std::optional<RecordCache<VolumeRecord>> volumes_;
-  std::optional<DiskClient> disks_;  // Created with the first reader.
+  std::optional<DiskClient> disks_;
   WorkScheduler scheduler_{runtime, options_.work_slice, options_.simulated_time_factor};
 };
 

@@ -1,12 +1,15 @@
 #include "mirror/mirror_receiver.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "client/record_confirmation.h"
 #include "format/root.h"
+#include "metadata/project_quota.h"
 #include "metadata/provisioning_records.h"
+#include "mirror/standby_release.h"
 #include "rpc/connection_limits.h"
 #include "rpc/transient_error.h"
 
@@ -17,6 +20,9 @@ namespace {
 constexpr uint64_t kOpeningCountMax = 16;
 // An opening that keeps failing is repeated after half of the failure's duration, up to this delay.
 constexpr Duration kOpeningRetryDelayMax = 60s;
+// The same for a transfer that has filled the disks, which delays every write to them.
+constexpr Duration kAbortRetryDelayMin = 2s;
+constexpr Duration kAbortRetryDelayMax = 5min;
 // Each chunk decompresses to at most kChunkDataBytesMax.
 constexpr uint64_t kChunkCountMax = 64;
 // A sender has 5 connections, one request for each mirror, and 64 chunks of 1 MiB. The connections
@@ -96,11 +102,62 @@ Result<void> MirrorReceiver::listen() {
   return {};
 }
 
+uint64_t MirrorReceiver::get_uncommitted_bytes(const std::string& mirror_name) const {
+  const auto entry = standbys_.find(mirror_name);
+  return entry == standbys_.end() ? 0 : entry->second.uncommitted_bytes;
+}
+
+// Takes no lock, which chunks hold while they wait for space. The new claim fences their writer.
+Task<Result<void>> MirrorReceiver::abort_transfer(MirrorRecord mirror) {
+  Standby& standby = standbys_[mirror.get_name()];
+  std::optional<OpeningFailure>& failure = standby.space_failure;
+  const TimePoint first_time = failure ? failure->first_time : context_.runtime.get_time();
+  const Error error{ErrorCode::NoSpace,
+                    "the transfer does not fit on the disks, and was discarded; free space or add "
+                    "disks at that site"};
+  failure = OpeningFailure{mirror.revision, first_time, TimePoint::max(), error};
+  const absl::Cleanup set_retry_time = [&] {
+    if (const TimePoint now = context_.runtime.get_time(); failure) {
+      failure->retry_time =
+          now + std::clamp((now - first_time) / 2, kAbortRetryDelayMin, kAbortRetryDelayMax);
+    }
+  };
+  FIRN_CO_RETURN_IF_ERROR(co_await free_partial_transfer(context_, mirror));
+  standby.uncommitted_bytes = 0;
+  co_return Result<void>();
+}
+
+Result<void> MirrorReceiver::check_not_aborted(const Standby& standby) const {
+  if (standby.space_failure && context_.runtime.get_time() < standby.space_failure->retry_time) {
+    return std::unexpected(standby.space_failure->error);
+  }
+  return {};
+}
+
+// An idle round reads no disk of the standby, and would otherwise confirm a copy that is lost.
+Task<Result<void>> MirrorReceiver::check_not_lost(MirrorRecord mirror) {
+  const auto is_lost = [&](const MirrorMember& member) {
+    const VolumeRecord* volume = context_.find_cached_volume(member.name);
+    return volume != nullptr && volume->id == member.id && context_.has_lost_column(*volume);
+  };
+  const auto member = std::ranges::find_if(mirror.volumes, is_lost);
+  if (member == mirror.volumes.end()) {
+    co_return Result<void>();
+  }
+  const auto updated =
+      co_await update_mirror(context_.metadata, mirror, &MirrorRecord::forget_copy);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return make_error(ErrorCode::DataLoss,
+                       "standby '{0}' has lost a column; at that site, run `firn mirror disable "
+                       "{0}`, and delete its volumes",
+                       member->name);
+}
+
 // The other site asks only after a change of its role, or if it does not know its lag. The round
 // learns that role, and so also corrects what a delayed query has recorded.
 Task<Result<void>> MirrorReceiver::notice_query_at_primary(MirrorRecord mirror,
                                                            bool is_from_primary) {
-  // After an error, a round starts every second anyway.
+  // After an error, rounds are repeated anyway.
   if (mirror.error.empty()) {
     write_budget_.charge_volume_changes(mirror.volumes.size());
   }
@@ -149,6 +206,9 @@ auto MirrorReceiver::lock_standby(std::vector<MirroredVolume> volumes)
       (standby.writer && !check_mirror_unchanged(*mirror, standby.writer->get_mirror()))) {
     standby.writer.reset();
   }
+  if (standby.space_failure && standby.space_failure->revision != mirror->revision) {
+    standby.space_failure.reset();
+  }
   co_return locked;
 }
 
@@ -159,11 +219,36 @@ auto MirrorReceiver::lock_stream(std::string mirror_name, uint64_t stream_id, ui
     LockedStandby locked{&standby};
     locked.permit = co_await standby.permits.acquire(permit_count);
     co_await write_budget_.wait_for_credit();
+    FIRN_CO_RETURN_IF_ERROR(check_not_aborted(standby));
     if (standby.writer && !standby.has_failed && standby.writer->has_stream(stream_id)) {
       co_return locked;
     }
   }
   co_return make_error(ErrorCode::Unavailable, "stream {} has ended", format_id(stream_id));
+}
+
+// Checks the quota for all of `creations`, so that a refusal of one does not leave the others.
+Task<Result<void>> MirrorReceiver::prepare_creations(std::vector<CreateVolumeRequest>& creations) {
+  const std::string project_name = site_.project;
+  if (project_name.empty() || creations.empty()) {
+    co_return Result<void>();
+  }
+  const auto project = co_await find_record<ProjectRecord>(context_.metadata, project_name);
+  FIRN_CO_RETURN_IF_ERROR(project);
+  if (!*project) {
+    co_return make_error(ErrorCode::Conflict, "project '{}' does not exist", project_name);
+  }
+  VolumeRecord total{.name = creations.front().name};
+  total.set_project({project_name, (*project)->id});
+  for (CreateVolumeRequest& creation : creations) {
+    creation.project = project_name;
+    creation.project_id = (*project)->id;
+    total.size_bytes += creation.size_bytes;
+  }
+  if (creations.size() > 1) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_project_growth(context_.metadata, std::nullopt, total));
+  }
+  co_return Result<void>();
 }
 
 Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
@@ -180,16 +265,8 @@ Task<Result<void>> MirrorReceiver::create_standby(QueryMirrorRequest request) {
       co_return make_name_conflict_error(source.name);
     }
   }
-  for (CreateVolumeRequest& creation : creations) {
-    if (!site_.project.empty()) {
-      const auto project = co_await find_record<ProjectRecord>(context_.metadata, site_.project);
-      FIRN_CO_RETURN_IF_ERROR(project);
-      if (!*project) {
-        co_return make_error(ErrorCode::Conflict, "project '{}' does not exist", site_.project);
-      }
-      creation.project = site_.project;
-      creation.project_id = (*project)->id;
-    }
+  FIRN_CO_RETURN_IF_ERROR(co_await prepare_creations(creations));
+  for (const CreateVolumeRequest& creation : creations) {
     co_await opening_budget_.wait_for_credit();
     const Result<EmptyReply> created = co_await context_.call_controller(creation);
     FIRN_CO_RETURN_IF_ERROR(created);
@@ -244,6 +321,10 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
   }
   if (mirror.role != MirrorRole::Standby) {
     co_return reply;
+  }
+  // A site that promotes itself needs no copy here.
+  if (request.creates_standby) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_not_lost(mirror));
   }
   // A promotion relies on this answer, so the disks must confirm it: etcd may be an old copy.
   for (size_t index = 0; index < mirror.volumes.size() && !request.creates_standby; ++index) {
@@ -326,6 +407,7 @@ Task<Result<BeginMirrorTransferRequest::Reply>> MirrorReceiver::begin_transfer(
     co_return make_error(ErrorCode::Unavailable, "mirror '{}' has the role {}",
                          locked->mirror.get_name(), format_mirror_role(locked->mirror.role));
   }
+  FIRN_CO_RETURN_IF_ERROR(check_not_aborted(*locked->standby));
   std::unique_ptr<StandbyWriter>& writer = locked->standby->writer;
   if (!writer || !writer->try_begin(request)) {
     writer.reset();
@@ -341,9 +423,13 @@ Task<Result<Message<EmptyReply>>> MirrorReceiver::write_chunk(WriteMirrorChunkRe
   FIRN_CO_RETURN_IF_ERROR(locked);
   Standby& standby = *locked->standby;
   const Semaphore::Permit permit = co_await chunk_permits_.acquire();
+  for (const ChangedRange& range : request.ranges) {
+    standby.uncommitted_bytes += range.allocated ? std::min(range.size, kChunkDataBytesMax) : 0;
+  }
   auto task = standby.writer->write_chunk(std::move(request), std::move(frame));
   const Result<void> written = co_await task;
   standby.has_failed |= !written;
+  FIRN_CO_RETURN_IF_ERROR(check_not_aborted(standby));
   FIRN_CO_RETURN_IF_ERROR(written);
   co_return Message<EmptyReply>();
 }
@@ -357,6 +443,8 @@ Task<Result<EmptyReply>> MirrorReceiver::commit_transfer(CommitMirrorTransferReq
       co_await standby.writer->commit_transfer(request, site_.restore_rules);
   standby.has_failed |= !result;
   FIRN_CO_RETURN_IF_ERROR(result);
+  standby.uncommitted_bytes = 0;
+  standby.space_failure.reset();
   co_return EmptyReply();
 }
 

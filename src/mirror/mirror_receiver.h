@@ -20,6 +20,12 @@ class MirrorReceiver {
   // Does nothing once it has succeeded.
   Result<void> listen();
 
+  // The data that the standby has received since its last commit.
+  uint64_t get_uncommitted_bytes(const std::string& mirror_name) const;
+  // Frees the space of that data. Transfers then fail with ErrorCode::NoSpace, for half of the time
+  // for which none has fitted.
+  Task<Result<void>> abort_transfer(MirrorRecord mirror);
+
  private:
   // Of consecutive attempts to open a writer that have failed with a permanent error.
   struct OpeningFailure {
@@ -35,6 +41,8 @@ class MirrorReceiver {
     std::unique_ptr<StandbyWriter> writer;
     bool has_failed = false;  // `writer` has.
     std::optional<OpeningFailure> opening_failure;
+    std::optional<OpeningFailure> space_failure;  // Of the aborted transfers since the last commit.
+    uint64_t uncommitted_bytes = 0;
   };
   struct LockedStandby {
     Standby* standby = nullptr;
@@ -54,6 +62,9 @@ class MirrorReceiver {
   // Fails unless `stream_id` is the current stream of the mirror.
   Task<Result<LockedStandby>> lock_stream(std::string mirror_name, uint64_t stream_id,
                                           uint64_t permit_count);
+  Result<void> check_not_aborted(const Standby& standby) const;
+  Task<Result<void>> check_not_lost(MirrorRecord mirror);
+  Task<Result<void>> prepare_creations(std::vector<CreateVolumeRequest>& creations);
   Task<Result<void>> create_standby(QueryMirrorRequest request);
   Task<Result<void>> open_writer(Standby& standby, MirrorRecord mirror,
                                  BeginMirrorTransferRequest request);

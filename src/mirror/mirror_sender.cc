@@ -16,6 +16,8 @@ constexpr uint64_t kSequenceMax = uint64_t{1} << 62;
 const std::string kNoSnapshot;
 // The standby's clock is assumed to be slower than this one by at most 1 / kClockDriftDivisor.
 constexpr int kClockDriftDivisor = 10;
+// A mirror that keeps failing takes snapshots no more often than one that works.
+constexpr Duration kSupersededAgeMin = kMirrorIntervalDefault;
 
 // Returns a time that the standby's clock had reached `elapsed` after it sent `time`.
 std::optional<BootTime> advance_standby_time(std::optional<BootTime> time, Duration elapsed) {
@@ -68,11 +70,15 @@ Task<Result<void>> delete_mirror_snapshots(MirrorContext& context,
 
 Task<Result<void>> delete_all_mirror_snapshots(MirrorContext& context, MirrorRecord mirror,
                                                std::vector<VolumeRecord> volumes,
-                                               MirrorCatalog catalog) {
+                                               MirrorCatalog& catalog) {
   const auto current = co_await find_record<MirrorRecord>(context.metadata, mirror.get_name());
   FIRN_CO_RETURN_IF_ERROR(current);
   FIRN_CO_RETURN_IF_ERROR(check_mirror_unchanged(*current, mirror));
-  const auto is_selected = [](const std::string& /*name*/) { return true; };
+  const auto is_selected = [&](const std::string& name) {
+    const uint64_t id = get_mirror_snapshot_id(name);
+    return mirror.role != MirrorRole::Demoting ||
+           (id != mirror.transfer_id && id >> 32 != kDivergedSnapshotTag);
+  };
   co_return co_await delete_mirror_snapshots(context, volumes, catalog, is_selected);
 }
 
@@ -94,7 +100,8 @@ Task<Result<bool>> MirrorSender::run_round(MirrorRecord mirror, SiteClient& site
   FIRN_CO_RETURN_IF_ERROR(check_mirror_unchanged(*current, mirror_));
   mirror_ = **current;
   const Result<bool> is_current = co_await update_standby(site, *memory);
-  if (is_current) {
+  if (is_current || !memory->is_changing) {
+    memory->is_changing = false;
     memory_ = std::move(memory);
   }
   co_return is_current;
@@ -116,7 +123,7 @@ Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory
   const Result<void> recorded = co_await record_remote_ids(standby->volume_ids);
   FIRN_CO_RETURN_IF_ERROR(recorded);
   if (standby->role != MirrorRole::Standby) {
-    co_return co_await handle_writable_site(standby->role, catalog);
+    co_return co_await handle_writable_site(standby->role, memory);
   }
   if (is_final_snapshot(standby->recorded_snapshot_name)) {
     co_return co_await finish_demotion(standby->recorded_snapshot_name, kNoSnapshot);
@@ -131,26 +138,38 @@ Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory
     co_return true;
   }
 
-  const std::string standby_name = get_newest_name(*standby);
+  memory.is_changing = true;
+  // The next target is newer than this snapshot.
+  std::string previous_name = get_newest_name(*standby);
+  if (request.target_name > previous_name && is_superseded(request.target_name, version)) {
+    previous_name = request.target_name;
+  }
   const auto is_outdated = [&](const std::string& name) {
-    return name <= standby_name && name != request.base_name;
+    return name <= previous_name && name != request.base_name;
   };
   const auto pruned = co_await delete_mirror_snapshots(context_, volumes_, catalog, is_outdated);
   FIRN_CO_RETURN_IF_ERROR(pruned);
-  const bool is_resuming = request.target_name > standby_name;
+  const bool is_resuming = request.target_name > previous_name;
   if (!is_resuming) {
     const TimePoint time = context_.runtime.get_time();
     const uint64_t id =
         mirror_.role == MirrorRole::Demoting ? mirror_.transfer_id : context_.generate_id();
-    const Result<std::string> name = co_await take_snapshot(catalog, standby_name, id);
+    const Result<std::string> name = co_await take_snapshot(catalog, previous_name, id);
     FIRN_CO_RETURN_IF_ERROR(name);
     request.target_name = taken_snapshot_name_ = *name;
     taken_time_ = time;
+    taken_version_ = version;
   }
   const std::optional<TimePoint> target_time =
       request.target_name == taken_snapshot_name_ ? std::optional(taken_time_) : std::nullopt;
   const auto totals =
       co_await stream_snapshot(context_, site, volumes_, catalog, request, target_time);
+  // After any other error, a new target would only discard the progress of the transfer.
+  if (has_error_code(totals, ErrorCode::DataLoss) || has_error_code(totals, ErrorCode::NoSpace)) {
+    unsendable_name_ = request.target_name;
+  } else {
+    unsendable_name_.clear();
+  }
   FIRN_CO_RETURN_IF_ERROR(totals);
   memory.snapshot_name = request.target_name;
   memory.version = is_resuming ? std::nullopt : version;
@@ -175,8 +194,9 @@ Task<Result<bool>> MirrorSender::update_standby(SiteClient& site, Memory& memory
 Task<Result<QueryMirrorRequest::Reply>> MirrorSender::query_standby(SiteClient& site,
                                                                     QueryMirrorRequest query) {
   const auto reply = co_await site.query_mirror(query);
-  // The volumes of that site are then no standby of these.
-  if (has_error_code(reply, ErrorCode::AlreadyExists)) {
+  // The volumes of that site are then no standby of these, or cannot be promoted.
+  if (has_error_code(reply, ErrorCode::AlreadyExists) ||
+      has_error_code(reply, ErrorCode::DataLoss)) {
     const auto updated =
         co_await update_mirror(context_.metadata, mirror_, &MirrorRecord::forget_copy);
     FIRN_CO_RETURN_IF_ERROR(updated);
@@ -265,7 +285,7 @@ auto MirrorSender::read_content_version() -> Task<std::optional<ContentVersion>>
   co_return version;
 }
 
-Task<Result<bool>> MirrorSender::handle_writable_site(MirrorRole role, MirrorCatalog& catalog) {
+Task<Result<bool>> MirrorSender::handle_writable_site(MirrorRole role, Memory& memory) {
   // If both sites set their writes aside, a promotion at either would revert them.
   if (mirror_.role == MirrorRole::Demoting && role == MirrorRole::Demoting) {
     co_return make_error(ErrorCode::Unavailable,
@@ -275,7 +295,8 @@ Task<Result<bool>> MirrorSender::handle_writable_site(MirrorRole role, MirrorCat
   }
   if (mirror_.role == MirrorRole::Demoting && role == MirrorRole::Primary) {
     const uint64_t id = (kDivergedSnapshotTag << 32) | (mirror_.transfer_id & UINT32_MAX);
-    const Result<std::string> name = co_await take_snapshot(catalog, kNoSnapshot, id);
+    memory.is_changing = true;
+    const Result<std::string> name = co_await take_snapshot(memory.catalog, kNoSnapshot, id);
     FIRN_CO_RETURN_IF_ERROR(name);
     const std::string diverged_name =
         make_timed_snapshot_name("diverged", mirror_.command_unix_ms / 1000);
@@ -300,6 +321,17 @@ Task<Result<bool>> MirrorSender::handle_writable_site(MirrorRole role, MirrorCat
 bool MirrorSender::is_final_snapshot(const std::string& name) const {
   return mirror_.role == MirrorRole::Demoting &&
          get_mirror_snapshot_id(name) == mirror_.transfer_id;
+}
+
+// Whether a snapshot of the volumes' current `version` may be sent where `name` cannot.
+bool MirrorSender::is_superseded(const std::string& name,
+                                 const std::optional<ContentVersion>& version) const {
+  if (name != unsendable_name_ || is_final_snapshot(name)) {
+    return false;
+  }
+  return name != taken_snapshot_name_ ||
+         ((!version || version != taken_version_) &&
+          context_.runtime.get_time() >= taken_time_ + kSupersededAgeMin);
 }
 
 // The result has `id`, and is newer than `standby_name` and every other snapshot in `catalog`.

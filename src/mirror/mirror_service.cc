@@ -9,6 +9,7 @@
 #include "mirror/mirror_sender.h"
 #include "mirror/role_repair.h"
 #include "mirror/space_guard.h"
+#include "mirror/space_monitor.h"
 #include "mirror/standby_release.h"
 #include "rpc/transient_error.h"
 
@@ -19,6 +20,9 @@ constexpr Duration kLeadershipPollInterval = 250ms;
 constexpr Duration kSiteReloadInterval = 1s;
 constexpr Duration kCommandPollInterval = 100ms;
 constexpr Duration kRoundRetryDelay = 1s;
+// A round that fails although its site responds is repeated after a part of the failure's duration.
+constexpr int kRoundRetryDivisor = 8;
+constexpr Duration kRoundRetryDelayMax = 10s;
 // A standby whose lag is unknown asks for a round this often, if the interval is longer.
 constexpr Duration kRoundRequestInterval = 10s;
 // Between two rounds, a primary checks this often that its standby still has the copy.
@@ -44,14 +48,19 @@ class MirrorDriver {
         context_(runtime, metadata, options.credentials, options.controller_address,
                  options.volume),
         mirrors_(runtime, metadata),
-        subscription_(mirrors_, std::bind_front(&MirrorDriver::notice_change, this)) {}
+        subscription_(mirrors_, std::bind_front(&MirrorDriver::notice_change, this)),
+        space_monitor_(context_, mirrors_,
+                       {std::bind_front(&MirrorDriver::can_release_space, this),
+                        std::bind_front(&MirrorDriver::get_uncommitted_bytes, this),
+                        std::bind_front(&MirrorDriver::request_space_release, this)}) {}
 
   // Returns when the term has ended, or when a site's connection has changed.
   Task<> run() {
     while (options_.is_leader() && update_sites()) {
       std::erase_if(workers_, [](const auto& entry) { return entry.second.task.empty(); });
       for (const auto& [name, mirror] : mirrors_.get_records()) {
-        if (Worker& worker = workers_[name]; worker.task.empty()) {
+        if (Worker& worker = workers_.try_emplace(name, context_).first->second;
+            worker.task.empty()) {
           worker.task.spawn(run_mirror(name, worker));
         }
       }
@@ -61,6 +70,9 @@ class MirrorDriver {
 
  private:
   struct Worker {
+    explicit Worker(MirrorContext& context) : guard(context) {}
+
+    SpaceGuard guard;
     Condition interrupted;
     bool is_round_requested = false;
     TaskScope task;
@@ -108,13 +120,41 @@ class MirrorDriver {
     }
   }
 
+  bool can_release_space(const MirrorRecord& mirror) const {
+    const auto worker = workers_.find(mirror.get_name());
+    return worker != workers_.end() && !worker->second.guard.is_triggered(mirror) &&
+           !worker->second.guard.is_paused(mirror);
+  }
+
+  uint64_t get_uncommitted_bytes(const MirrorRecord& mirror) const {
+    const auto link = links_.find(mirror.site);
+    return link == links_.end() ? 0
+                                : link->second.receiver.get_uncommitted_bytes(mirror.get_name());
+  }
+
+  void request_space_release(const MirrorRecord& mirror) {
+    Worker& worker = workers_.at(mirror.get_name());
+    worker.guard.request_release(mirror);
+    worker.interrupted.notify_all();
+  }
+
+  // A query between rounds.
+  Task<Result<QueryMirrorRequest::Reply>> query_site(MirrorRecord mirror) {
+    const auto link = links_.find(mirror.site);
+    if (link == links_.end()) {
+      co_return make_error(ErrorCode::Unavailable, "site '{}' is unknown", mirror.site);
+    }
+    FIRN_CO_RETURN_IF_ERROR(co_await link->second.client.check_reachable());
+    const auto volumes = co_await context_.get_volumes(mirror);
+    FIRN_CO_RETURN_IF_ERROR(volumes);
+    const QueryMirrorRequest query{describe_mirrored_volumes(mirror, *volumes), mirror.interval_ms,
+                                   mirror.role == MirrorRole::Primary};
+    co_return co_await link->second.client.query_mirror(query);
+  }
+
   // Any query starts a round at the primary.
   Task<> request_remote_round(MirrorRecord mirror) {
-    const auto volumes = co_await context_.get_volumes(mirror);
-    if (const auto link = links_.find(mirror.site); volumes && link != links_.end()) {
-      const QueryMirrorRequest query{describe_mirrored_volumes(mirror, *volumes)};
-      co_await link->second.client.query_mirror(query);
-    }
+    co_await query_site(mirror);
     co_await context_.runtime.sleep_for(kRoundRequestInterval);
   }
 
@@ -127,14 +167,7 @@ class MirrorDriver {
         co_return;
       }
       const MirrorRecord mirror = *cached;
-      const auto volumes = co_await context_.get_volumes(mirror);
-      const auto link = links_.find(mirror.site);
-      if (!volumes || link == links_.end()) {
-        continue;
-      }
-      const QueryMirrorRequest query{describe_mirrored_volumes(mirror, *volumes),
-                                     mirror.interval_ms, true};
-      const auto reply = co_await link->second.client.query_mirror(query);
+      const auto reply = co_await query_site(mirror);
       if (reply ? std::ranges::count(reply->snapshot_names, mirror.snapshot_name) == 0
                 : !is_transient(reply.error())) {
         request_round(name);
@@ -159,13 +192,16 @@ class MirrorDriver {
   Task<> run_mirror(std::string name, Worker& worker) {
     Runtime& runtime = context_.runtime;
     MirrorSender sender(context_);
-    SpaceGuard guard(context_);
+    SpaceGuard& guard = worker.guard;
+    std::optional<TimePoint> failure_time;  // Of the first of consecutive failures.
     TaskScope round_request;
     // Spreads the rounds of all mirrors over their interval.
     const uint64_t phase = runtime.generate_random();
     while (const MirrorRecord* cached = find_cached_mirror(name)) {
       const MirrorRecord mirror = *cached;
-      if (mirror.role == MirrorRole::Standby) {
+      const bool was_triggered = guard.is_triggered(mirror);
+      if (mirror.role == MirrorRole::Standby && !was_triggered) {
+        failure_time.reset();
         // The first copy needs no request.
         if (round_request.empty() && !mirror.snapshot_name.empty() &&
             mirror.get_interval() > kRoundRequestInterval &&
@@ -173,7 +209,7 @@ class MirrorDriver {
           round_request.spawn(request_remote_round(mirror));
         }
         co_await repair_mirror_role(context_, mirror);
-        if (is_current_task(mirror)) {
+        if (is_current_task(mirror) && !guard.is_triggered(mirror)) {
           co_await runtime.wait_for(worker.interrupted, kRoundRetryDelay);
         }
         continue;
@@ -184,13 +220,8 @@ class MirrorDriver {
       const auto start_ns = static_cast<uint64_t>(start_time.time_since_epoch().count());
       TimePoint next_time =
           start_time + interval - Duration((start_ns + phase / 2) % interval.count());
-      TaskScope watch;
-      const bool is_watched = mirror.role == MirrorRole::Primary && !guard.is_triggered();
-      if (is_watched) {
-        watch.spawn(watch_space(mirror, guard, worker));
-      }
       const auto is_interrupted = [&] {
-        return !is_current_task(mirror) || (is_watched && guard.is_triggered());
+        return !is_current_task(mirror) || (!was_triggered && guard.is_triggered(mirror));
       };
       std::optional<Result<bool>> is_current;
       {
@@ -203,9 +234,12 @@ class MirrorDriver {
       }
       if (is_current && !*is_current) {
         co_await report_error(mirror, is_current->error());
-        next_time = runtime.get_time() + kRoundRetryDelay;
-      } else if (is_current && !**is_current) {
-        continue;
+        next_time = runtime.get_time() + compute_retry_delay(mirror, failure_time);
+      } else {
+        failure_time.reset();
+        if (is_current && !**is_current) {
+          continue;
+        }
       }
       TaskScope standby_watch;
       standby_watch.spawn(watch_standby(name));
@@ -215,12 +249,25 @@ class MirrorDriver {
         }
         co_await runtime.wait_until(worker.interrupted, next_time);
       }
+      if (!is_current_task(mirror)) {
+        failure_time.reset();
+      }
     }
   }
 
-  static Task<> watch_space(MirrorRecord mirror, SpaceGuard& guard, Worker& worker) {
-    co_await guard.watch_volumes(mirror);
-    worker.interrupted.notify_all();
+  // An attempt that waits for an unreachable site costs nothing, and a transition is urgent.
+  Duration compute_retry_delay(const MirrorRecord& mirror,
+                               std::optional<TimePoint>& failure_time) const {
+    const auto link = links_.find(mirror.site);
+    if ((mirror.role != MirrorRole::Primary && mirror.role != MirrorRole::Demoting) ||
+        link == links_.end() || !link->second.client.has_responded()) {
+      failure_time.reset();
+      return kRoundRetryDelay;
+    }
+    const TimePoint now = context_.runtime.get_time();
+    failure_time = failure_time.value_or(now);
+    return std::clamp((now - *failure_time) / kRoundRetryDivisor, kRoundRetryDelay,
+                      kRoundRetryDelayMax);
   }
 
   // Returns false if the next step is due at once.
@@ -234,27 +281,35 @@ class MirrorDriver {
       FIRN_CO_RETURN_IF_ERROR(finished);
       co_return true;
     }
-    if (mirror.role == MirrorRole::Primary || mirror.role == MirrorRole::Demoting) {
-      const Result<void> repaired = co_await repair_mirror_role(context_, mirror);
-      FIRN_CO_RETURN_IF_ERROR(repaired);
+    if (mirror.role == MirrorRole::Standby) {
+      auto task = site != nullptr ? link->second.receiver.abort_transfer(mirror)
+                                  : free_partial_transfer(context_, mirror);
+      const Result<void> freed = co_await task;
+      guard.end_request();  // After a failure, the SpaceMonitor repeats it if writes still wait.
+      spdlog::warn("mirror '{}': the disks are full, so its partial transfer is discarded{}",
+                   mirror.get_name(), freed ? "" : ", which has failed: " + freed.error().message);
+      co_return false;
     }
-    if (mirror.role == MirrorRole::Primary) {
-      if (guard.is_triggered()) {
-        sender.forget_snapshots();
-      }
-      const Result<void> checked = co_await guard.check_space(mirror);
-      FIRN_CO_RETURN_IF_ERROR(checked);
+    FIRN_CO_RETURN_IF_ERROR(co_await repair_mirror_role(context_, mirror));
+    if (guard.is_triggered(mirror)) {
+      sender.forget_snapshots();
     }
+    FIRN_CO_RETURN_IF_ERROR(co_await guard.check_space(mirror));
     if (site == nullptr) {
       co_return make_error(ErrorCode::NotFound,
                            "the leading controller does not know site '{0}'; run `firn site add "
                            "{0}` on the host of each controller",
                            mirror.site);
     }
+    FIRN_CO_RETURN_IF_ERROR(co_await site->check_reachable());
     co_return co_await sender.run_round(mirror, *site);
   }
 
   Task<> report_error(MirrorRecord mirror, Error error) {
+    if (const MirrorRecord* cached = find_cached_mirror(mirror.get_name());
+        cached != nullptr && cached->error == error.message) {
+      co_return;
+    }
     const RecordMutation<MirrorRecord> set_error = [&](std::optional<MirrorRecord>& current) {
       if (current && is_same_task(*current, mirror) && current->error != error.message) {
         spdlog::warn("mirror '{}': {}", mirror.get_name(), error.message);
@@ -273,6 +328,7 @@ class MirrorDriver {
   Condition mirror_added_;
   std::map<std::string, Worker> workers_;
   RecordCache<MirrorRecord>::Subscription subscription_;
+  SpaceMonitor space_monitor_;
 };
 
 }  // namespace

@@ -13,6 +13,7 @@ constexpr size_t kConnectionCount = 4;
 constexpr size_t kChunkPermitCount = 64;
 constexpr int kCompressionLevel = 1;
 constexpr size_t kErrorLengthMax = 400;
+constexpr Duration kSiteProbeInterval = 1s;
 
 }  // namespace
 
@@ -26,6 +27,28 @@ SiteClient::SiteClient(Runtime& runtime, const Site& site)
   }
 }
 
+Task<Result<void>> SiteClient::check_reachable() {
+  if (!has_responded_ && !is_probing_ && runtime_.get_time() >= next_probe_time_) {
+    is_probing_ = true;
+    probe_.spawn(run_probe());
+  }
+  while (!has_responded_ && is_probing_) {
+    co_await probe_finished_.wait();
+  }
+  co_return has_responded_ ? Result<void>() : probe_result_;
+}
+
+// A receiver of any release refuses a query without volumes, and reads nothing for that.
+Task<> SiteClient::run_probe() {
+  const QueryMirrorRequest request;
+  const auto reply = co_await query_mirror(request);
+  probe_result_ = has_responded_ ? Result<void>() : forward_error(reply);
+  // A mirror that retries every second thus never gets the same result twice.
+  next_probe_time_ = runtime_.get_time() + kSiteProbeInterval;
+  is_probing_ = false;
+  probe_finished_.notify_all();
+}
+
 Task<Result<QueryMirrorRequest::Reply>> SiteClient::query_mirror(QueryMirrorRequest request) {
   const std::vector<std::string>& addresses = site_.connection.addresses;
   const size_t first_index = address_index_;
@@ -33,15 +56,19 @@ Task<Result<QueryMirrorRequest::Reply>> SiteClient::query_mirror(QueryMirrorRequ
   for (size_t count = 0; count < addresses.size(); ++count) {
     const size_t index = (first_index + count) % addresses.size();
     const auto reply = co_await control_rpc_.call(addresses[index], request);
-    if (reply) {
+    if (reply || reply.error().code == ErrorCode::InvalidArgument) {
       address_index_ = index;
-      co_return reply;
+      has_responded_ = true;
+      co_return reply ? reply : describe_failure(reply.error());
     }
     // A controller that does not lead does not listen.
     if (!first_error || reply.error().code != ErrorCode::Unavailable) {
       first_error = reply.error();
     }
   }
+  has_responded_ = first_error->code != ErrorCode::Unavailable &&
+                   first_error->code != ErrorCode::Unauthenticated &&
+                   first_error->code != ErrorCode::UnsupportedVersion;
   co_return describe_failure(*first_error);
 }
 

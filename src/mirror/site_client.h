@@ -15,6 +15,11 @@ class SiteClient {
   // Follows changes of `site`, except those of its connection.
   SiteClient(Runtime& runtime, const Site& site);
 
+  // After a query that found the site unavailable, and at first, waits for a probe. All callers
+  // share one probe a second, so the mirrors of an unreachable site need no requests of their own.
+  Task<Result<void>> check_reachable();
+  bool has_responded() const { return has_responded_; }
+
   // Also finds the site's leading controller, to which the other requests then go.
   Task<Result<QueryMirrorRequest::Reply>> query_mirror(QueryMirrorRequest request);
 
@@ -34,6 +39,7 @@ class SiteClient {
 
  private:
   const std::string& get_address() const { return site_.connection.addresses[address_index_]; }
+  Task<> run_probe();
   std::unexpected<Error> describe_failure(const Error& error) const;
 
   Runtime& runtime_;
@@ -45,6 +51,12 @@ class SiteClient {
   Semaphore chunk_permits_;
   Semaphore pacing_mutex_{1};
   TimePoint next_send_time_;
+  bool has_responded_ = false;  // To the latest query.
+  bool is_probing_ = false;
+  Result<void> probe_result_;
+  TimePoint next_probe_time_ = TimePoint::min();
+  Condition probe_finished_;
+  TaskScope probe_;
 };
 
 }  // namespace firn

@@ -1,5 +1,5 @@
 // Overwriting what a snapshot keeps takes new space. So on full disks a primary gives up its mirror
-// snapshots, which lets its guests continue, and costs the standby a full copy.
+// snapshots, which lets guests continue, and costs the standby a full copy.
 #pragma once
 
 #include "mirror/mirror_context.h"
@@ -10,20 +10,24 @@ class SpaceGuard {
  public:
   explicit SpaceGuard(MirrorContext& context) : context_(context) {}
 
-  // Watches the volumes of the primary `mirror` until it is cancelled, or a write waits for space.
-  Task<> watch_volumes(MirrorRecord mirror);
-  bool is_triggered() const { return is_triggered_; }
-  // Deletes the snapshots. Until then, and for a delay that grows with each repetition, returns the
-  // reason why the mirror must take none.
+  // The request ends with the role or the revision of `mirror`.
+  void request_release(const MirrorRecord& mirror) { request_ = {mirror.revision, mirror.role}; }
+  void end_request() { request_.reset(); }
+  bool is_triggered(const MirrorRecord& mirror) const {
+    return request_ == std::pair(mirror.revision, mirror.role);
+  }
+  bool is_paused(const MirrorRecord& mirror) const {
+    return mirror.role == MirrorRole::Primary && context_.runtime.get_time() < resume_time_;
+  }
+  // For a primary or demoting `mirror`. Deletes the snapshots if that is requested. Until then, and
+  // for a delay that grows with each repetition, returns the reason why a primary must take none.
   Task<Result<void>> check_space(MirrorRecord mirror);
 
  private:
-  Task<bool> is_write_waiting(std::string volume_name);
   Task<Result<void>> release_snapshots(MirrorRecord mirror);
 
   MirrorContext& context_;
-  bool is_triggered_ = false;
-  TimePoint check_time_;
+  std::optional<std::pair<uint64_t, MirrorRole>> request_;  // With the revision.
   TimePoint resume_time_ = TimePoint::min();
   Duration resume_delay_{};
 };

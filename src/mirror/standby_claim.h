@@ -26,8 +26,15 @@ class StandbyClaim {
   // because full disks refuse a rollback that frees nothing.
   Task<Result<void>> roll_back(MirrorCatalog& catalog, std::string name,
                                std::function<bool(const std::string&)> is_discarded = {}) const;
-  // On any agent that responds.
+  // The two steps of roll_back(). For the first, `name` may be empty.
+  Task<Result<void>> delete_unused_snapshots(
+      MirrorCatalog& catalog, std::string name,
+      std::function<bool(const std::string&)> is_discarded) const;
+  Task<Result<void>> roll_back_volume(size_t index, const MirrorCatalog& catalog,
+                                      const std::string& name) const;
+  // On an agent that responds, and preferably reaches all disks of the volume.
   Task<Result<StandbyAttachment>> attach_volume(size_t index) const;
+  Task<Result<void>> zero_volume(size_t index, StandbyAttachment attachment) const;
 
  private:
   StandbyClaim(MirrorContext& context, MirrorRecord mirror)
@@ -35,7 +42,11 @@ class StandbyClaim {
 
   Task<Result<VolumeRecord>> get_claimed_volume(size_t index) const;
   Task<bool> is_agent_responding(std::string agent_name, std::string volume_name) const;
-  Task<Result<StandbyAttachment>> replace_attachment(size_t index, AttachmentId replaced_id) const;
+  Task<size_t> count_unreachable_disks(std::string agent_name, size_t index) const;
+  Task<Result<std::string>> select_agent(size_t index, std::string replaced_name) const;
+  Task<Result<StandbyAttachment>> replace_attachment(size_t index,
+                                                     StandbyAttachment replaced) const;
+  Task<Result<void>> detach_volume(size_t index, StandbyAttachment attachment) const;
   Task<Result<void>> end_attachment(size_t index) const;
   Task<Result<void>> complete_deletions(size_t index) const;
   Task<Result<void>> change_snapshots(size_t index, SnapshotChange change) const;

@@ -11,6 +11,7 @@ namespace firn {
 namespace {
 
 constexpr Duration kPromotionQueryTimeout = 20s;
+constexpr Duration kHiddenDeletionTimeout = 20s;
 
 // Each site records the role Promoting before it reads the other's role, so at most one passes.
 Task<Result<void>> check_other_site(MirrorContext& context, MirrorRecord mirror,
@@ -92,14 +93,18 @@ Task<Result<std::optional<std::string>>> discard_partial_transfer(MirrorContext&
   co_return std::optional(name);
 }
 
-// Volumes without a complete copy keep an incomplete import, and so can only be deleted.
+// A volume without a complete copy keeps an incomplete import, and so can only be deleted.
+void remove_mark(VolumeRecord& volume, bool has_copy) {
+  volume.import = has_copy ? std::nullopt : std::optional(ImportRecord());
+  volume.standby_site.clear();
+  ++volume.generation;  // Replaces a writer in the controller, whose roots have the mark.
+}
+
 void remove_marks(MirrorState& state, bool has_copy) {
   for (size_t index = 0; index < state.volumes.size(); ++index) {
     VolumeRecord& volume = state.volumes[index];
     if (volume.id == state.mirror->volumes[index].id && is_standby(volume)) {
-      volume.import = has_copy ? std::nullopt : std::optional(ImportRecord());
-      volume.standby_site.clear();
-      ++volume.generation;  // Replaces a writer in the controller, whose roots have the mark.
+      remove_mark(volume, has_copy);
     }
   }
   state.mirror->transfer_id = 0;
@@ -127,7 +132,106 @@ Task<Result<void>> refuse_promotion(MirrorContext& context, MirrorRecord mirror,
   co_return Result<void>();
 }
 
+// Releases the volumes with a lost column, and those with `damaged_ids`, without a copy. No agent
+// can recover them in order to end an attachment, and they cannot be rolled back.
+Task<Result<void>> release_lost_standbys(MirrorContext& context, MirrorRecord mirror,
+                                         std::set<VolumeId> damaged_ids) {
+  const auto release_volumes = [&](MirrorState& state) -> Result<void> {
+    FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, mirror));
+    for (size_t index = 0; index < state.volumes.size(); ++index) {
+      VolumeRecord& volume = state.volumes[index];
+      if (volume.id != mirror.volumes[index].id || !has_mirror_mark(volume, MirrorMark::Standby) ||
+          !(damaged_ids.contains(volume.id) || context.has_lost_column(volume))) {
+        continue;
+      }
+      if (const auto attachment = std::exchange(volume.attachment, std::nullopt)) {
+        volume.add_ended_attachment(attachment->id, 0).had_no_client = true;
+        volume.lease_wait_pending = true;
+      }
+      remove_mark(volume, /*has_copy=*/false);
+    }
+    return {};
+  };
+  co_await context.get_volume_environment();  // Loads the records of the disks.
+  const auto state =
+      co_await update_mirror_state(context.metadata, mirror.list_volume_names(), release_volumes);
+  FIRN_CO_RETURN_IF_ERROR(state);
+  co_return Result<void>();
+}
+
+// Releases the volumes whose directory has no valid copy.
+Task<Result<void>> release_damaged_standbys(MirrorContext& context, const StandbyClaim& claim) {
+  std::set<VolumeId> damaged_ids;
+  for (const VolumeRecord& volume : claim.get_volumes()) {
+    const std::vector<VolumeRecord> volumes{volume};
+    const Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, volumes);
+    if (has_error_code(catalog, ErrorCode::DataLoss)) {
+      damaged_ids.insert(volume.id);
+    }
+  }
+  co_return co_await release_lost_standbys(context, claim.get_mirror(), damaged_ids);
+}
+
+// Returns the ids of the mirror snapshots that the volume's writer has not deleted: it may be
+// damaged, being salvaged, or attached to a dead agent. Those of lost data cannot even be listed.
+Task<Result<std::vector<SnapshotId>>> delete_hidden_snapshots(MirrorContext& context,
+                                                              MirrorRecord mirror,
+                                                              VolumeRecord volume) {
+  std::vector<SnapshotId> remaining_ids;
+  if (volume.lifecycle != VolumeLifecycle::Ready || context.has_lost_column(volume)) {
+    co_return remaining_ids;
+  }
+  const std::vector<VolumeRecord> volumes{volume};
+  Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, volumes);
+  if (has_error_code(catalog, ErrorCode::DataLoss)) {
+    co_return remaining_ids;
+  }
+  FIRN_CO_RETURN_IF_ERROR(catalog);
+  co_await run_with_timeout(context.runtime, kHiddenDeletionTimeout,
+                            delete_all_mirror_snapshots(context, mirror, volumes, *catalog));
+  for (const SnapshotInfo& snapshot : catalog->snapshots.front()) {
+    if (is_mirror_snapshot_name(snapshot.name)) {
+      remaining_ids.push_back(snapshot.id);
+    }
+  }
+  co_return remaining_ids;
+}
+
 }  // namespace
+
+Task<Result<void>> free_partial_transfer(MirrorContext& context, MirrorRecord mirror) {
+  const Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
+  FIRN_CO_RETURN_IF_ERROR(claim);
+  const std::vector<VolumeRecord>& volumes = claim->get_volumes();
+  if (volumes.size() != mirror.volumes.size()) {
+    co_return make_error(ErrorCode::Conflict, "a volume of mirror '{}' is no standby",
+                         mirror.get_name());
+  }
+  Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, volumes);
+  FIRN_CO_RETURN_IF_ERROR(catalog);
+  const std::string name = catalog->get_newest_complete_name();
+  const auto is_incomplete = [&](const std::string& other) { return other > name; };
+  const Result<void> deleted =
+      co_await claim->delete_unused_snapshots(*catalog, name, is_incomplete);
+  FIRN_CO_RETURN_IF_ERROR(deleted);
+  const auto reset_volume = [&](size_t index) -> Task<Result<void>> {
+    if (!name.empty()) {
+      const Result<void> rolled_back = co_await claim->roll_back_volume(index, *catalog, name);
+      // Full disks refuse only a rollback that would free nothing.
+      co_return has_error_code(rolled_back, ErrorCode::NoSpace) ? Result<void>() : rolled_back;
+    }
+    const Result<StandbyAttachment> attachment = co_await claim->attach_volume(index);
+    FIRN_CO_RETURN_IF_ERROR(attachment);
+    co_return co_await claim->zero_volume(index, *attachment);
+  };
+  const Result<void> reset = co_await run_for_volumes(volumes, reset_volume);
+  FIRN_CO_RETURN_IF_ERROR(reset);
+  const auto clear_progress = [](MirrorRecord& current) { current.progress.reset(); };
+  const auto updated =
+      co_await update_mirror(context.metadata, claim->get_mirror(), clear_progress);
+  FIRN_CO_RETURN_IF_ERROR(updated);
+  co_return Result<void>();
+}
 
 Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, SiteClient* site) {
   const auto volumes = co_await context.get_volumes(mirror);
@@ -174,9 +278,14 @@ Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, S
 }
 
 Task<Result<void>> disable_mirror(MirrorContext& context, MirrorRecord mirror) {
+  const std::set<VolumeId> no_ids;
+  FIRN_CO_RETURN_IF_ERROR(co_await release_lost_standbys(context, mirror, no_ids));
   const Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
   FIRN_CO_RETURN_IF_ERROR(claim);
   const auto copy_name = co_await discard_partial_transfer(context, *claim);
+  if (has_error_code(copy_name, ErrorCode::DataLoss)) {
+    FIRN_CO_RETURN_IF_ERROR(co_await release_damaged_standbys(context, *claim));
+  }
   FIRN_CO_RETURN_IF_ERROR(copy_name);
   const auto release_volumes = [&](MirrorState& state) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, claim->get_mirror()));
@@ -186,20 +295,30 @@ Task<Result<void>> disable_mirror(MirrorContext& context, MirrorRecord mirror) {
   const std::vector<std::string> names = mirror.list_volume_names();
   const auto released = co_await update_mirror_state(context.metadata, names, release_volumes);
   FIRN_CO_RETURN_IF_ERROR(released);
-  std::vector<VolumeRecord> volumes;
-  for (size_t index = 0; index < names.size(); ++index) {
-    const VolumeRecord& volume = released->volumes[index];
-    if (volume.id == mirror.volumes[index].id && volume.lifecycle == VolumeLifecycle::Ready) {
-      volumes.push_back(volume);
-    }
-  }
-  Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, volumes);
-  FIRN_CO_RETURN_IF_ERROR(catalog);
   mirror = *released->mirror;
-  const auto deleted = co_await delete_all_mirror_snapshots(context, mirror, volumes, *catalog);
+  std::vector<std::vector<SnapshotId>> remaining_ids(names.size());
+  const auto delete_snapshots = [&](size_t index) -> Task<Result<void>> {
+    if (released->volumes[index].id == mirror.volumes[index].id) {
+      auto ids = co_await delete_hidden_snapshots(context, mirror, released->volumes[index]);
+      FIRN_CO_RETURN_IF_ERROR(ids);
+      remaining_ids[index] = std::move(*ids);
+    }
+    co_return Result<void>();
+  };
+  const Result<void> deleted = co_await run_for_volumes(released->volumes, delete_snapshots);
   FIRN_CO_RETURN_IF_ERROR(deleted);
   const auto remove_record = [&](MirrorState& state) -> Result<void> {
     FIRN_RETURN_IF_ERROR(check_mirror_unchanged(state.mirror, mirror));
+    for (size_t index = 0; index < names.size(); ++index) {
+      VolumeRecord& volume = state.volumes[index];
+      for (const SnapshotId snapshot_id : remaining_ids[index]) {
+        if (volume.id == mirror.volumes[index].id &&
+            std::ranges::count(volume.deleting_snapshot_ids, snapshot_id) == 0) {
+          volume.deleting_snapshot_ids.push_back(snapshot_id);
+          ++volume.reclaim_request_count;
+        }
+      }
+    }
     state.mirror.reset();
     return {};
   };

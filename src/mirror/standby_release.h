@@ -1,4 +1,5 @@
-// The work of a mirror whose role is Promoting or Disabling. Both discard a partial transfer.
+// The work of a mirror whose role is Promoting or Disabling. Both discard a partial transfer, as
+// a standby on full disks does.
 #pragma once
 
 #include "mirror/mirror_context.h"
@@ -10,7 +11,11 @@ namespace firn {
 // this controller does not know the mirror's site.
 Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, SiteClient* site);
 
-// Makes the volumes ordinary ones, and deletes the mirror with its hidden snapshots.
+// Frees the space of the uncommitted transfer of a standby, and keeps its copy and restore points.
+Task<Result<void>> free_partial_transfer(MirrorContext& context, MirrorRecord mirror);
+
+// Makes the volumes ordinary ones, and deletes the mirror. Hidden snapshots that cannot be deleted
+// now are left to the SpaceReclaimer.
 Task<Result<void>> disable_mirror(MirrorContext& context, MirrorRecord mirror);
 
 }  // namespace firn

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "base/checksum.h"
 #include "client/project_growth_store.h"
 
 namespace firn {
@@ -74,10 +73,15 @@ Task<Result<void>> StandbyWriter::prepare_volumes() {
                            progress.target_name == transfer_.target_name &&
                            catalog_.is_complete(progress.partial_name);
   const std::string start_name = is_resuming ? progress.partial_name : base_name;
-  if (!start_name.empty()) {
-    const Result<void> rolled_back = co_await claim_.roll_back(catalog_, start_name);
-    FIRN_CO_RETURN_IF_ERROR(rolled_back);
-  }
+  const std::string copy_name = catalog_.get_newest_complete_name();
+  const auto is_abandoned = [&](const std::string& name) {
+    return name > copy_name && name != transfer_.target_name;
+  };
+  auto task = start_name.empty()
+                  ? claim_.delete_unused_snapshots(catalog_, start_name, is_abandoned)
+                  : claim_.roll_back(catalog_, start_name, is_abandoned);
+  const Result<void> reset = co_await task;
+  FIRN_CO_RETURN_IF_ERROR(reset);
   attachments_.resize(volumes.size());
   agent_addresses_.resize(volumes.size());
   const auto prepare_volume = [&](size_t index) -> Task<Result<void>> {
@@ -93,10 +97,7 @@ Task<Result<void>> StandbyWriter::prepare_volumes() {
     if (!start_name.empty()) {
       co_return Result<void>();
     }
-    WriteVolumeChunkRequest zeroing{.data_checksum = compute_checksum(ByteSpan())};
-    zeroing.ranges.push_back({0, volumes[index].size_bytes, false});
-    const Buffer no_data;
-    co_return co_await write_ranges(index, zeroing, no_data);
+    co_return co_await claim_.zero_volume(index, *attachment);
   };
   const Result<void> prepared = co_await run_for_volumes(volumes, prepare_volume);
   FIRN_CO_RETURN_IF_ERROR(prepared);

@@ -7,12 +7,11 @@
 #include "metadata/record_store.h"
 #include "mirror/mirror_commands.h"
 #include "mirror/mirror_messages.h"
-#include "mirror/mirror_service.h"
 #include "mirror/standby_claim.h"
 #include "rpc/rpc_server.h"
 #include "simulation/cluster/nbd_connection.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
+#include "simulation/scenarios/simulated_site.h"
 
 namespace firn::sim {
 namespace {
@@ -20,15 +19,10 @@ namespace {
 constexpr size_t kVolumeCount = 2;
 constexpr size_t kBlockCount = 48;
 constexpr uint32_t kGuestBlockBytes = 64 * kKiB;
-constexpr size_t kServiceCount = 2;
 constexpr Duration kSettleTimeout = 3min;
 
 // By volume and block: the seed of its content, or 0 for zeros.
 using GuestState = std::array<std::array<uint64_t, kBlockCount>, kVolumeCount>;
-
-std::string get_volume_name(size_t index) {
-  return fmt::format("volume{}", index);
-}
 
 Buffer make_block(uint64_t seed) {
   Buffer block = Buffer::allocate_zeroed(kGuestBlockBytes);
@@ -38,57 +32,6 @@ Buffer make_block(uint64_t seed) {
   }
   return block;
 }
-
-// A cluster, and two processes that each run a MirrorService, possibly at the same time.
-struct SimulatedSite {
-  SimulatedSite(World& world, const std::string& own_prefix, const std::string& other_prefix)
-      : metadata_service((world.add_site(own_prefix), world.get_metadata_service())),
-        cluster(world, Scenario::get_default_options(4)) {
-    site = {.name = "remote", .bandwidth_limit = 1'000'000, .restore_rules = {{20, 3}}};
-    site.connection.token = std::string(32, 't');
-    for (size_t index = 0; index < kServiceCount; ++index) {
-      services.push_back(&world.add_process(fmt::format("mirror{}", index)));
-      site.connection.addresses.push_back(fmt::format("{}mirror{}:7420", other_prefix, index));
-    }
-    for (size_t index = 0; index < kServiceCount; ++index) {
-      start_service(index);
-    }
-    world.run(cluster.wait_until_registered());
-  }
-
-  void start_service(size_t index) {
-    Process& process = *services[index];
-    process.kill();
-    const auto load_sites = [this, &process] {
-      std::vector<Site> sites{site};
-      sites[0].connection.listen_address = process.get_name() + ":7420";
-      return sites;
-    };
-    process.create_object<MirrorService>(
-        process, process.get_metadata_store(),
-        MirrorServiceOptions{
-            cluster.get_client_credentials(), cluster.get_node(Role::Controller, 0).get_address(),
-            cluster.get_options().volume, [this, index] { return leads[index]; }, load_sites});
-  }
-
-  MetadataStore& get_store() const { return cluster.get_client().get_metadata_store(); }
-  std::optional<MirrorRecord> read_mirror() const {
-    const std::string key = get_record_key<MirrorRecord>(get_volume_name(0));
-    return decode_optional_record<MirrorRecord>(metadata_service.get_value(key)).value();
-  }
-  // As `firn mirror status` computes it, if the first service leads.
-  std::optional<BootTime> get_boot_time() const {
-    return make_boot_time(services[0]->get_boot_id(), services[0]->get_time());
-  }
-  std::optional<Duration> get_lag() const { return read_mirror()->get_lag(get_boot_time()); }
-  bool has_role(MirrorRole role) const { return read_mirror() && read_mirror()->role == role; }
-
-  MetadataService& metadata_service;
-  Cluster cluster;
-  Site site;
-  std::vector<Process*> services;
-  std::array<bool, kServiceCount> leads{true, false};
-};
 
 // Has both volumes attached to agent0 of one site.
 class MirroredGuest {
@@ -185,11 +128,6 @@ class MirrorTest : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(is_success(world_.run(record_new_mirror(
         first_.cluster.get_client(), first_.get_store(), volumes, "remote", 1s))));
     ASSERT_NO_FATAL_FAILURE(wait_for_copy());
-  }
-
-  static uint64_t get_seed() {
-    const char* text = std::getenv("FIRN_SCENARIO_SEED");
-    return GetParam() + (text != nullptr ? 100 * std::stoull(text) : 0);
   }
 
   // The hosts' clocks differ. The third round from now has begun after the call.
@@ -291,7 +229,7 @@ class MirrorTest : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(site.has_role(expected_role)) << site.read_mirror()->refusal;
   }
 
-  World world_{get_seed()};
+  World world_{get_mirror_seed(GetParam())};
   SimulatedLog log_{world_, std::getenv("FIRN_TEST_LOG") != nullptr ? spdlog::level::debug
                                                                     : spdlog::level::critical};
   SimulatedSite first_{world_, "a-", "b-"};
@@ -331,10 +269,10 @@ TEST_P(MirrorTest, PromotionsUnderFaultsYieldPrefixes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, testing::Range<uint64_t>(1, 7));
 
-// Expected failures. The README lists the bugs.
-class KnownMirrorTest : public MirrorTest {};
+// Faults after which a mirror must go on, or its command must finish.
+class MirrorProgressTest : public MirrorTest {};
 
-TEST_P(KnownMirrorTest, AgentWithoutLinksToTheServersBlocksNoForcedPromotion) {
+TEST_P(MirrorProgressTest, AgentWithoutLinksToTheServersBlocksNoForcedPromotion) {
   MirroredGuest guest(world_, *primary_);
   guest.start_writes();
   ASSERT_NO_FATAL_FAILURE(wait_for_copy());
@@ -363,13 +301,13 @@ TEST_P(KnownMirrorTest, AgentWithoutLinksToTheServersBlocksNoForcedPromotion) {
   ASSERT_TRUE(is_success(
       world_.run(record_mirror_command(cluster.get_client(), standby_->get_store(),
                                        *standby_->read_mirror(), MirrorCommand::ForcePromote))));
-  expect_known_bug("N1192", [&] {
-    EXPECT_TRUE(wait_until([&] { return standby_->has_role(MirrorRole::Primary); }));
-  });
+  const Duration start_time = world_.get_elapsed_time();
+  EXPECT_TRUE(wait_until([&] { return standby_->has_role(MirrorRole::Primary); }));
+  EXPECT_LT(world_.get_elapsed_time() - start_time, 30s);
 }
 
 // The mirror takes a snapshot of the detached volumes while one of them is salvaged.
-TEST_P(KnownMirrorTest, SalvageIsNotFencedByTheMirror) {
+TEST_P(MirrorProgressTest, SalvageIsNotFencedByTheMirror) {
   Cluster& cluster = primary_->cluster;
   const CreateVolumeRequest creation{"copy", kBlockCount * kGuestBlockBytes};
   ASSERT_TRUE(is_success(world_.run(cluster.call_controller(creation))));
@@ -391,11 +329,47 @@ TEST_P(KnownMirrorTest, SalvageIsNotFencedByTheMirror) {
   ASSERT_FALSE(reply);
   primary_->leads = {true, false};
   ASSERT_TRUE(wait_until([&] { return reply.has_value(); }));
-  expect_known_bug("N1195", [&] { EXPECT_TRUE(is_success(*reply)); }, /*is_strict=*/false);
+  EXPECT_TRUE(is_success(*reply));
+  ASSERT_NO_FATAL_FAILURE(wait_for_copy());
 }
 
-// Each failed round loads the volumes' catalogs again.
-TEST_P(KnownMirrorTest, UnreachableSiteCausesNoRepeatedReadsOfIdleVolumes) {
+TEST_P(MirrorProgressTest, MirrorOutlastsTheSalvageOfADeadAgent) {
+  primary_->leads = {false, false};
+  world_.run_for(5s);
+  MirroredGuest guest(world_, *primary_);
+  guest.start_writes();
+  world_.run_for(1s);
+  guest.detach_volumes();
+  world_.run_for(1min);
+  MetadataStore& store = primary_->get_store();
+  const Generation generation =
+      world_.run(claim_generation(store, get_volume_name(0), std::nullopt)).value().generation;
+  primary_->leads = {true, false};
+  world_.run_for(1min);
+  EXPECT_EQ(world_.run(get_volume(store, get_volume_name(0))).value().generation, generation);
+  EXPECT_THAT(primary_->read_mirror()->error, testing::HasSubstr("salvage"));
+  world_.run_for(primary_->cluster.get_options().controller.transfer_timeout);
+  EXPECT_LT(primary_->get_lag().value(), 30s);
+}
+
+TEST_P(MirrorProgressTest, MirrorIsDisabledWhileItsAgentIsDead) {
+  Cluster& cluster = primary_->cluster;
+  const MirroredGuest guest(world_, *primary_);
+  ASSERT_NO_FATAL_FAILURE(wait_for_copy());
+  Node& agent = cluster.get_node(Role::Agent, 0);
+  Cluster::kill_node(agent);
+  ASSERT_TRUE(is_success(
+      world_.run(record_mirror_command(cluster.get_client(), primary_->get_store(),
+                                       *primary_->read_mirror(), MirrorCommand::Disable))));
+  ASSERT_TRUE(wait_until([&] { return !primary_->read_mirror(); }));
+  cluster.start_node(agent);
+  world_.run_for(2min);
+  for (size_t index = 0; index < kVolumeCount; ++index) {
+    EXPECT_EQ(primary_->load_catalog(get_volume_name(index)).get_newest_name(), "");
+  }
+}
+
+TEST_P(MirrorProgressTest, UnreachableSiteCausesNoRepeatedReadsOfIdleVolumes) {
   const auto count_reads = [&] {
     uint64_t read_count = 0;
     for (const Node& node : primary_->cluster.get_nodes()) {
@@ -409,10 +383,10 @@ TEST_P(KnownMirrorTest, UnreachableSiteCausesNoRepeatedReadsOfIdleVolumes) {
   world_.run_for(1min);
   const uint64_t initial_count = count_reads();
   world_.run_for(1min);
-  expect_known_bug("N1197", [&] { EXPECT_LT(count_reads() - initial_count, 60); });
+  EXPECT_LT(count_reads() - initial_count, 60);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownMirrorTest, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Seeds, MirrorProgressTest, testing::Range<uint64_t>(1, 3));
 
 // What the sites report. No fault occurs except those that a test names.
 class MirrorReportTest : public MirrorTest {
@@ -461,7 +435,10 @@ class MirrorReportTest : public MirrorTest {
   GuestState write_volumes(SimulatedSite& site) {
     MirroredGuest guest(world_, site);
     guest.start_writes();
-    world_.run_for(1s);
+    // The guest may only trim empty blocks, and then pause.
+    do {
+      world_.run_for(1s);
+    } while (guest.get_states().back() == guest.get_states().front());
     guest.detach_volumes();
     return guest.get_states().back();
   }
@@ -478,11 +455,7 @@ class MirrorReportTest : public MirrorTest {
   }
 
   MirrorCatalog load_standby_catalog(size_t index) {
-    Process& process = standby_->cluster.get_client();
-    MirrorContext context(process, standby_->get_store(),
-                          standby_->cluster.get_client_credentials(), "",
-                          standby_->cluster.get_options().volume);
-    return world_.run(MirrorCatalog::load(context, {read_volume(*standby_, index)})).value();
+    return standby_->load_catalog(get_volume_name(index));
   }
 
   std::map<std::string, SnapshotId> list_restore_points(size_t index) {
