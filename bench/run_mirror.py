@@ -24,6 +24,7 @@ from targets.workloads import MIB, Storage
 
 SERVER_COUNT = 6
 REPLICA_COUNT = 3
+SECTOR_BYTES = 512
 SEGMENT_BYTES = 256 * 1024
 # Half of a TCP window of 4 MiB, because a byte stays in the queue for half of a round trip.
 QUEUED_SEGMENT_COUNT_MAX = 8
@@ -109,7 +110,10 @@ class MirrorBenchmark:
     def _create_volume(self, name: str) -> str:
         self._primary.run_firn("volume", "create", name, f"--size={self._arguments.volume_mib}M")
         uri: str = self._primary.run_firn("volume", "attach", name)["uri"]
-        run_command([self._arguments.firn, "bench", uri, "--fill"])
+        fragment_bytes = self._arguments.fragment_count * SECTOR_BYTES
+        options = [f"--sizes={SECTOR_BYTES}", f"--alignment={SECTOR_BYTES}",
+                   f"--bytes={fragment_bytes}"] if fragment_bytes else ["--fill"]
+        run_command([self._arguments.firn, "bench", uri, *options])
         return uri
 
     def enable_mirrors(self) -> Json:
@@ -139,6 +143,7 @@ class MirrorBenchmark:
         loads = [
             subprocess.Popen(
                 [self._arguments.firn, "bench", uri, "--json", "--flush-interval=1",
+                 f"--sizes={self._arguments.sizes}",
                  f"--rate={self._arguments.rate / len(self._uris)}", f"--duration={seconds}"],
                 stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
             for uri in self._uris
@@ -175,6 +180,9 @@ def main() -> None:
     parser.add_argument("--data-directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--volumes", type=int, default=100)
     parser.add_argument("--volume-mib", type=int, default=64)
+    parser.add_argument("--fragment-count", type=int, default=0,
+                        help="write this many random sectors of each volume instead of filling it")
+    parser.add_argument("--sizes", default="16K,32K,64K", help="of the load's writes")
     parser.add_argument("--disk-mib", type=int, default=8192)
     parser.add_argument("--rate", type=float, default=3000, help="writes per second in all")
     parser.add_argument("--round-trip-ms", type=float, default=50)

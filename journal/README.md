@@ -80,6 +80,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [QEMU 10 and libvirt 11](current-versions.md)
 - [Mirroring by snapshot differences](mirroring.md)
 - [The lag of a mirror](mirror-lag.md)
+- [Mirrors on full disks, and beside a dead site](mirrors-on-full-disks.md)
 - [Moving columns without eroding the copysets](rebalancing.md)
 - [A receive thread, and what sat at p99.9](receive-thread.md)
 - [Three limits on redirects, measured apart](redirect-limits.md)

@@ -912,3 +912,12 @@ These have had no independent review yet.
 | `ObsoleteMemberTest.ReplacedWriterIsNotRevivedBy*` | They declare the members lost as powered off, because the command otherwise [refuses](bugs/N1100-replaced-writer-on-restarted-members.md) in two of them |
 | `SourceThatBlocksARepairIsReported` | It is enforced, and looks for the source among the problem's disks instead of in its message |
 | `NewLeaderCreatesAVolumeWhileTwoServersAreDown` | It is enforced. It runs 10 s longer before the fault, and a minute after the change of the leader |
+
+## Mirrors on full and damaged disks
+
+These have had no independent review yet.
+
+| Test | Change |
+|---|---|
+| `test_known_mirrors.py`, `KnownMirrorTest` | Enforced, as `test_mirror_progress.py` and `MirrorProgressTest`. The scenarios gain a second seed, a limit of 30 s for the promotion, and a copy after the salvage |
+| `MirrorReportTest::write_volumes` | It writes until the content has changed. With other draws, its guest trimmed two empty blocks and paused, so three tests failed in their setup |

@@ -12,3 +12,8 @@
 after the promotion, no snapshot holds the transfer's data. Both of its cases fail without the fix.
 
 The deletion was not fenced at first: [N1010](N1010-unfenced-deletion-of-a-target.md).
+
+**The remaining case:** If another volume had filled the disks, the rollback still freed nothing and was refused, until the operator deleted restore points.
+Now the rollback of a promotion or a disabling may take a slot of the reserve for its checkpoint. That costs at most one slot for each volume, because the next checkpoint frees the previous one.
+Skipping a rollback that changes nothing was rejected: a small partial transfer lies in the log extent that the snapshot retains, and needs one.
+`StandbysOnFullDisksArePromoted` in `tests/simulation/scenarios/mirror_resource_test.cc` promotes twelve standbys on full disks within 30 s, and then frees space. It fails without the fix.
