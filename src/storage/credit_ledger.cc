@@ -18,6 +18,8 @@ constexpr Duration kSuspensionTime = 1s;
 constexpr Duration kWindowQueueTime = 128ms;
 // In bytes per second. A window for a lower rate would itself keep the measured rate low.
 constexpr double kWindowRateMin = 1e6;
+// What one thread acknowledges before its first entry is stored, with headers and padding.
+constexpr uint64_t kBurstWindowBytes = 1152 * kKiB;
 
 }  // namespace
 
@@ -95,6 +97,13 @@ uint64_t CreditLedger::get_window_limit(Duration device_latency, TimePoint now) 
   const double rate = static_cast<double>(storable_bytes) / to_seconds(kCreditHorizon);
   return static_cast<uint64_t>(std::max(rate, kWindowRateMin) *
                                to_seconds(device_latency + kWindowQueueTime));
+}
+
+uint64_t CreditLedger::get_burst_window(TimePoint now) const {
+  return recent_bytes_ < kBurstWindowBytes &&
+                 meter_.estimate_storable_bytes(0, kAssumedDiskBytes, now) >= kAssumedDiskBytes
+             ? kBurstWindowBytes
+             : 0;
 }
 
 }  // namespace firn::storage

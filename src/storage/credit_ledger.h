@@ -34,6 +34,9 @@ class CreditLedger {
   // For DiskScheduler::set_window_limit(). A credited append waits up to three times for all bytes
   // in flight at the device: with its own write, and with those of two journal rounds.
   uint64_t get_window_limit(Duration device_latency, TimePoint now) const;
+  // For DiskScheduler::set_burst_window(). It is 0 unless the credit rests on a measurement of the
+  // idle device, which may have slowed down since.
+  uint64_t get_burst_window(TimePoint now) const;
 
  private:
   struct Holder {

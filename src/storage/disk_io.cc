@@ -175,14 +175,23 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
         credits_.get_window_limit(file_->get_least_write_latency(), runtime_.get_time()));
   };
   update_window();
+  scheduler_.set_burst_window(request.is_credited ? credits_.get_burst_window(start_time) : 0);
   const IoClass io_class =
       request.kind == ExtentKind::Cold ? IoClass::Cleaning : IoClass::Foreground;
+  // The device may have just slowed down, so the first credited appends of a burst wait for no
+  // other operation: they pass the queue, and their records are committed beside their blocks.
+  const bool starts_burst = scheduler_.fits_burst_window(blocks.size());
+  const JournalSequence sequence = journal_.get_last_sequence();
+  TaskScope concurrent_commit;
+  if (starts_burst && !journal_.is_durable(sequence)) {
+    concurrent_commit.spawn(journal_.commit_if_device_is_slow(sequence));
+  }
   // One durable write replaces a write and a sync, unless a group sync is due or has others to
   // cover.
-  const bool durable = journal_.is_durable(journal_.get_last_sequence()) &&
-                       pending_append_count_ <= kDurableWriteCountMax.get() &&
-                       blocks.size() <= scheduler_.get_piece_bytes(io_class) &&
-                       extent.chunks.list_block_runs(range).size() == 1;
+  const bool durable = starts_burst || (journal_.is_durable(sequence) &&
+                                        pending_append_count_ <= kDurableWriteCountMax.get() &&
+                                        blocks.size() <= scheduler_.get_piece_bytes(io_class) &&
+                                        extent.chunks.list_block_runs(range).size() == 1);
   std::optional<MeteredAppend> measurement;
   if (request.kind == ExtentKind::Log) {
     measurement.emplace(runtime_, credits_.get_meter());
@@ -202,6 +211,9 @@ Task<Result<void>> Disk::append(Column& column, const AppendRequest& request, Bu
   extent.written_end = range.end;
   extent.write_end.notify_all();
   FIRN_CO_RETURN_IF_ERROR(result);
+  if (starts_burst) {
+    FIRN_CO_RETURN_IF_ERROR(co_await journal_.wait_until_durable(sequence));
+  }
   if (!durable || extent.stored_blocks.get_prefix_end() < range.begin) {
     FIRN_CO_RETURN_IF_ERROR(co_await journal_.sync());
   }

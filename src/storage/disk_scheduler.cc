@@ -258,9 +258,11 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
     bypassing_cost_max = kOperationCostMin;
   }
   // A guest waits for its reads, but usually not for its appends.
-  if (is_foreground &&
+  const bool is_light =
+      is_foreground &&
       (source.is_read ? flow.outstanding_read_cost : flow.outstanding_cost) <= flow_cost_max &&
-      scheduler.bypassing_cost_ + cost <= bypassing_cost_max) {
+      scheduler.bypassing_cost_ + cost <= bypassing_cost_max;
+  if (is_light || (source.is_credited && scheduler.fits_burst_window(cost))) {
     prioritize_flow();
     scheduler.bypassing_cost_ += cost;
     window_cost = &scheduler.bypassing_cost_;

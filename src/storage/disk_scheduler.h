@@ -48,6 +48,11 @@ class DiskScheduler {
   uint64_t get_piece_bytes(IoClass io_class) const;
   // Lowers the window of a slow device, also while it is not shared. UINT64_MAX ends that.
   void set_window_limit(uint64_t limit_bytes);
+  // Credited operations pass the queue while at most `window_bytes` of passing ones are in flight.
+  void set_burst_window(uint64_t window_bytes) { burst_window_bytes_ = window_bytes; }
+  bool fits_burst_window(uint64_t size) const {
+    return bypassing_cost_ + size <= burst_window_bytes_;
+  }
   // While `is_short`, writes depend on cleaning, which then has the share of foreground I/O.
   void set_space_shortage(bool is_short) { is_space_short_ = is_short; }
   // From the first call until the second, or until a timeout, all queued operations of the volume
@@ -131,6 +136,7 @@ class DiskScheduler {
   bool is_space_short_ = false;
   TimePoint cleaning_until_ = TimePoint::min();
   uint64_t window_bytes_;
+  uint64_t burst_window_bytes_ = 0;
   DeviceQueueLimit queue_limit_;
   absl::node_hash_map<FlowKey, Flow> flows_;
   boost::intrusive::multiset<Operation, boost::intrusive::base_hook<QueueHook>,

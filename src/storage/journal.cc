@@ -17,6 +17,8 @@ constexpr Threshold kUpdateBytesMin(256 * kKiB,
 // Written when formatting, so that small snapshots need no new space in a sparse file.
 constexpr uint64_t kPreallocatedBytes = 128 * kKiB;
 constexpr Duration kNoSpaceRetryInterval = 100ms;
+// Also the time within which the first entries of a burst arrive, which then share one round.
+constexpr Duration kSlowDeviceLatencyMin = 40ms;
 
 }  // namespace
 
@@ -102,6 +104,12 @@ Task<Result<void>> Journal::wait_until_durable(JournalSequence sequence) {
   co_return health_;
 }
 
+Task<> Journal::commit_if_device_is_slow(JournalSequence sequence) {
+  co_await runtime_.sleep_for(kSlowDeviceLatencyMin);
+  is_device_slow_ = true;
+  std::ignore = co_await wait_until_durable(sequence);
+}
+
 Task<Result<void>> Journal::sync() {
   const uint64_t round = started_round_ + 1;
   round_requested_ = true;
@@ -175,17 +183,10 @@ Task<Result<void>> Journal::commit() {
     FIRN_CO_RETURN_IF_ERROR(complete);
     snapshot_complete = *complete;
   }
-  if (!writes.empty()) {
-    const std::function<Task<Result<void>>(size_t)> write = [&](size_t index) {
-      return file_.write(writes[index].offset, writes[index].bytes);
-    };
-    FIRN_CO_RETURN_IF_ERROR(co_await run_in_parallel(writes.size(), writes.size(), write));
-  }
-  const Result<void> synced = co_await file_.sync();
-  if (!synced) {
-    // Never retried: after a failed sync the content of the covered writes is unknown.
-    co_return make_error(ErrorCode::Io, "sync failed: {}", synced.error().message);
-  }
+  const TimePoint start_time = runtime_.get_time();
+  const Result<void> stored = co_await write_and_sync(writes);
+  is_device_slow_ = runtime_.get_time() - start_time >= kSlowDeviceLatencyMin;
+  FIRN_CO_RETURN_IF_ERROR(stored);
   if (snapshot_complete) {
     current_ = std::move(*next_);
     next_.reset();
@@ -193,7 +194,38 @@ Task<Result<void>> Journal::commit() {
     snapshot_bytes_ = current_.size;
     last_batch_has_records_ = true;
   }
-  co_return synced;
+  co_return stored;
+}
+
+// An append can wait for two rounds. On a slow device, durable writes beside the sync halve that.
+Task<Result<void>> Journal::write_and_sync(const std::vector<Write>& writes) {
+  const bool is_concurrent = is_device_slow_ && !writes.empty();
+  std::optional<Result<void>> synced;
+  Condition sync_end;
+  TaskScope scope;
+  if (is_concurrent) {
+    scope.spawn(store_result(file_.sync(), synced, sync_end));
+  }
+  Result<void> written;
+  if (!writes.empty()) {
+    const std::function<Task<Result<void>>(size_t)> write = [&](size_t index) {
+      const auto& [offset, bytes] = writes[index];
+      return is_concurrent ? file_.write_durably(offset, bytes) : file_.write(offset, bytes);
+    };
+    written = co_await run_in_parallel(writes.size(), writes.size(), write);
+  }
+  if (!is_concurrent) {
+    FIRN_CO_RETURN_IF_ERROR(written);
+    synced.emplace(co_await file_.sync());
+  }
+  while (!synced) {
+    co_await sync_end.wait();
+  }
+  if (!*synced) {
+    // Never retried: after a failed sync the content of the covered writes is unknown.
+    co_return make_error(ErrorCode::Io, "sync failed: {}", synced->error().message);
+  }
+  co_return written;
 }
 
 Result<bool> Journal::prepare_snapshot_slice(std::vector<Write>& writes) {

@@ -49,6 +49,8 @@ class Journal {
   bool is_durable(JournalSequence sequence) const { return sequence < first_undurable_sequence_; }
   // Performs no I/O if `sequence` is durable. Fails with ErrorCode::Io on a failed disk.
   Task<Result<void>> wait_until_durable(JournalSequence sequence);
+  // Run it beside a write to the device. Unless it is cancelled soon, it requests a round.
+  Task<> commit_if_device_is_slow(JournalSequence sequence);
   // Makes all added records and all completed writes to the device durable.
   Task<Result<void>> sync();
   // Requests a round if records are pending, or if no batch follows the last one with records: a
@@ -76,6 +78,7 @@ class Journal {
 
   Task<> run_commit_rounds();
   Task<Result<void>> commit();
+  Task<Result<void>> write_and_sync(const std::vector<Write>& writes);
   // Returns whether the snapshot is complete.
   Result<bool> prepare_snapshot_slice(std::vector<Write>& writes);
   void prepare_update(std::vector<Write>& writes);
@@ -101,6 +104,7 @@ class Journal {
   uint64_t started_round_ = 0;
   uint64_t completed_round_ = 0;
   bool out_of_space_ = false;
+  bool is_device_slow_ = false;
   Result<void> health_;
   Condition round_request_;
   Condition round_end_;

@@ -109,11 +109,16 @@ TEST(AgeLimitTest, HoldsForABurstAtTheInstantAtWhichIdleDisksSlowDown) {
   }
 }
 
-// Even one write takes several device operations, and the writer has no sign of their latency.
+// The writer has no sign of the latency, so its first entries may wait for two operations at most.
 TEST(AgeLimitTest, HoldsForABurstAtTheInstantAtWhichTheLatencyOfIdleDisksRisesTo700Milliseconds) {
+  expect_age_limit_holds({.disk = {.latency = {700ms, 770ms}}, .queue_depth = 1});
+}
+
+// A write that is acknowledged at once cannot wait for less than one device operation.
+TEST(AgeLimitTest, HoldsForABurstAtTheInstantAtWhichTheLatencyOfIdleDisksRisesToTwoSeconds) {
   World world;
   const SimulatedLog log(world, spdlog::level::off);
-  SlowDiskRun run(world, {.disk = {.latency = {700ms, 770ms}}, .queue_depth = 1});
+  SlowDiskRun run(world, {.disk = {.latency = {2s, 2s}}, .load_duration = 12s, .queue_depth = 1});
   ASSERT_TRUE(is_success(world.run(run.run())));
   expect_known_bug("N1102",
                    [&] { EXPECT_THAT(run.get_report().get_violations(), testing::IsEmpty()); });
