@@ -16,10 +16,10 @@ constexpr Duration kSlowMemberLatencyMin = 20ms;
 constexpr uint64_t kLowThreadCreditBytesMax = 72 * kKiB;
 constexpr uint64_t kLowDiskCreditBytesMax = kAssumedDiskBytes * 7 / 8;  // For all holders.
 // Only entries refresh the thread's measurements of a disk, which may show a stall that has ended.
-// They expire after this time per holder, which limits the rate of all threads' probing entries.
-constexpr Duration kMeasurementLifetimePerHolder = 500ms;
-constexpr Duration kMeasurementLifetimeMax = 4s;
-// Likewise, the grant of a disk with a high latency rises only with entries. Every Nth ignores it.
+// They expire after this multiple of their latency per holder, so that the probing entries of all
+// threads take at most half of the disk's time.
+constexpr int kMeasurementLifetimeFactor = 2;
+// Every Nth entry ignores old measurements and a low credit, which also rises only with entries.
 constexpr uint64_t kProbeEntryInterval = 64;
 
 }  // namespace
@@ -42,21 +42,23 @@ bool ColumnCreditCheck::exceeds_credit(uint32_t column_index) {
       return false;
     }
     const uint32_t holder_count = replica.credit->get_holder_count();
-    const bool is_obsolete =
-        now_ - replica.credit->get_meter().get_update_time() >
-        std::min(holder_count * kMeasurementLifetimePerHolder, kMeasurementLifetimeMax);
+    const bool is_obsolete = now_ - replica.credit->get_meter().get_update_time() >
+                             kMeasurementLifetimeFactor * holder_count * health.last_append_latency;
     const bool has_low_credit =
         !is_probe && (is_obsolete ? replica.credit->get_grant_bytes() : limit_bytes) <
                          std::min(kLowThreadCreditBytesMax, kLowDiskCreditBytesMax / holder_count);
-    const Duration latency =
-        std::max(health.get_longest_wait(now_), is_obsolete ? 0ns : health.last_append_latency);
+    const Duration latency = std::max(health.get_longest_wait(now_),
+                                      is_probe || is_obsolete ? 0ns : health.last_append_latency);
     if (!has_low_credit && latency < kSlowMemberLatencyMin) {
       return false;
     }
     find_reference_column();
     // Among equal disks, the column that an overload has reached first has the most credit, but no
-    // lower latency.
-    return (has_low_credit || latency > reference_latency_) &&
+    // lower latency. Neither has a fast column when its first replies multiply its credit, so the
+    // grant is a limit whatever the latency.
+    const bool exceeds_grant =
+        health.outstanding_bytes + entry_bytes > replica.credit->get_grant_bytes();
+    return (has_low_credit || exceeds_grant || latency > reference_latency_) &&
            static_cast<double>(limit_bytes) * kReferenceCreditRatioMin <
                static_cast<double>(reference_credit_bytes_);
   });
