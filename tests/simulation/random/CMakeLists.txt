@@ -16,6 +16,8 @@ add_test(NAME simulate_joined_maintenance COMMAND firn_simulate --seed 227000350
 add_test(NAME simulate_resumed_source COMMAND firn_simulate --seed 308)
 # Appends without credit at disks that have just slowed down (journal/bugs/N1102-burst-after-idle-slowdown.md).
 add_test(NAME simulate_idle_slowdown COMMAND firn_simulate --only-slow-disks --seed 990374)
+# A hundred volumes on disks whose latency has just risen (journal/bugs/N701-slow-member-rejoins.md).
+add_test(NAME simulate_risen_latency COMMAND firn_simulate --only-slow-disks --seed 14410092)
 # Read faults that a disk still reports after its restart.
 add_test(NAME simulate_stored_read_faults COMMAND firn_simulate --seed 424363)
 # An unfinished clone without columns (journal/bugs/N1382-advice-for-an-unfinished-clone.md).

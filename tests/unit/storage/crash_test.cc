@@ -123,6 +123,40 @@ TEST(CrashTest, PowerLossAtEveryStepOfFormatting) {
   }
 }
 
+// The disk grants its full credit and then slows down, so that it commits the records of the
+// appends beside their blocks. With a range of latencies, either can end first.
+TEST(CrashTest, PowerLossAtEveryStepOfABurstOfCreditedAppends) {
+  for (const sim::DelayRange latency : {sim::DelayRange{100us, 200us}, {10ms, 300ms}}) {
+    for (uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+      SCOPED_TRACE(fmt::format("latency_max={} seed={}", to_seconds(latency.maximum), seed));
+      TestCluster cluster(seed);
+      cluster.create_column(1);
+      cluster.servers[0].disk.get_conditions().latency = latency;
+      std::vector<TestRecord> stored_records;
+      const auto append_record = [&](TestRecord record) -> Task<> {
+        AppendRequest request = cluster.make_append_request(0, record);
+        request.is_credited = true;
+        const auto reply = co_await cluster.send_append(0, request, record.make_payload());
+        if (is_success(reply)) {
+          stored_records.push_back(record);
+        }
+      };
+      const std::vector<TestRecord> records{{1, 0, 3}, {1, 3, 2}, {2, 0, 1}, {1, 5, 1}};
+      TaskScope requests;
+      for (const TestRecord& record : records) {
+        requests.spawn(append_record(record));
+      }
+      run_events(cluster.world, seed / 4, [&] { return stored_records.size() == records.size(); });
+      ASSERT_TRUE(seed < 399 || stored_records.size() == records.size());
+      requests.cancel();
+      cluster.servers[0].process.get_host().lose_power();
+      cluster.servers[0].disk.get_conditions() = {};
+      ASSERT_NO_FATAL_FAILURE(cluster.restart_server(0));
+      EXPECT_THAT(cluster.list_records(0), testing::IsSupersetOf(stored_records));
+    }
+  }
+}
+
 // The workload is long enough to fill a journal area and to reuse slots.
 TEST(CrashTest, PowerLossAtEveryStepOfAWorkload) {
   bool finished = false;
