@@ -37,30 +37,27 @@ bool ColumnCreditCheck::exceeds_credit(uint32_t column_index) {
   const uint64_t entry_bytes = get_total_size(entry_.bytes);
   return std::ranges::any_of(columns_.get_write_set(column_index), [&](const auto& replica) {
     const DiskHealth& health = *replica.health;
-    const uint64_t limit_bytes = replica.credit->get_limit_bytes(now_);
-    if (health.outstanding_bytes + entry_bytes <= limit_bytes) {
+    const uint64_t grant_bytes = replica.credit->get_grant_bytes();
+    if (health.outstanding_bytes + entry_bytes <= grant_bytes) {
       return false;
     }
     const uint32_t holder_count = replica.credit->get_holder_count();
+    const bool has_low_grant =
+        !is_probe &&
+        grant_bytes < std::min(kLowThreadCreditBytesMax, kLowDiskCreditBytesMax / holder_count);
+    // Otherwise a disk whose grant is just below the size of the entries would get none.
+    const bool is_within_half_an_entry =
+        health.outstanding_bytes + (entry_bytes / 2) <= grant_bytes;
     const bool is_obsolete = now_ - replica.credit->get_meter().get_update_time() >
                              kMeasurementLifetimeFactor * holder_count * health.last_append_latency;
-    const bool has_low_credit =
-        !is_probe && (is_obsolete ? replica.credit->get_grant_bytes() : limit_bytes) <
-                         std::min(kLowThreadCreditBytesMax, kLowDiskCreditBytesMax / holder_count);
     const Duration latency = std::max(health.get_longest_wait(now_),
                                       is_probe || is_obsolete ? 0ns : health.last_append_latency);
-    if (!has_low_credit && latency < kSlowMemberLatencyMin) {
+    if (!has_low_grant && (is_within_half_an_entry || latency < kSlowMemberLatencyMin)) {
       return false;
     }
     find_reference_column();
-    // Among equal disks, the column that an overload has reached first has the most credit, but no
-    // lower latency. Neither has a fast column when its first replies multiply its credit, so the
-    // grant is a limit whatever the latency.
-    const bool exceeds_grant =
-        health.outstanding_bytes + entry_bytes > replica.credit->get_grant_bytes();
-    return (has_low_credit || exceeds_grant || latency > reference_latency_) &&
-           static_cast<double>(limit_bytes) * kReferenceCreditRatioMin <
-               static_cast<double>(reference_credit_bytes_);
+    return static_cast<double>(replica.credit->get_limit_bytes(now_)) * kReferenceCreditRatioMin <
+           static_cast<double>(reference_credit_bytes_);
   });
 }
 
@@ -71,17 +68,14 @@ void ColumnCreditCheck::find_reference_column() {
   for (uint32_t index = 0; index < columns_.size(); ++index) {
     const std::vector<ColumnSet::Replica>& write_set = columns_.get_write_set(index);
     uint64_t credit_bytes = UINT64_MAX;
-    Duration latency{};
     for (const ColumnSet::Replica& replica : write_set) {
       credit_bytes =
           std::min(credit_bytes, replica.last_error ? 0 : replica.credit->get_limit_bytes(now_));
-      latency = std::max(latency, replica.health->last_append_latency);
     }
     if (credit_bytes > reference_credit_bytes_ && write_set.size() > 2 &&
         columns_.get_free_fraction(index) > 0 && !has_outage(columns_, index, now_)) {
       reference_index_ = index;
       reference_credit_bytes_ = credit_bytes;
-      reference_latency_ = latency;
     }
   }
 }

@@ -15,8 +15,8 @@ class ColumnCreditCheck {
   ColumnCreditCheck(const ColumnSet& columns, const OutgoingRecord& entry, TimePoint now)
       : columns_(columns), entry_(entry), now_(now) {}
 
-  // Whether the entry would exceed the credit at a slow member of the column, while
-  // get_reference_column() has clearly more.
+  // Whether the entry would exceed the grant of a slow member of the column, while
+  // get_reference_column() has clearly more credit.
   bool exceeds_credit(uint32_t column_index);
   // The column with the most credit among those that can store three copies, even if it looks
   // stalled. Valid after exceeds_credit() has returned true.
@@ -31,7 +31,6 @@ class ColumnCreditCheck {
   bool has_searched_ = false;
   uint32_t reference_index_ = 0;
   uint64_t reference_credit_bytes_ = 0;
-  Duration reference_latency_{};
 };
 
 // Whether a member of the column has failed, or has been silent for longer than a stall.
