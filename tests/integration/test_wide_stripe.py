@@ -36,6 +36,8 @@ def assert_even_spread(cluster):
     # 43 columns have 129 members, so one disk serves two columns.
     shares[-1] /= 2
     mean_share = statistics.mean(shares)
+    # This looser bound also holds in the expected failures.
+    assert 0.5 * mean_share <= min(shares) and max(shares) <= 1.7 * mean_share, shares
     check_promise(0.8 * mean_share <= min(shares) and max(shares) <= 1.2 * mean_share, str(shares))
 
 

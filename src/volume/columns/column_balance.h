@@ -19,12 +19,14 @@ class ColumnBalance {
     return std::max<int64_t>(column_bytes_[index] - mean_bytes_ - kToleranceBytes, 0);
   }
 
+  bool is_lagging(uint32_t index) const {
+    return column_bytes_[index] < mean_bytes_ - kLagBytesMax;
+  }
+
   // A few columns can fall far behind without raising any other above the tolerance.
   std::optional<uint32_t> find_lagging_column() const {
-    const auto lowest = std::ranges::min_element(column_bytes_);
-    return *lowest < mean_bytes_ - kLagBytesMax
-               ? std::optional<uint32_t>(lowest - column_bytes_.begin())
-               : std::nullopt;
+    const uint32_t index = std::ranges::min_element(column_bytes_) - column_bytes_.begin();
+    return is_lagging(index) ? std::optional(index) : std::nullopt;
   }
 
   // For a column in an outage. Otherwise all volumes would send everything to a server that has

@@ -33,6 +33,8 @@ constexpr Duration kSharedSendInterval = 500us;
 constexpr uint64_t kSharedDiskBytesMax = 512 * kKiB;
 // Only every Nth log entry prefers a lagging column, which may have just returned.
 constexpr uint64_t kCatchUpEntryInterval = 4;
+// With fewer columns, the smallest windows still admit an append to most of them.
+constexpr uint32_t kWideColumnCountMin = 25;
 
 // Returns the first column of `layout` with the most members on servers to which the thread is
 // about to send anyway, or nothing if no column has such a member.
@@ -74,6 +76,7 @@ ColumnSelector::ColumnSelector(Runtime& runtime, ColumnSet& columns, const Exten
       allocator_(allocator),
       layout_(layout_seed, columns.size()),
       balance_(columns.size()),
+      append_counts_(columns.size()),
       normal_append_counts_(columns.size()) {}
 
 uint64_t ColumnSelector::assign_position(const OutgoingRecord& record) {
@@ -117,6 +120,13 @@ ColumnSelector::WindowState ColumnSelector::get_window_state(uint32_t column_ind
                 !replica.health->get_server_record(lane).has_window();
   }
   return is_closed ? WindowState::Closed : WindowState::Open;
+}
+
+// If the latency exceeds its target without a queue, a window admits one append, and columns that
+// share a server or disk take turns. Some would rarely find all their windows open at once.
+bool ColumnSelector::may_pass_windows(uint32_t column_index, TimePoint now) {
+  return columns_.size() >= kWideColumnCountMin && balance_.is_lagging(column_index) &&
+         append_counts_[column_index] == 0 && !should_avoid_for_latency(column_index, now);
 }
 
 bool ColumnSelector::should_avoid_for_latency(uint32_t column_index, TimePoint now) {
@@ -204,7 +214,10 @@ std::optional<ColumnSelector::Selection> ColumnSelector::select_column(
         !allocator_.needs_slot(destination, record) && lacks_only_slots(columns_, index)) {
       grade = ColumnGrade::Whole;
     }
-    const WindowState window = get_window_state(index, now);
+    WindowState window = get_window_state(index, now);
+    if (window == WindowState::Closed && is_log && may_pass_windows(index, now)) {
+      window = WindowState::Open;
+    }
     const bool is_packed =
         conserves_slots || (!is_log && (allocator_.is_packing() || grade == ColumnGrade::Full));
     const int64_t allowed_bytes = is_awaited && step == 0 ? kSerialExcessBytes : 0;
@@ -270,11 +283,13 @@ RpcLane ColumnSelector::begin_append(uint32_t column_index, const OutgoingRecord
     serial_end_time_ = TimePoint::min();
   }
   const RpcLane lane = columns_.get_lane(now);
+  ++append_counts_[column_index];
   normal_append_counts_[column_index] += lane == RpcLane::Normal ? 1 : 0;
   return lane;
 }
 
 void ColumnSelector::end_append(uint32_t column_index, RpcLane lane) {
+  --append_counts_[column_index];
   normal_append_counts_[column_index] -= lane == RpcLane::Normal ? 1 : 0;
 }
 

@@ -46,6 +46,7 @@ class ColumnSelector {
   void record_stored_entry(uint32_t column_index);
 
  private:
+  bool may_pass_windows(uint32_t column_index, TimePoint now);
   bool should_avoid_for_latency(uint32_t column_index, TimePoint now);
   double get_space_price(uint32_t column_index) const;
   double get_space_price_max(TimePoint now) const;
@@ -62,6 +63,7 @@ class ColumnSelector {
   // The column of the latest log entry, and until when the next one counts as its direct successor.
   uint32_t serial_column_index_ = 0;
   TimePoint serial_end_time_ = TimePoint::min();
+  std::vector<uint32_t> append_counts_;           // In flight, by column.
   std::vector<uint32_t> normal_append_counts_;    // By column: those in flight in RpcLane::Normal.
   std::array<uint64_t, 2> cold_record_counts_{};  // By tier.
   std::array<uint64_t, 2> cold_block_counts_{};
