@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "base/backoff.h"
+#include "client/jitter_meter.h"
 #include "rpc/relay_messages.h"
 
 namespace firn {
@@ -68,6 +69,7 @@ struct Disk {
   DiskId id = 0;
   DiskHealth health;
   CreditAccount credit{kUnprovenDiskBytes};
+  ClockOffset clock_offset;
   std::string address;  // Empty while the disk has no record.
   uint64_t address_version = 0;
   uint64_t incarnation = 0;  // From the latest reply, or 0.
@@ -264,7 +266,8 @@ struct DiskClient::State {
     if (is_append && outcome == Outcome::Completed) {
       disk.health.previous_append_latency =
           std::exchange(disk.health.last_append_latency, now - request.disk_entry.send_time);
-      const Duration target_latency = get_target_latency(disk.health.device_latency);
+      const Duration target_latency =
+          get_target_latency(disk.health.device_latency) + jitter.get_append_delay();
       const uint32_t volume_count = lanes.get_busy_volume_count();
       record.record_synced_append(request.disk_entry, target_latency, now, volume_count);
       request.server_record->record_synced_append(request.server_entry, target_latency, now,
@@ -397,6 +400,7 @@ struct DiskClient::State {
   LaneSelector lanes;
   std::array<LaneStatistics, 2> statistics;  // By RpcLane.
   RedirectBudget redirect_budget;
+  JitterMeter jitter;
   CreditAccount link_credit{kAssumedLinkBytes};
   uint64_t credit_holder_id = 0;                     // Until its first use.
   std::multimap<double, Condition*> window_waiters;  // By recent rate.
@@ -506,6 +510,9 @@ Task<EncodedReply> DiskClient::call_encoded(DiskId disk_id, RpcMethod method, Bu
 
 void DiskClient::apply_status(DiskId disk_id, const ReplicaStatus& status) {
   Disk& disk = state_->get_disk(disk_id);
+  if (disk.incarnation != status.incarnation) {
+    disk.clock_offset = {};
+  }
   // A restart between two requests is an outage too, although no connection has failed.
   if (const uint64_t previous = std::exchange(disk.incarnation, status.incarnation);
       previous != 0 && previous != status.incarnation && disk.health.reachable) {
@@ -514,6 +521,14 @@ void DiskClient::apply_status(DiskId disk_id, const ReplicaStatus& status) {
   disk.health.space_state = status.space_state;
   disk.health.device_latency = status.device_latency_us * 1us;
   state_->start_probing(disk);
+}
+
+void DiskClient::record_send_time(DiskId disk_id, int64_t send_time_us) {
+  constexpr int64_t kSendTimeUsMax = Duration::max() / 2 / 1us;
+  if (send_time_us > 0 && send_time_us < kSendTimeUsMax) {
+    state_->jitter.record_reply(state_->get_disk(disk_id).clock_offset.record_reply(
+        send_time_us * 1us, state_->runtime.get_time()));
+  }
 }
 
 }  // namespace firn

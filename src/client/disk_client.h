@@ -107,6 +107,9 @@ class DiskClient {
     if constexpr (requires { fields->status.space_state; }) {
       apply_status(disk_id, fields->status);
     }
+    if constexpr (requires { fields->send_time_us; }) {
+      record_send_time(disk_id, fields->send_time_us);
+    }
     Message<typename Request::Reply> message{std::move(*fields), std::move(reply->payload)};
     co_return message;
   }
@@ -168,6 +171,7 @@ class DiskClient {
   Task<Result<Message<Buffer>>> call_encoded(DiskId disk_id, RpcMethod method, Buffer body,
                                              BufferChain payload, RequestOrigin origin);
   void apply_status(DiskId disk_id, const ReplicaStatus& status);
+  void record_send_time(DiskId disk_id, int64_t send_time_us);
 
   struct State;
   std::unique_ptr<State> state_;

@@ -33,7 +33,10 @@ struct RelayAppendRequest : AppendRequest {
   struct Reply {
     ReplicaStatus status;
     AppendProgress progress = AppendProgress::PayloadMissing;
+    // On the server's monotonic clock, for the writer's JitterMeter. 0 from commit a6a2dc52.
+    int64_t send_time_us = 0;
     FIRN_FIELDS(status, progress)
+    FIRN_ADDED_FIELDS(send_time_us)
   };
   RelayInstructions relay;
 

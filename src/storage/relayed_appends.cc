@@ -40,6 +40,7 @@ Task<Result<Message<RelayAppendRequest::Reply>>> RelayedAppends::append(RelayApp
     Result<ReplicaReply> checked = co_await service_.handle_request(heartbeat);
     FIRN_CO_RETURN_IF_ERROR(checked);
     reply.fields.status = std::move(checked->status);
+    reply.fields.send_time_us = clock_.get_time().time_since_epoch() / 1us;
     co_return reply;
   }
   while (!entry->result) {
@@ -50,6 +51,7 @@ Task<Result<Message<RelayAppendRequest::Reply>>> RelayedAppends::append(RelayApp
   reply.fields = {(*entry->result)->fields.status, AppendProgress::Synced};
   // The result may be older than other replies.
   service_.describe_space(request.target.column_id, reply.fields.status);
+  reply.fields.send_time_us = clock_.get_time().time_since_epoch() / 1us;
   co_return reply;
 }
 

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "controller/disk_administration.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -231,7 +230,31 @@ TEST(KnownJitterTest, DoesNotCutTheWriteRateFivefold) {
   const uint64_t plain_count = count_writes_under_jitter(1ms);
   const uint64_t jitter_count = count_writes_under_jitter(40ms);
   ASSERT_GT(plain_count, 5000);
-  expect_known_bug("N1490", [&] { EXPECT_GT(jitter_count, plain_count / 5); });
+  EXPECT_GT(jitter_count, plain_count / 5);
+}
+
+// The round trip exceeds the target latency of the windows without any queue.
+TEST(HighLatencyTest, WideVolumeUsesAllDisksEvenly) {
+  constexpr size_t kServerCount = 15;
+  ClusterOptions options{
+      .server_count = kServerCount, .disks_per_server = 6, .disk_bytes = 64 * kGiB};
+  options.volume.space_slack_bytes = 4 * kGiB;
+  options.volume.replication = ReplicationMode::FanOut;
+  Scenario scenario(options, 8 * kMiB);
+  scenario.world.get_network().get_conditions().latency = {40ms, 45ms};
+  scenario.world.get_network().get_conditions().socket_buffer_bytes = 16 * kMiB;
+  TaskScope writer;
+  writer.spawn(keep_queue_full(scenario.guest));
+  scenario.world.run_until([&] { return scenario.guest.get_success_count() >= 12'000; }, 60s);
+  std::vector<uint64_t> disk_bytes;
+  for (size_t index = 0; index < kServerCount; ++index) {
+    for (Disk* disk : scenario.get_server(index).disks) {
+      disk_bytes.push_back(disk->get_counters().data_written_bytes);
+    }
+  }
+  const uint64_t mean_bytes = std::reduce(disk_bytes.begin(), disk_bytes.end()) / disk_bytes.size();
+  ASSERT_GT(mean_bytes, 10 * kMiB);
+  EXPECT_GE(std::ranges::min(disk_bytes), mean_bytes * 3 / 4);
 }
 
 }  // namespace
