@@ -40,4 +40,23 @@ In the simulator, the first writes of a burst of 1.1 GB/s wait for less than 1 m
 **Test:** `AgeLimitTest.HoldsForABurstAtTheInstantAtWhichIdleDisksSlowDown`, and `LateAcknowledgementTest.DoesNotAffectTheLoneCommitsOfManyAgents` for the minimum. The remainder is an expected failure in `AgeLimitTest`.
 
 **Measured again** with [the pace per share](../fair-pacing.md): after a jump to 1 s per operation, real processes lost writes that were 2.5 s old in 8 of 9 runs, and in 5 of 8 before it. The runs cut the power at that lag.
-Pacing cannot help, because the first 14 writes are acknowledged before any reply is due. Fewer serial operations per append would raise the tolerated latency, and were not tried.
+Pacing cannot help, because the first 14 writes are acknowledged before any reply is due.
+
+## Two device operations instead of five and a queue
+
+The first appends waited in turn for the short window of an unproven disk, then for a running journal round and their own, each a write and then a sync. Now:
+
+- While a disk's credit rests on its idle measurement, 1.1 MiB of credited appends pass its queue, and are written durably.
+- If such a write takes 40 ms, the journal commits the records beside it. The delay lets the first entries share a round, which matters where a durable write costs a write and a sync, as with `firn dev fault slow`.
+- While rounds take 40 ms, a round writes its batches durably beside the sync. Doing that always would triple the syncs of an append on a fast device.
+
+A smaller first credit was not chosen: one write already took three operations, and bursts on healthy disks would wait.
+
+Without the notice, 39 seeds with 300 to 770 ms had one failure: ten agents, on disks that fell to 440 ms and 1 MB/s at once. The next lag was 1.7 s. The seeds therefore keep the notice.
+On real processes, jumps to 0.9 and 1 s lost nothing.
+
+**What remains:** A jump to about 1 s or more still reaches the limit. From 2 s on, no design that acknowledges a lone flush at once can keep it. The expected failure now has that latency.
+
+**Cost:** Light volumes use durable writes also when they open an extent. A slow device gets three syncs instead of one in a round with records.
+
+**Test:** The case of 700 ms in `AgeLimitTest` is enforced, and `CrashTest.PowerLossAtEveryStepOfABurstOfCreditedAppends` checks the new path.

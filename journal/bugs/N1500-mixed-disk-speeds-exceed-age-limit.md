@@ -1,6 +1,6 @@
 # N1500: On disks of very different speeds, a power loss took flushed writes of 3 s
 
-**Status:** fixed for the reported load. With slow disks of 3 MB/s, the limit still has no margin. Release 0.2.0 has the whole bug.
+**Status:** fixed. Release 0.2.0 has the bug.
 
 **Found by:** an independent tester (a model).
 
@@ -11,8 +11,8 @@ With all disks slow it lost none. The wide volumes reported lags of up to 8.3 s,
 The disk serves credited appends oldest first, so the entry of a volume that kept to its grant waits behind them.
 A trace showed two further paths. At the onset the fast columns look stalled, so entries and redirects went to the idle, slow ones. And when all columns look stalled, an entry took the first one of the layout.
 
-**Fix:** `ColumnCreditCheck` compares an entry and the thread's outstanding bytes with its credit at each slow member. If it exceeds that, and another column has 1.5 times as much, all three paths avoid the column.
-A member is slow if it has less credit than an idle disk, or a latency above 20 ms and above that of the other column. Every 64th entry ignores old measurements, so that a disk that has recovered is used again.
+**Fix:** `ColumnCreditCheck` compares an entry and the thread's outstanding bytes with the grant of each slow member. If they exceed it, and another column has 1.5 times as much credit, all three paths avoid the column.
+A member is slow if its grant is below that of an idle disk, or its latency above 20 ms. That latency expires after twice its value per holder, so the probing entries of all threads neither coincide nor fill the disk.
 
 | Version, ten simulator seeds at 1 and 40 MB/s | Longest lag of the light volume |
 |---|---|
@@ -20,11 +20,15 @@ A member is slow if it has less credit than an idle disk, or a latency above 20 
 | Also for low credit, and delay redirects | 1.5 to 4.8 s |
 | Prefer a fast column that looks stalled | 0.3 to 2.4 s |
 | Check the credit when all columns look stalled | 0.2 to 0.8 s, but equal disks delayed a write of `RebuildLoadTest` by 113 ms |
-| Require a higher latency than the other column's (final) | 0.2 to 1.95 s |
+| Require a higher latency than the other column's | 0.2 to 1.95 s |
 
-**Cost:** Under such an overload, fast disks fill sooner than slow ones. If the only fast column hangs, it gets entries for 0.5 s, and their redirects wait for 1 s. The processor time of the check was not measured.
+That version left 2.02 s at 3 and 60 MB/s, where idle disks grant equal amounts. When the first replies of a fast column multiplied a volume's credit, the slow column had waited no longer, and got seven times its grant.
+It also compared entries with the thread's own measurement, which only entries refresh. So a column whose first entry had met a stall got no other (`test_writes_spread_over_intermittently_stalled_disks`),
+and on equal disks the first columns that replied attracted the load: writes of `RebuildLoadTest` took up to 101 ms, against 22 ms without a check. Comparing only with the grant removed all three.
 
-**Test:** `MixedDiskSpeedTest`, whose loads gave lags of 3 to 5 s before. With the tester's script, the lag stayed below 0.6 s in two runs.
+**Cost:** Under such an overload, fast disks fill sooner than slow ones. If the only fast column hangs, it gets entries for 0.5 s, and their redirects wait for 1 s.
+An entry within its grants costs one comparison per member of the columns that can win the ranking. That was not benchmarked.
 
-**What remains:** An idle disk of 3 MB/s grants as much as a fast one, so the first entries cannot avoid it. At 3 and 60 MB/s, one of 40 seeds (`FIRN_SCENARIO_SEED=14`) had 2.02 s, and one run of the script 2.08 s, without a loss.
-A slow column with three members is still preferred to a fast one with two.
+**Test:** `MixedDiskSpeedTest`, whose loads gave lags of 3 to 5 s before, now with a limit of 1.6 s.
+
+**What remains:** A slow column with three members is still preferred to a fast one with two.

@@ -34,4 +34,5 @@ names another holder of credit, and the seed has 1.52 s. `SharedWindowTest` fail
 [The pacer](../fair-pacing.md) keeps the backlog at about 0.3 s, and 50 seeds of `SlowThirdServerTest` and `SlowRelayFollowerTest` passed. Credit is still not bound to the columns of an entry.
 Splitting the first entries so that they spread like their credit [gained little](N1440-many-agents-burst-on-slowed-disks.md). No priority for appends on a link was tried.
 
-Seed 14410092 of `--only-slow-disks` had a lag of 2.02 s: one of 800 fresh seeds. Its cause was not traced.
+Seed 14410092 of `--only-slow-disks` had a lag of 2.02 s: one of 800 fresh seeds. Its disks rose to 165 ms per operation at the start of the burst. With [fewer serial operations](N1102-burst-after-idle-slowdown.md) it has 1.14 s,
+and the longest lag of 200 other seeds fell from 1.94 to 1.49 s. The test is `simulate_risen_latency`.
