@@ -29,6 +29,6 @@ and on equal disks the first columns that replied attracted the load: writes of 
 **Cost:** Under such an overload, fast disks fill sooner than slow ones. If the only fast column hangs, it gets entries for 0.5 s, and their redirects wait for 1 s.
 An entry within its grants costs one comparison per member of the columns that can win the ranking. That was not benchmarked.
 
-**Test:** `MixedDiskSpeedTest`, whose loads gave lags of 3 to 5 s before, now with a limit of 1.6 s.
+**Test:** `MixedDiskSpeedTest`, whose loads gave lags of 3 to 5 s before, now with a limit of 1.6 s. The tester's script had lags of 0.85 s, and of 1.12 s at 3 and 60 MB/s.
 
 **What remains:** A slow column with three members is still preferred to a fast one with two.

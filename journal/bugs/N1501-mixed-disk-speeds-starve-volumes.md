@@ -10,4 +10,6 @@
 
 **Since the fix of N1500:** In two runs, volumes wrote 8.9 to 46 MB and 16 to 111 MB, with a mean of 25 MB, and the longest writes took 3.6 and 1.7 s.
 
+With the final check, they wrote 14 to 52 MB, with a mean of 27 MB, and the longest write took 2.4 s (one run).
+
 **Test:** None of its own. The simulator did not starve a volume under this load, with 4, 8 or 16 agents.
