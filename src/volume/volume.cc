@@ -150,6 +150,12 @@ Task<Result<void>> Volume::run_recovery(Recovery& recovery, bool is_handover) {
     co_await checkpointer_->write_checkpoint();
   }
 
+  // A handover must not look like a write, because the guest may have been saved before it.
+  if (const auto source = std::ranges::find(ended_attachments_, buffer_->get_content_origin(),
+                                            &EndedAttachment::id);
+      !resumed && source != ended_attachments_.end()) {
+    initial_write_unix_us_ = source->last_write_unix_us;
+  }
   buffer_->set_content_origin(buffer_->get_attachment_id());
   buffer_->set_durable_sequence(watermark.sequence);
   // Their age is unknown, so nothing is acknowledged until they are durable.

@@ -127,6 +127,18 @@ def test_restore_follows_an_attach_that_took_effect_but_failed(cluster, host):
     check_restored(host)
 
 
+def test_restore_follows_a_start_without_a_release_hook(cluster, host):
+    """N1523. libvirt calls none if libvirtd ends between `prepare` and the launch of QEMU."""
+    start_and_write(host)
+    host.run_virsh("managedsave", "guest")
+    (marker_path := host.directory / "fault").touch()
+    host.wrap_hook(f'[ -e {marker_path} ] && case "$2" in start | release) exit 1;; esac')
+    assert host.try_virsh("start", "guest").returncode != 0
+    assert cluster.get_volume_status("volume")["state"] == "attached"
+    marker_path.unlink()
+    check_restored(host)
+
+
 def test_unknown_content_is_not_reported_as_changed(cluster, host):
     """N1322"""
     start_and_write(host)

@@ -178,6 +178,28 @@ def test_restored_guest_sees_a_resize_during_its_save(stack, cluster, tmp_path, 
     check_promise(f"sectors={GIB // 512}" in restored.console_path.read_text(), "the size is old")
 
 
+@mark_known_bug("N1521", is_deterministic=True, is_present=IS_QEMU_7)
+@pytest.mark.backports
+def test_migrated_guest_sees_a_resize_during_its_pause(stack, start_cluster, tmp_path):
+    cluster = start_cluster(server_count=3, disks_per_server=1)
+    cluster.run_command("volume", "create", "volume", "--size", "64M")
+    boot_files = build_boot_files(tmp_path, "guest_queues.sh", ["fallocate"])
+    attachment = cluster.run_command("volume", "attach", "volume", *PROTOCOL)
+    guest = PausableQemu(stack, cluster, boot_files, attachment, is_incoming=False)
+    guest.run_command("cont")
+    wait_for_lines(guest.console_path, "VERIFIED", 1)
+    guest.run_command("stop")
+    cluster.run_command("volume", "resize", "volume", "--size", "1G")
+    incoming = cluster.run_command(
+        "volume", "attach", "volume", "--agent", "agent1",
+        "--migrate-from", attachment["attachment_id"],
+    )
+    migrated = PausableQemu(stack, cluster, boot_files, incoming, is_incoming=True)
+    assert migrated.load_state(guest.save_state(lambda: None))
+    wait_for_lines(migrated.console_path, "VERIFIED", 6)
+    check_promise(f"sectors={GIB // 512}" in migrated.console_path.read_text(), "the size is old")
+
+
 @mark_known_bug("N62", is_deterministic=True, is_present=IS_QEMU_7)
 @pytest.mark.backports
 def test_guest_continues_after_a_restart_during_its_pause_and_a_later_one(cluster, guest):

@@ -95,8 +95,16 @@ def detach_volume(volume_name: str, owner: Owner) -> None:
         if read_owner(volume_name) != owner:
             return
         get_link_path(volume_name).unlink(missing_ok=True)
-        # A lost attachment stays visible to the operator.
-        if (status := run_volume_command("status", volume_name))["state"] == "attached":
+        status = run_volume_command("status", volume_name)
+        if status.get("incoming_attachment_id") == owner.attachment_id and not owner.is_incoming:
+            raise HookError(
+                f"domain {owner.domain_name} was saved before volume {volume_name} left agent "
+                f"{status['agent']}; end the domain there, or give up the saved memory with `firn "
+                f"volume cancel-migration {volume_name} --attachment {owner.attachment_id}`"
+            )
+        # A lost attachment stays visible to the operator. In any other state, only the detach
+        # notices that etcd is outdated.
+        if (status["state"], status["attachment_id"]) != ("lost", owner.attachment_id):
             if not owner.has_ended_unsaved:
                 check_flushes_saved(status, owner.attachment_id)
             options = ["--no-restore"] if owner.has_ended_unsaved else []

@@ -35,6 +35,8 @@ def record_stop(domain: Domain) -> None:
     owners = list_domain_owners(domain.uuid)
     if job.get("async") in SAVE_JOBS:
         queue_save_record(domain, job)
+        for volume_name, owner in owners.items():
+            update_owner(volume_name, owner, is_incoming=False)
     else:
         for volume_name, owner in owners.items():
             update_owner(volume_name, owner, has_ended_unsaved=True)

@@ -19,7 +19,8 @@ class Owner:
     domain_name: str
     domain_uuid: str
     attachment_id: str
-    is_incoming: bool = False  # The attachment was opened for a migration.
+    # The attachment was opened for a migration, which its detach may cancel. A save clears this.
+    is_incoming: bool = False
     is_prepared: bool = True  # If true, libvirt will call the `release` hook.
     open_time: float = 0  # Distinguishes a repeated migration, which gets the same attachment.
     has_ended_unsaved: bool = False  # The guest ran on after any image of its memory.

@@ -15,10 +15,11 @@ from firn_guests.programs import HookError
 MIGRATION_POLL_INTERVAL_SECONDS = 0.05
 
 
-def is_monitor_occupied(domain: Domain) -> bool:
+def is_monitor_occupied(domain: Domain, milliseconds_min: int = 0) -> bool:
     """Each call that waits for a monitor holds one of libvirtd's 20 worker threads."""
     with open_domain(domain.uuid) as handle:
-        return bool(handle.controlInfo()[0] == libvirt.VIR_DOMAIN_CONTROL_OCCUPIED)
+        state, _, milliseconds = handle.controlInfo()
+    return bool(state == libvirt.VIR_DOMAIN_CONTROL_OCCUPIED and milliseconds >= milliseconds_min)
 
 
 def abort_migration(domain: Domain, reason: str) -> None:

@@ -31,6 +31,7 @@ from firn_guests.steps import run_domain_steps
 RECONNECT_DELAY_SECONDS = 2  # Exceeds the interval of QEMU's own reconnection.
 RECONNECT_SAMPLE_COUNT = 40
 RECONNECT_REQUEST_COUNT = 2  # QEMU's NBD client notices the disconnection, and then connects.
+BLOCKED_MONITOR_MILLISECONDS_MIN = 3000
 PIDFD_GETFD_SYSCALL_NUMBER = 438
 TEMPORARY_CHARDEV_NAME = "firn-reconnect"
 
@@ -42,7 +43,14 @@ def list_marker_paths(domain: Domain, suffix: str) -> list[Path]:
 def destroy_outdated_guests() -> None:
     """The agent blocks a QEMU whose memory lacks pages. Its end fails the migration or restore."""
     def destroy_if_outdated(domain: Domain) -> None:
-        if any(path.exists() for path in list_marker_paths(domain, "outdated")):
+        def has_marker(paths: list[Path]) -> bool:
+            return any(path.exists() for path in paths)
+
+        # Other clients may share the socket of a snapshot, and so its marker.
+        if has_marker(list_marker_paths(Domain(disks=domain.disks), "outdated")) or (
+            has_marker(list_marker_paths(domain, "outdated"))
+            and is_monitor_occupied(domain, BLOCKED_MONITOR_MILLISECONDS_MIN)
+        ):
             print(f"destroying domain {domain.uuid}, which has outdated pages", file=sys.stderr)
             with open_domain(domain.uuid) as handle:
                 handle.destroy()

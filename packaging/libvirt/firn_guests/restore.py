@@ -38,11 +38,16 @@ def make_unknown_content_error(domain: Domain, disk: Disk, reason: str) -> HookE
 
 
 def is_left_by_failed_start(domain: Domain, status: dict[str, Any]) -> bool:
-    """An attach can take effect although its command fails, and then gets no owner."""
+    """An attach can take effect although its command fails, and then gets no owner.
+
+    If libvirtd ends before the launch of QEMU, the owner stays without a `release` hook.
+    """
+    owner = read_owner(status["name"])
     return bool(
         status["state"] == "attached" and status["guest"] == domain.uuid
         and status["connection_count"] == 0 and status["written_bytes"] == 0
-        and not status["incoming_attachment_id"] and not read_owner(status["name"])
+        and not status["incoming_attachment_id"]
+        and (not owner or owner.domain_uuid == domain.uuid)
     )
 
 
