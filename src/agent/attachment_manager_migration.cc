@@ -24,6 +24,8 @@ constexpr Duration kPreloadInterval = 2s;
 constexpr Duration kProbeInterval = 1s;
 // The destination repeats its request.
 constexpr Duration kOtherVolumeTimeout = 2s;
+constexpr Duration kGuardTimeout = 1s;
+constexpr uint8_t kGuardApproval = 'y';
 
 // Keeps `endpoint` open until its clients have disconnected.
 Task<> retire_endpoint(Clock& clock, std::shared_ptr<Attachment> attachment,
@@ -69,6 +71,32 @@ Task<Result<void>> check_migration_pending(MetadataStore& metadata, HandOverRequ
   if (record->has_provisional_incoming()) {
     co_return make_error(ErrorCode::Conflict, "incoming attachment {} of volume {} is provisional",
                          format_id(request.incoming_id), request.name);
+  }
+  co_return Result<void>{};
+}
+
+// If `socket_directory` has the marker of a handover guard for `source_id`, fails unless that guard
+// replies that the source's guest is stopped for its migration.
+Task<Result<void>> query_handover_guard(Runtime& runtime, std::string socket_directory,
+                                        AttachmentId source_id) {
+  const std::string socket_path =
+      fmt::format("{}/{}.guard", socket_directory, format_id(source_id));
+  const std::string marker_path = socket_path + "ed";
+  if (has_error_code(runtime.open_shared_memory(marker_path, 0), ErrorCode::NotFound)) {
+    co_return Result<void>{};
+  }
+  const auto stream = co_await runtime.connect(socket_path);
+  if (!stream) {
+    co_return make_error(ErrorCode::Unavailable,
+                         "{}; start firn-libvirt-resume, or remove {} if libvirt does not run the "
+                         "guest",
+                         stream.error().message, marker_path);
+  }
+  Buffer reply = Buffer::allocate(1);
+  const Result<size_t> received = co_await (*stream)->receive(reply);
+  FIRN_CO_RETURN_IF_ERROR(received);
+  if (reply.get_span()[0] != kGuardApproval) {
+    co_return make_error(ErrorCode::Conflict, "its guest is not stopped for a migration");
   }
   co_return Result<void>{};
 }
@@ -338,6 +366,16 @@ Task<Result<void>> AttachmentManager::hand_over(HandOverRequest request) {
   const TimePoint start_time = runtime.get_time();
   Volume& volume = (*found)->get_volume();
   volume.set_paused(true);
+  // Only the pause keeps the guard's reply valid: a guest that resumes later completes no request.
+  const Result<void> approved = co_await run_with_timeout(
+      runtime, kGuardTimeout,
+      query_handover_guard(runtime, options_.socket_directory, request.source_id));
+  if (!approved) {
+    volume.set_paused(false);
+    co_return make_error(approved.error().code,
+                         "the guard of attachment {} has not approved the handover: {}",
+                         format_id(request.source_id), approved.error().message);
+  }
   const Result<void> drained = co_await run_with_timeout(runtime, kDrainTimeout, volume.drain());
   if (!drained) {
     volume.set_paused(false);

@@ -1,8 +1,9 @@
-// `firn volume confirm-migration`, `block-migration`, `unblock-migration` and `record-save`, with
-// which a hypervisor's hook reports what happens to a guest.
+// `firn volume confirm-migration`, `cancel-migration`, `block-migration`, `unblock-migration` and
+// `record-save`, with which a hypervisor's hook reports what happens to a guest.
 #include <CLI/CLI.hpp>
 
 #include "agent/guest_guards.h"
+#include "agent/ownership.h"
 #include "base/quantities.h"
 #include "cli/cluster_action.h"
 #include "cli/command_tree.h"
@@ -55,6 +56,8 @@ void add_guest_commands(CLI::App& volume_group, CommandContext& context) {
   for (CLI::App* command :
        {add_command("confirm-migration", "Let a provisional attachment take the volume",
                     run_attachment_update<confirm_incoming>),
+        add_command("cancel-migration", "End an incoming attachment unless it owns the volume",
+                    run_attachment_update<cancel_incoming>),
         add_command("block-migration", "Refuse migrations while a guest is being resumed",
                     run_attachment_update<block_migration>),
         add_command("unblock-migration", "Allow migrations again",

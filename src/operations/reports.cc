@@ -119,6 +119,8 @@ Json describe_volume(const VolumeReport& volume, bool has_metadata) {
     document["max_connections"] = attachment ? Json(attachment->max_connections) : Json();
     document["last_attachment_id"] = last_id != 0 ? Json(format_id(last_id)) : Json();
     document["incoming_attachment_id"] = incoming ? Json(format_id(incoming->id)) : Json();
+    document["incoming_is_provisional"] =
+        incoming ? Json(volume.record.has_provisional_incoming()) : Json();
     document["incoming_agent"] = incoming ? Json(incoming->agent_name) : Json();
     Json& saves = document["memory_saves"] = Json::array();
     for (const MemorySave& save : volume.record.memory_saves) {

@@ -19,6 +19,7 @@ import threading
 
 from firn_guests.attachments import repeat_failed_detaches
 from firn_guests.forgotten_domains import release_forgotten_domains
+from firn_guests.handover_guard import HandoverGuards, cancel_failed_migrations
 from firn_guests.hook import run_hook
 from firn_guests.images import publish_save_records, record_image_paths
 from firn_guests.live_metadata import record_attachments
@@ -33,12 +34,17 @@ from firn_guests.steps import repeat_step
 
 RESUME_INTERVAL_SECONDS = 1
 DETACH_RETRY_INTERVAL_SECONDS = 5
+GUARD_INTERVAL_SECONDS = 0.5
 
 
 def main(arguments: list[str]) -> int:
     if arguments == ["resume-guests"]:
+        guards = HandoverGuards()
         # A step can wait for an agent or for a blocked QEMU, which must not delay the others.
         for step_and_interval in (
+            (guards.update_sockets, GUARD_INTERVAL_SECONDS),
+            (guards.answer_queries, 0),
+            (functools.partial(cancel_failed_migrations, {}), GUARD_INTERVAL_SECONDS),
             (repeat_failed_detaches, DETACH_RETRY_INTERVAL_SECONDS),
             (complete_queued_handovers, DETACH_RETRY_INTERVAL_SECONDS),
             (publish_save_records, DETACH_RETRY_INTERVAL_SECONDS),

@@ -66,6 +66,40 @@ TEST_F(MigrationTest, FirstWriteMovesOwnershipWithoutLeaseWait) {
   EXPECT_EQ(volume.read_record().attachment->agent_name, get_agent(0).get_name());
 }
 
+// N1522.
+TEST_F(MigrationTest, HandoverWaitsForApprovalOfItsGuard) {
+  Process& guard = get_agent(0).process;
+  const std::string path =
+      fmt::format("/run/firn/{}.guard", format_id(guest.get_history().get_id()));
+  ASSERT_TRUE(guard.open_shared_memory(path + "ed", 4096).has_value());
+  Guest& successor = switch_over();
+  successor.submit_request({nbd::Command::Write, 8, 8});
+  world.run_for(2s);
+  EXPECT_TRUE(migration.is_pending()) << "without a listener";
+
+  const std::unique_ptr<Listener> listener = guard.listen(path).value();
+  world.run_for(3s);
+  EXPECT_TRUE(migration.is_pending()) << "without a reply";
+
+  std::string reply = "n";
+  const auto serve_guard = [&]() -> Task<> {
+    std::vector<std::unique_ptr<Stream>> streams;
+    while (true) {
+      Result<std::unique_ptr<Stream>> stream = co_await listener->accept();
+      streams.push_back(std::move(stream).value());
+      streams.back()->send(Buffer::copy_from(as_byte_span(reply)));
+    }
+  };
+  TaskScope tasks;
+  tasks.spawn(serve_guard());
+  world.run_for(3s);
+  EXPECT_TRUE(migration.is_pending()) << "after a refusal";
+
+  reply = "y";
+  EXPECT_TRUE(write_and_verify(successor));
+  EXPECT_FALSE(migration.is_pending());
+}
+
 TEST_F(MigrationTest, ResizeWaitsForEndOfMigration) {
   const uint64_t size_bytes = volume.read_record().size_bytes + kMiB;
   EXPECT_TRUE(has_error_code(world.run(volume.resize_volume(size_bytes)), ErrorCode::Conflict));
