@@ -99,6 +99,7 @@ SCENARIOS = [
     Check("lease", "", model="lease.pml"),
     Check("drain_notice", "", model="drain_notice.pml"),
     Check("guest_migration", "", model="guest_migration.pml"),
+    Check("handover_guard", "", model="handover_guard.pml"),
     Check("mirror_roles", "COMMAND_COUNT=4", model="mirror_roles.pml"),
     Check("mirror_roles_with_force", "WITH_FORCE", model="mirror_roles.pml"),
     Check("mirror_transfer", "", model="mirror_transfer.pml"),
@@ -159,6 +160,11 @@ MUTATIONS = [
             ("incoming_check", "guest_runs_on_one_host"),
             ("wait_for_resume", "guest_runs_on_one_host"),
         )
+    ),
+    *(
+        Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "destination_has_current_memory",
+              "handover_guard.pml")
+        for rule in ("pause_before_guard", "cancelled_phase", "pause_reason", "guard_marker")
     ),
     *(
         Check(f"without_{rule}", f"WITHOUT_{rule.upper()}", "only_current_journal_is_written",
