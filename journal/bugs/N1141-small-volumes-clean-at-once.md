@@ -1,13 +1,16 @@
-# N1141: many small volumes clean at once, and writes take seconds (open)
+# N1141: many small volumes cleaned at once, and writes took seconds
 
 **Found by** an independent tester (a model). No data was lost.
 
 **How it showed.** With 40 volumes of 16 MiB at 46% live data, writes took 1.5 to 23 s once garbage had filled the disks.
 
-**Cause,** from a trace of the test. Equal volumes reach their allowance together, at 3% free space. Their first victims need four times that space, so the disks are full at once, and every allowance falls to 6%.
-All volumes then copy nearly all of their data, while dead extents wait 10 s and more for checkpoints behind those copies.
+**Cause.** Equal volumes reached their allowance together, at 3% free space. Their first victims needed four times that space, so the disks were full at once, and every allowance fell to 6%.
+All volumes then copied nearly all of their data, while dead extents waited 10 s and more for checkpoints behind those copies.
 
-**Attempt.** Disks stated a lower free fraction in proportion to their writing columns, so that cleaning started with more room. In four settings the longest write was 33 to 57 s instead of 27:
-the volumes still start together, and their copies raise the durability lag to 1.7 s before any space is freed. A fix must probably spread the starts, and limit what a slow writer copies at a time.
+**First attempt.** Disks stated a lower free fraction in proportion to their writing columns. In four settings the longest write was 33 to 57 s instead of 27, because the volumes still started together.
 
-**Test.** `KnownCleaningTest.SmallVolumesKeepWritingWhenTheirGarbageFillsTheDisks`, an expected failure.
+**Fix.** [Slow writers take turns](../small-volume-cleaning.md), in proportion to their writes, and delete each victim before they copy the next. Small volumes leave more space free.
+
+**Cost.** Small volumes on scarce space keep less garbage, and write more checkpoints.
+
+**Test.** `SmallVolumesTest.KeepWritingWhenTheirGarbageFillsTheDisks`, with four loads. The other two pauses that were listed under this id, of 50 ms at a disk stall and of 1.4 s on Crowded, were not traced.

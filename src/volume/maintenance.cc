@@ -26,7 +26,7 @@ constexpr uint64_t kSurplusAllowanceDivisor = 2;
 // The headroom is shared, so the dead extents of many small volumes could each stay below their
 // part of it and together fill the disks.
 bool has_excess_dead_bytes(SpaceView store, LogView log) {
-  return store.columns.get_space_offer().mean_free_fraction < kScarceFreeFraction &&
+  return get_mean_free_fraction(store.columns) < kScarceFreeFraction &&
          store.extents.get_dead_bytes() >
              SpacePolicy(store, log).get_garbage_allowance() / kDeadAllowanceDivisor;
 }
@@ -124,6 +124,7 @@ bool Maintenance::is_checkpoint_due() const {
   const uint64_t free_bytes = std::min(get_headroom(), store_.columns.get_space_offer().free_bytes);
   if (((tail_bytes > 0 || store_.map.get_change_bytes() > 0) && has_tail_reached(2)) ||
       (store_.map.has_rewrite_requests() && log_.is_idle()) ||
+      (dead_bytes > 0 && cleaner_.is_awaiting_deletion()) ||
       freed_bytes > free_bytes / kDeadHeadroomDivisor) {
     return true;
   }

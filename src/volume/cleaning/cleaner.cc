@@ -42,13 +42,6 @@ constexpr uint64_t kWrittenVolumeExtentCountMin = 2;
 constexpr int64_t kPaceRangeDivisor = 4;
 // With an excess of this fraction of the allowance, cleaning takes precedence over writes.
 constexpr int64_t kUrgentExcessDivisor = 3;
-// A cleaner that frees more per byte written saturates the disks, and the durability lag then
-// lowers the write rate that the headroom allows (journal/cleaner-concurrency.md).
-constexpr double kFreedBytesPerWrittenByteMax = 1.2;
-// In slots per second. That limit applies from this write rate on.
-constexpr double kLimitedWriteRateMin = 25;
-// Independently of writes, an excess is freed at its size per this time.
-constexpr Duration kExcessTime = 1s;
 
 // A victim of a column with a silent member frees two copies, and its live data then takes three on
 // other disks. While space is scarce, it is selected only with at most this share of live bytes.
@@ -66,6 +59,7 @@ constexpr Duration kDemandPollInterval = 1ms;
 // Bounds the duration of a batch, during which its victims cannot be deleted.
 constexpr int kDemandPollCountMax = 20;
 constexpr Duration kSelectionRetryInterval = 20ms;
+constexpr Duration kDeletionPollInterval = 4ms;
 constexpr Duration kErrorRetryInterval = 100ms;
 // Half of the time that a forced detach leaves the owner.
 constexpr Duration kStopTimeout = 500ms;
@@ -166,6 +160,13 @@ int64_t Cleaner::get_allowance_bytes() const {
   return static_cast<int64_t>(allowance_bytes);
 }
 
+bool Cleaner::has_column_excess() const {
+  const SpacePolicy policy(store_, log_);
+  return std::ranges::any_of(std::views::iota(0U, store_.columns.size()), [&](uint32_t index) {
+    return policy.get_column_excess(index) > 0 && limits_.allows_unpaced_victims(index);
+  });
+}
+
 // The allowance jumps whenever a checkpoint frees space. The pace follows the writes, and corrects
 // only a part of the difference, so that cleaning does not start and stop with those jumps.
 void Cleaner::update_backlog() {
@@ -183,14 +184,28 @@ void Cleaner::update_backlog() {
   const int64_t range_bytes = (allowance_bytes / kPaceRangeDivisor) + 1;
   const auto backlog_bytes_max =
       static_cast<double>(std::max<int64_t>(excess_bytes + range_bytes, 0));
-  const double added_bytes =
-      (static_cast<double>(written_bytes) * backlog_bytes_max / static_cast<double>(range_bytes)) +
-      (static_cast<double>(std::max<int64_t>(excess_bytes, 0)) * to_seconds(elapsed) /
-       to_seconds(kExcessTime));
+  double freed_bytes_per_written_byte = backlog_bytes_max / static_cast<double>(range_bytes);
+  const Duration excess_time =
+      limits_.is_active() ? limits_.get_excess_time(excess_bytes, allowance_bytes) : kExcessTime;
+  double excess_rate =
+      static_cast<double>(std::max<int64_t>(excess_bytes, 0)) / to_seconds(excess_time);
+  if (limits_.is_active()) {
+    freed_bytes_per_written_byte =
+        std::min(freed_bytes_per_written_byte, kFreedBytesPerWrittenByteMax);
+    // The larger of the two rates applies, because their sum saturates slow disks.
+    const double paced_rate = freed_bytes_per_written_byte * log_.get_current_write_rate(now);
+    excess_rate = std::max(excess_rate - paced_rate, 0.0);
+    if (backlog_bytes_max == 0) {
+      const uint64_t offset_bytes = limits_.get_start_offset_bytes(get_batch_bytes(store_.extents));
+      backlog_bytes_ = std::min(backlog_bytes_, -static_cast<int64_t>(offset_bytes));
+    }
+  }
+  const double added_bytes = (static_cast<double>(written_bytes) * freed_bytes_per_written_byte) +
+                             (excess_rate * to_seconds(elapsed));
   backlog_bytes_ = static_cast<int64_t>(
       std::min(static_cast<double>(backlog_bytes_) + added_bytes, backlog_bytes_max));
   // Without writes there is nothing to spread the work over.
-  if (!log_.is_busy() && excess_bytes > 0) {
+  if (!limits_.is_active() && !log_.is_busy() && excess_bytes > 0) {
     backlog_bytes_ = std::max(backlog_bytes_, excess_bytes);
   }
 }
@@ -201,7 +216,7 @@ bool Cleaner::exceeds_freeing_rate() const {
   const double free_fraction = store_.columns.get_space_offer().mean_free_fraction;
   return freeing_credit_bytes_ < 0 && free_fraction > 0 && free_fraction < kScarceFreeFraction &&
          log_.get_current_write_rate(store_.environment.runtime.get_time()) >=
-             kLimitedWriteRateMin * static_cast<double>(store_.extents.get_slot_bytes()) &&
+             kFastWriterSlotRateMin * static_cast<double>(store_.extents.get_slot_bytes()) &&
          SpacePolicy(store_, log_).get_garbage_allowance() > 0;
 }
 
@@ -271,10 +286,16 @@ Task<> Cleaner::run_batches() {
                        store_.writer.get_payload_bytes_max());
   while (true) {
     update_packing();
+    limits_.update_state(freeing_bytes_ + copying_bytes_ + relocating_bytes_,
+                         get_batch_bytes(store_.extents));
     update_backlog();
     const bool has_work = !is_stopping_ && (backlog_bytes_ > 0 || has_column_excess());
     if (batches_.empty() && (!has_work || !has_victims_)) {
       memory.release();
+    }
+    if (limits_.is_awaiting_deletion()) {
+      co_await runtime.wait_for(progressed_, kDeletionPollInterval);
+      continue;
     }
     if (!has_work || runtime.get_time() < retry_time_) {
       co_await log_.wait_for_writes(store_.environment, store_.columns, progressed_,
@@ -293,6 +314,7 @@ Task<> Cleaner::run_batches() {
       progressed_.notify_all();
       continue;
     }
+    limits_.record_batch_start(selection.victims.size());
     const size_t fragment_count = store_.map.get_memory_usage().full_bytes / sizeof(Fragment);
     const size_t record_count = compacts ? Relocator::kRecordsInFlightMax / kRelocatingBatchWeight
                                          : get_relocation_concurrency();
@@ -320,7 +342,8 @@ Task<> Cleaner::select_victims(Selection& selection) {
   std::vector<int64_t> quotas(column_count);
   for (uint32_t index = 0; index < column_count; ++index) {
     // Its live data would move to the other columns, which already receive all writes.
-    if (!store_.columns.is_responsive(index, now) || !compactor_.is_column_suitable(index)) {
+    if (!store_.columns.is_responsive(index, now) || !compactor_.is_column_suitable(index) ||
+        !limits_.allows_unpaced_victims(index)) {
       continue;
     }
     quotas[index] = static_cast<int64_t>(
@@ -372,8 +395,10 @@ Task<> Cleaner::add_victims(Selection& selection, std::vector<int64_t> column_qu
 
   const uint64_t copied_bytes_max =
       std::max(std::min(get_copy_budget(), 2 * freed_bytes_max), 2 * extents.get_slot_bytes());
+  const uint64_t victim_bytes_max = limits_.get_batch_bytes_max();
   for (uint64_t freed_bytes = 0, copied_bytes = 0;
-       freed_bytes < freed_bytes_max && copied_bytes < copied_bytes_max && open_quota_count > 0;) {
+       freed_bytes < freed_bytes_max && copied_bytes < copied_bytes_max &&
+       freed_bytes + copied_bytes < victim_bytes_max && open_quota_count > 0;) {
     const std::optional<VictimQueue::Victim> victim = co_await queue.take_victim();
     if (!victim) {
       break;

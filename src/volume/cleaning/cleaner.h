@@ -6,6 +6,7 @@
 
 #include "volume/cleaning/compactor.h"
 #include "volume/cleaning/relocator.h"
+#include "volume/cleaning/slow_writer_limits.h"
 #include "volume/cleaning/space_policy.h"
 
 namespace firn {
@@ -22,6 +23,8 @@ class Cleaner {
   bool is_running() const { return batch_permits_.is_held(); }
   // False if the latest selection found no victim.
   bool has_victims() const { return has_victims_; }
+  // Whether the next batch waits for a checkpoint to delete dead extents.
+  bool is_awaiting_deletion() const { return limits_.is_awaiting_deletion(); }
   // Notified when a victim has been emptied, and when a selection finds none.
   Condition& get_progress_condition() { return progressed_; }
   uint64_t get_cleaned_bytes() const { return relocated_bytes_ + get_compacted_bytes(); }
@@ -44,7 +47,7 @@ class Cleaner {
            allowance_bytes;
   }
   int64_t get_allowance_bytes() const;
-  bool has_column_excess() const { return SpacePolicy(store_, log_).sum_column_excess() > 0; }
+  bool has_column_excess() const;
   void update_backlog();
   bool exceeds_freeing_rate() const;
   bool is_lagging() const;
@@ -69,6 +72,7 @@ class Cleaner {
   LogView log_;
   WorkQueue work_;
   Compactor compactor_;
+  SlowWriterLimits limits_{store_, log_};
   // The bytes that should have been freed by now, less those of the victims that have started.
   int64_t backlog_bytes_ = 0;
   // The bytes that victims may still free for the recent writes.

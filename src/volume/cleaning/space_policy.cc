@@ -13,6 +13,12 @@ constexpr double kBusyWeight = 32;
 constexpr double kBusyRatioMin = 0.06;
 // A volume has the whole weight if it writes its live bytes within this time.
 constexpr Duration kBusyTurnoverTime = 1000s;
+// A victim is a large part of a small volume, and its neighbours may be alike. Their allowances
+// must leave space for the victims of all, so the weight is at most the number of live slots, or
+// this,
+constexpr double kSmallVolumeWeight = 8;
+// unless the allowance is below this fraction of the free space (journal/small-volume-cleaning.md).
+constexpr double kSmallAllowanceDivisor = 32;
 // Reclaiming takes several requests in series, which queue behind the undurable writes.
 constexpr Duration kReclaimTimeMin = 100ms;
 constexpr int kReclaimRequestCount = 4;
@@ -36,6 +42,14 @@ uint64_t get_retained_garbage_bytes(SpaceView store) {
   return space.occupied_bytes - space.referenced_bytes;
 }
 
+double get_mean_free_fraction(const ColumnSet& columns) {
+  double fraction_sum = 0;
+  for (uint32_t index = 0; index < columns.size(); ++index) {
+    fraction_sum += columns.get_free_fraction(index);
+  }
+  return fraction_sum / columns.size();
+}
+
 Duration estimate_reclaim_time(LogView log, TimePoint now) {
   return kReclaimTimeMin + (kReclaimRequestCount * log.get_durability_lag(now));
 }
@@ -48,6 +62,7 @@ SpacePolicy::SpacePolicy(SpaceView store, LogView log)
       ratio_max_(store.environment.options.idle_space_ratio - 1) {
   const VolumeOptions& options = store.environment.options;
   const TimePoint now = store.environment.runtime.get_time();
+  const ColumnSet::SpaceOffer& offer = store.columns.get_space_offer();
   if (!is_idle_) {
     const auto live_bytes = static_cast<double>(std::max<uint64_t>(live_bytes_, 1));
     ratio_max_ = std::max(options.busy_space_ratio - 1,
@@ -56,13 +71,22 @@ SpacePolicy::SpacePolicy(SpaceView store, LogView log)
     // if each ratio is proportional to the square root of the volume's turnover.
     const double turnover =
         std::min(log.get_mean_write_rate(now) * to_seconds(kBusyTurnoverTime) / live_bytes, 1.0);
-    // Below this size, open extents and not data determine what a volume occupies.
-    const uint64_t open_extent_bytes = store.columns.size() * store.extents.get_slot_bytes();
-    weight_ = (1 + ((kBusyWeight - 1) * std::sqrt(turnover))) *
-              std::max(static_cast<double>(open_extent_bytes) / live_bytes, 1.0);
+    turnover_weight_ = 1 + ((kBusyWeight - 1) * std::sqrt(turnover));
+    const double live_slot_count = live_bytes / static_cast<double>(store.extents.get_slot_bytes());
+    // Below a slot per column, open extents and not data determine what a volume occupies.
+    const double weight_max =
+        turnover_weight_ * std::max(store.columns.size() / live_slot_count, 1.0);
+    const double weight_min =
+        std::min(turnover_weight_, std::max(live_slot_count, kSmallVolumeWeight));
+    const double capacity_bytes =
+        offer.mean_free_fraction > 0
+            ? static_cast<double>(offer.free_bytes) / offer.mean_free_fraction
+            : 0;
+    weight_ =
+        std::clamp(capacity_bytes / kSmallAllowanceDivisor / live_bytes, weight_min, weight_max);
+    ratio_min_ = kBusyRatioMin * std::min((weight_max - 1) / (kBusyWeight - 1), 1.0);
   }
   // Dead extents count as free, or the allowance would rise and fall with every checkpoint.
-  const ColumnSet::SpaceOffer& offer = store.columns.get_space_offer();
   const double spare_bytes =
       static_cast<double>(offer.get_headroom_bytes() + store.extents.get_dead_bytes()) -
       (kHeadroomMargin * log.get_current_write_rate(now) *
@@ -71,10 +95,9 @@ SpacePolicy::SpacePolicy(SpaceView store, LogView log)
 }
 
 double SpacePolicy::get_garbage_ratio(uint32_t column_index) const {
-  const double ratio_min = kBusyRatioMin * std::min((weight_ - 1) / (kBusyWeight - 1), 1.0);
-  return std::min(
-      ratio_max_,
-      spare_share_ * std::max(weight_ * store_.columns.get_free_fraction(column_index), ratio_min));
+  return std::min(ratio_max_,
+                  spare_share_ * std::max(weight_ * store_.columns.get_free_fraction(column_index),
+                                          ratio_min_));
 }
 
 double SpacePolicy::get_nominal_ratio(uint32_t column_index) const {

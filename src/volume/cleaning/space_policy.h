@@ -13,6 +13,9 @@ namespace firn {
 uint64_t get_movable_garbage_bytes(SpaceView store);
 uint64_t get_retained_garbage_bytes(SpaceView store);
 
+// Unlike SpaceOffer::mean_free_fraction, covers the columns that a queue has made unresponsive.
+double get_mean_free_fraction(const ColumnSet& columns);
+
 // The time from the start of a copy until the disks have freed its victim. Writes are paced to use
 // the headroom no faster than this.
 Duration estimate_reclaim_time(LogView log, TimePoint now);
@@ -23,6 +26,8 @@ class SpacePolicy {
   SpacePolicy(SpaceView store, LogView log);
 
   bool is_idle() const { return is_idle_; }
+  // The garbage per live byte and per free fraction, before the adjustments for a small volume.
+  double get_turnover_weight() const { return turnover_weight_; }
   // The garbage per live byte that the column contributes to the allowance.
   double get_garbage_ratio(uint32_t column_index) const;
   // The same, if the volume's writes needed no headroom. Inversely proportional to the price.
@@ -46,6 +51,8 @@ class SpacePolicy {
   uint64_t live_bytes_;
   bool is_idle_;
   double weight_ = 1;  // Garbage per live byte and per free fraction.
+  double turnover_weight_ = 1;
+  double ratio_min_ = 0;
   double ratio_max_;
   double spare_share_ = 1;  // Of the free space, after the writes of the reclaim time.
 };
