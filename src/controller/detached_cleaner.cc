@@ -22,12 +22,20 @@ constexpr double kScarceFill = 1 - kReserveFractionMax;
 constexpr double kSnapshotDueFill = 0.5;
 constexpr double kUnreachableFill = std::numeric_limits<double>::infinity();
 constexpr Duration kRetryDelayMax = 10min;
+// The guests of a host that has rebooted get this many idle delays to attach their volumes first.
+constexpr int kReplayIdleDelayCount = 3;
 
 // The SpaceReclaimer cleans a volume that has a reclaim request.
 bool is_cleanable(const VolumeRecord& record) {
   return record.lifecycle == VolumeLifecycle::Ready && !record.is_attached() &&
          !record.ended_attachments.empty() && !record.is_importing() && !record.is_retired() &&
          !record.is_outdated && record.reclaim_request_count == 0;
+}
+
+// No checkpoint shows the last trims and overwrites of such an attachment. The UsageRecorder
+// requests a reclaim after any other unclean end, and for the volume of a project.
+bool has_lost_attachment(const VolumeRecord& record) {
+  return record.attachment && record.attachment->lost && record.project.empty();
 }
 
 bool has_stored_garbage(const VolumeRecord& record) {
@@ -96,8 +104,10 @@ void DetachedCleaner::reconcile_volume(const VolumeRecord& record) {
   if (state.last_attachment_id != record.get_last_attachment_id()) {
     state.last_attachment_id = record.get_last_attachment_id();
     state.due_fill = estimate_due_fill(record, context_.options.volume);
+    state.has_unmeasured_log = has_lost_attachment(record);
     // A guest that restarts attaches the volume again at once.
-    state.due_time = now + context_.options.volume.idle_delay;
+    state.due_time = now + (context_.options.volume.idle_delay *
+                            (state.has_unmeasured_log ? kReplayIdleDelayCount : 1));
     state.retry_delay = {};
     state.irreducible_excess_bytes = 0;
     state.recorded_garbage_bytes = record.garbage_bytes;
@@ -141,6 +151,10 @@ double DetachedCleaner::get_fill(const VolumeRecord& record) const {
 }
 
 Task<> DetachedCleaner::run_cleaning(VolumeRecord record, VolumeState& state) {
+  Semaphore::Permit replay_permit;
+  if (state.has_unmeasured_log) {
+    replay_permit = co_await replay_permits_.acquire();
+  }
   const Semaphore::Permit permit = co_await permits_.acquire();
   const Result<void> cleaned = co_await clean_volume(record, state);
   if (cleaned) {
@@ -164,11 +178,13 @@ Task<Result<void>> DetachedCleaner::clean_volume(VolumeRecord record, VolumeStat
       get_fill(record) >= kScarceFill ? scarce_bytes_min : get_freed_bytes_min(record);
   Result<GarbageReport> report = co_await measure_volume(record);
   FIRN_CO_RETURN_IF_ERROR(report);
-  if (report->excess_bytes >= state.irreducible_excess_bytes + freed_bytes_min) {
+  if (state.has_unmeasured_log ||
+      report->excess_bytes >= state.irreducible_excess_bytes + freed_bytes_min) {
     spdlog::info("volume {}: cleaning while detached: live_bytes={} garbage_bytes={}", record.name,
                  report->live_bytes, report->garbage_bytes);
     const Result<void> freed = co_await dispatcher_.free_space(record);
     FIRN_CO_RETURN_IF_ERROR(freed);
+    state.has_unmeasured_log = false;
     report = co_await measure_volume(record);
     FIRN_CO_RETURN_IF_ERROR(report);
     state.irreducible_excess_bytes = report->excess_bytes;

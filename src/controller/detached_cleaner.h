@@ -1,7 +1,8 @@
 // Applies the space policy to detached volumes: after the detach, and again as their disks fill.
 //
-// It measures a volume's garbage without fencing, and claims a generation only to free some. It
-// stores nothing, and yields to every other user of the volume (journal/retained-garbage.md).
+// It measures a volume's garbage without fencing, and claims a generation only to free some, or to
+// replay the log of a lost attachment. It stores nothing, and yields to every other user of the
+// volume (journal/retained-garbage.md).
 #pragma once
 
 #include <map>
@@ -27,6 +28,7 @@ class DetachedCleaner {
     Duration retry_delay{};
     uint64_t irreducible_excess_bytes = 0;  // What the latest cleaning left.
     uint64_t recorded_garbage_bytes = 0;    // The least in the record since then.
+    bool has_unmeasured_log = false;
     TaskScope task;
   };
 
@@ -43,6 +45,8 @@ class DetachedCleaner {
   const RepairScheduler& repair_;
   SnapshotDispatcher& dispatcher_;
   Semaphore permits_;
+  // The volumes of a failed host are recovered one at a time, because its guests restart meanwhile.
+  Semaphore replay_permits_{1};
   std::map<VolumeId, VolumeState> volumes_;
   TaskScope tasks_;
 };

@@ -2,7 +2,6 @@
 // volumes.
 #include "controller/volume_rename.h"
 #include "simulation/cluster/snapshot_client.h"
-#include "simulation/scenarios/known_bug.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace firn::sim {
@@ -290,7 +289,7 @@ TEST_F(LogTailGarbageTest, IsCleanedAfterItsAttachmentWasLost) {
   cluster_.start_node(scenario_.get_agent(0));
   world_.run_for(30s);
   const Result<void> audit = world_.run(audit_disk_space(cluster_, 3 * kVolumeBytes * 4 / 10));
-  expect_known_bug("N1020", [&] { EXPECT_TRUE(is_success(audit)); });
+  EXPECT_TRUE(is_success(audit));
 }
 
 // The parameter is the time from the controller's claim to the operator's command.
