@@ -187,7 +187,9 @@ bool Checkpointer::is_current() const {
 }
 
 bool Checkpointer::try_commit_flush_entry(const LogPosition& end) {
-  if (running_ ||
+  // A new root would follow the waiting checkpoint, and so would the durability of later entries.
+  const bool has_waiting_checkpoint = queued_flush_ends_.empty() && mutex_.has_waiters();
+  if (running_ || has_waiting_checkpoint ||
       std::max(committed_position_.entry_index, flush_end_entry_index_) + 1 != end.entry_index ||
       !store_.columns.is_full()) {
     return false;

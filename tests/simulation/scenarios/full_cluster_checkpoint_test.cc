@@ -94,6 +94,34 @@ TEST_F(FullClusterCheckpointTest, ResizeTakesNoSpaceAndSurvivesAPowerLoss) {
   attach_volume(0);
 }
 
+Task<> delete_snapshot_after(Cluster& cluster, SnapshotClient& snapshot, Duration delay) {
+  co_await cluster.get_client().sleep_for(delay);
+  EXPECT_TRUE(is_success(co_await snapshot.delete_snapshot()));
+}
+
+// N1218. The checkpoint of the deletion is requested while a root saves the first flush.
+TEST_F(FullClusterCheckpointTest, FlushDoesNotQueueBehindAWaitingCheckpoint) {
+  ASSERT_NO_FATAL_FAILURE(attach_volume(0));
+  ASSERT_TRUE(is_success(world_.run(volume_.get_guest()->write_sequentially(1s))));
+  SnapshotClient snapshot(scenario_.cluster, volume_, "nightly");
+  ASSERT_TRUE(is_success(world_.run(snapshot.create_snapshot())));
+  ASSERT_TRUE(is_success(world_.run(volume_.detach_volume())));
+  ASSERT_NO_FATAL_FAILURE(fill_cluster_and_attach());
+  for (size_t index = 0; index < 3; ++index) {
+    scenario_.get_server(index).disks[0]->get_conditions().latency = {150ms, 150ms};
+  }
+  Guest& guest = *volume_.get_guest();
+  const uint64_t checkpoint_count = world_.run(guest.get_status())->checkpoint_count;
+  guest.submit_request({nbd::Command::Flush});
+  TaskScope deletion;
+  deletion.spawn(delete_snapshot_after(scenario_.cluster, snapshot, 30ms));
+  world_.run_for(100ms);
+  ASSERT_TRUE(is_success(world_.run(guest.sync_volume())));
+  EXPECT_EQ(world_.run(guest.get_status())->checkpoint_count, checkpoint_count);
+  world_.run_for(10s);
+  EXPECT_TRUE(deletion.empty());
+}
+
 // N357. The detach follows the first of the records that copy the victim.
 TEST(FullClusterCleaningTest, DetachLeavesNoPartialCopy) {
   ClusterOptions options = get_full_cluster_options(3);
