@@ -6,6 +6,7 @@
 #include "controller/detached_cleaner.h"
 #include "controller/disk_monitor.h"
 #include "controller/election.h"
+#include "controller/growth_limiter.h"
 #include "controller/host_monitor.h"
 #include "controller/label_publisher.h"
 #include "controller/move_scheduler.h"
@@ -50,6 +51,7 @@ struct Leader {
         widener(context, monitor, auditor, labels),
         charge_limits(context),
         usage(context),
+        growth(context, monitor, garbage),
         snapshots(context, monitor),
         snapshot_groups(context, snapshots),
         detached_cleaner(context, monitor, repair, snapshots.get_dispatcher()),
@@ -70,6 +72,7 @@ struct Leader {
   VolumeWidener widener;
   ChargeLimitRemover charge_limits;
   UsageRecorder usage;
+  GrowthLimiter growth;
   SnapshotCoordinator snapshots;
   SnapshotGroups snapshot_groups;
   DetachedCleaner detached_cleaner;

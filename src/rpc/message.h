@@ -49,6 +49,7 @@ enum class RpcMethod : uint16_t {
   ProveReplica,
   ListWitness,
   CompareWitness,
+  StopGrowth = 47,
   // Storage server, for other storage servers.
   ListReplica = 48,
   ForwardPayload,
