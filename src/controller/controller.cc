@@ -6,7 +6,6 @@
 #include "controller/detached_cleaner.h"
 #include "controller/disk_monitor.h"
 #include "controller/election.h"
-#include "controller/growth_limiter.h"
 #include "controller/host_monitor.h"
 #include "controller/label_publisher.h"
 #include "controller/move_scheduler.h"
@@ -51,7 +50,6 @@ struct Leader {
         widener(context, monitor, auditor, labels),
         charge_limits(context),
         usage(context),
-        growth(context, monitor, garbage),
         snapshots(context, monitor),
         snapshot_groups(context, snapshots),
         detached_cleaner(context, monitor, repair, snapshots.get_dispatcher()),
@@ -72,7 +70,6 @@ struct Leader {
   VolumeWidener widener;
   ChargeLimitRemover charge_limits;
   UsageRecorder usage;
-  GrowthLimiter growth;
   SnapshotCoordinator snapshots;
   SnapshotGroups snapshot_groups;
   DetachedCleaner detached_cleaner;

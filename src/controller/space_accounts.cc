@@ -183,13 +183,7 @@ SpaceAccounts::SpaceAccounts(std::span<const Volume> volumes, std::span<const Di
           space.has_column_sizes(index)
               ? subtract_saturating(sizes.column_bytes.back(), space.column_live_bytes[index])
               : 0);
-      const uint64_t live_bytes = space.has_column_sizes(index) ? space.column_live_bytes[index]
-                                  : has_current_sizes(*record)  ? space.mean_live_bytes
-                                                                : 0;
       for (const ColumnMember& member : record->columns[index].members) {
-        if (member.state == MemberState::Active && record->lifecycle == VolumeLifecycle::Ready) {
-          stated_live_bytes_[member.disk_id] += live_bytes;
-        }
         if (space.get_garbage_bytes(index) > 0 && member.is_in_write_set()) {
           garbage_bytes_[member.disk_id] += space.get_garbage_bytes(index);
         }
@@ -236,11 +230,6 @@ uint64_t SpaceAccounts::get_column_open_bytes(ColumnId column_id) const {
   return get_column_bytes(column_id) == 0
              ? 0
              : volumes_.at(column_id.volume_id).column_open_bytes[column_id.index];
-}
-
-uint64_t SpaceAccounts::get_stated_live_bytes(DiskId disk_id) const {
-  const auto disk = stated_live_bytes_.find(disk_id);
-  return disk == stated_live_bytes_.end() ? 0 : disk->second;
 }
 
 uint64_t SpaceAccounts::get_mean_live_bytes(VolumeId volume_id) const {

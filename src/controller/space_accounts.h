@@ -94,8 +94,6 @@ class SpaceAccounts {
   // The part of get_column_bytes() that is allocated to open extents, but unwritten. 0 if unstated.
   uint64_t get_column_open_bytes(ColumnId column_id) const;
   uint64_t get_mean_live_bytes(VolumeId volume_id) const;
-  // Of the disk's active members, as far as their volumes have current sizes. Omits unknown bytes.
-  uint64_t get_stated_live_bytes(DiskId disk_id) const;
 
  private:
   struct VolumeSizes {
@@ -108,7 +106,6 @@ class SpaceAccounts {
   std::unordered_map<VolumeId, VolumeSizes> volumes_;
   std::unordered_map<DiskId, DiskSpace> listed_disks_;
   std::unordered_map<DiskId, uint64_t> garbage_bytes_;
-  std::unordered_map<DiskId, uint64_t> stated_live_bytes_;
 };
 
 }  // namespace firn

@@ -49,7 +49,6 @@ enum class RpcMethod : uint16_t {
   ProveReplica,
   ListWitness,
   CompareWitness,
-  StopGrowth = 47,
   // Storage server, for other storage servers.
   ListReplica = 48,
   ForwardPayload,

@@ -520,17 +520,6 @@ struct ListColumnsRequest {
   FIRN_ADDED_FIELDS(refreshes_manifests)
 };
 
-// While the cluster's live data is above its limit, the disk sets ColumnSpace::refuses_new_data.
-struct StopGrowthRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::StopGrowth;
-  // Unless the controller repeats it.
-  static constexpr Duration kLifetime = 30s;
-  using Reply = EmptyReply;
-  DiskId disk_id = 0;
-  bool is_stopped = false;
-  FIRN_FIELDS(disk_id, is_stopped)
-};
-
 // A member that has answered a ProveReplicaRequest.
 struct ProvenReplica {
   DiskId disk_id = 0;

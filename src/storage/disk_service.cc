@@ -223,11 +223,6 @@ Task<Result<DiskStatus>> DiskService::handle_request(ProbeDiskRequest request) {
   co_return status;
 }
 
-Task<Result<EmptyReply>> DiskService::handle_request(StopGrowthRequest request) {
-  disk_->get_ledger().set_growth_stopped(request.is_stopped);
-  co_return EmptyReply{};
-}
-
 Task<Result<ListColumnsRequest::Reply>> DiskService::handle_request(ListColumnsRequest request) {
   if (request.refreshes_manifests) {
     repairer_.start_manifest_refresh();

@@ -44,7 +44,6 @@ class DiskService {
   Task<Result<Message<EmptyReply>>> read_batch(ReadBatchRequest request);
   Task<Result<DiskStatus>> handle_request(ProbeDiskRequest request);
   Task<Result<ListColumnsRequest::Reply>> handle_request(ListColumnsRequest request);
-  Task<Result<EmptyReply>> handle_request(StopGrowthRequest request);
   Task<Result<ListPendingComparisonsRequest::Reply>> handle_request(
       ListPendingComparisonsRequest request);
   Task<Result<ReplicaReply>> handle_request(CreateColumnRequest request);

@@ -125,8 +125,7 @@ void Disk::describe_grant(const Column& column, ReplicaStatus& status) {
       .first_allowed_use = SpaceUse::None};
   ColumnSpace& space = status.column_space.emplace();
   space.unit_bytes = get_allocation_unit_bytes();
-  space.refuses_new_data = ledger_.is_growth_stopped() ||
-                           (!is_full && shared_bytes <= ledger_.get_overwrite_margin_bytes());
+  space.refuses_new_data = !is_full && shared_bytes <= ledger_.get_overwrite_margin_bytes();
   for (const SpaceUse use : {SpaceUse::Checkpoint, SpaceUse::Reclamation, SpaceUse::Data}) {
     const uint64_t available_bytes = get_available_bytes(column, use);
     space.get_available_bytes(use) = std::min<uint64_t>(available_bytes, SpaceGrant::kBytesMax);

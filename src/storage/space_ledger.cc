@@ -335,17 +335,10 @@ void SpaceLedger::open_copy(ColumnId column_id, uint64_t size_bytes) {
   copy_bytes_[column_id] = size_bytes;
 }
 
-void SpaceLedger::set_growth_stopped(bool is_stopped) {
-  growth_stop_end_time_ =
-      is_stopped ? clock_.get_time() + StopGrowthRequest::kLifetime : TimePoint::min();
-}
-
 // The margin covers what busy volumes allocate until the writer learns of the space.
 void SpaceLedger::record_waiting_write(uint64_t awaited_bytes) {
-  if (!is_growth_stopped()) {
-    raise_demand(awaited_bytes + get_margin_bytes());
-    raise_urgency();
-  }
+  raise_demand(awaited_bytes + get_margin_bytes());
+  raise_urgency();
 }
 
 void SpaceLedger::raise_urgency() {

@@ -51,10 +51,6 @@ class SpaceLedger {
   void open_copy(ColumnId column_id, uint64_t size_bytes);
   void close_copy(ColumnId column_id) { copy_bytes_.erase(column_id); }
 
-  // See StopGrowthRequest. Meanwhile no garbage is freed for a waiting write.
-  void set_growth_stopped(bool is_stopped);
-  bool is_growth_stopped() const { return clock_.get_time() < growth_stop_end_time_; }
-
   // These two raise get_demand_bytes() for a second.
   void record_waiting_write(uint64_t awaited_bytes);
   void record_waiting_copy(uint64_t awaited_bytes, Duration wait_time);
@@ -140,7 +136,6 @@ class SpaceLedger {
   TimePoint job_reservation_time_ = TimePoint::min();
   Reservation demand_;
   TimePoint urgency_end_time_ = TimePoint::min();
-  TimePoint growth_stop_end_time_ = TimePoint::min();
   std::map<ColumnId, uint64_t> copy_bytes_;  // What each running copy has yet to allocate.
 };
 

@@ -164,7 +164,6 @@ struct StorageServer::State {
     add_handler<CreateColumnRequest>();
     add_handler<DropColumnRequest>();
     add_handler<ListColumnsRequest>();
-    add_handler<StopGrowthRequest>();
     add_handler<ListPendingComparisonsRequest>();
     add_handler<CopyColumnRequest>();
     add_handler<ScrubColumnRequest>();

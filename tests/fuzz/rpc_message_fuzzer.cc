@@ -79,7 +79,7 @@ constexpr auto kMessageTypes = describe_methods<
     InjectFaultRequest, ListMissingRangesRequest, ProbePeerAgentRequest,
     ListPendingComparisonsRequest, ProbeDiskLinksRequest, ConfirmHistoryRequest,
     ProveReplicaRequest, ListWitnessRequest, CompareWitnessRequest, ChangeStandbySnapshotsRequest,
-    QueryMirrorRequest, BeginMirrorTransferRequest, WriteMirrorChunkRequest, StopGrowthRequest,
+    QueryMirrorRequest, BeginMirrorTransferRequest, WriteMirrorChunkRequest,
     CommitMirrorTransferRequest>();
 
 }  // namespace

@@ -255,28 +255,6 @@ TEST_F(KnownCleaningTest, SmallVolumesKeepWritingWhenTheirGarbageFillsTheDisks) 
   expect_known_bug("N1141", [&] { EXPECT_LT(latency_max, 1); }, /*is_strict=*/false);
 }
 
-// The filler adds 1% of the cluster per second, which the controller can follow.
-TEST_F(KnownCleaningTest, NewDataStopsBeforeOverwritesBecomeExpensive) {
-  ASSERT_NO_FATAL_FAILURE(add_filled_volumes(2, 16 * kMiB));
-  VolumeClient idle(cluster, {.name = "idle", .size_bytes = 32 * kMiB});
-  ASSERT_TRUE(is_success(world.run(attach_new_volume(idle).write_sequentially(20s))));
-  VolumeClient filler(cluster, {.name = "filler", .size_bytes = 32 * kMiB});
-  Guest& filler_guest = attach_new_volume(filler);
-  for (uint32_t sector = 0; world.run(filler_guest.wait_until_idle(20s)); sector += 128) {
-    filler_guest.submit_request({nbd::Command::Write, sector, 128});
-    world.run_for(70ms);
-  }
-  const ClusterHealth health = get_health(*this);
-  EXPECT_EQ(health.space.writable_bytes, 0);
-  const DiskSpace& space = health.disks[0].space;
-  EXPECT_LT(space.live_bytes, space.usable_bytes * 94 / 100);
-  EXPECT_LT(measure_latency_max(20'000'000, 0.1, 10s), 1);  // N1022.
-
-  ASSERT_EQ(filler_guest.get_pending_count(), 1);
-  idle.get_guest()->submit_request({nbd::Command::Trim, 0, 4 * kSectorsPerMiB});
-  EXPECT_TRUE(is_success(world.run(filler_guest.wait_until_idle(10s))));
-}
-
 TEST_F(KnownCleaningTest, OverwritesKeepTheirRateAfterNewDataHasFilledTheDisks) {
   ASSERT_NO_FATAL_FAILURE(add_filled_volumes(4, 16 * kMiB));
   VolumeClient filler(cluster, {.name = "filler", .size_bytes = 32 * kMiB});
