@@ -10,6 +10,8 @@
 
 **Not fixed:** If the other volumes are idle while the disks fill, no margin exists, and live data reaches 94% of the raw space. Overwrites then copy 16 to 20 times their size, and those volumes stored 380 to 480 per second.
 
+**Tried:** [A limit that the controller enforces](../growth-limit.md) held the offered rate on real processes. It is reverted, because nine scenarios on full disks fail with it.
+
 **Cost:** Busy volumes have up to 1/64 of the disks less for garbage. At 85% live data, one run each appended 5.5 bytes per written byte with and without the margin.
 
 **Test:** `SpacePolicyTest.WaitingGrowthLeavesABusyVolumeSpaceOutsideTheReserve` and `SpaceLedgerTest.OverwritesHaveAMarginOnlyWhileCleaningIsExpensive`.
