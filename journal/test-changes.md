@@ -921,3 +921,12 @@ These have had no independent review yet.
 |---|---|
 | `test_known_mirrors.py`, `KnownMirrorTest` | Enforced, as `test_mirror_progress.py` and `MirrorProgressTest`. The scenarios gain a second seed, a limit of 30 s for the promotion, and a copy after the salvage |
 | `MirrorReportTest::write_volumes` | It writes until the content has changed. With other draws, its guest trimmed two empty blocks and paused, so three tests failed in their setup |
+
+## Admission by net growth
+
+Since [K12](bugs/K12-passed-write.md)'s second fix, a trim that frees more than the waiting operations add completes after them. These changes have had no independent review yet.
+
+| Test | Change |
+|---|---|
+| `ConnectionOrderTest.ATrimFreesSpaceOnceTheWaitingWriteHasLostItsConnection` | It required such a trim to wait. `ATrimThatFreesMoreFollowsTheWaitingWrite` requires it to complete, and to take effect after the write |
+| `ConnectionOrderTest.OnlyReadsPassAWaitingWrite` | Its trim of 8 MiB became two trims of the same 48 KiB, which do not pay for the write. Its assertions are unchanged, and still cover the loss of the connection |
