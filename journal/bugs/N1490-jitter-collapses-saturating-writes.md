@@ -1,6 +1,6 @@
 # N1490: Jitter above 20 ms collapses the write rate
 
-**Status:** fixed for relay replication, which `auto` selects under a backlog. With `fan-out` it remains. Release 0.2.0 has the bug.
+**Status:** much reduced for relay replication, which `auto` selects under a backlog. With `fan-out` it remains. Release 0.2.0 has the bug.
 
 **Found by:** an independent tester (a model).
 
@@ -17,4 +17,5 @@ Appends travel the other way, so a queue on the agent's link does not count.
 
 **What remains:** Plain appends carry no send time, and fan-out collapsed at 30 to 60 ms. The field would serve both in `ReplicaStatus`. A constant round trip above 50 ms is not measured either.
 
-**Test:** `KnownJitterTest.DoesNotCutTheWriteRateFivefold`: 2,060 writes/s instead of 550, of 9,200. The simulated socket buffers allow 2,240.
+**Test:** `KnownJitterTest.DoesNotCutTheWriteRateFivefold`: 1,355 to 2,200 writes/s instead of 550, of 9,200. The simulated socket buffers allow 2,240. A tenth is enforced.
+Three of 14 draws missed a fifth, so that stays an expected failure that may pass. A larger multiple of the jitter was not tried. With the tester's script the rate fell by a factor of 3.6 instead of 155, on a loaded machine.
