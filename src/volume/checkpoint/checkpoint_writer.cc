@@ -207,26 +207,76 @@ Task<StoredBlob> write_retained_moves(AppendAccess store, const MoveList& list, 
   co_return co_await write_blob(store, bytes, /*is_retained=*/true, work);
 }
 
-Task<StoredChunks> write_retained_chunks(AppendAccess store, std::vector<DirectoryChunk> chunks,
-                                         WorkQueue& work) {
+Task<std::vector<StoredBytes>> write_retained_buffers(AppendAccess store,
+                                                      std::span<const Buffer> buffers,
+                                                      WorkQueue& work) {
+  // A group is one buffer, or consecutive ones that fit into a record.
+  std::vector<size_t> first_indexes;
+  std::vector<uint64_t> group_sizes;
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    if (index == 0 ||
+        group_sizes.back() + buffers[index].size() > get_map_record_bytes_max(store.writer)) {
+      first_indexes.push_back(index);
+      group_sizes.push_back(0);
+    }
+    group_sizes.back() += buffers[index].size();
+  }
+  first_indexes.push_back(buffers.size());
+  std::vector<StoredBytes> stored(buffers.size());
+  const auto write_group = [&](size_t group_index) -> Task<Result<void>> {
+    const size_t first_index = first_indexes[group_index];
+    const auto group = buffers.subspan(first_index, first_indexes[group_index + 1] - first_index);
+    const Buffer bytes = Buffer::allocate(group_sizes[group_index]);
+    for (uint8_t* output = bytes.data(); const Buffer& buffer : group) {
+      output = std::ranges::copy(buffer.get_span(), output).out;
+    }
+    StoredBytes whole;
+    whole.parts = co_await write_parts(store, bytes, /*is_retained=*/true, whole.records, work);
+    if (whole.parts.size() != 1) {
+      stored[first_index] = std::move(whole);
+      co_return Result<void>{};
+    }
+    Location location = whole.records[0].location;
+    for (size_t index = 0; index < group.size(); ++index) {
+      if (const auto size = static_cast<uint32_t>(group[index].size()); size > 0) {
+        stored[first_index + index].parts.push_back(store.extents.get_range(location, size));
+        stored[first_index + index].records.push_back({location, size});
+        location.offset += size;
+      }
+    }
+    co_return Result<void>{};
+  };
+  co_await run_in_parallel(group_sizes.size(), kDirectoryRecordsInFlightMax, write_group);
+  co_return stored;
+}
+
+Task<StoredBlob> finish_retained_blob(AppendAccess store, StoredBytes bytes, WorkQueue& work) {
+  StoredBlob blob{.top = bytes.parts.at(0)};
+  if (bytes.parts.size() > 1) {
+    const Buffer index = encode_envelope(DirectoryIndex{std::move(bytes.parts)});
+    blob = co_await write_blob(store, index, /*is_retained=*/true, work);
+    ++blob.depth;
+  }
+  std::ranges::copy(bytes.records, std::back_inserter(blob.records));
+  co_return blob;
+}
+
+Task<EncodedChunks> encode_chunks(std::vector<DirectoryChunk> chunks, WorkQueue& work) {
   const Buffer list =
       Buffer::allocate(sizeof(uint32_t) + (chunks.size() * get_encoded_size(DirectoryChunk{})));
   uint8_t* output = list.data();
   uint32_t list_checksum = 0;
   co_await encode_rows<DirectoryChunk>(chunks, output, list_checksum, work);
   const Buffer rows = list.slice(sizeof(uint32_t));
-  StoredChunks stored{.chunk_count = static_cast<uint32_t>(chunks.size()),
-                      .checksum = compute_checksum(rows.get_span())};
-  stored.parts = co_await write_parts(store, rows, /*is_retained=*/true, stored.records, work);
-  co_return stored;
+  co_return EncodedChunks{rows, compute_checksum(rows.get_span())};
 }
 
-void RetainedDirectoryWriter::append_chunks(const StoredChunks& chunks) {
-  chunks_.chunk_count += chunks.chunk_count;
-  chunks_.checksum = combine_checksums(chunks_.checksum, chunks.checksum,
-                                       chunks.chunk_count * get_encoded_size(DirectoryChunk{}));
-  std::ranges::copy(chunks.parts, std::back_inserter(chunks_.parts));
-  std::ranges::copy(chunks.records, std::back_inserter(chunks_.records));
+void RetainedDirectoryWriter::append_chunks(const EncodedChunks& chunks,
+                                            const StoredBytes& stored) {
+  row_bytes_ += chunks.rows.size();
+  row_checksum_ = combine_checksums(row_checksum_, chunks.checksum, chunks.rows.size());
+  std::ranges::copy(stored.parts, std::back_inserter(rows_.parts));
+  std::ranges::copy(stored.records, std::back_inserter(rows_.records));
 }
 
 // One record holds the head, which precedes the chunks, and the tail.
@@ -234,32 +284,28 @@ Task<StoredBlob> RetainedDirectoryWriter::finish_directory(uint64_t live_bytes) 
   constexpr uint32_t kCountBytes = 2 * sizeof(uint32_t);  // Of the extents and of the chunks.
   constexpr uint32_t kHeadBytes = kEnvelopeHeaderBytes + kCountBytes;
   const Buffer frame = encode_envelope(Directory{.live_bytes = live_bytes});
-  encode_into(chunks_.chunk_count, frame.data() + kHeadBytes - sizeof(uint32_t));
-  const size_t row_bytes = chunks_.chunk_count * get_encoded_size(DirectoryChunk{});
+  encode_into(static_cast<uint32_t>(row_bytes_ / get_encoded_size(DirectoryChunk{})),
+              frame.data() + kHeadBytes - sizeof(uint32_t));
   const uint32_t head_checksum =
       compute_checksum(frame.get_span().subspan(kEnvelopeHeaderBytes, kCountBytes));
   // Only its header is written and read.
-  const Buffer envelope = Buffer::allocate(frame.size() + row_bytes);
-  write_envelope_header(
-      Directory::kFormat, envelope.get_span(),
-      extend_checksum(combine_checksums(head_checksum, chunks_.checksum, row_bytes),
-                      frame.get_span().subspan(kHeadBytes)));
+  const Buffer envelope = Buffer::allocate(frame.size() + row_bytes_);
+  write_envelope_header(Directory::kFormat, envelope.get_span(),
+                        extend_checksum(combine_checksums(head_checksum, row_checksum_, row_bytes_),
+                                        frame.get_span().subspan(kHeadBytes)));
   copy_bytes(envelope.get_span().first(kEnvelopeHeaderBytes), frame.data());
 
-  DirectoryIndex index;
-  index.parts = co_await write_parts(store_, frame, /*is_retained=*/true, chunks_.records, work_);
-  FIRN_CHECK(index.parts.size() == 1);
-  StoredRange tail = index.parts[0];
+  const std::vector<StoredRange> frame_parts =
+      co_await write_parts(store_, frame, /*is_retained=*/true, rows_.records, work_);
+  FIRN_CHECK(frame_parts.size() == 1);
+  StoredRange head = frame_parts[0];
+  head.size = kHeadBytes;
+  StoredRange tail = frame_parts[0];
   tail.offset += kHeadBytes;
   tail.size -= kHeadBytes;
-  index.parts[0].size = kHeadBytes;
-  index.parts.insert(index.parts.end(), chunks_.parts.begin(), chunks_.parts.end());
-  index.parts.push_back(tail);
-  StoredBlob blob =
-      co_await write_blob(store_, encode_envelope(index), /*is_retained=*/true, work_);
-  ++blob.depth;
-  blob.records.insert(blob.records.end(), chunks_.records.begin(), chunks_.records.end());
-  co_return blob;
+  rows_.parts.insert(rows_.parts.begin(), head);
+  rows_.parts.push_back(tail);
+  co_return co_await finish_retained_blob(store_, std::move(rows_), work_);
 }
 
 }  // namespace firn

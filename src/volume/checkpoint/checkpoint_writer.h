@@ -31,15 +31,23 @@ Task<StoredBlob> write_retained_directory(AppendAccess store, const Directory& d
                                           WorkQueue& work);
 Task<StoredBlob> write_retained_moves(AppendAccess store, const MoveList& list, WorkQueue& work);
 
-// Encoded rows, which several directories may refer to.
-struct StoredChunks {
-  uint32_t chunk_count = 0;
-  uint32_t checksum = 0;
-  std::vector<StoredRange> parts;
+struct StoredBytes {
+  std::vector<StoredRange> parts;  // In the order of the bytes.
   std::vector<ChunkLocation> records;
 };
-Task<StoredChunks> write_retained_chunks(AppendAccess store, std::vector<DirectoryChunk> chunks,
-                                         WorkQueue& work);
+// Stores and retains each of `buffers`. Small ones share records, and have one part each.
+Task<std::vector<StoredBytes>> write_retained_buffers(AppendAccess store,
+                                                      std::span<const Buffer> buffers,
+                                                      WorkQueue& work);
+// Adds the levels of index that `bytes`, which are not empty, need to have a single top.
+Task<StoredBlob> finish_retained_blob(AppendAccess store, StoredBytes bytes, WorkQueue& work);
+
+// Rows that several directories may refer to.
+struct EncodedChunks {
+  Buffer rows;
+  uint32_t checksum = 0;
+};
+Task<EncodedChunks> encode_chunks(std::vector<DirectoryChunk> chunks, WorkQueue& work);
 
 // Like write_retained_directory() for a directory without extents and catalog, whose chunks are
 // already stored.
@@ -47,13 +55,15 @@ class RetainedDirectoryWriter {
  public:
   RetainedDirectoryWriter(AppendAccess store, WorkQueue& work) : store_(store), work_(work) {}
 
-  void append_chunks(const StoredChunks& chunks);
+  void append_chunks(const EncodedChunks& chunks, const StoredBytes& stored);
   Task<StoredBlob> finish_directory(uint64_t live_bytes);
 
  private:
   AppendAccess store_;
   WorkQueue& work_;
-  StoredChunks chunks_;
+  uint64_t row_bytes_ = 0;
+  uint32_t row_checksum_ = 0;
+  StoredBytes rows_;
 };
 
 }  // namespace firn

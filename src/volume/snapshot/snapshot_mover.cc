@@ -6,6 +6,7 @@
 #include "base/threshold.h"
 #include "volume/checkpoint/checkpoint_writer.h"
 #include "volume/cleaning/relocator.h"
+#include "volume/snapshot/directory_patcher.h"
 #include "volume/snapshot/snapshot_references.h"
 
 namespace firn {
@@ -60,12 +61,29 @@ class HistoryTranslator {
 
   bool is_map_changed(size_t map_index) const { return changed_maps_[map_index]; }
 
+  // Call it after translate_pages().
+  Task<> append_replacements(std::vector<PageReplacement>& output) {
+    for (const Rewrite& rewrite : rewrites_) {
+      const std::span<MapHistory::Version> versions = history_.get_versions(rewrite.page_index);
+      const MapHistory::Version& version = versions[rewrite.version_index];
+      output.push_back({rewrite.page_index, version.first_map_index,
+                        get_end_map_index(versions, rewrite.version_index), version.image});
+      if (work_.add_cost(kMoveCost)) {
+        co_await work_.wait_for_slice();
+      }
+    }
+  }
+
  private:
   struct Rewrite {
     uint32_t page_index = 0;
     uint16_t version_index = 0;
     bool is_delta = false;
   };
+
+  uint32_t get_end_map_index(std::span<const MapHistory::Version> versions, size_t index) const {
+    return index + 1 < versions.size() ? versions[index + 1].first_map_index : changed_maps_.size();
+  }
 
   Task<> translate_page(uint32_t page_index, std::span<std::vector<Fragment>> fragments) {
     const std::span<MapHistory::Version> versions = history_.get_versions(page_index);
@@ -85,8 +103,7 @@ class HistoryTranslator {
         is_delta = 2 * delta.size() < fragments[index].size();
       }
       delta_count = is_delta ? delta_count + 1 : 0;
-      const size_t end_map_index =
-          index + 1 < versions.size() ? versions[index + 1].first_map_index : changed_maps_.size();
+      const size_t end_map_index = get_end_map_index(versions, index);
       for (size_t map_index = versions[index].first_map_index; map_index < end_map_index;
            ++map_index) {
         changed_maps_[map_index] = true;
@@ -127,42 +144,70 @@ class SharedDirectoryWriter {
   Task<> append_loaded_range() {
     for (uint32_t index = history_.get_first_page_index(); index < history_.get_end_page_index();) {
       const MapHistory::Section section = co_await history_.find_section(index);
-      const auto append = [&](size_t group_index) { return append_group(section, group_index); };
-      co_await run_in_parallel(section.first_map_indexes.size(), kDirectoryRecordsInFlightMax,
-                               append);
+      for (size_t group_index = 0; group_index < section.first_map_indexes.size(); ++group_index) {
+        co_await append_group(section, group_index);
+      }
       index = section.end_page_index;
     }
   }
 
   Task<StoredBlob> finish_directory(uint32_t map_index) {
-    return writers_.at(map_index).finish_directory(history_.get_live_bytes(map_index));
+    co_await store_pending_groups();
+    co_return co_await writers_.at(map_index).finish_directory(history_.get_live_bytes(map_index));
   }
 
  private:
-  Task<Result<void>> append_group(const MapHistory::Section& section, size_t group_index) {
+  using Writers = std::map<uint32_t, RetainedDirectoryWriter>;  // By map index.
+  struct PendingGroup {
+    std::ranges::subrange<Writers::iterator> writers;
+    EncodedChunks chunks;
+  };
+
+  // Small sections share records, because the padding of a record each could exceed what a pass
+  // frees.
+  Task<> append_group(const MapHistory::Section& section, size_t group_index) {
     const std::vector<uint32_t>& first_indexes = section.first_map_indexes;
-    auto writer = writers_.lower_bound(first_indexes[group_index]);
+    const auto first = writers_.lower_bound(first_indexes[group_index]);
     const auto end = group_index + 1 < first_indexes.size()
                          ? writers_.lower_bound(first_indexes[group_index + 1])
                          : writers_.end();
-    if (writer == end) {
-      co_return Result<void>{};
+    if (first == end) {
+      co_return;
     }
-    std::vector<DirectoryChunk> chunks = co_await history_.list_chunks(writer->first, section);
-    const StoredChunks stored = co_await write_retained_chunks(store_, std::move(chunks), work_);
-    for (; writer != end; ++writer) {
-      writer->second.append_chunks(stored);
-      if (work_.add_cost(kSharedSectionCost)) {
-        co_await work_.wait_for_slice();
+    std::vector<DirectoryChunk> chunks = co_await history_.list_chunks(first->first, section);
+    const EncodedChunks encoded = co_await encode_chunks(std::move(chunks), work_);
+    pending_groups_.push_back({{first, end}, encoded});
+    pending_bytes_ += encoded.rows.size();
+    if (pending_bytes_ >= kDirectoryRecordsInFlightMax * get_map_record_bytes_max(store_.writer)) {
+      co_await store_pending_groups();
+    }
+  }
+
+  Task<> store_pending_groups() {
+    const std::vector<PendingGroup> groups = std::exchange(pending_groups_, {});
+    pending_bytes_ = 0;
+    std::vector<Buffer> buffers;
+    buffers.reserve(groups.size());
+    for (const PendingGroup& group : groups) {
+      buffers.push_back(group.chunks.rows);
+    }
+    const std::vector<StoredBytes> stored = co_await write_retained_buffers(store_, buffers, work_);
+    for (size_t index = 0; index < groups.size(); ++index) {
+      for (auto& [map_index, writer] : groups[index].writers) {
+        writer.append_chunks(groups[index].chunks, stored[index]);
+        if (work_.add_cost(kSharedSectionCost)) {
+          co_await work_.wait_for_slice();
+        }
       }
     }
-    co_return Result<void>{};
   }
 
   AppendAccess store_;
   const MapHistory& history_;
   WorkQueue& work_;
-  std::map<uint32_t, RetainedDirectoryWriter> writers_;  // By map index.
+  Writers writers_;
+  std::vector<PendingGroup> pending_groups_;
+  uint64_t pending_bytes_ = 0;
 };
 
 // Translates the loaded range of `history`, and returns the indexes of the snapshots that need a
@@ -289,6 +334,25 @@ Task<Result<std::vector<SnapshotEntry>>> translate_snapshots(CopyAccess store,
     changed.push_back(std::move(snapshots[index]));
   }
   co_return changed;
+}
+
+Task<Result<std::vector<SnapshotEntry>>> patch_snapshots(CopyAccess store,
+                                                         std::vector<SnapshotEntry> snapshots,
+                                                         const MoveTable& moves, WorkQueue& work) {
+  std::vector<PageReplacement> replacements;
+  MapHistory history(store, work);
+  Result<void> loaded = co_await load_snapshot_maps(history, snapshots);
+  while (true) {
+    FIRN_CO_RETURN_IF_ERROR(loaded);
+    HistoryTranslator translator(store, history, snapshots.size(), moves, work);
+    const Result<void> translated = co_await translator.translate_pages();
+    FIRN_CO_RETURN_IF_ERROR(translated);
+    co_await translator.append_replacements(replacements);
+    if (history.is_last_range()) {
+      co_return co_await patch_directories(store, snapshots, replacements, moves, work);
+    }
+    loaded = co_await history.load_range(history.get_end_page_index());
+  }
 }
 
 Task<Result<uint64_t>> estimate_directory_writes(ReadAccess store,

@@ -25,7 +25,14 @@ Task<Result<std::vector<SnapshotEntry>>> translate_snapshots(CopyAccess store,
                                                              const MoveTable& moves,
                                                              WorkQueue& work);
 
-// Estimates the bytes of those directories, if all `snapshots` refer to victims.
+// Like translate_snapshots(), but stores only the changed rows of each directory. Such a directory
+// takes more requests to read.
+Task<Result<std::vector<SnapshotEntry>>> patch_snapshots(CopyAccess store,
+                                                         std::vector<SnapshotEntry> snapshots,
+                                                         const MoveTable& moves, WorkQueue& work);
+
+// Estimates the bytes of the directories that translate_snapshots() stores,
+// if all `snapshots` refer to victims.
 Task<Result<uint64_t>> estimate_directory_writes(ReadAccess store,
                                                  std::vector<SnapshotEntry> snapshots,
                                                  WorkQueue& work);

@@ -60,12 +60,13 @@ class ReferenceCounter {
       if (!store_.extents.contains(record.location, record.size)) {
         co_return make_error(ErrorCode::Corrupt, "a snapshot's directory has an unknown extent");
       }
-      add_reference(record.location, record.size, false);
+      add_reference(record.location, record.size, false, std::nullopt);
     }
     const ReferenceVisitor count_parts = [&](uint32_t page_index, std::span<const Fragment> parts,
                                              bool is_current) -> Task<> {
       for (const Fragment part : parts) {
-        add_reference(part.get_location(), part.get_sector_count() * kSectorBytes, is_current);
+        add_reference(part.get_location(), part.get_sector_count() * kSectorBytes, is_current,
+                      page_index);
       }
       if (std::exchange(last_page_index_, page_index) != page_index) {
         count_chunks(page_index, history.get_versions(page_index));
@@ -80,7 +81,8 @@ class ReferenceCounter {
   std::vector<ExtentReferences> take_references() { return std::move(references_); }
 
  private:
-  void add_reference(Location location, uint32_t size, bool is_current) {
+  void add_reference(Location location, uint32_t size, bool is_current,
+                     std::optional<uint32_t> page_index) {
     references_.resize(std::max<size_t>(references_.size(), location.extent_index + 1));
     ExtentReferences& references = references_[location.extent_index];
     references.by_snapshot |= !is_current;
@@ -88,6 +90,12 @@ class ReferenceCounter {
     if (!are_clone_bases_) {
       references.byte_count += size;
       ++references.range_count;
+    }
+    if (!are_clone_bases_ && page_index && *page_index >= references.end_page_index) {
+      references.page_run_count +=
+          references.page_count == 0 || *page_index > references.end_page_index ? 1 : 0;
+      ++references.page_count;
+      references.end_page_index = *page_index + 1;
     }
   }
 
@@ -102,13 +110,13 @@ class ReferenceCounter {
     work_.add_cost(std::ssize(chunks) * kChunkCost);
     chunks.erase(std::ranges::unique(chunks).begin(), chunks.end());
     for (const ChunkLocation& chunk : chunks) {
-      add_reference(chunk.location, chunk.size, false);
+      add_reference(chunk.location, chunk.size, false, page_index);
     }
     if (!are_clone_bases_ && page_index < store_.map.get_page_count() &&
         store_.map.find_page(page_index) != nullptr) {
       for (const ChunkLocation& chunk : store_.map.find_page(page_index)->image) {
         if (std::ranges::count(chunks, chunk) == 0) {
-          add_reference(chunk.location, chunk.size, true);
+          add_reference(chunk.location, chunk.size, true, page_index);
         }
       }
     }

@@ -41,7 +41,11 @@ struct ExtentReferences {
   // What snapshots and the current map refer to, and a sweep would copy.
   uint32_t byte_count = 0;
   uint32_t range_count = 0;
-  bool by_snapshot = false;  // Or by a clone base.
+  // The map pages that refer to the extent or are stored in it, and their consecutive runs.
+  uint32_t page_count = 0;
+  uint32_t page_run_count = 0;
+  uint32_t end_page_index = 0;  // After the last of them.
+  bool by_snapshot = false;     // Or by a clone base.
   bool by_clone_base = false;
 };
 

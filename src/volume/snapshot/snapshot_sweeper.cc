@@ -143,7 +143,9 @@ Task<Result<void>> SnapshotSweeper::sweep() {
     const uint64_t used_bytes = moves->get_list().moves.size() * sizeof(Move);
     MemoryBudget::Account account(*store_.environment.options.memory_budget);
     account.update(used_bytes, used_bytes);
-    const Result<void> applied = co_await apply_moves(*moves);
+    const Result<bool> patches = co_await should_patch_directories(moves->get_list());
+    FIRN_CO_RETURN_IF_ERROR(patches);
+    const Result<void> applied = co_await apply_moves(*moves, *patches);
     FIRN_CO_RETURN_IF_ERROR(applied);
   }
   const uint64_t request_count = state_.request_count;
@@ -204,6 +206,19 @@ Task<Result<void>> SnapshotSweeper::sweep() {
   }
   co_await checkpointer_.wait_for_manifests();
   co_return Result<void>{};
+}
+
+// For an interrupted pass, which may have had space for nothing but patches.
+Task<Result<bool>> SnapshotSweeper::should_patch_directories(const MoveList& list) {
+  if (get_mean_free_fraction(store_.columns) >= kScarceFreeFraction) {
+    co_return false;
+  }
+  const SnapshotCatalog catalog = co_await get_committed_catalog();
+  auto references = co_await count_references(store_, catalog, work_);
+  FIRN_CO_RETURN_IF_ERROR(references);
+  references->resize(store_.extents.get_extents().size());
+  SweepPlanner planner(store_, log_, *references, work_);
+  co_return co_await planner.are_patches_smaller(list.victim_indexes);
 }
 
 Task<SnapshotCatalog> SnapshotSweeper::get_committed_catalog() {
@@ -298,16 +313,17 @@ Task<Result<void>> SnapshotSweeper::empty_victims(SweepPass pass) {
   // Every checkpoint that has a translated page of the current map also has the list.
   store_.catalog.moves = blob;
   const MoveTable moves(std::move(list));
-  const Result<void> applied = co_await apply_moves(moves);
+  const Result<void> applied = co_await apply_moves(moves, pass.patches_directories);
   co_return applied ? copied : applied;
 }
 
 // A snapshot that is taken after the current map is translated needs no translation.
-Task<Result<void>> SnapshotSweeper::apply_moves(const MoveTable& moves) {
+Task<Result<void>> SnapshotSweeper::apply_moves(const MoveTable& moves, bool patches_directories) {
   const Result<void> translated = co_await translate_current_map(store_, moves, work_);
   FIRN_CO_RETURN_IF_ERROR(translated);
   const SnapshotCatalog catalog = co_await get_committed_catalog();
-  const auto changed = co_await translate_snapshots(store_, catalog.snapshots, moves, work_);
+  const auto translate = patches_directories ? patch_snapshots : translate_snapshots;
+  const auto changed = co_await translate(store_, catalog.snapshots, moves, work_);
   FIRN_CO_RETURN_IF_ERROR(changed);
 
   const Semaphore::Permit permit = co_await catalog_mutex_.acquire();

@@ -31,6 +31,7 @@ class SnapshotSweeper {
   uint64_t get_excess_bytes() const;
   Task<> run_sweeps();
   Task<Result<void>> sweep();
+  Task<Result<bool>> should_patch_directories(const MoveList& list);
   Task<SnapshotCatalog> get_committed_catalog();
   // Releases the extents that no snapshot refers to, and returns the references. If a page is
   // unreadable, releases only extents that are newer than it, and fails.
@@ -39,7 +40,7 @@ class SnapshotSweeper {
   Task<Result<SweepPass>> plan_pass(std::span<const ExtentReferences> references,
                                     uint64_t freed_bytes_min, MemoryBudget::Account& account);
   Task<Result<void>> empty_victims(SweepPass pass);
-  Task<Result<void>> apply_moves(const MoveTable& moves);
+  Task<Result<void>> apply_moves(const MoveTable& moves, bool patches_directories);
 
   VolumeStore& store_;
   LogView log_;

@@ -4,6 +4,7 @@
 
 #include "base/saturating.h"
 #include "volume/cleaning/victim_selection.h"
+#include "volume/snapshot/directory_patcher.h"
 #include "volume/snapshot/snapshot_mover.h"
 
 namespace firn {
@@ -96,7 +97,11 @@ Task<SweepPass> SweepPlanner::select_victims(uint64_t freed_bytes_min, uint64_t 
       co_return pass;
     }
   }
-  SweepPass pass = co_await select_sparse_victims(freed_bytes_min, move_count_max);
+  SweepPass pass = co_await select_sparse_victims(freed_bytes_min, move_count_max, false);
+  if (pass.victim_indexes.empty() && pass.lacks_space) {
+    pass = co_await select_sparse_victims(freed_bytes_min, move_count_max, true);
+    pass.lacks_space = true;
+  }
   pass.lacks_space |= is_flattening;
   co_return pass;
 }
@@ -169,12 +174,47 @@ Task<SweepPlanner::MapWriteCost> SweepPlanner::estimate_map_writes() {
   co_return cost;
 }
 
+uint64_t SweepPlanner::PatchCost::get_victim_bytes(uint32_t index,
+                                                   const ExtentReferences& references) const {
+  const auto entry = record_bytes.find(index);
+  return (references.page_run_count * run_bytes) + (references.page_count * row_bytes) +
+         (entry != record_bytes.end() ? entry->second : 0);
+}
+
+SweepPlanner::PatchCost SweepPlanner::estimate_patches(uint64_t page_count) const {
+  // The added bytes and the indexes each end with a partly filled block.
+  PatchCost cost{.overhead_bytes = 2 * uint64_t{kBlockBytes}};
+  uint64_t directory_bytes = 0;
+  for (const SnapshotEntry& snapshot : store_.catalog.snapshots) {
+    cost.overhead_bytes +=
+        estimate_patch_overhead_bytes(snapshot.directory, get_map_record_bytes_max(store_.writer));
+    cost.run_bytes += get_patch_run_bytes();
+    for (const ChunkLocation& record : snapshot.directory.records) {
+      cost.record_bytes[record.location.extent_index] += record.size;
+      directory_bytes += record.size;
+    }
+  }
+  cost.row_bytes = divide_rounding_up(directory_bytes, page_count);
+  return cost;
+}
+
+Task<bool> SweepPlanner::are_patches_smaller(std::span<const uint32_t> victim_indexes) {
+  const MapWriteCost map_cost = co_await estimate_map_writes();
+  const PatchCost patch_cost = estimate_patches(map_cost.page_count);
+  uint64_t patch_bytes = patch_cost.overhead_bytes;
+  for (const uint32_t index : victim_indexes) {
+    patch_bytes += patch_cost.get_victim_bytes(index, references_[index]);
+  }
+  co_return patch_bytes < map_cost.directory_bytes;
+}
+
 Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
-                                                    uint64_t move_count_max) {
+                                                    uint64_t move_count_max,
+                                                    bool patches_directories) {
   const SpacePolicy policy(store_, log_);
   const uint64_t garbage_bytes = get_retained_garbage_bytes(store_);
   const uint64_t allowance_bytes = policy.get_retained_allowance();
-  SweepPass pass;
+  SweepPass pass{.patches_directories = patches_directories};
   if (garbage_bytes <= allowance_bytes) {
     co_return pass;
   }
@@ -188,7 +228,12 @@ Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
   VictimQueue queue(store_, policy, get_copied_bytes, work_);
   co_await queue.rank_extents();
 
-  const MapWriteCost map_cost = co_await estimate_map_writes();
+  MapWriteCost map_cost = co_await estimate_map_writes();
+  PatchCost patch_cost;
+  if (patches_directories) {
+    patch_cost = estimate_patches(map_cost.page_count);
+    map_cost.directory_bytes = patch_cost.overhead_bytes;
+  }
   // A pass frees nothing before its end, so all that it writes must fit.
   const ColumnSet::SpaceOffer offer = store_.columns.get_space_offer();
   const uint64_t reserve_bytes = std::max(offer.get_headroom_bytes() - offer.free_bytes,
@@ -205,18 +250,27 @@ Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
       break;
     }
     const uint64_t move_count = pass.move_count + references_[victim->index].range_count;
-    if (copied_bytes + victim->copied_bytes + map_cost.get_bytes(move_count) > written_bytes_max) {
+    // The replaced rows stay in their extents, so patches lower what the pass frees.
+    const uint64_t patch_bytes =
+        patch_cost.get_victim_bytes(victim->index, references_[victim->index]);
+    if (patch_bytes >= victim->freed_bytes) {
+      continue;
+    }
+    if (copied_bytes + victim->copied_bytes + patch_bytes + map_cost.get_bytes(move_count) >
+        written_bytes_max) {
       pass.lacks_space = true;
       break;
     }
+    map_cost.directory_bytes += patch_bytes;
     pass.victim_indexes.push_back(victim->index);
     pass.move_count = move_count;
-    freed_bytes += victim->freed_bytes;
+    freed_bytes += victim->freed_bytes - patch_bytes;
     copied_bytes += victim->copied_bytes;
   }
   // A small volume may never have a whole slot of garbage.
-  if (freed_bytes < std::clamp(policy.get_live_bytes() / kPassSizeDivisor,
-                               store_.extents.get_unit_bytes(), store_.extents.get_slot_bytes())) {
+  if (subtract_saturating(freed_bytes, patch_cost.overhead_bytes) <
+      std::clamp(policy.get_live_bytes() / kPassSizeDivisor, store_.extents.get_unit_bytes(),
+                 store_.extents.get_slot_bytes())) {
     co_return SweepPass{.lacks_space = pass.lacks_space};
   }
   pass.copied_bytes = copied_bytes;

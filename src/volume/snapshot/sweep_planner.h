@@ -1,6 +1,7 @@
 // Selects the victims of one pass of a sweep, under the space policy.
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -16,7 +17,8 @@ struct SweepPass {
   uint64_t map_bytes = 0;
   // The pass frees space and is small enough to finish in the reserve of full disks.
   bool may_use_reserve = false;
-  bool lacks_space = false;  // It would have more victims if the disks had more free space.
+  bool patches_directories = false;  // See patch_snapshots().
+  bool lacks_space = false;          // It would have more victims if the disks had more free space.
 };
 
 class SweepPlanner {
@@ -45,6 +47,8 @@ class SweepPlanner {
   Task<Result<void>> defer_expiring_extents(std::vector<SnapshotEntry> snapshots);
   // Exceeds `move_count_max` by one victim, or by as many as it takes to free `freed_bytes_min`.
   Task<SweepPass> select_victims(uint64_t freed_bytes_min, uint64_t move_count_max);
+  // Whether patch_snapshots() would write less than translate_snapshots() for these victims.
+  Task<bool> are_patches_smaller(std::span<const uint32_t> victim_indexes);
 
  private:
   // Each move may rewrite all versions of one page, and the pass all directories.
@@ -58,10 +62,23 @@ class SweepPlanner {
     }
   };
 
+  // The directory bytes of a pass that patches them.
+  struct PatchCost {
+    uint64_t overhead_bytes = 0;
+    uint64_t run_bytes = 0;  // Per run of pages, over all snapshots.
+    uint64_t row_bytes = 0;  // Likewise per page.
+    // By extent index. A record that snapshots share counts for each of them.
+    std::map<uint32_t, uint64_t> record_bytes;
+
+    uint64_t get_victim_bytes(uint32_t index, const ExtentReferences& references) const;
+  };
+
+  PatchCost estimate_patches(uint64_t page_count) const;
   bool is_candidate(uint32_t index) const;
   uint64_t get_copied_bytes_max() const;
   Task<SweepPass> select_inherited_victims(uint64_t move_count_max);
-  Task<SweepPass> select_sparse_victims(uint64_t freed_bytes_min, uint64_t move_count_max);
+  Task<SweepPass> select_sparse_victims(uint64_t freed_bytes_min, uint64_t move_count_max,
+                                        bool patches_directories);
   Task<MapWriteCost> estimate_map_writes();
 
   Access store_;
