@@ -113,6 +113,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Snapshots and clones](snapshots.md)
 - [Admission within the space that disks grant](space-grants.md)
 - [A ledger per disk: only writers hold space, and jobs reserve theirs](space-ledger.md)
+- [Many slow writers take turns to clean](small-volume-cleaning.md)
 - [Sharing spare space: a price instead of two ratios](space-policy.md)
 - [One hand-off for a saturated loop](stream-offload.md)
 - [One thread acknowledges, and others carry the bytes](thread-roles.md)

@@ -64,6 +64,6 @@ which the allowance will fall below the garbage. The controller waits for that f
 A salvage claims a generation but no attachment, and has no recorded end. It also writes no root. So the controller cleans only if the latest root is of
 the record's generation, and claims only if that generation is still current. The same test excludes failed attaches and outdated records. Its price: such a volume,
 and one whose controller crashed between the claim and the first root, is not cleaned until its next attach. The log after the
-checkpoint of a lost attachment is not measured.
+checkpoint of a lost attachment cannot be measured, so such a volume is [claimed regardless](bugs/N1020-log-tail-garbage.md).
 
 A volume of 1 GiB, overwritten twice, trimmed and detached at once, used 4.12 times its live data after 90 s before, and 1.12 after.
