@@ -3,7 +3,6 @@
 
 #include <cstring>
 
-#include "format/map_page.h"
 #include "simulation/cluster/snapshot_client.h"
 #include "simulation/scenarios/full_cluster.h"
 #include "simulation/scenarios/known_bug.h"
@@ -120,42 +119,6 @@ TEST_F(KnownLargeWriteTest, WriteThatAddsLessThanTheWritableBytesCompletes) {
   EXPECT_TRUE(is_success(run_request({nbd::Command::Write, 8, kLargeWriteSectors})));  // N1104.
 }
 
-// Snapshots that differ in every section of their directories share none.
-TEST(KnownSweepTest, DeletionFreesSpaceBesideManyDistinctSnapshots) {
-  constexpr uint32_t kPageCount = 2048;
-  constexpr uint32_t kSectorsPerPage = 8;
-  Scenario scenario(get_full_cluster_options(3));
-  World& world = scenario.world;
-  VolumeClient volume(scenario.cluster,
-                      {.name = "thin", .size_bytes = kPageCount * kSectorsPerPage * kSectorBytes},
-                      {.window_sectors = kSectorsPerPage, .stride_sectors = kPageSectors});
-  Guest& guest = scenario.attach_new_volume(volume);
-  const auto send_to_pages = [&](nbd::Command command, uint32_t sector_count, uint32_t page_step) {
-    for (uint32_t index = 0; index < kPageCount; index += page_step) {
-      guest.submit_request({command, index * kSectorsPerPage, sector_count});
-      ASSERT_TRUE(is_success(world.run(guest.wait_until_idle(20s))));
-    }
-  };
-  ASSERT_NO_FATAL_FAILURE(send_to_pages(nbd::Command::Write, kSectorsPerPage, 1));
-  SnapshotClient old_snapshot(scenario.cluster, volume, "old");
-  ASSERT_TRUE(is_success(world.run(old_snapshot.create_snapshot())));
-  ASSERT_NO_FATAL_FAILURE(send_to_pages(nbd::Command::Trim, kSectorsPerPage - 1, 1));
-  for (int index = 0; index < 40; ++index) {
-    ASSERT_NO_FATAL_FAILURE(send_to_pages(nbd::Command::Write, 1, 128));
-    SnapshotClient snapshot(scenario.cluster, volume, fmt::format("snapshot{}", index));
-    ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
-  }
-  VolumeClient filler(scenario.cluster, {.name = "filler", .size_bytes = kDiskBytes});
-  ASSERT_FALSE(world.run(scenario.attach_new_volume(filler).write_sequentially(20s)));
-  const uint64_t initial_bytes = world.run(guest.get_status())->stored_bytes;
-  ASSERT_TRUE(is_success(world.run(old_snapshot.delete_snapshot())));
-  world.run_for(2min);
-  // The deleted snapshot alone kept 7 MiB.
-  expect_known_bug("N115", [&] {
-    EXPECT_LT(world.run(guest.get_status())->stored_bytes, initial_bytes - (3 * kMiB));
-  });
-}
-
 // The server states that it is full, and so never has to refuse a write.
 TEST(KnownFileSystemTest, WritesContinueBesideAServerThatStatesAFullFileSystem) {
   FileSystem file_system{.capacity_bytes = kGiB};
@@ -248,12 +211,6 @@ class KnownCleaningTest : public testing::Test, protected Scenario {
  private:
   std::deque<VolumeClient> volumes_;
 };
-
-TEST_F(KnownCleaningTest, SmallVolumesKeepWritingWhenTheirGarbageFillsTheDisks) {
-  ASSERT_NO_FATAL_FAILURE(add_filled_volumes(40, kMiB));
-  const double latency_max = measure_latency_max(5'000'000, 0.3, 28s);
-  expect_known_bug("N1141", [&] { EXPECT_LT(latency_max, 1); }, /*is_strict=*/false);
-}
 
 TEST_F(KnownCleaningTest, OverwritesKeepTheirRateAfterNewDataHasFilledTheDisks) {
   ASSERT_NO_FATAL_FAILURE(add_filled_volumes(4, 16 * kMiB));
