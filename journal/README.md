@@ -114,6 +114,8 @@ One file per design decision: the problem, the options with their figures, and w
 - [Admission within the space that disks grant](space-grants.md)
 - [A ledger per disk: only writers hold space, and jobs reserve theirs](space-ledger.md)
 - [Many slow writers take turns to clean](small-volume-cleaning.md)
+- [Admission by net growth](net-growth.md)
+- [The controller stops new data at 92% live data (reverted)](growth-limit.md)
 - [Sharing spare space: a price instead of two ratios](space-policy.md)
 - [One hand-off for a saturated loop](stream-offload.md)
 - [One thread acknowledges, and others carry the bytes](thread-roles.md)
