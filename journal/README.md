@@ -58,6 +58,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [Three failing seeds, false warnings and weakened checks](known-faults.md)
 - [libvirt operations that move a guest's memory](libvirt-operations.md)
 - [Live migration](live-migration.md)
+- [The handover guard](handover-guard.md)
 - [The load generator](load-generator.md)
 - [Map pages on demand, and one memory limit](map-paging.md)
 - [Recovering the metadata without reviving the past](metadata-rebuild.md)
