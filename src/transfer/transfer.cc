@@ -43,25 +43,33 @@ Task<Result<AttachmentId>> Transfer::attach_volume(std::optional<AttachmentRecor
       co_await call_agent(detach_request);
     }
   }
-  const auto reply = co_await call_agent(request);
+  attach_reply_.reset();
+  attach_task_.spawn(store_result(call_agent(request), attach_reply_, attach_finished_));
+  co_await attach_task_.join();
+  const auto& reply = *attach_reply_;
   FIRN_CO_RETURN_IF_ERROR(reply);
   co_return reply->fields.attachment_id;
 }
 
 Task<Result<void>> Transfer::detach_volume() {
+  is_detaching_ = true;
   const auto attempt = [this] { return request_detach(); };
   co_return co_await run_with_timeout(environment_.runtime, kDetachTimeout, retry(attempt));
 }
 
 // The record decides, because the agent may have ended the attachment on an earlier request.
 Task<Result<void>> Transfer::request_detach() {
+  co_await attach_task_.join();
   const auto record = co_await find_record<VolumeRecord>(environment_.metadata, volume_name_);
   FIRN_CO_RETURN_IF_ERROR(record);
   if (!*record || !(*record)->is_attached() || (*record)->attachment->transfer_id != id_) {
     co_return Result<void>();
   }
   const DetachVolumeRequest request{volume_name_, true, (*record)->attachment->id};
-  const Result<EmptyReply> reply = co_await environment_.rpc.call(address_, request);
+  // The normal lane may be blocked by chunks that wait for the agent's memory.
+  Task<Result<Message<Buffer>>> call = environment_.rpc.call_encoded(
+      address_, DetachVolumeRequest::kMethod, encode_value(request), {}, nullptr, RpcLane::Bulk);
+  const Result<Message<Buffer>> reply = co_await call;
   if (!reply) {
     co_await find_agent();
     co_return make_error(ErrorCode::Unavailable, "agent '{}' did not detach volume '{}': {}",

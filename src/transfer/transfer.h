@@ -43,7 +43,8 @@ class Transfer {
   // Attaches the volume without an NBD endpoint. Replaces `replaced`, if given, and no other.
   Task<Result<AttachmentId>> attach_volume(std::optional<AttachmentRecord> replaced,
                                            std::optional<VolumeId> volume_id);
-  // Ends the attachment of this transfer, if there is one, also after attach_volume() has failed.
+  // Ends the attachment of this transfer, if there is one, also after attach_volume() has failed
+  // or was cancelled. Later calls of call_agent() fail.
   Task<Result<void>> detach_volume();
   // Runs `task` until it ends or report_progress() fails.
   Task<Result<void>> run_with_progress(Task<Result<void>> task);
@@ -67,6 +68,9 @@ class Transfer {
   Task<Result<Message<typename Request::Reply>>> call_agent(Request request, Buffer payload = {}) {
     const BufferChain chain{payload};
     const auto attempt = [&]() -> Task<Result<Message<typename Request::Reply>>> {
+      if (is_detaching_) {
+        co_return make_error(ErrorCode::Closed, "the transfer has ended");
+      }
       auto result = co_await environment_.rpc.call_with_payload(address_, request, chain);
       // The agent may have restarted with another address or number of threads.
       if (!result && is_transient(result.error())) {
@@ -92,6 +96,10 @@ class Transfer {
   uint64_t id_;
   std::string address_;
   TransferProgress progress_;
+  bool is_detaching_ = false;
+  std::optional<Result<Message<AttachVolumeRequest::Reply>>> attach_reply_;
+  Condition attach_finished_;
+  TaskScope attach_task_;  // Outlives a cancelled attach_volume(), as the agent's handler does.
 };
 
 }  // namespace firn
