@@ -180,6 +180,22 @@ def test_request_above_the_advertised_size_succeeds(socket_path):
         assert last_sector == data[-512:]
 
 
+def test_aliased_writes_take_bounded_memory(cluster):
+    """N1124."""
+    request_bytes = 4064 * MIB
+    cluster.run_command("volume", "create", "large", "--size", "2T")
+    attachment = cluster.run_command("volume", "attach", "large", "--protocol", "vhost-user-blk")
+    cluster.run_command("volume", "set", "large", "--iops-limit", 1)
+    with open_device(attachment["socket_path"]) as driver:
+        initial_bytes = cluster.get_resident_bytes("agent0", "RssAnon")
+        for index in range(512):
+            request = BlockRequest("write", index * request_bytes, request_bytes, None, print)
+            driver.submit_request(request)
+        driver.poll_queue(2)
+        wait_until(lambda: cluster.get_volume_status("large")["throttled_seconds"] > 0, "it waits")
+        assert cluster.get_resident_bytes("agent0", "RssAnon") - initial_bytes < 32 * MIB
+
+
 def test_chain_with_as_many_buffers_as_the_queue_has_entries_succeeds(socket_path):
     data = bytearray(os.urandom(4 * MIB))
     actual_data = bytearray(len(data))

@@ -249,6 +249,9 @@ class VhostUserDriver:
                 (start + offset, min(step, request.size - offset), flags)
                 for offset in range(0, request.size, step)
             ]
+        elif request.kind == "write":  # Without data, all segments alias the slot's memory.
+            buffers += [(slot + _DATA_OFFSET, min(32 * MIB, request.size - offset), _NEXT)
+                        for offset in range(0, request.size, 32 * MIB)]
         elif request.kind != "flush":
             buffers.append((slot + _RANGE_OFFSET, 16, _NEXT))
         buffers.append((slot + _STATUS_OFFSET, 1, _WRITE))

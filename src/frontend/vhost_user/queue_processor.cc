@@ -35,6 +35,13 @@ std::optional<RequestOverhead> compute_overhead(const BlockRequest& request,
              : std::nullopt;
 }
 
+// All parts of a write start at once, and each takes the memory of a request.
+uint64_t count_device_requests(const BlockRequest& request) {
+  return request.operation == BlockOperation::Write && request.size > kRequestBytesMax
+             ? divide_rounding_up(request.size, kRequestBytesMax)
+             : 1;
+}
+
 // After any other error the attachment has ended. The guest then waits, as QEMU makes it do with
 // NBD, instead of receiving an error.
 bool is_media_error(const Error& error) {
@@ -260,7 +267,7 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
     fail(request ? Error() : request.error());
     co_return;
   }
-  ++request_count_;
+  request_count_ += count_device_requests(*request);
   uint32_t data_bytes = 0;
   Modification modification(*request);
   if (request->operation == BlockOperation::Read) {
@@ -320,7 +327,7 @@ Task<> QueueProcessor::execute_request(TakenRequest taken) {
   *request->status_byte = request->status;
   memory_.mark_dirty({request->status_byte, 1});
   taken.queue->ring.complete_request(taken.pending.head, data_bytes + 1);
-  --request_count_;
+  request_count_ -= count_device_requests(*request);
   ++unannounced_count_;
   work_arrived_.notify_all();
 }
@@ -361,7 +368,7 @@ Task<Result<void>> QueueProcessor::start_modification(const BlockRequest& reques
 // All parts start at once, so that no later request comes between them.
 Task<Result<void>> QueueProcessor::write_in_parts(BlockRequest request, DescriptorChain chain,
                                                   bool flush) {
-  const size_t part_count = divide_rounding_up(request.size, kRequestBytesMax);
+  const size_t part_count = count_device_requests(request);
   const auto write_part = [&](size_t index) -> Task<Result<void>> {
     const uint64_t size = std::min(request.size - (index * kRequestBytesMax), kRequestBytesMax);
     const auto segments = split_segments(chain.readable, size);
