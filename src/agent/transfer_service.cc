@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/threshold.h"
+#include "rpc/connection_limits.h"
 #include "volume/snapshot/chunk_reader.h"
 
 namespace firn {
@@ -57,9 +58,23 @@ Task<Result<void>> write_range(BlockDevice& device, ChangedRange range, Buffer d
   co_return Result<void>();
 }
 
+uint64_t estimate_chunk_bytes(const FrameHeader& header) {
+  switch (static_cast<RpcMethod>(header.method)) {
+    case RpcMethod::ReadVolumeChunk:
+      return kChunkDataBytesMax;
+    case RpcMethod::WriteVolumeChunk:
+      return header.get_frame_size();
+    default:
+      return 0;
+  }
+}
+
 }  // namespace
 
 void TransferService::add_handlers(RpcServer& server) {
+  chunk_memory_ = std::make_shared<RequestMemory>(environment_.options.memory_budget,
+                                                  kChunkDataBytesMax, estimate_chunk_bytes);
+  server.set_limits({.memory = chunk_memory_.get()});
   server.add_handler<ListVolumeRangesRequest>(
       [this](ListVolumeRangesRequest request) { return list_ranges(std::move(request)); });
   server.add_payload_handler<ReadVolumeChunkRequest>(
@@ -135,7 +150,8 @@ Task<Result<Message<ReadVolumeChunkRequest::Reply>>> TransferService::read_chunk
   FIRN_CO_RETURN_IF_ERROR(device);
   const auto data_bytes = validate_chunk_ranges(request.ranges, 0, (*device)->get_size());
   FIRN_CO_RETURN_IF_ERROR(data_bytes);
-  const Result<Buffer> data = co_await read_allocated_ranges(**device, request.ranges);
+  // The client may stall, so its reply must not hold an overdraft that guests wait for.
+  const Result<Buffer> data = co_await copy_allocated_ranges(**device, request.ranges);
   FIRN_CO_RETURN_IF_ERROR(data);
   Message<ReadVolumeChunkRequest::Reply> reply{{compute_checksum(data->get_span())}, *data};
   co_return reply;

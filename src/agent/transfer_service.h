@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "agent/attachment_manager.h"
+#include "rpc/request_memory.h"
 #include "rpc/rpc_server.h"
 #include "rpc/transfer_messages.h"
 #include "volume/snapshot/snapshot_device.h"
@@ -41,6 +42,7 @@ class TransferService {
   VolumeEnvironment environment_;
   AttachmentManager& attachments_;
   std::map<SnapshotKey, std::shared_ptr<OpenSnapshot>> snapshots_;
+  std::shared_ptr<RequestMemory> chunk_memory_;
   TaskScope tasks_;
 };
 

@@ -8,6 +8,8 @@
 
 namespace firn {
 
+class RequestMemory;
+
 // While calls are outstanding, the client pings after each interval of silence, and fails the
 // connection after this many intervals. Connecting and the handshake count as silence.
 inline constexpr Duration kRpcKeepaliveInterval = 1s;
@@ -44,6 +46,8 @@ struct RpcServerLimits {
   // These two include handlers of closed connections. Further requests fail with ErrorCode::Busy.
   size_t handler_count_max = kRpcServerHandlerCountMax;
   size_t request_bytes_max = std::numeric_limits<size_t>::max();
+  // If set, a request stays in the socket until its memory is charged. It must outlive the server.
+  RequestMemory* memory = nullptr;
 };
 
 }  // namespace firn

@@ -30,18 +30,33 @@ void FrameStream::send_frame(FrameHeader header, Buffer body, BufferChain payloa
   }
 }
 
-Task<Result<Frame>> FrameStream::receive_frame(FrameLimits limits) {
+Task<Result<void>> FrameStream::fill_header() {
+  reserve_buffer(kSmallFrameBytesMax);
+  // Large frames come in runs, and what is received of the next one here would be copied. A
+  // frame that fits the shared buffer needs only this receive.
+  const size_t end_max = previous_frame_was_large_ ? end_ + kReadAheadBytes : buffer_.size();
+  return fill_buffer(kFrameHeaderBytes, end_max);
+}
+
+Result<FrameHeader> FrameStream::decode_buffered_header(FrameLimits limits) const {
+  return decode_frame_header(buffer_.get_span().subspan(begin_, kFrameHeaderBytes), limits,
+                             get_frame_version(receive_mac_.get()));
+}
+
+Task<Result<FrameHeader>> FrameStream::peek_header(FrameLimits limits) {
   if (get_buffered_size() < kFrameHeaderBytes) {
-    reserve_buffer(kSmallFrameBytesMax);
-    // Large frames come in runs, and what is received of the next one here would be copied. A
-    // frame that fits the shared buffer needs only this receive.
-    const size_t end_max = previous_frame_was_large_ ? end_ + kReadAheadBytes : buffer_.size();
-    const Result<void> filled = co_await fill_buffer(kFrameHeaderBytes, end_max);
+    const Result<void> filled = co_await fill_header();
     FIRN_CO_RETURN_IF_ERROR(filled);
   }
-  const Result<FrameHeader> header =
-      decode_frame_header(buffer_.get_span().subspan(begin_, kFrameHeaderBytes), limits,
-                          get_frame_version(receive_mac_.get()));
+  co_return decode_buffered_header(limits);
+}
+
+Task<Result<Frame>> FrameStream::receive_frame(FrameLimits limits) {
+  if (get_buffered_size() < kFrameHeaderBytes) {
+    const Result<void> filled = co_await fill_header();
+    FIRN_CO_RETURN_IF_ERROR(filled);
+  }
+  const Result<FrameHeader> header = decode_buffered_header(limits);
   FIRN_CO_RETURN_IF_ERROR(header);
   const size_t frame_size = header->get_frame_size();
   previous_frame_was_large_ = frame_size > kSharedBufferBytes;

@@ -20,6 +20,8 @@ class FrameStream {
   void send_frame(FrameHeader header, Buffer body = {}, BufferChain payload = {});
   // One receive at a time. After an error or a cancellation, receive no further frame.
   Task<Result<Frame>> receive_frame(FrameLimits limits = {});
+  // Returns the unverified header of the frame that receive_frame() returns next.
+  Task<Result<FrameHeader>> peek_header(FrameLimits limits);
 
   // Tags every later frame with `send_key`, and requires a tag under `receive_key` on every later
   // frame that it returns.
@@ -60,6 +62,8 @@ class FrameStream {
  private:
   void move_buffered_bytes(Buffer destination);
   void reserve_buffer(size_t size);
+  Task<Result<void>> fill_header();
+  Result<FrameHeader> decode_buffered_header(FrameLimits limits) const;
   Task<Result<void>> fill_buffer(size_t size, size_t end_max);
 
   const Clock& clock_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "rpc/connection_limits.h"
+#include "rpc/request_memory.h"
 #include "rpc/serial_client_detector.h"
 
 namespace firn {
@@ -17,6 +18,10 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     stream_->set_receive_callback([this] { send_pong_if_silent(); });
     stream_->set_allocator(table.request_allocator);
     stream_->enable_batches();
+    if (table.limits.memory != nullptr) {
+      charges_ = std::make_shared<RequestMemory::Connection>();
+      charges_->memory = table.limits.memory->shared_from_this();
+    }
   }
 
   Task<> run() {
@@ -40,6 +45,8 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   }
 
  private:
+  using Charge = std::unique_ptr<RequestMemory::Charge>;
+
   Task<> receive_until_failure() {
     const Result<void> result = co_await receive_requests();
     if (!has_error_code(result, ErrorCode::Closed) &&
@@ -58,12 +65,17 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
         const Result<void> resumed = co_await wait_until_below_limits();
         FIRN_CO_RETURN_IF_ERROR(resumed);
       }
+      Result<Charge> charge;
+      if (charges_) {
+        charge = co_await charge_next_frame();
+        FIRN_CO_RETURN_IF_ERROR(charge);
+      }
       Result<Frame> frame = co_await stream_->receive_frame(table_.limits.frame);
       FIRN_CO_RETURN_IF_ERROR(frame);
       const FrameType type = frame->header.type;
       if (type == FrameType::Request) {
         FIRN_CO_RETURN_IF_ERROR(session_.verify_client());
-        dispatch_request(std::move(*frame));
+        dispatch_request(std::move(*frame), std::move(*charge));
       } else if (type == FrameType::ClientProof) {
         session_.set_client_proofs(frame->message.fields);
       } else if (type == FrameType::Ping) {
@@ -105,12 +117,33 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     }
   }
 
+  // Returns null if the frame needs no charge. Sends pongs like wait_until_below_limits().
+  Task<Result<Charge>> charge_next_frame() {
+    const Result<FrameHeader> header = co_await stream_->peek_header(table_.limits.frame);
+    FIRN_CO_RETURN_IF_ERROR(header);
+    RequestMemory& memory = *charges_->memory;
+    const uint64_t bytes = memory.estimate_bytes(*header);
+    if (bytes == 0) {
+      co_return Charge();
+    }
+    while (!memory.request_bytes(*charges_, bytes)) {
+      send_pong();
+      const Result<void> sent =
+          co_await stream_->get_stream().wait_until_sent(table_.limits.queued_reply_bytes_max);
+      FIRN_CO_RETURN_IF_ERROR(sent);
+      if (!memory.request_bytes(*charges_, bytes)) {
+        co_await runtime_.wait_for(charges_->charge_ended, kRpcKeepaliveInterval);
+      }
+    }
+    co_return std::make_unique<RequestMemory::Charge>(charges_, bytes);
+  }
+
   void send_pong() {
     unanswered_input_time_.reset();
     stream_->send_frame({.type = FrameType::Pong});
   }
 
-  void dispatch_request(Frame frame) {
+  void dispatch_request(Frame frame, Charge charge) {
     const FrameHeader& header = frame.header;
     const auto entry = table_.handlers.find(header.method);
     if (entry == table_.handlers.end()) {
@@ -123,13 +156,13 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
       send_reply(header, make_error(ErrorCode::Busy, "the server is running {} requests",
                                     table_.running_count));
     } else {
-      table_.tasks.spawn(
-          run_handler(shared_from_this(), header, entry->second(std::move(frame.message))));
+      table_.tasks.spawn(run_handler(shared_from_this(), header,
+                                     entry->second(std::move(frame.message)), std::move(charge)));
     }
   }
 
   Task<> run_handler([[maybe_unused]] std::shared_ptr<ServerConnection> self, FrameHeader header,
-                     Task<Result<Message<Buffer>>> handler) {
+                     Task<Result<Message<Buffer>>> handler, Charge charge) {
     serial_client_.record_request(header.get_frame_size(), running_handler_count_ == 0,
                                   stream_->get_last_receive_time());
     ++running_handler_count_;
@@ -142,6 +175,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     running_request_bytes_ -= header.get_frame_size();
     table_.running_request_bytes -= header.get_frame_size();
     handler_finished_.notify_all();
+    if (charge && reply && !reply->payload.empty()) {
+      reply->payload = RequestMemory::attach_charge(std::move(reply->payload), std::move(charge));
+    }
     if (stream_ != nullptr) {
       send_reply(header, std::move(reply));
       if (running_handler_count_ == 0 && serial_client_.record_reply(runtime_.get_time())) {
@@ -176,6 +212,7 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   HandlerTable& table_;
   std::unique_ptr<FrameStream> stream_;  // Null once the connection is closed.
   RpcSession session_;
+  std::shared_ptr<RequestMemory::Connection> charges_;  // Null without RpcServerLimits::memory.
   size_t running_handler_count_ = 0;
   size_t running_request_bytes_ = 0;
   // When the first bytes arrived since a frame was last sent.

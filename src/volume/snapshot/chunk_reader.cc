@@ -53,19 +53,31 @@ Task<Result<ListVolumeRangesRequest::Reply>> list_changed_ranges(SnapshotDevice&
 
 Task<Result<Buffer>> read_allocated_ranges(BlockDevice& device, std::vector<ChangedRange> ranges) {
   std::erase_if(ranges, [](const ChangedRange& range) { return !range.allocated; });
-  BufferChain parts(ranges.size());
+  return ranges.size() == 1 ? device.read(ranges[0].offset, ranges[0].size)
+                            : copy_allocated_ranges(device, std::move(ranges));
+}
+
+Task<Result<Buffer>> copy_allocated_ranges(BlockDevice& device, std::vector<ChangedRange> ranges) {
+  std::erase_if(ranges, [](const ChangedRange& range) { return !range.allocated; });
+  std::vector<uint64_t> output_offsets;
+  uint64_t total_bytes = 0;
+  for (const ChangedRange& range : ranges) {
+    output_offsets.push_back(total_bytes);
+    total_bytes += range.size;
+  }
+  Buffer output = Buffer::allocate(total_bytes);
   const auto read_range = [&](size_t index) -> Task<Result<void>> {
     const ChangedRange& range = ranges[index];
-    Result<Buffer> content = co_await device.read(range.offset, range.size);
-    FIRN_CO_RETURN_IF_ERROR(content);
     // `content` holds memory that the other reads may be waiting for.
-    parts[index] = parts.size() == 1 ? std::move(*content) : Buffer::copy_from(content->get_span());
+    const Result<Buffer> content = co_await device.read(range.offset, range.size);
+    FIRN_CO_RETURN_IF_ERROR(content);
+    copy_bytes(content->get_span(), output.slice(output_offsets[index], content->size()).data());
     co_return Result<void>();
   };
   const Result<void> result =
-      co_await run_in_parallel(parts.size(), kReadsInFlightMax.get(), read_range);
+      co_await run_in_parallel(ranges.size(), kReadsInFlightMax.get(), read_range);
   FIRN_CO_RETURN_IF_ERROR(result);
-  co_return parts.size() == 1 ? parts[0] : concatenate_buffers(parts);
+  co_return output;
 }
 
 }  // namespace firn

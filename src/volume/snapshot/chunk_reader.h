@@ -15,5 +15,7 @@ Task<Result<ListVolumeRangesRequest::Reply>> list_changed_ranges(SnapshotDevice&
 
 // Returns the concatenated content of the allocated `ranges`.
 Task<Result<Buffer>> read_allocated_ranges(BlockDevice& device, std::vector<ChangedRange> ranges);
+// Likewise, but the result never holds a reservation of the device's memory.
+Task<Result<Buffer>> copy_allocated_ranges(BlockDevice& device, std::vector<ChangedRange> ranges);
 
 }  // namespace firn
