@@ -23,6 +23,7 @@
 #include "daemon/disk_id_locks.h"
 #include "daemon/disk_path.h"
 #include "daemon/guest_partition.h"
+#include "daemon/heap_purger.h"
 #include "daemon/mirror_shard.h"
 #include "daemon/thread_fill_pool.h"
 #include "operations/cluster_client.h"
@@ -336,9 +337,14 @@ Result<void> run_agent(const Config& config, const DevelopmentOptions& developme
   if (const uint32_t thread_count = get_fill_thread_count(config); thread_count != 0) {
     volume_options.fill_pool = std::make_shared<ThreadFillPool>(thread_count);
   }
+  std::jthread heap_purger;
   return run_shards(
       config, development, {"agent", config.agent.name}, shard_count,
       get_agent_loop_options(config), [&](const ShardContext& context) {
+        if (context.index == 0) {
+          // It inherits the blocked stop signals from this thread.
+          heap_purger = start_heap_purger(memory_limit);
+        }
         AgentOptions options{.name = record.name,
                              .credentials = context.credentials,
                              .shard_addresses = record.shard_addresses,

@@ -1,4 +1,4 @@
-"""N1531: imports and exports stay within `agent.memory_limit`, and a stalled one blocks nobody."""
+"""N1531: imports and exports count towards `agent.memory_limit`, and block nobody if stalled."""
 
 import contextlib
 import filecmp
@@ -93,3 +93,21 @@ def test_stalled_exports_hold_one_chunk_and_block_nobody(cluster, image_path, tm
         assert is_equal
         is_equal = processes[0].stdout.read() == image[1:]
         assert is_equal and processes[0].wait() == 0
+
+
+def test_freed_memory_above_the_limit_is_released_at_once(cluster, image_path):
+    """N1124. The allocator alone keeps free ranges between used ones for up to 10 s."""
+    cluster.run_command("volume", "import", image_path, "source")
+    cluster.run_command("snapshot", "create", "source@first")
+    with contextlib.ExitStack() as stack:
+        processes = []
+        for _ in range(60):
+            processes += stack.enter_context(
+                start_transfers(cluster, [["export", "source@first", "-"]]))
+            assert processes[-1].stdout.read(1)
+        initial_bytes = measure_peak_heap_bytes(cluster)
+        for process in processes[::2]:
+            process.kill()
+        wait_until(
+            lambda: cluster.get_resident_bytes("agent0", "RssAnon") < initial_bytes - 90 * MIB,
+            "the agent releases most of the 30 chunks", 3)
