@@ -198,7 +198,9 @@ FLEET_WORKLOADS = (
     replace(FLEET_BUSY, name="t12-fleet-idle", idle_seconds=65),
     Workload("t12-fleet-light", FLEET, LIGHT_COMMITS, uses_empty_volume=True,
              volume_indexes=range(600 - 128, 600)),
-    replace(FLEET_BUSY, name="t11-fleet-overload", load=replace(SATURATION, alignment=16 * KIB)),
+    # The disk files grow by about 6 GiB for each overloaded volume.
+    replace(FLEET_BUSY, name="t11-fleet-overload", volume_indexes=range(8),
+            load=replace(SATURATION, alignment=16 * KIB, depth=64)),
     replace(FLEET_BUSY, name="t13-fleet-rebuild", fault=Fault.SERVER_LOSS))
 
 FAULT_SETUPS = {
