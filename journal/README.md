@@ -61,6 +61,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [The handover guard](handover-guard.md)
 - [The load generator](load-generator.md)
 - [Map pages on demand, and one memory limit](map-paging.md)
+- [The memory of imports and exports](transfer-memory.md)
 - [Recovering the metadata without reviving the past](metadata-rebuild.md)
 - [One writer per generation, whatever etcd says](metadata-rollback.md)
 - [The servers confirm etcd's history](store-history.md)
