@@ -1,6 +1,6 @@
 # N1384: Many small volumes wait longer once their cleaning starts
 
-**Status:** open; a regression since 0.2.0. No fix has been tried.
+**Status:** a regression since 0.2.0. Slow writers now [take turns to clean](../small-volume-cleaning.md), which removes the suspected cause. Crowded has not been measured since.
 
 **Found by:** a developer (a model), who timed the cluster Crowded after the [changes to the cleaner](../cleaner-concurrency.md).
 

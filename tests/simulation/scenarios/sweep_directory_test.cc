@@ -112,11 +112,11 @@ class ShortSectionsTest : private Threshold::Randomization, public ThinSweepTest
 };
 
 TEST_F(ShortSectionsTest, PaddingOfDirectoriesDoesNotExceedWhatASweepFrees) {
-  ASSERT_NO_FATAL_FAILURE(add_snapshots(3, 1));
+  ASSERT_NO_FATAL_FAILURE(add_snapshots(6, 1));
   ASSERT_TRUE(is_success(world.run(snapshots[1].verify_content(get_agent(1)))));
   ASSERT_TRUE(is_success(world.run(old_snapshot->delete_snapshot())));
   world.run_for(2min);
-  // The snapshots keep 128 KiB.
+  // The snapshots keep 224 KiB. With a record per section, the volume stores about 600 KiB.
   EXPECT_LT(get_stored_bytes(), 512 * kKiB);
   EXPECT_TRUE(is_success(world.run(snapshots[1].verify_content(get_agent(1)))));
 }
