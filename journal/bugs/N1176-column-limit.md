@@ -9,6 +9,6 @@
 **Fix:** A disk's status has its limit, lowered by what its metadata journal still holds. Placement, repairs, moves and the check of a drain skip a disk at that limit.
 The health reports `no_rebuild_space` if the columns would not fit after a loss, `disk_full` for a disk at its limit, and `column_waits_for_space` for a repair that waits.
 
-**Cost:** Four bytes per status. A disk of 0.2.0 reports no limit. A creation that needs several columns of a disk with fewer free ones is still refused by that disk.
+**Cost:** Four bytes per status. A disk of 0.2.0 reports no limit. [N1533](N1533-creation-beyond-column-limit.md) extends the check to the columns of a creation.
 
 **Test:** `ColumnLimitTest`.

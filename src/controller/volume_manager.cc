@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/saturating.h"
 #include "base/threshold.h"
 #include "client/project_growth_store.h"
 #include "controller/deletion_check.h"
@@ -50,9 +51,10 @@ Result<void> check_deletable(const VolumeRecord& record) {
   return check_record_current(record);
 }
 
-Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& topology,
-                                  std::vector<CopysetLayer>& layers, Runtime& runtime) {
-  const std::span<const PlacementDisk> all_disks = topology.get_usable_disks();
+// `layers` is null, or the cache of place_columns() for `all_disks`.
+Result<VolumeRecord> place_volume(const CreateVolumeRequest& request,
+                                  std::span<const PlacementDisk> all_disks,
+                                  std::vector<CopysetLayer>* layers, Runtime& runtime) {
   const std::vector<PlacementDisk> subset =
       select_disks_of_similar_extents(all_disks, request.stripe_width);
   // `layers` point into `all_disks`.
@@ -77,7 +79,7 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& 
   volume.labels = request.labels;
   volume.stripe_width_max = request.stripe_width != 0 ? request.stripe_width : kDefaultStripeWidth;
   const auto columns = place_columns(disks, volume.stripe_width, volume.size_bytes, volume.id,
-                                     uses_all_disks ? &layers : nullptr);
+                                     uses_all_disks ? layers : nullptr);
   FIRN_RETURN_IF_ERROR(columns);
   for (const Copyset& copyset : *columns) {
     volume.columns.push_back(make_membership(copyset));
@@ -85,8 +87,43 @@ Result<VolumeRecord> place_volume(const CreateVolumeRequest& request, Topology& 
       volume.extent_blocks = std::min(volume.extent_blocks, disk->extent_blocks);
     }
   }
-  topology.add_volume_load(volume);
   return volume;
+}
+
+// Omits one disk after another until each has room for the columns that the volume puts on it.
+Result<VolumeRecord> place_volume_within_column_limits(
+    const CreateVolumeRequest& request, Topology& topology, std::vector<CopysetLayer>& layers,
+    const std::function<size_t(DiskId)>& count_free_columns, Runtime& runtime) {
+  const std::span<const PlacementDisk> all_disks = topology.get_usable_disks();
+  Result<VolumeRecord> volume = place_volume(request, all_disks, &layers, runtime);
+  std::vector<PlacementDisk> disks(all_disks.begin(), all_disks.end());
+  while (volume) {
+    const std::set<DiskId> overcommitted_ids =
+        find_overcommitted_disks(volume->columns, count_free_columns);
+    if (overcommitted_ids.empty()) {
+      topology.add_volume_load(*volume);
+      break;
+    }
+    if (std::erase_if(disks, [&](const PlacementDisk& disk) {
+          return count_free_columns(disk.id) == 0;
+        }) == 0) {
+      // The last disk of a failure domain goes last: a narrower volume may fit on it.
+      disks.erase(std::ranges::max_element(disks, {}, [&](const PlacementDisk& disk) {
+        return overcommitted_ids.contains(disk.id)
+                   ? std::ranges::count(disks, disk.domain, &PlacementDisk::domain)
+                   : 0;
+      }));
+    }
+    volume = place_volume(request, disks, nullptr, runtime);
+  }
+  return volume;
+}
+
+std::vector<DiskId> list_other_member_ids(const ColumnMembership& membership, DiskId disk_id) {
+  std::vector<DiskId> disk_ids;
+  std::ranges::transform(membership.members, std::back_inserter(disk_ids), &ColumnMember::disk_id);
+  std::erase(disk_ids, disk_id);
+  return disk_ids;
 }
 
 // Asks the disks themselves, because the monitor may not have probed them yet.
@@ -242,9 +279,12 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
   const RecordMutation<VolumeRecord> mutate =
       [&](std::optional<VolumeRecord>& record) -> Result<void> {
     if (!record) {
-      Result<VolumeRecord> volume =
-          place_volume(request, (*snapshot)->topology, (*snapshot)->layers, context_.runtime);
+      column_counter_.remove_pending_volume(placed_id);
+      Result<VolumeRecord> volume = place_volume_within_column_limits(
+          request, (*snapshot)->topology, (*snapshot)->layers,
+          [this](DiskId disk_id) { return count_free_columns(disk_id); }, context_.runtime);
       FIRN_RETURN_IF_ERROR(volume);
+      column_counter_.add_pending_volume(*volume);
       record = std::move(*volume);
       unused_volume_ids_.erase(std::exchange(placed_id, record->id));
       unused_volume_ids_.insert(placed_id);
@@ -255,6 +295,7 @@ Task<Result<VolumeRecord>> VolumeManager::write_new_record(CreateVolumeRequest r
   auto record = co_await update_record<VolumeRecord>(store, request.name, mutate);
   if (!record || (*record)->id != placed_id) {
     unused_volume_ids_.erase(placed_id);
+    column_counter_.remove_pending_volume(placed_id);
   }
   FIRN_CO_RETURN_IF_ERROR(record);
   co_return std::move(**record);
@@ -386,6 +427,9 @@ Task<Result<bool>> VolumeManager::advance_transition(std::string name, VolumeId 
   if (!volume || volume->id != volume_id || volume->lifecycle != VolumeLifecycle::Creating) {
     unused_volume_ids_.erase(volume_id);
   }
+  if (!volume || volume->id != volume_id) {
+    column_counter_.remove_pending_volume(volume_id);  // The cache may never get the record.
+  }
   if (!volume || volume->id != volume_id || volume->lifecycle == VolumeLifecycle::Ready) {
     co_return true;
   }
@@ -460,6 +504,7 @@ Task<Result<void>> VolumeManager::finish_creation(VolumeRecord volume, Semaphore
   }
   VolumeRecord next = volume;
   replace_dead_members(next, unregistered_ids, failing_ids);
+  replace_refused_members(next, transitions_[volume.id]);
   const bool keeps_members = next == volume;
   // A clone waits for its parent's agent, which may hang. That must delay no other volume.
   if (next.origin) {
@@ -550,11 +595,52 @@ Task<Result<void>> VolumeManager::create_replica(const VolumeRecord& volume, Rep
     transition.first_failure_times.erase(target.disk_id);
     transition.exclusion_end_times.erase(target.disk_id);
   }
+  if (has_error_code(result, ErrorCode::NoSpace)) {
+    transition.refused_replicas.emplace(target.column_id.index, target.disk_id);
+  } else {
+    transition.refused_replicas.erase({target.column_id.index, target.disk_id});
+  }
   if (!result) {
     co_return make_error(result.error().code, "disk {}: {}", context_.describe_disk(target.disk_id),
                          result.error().message);
   }
   co_return {};
+}
+
+size_t VolumeManager::count_free_columns(DiskId disk_id) const {
+  const DiskStatus* status = monitor_.find_status(disk_id);
+  return subtract_saturating(status != nullptr ? status->column_count_max : UINT32_MAX,
+                             column_counter_.get_column_count(disk_id));
+}
+
+// A repair, or columns without a record, can take the room that the placement has counted on.
+void VolumeManager::replace_refused_members(VolumeRecord& volume,
+                                            const Transition& transition) const {
+  std::optional<Topology> topology;
+  std::map<DiskId, size_t> added_counts;
+  const auto has_room = [&](DiskId disk_id) {
+    return added_counts[disk_id] < count_free_columns(disk_id);
+  };
+  for (const auto& [column_index, disk_id] : transition.refused_replicas) {
+    if (column_index >= volume.columns.size()) {
+      break;
+    }
+    ColumnMembership& membership = volume.columns[column_index];
+    const auto member = std::ranges::find(membership.members, disk_id, &ColumnMember::disk_id);
+    if (member == membership.members.end() ||
+        monitor_.get_space(disk_id).count_free_columns() != 0) {
+      continue;
+    }
+    if (!topology) {
+      topology = monitor_.build_topology(monitor_.list_disks_for_repair());
+    }
+    if (const auto replacement_id = topology->assign_replacement(
+            volume, membership, list_other_member_ids(membership, disk_id), has_room)) {
+      member->disk_id = *replacement_id;
+      ++added_counts[*replacement_id];
+      ++membership.version;
+    }
+  }
 }
 
 // A volume that is being created has no data, so a replacement is active at once. Without
@@ -577,10 +663,7 @@ void VolumeManager::replace_dead_members(VolumeRecord& volume,
           is_accepted(member.disk_id)) {
         continue;
       }
-      std::vector<DiskId> partner_ids;
-      std::ranges::transform(membership.members, std::back_inserter(partner_ids),
-                             &ColumnMember::disk_id);
-      std::erase(partner_ids, member.disk_id);
+      const std::vector<DiskId> partner_ids = list_other_member_ids(membership, member.disk_id);
       if (!topology) {
         topology = monitor_.build_topology(monitor_.list_disks_for_repair());
       }

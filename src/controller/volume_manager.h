@@ -8,6 +8,7 @@
 
 #include "controller/cluster_context.h"
 #include "controller/column_auditor.h"
+#include "controller/column_counter.h"
 #include "controller/disk_monitor.h"
 #include "controller/snapshot_coordinator.h"
 #include "rpc/control_messages.h"
@@ -41,6 +42,8 @@ class VolumeManager {
     // Healthy disks that have failed for `missing_timeout`. The volume avoids their servers until
     // then.
     std::map<DiskId, TimePoint> exclusion_end_times;
+    // The column index and the disk of each replica whose latest creation has found no space.
+    std::set<std::pair<uint32_t, DiskId>> refused_replicas;
     TaskScope task;
   };
 
@@ -68,6 +71,10 @@ class VolumeManager {
   Task<Result<Buffer>> get_first_root(VolumeRecord& volume);
   Task<Result<void>> create_replica(const VolumeRecord& volume, ReplicaTarget target, Buffer root,
                                     std::optional<DiskTimestamp> verified_after);
+  // Excludes the columns that volumes are still to create on the disk.
+  size_t count_free_columns(DiskId disk_id) const;
+  // Moves the refused replicas of disks at their maximum of columns, as far as others have room.
+  void replace_refused_members(VolumeRecord& volume, const Transition& transition) const;
   void replace_dead_members(VolumeRecord& volume, const std::set<DiskId>& unregistered_ids,
                             const std::set<DiskId>& failing_ids) const;
   Task<Result<void>> finish_deletion(VolumeRecord volume);
@@ -77,6 +84,7 @@ class VolumeManager {
   const DiskMonitor& monitor_;
   ColumnAuditor& auditor_;
   SnapshotCoordinator& snapshots_;
+  ColumnCounter column_counter_{context_.volumes};
   std::map<std::string, Semaphore> project_permits_;  // By project name.
   Semaphore listing_permit_{1};
   uint64_t listing_count_ = 0;  // Listings of the disks that have started.

@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/threshold.h"
+#include "controller/column_counter.h"
 #include "controller/extent_sizes.h"
 #include "format/root.h"
 #include "metadata/agent_address.h"
@@ -142,31 +143,39 @@ Task<Result<void>> VolumeWidener::widen_volume(std::string name, Topology& topol
   }
   const VolumeRecord volume = cached->second;
   std::vector<PlacementDisk> disks;
-  std::set<DiskId> disk_ids;
-  for (const PlacementDisk& disk : topology.get_usable_disks()) {
-    if (can_fill_disk(volume.extent_blocks, disk)) {
-      disks.push_back(disk);
-      disk_ids.insert(disk.id);
-    }
-  }
+  std::ranges::copy_if(
+      topology.get_usable_disks(), std::back_inserter(disks),
+      [&](const PlacementDisk& disk) { return can_fill_disk(volume.extent_blocks, disk); });
+  std::set<DiskId> member_ids;
   for (const ReplicaTarget& target : list_replica_targets(volume)) {
     if (!topology.has_disk(target.disk_id)) {
       co_return {};
     }
-    disk_ids.insert(target.disk_id);
+    member_ids.insert(target.disk_id);
   }
-  Plan plan{std::min<uint32_t>(volume.stripe_width_max, disk_ids.size())};
-  if (plan.stripe_width <= volume.stripe_width) {
-    co_return {};
-  }
-  std::map<DiskId, PlacementDisk> other_disks;
-  const std::optional<std::vector<Copyset>> copysets =
-      place_added_columns(disks, describe_columns(volume, topology, disks, other_disks),
-                          plan.stripe_width, volume.size_bytes, volume.id);
-  if (!copysets) {
-    co_return {};
-  }
-  std::ranges::transform(*copysets, std::back_inserter(plan.added_columns), make_membership);
+  Plan plan;
+  std::set<DiskId> overcommitted_ids;
+  do {
+    std::erase_if(disks,
+                  [&](const PlacementDisk& disk) { return overcommitted_ids.contains(disk.id); });
+    std::set<DiskId> disk_ids = member_ids;
+    std::ranges::transform(disks, std::inserter(disk_ids, disk_ids.end()), &PlacementDisk::id);
+    plan = {std::min<uint32_t>(volume.stripe_width_max, disk_ids.size())};
+    if (plan.stripe_width <= volume.stripe_width) {
+      co_return {};
+    }
+    std::map<DiskId, PlacementDisk> other_disks;
+    const std::optional<std::vector<Copyset>> copysets =
+        place_added_columns(disks, describe_columns(volume, topology, disks, other_disks),
+                            plan.stripe_width, volume.size_bytes, volume.id);
+    if (!copysets) {
+      co_return {};
+    }
+    std::ranges::transform(*copysets, std::back_inserter(plan.added_columns), make_membership);
+    overcommitted_ids = find_overcommitted_disks(plan.added_columns, [this](DiskId disk_id) {
+      return monitor_.get_space(disk_id).count_free_columns();
+    });
+  } while (!overcommitted_ids.empty());
   std::string orphan_error;
   const Result<void> added = co_await add_columns(volume, plan, orphan_error);
   if (!added) {
