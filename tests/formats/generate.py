@@ -111,6 +111,12 @@ class Generator:
         self.cluster.run_command("volume", "clone", "template@first", "unused-clone", *NARROW)
         self.digests["unused-clone"] = self.digests["template@first"]
 
+    def add_stop_without_writes(self) -> None:
+        self.cluster.run_command("volume", "attach", "clone")
+        self.cluster.terminate_process("agent0")
+        self.cluster.inject_fault("restart", "agent0")
+        self.cluster.detach_volume("clone")
+
     def add_sparse_volume(self) -> None:
         volume = self.create_volume("sparse", 40 * GIB, *NARROW)
         with open_export(self.attach_volume(volume)) as handle:
@@ -191,6 +197,7 @@ class Generator:
         cluster = self.cluster
         cluster.run_command("disk", "exempt", "server0/disk0")
         self.add_snapshots_and_clone()
+        self.add_stop_without_writes()
         self.add_project()
         cluster.run_command("volume", "record-save", "template", "--begin", 1, "--end", 2)
         self.add_sparse_volume()
