@@ -230,11 +230,12 @@ Result<void> Disk::put_label(Column& column, const VolumeLabel& label) {
   }
   const uint64_t total_bytes = label_bytes_ - get_label_bytes(column) + get_encoded_size(label);
   if (label.record.size() > VolumeLabel::kBytesMax ||
-      total_bytes > superblock_.get_label_bytes_max()) {
-    return make_error(ErrorCode::NoSpace,
-                      "disk {} has no room for a label: size={} (limit {}) total={} (limit {})",
-                      format_id(get_id()), label.record.size(), VolumeLabel::kBytesMax, total_bytes,
-                      superblock_.get_label_bytes_max());
+      (total_bytes > label_bytes_ && columns_.size() > compute_column_limit(total_bytes))) {
+    return make_error(
+        ErrorCode::NoSpace,
+        "disk {} has no room for a label: size={} (limit {}) total={} column_count={}",
+        format_id(get_id()), label.record.size(), VolumeLabel::kBytesMax, total_bytes,
+        columns_.size());
   }
   FIRN_RETURN_IF_ERROR(check_metadata_space(total_bytes - std::min(total_bytes, label_bytes_),
                                             manifest_extent_count_));

@@ -148,6 +148,8 @@ class Disk {
   int64_t get_spare_metadata_bytes(uint64_t manifest_row_count) const;
   // Accepts every change that leaves no fewer spare bytes.
   Result<void> check_metadata_space(uint64_t added_bytes, uint64_t manifest_row_count) const;
+  // Labels beyond their own share of the journal take the space of unused columns.
+  uint64_t compute_column_limit(uint64_t label_bytes) const;
   Result<void> check_column_space() const;
   uint32_t get_column_count_max() const;
   // The first use for which the metadata has space for another extent.

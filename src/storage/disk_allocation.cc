@@ -15,6 +15,8 @@ constexpr int64_t kBatchHeaderBytes = 64;
 // The last extents that the metadata has space for are kept for freeing others.
 constexpr int64_t kExtentMarginDivisor = 16;
 
+constexpr uint64_t kNewLabelBytes = kKiB;  // Of a volume that has never been attached.
+
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr uint32_t kSpaceProbeBlocks = 256;
 constexpr Threshold kDiscardBytesMax(32 * kMiB, 16 * kKiB);
@@ -46,11 +48,20 @@ Result<void> Disk::check_metadata_space(uint64_t added_bytes, uint64_t manifest_
   return {};
 }
 
+uint64_t Disk::compute_column_limit(uint64_t label_bytes) const {
+  const uint64_t excess_bytes =
+      label_bytes - std::min(label_bytes, superblock_.get_label_bytes_max());
+  return superblock_.column_count_max -
+         std::min<uint64_t>(superblock_.column_count_max,
+                            divide_rounding_up(excess_bytes, kColumnRecordBytes));
+}
+
 Result<void> Disk::check_column_space() const {
-  if (columns_.size() >= superblock_.column_count_max) {
+  if (const uint64_t limit = compute_column_limit(label_bytes_ + kNewLabelBytes);
+      columns_.size() >= limit) {
     return make_error(ErrorCode::NoSpace,
                       "disk {} has its maximum of {} columns; add disks or delete volumes",
-                      format_id(get_id()), superblock_.column_count_max);
+                      format_id(get_id()), limit);
   }
   return check_metadata_space(kColumnRecordBytes, manifest_extent_count_);
 }
@@ -58,7 +69,8 @@ Result<void> Disk::check_column_space() const {
 uint32_t Disk::get_column_count_max() const {
   const int64_t spare_count =
       std::max<int64_t>(0, get_spare_metadata_bytes(manifest_extent_count_) / kColumnRecordBytes);
-  return std::min<uint64_t>(superblock_.column_count_max, columns_.size() + spare_count);
+  return std::min(compute_column_limit(label_bytes_ + kNewLabelBytes),
+                  columns_.size() + spare_count);
 }
 
 SpaceUse Disk::get_first_use_for_metadata() const {

@@ -136,7 +136,7 @@ TEST(KnownFileSystemTest, WritesContinueBesideAServerThatStatesAFullFileSystem) 
 }
 
 // A label lists the volume's last 16 attachments, and a disk has 1 KiB per possible column.
-TEST(KnownLabelSpaceTest, AttachHistoryLeavesSpaceForTheLabelOfANewVolume) {
+TEST(LabelSpaceTest, AttachHistoryLeavesSpaceForTheLabelOfANewVolume) {
   Scenario scenario(get_full_cluster_options(3));
   World& world = scenario.world;
   Cluster& cluster = scenario.cluster;
@@ -155,7 +155,7 @@ TEST(KnownLabelSpaceTest, AttachHistoryLeavesSpaceForTheLabelOfANewVolume) {
     ASSERT_TRUE(is_success(world.run(cluster.call(agent, DetachVolumeRequest{name, true}))));
   }
   world.run_for(10s);
-  expect_known_bug("N1215", [&] { EXPECT_TRUE(create_volume(volume_count)); });
+  EXPECT_TRUE(create_volume(volume_count));  // N1215.
 }
 
 // Equal volumes that are overwritten randomly at a fixed rate.
