@@ -38,6 +38,7 @@ One file per design decision: the problem, the options with their figures, and w
 - [etcd client: the JSON gateway through libcurl](etcd-client.md)
 - [Many volumes on overloaded servers](fleet-congestion.md)
 - [Bounding the load on etcd](etcd-load.md)
+- [A late transaction must not create a deleted key](late-transactions.md)
 - [The control plane at 3,000 volumes and 2,000 disks](fleet-control-plane.md)
 - [Faults, overload and scaling on separate machines](fleet-overload.md)
 - [Telling a queue from a failure](disk-progress.md)
