@@ -15,4 +15,4 @@ All volumes then copied nearly all of their data, while dead extents waited 10 s
 
 **Test.** `SmallVolumesTest.KeepWritingWhenTheirGarbageFillsTheDisks`, with four loads. The other two pauses that were listed under this id, of 50 ms at a disk stall and of 1.4 s on Crowded, were not traced.
 
-**Remaining.** Of 30 fresh draws of each load, one of the first load had a write of 2.2 s (`FIRN_SCENARIO_SEED=3003`). It was not traced. On real processes the longest write took under 0.05 s at 30% of the disks' bandwidth, and 0.6 s at 44%.
+**Remaining.** Of 30 fresh draws of each load, one of the first load had a write of 2.2 s (`FIRN_SCENARIO_SEED=3003`). It was not traced, and that seed passes after later changes of timing, none of which claims a fix. On real processes the longest write took under 0.05 s at 30% of the disks' bandwidth, and 0.6 s at 44%.
