@@ -9,6 +9,6 @@
 **Fix:** A failed lookup no longer vetoes the controller, which probes the last address that it has resolved.
 Counting it as silence in the controller too was rejected: a mistake in DNS would then let any attach take the volume of a running guest.
 
-**Cost:** Without an address, the attaching agent gives no second opinion. A controller that has never resolved the name finds no silence, so that case still needs `--force`.
+**Cost:** Without an address, the attaching agent [asks through etcd](N1621-takeover-without-a-second-opinion.md). A controller that has never resolved the name finds no silence, so that case still needs `--force`.
 
 **Test:** `TakeoverTest.SilentHostWhoseNameIsWithdrawnIsTakenOver`, and `RunningHostWhoseNameNobodyResolvesIsNotTakenOver` for the rejected fix. `KnownTakeoverTest` is the expected failure of the remainder.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/registration.h"
 #include "client/host_probe.h"
 #include "rpc/admin_messages.h"
 #include "runtime/concurrency.h"
@@ -10,6 +11,22 @@ namespace firn {
 namespace {
 
 constexpr Duration kControllerTimeout = 3s;
+
+// Returns whether the agent answers through the metadata store, which needs no address.
+Task<Result<bool>> challenge_agent(Clock& clock, MetadataStore& metadata, std::string name) {
+  const RecordMutation<AgentRecord> challenge = [](std::optional<AgentRecord>& record) {
+    if (record) {
+      ++record->challenge_count;
+    }
+    return Result<void>{};
+  };
+  const auto challenged = co_await update_record(metadata, name, challenge);
+  FIRN_CO_RETURN_IF_ERROR(challenged);
+  co_await clock.sleep_for(kChallengeTimeout);
+  const auto record = co_await find_record<AgentRecord>(metadata, name);
+  FIRN_CO_RETURN_IF_ERROR(record);
+  co_return *record && *challenged && (*record)->answer_count >= (*challenged)->challenge_count;
+}
 
 }  // namespace
 
@@ -46,9 +63,16 @@ Task<Result<void>> check_takeover(MetadataStore& metadata, RpcClient& rpc, Volum
     co_return refuse_takeover(fmt::format("its host has been silent for only {:.0f} of {:g} s",
                                           to_seconds(silence), to_seconds(silence_min)));
   }
-  // DHCP and clouds withdraw the name of a dead host. The controller probes its last address.
   const HostResponse response = co_await probe_host(rpc, host->address);
-  if (response == HostResponse::DaemonAnswers || response == HostResponse::HostAnswers) {
+  // DHCP and clouds withdraw the name of a dead host. The controller probes its last address.
+  if (response == HostResponse::NameUnresolved) {
+    const Result<bool> has_answered =
+        co_await challenge_agent(rpc.get_runtime(), metadata, owner_name);
+    FIRN_CO_RETURN_IF_ERROR(has_answered);
+    if (*has_answered) {
+      co_return refuse_takeover("it answers through etcd");
+    }
+  } else if (response != HostResponse::Silent) {
     co_return refuse_takeover("its host answers this one");
   }
   co_return Result<void>();

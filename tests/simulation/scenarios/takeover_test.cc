@@ -57,6 +57,13 @@ TEST_F(TakeoverTest, SilentHostWhoseNameIsWithdrawnIsTakenOver) {
   EXPECT_TRUE(is_success(world.run(take_over(1))));
 }
 
+TEST_F(TakeoverTest, RunningHostWhoseNameOnlyTheControllerResolvesIsNotTakenOver) {
+  network.block_link(controller.get_host(), owner.get_host());
+  network.withdraw_name(get_agent(1).get_host(), owner.get_host());
+  world.run_for(2min);
+  expect_refusal("answers through etcd");
+}
+
 TEST_F(TakeoverTest, RunningHostWhoseNameNobodyResolvesIsNotTakenOver) {
   network.withdraw_name(get_agent(1).get_host(), owner.get_host());
   network.withdraw_name(controller.get_host(), owner.get_host());
