@@ -172,7 +172,9 @@ Task<Result<AttachVolumeRequest::Reply>> activate_volume(ClusterClient& client,
     record = co_await get_volume(*client.metadata, request.name);
     FIRN_CO_RETURN_IF_ERROR(record);
   }
+  // A constant path may link to an attachment with an alias, and is never redirected.
   if (record->is_attached() && is_owned_by(*record, agent_name) && !record->incoming &&
+      record->attachment->export_alias.empty() &&
       record->attachment->max_connections < request.max_connections) {
     FIRN_CO_RETURN_IF_ERROR(check_guest(*record, request.guest_id));
     const Result<OwnerState> owner_state = co_await end_unused_attachment(client, *record);

@@ -38,6 +38,13 @@ def test_uri_is_the_same_for_each_attachment(cluster):
         verify_pattern(handle, 1, MIB)
 
 
+def test_repetition_with_more_connections_keeps_the_attachment(cluster):
+    """N1622."""
+    first = cluster.run_command(*ACTIVATE)
+    second = cluster.run_command(*ACTIVATE, "--max-connections", 2)
+    assert second["attachment_id"] == first["attachment_id"]
+
+
 def test_path_reaches_no_later_attachment_before_a_deactivation(cluster):
     uri = cluster.run_command(*ACTIVATE)["uri"]
     with open_export(uri) as handle:
