@@ -130,16 +130,7 @@ Task<Result<void>> ColumnAuditor::check_name_unused(std::string name) const {
       continue;
     }
     // The audit may precede a creation, a deletion or a rebuild.
-    const auto record = co_await find_volume_by_id(context_.metadata, name, volume_id);
-    if (!record && record.error().code != ErrorCode::NotFound) {
-      co_return forward_error(record);
-    }
-    if (record && !*record) {
-      co_return make_error(ErrorCode::Conflict,
-                           "the disks hold a volume '{}' ({}) that etcd does not record; run `firn "
-                           "metadata rebuild`, which restores it or says how to discard it",
-                           name, format_id(volume_id));
-    }
+    FIRN_CO_RETURN_IF_ERROR(co_await check_volume_known(context_.metadata, name, volume_id));
   }
   co_return {};
 }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "controller/topology.h"
+#include "metadata/record_store.h"
 #include "rpc/history_messages.h"
 
 namespace firn {
@@ -78,6 +79,21 @@ Task<Result<void>> check_silent_domains(MetadataStore& metadata, std::vector<Dis
                        "servers {} and {} do not respond, and may hold a volume that etcd does not "
                        "record; start one of them, or declare its disks lost",
                        server_names.begin()->second, server_names.rbegin()->second);
+}
+
+Task<Result<void>> check_volume_known(MetadataStore& metadata, std::string name,
+                                      VolumeId volume_id) {
+  const auto record = co_await find_volume_by_id(metadata, name, volume_id);
+  if (!record && record.error().code != ErrorCode::NotFound) {
+    co_return forward_error(record);
+  }
+  if (record && !*record) {
+    co_return make_error(ErrorCode::Conflict,
+                         "the disks hold a volume '{}' ({}) that etcd does not record; run `firn "
+                         "metadata rebuild`, which restores it or says how to discard it",
+                         name, format_id(volume_id));
+  }
+  co_return Result<void>();
 }
 
 }  // namespace firn

@@ -19,4 +19,9 @@ bool permits_two_domain_creation(const std::vector<DiskRecord>& disks);
 Task<Result<void>> check_silent_domains(MetadataStore& metadata, std::vector<DiskRecord> disks,
                                         std::vector<DiskRecord> silent_disks);
 
+// For a volume that has `name` in a disk's label. Fails with ErrorCode::Conflict unless the store
+// has its record or proves its deletion.
+Task<Result<void>> check_volume_known(MetadataStore& metadata, std::string name,
+                                      VolumeId volume_id);
+
 }  // namespace firn

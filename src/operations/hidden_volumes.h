@@ -5,8 +5,9 @@
 
 namespace firn {
 
-// Fails with ErrorCode::Unavailable if servers of two failure domains do not respond. The store may
-// then be an old copy that lacks a volume of those servers, and that no running server recognizes.
-Task<Result<void>> check_no_hidden_volume(ClusterClient& client);
+// The store may be an old copy that no running server recognizes. Fails with ErrorCode::Unavailable
+// if the silent servers could hold a whole volume, and with ErrorCode::Conflict if a disk has the
+// label of a volume `name` that the store lacks.
+Task<Result<void>> check_no_hidden_volume(ClusterClient& client, std::string name);
 
 }  // namespace firn

@@ -270,7 +270,7 @@ Task<Result<VolumeRecord>> change_volume_name(ClusterClient& client, VolumeRecor
   FIRN_CO_RETURN_IF_ERROR(co_await check_not_mirrored(*client.metadata, volume.name));
   FIRN_CO_RETURN_IF_ERROR(co_await confirm_settings(client, volume));
   if (new_name != volume.name) {
-    FIRN_CO_RETURN_IF_ERROR(co_await check_no_hidden_volume(client));
+    FIRN_CO_RETURN_IF_ERROR(co_await check_no_hidden_volume(client, new_name));
   }
   const auto record =
       co_await rename_volume(*client.metadata, volume, new_name, client.required_project);

@@ -287,6 +287,15 @@ def test_rename_does_not_take_the_name_of_an_unreachable_volume(wide_cluster):
     assert "may hold a volume" in cluster.run_refused_command("volume", "rename", "other", "db")
 
 
+def test_rename_does_not_take_a_name_that_only_the_disks_know(wide_cluster):
+    """N1635."""
+    cluster = wide_cluster
+    copy_directory = create_unrecorded_volume(cluster, save_undetectable_etcd_copy)
+    begin_recovery(cluster, copy_directory, FIRST_SERVERS[:1])
+    assert "hold a volume 'db'" in cluster.run_refused_command("volume", "rename", "other", "db")
+    cluster.run_command("volume", "rename", "other", "unused")
+
+
 def test_creation_waits_only_for_servers_that_the_controller_has_never_seen(start_cluster):
     """A cluster of four failure domains can have created a volume on the two silent ones."""
     cluster = start_cluster(server_count=4, disks_per_server=1, agent_count=1)
