@@ -8,6 +8,6 @@
 
 **Fix:** The quota is checked for their total size first. Deleting the first volume after a refusal was rejected: a delayed deletion could hit a standby that a later attempt has adopted and filled.
 
-**Cost:** One more listing of the volumes. A concurrent creation, or the quota's limit on the count of volumes, can still leave an empty volume, which a later `mirror enable` adopts.
+**Cost:** One more listing of the volumes. A concurrent creation can still leave an empty volume, which a later `mirror enable` adopts.
 
 **Tests:** `test_mirror_beyond_the_quota_leaves_no_volume` in `tests/regression/test_mirror_progress.py`.

@@ -8,6 +8,6 @@
 
 **Fix:** After an attach that fails with `data_loss`, and has thus fenced the disks, the claim removes the lost attachment. A deletion that fails likewise is repeated after the rollback. Disabling makes a standby without a readable directory an incomplete import.
 
-**Cost:** None. Damage to the directory of the newest hidden snapshot alone still blocks both commands, by reading.
+**Cost:** None. [N1633](N1633-damaged-snapshot-blocks-disabling.md) covers the directory of the newest hidden snapshot.
 
 **Tests:** `test_standby_with_a_damaged_log_is_promoted` and `test_standby_with_a_damaged_directory_is_disabled` in `tests/regression/test_mirror_progress.py`.

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/quantities.h"
+#include "metadata/group_quota.h"
 #include "metadata/outdated_record.h"
 #include "metadata/project_records.h"
 #include "metadata/rebuild_state.h"
@@ -61,7 +62,7 @@ Result<void> check_limits(const ProjectRecord& project, const Charge& total, con
     return make_error(ErrorCode::QuotaExceeded,
                       "project '{}' has {} volumes, and its quota allows {}; delete a volume, or "
                       "raise the quota by {} for each further one",
-                      project.name, total.volume_count - 1, volume_count_max,
+                      project.name, total.volume_count - growth.volume_count, volume_count_max,
                       format_size(kQuotaBytesPerVolume));
   }
   const uint64_t label_bytes_max = volume_count_max * kLabelBytesPerVolume;
@@ -81,8 +82,9 @@ std::unexpected<Error> make_unknown_charge_error(const ProjectRecord& project) {
       project.name);
 }
 
-// Returns the charge of `project` with `next` in place of the record of that name.
-Task<Result<Charge>> load_charge(MetadataStore& store, ProjectRecord project, VolumeRecord next) {
+// Returns the charge of `project` with `next` in place of the records of those names.
+Task<Result<Charge>> load_charge(MetadataStore& store, ProjectRecord project,
+                                 std::vector<VolumeRecord> next) {
   const Result<ProjectRecords> state = co_await get_project_records_state(store, project.name);
   FIRN_CO_RETURN_IF_ERROR(state);
   if (*state == ProjectRecords::Incomplete) {
@@ -91,9 +93,13 @@ Task<Result<Charge>> load_charge(MetadataStore& store, ProjectRecord project, Vo
   // A record that cannot be decoded may be in the project.
   const auto records = co_await list_records<VolumeRecord>(store);
   FIRN_CO_RETURN_IF_ERROR(records);
-  std::vector<const VolumeRecord*> volumes = {&next};
+  std::vector<const VolumeRecord*> volumes;
+  volumes.reserve(next.size() + records->size());
+  for (const VolumeRecord& record : next) {
+    volumes.push_back(&record);
+  }
   for (const VolumeRecord& record : *records) {
-    if (record.name != next.name) {
+    if (std::ranges::count(next, record.name, &VolumeRecord::name) == 0) {
       volumes.push_back(&record);
     }
   }
@@ -114,6 +120,29 @@ Task<Result<Charge>> load_charge(MetadataStore& store, ProjectRecord project, Vo
     }
   }
   co_return charge;
+}
+
+// The volumes in `next` have one project, whose entry is returned.
+Task<Result<KeyValue>> check_growth(MetadataStore& store, std::vector<VolumeRecord> next,
+                                    Charge growth) {
+  const ProjectIdentity identity = next.front().get_project();
+  const Result<KeyValue> entry = co_await store.get(get_record_key<ProjectRecord>(identity.name));
+  FIRN_CO_RETURN_IF_ERROR(entry);
+  FIRN_CO_RETURN_IF_ERROR(co_await check_project_not_deleted(store, identity));
+  const auto project = decode_optional_record<ProjectRecord>(*entry);
+  FIRN_CO_RETURN_IF_ERROR(project);
+  if (!*project) {
+    co_return make_error(ErrorCode::Conflict,
+                         "project '{0}' has no record, so its quota is unknown; run `firn project "
+                         "create {0}`",
+                         identity.name);
+  }
+  if ((*project)->quota_bytes != 0) {
+    const Result<Charge> total = co_await load_charge(store, **project, std::move(next));
+    FIRN_CO_RETURN_IF_ERROR(total);
+    FIRN_CO_RETURN_IF_ERROR(check_limits(**project, *total, growth));
+  }
+  co_return entry;
 }
 
 }  // namespace
@@ -160,24 +189,20 @@ bool is_project_growth(const std::optional<VolumeRecord>& previous, const Volume
 Task<Result<KeyValue>> check_project_growth(MetadataStore& store,
                                             std::optional<VolumeRecord> previous,
                                             VolumeRecord next) {
-  const Result<KeyValue> entry = co_await store.get(get_record_key<ProjectRecord>(next.project));
+  const Charge growth = compute_growth(previous, next);
+  std::vector<VolumeRecord> volumes;
+  volumes.push_back(std::move(next));
+  co_return co_await check_growth(store, std::move(volumes), growth);
+}
+
+Task<Result<void>> check_group_quota(MetadataStore& store, std::vector<VolumeRecord> volumes) {
+  Charge growth;
+  for (const VolumeRecord& volume : volumes) {
+    growth.add_volume(volume);
+  }
+  const Result<KeyValue> entry = co_await check_growth(store, std::move(volumes), growth);
   FIRN_CO_RETURN_IF_ERROR(entry);
-  const ProjectIdentity identity = next.get_project();
-  FIRN_CO_RETURN_IF_ERROR(co_await check_project_not_deleted(store, identity));
-  const auto project = decode_optional_record<ProjectRecord>(*entry);
-  FIRN_CO_RETURN_IF_ERROR(project);
-  if (!*project) {
-    co_return make_error(ErrorCode::Conflict,
-                         "project '{0}' has no record, so its quota is unknown; run `firn project "
-                         "create {0}`",
-                         next.project);
-  }
-  if ((*project)->quota_bytes != 0) {
-    const Result<Charge> total = co_await load_charge(store, **project, next);
-    FIRN_CO_RETURN_IF_ERROR(total);
-    FIRN_CO_RETURN_IF_ERROR(check_limits(**project, *total, compute_growth(previous, next)));
-  }
-  co_return entry;
+  co_return Result<void>();
 }
 
 }  // namespace firn

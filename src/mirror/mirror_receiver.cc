@@ -7,7 +7,7 @@
 
 #include "client/record_confirmation.h"
 #include "format/root.h"
-#include "metadata/project_quota.h"
+#include "metadata/group_quota.h"
 #include "metadata/provisioning_records.h"
 #include "mirror/standby_release.h"
 #include "rpc/connection_limits.h"
@@ -134,25 +134,6 @@ Result<void> MirrorReceiver::check_not_aborted(const Standby& standby) const {
   return {};
 }
 
-// An idle round reads no disk of the standby, and would otherwise confirm a copy that is lost.
-Task<Result<void>> MirrorReceiver::check_not_lost(MirrorRecord mirror) {
-  const auto is_lost = [&](const MirrorMember& member) {
-    const VolumeRecord* volume = context_.find_cached_volume(member.name);
-    return volume != nullptr && volume->id == member.id && context_.has_lost_column(*volume);
-  };
-  const auto member = std::ranges::find_if(mirror.volumes, is_lost);
-  if (member == mirror.volumes.end()) {
-    co_return Result<void>();
-  }
-  const auto updated =
-      co_await update_mirror(context_.metadata, mirror, &MirrorRecord::forget_copy);
-  FIRN_CO_RETURN_IF_ERROR(updated);
-  co_return make_error(ErrorCode::DataLoss,
-                       "standby '{0}' has lost a column; at that site, run `firn mirror disable "
-                       "{0}`, and delete its volumes",
-                       member->name);
-}
-
 // The other site asks only after a change of its role, or if it does not know its lag. The round
 // learns that role, and so also corrects what a delayed query has recorded.
 Task<Result<void>> MirrorReceiver::notice_query_at_primary(MirrorRecord mirror,
@@ -238,15 +219,17 @@ Task<Result<void>> MirrorReceiver::prepare_creations(std::vector<CreateVolumeReq
   if (!*project) {
     co_return make_error(ErrorCode::Conflict, "project '{}' does not exist", project_name);
   }
-  VolumeRecord total{.name = creations.front().name};
-  total.set_project({project_name, (*project)->id});
+  std::vector<VolumeRecord> volumes;
   for (CreateVolumeRequest& creation : creations) {
     creation.project = project_name;
     creation.project_id = (*project)->id;
-    total.size_bytes += creation.size_bytes;
+    VolumeRecord& volume = volumes.emplace_back();
+    volume.name = creation.name;
+    volume.size_bytes = creation.size_bytes;
+    volume.set_project({project_name, (*project)->id});
   }
-  if (creations.size() > 1) {
-    FIRN_CO_RETURN_IF_ERROR(co_await check_project_growth(context_.metadata, std::nullopt, total));
+  if (volumes.size() > 1) {
+    FIRN_CO_RETURN_IF_ERROR(co_await check_group_quota(context_.metadata, volumes));
   }
   co_return Result<void>();
 }
@@ -322,9 +305,10 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
   if (mirror.role != MirrorRole::Standby) {
     co_return reply;
   }
-  // A site that promotes itself needs no copy here.
+  // An idle round reads no disk of the standby, and would otherwise confirm a copy that is lost. A
+  // site that promotes itself needs no copy here.
   if (request.creates_standby) {
-    FIRN_CO_RETURN_IF_ERROR(co_await check_not_lost(mirror));
+    FIRN_CO_RETURN_IF_ERROR(co_await check_standby_not_lost(context_, mirror));
   }
   // A promotion relies on this answer, so the disks must confirm it: etcd may be an old copy.
   for (size_t index = 0; index < mirror.volumes.size() && !request.creates_standby; ++index) {
@@ -359,6 +343,7 @@ Task<Result<QueryMirrorRequest::Reply>> MirrorReceiver::query_mirror(QueryMirror
       if (reply.is_current) {
         const uint64_t age_ms = (now.elapsed_us - request.current_time->elapsed_us) / 1000;
         current.record_copy(request.current_time, context_.get_unix_ms() - age_ms);
+        current.error.clear();
       }
     };
     write_budget_.charge_update(mirror);

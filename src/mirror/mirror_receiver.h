@@ -63,7 +63,6 @@ class MirrorReceiver {
   Task<Result<LockedStandby>> lock_stream(std::string mirror_name, uint64_t stream_id,
                                           uint64_t permit_count);
   Result<void> check_not_aborted(const Standby& standby) const;
-  Task<Result<void>> check_not_lost(MirrorRecord mirror);
   Task<Result<void>> prepare_creations(std::vector<CreateVolumeRequest>& creations);
   Task<Result<void>> create_standby(QueryMirrorRequest request);
   Task<Result<void>> open_writer(Standby& standby, MirrorRecord mirror,

@@ -209,6 +209,7 @@ class MirrorDriver {
           round_request.spawn(request_remote_round(mirror));
         }
         co_await repair_mirror_role(context_, mirror);
+        co_await check_standby_not_lost(context_, mirror);
         if (is_current_task(mirror) && !guard.is_triggered(mirror)) {
           co_await runtime.wait_for(worker.interrupted, kRoundRetryDelay);
         }

@@ -13,6 +13,20 @@ namespace {
 constexpr Duration kPromotionQueryTimeout = 20s;
 constexpr Duration kHiddenDeletionTimeout = 20s;
 
+bool is_lost_standby(MirrorContext& context, const MirrorMember& member,
+                     const VolumeRecord& volume) {
+  return volume.id == member.id && has_mirror_mark(volume, MirrorMark::Standby) &&
+         context.has_lost_column(volume);
+}
+
+std::string describe_lost_standby(const std::string& volume_name) {
+  return fmt::format(
+      "standby '{0}' has lost a column, and can be neither promoted nor salvaged; at its site, run "
+      "`firn mirror disable {0}`, which makes the undamaged volumes of a group usable. The primary "
+      "sends a new copy once all of them are deleted",
+      volume_name);
+}
+
 // Each site records the role Promoting before it reads the other's role, so at most one passes.
 Task<Result<void>> check_other_site(MirrorContext& context, MirrorRecord mirror,
                                     std::vector<VolumeRecord> volumes, MirrorCatalog catalog,
@@ -159,7 +173,8 @@ Task<Result<void>> release_lost_standbys(MirrorContext& context, MirrorRecord mi
   co_return Result<void>();
 }
 
-// Releases the volumes whose directory has no valid copy.
+// Releases the volumes whose own directory, or that of their copy, has no valid replica. Their
+// restore points remain.
 Task<Result<void>> release_damaged_standbys(MirrorContext& context, const StandbyClaim& claim) {
   std::set<VolumeId> damaged_ids;
   for (const VolumeRecord& volume : claim.get_volumes()) {
@@ -167,6 +182,17 @@ Task<Result<void>> release_damaged_standbys(MirrorContext& context, const Standb
     const Result<MirrorCatalog> catalog = co_await MirrorCatalog::load(context, volumes);
     if (has_error_code(catalog, ErrorCode::DataLoss)) {
       damaged_ids.insert(volume.id);
+    }
+  }
+  if (damaged_ids.empty()) {
+    const auto catalog = co_await MirrorCatalog::load(context, claim.get_volumes());
+    FIRN_CO_RETURN_IF_ERROR(catalog);
+    const std::string name = catalog->get_newest_complete_name();
+    for (size_t index = 0; !name.empty() && index < claim.get_volumes().size(); ++index) {
+      const Result<void> rolled_back = co_await claim.roll_back_volume(index, *catalog, name);
+      if (has_error_code(rolled_back, ErrorCode::DataLoss)) {
+        damaged_ids.insert(claim.get_volumes()[index].id);
+      }
     }
   }
   co_return co_await release_lost_standbys(context, claim.get_mirror(), damaged_ids);
@@ -198,6 +224,28 @@ Task<Result<std::vector<SnapshotId>>> delete_hidden_snapshots(MirrorContext& con
 }
 
 }  // namespace
+
+Task<Result<void>> check_standby_not_lost(MirrorContext& context, MirrorRecord mirror) {
+  const auto is_lost = [&](const MirrorMember& member) {
+    const VolumeRecord* volume = context.find_cached_volume(member.name);
+    return volume != nullptr && is_lost_standby(context, member, *volume);
+  };
+  const auto member = std::ranges::find_if(mirror.volumes, is_lost);
+  if (member == mirror.volumes.end()) {
+    co_return Result<void>();
+  }
+  const std::string message = describe_lost_standby(member->name);
+  const auto record_loss = [&](MirrorRecord& current) {
+    current.forget_copy();
+    current.error = message;
+    current.is_error_permanent = true;
+  };
+  if (mirror.copied_unix_ms || mirror.error != message) {
+    const auto updated = co_await update_mirror(context.metadata, mirror, record_loss);
+    FIRN_CO_RETURN_IF_ERROR(updated);
+  }
+  co_return make_error(ErrorCode::DataLoss, "{}", message);
+}
 
 Task<Result<void>> free_partial_transfer(MirrorContext& context, MirrorRecord mirror) {
   const Result<StandbyClaim> claim = co_await StandbyClaim::acquire(context, mirror);
@@ -234,6 +282,14 @@ Task<Result<void>> free_partial_transfer(MirrorContext& context, MirrorRecord mi
 }
 
 Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, SiteClient* site) {
+  co_await context.get_volume_environment();  // Loads the records of the disks.
+  for (const MirrorMember& member : mirror.volumes) {
+    const auto volume = co_await find_record<VolumeRecord>(context.metadata, member.name);
+    FIRN_CO_RETURN_IF_ERROR(volume);
+    if (*volume && is_lost_standby(context, member, **volume)) {
+      co_return co_await refuse_promotion(context, mirror, describe_lost_standby(member.name));
+    }
+  }
   const auto volumes = co_await context.get_volumes(mirror);
   FIRN_CO_RETURN_IF_ERROR(volumes);
   if (mirror.command != MirrorCommand::ForcePromote) {

@@ -7,6 +7,10 @@
 
 namespace firn {
 
+// Fails with ErrorCode::DataLoss if a standby volume has a lost column, after replacing the
+// mirror's lag with that error. Reads only cached records otherwise.
+Task<Result<void>> check_standby_not_lost(MirrorContext& context, MirrorRecord mirror);
+
 // Makes the mirror a primary, or returns it to its previous role with the reason. `site` is null if
 // this controller does not know the mirror's site.
 Task<Result<void>> promote_mirror(MirrorContext& context, MirrorRecord mirror, SiteClient* site);

@@ -156,6 +156,27 @@ def test_standby_with_a_lost_column_is_reported_and_replaced(start_sized_sites):
         verify_pattern(handle, 1, MIB)
 
 
+def test_standby_with_a_lost_column_is_reported_without_its_primary(start_sized_sites):
+    """N1632."""
+    primary, standby = start_sized_sites(SMALL_DISK_MIB, SMALL_DISK_MIB)
+    with open_export(primary.attach_new_volume("data", "16M")["uri"]) as handle:
+        write_pattern(handle, 1, MIB)
+    enable_mirror(primary, "data")
+    wait_for_copy(primary, "data")
+    primary.cut_all_power()
+    lose_all_disks(standby)
+    wait_until(lambda: get_mirror(standby, "data")["lag_seconds"] is None, "the lag is unknown",
+               PROMISE_TIMEOUT_SECONDS)
+    assert "has lost a column" in get_mirror(standby, "data")["last_error"]
+    for options in ([], ["--force", "--yes"]):
+        message = standby.run_refused_command("mirror", "promote", "data", *options)
+        assert "`firn mirror disable data`" in message
+        status = get_mirror(standby, "data")
+        assert (status["state"], status["lag_seconds"]) == ("standby", None)
+    standby.run_command("mirror", "disable", "data", "--yes")
+    standby.run_command("volume", "delete", "data", "--yes")
+
+
 def test_mirror_of_a_volume_with_a_damaged_log_is_disabled(start_sized_sites):
     primary, standby = start_sized_sites(SMALL_DISK_MIB, SMALL_DISK_MIB)
     with open_export(primary.attach_new_volume("data", "16M")["uri"]) as handle:
@@ -210,6 +231,67 @@ def test_standby_with_a_damaged_directory_is_disabled(start_sized_sites):
     standby.run_command("mirror", "disable", "data", "--yes")
     assert standby.get_volume_status("data")["importing"]
     standby.run_command("volume", "delete", "data", "--yes")
+
+
+def list_directory_copies(site):
+    return {(disk_name, offset) for disk_name, offsets in find_copies(site, b"FDIR").items()
+            for offset in offsets}
+
+
+@pytest.mark.parametrize("is_promoting", [False, True], ids=["standby", "promoting"])
+def test_standby_with_a_damaged_snapshot_directory_is_disabled(start_sized_sites, is_promoting):
+    """N1633."""
+    primary, standby = start_sized_sites(SMALL_DISK_MIB, SMALL_DISK_MIB)
+    with open_export(primary.attach_new_volume("data", "64M")["uri"]) as handle:
+        write_pattern(handle, 1, MIB)
+        enable_mirror(primary, "data")
+        wait_for_copy(primary, "data")
+        restore_point = wait_until(lambda: standby.run_command("snapshot", "list", "data"),
+                                   "a restore point")[0]["name"]
+        restore_point_copies = list_directory_copies(standby)
+        write_pattern(handle, 2, MIB)
+        wait_for_copy(primary, "data")
+        primary.run_command("site", "set", "remote", "--bandwidth-limit", "1MB")
+        primary.inject_fault("kill", "controller0")
+        write_pattern(handle, 3, 40 * MIB)
+    complete_copies = list_directory_copies(standby)
+    primary.inject_fault("restart", "controller0")
+    wait_until(lambda: len(list_directory_copies(standby) - complete_copies) >= 3,
+               "the transfer saves its position", 60, interval_seconds=0.5)
+    primary.cut_all_power()
+    standby.run_command("volume", "sync", "data")
+    for disk_name, offset in complete_copies - restore_point_copies:
+        flip_bit(standby, disk_name, offset)
+    if is_promoting:
+        command = standby.start_command("mirror", "promote", "data", "--force", "--yes")
+        wait_until(lambda: "valid copy" in (get_mirror(standby, "data")["last_error"] or ""),
+                   "the promotion reports the damage")
+        command.wait_for_output(0)
+    standby.run_command("mirror", "disable", "data", "--yes")
+    assert standby.get_volume_status("data")["importing"]
+    standby.run_command("snapshot", "rollback", f"data@{restore_point}", "--yes")
+    with open_export(standby.run_command("volume", "attach", "data")["uri"]) as handle:
+        verify_pattern(handle, 1, MIB)
+    standby.detach_volume("data")
+    standby.run_command("snapshot", "delete", f"data@{restore_point}", "--yes")
+    standby.run_command("volume", "delete", "data", "--yes")
+
+
+def test_mirror_beyond_the_volume_count_leaves_no_volume(start_sized_sites):
+    """N1630."""
+    primary, standby = start_sized_sites(SMALL_DISK_MIB, 512)
+    standby.run_command("project", "create", "partner", "--quota", "200M")  # Allows 32 volumes.
+    standby.run_command("site", "set", "remote", "--project", "partner")
+    standby.inject_fault("restart", "controller0")  # It then has the new setting.
+    existing_names = {f"existing{index}" for index in range(31)}
+    for name in existing_names:
+        standby.run_command("volume", "create", name, "--size", "1M", "--project", "partner")
+    for name in ("a", "b"):
+        primary.run_command("volume", "create", name, "--size", "1M")
+    primary.start_command("mirror", "enable", "a", "b", "--site", "remote").wait_for_output(60)
+    wait_until(lambda: all("quota" in row["last_error"]
+                           for row in primary.run_command("mirror", "list")), "the site refuses")
+    assert {row["name"] for row in standby.run_command("volume", "list")} == existing_names
 
 
 def test_mirror_beyond_the_quota_leaves_no_volume(start_sized_sites):

@@ -595,11 +595,19 @@ TEST_P(MirrorReportTest, ConcurrentDemotionsSetNoWritesAside) {
 }
 
 TEST_P(MirrorReportTest, PrimaryWithLongIntervalReportsADisabledStandby) {
-  ASSERT_NO_FATAL_FAILURE(set_interval(24h));
-  const std::string snapshot_name = primary_->read_mirror()->snapshot_name;
-  write_volumes(*primary_);
-  world_.run_for(70s);
-  ASSERT_TRUE(primary_->get_lag());
+  // The scheduled round has a random phase, and is within these 70 s once in about 1,200 runs.
+  // Another interval has another phase, whereas an unscheduled round would recur.
+  std::string snapshot_name;
+  for (const Duration interval : {24h, 23h}) {
+    ASSERT_NO_FATAL_FAILURE(set_interval(interval));
+    snapshot_name = primary_->read_mirror()->snapshot_name;
+    write_volumes(*primary_);
+    world_.run_for(70s);
+    ASSERT_TRUE(primary_->get_lag());
+    if (primary_->read_mirror()->snapshot_name == snapshot_name) {
+      break;
+    }
+  }
   EXPECT_EQ(primary_->read_mirror()->snapshot_name, snapshot_name);
   ASSERT_NO_FATAL_FAILURE(record_command(*standby_, MirrorCommand::Disable));
   world_.run_for(40s);
