@@ -8,6 +8,7 @@
 #include "agent/client_connections.h"
 #include "base/threshold.h"
 #include "frontend/kept_exports.h"
+#include "metadata/mirror_records.h"
 #include "metadata/volume_identity.h"
 
 namespace firn {
@@ -35,6 +36,35 @@ Task<Result<void>> check_snapshots_exist(VolumeEnvironment environment, VolumeRe
   co_return Result<void>();
 }
 
+// A creation can outlast its mirror, whose disabling deletes only the snapshots that exist by then.
+// Records the deletion of the new mirror snapshot `snapshot_id` if the volume has no mirror.
+Task<> delete_snapshot_if_unmirrored(VolumeEnvironment environment, std::string volume_name,
+                                     VolumeId volume_id, SnapshotId snapshot_id) {
+  const std::vector<std::string> names{volume_name};
+  const auto record_deletion = [&](MirrorState& state) -> Result<void> {
+    VolumeRecord& volume = state.volumes.front();
+    if (!state.mirror && volume.id == volume_id &&
+        std::ranges::count(volume.deleting_snapshot_ids, snapshot_id) == 0) {
+      volume.deleting_snapshot_ids.push_back(snapshot_id);
+      ++volume.reclaim_request_count;
+    }
+    return {};
+  };
+  while (true) {
+    const auto mirror = co_await find_mirror(environment.metadata, volume_name);
+    if (mirror && *mirror && (*mirror)->role != MirrorRole::Disabling) {
+      co_return;
+    }
+    if (mirror && !*mirror) {
+      const auto state = co_await update_mirror_state(environment.metadata, names, record_deletion);
+      if (state) {
+        co_return;
+      }
+    }
+    co_await environment.runtime.sleep_for(kRetryInterval);
+  }
+}
+
 }  // namespace
 
 void SnapshotService::add_handlers(RpcServer& server) {
@@ -57,7 +87,14 @@ Task<Result<SnapshotState>> SnapshotService::handle_request(ChangeSnapshotsReque
     co_return make_error(ErrorCode::Unavailable, "the attachment of volume {} is being replaced",
                          request.volume_name);
   }
-  co_return co_await volume.change_snapshots(std::move(request.change));
+  const bool creates_mirror_snapshot = request.change.action == SnapshotAction::Create &&
+                                       is_mirror_snapshot_name(request.change.snapshot_name);
+  Result<SnapshotState> state = co_await volume.change_snapshots(std::move(request.change));
+  if (creates_mirror_snapshot && state && state->snapshot) {
+    tasks_.spawn(delete_snapshot_if_unmirrored(environment_, request.volume_name, request.volume_id,
+                                               state->snapshot->id));
+  }
+  co_return state;
 }
 
 Task<Result<VolumeRecord>> SnapshotService::get_ready_volume(std::string name) {

@@ -125,6 +125,25 @@ def test_full_copy_replaces_an_abandoned_transfer(start_sized_sites):
         command.wait_for_output(0)
 
 
+def test_disabling_beside_a_paused_agent_leaves_no_hidden_snapshot(start_sized_sites):
+    """N1634."""
+    primary, _ = start_sized_sites(SMALL_DISK_MIB, SMALL_DISK_MIB)
+    volume_bytes = 16 * MIB
+    with open_export(primary.attach_new_volume("data", volume_bytes)["uri"]) as handle:
+        write_pattern(handle, 1, volume_bytes)
+        enable_mirror(primary, "data")
+        wait_for_copy(primary, "data")
+        primary.inject_fault("pause", "agent0")
+        time.sleep(8)  # A round sends a creation to the agent.
+        primary.run_command("mirror", "disable", "data", "--yes")
+        primary.inject_fault("resume", "agent0")
+        time.sleep(3)  # That creation precedes the trim.
+        handle.trim(volume_bytes, 0)
+        handle.flush()
+        wait_until(lambda: primary.get_volume_status("data")["used_bytes"] < MIB,
+                   "the trim frees the space", 40, interval_seconds=0.5)
+
+
 def test_mirror_of_a_volume_with_a_lost_column_is_disabled(start_sized_sites):
     primary, _ = start_sized_sites(SMALL_DISK_MIB, SMALL_DISK_MIB)
     with open_export(primary.attach_new_volume("data", "16M")["uri"]) as handle:
@@ -168,7 +187,7 @@ def test_standby_with_a_lost_column_is_reported_without_its_primary(start_sized_
     wait_until(lambda: get_mirror(standby, "data")["lag_seconds"] is None, "the lag is unknown",
                PROMISE_TIMEOUT_SECONDS)
     assert "has lost a column" in get_mirror(standby, "data")["last_error"]
-    for options in ([], ["--force", "--yes"]):
+    for options in (["--yes"], ["--force", "--yes"]):
         message = standby.run_refused_command("mirror", "promote", "data", *options)
         assert "`firn mirror disable data`" in message
         status = get_mirror(standby, "data")

@@ -267,6 +267,15 @@ def test_restored_snapshot_keeps_the_name_of_an_unreachable_volume(wide_cluster)
     verify_volume(wide_cluster, "db", 1)
 
 
+@mark_known_bug("N1635", is_deterministic=False)
+def test_rename_keeps_the_name_of_a_volume_on_a_running_server(wide_cluster):
+    copy_directory = create_unrecorded_volume(wide_cluster, save_undetectable_etcd_copy)
+    begin_recovery(wide_cluster, copy_directory, FIRST_SERVERS[:1])
+    finish_recovery(wide_cluster)
+    exit_status = wide_cluster.start_command("volume", "rename", "other", "db").wait_for_output()[0]
+    check_promise(exit_status != 0, "a renamed volume took the name")
+
+
 def test_copied_etcd_keeps_the_name_of_an_unreachable_volume(wide_cluster):
     check_promise(create_namesake(wide_cluster, save_etcd_copy) != 0, "a new volume took the name")
 
