@@ -40,6 +40,9 @@ void ThroughputMeter::complete_append(uint64_t bytes, Duration latency, TimePoin
   --outstanding_count_;
   totals_.stored_bytes += static_cast<double>(bytes);
   period_totals_.stored_bytes += static_cast<double>(bytes);
+  ++totals_.append_count;
+  ++period_totals_.append_count;
+  mean_append_bytes_ = totals_.stored_bytes / totals_.append_count;
   shown_bytes_ = latency >= kSaturatedLatencyMin
                      ? totals_.get_storable_bytes()
                      : std::max(shown_bytes_, totals_.get_storable_bytes());
@@ -79,7 +82,8 @@ ThroughputMeter::Totals ThroughputMeter::get_totals(TimePoint now) const {
   const double elapsed_seconds = std::max(to_seconds(now - update_time_), 0.0);
   const double weight = std::exp(-elapsed_seconds / to_seconds(kDecayTime));
   return {totals_.stored_bytes * weight,
-          (totals_.busy_seconds * weight) + (outstanding_count_ > 0 ? elapsed_seconds : 0)};
+          (totals_.busy_seconds * weight) + (outstanding_count_ > 0 ? elapsed_seconds : 0),
+          totals_.append_count * weight};
 }
 
 void ThroughputMeter::update_totals(TimePoint now) {

@@ -24,6 +24,7 @@ class ThroughputMeter {
   struct Totals {
     double stored_bytes = 0;
     double busy_seconds = 0;
+    double append_count = 0;
 
     // Within kCreditHorizon.
     double get_storable_bytes() const;
@@ -40,6 +41,8 @@ class ThroughputMeter {
   // lower amount that was shown, but not to less than `assumed_bytes_min`.
   uint64_t estimate_storable_bytes(uint64_t assumed_bytes_min, uint64_t assumed_bytes,
                                    TimePoint now) const;
+  // The mean size of the appends on which that estimate rests. 0 before the first one.
+  double get_mean_append_bytes() const { return mean_append_bytes_; }
   // When an append last ended, or began while none was outstanding.
   TimePoint get_update_time() const { return update_time_; }
   // Replaces what earlier appends have shown with a more recent measurement.
@@ -57,6 +60,7 @@ class ThroughputMeter {
   uint32_t outstanding_count_ = 0;
   double shown_bytes_ = std::numeric_limits<double>::infinity();
   TimePoint timely_append_time_ = TimePoint::min();
+  double mean_append_bytes_ = 0;
   bool has_excessive_latency_ = false;
 };
 

@@ -238,12 +238,13 @@ DiskScheduler::Operation::Operation(DiskScheduler& owner, IoSource source, uint6
   flow.outstanding_cost += cost;
   flow.outstanding_read_cost += read_cost;
   // An append is stored only after the earlier ones of its extent, so those inherit its priority.
+  // Reads do not, or it would wait for all those that the cleaner of its volume has queued.
   const auto prioritize_flow = [&] {
     if (!source.is_credited) {
       return;
     }
     for (Operation& operation : scheduler.queue_) {
-      if (operation.key == key && !operation.ListHook::is_linked()) {
+      if (operation.key == key && operation.read_cost == 0 && !operation.ListHook::is_linked()) {
         operation.queue_time = scheduler.last_use_time_;
         scheduler.credited_queue_.push_back(operation);
       }

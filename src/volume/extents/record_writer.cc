@@ -208,13 +208,16 @@ uint32_t RecordWriter::get_free_bytes(const OutgoingRecord& record, uint64_t pos
 }
 
 // An equal share of the windows may be too little for the credit that a volume took while it was
-// alone.
+// alone. Its own cold and map records take a share too, and count in its append rate.
 bool RecordWriter::is_log_urgent(TimePoint now) const {
   if (!credited_backlog_time_) {
     return false;
   }
   const double age_fraction = to_seconds(now - *credited_backlog_time_) /
                               to_seconds(environment_.options.undurable_age_max);
+  if (background_append_count_ > 0 && age_fraction >= kStarvedAgeFraction) {
+    return true;
+  }
   const bool is_starved = selector_.get_append_rate(now) < kStarvedRateMax;
   const bool is_old = age_fraction >= (is_starved ? kStarvedAgeFraction : kUrgentAgeFraction) ||
                       (age_fraction >= kQueuedUrgentAgeFraction &&
@@ -232,8 +235,9 @@ std::optional<uint32_t> RecordWriter::select_stalled_column(const OutgoingRecord
       columns_.is_generation_exhausted()) {
     return std::nullopt;
   }
-  const bool is_overdue = now - *credited_backlog_time_ >= kStalledColumnDelay &&
-                          has_competitor(environment_.disks, columns_);
+  const bool is_overdue =
+      now - *credited_backlog_time_ >= kStalledColumnDelay &&
+      (background_append_count_ > 0 || has_competitor(environment_.disks, columns_));
   const auto is_stalled = [&](const ColumnSet::Replica& replica) {
     return columns_.is_stalled(*replica.health, now);
   };
@@ -336,8 +340,11 @@ Task<> RecordWriter::append_copy(const OutgoingRecord& record, uint32_t column_i
 
   const TimePoint send_time = environment_.runtime.get_time();
   const RpcLane lane = selector_.begin_append(column_index, record, send_time);
+  const uint32_t background_count = record.kind == ExtentKind::Log ? 0 : 1;
+  background_append_count_ += background_count;
   // Also runs for a copy that another one has overtaken.
-  const absl::Cleanup end_append = [this, column_index, lane] {
+  const absl::Cleanup end_append = [this, column_index, lane, background_count] {
+    background_append_count_ -= background_count;
     selector_.end_append(column_index, lane);
   };
   const Result<void> result = co_await replicator_.append(column_index, request, record.bytes);

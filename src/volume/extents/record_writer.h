@@ -82,6 +82,7 @@ class RecordWriter {
   std::optional<TimePoint> credited_backlog_time_;
   // By kind, so that a record without space does not delay the checkpoint that frees it.
   std::array<RecordQueue, 3> column_queues_;
+  uint32_t background_append_count_ = 0;  // Of cold and map records, in flight.
   uint64_t redirect_count_ = 0;
 };
 

@@ -30,7 +30,7 @@ WriteCredit::WriteCredit(VolumeEnvironment environment, const ColumnSet& columns
 
 CreditOutcome WriteCredit::acquire(uint64_t payload_bytes, TimePoint now) {
   const bool has_credited_backlog = log_.get_credited_bytes() > 0;
-  if (!try_cover(get_charge(log_.estimate_log_bytes(payload_bytes)), now)) {
+  if (!try_cover(log_.estimate_log_bytes(payload_bytes), now)) {
     // This volume then holds none of the used credit.
     const bool is_contended = environment_.disks.get_link_credit().get_used_bytes() > 0 &&
                               log_.get_undurable_bytes() >= kContendedLateBytes;
@@ -56,11 +56,13 @@ Duration WriteCredit::get_retry_delay(TimePoint now) const {
                     kRetryDelayMax);
 }
 
-bool WriteCredit::try_cover(uint64_t required_bytes, TimePoint now) {
+bool WriteCredit::try_cover(uint64_t log_bytes, TimePoint now) {
   const uint64_t durable_sequence = log_.get_durable_position().watermark.sequence;
-  if (required_bytes <= held_bytes_) {
+  if (get_charge(log_bytes) <= held_bytes_) {
     return true;
   }
+  entry_cost_bytes_ = estimate_entry_cost(now);
+  const uint64_t required_bytes = get_charge(log_bytes);
   if (now < failed_attempt_.retry_time && durable_sequence == failed_attempt_.durable_sequence &&
       required_bytes >= failed_attempt_.required_bytes) {
     return false;
@@ -76,7 +78,33 @@ bool WriteCredit::try_cover(uint64_t required_bytes, TimePoint now) {
 
 // Credit is measured for the default age limit, and a lower limit allows proportionally less data.
 uint64_t WriteCredit::get_charge(uint64_t log_bytes) const {
-  return log_bytes * (kUndurableAgeMax / 1ms) / (environment_.options.undurable_age_max / 1ms);
+  if (log_bytes == 0) {
+    return 0;
+  }
+  const uint64_t entry_count =
+      log_.get_appended_position().entry_index + 1 - log_.get_durable_position().entry_index;
+  return std::max(log_bytes, entry_count * entry_cost_bytes_) * (kUndurableAgeMax / 1ms) /
+         (environment_.options.undurable_age_max / 1ms);
+}
+
+// A rate that large entries have shown does not hold for small ones if the device is limited by
+// operations. So an entry costs as much as a measured one, but at most the part of the credit that
+// corresponds to the latency of an append, which is its cost on a device without parallelism.
+uint64_t WriteCredit::estimate_entry_cost(TimePoint now) const {
+  double cost_bytes = 0;
+  for (const ColumnSet::Replica& replica : columns_.get_write_set(next_column_index_)) {
+    // A limit that falls must not make the credit that is already held cover more entries.
+    const uint64_t credit_bytes =
+        std::max(replica.credit->get_limit_bytes(now), replica.credit->get_used_bytes());
+    // The least latency of the device may be that of a sync with nothing to write.
+    const Duration latency =
+        std::min(replica.health->last_append_latency, replica.health->previous_append_latency);
+    const double operation_bytes =
+        static_cast<double>(credit_bytes) * to_seconds(latency) / to_seconds(kCreditHorizon);
+    cost_bytes = std::max(
+        cost_bytes, std::min(replica.credit->get_meter().get_mean_append_bytes(), operation_bytes));
+  }
+  return static_cast<uint64_t>(cost_bytes);
 }
 
 // Entries go to the columns of the best grade. While no column is usable, the credit from before

@@ -43,7 +43,8 @@ class WriteCredit {
   };
 
   uint64_t get_charge(uint64_t log_bytes) const;
-  bool try_cover(uint64_t required_bytes, TimePoint now);
+  uint64_t estimate_entry_cost(TimePoint now) const;
+  bool try_cover(uint64_t log_bytes, TimePoint now);
   void acquire_up_to(uint64_t required_bytes, TimePoint now);
   // Returns whether the column had any credit.
   bool acquire_from_column(uint32_t column_index, uint64_t missing_bytes, TimePoint now);
@@ -57,6 +58,7 @@ class WriteCredit {
   uint64_t held_bytes_ = 0;
   std::vector<uint64_t> held_column_bytes_;
   uint32_t next_column_index_ = 0;
+  uint64_t entry_cost_bytes_ = 0;  // The least charge per undurable entry.
   FailedAttempt failed_attempt_;
   TaskScope tasks_;
 };

@@ -134,6 +134,75 @@ void set_disk_latency(Scenario& scenario, DelayRange latency) {
   }
 }
 
+// Writes `write_sectors` at random, with a pause of at least `interval` after each write.
+Task<> submit_random_writes(Scenario& scenario, Guest& guest, uint32_t write_sectors,
+                            size_t queue_depth, Duration interval) {
+  while (true) {
+    while (guest.get_pending_count() >= queue_depth) {
+      co_await guest.get_change_condition().wait();
+    }
+    const auto index = static_cast<uint32_t>(
+        scenario.world.draw_integer(0, (guest.get_sector_count() / write_sectors) - 1));
+    guest.submit_request({nbd::Command::Write, index * write_sectors, write_sectors});
+    co_await scenario.cluster.get_client().sleep_for(interval);
+  }
+}
+
+void limit_disk_operations(Scenario& scenario, Duration operation_time) {
+  for (Node& node : scenario.cluster.get_nodes()) {
+    for (Disk* disk : node.disks) {
+      disk->get_conditions().serial_operation_time = operation_time;
+    }
+  }
+}
+
+double get_lag_max_seconds(Scenario& scenario, Guest& guest) {
+  const VolumeStatus status = scenario.world.run(guest.get_status()).value();
+  return std::max(status.durability_lag_max_seconds, status.durability_lag_seconds);
+}
+
+TEST(AgeLimitTest, HoldsWhileTheCleanerOfTheSameVolumeFillsTheWindows) {
+  ClusterOptions options{.server_count = 4};
+  options.volume.cleaning = CleaningMode::Agent;
+  options.volume.space_slack_bytes = 16 * kMiB;
+  Scenario scenario(options, 32 * kMiB);
+  limit_disk_operations(scenario, 8ms);
+  scenario.world.run_for(5s);
+  TaskScope writer;
+  writer.spawn(submit_random_writes(scenario, scenario.guest, 64, 1, 1ms));
+  scenario.world.run_for(40s);
+  writer.cancel();
+  EXPECT_GT(get_status(scenario).cleaned_bytes, 16 * kMiB);
+  EXPECT_LT(get_lag_max_seconds(scenario, scenario.guest), to_seconds(kUndurableAgeMax));
+}
+
+TEST(AgeLimitTest, HoldsForSmallWritesAfterLargeOnesOnDisksThatAreLimitedByOperations) {
+  Scenario scenario({.server_count = 3, .disk_bytes = 256 * kGiB}, 16 * kMiB);
+  std::deque<VolumeClient> volumes;
+  for (int index = 0; index < 48; ++index) {
+    const CreateVolumeRequest request{.name = fmt::format("small{}", index), .size_bytes = kMiB};
+    scenario.attach_new_volume(volumes.emplace_back(scenario.cluster, request));
+  }
+  limit_disk_operations(scenario, 8ms);
+  scenario.world.run_for(15s);
+  TaskScope bulk_writer;
+  bulk_writer.spawn(submit_random_writes(scenario, scenario.guest, kSectorsPerMiB, 1, 1ms));
+  scenario.world.run_for(4s);
+  bulk_writer.cancel();
+  TaskScope writers;
+  for (VolumeClient& volume : volumes) {
+    writers.spawn(submit_random_writes(scenario, *volume.get_guest(), 8, 1, 17ms));
+  }
+  scenario.world.run_for(8s);
+  writers.cancel();
+  double lag_max_seconds = 0;
+  for (VolumeClient& volume : volumes) {
+    EXPECT_GT(volume.get_guest()->get_success_count(), 4);
+    lag_max_seconds = std::max(lag_max_seconds, get_lag_max_seconds(scenario, *volume.get_guest()));
+  }
+  EXPECT_LT(lag_max_seconds, to_seconds(kUndurableAgeMax));
+}
+
 TEST(IdleMeasurementTest, WritesOneBlockPerSecondToAFastDiskWhileAVolumeIsAttached) {
   Scenario scenario({.server_count = 3});
   scenario.world.run_for(5min);

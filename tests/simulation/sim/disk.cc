@@ -175,10 +175,17 @@ Duration Disk::get_longest_wait() const {
 void Disk::submit_operation(const std::shared_ptr<Operation>& operation) {
   operation->submit_time = scheduler_.get_elapsed_time();
   operation->covered_sequence = last_completion_sequence_;
-  if (conditions_.write_bytes_per_second != 0 && operation->type == OperationType::Write) {
-    operation->transfer_end = transfer_end_ =
-        std::max(transfer_end_, operation->submit_time) +
+  const bool has_transfer_time =
+      conditions_.write_bytes_per_second != 0 && operation->type == OperationType::Write;
+  Duration busy_time =
+      operation->type == OperationType::Sync ? 0ns : conditions_.serial_operation_time;
+  if (has_transfer_time) {
+    busy_time +=
         Duration(operation->write.size * Duration(1s).count() / conditions_.write_bytes_per_second);
+  }
+  if (has_transfer_time || busy_time > 0ns) {
+    operation->transfer_end = transfer_end_ =
+        std::max(transfer_end_, operation->submit_time) + busy_time;
   }
   pending_operations_.emplace(next_operation_id_, operation);
   schedule_completion(next_operation_id_++);

@@ -20,6 +20,7 @@ class Process;
 struct DiskConditions {
   DelayRange latency{20us, 200us};
   uint64_t write_bytes_per_second = 0;  // Writes queue in order. 0 is unlimited.
+  Duration serial_operation_time{};     // Each read and write occupies the device for this long.
   double read_error_probability = 0;
   double write_error_probability = 0;
   double sync_error_probability = 0;
@@ -117,7 +118,7 @@ class Disk {
   DiskConditions conditions_;
   DiskCounters counters_;
   Duration stall_end_{};
-  Duration transfer_end_{};  // Of the last write under `write_bytes_per_second`.
+  Duration transfer_end_{};  // Of the last operation that occupies the device.
   Image visible_image_;
   Image durable_image_;
   std::deque<Write> unsynced_writes_;

@@ -198,6 +198,21 @@ TEST_F(DiskSchedulerTest, OverdueCreditedOperationsGetSevenEighthsOfTheBytes) {
   EXPECT_NEAR(get_ratio(large, credited) + get_ratio(small, credited), 1.0 / 7, 0.02);
 }
 
+TEST_F(DiskSchedulerTest, AnOverdueCreditedWritePassesTheQueuedReadsOfItsVolume) {
+  const auto read_range = [&](size_t /*index*/) {
+    return scheduler_->read({.volume_id = 1}, 0, bytes_.slice(0, kMiB));
+  };
+  const auto read_ranges = [&]() -> Task<> { co_await run_in_parallel(4000, 4000, read_range); };
+  TaskScope reads;
+  reads.spawn(read_ranges());
+  world_.run_for(1ms);
+  const TimePoint start_time = process_.get_time();
+  ASSERT_TRUE(world_.run(
+      scheduler_->write({.volume_id = 1, .is_credited = true}, 0, bytes_.slice(0, 16 * kKiB))));
+  // The reads take 2.1 s.
+  EXPECT_LT(to_seconds(process_.get_time() - start_time), 0.25);
+}
+
 TEST_F(DiskSchedulerTest, AVolumeDoesNotStarveAfterItsCreditedOperationsHadPriority) {
   const LoadResult& other = start_load({2}, 256 * kKiB, 4);
   const auto write_credited = [&](size_t /*index*/) {
