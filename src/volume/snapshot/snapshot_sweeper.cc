@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "base/saturating.h"
 #include "volume/checkpoint/checkpoint_writer.h"
 #include "volume/cleaning/compactor.h"
 #include "volume/cleaning/space_policy.h"
@@ -41,6 +42,23 @@ bool is_sparse_open_extent(const ExtentTable& extents, const Extent& extent) {
   return occupied_bytes >=
          std::max(extent.live_bytes, extent.retained_bytes) +
              std::max(occupied_bytes / kOpenGarbageDivisor, extents.get_unit_bytes());
+}
+
+// The bytes of own retained extents that the current map does not refer to. Unlike their garbage,
+// which only a reference scan measures in all extents, this grows with every overwrite.
+uint64_t get_unmapped_retained_bytes(const ExtentTable& extents) {
+  return subtract_saturating(
+      extents.get_retained_space().occupied_bytes,
+      extents.get_immovable_live_bytes() - extents.get_inherited_live_bytes());
+}
+
+// On full disks, an overwrite of unshared data in a retained extent takes space from the write
+// pool, and only a sweep returns it (journal/net-growth.md).
+bool has_unswept_overwrites(const VolumeStore& store) {
+  const uint64_t added_bytes = subtract_saturating(get_unmapped_retained_bytes(store.extents),
+                                                   store.sweep_state.swept_unmapped_bytes);
+  return added_bytes > 0 && store.columns.is_full() && !store.map.has_uncounted_pages() &&
+         added_bytes > 2 * get_pass_garbage_bytes_min(store, store.map.get_live_bytes());
 }
 
 bool has_inherited_references(const ExtentTable& extents,
@@ -84,6 +102,7 @@ void SnapshotSweeper::report_new_snapshot() {
 bool SnapshotSweeper::has_work() const {
   const SnapshotCatalog& catalog = store_.catalog;
   return state_.running_sweep || catalog.sweep_due || catalog.flatten_requested || catalog.moves ||
+         has_unswept_overwrites(store_) ||
          get_excess_bytes() > state_.irreducible_excess_bytes +
                                   std::max(state_.irreducible_excess_bytes / kExcessGrowthDivisor,
                                            2 * store_.extents.get_slot_bytes());
@@ -152,11 +171,15 @@ Task<Result<void>> SnapshotSweeper::sweep() {
   auto& [progress, previous_request_count, previous_snapshot_count] = *state_.running_sweep;
   bool was_flat = false;
   Result<void> outcome;
+  uint64_t unmapped_bytes = 0;
   while (true) {
     const uint64_t snapshot_count = state_.new_snapshot_count;
     const uint64_t reference_scan_request_count = state_.request_count;
     const bool is_flattening = store_.catalog.flatten_requested;
+    unmapped_bytes = get_unmapped_retained_bytes(extents);
     const auto references = co_await run_reference_scan();
+    // The scan may release extents, and may miss concurrent overwrites.
+    unmapped_bytes = std::min(unmapped_bytes, get_unmapped_retained_bytes(extents));
     if (extents.get_dead_bytes() > 0 &&
         (references || references.error().code == ErrorCode::DataLoss)) {
       co_await checkpointer_.write_checkpoint();
@@ -199,6 +222,7 @@ Task<Result<void>> SnapshotSweeper::sweep() {
       co_return outcome;
     }
   }
+  state_.swept_unmapped_bytes = unmapped_bytes;
   state_.irreducible_excess_bytes =
       previous_snapshot_count == state_.new_snapshot_count ? get_excess_bytes() : 0;
   if (std::exchange(store_.catalog.sweep_due, request_count != state_.request_count)) {

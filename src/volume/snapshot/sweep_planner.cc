@@ -16,6 +16,8 @@ constexpr uint64_t kAllowanceMarginDivisor = 4;
 // and copies up to this fraction of the data.
 constexpr uint64_t kPassSizeDivisor = 8;
 constexpr uint64_t kPassExtentCountMin = 4;
+// On full disks, garbage takes the write pool, which is much smaller than the data of all volumes.
+constexpr uint64_t kFullDiskGarbageDivisor = 64;
 // The job pool of every disk fits this many extents of copies, and a checkpoint.
 constexpr uint64_t kReserveExtentCountMin = 2;
 // Directories below this fraction of the free space are not read to find what they can share.
@@ -31,6 +33,13 @@ uint64_t sum_record_bytes(std::span<const ChunkLocation> records) {
 }
 
 }  // namespace
+
+// A small volume may never have a whole slot of garbage.
+uint64_t get_pass_garbage_bytes_min(SpaceView store, uint64_t live_bytes) {
+  const uint64_t divisor = store.columns.is_full() ? kFullDiskGarbageDivisor : kPassSizeDivisor;
+  return std::clamp(live_bytes / divisor, store.extents.get_unit_bytes(),
+                    store.extents.get_slot_bytes());
+}
 
 bool SweepPlanner::is_candidate(uint32_t index) const {
   const Extent& extent = store_.extents.get(index);
@@ -267,10 +276,8 @@ Task<SweepPass> SweepPlanner::select_sparse_victims(uint64_t freed_bytes_min,
     freed_bytes += victim->freed_bytes - patch_bytes;
     copied_bytes += victim->copied_bytes;
   }
-  // A small volume may never have a whole slot of garbage.
   if (subtract_saturating(freed_bytes, patch_cost.overhead_bytes) <
-      std::clamp(policy.get_live_bytes() / kPassSizeDivisor, store_.extents.get_unit_bytes(),
-                 store_.extents.get_slot_bytes())) {
+      get_pass_garbage_bytes_min(store_, policy.get_live_bytes())) {
     co_return SweepPass{.lacks_space = pass.lacks_space};
   }
   pass.copied_bytes = copied_bytes;

@@ -21,6 +21,9 @@ struct SweepPass {
   bool lacks_space = false;          // It would have more victims if the disks had more free space.
 };
 
+// The least garbage that is worth a pass for a volume of `live_bytes`.
+uint64_t get_pass_garbage_bytes_min(SpaceView store, uint64_t live_bytes);
+
 class SweepPlanner {
  public:
   struct Access : ReadAccess {

@@ -61,6 +61,8 @@ struct SweepState {
   uint64_t request_count = 0;
   uint64_t new_snapshot_count = 0;
   uint64_t irreducible_excess_bytes = 0;  // What the latest sweep left.
+  // The unmapped bytes of retained extents at that sweep's last reference scan.
+  uint64_t swept_unmapped_bytes = 0;
   std::optional<Sweep> running_sweep;
 };
 

@@ -71,6 +71,43 @@ TEST_F(KnownSpaceTest, DataThatIsNewerThanTheLastSnapshotIsOverwritten) {
   EXPECT_TRUE(is_success(run_request(first_write)));  // N1186.
 }
 
+// N1620. Together, the volumes replace more data in retained extents than the write pool holds.
+TEST_F(KnownSpaceTest, OverwritesAfterSnapshotsReturnTheirSpaceToTheWritePool) {
+  constexpr uint32_t kVolumeCount = 32;
+  constexpr uint32_t kNewWriteCount = 8;
+  const GuestRequest neighbour_write{nbd::Command::Write, 0, kSectorsPerMiB / 2};
+  ASSERT_TRUE(is_success(run_request(neighbour_write)));
+  std::deque<VolumeClient> clients;
+  const auto write_blocks = [&](Guest& writer, uint32_t first_index, uint32_t count) {
+    for (uint32_t index = first_index; index < first_index + count; ++index) {
+      writer.submit_request({nbd::Command::Write, index * kWriteSectors, kWriteSectors});
+    }
+    return is_success(world.run(writer.wait_until_idle(1min)));
+  };
+  for (uint32_t index = 0; index < kVolumeCount; ++index) {
+    const CreateVolumeRequest request{.name = fmt::format("guest{}", index), .size_bytes = kMiB};
+    Guest& writer = attach_new_volume(clients.emplace_back(cluster, request));
+    ASSERT_TRUE(write_blocks(writer, kNewWriteCount, 2));
+    SnapshotClient snapshot(cluster, clients.back(), "nightly");
+    ASSERT_TRUE(is_success(world.run(snapshot.create_snapshot())));
+    ASSERT_TRUE(write_blocks(writer, 0, kNewWriteCount));
+    ASSERT_TRUE(is_success(world.run(writer.sync_volume())));
+  }
+  ASSERT_NO_FATAL_FAILURE(fill_disks());
+  // Later rounds replace data that a sweep has copied together with that of the snapshot.
+  for (uint32_t round = 0; round < 4; ++round) {
+    for (VolumeClient& client : clients) {
+      ASSERT_TRUE(
+          write_blocks(*client.get_guest(), round % 2 * kNewWriteCount / 2, kNewWriteCount / 2))
+          << "round " << round;
+    }
+    ASSERT_TRUE(is_success(run_request(neighbour_write))) << "round " << round;
+  }
+  for (VolumeClient& client : clients) {
+    EXPECT_TRUE(verify_and_sync(*client.get_guest()));
+  }
+}
+
 TEST_F(KnownSpaceTest, GuestWithAWaitingWriteFreesItsOwnSpace) {
   for (uint32_t index = 0; index < 4; ++index) {
     ASSERT_TRUE(
