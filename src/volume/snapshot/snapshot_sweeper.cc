@@ -32,16 +32,18 @@ constexpr Duration kDamageRetryIntervalMax = 10min;
 
 // An open extent with this fraction of garbage is closed while space is scarce.
 constexpr uint64_t kOpenGarbageDivisor = 4;
+// The same on full disks, where the garbage of all volumes must fit into the write pool.
+constexpr uint64_t kFullDiskOpenGarbageDivisor = 16;
 
 // All data of a small volume can be in open extents, whose garbage no pass frees.
-bool is_sparse_open_extent(const ExtentTable& extents, const Extent& extent) {
+bool is_sparse_open_extent(const ExtentTable& extents, const Extent& extent,
+                           uint64_t garbage_divisor) {
   if (!extent.exists || !extent.open || extent.retained_bytes == 0) {
     return false;
   }
   const uint64_t occupied_bytes = extents.get_occupied_bytes(extent);
-  return occupied_bytes >=
-         std::max(extent.live_bytes, extent.retained_bytes) +
-             std::max(occupied_bytes / kOpenGarbageDivisor, extents.get_unit_bytes());
+  return occupied_bytes >= std::max(extent.live_bytes, extent.retained_bytes) +
+                               std::max(occupied_bytes / garbage_divisor, extents.get_unit_bytes());
 }
 
 // The bytes of own retained extents that the current map does not refer to. Unlike their garbage,
@@ -263,6 +265,8 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_reference_scan(
   references->resize(extents.get_extents().size());
   const bool is_space_scarce =
       store_.columns.get_space_offer().mean_free_fraction < kScarceFreeFraction;
+  const uint64_t open_garbage_divisor =
+      store_.columns.is_full() ? kFullDiskOpenGarbageDivisor : kOpenGarbageDivisor;
   for (uint32_t index = 0; index < references->size(); ++index) {
     const ExtentReferences& counted = (*references)[index];
     const Extent& extent = extents.get(index);
@@ -279,7 +283,7 @@ Task<Result<std::vector<ExtentReferences>>> SnapshotSweeper::run_reference_scan(
     if (extent.retained_bytes > 0) {
       extents.set_retained_bytes(index, size);
     }
-    if (is_space_scarce && is_sparse_open_extent(extents, extent)) {
+    if (is_space_scarce && is_sparse_open_extent(extents, extent, open_garbage_divisor)) {
       extents.abandon(index);
     }
     if (work_.add_cost(kExtentCost)) {
