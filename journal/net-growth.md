@@ -21,6 +21,8 @@ The write pool is sound only while all that takes it gives it back. Three things
 - A vhost-user guest can fill a zero block after it was counted. A write that passes only because of its zero blocks is therefore copied first.
 - A client can disconnect between its write and the trim that pays for it. The next trim of that attachment then pays for both.
 
+A fourth did drain it: garbage in retained extents, which was too little for a sweep in each volume ([N1620](bugs/N1620-overwrites-after-snapshots-drain-write-pool.md)). Sweeps now start earlier on full disks.
+
 ## Options that lost
 
 These were judged on paper.
