@@ -905,7 +905,7 @@ and asked for a fix and a looser enforced bound. The next section judges the res
 
 ## Changes after b6990dc1
 
-The changes from b6990dc1 to 645726a6 were reviewed by an independent reviewer (a model), who wrote none of them, so the verdicts are model-labelled.
+The changes from b6990dc1 to cf9c2c45 were reviewed by an independent reviewer (a model), who wrote none of them, so the verdicts are model-labelled.
 It built nothing. A verdict comes from reading unless it names a run. Runs had a load average of about 90 on 32 cores.
 
 ### Weaker
@@ -916,6 +916,7 @@ It built nothing. A verdict comes from reading unless it names a run. Runs had a
 | `test_largest_write_of_a_guest_with_two_disks_delays_no_neighbour` | The median read had to take under 3 ms. Now the fastest of 15 must take under a fifth of the write's time | The fixed time depended on the machine, but the replacement is not as strict: 14 reads may wait for the whole write. It failed in 6 of 6 runs without the fix, and passed in 4 of 4 with it. Requiring several fast reads would restore most of it. The rest of N1188 has no expected failure |
 | `KnownJitterTest` | A tenth of the rate is enforced, and the expected failure for a fifth is no longer strict | Accepted: 3 of 14 draws miss a fifth. It uses relay, so the collapse with fan-out has no expected failure |
 | `NewLeaderCreatesAVolumeWhileTwoServersAreDown` (K15) | Enforced, but it runs 10 s longer before the fault, and creates the volume a minute after the change of the leader instead of at once | Both timings changed. The fix needs a history token that follows the disks' records, so the refusal remains without one. The minute serves only the new check of `creation_blocked`, which could follow the creation |
+| `PrimaryWithLongIntervalReportsADisabledStandby` | If a round falls within its 70 s, it tries once more with another interval | Accepted. The original was wrong, because the scheduled round has a random phase. A recurring round still fails it, but a single unscheduled one would pass |
 | `t11-fleet-overload` | 8 volumes at depth 64 instead of 16 at depth 32 | A smaller workload with as many requests in flight. Accepted only because N1105 stays listed and T11 is reported as not measured. It is no fix, and has not been run |
 
 ### As strict or stricter
@@ -937,7 +938,9 @@ It built nothing. A verdict comes from reading unless it names a run. Runs had a
 | `guest_mapping_faults.sh` | As strict. Only the new scenario uses the second agent, but both emulated guests run it |
 | `restart.pml` | Stricter. Members are declared lost one at a time, which includes the earlier behaviours. `check_model.py` only gains checks |
 | `DeferredScrubTest`, `WideningTest` | Stricter: a variant with a restart, and a check of the report |
-| `SimulatedSite`, `sim/network.cc`, `etcd_gate.py`, `vhost_user.py`, `run_mirror.py`, `formats/generate.py` | Moved code and new options, with the earlier defaults. No stored fixture has the new stop without writes yet |
+| `SimulatedSite`, `sim/network.cc`, `sim/disk.cc`, `etcd_gate.py`, `vhost_user.py`, `run_mirror.py`, `formats/generate.py` | Moved code and new options, with the earlier defaults. The older fixtures are unchanged |
+
+`test_rename_keeps_the_name_of_a_volume_on_a_running_server` is marked as an expected failure of N1635, although that bug is fixed and the test passed in a run. It should be enforced.
 
 ### New tests that depend on speed
 
@@ -948,4 +951,6 @@ Every new test asserts something. These use real time:
 | `test_freed_memory_above_the_limit_is_released_at_once` | The memory must fall within 3 s | 5 of 5 passed |
 | `test_signal_before_the_claim_leaves_the_volume_detached` | The command must notice its signal within 0.7 s, or the transfer can succeed | 4 of 4 passed |
 | `test_mirror_progress.py` | Its timeout of 15 s bounded expected failures, and now bounds copies and commands that must finish | Three of its tests passed once |
+| `test_mirror_beyond_the_quota_leaves_no_volume`, `*_the_volume_count_*` | They search `last_error`, which is null until the site has refused. A slow controller then causes a `TypeError` instead of a wait | Not run |
+| `test_disabling_beside_a_paused_agent_leaves_no_hidden_snapshot` | Sleeps of 8 and 3 s order its events, and the space must be free within 40 s | Not run |
 | `test_vhost_user_guest_moves_its_zero_block_on_a_full_cluster` | It takes a wait of 5 s for full disks, so a slow machine can pass it without them | Not run |

@@ -10,4 +10,4 @@
 
 **Cost:** A rename reads all labels: one request per disk, and six labels per volume. That is not timed on a large cluster.
 
-**Test:** `test_rename_does_not_take_a_name_that_only_the_disks_know`.
+**Test:** `test_rename_does_not_take_a_name_that_only_the_disks_know` and `test_rename_keeps_the_name_of_a_volume_on_a_running_server`.
