@@ -44,7 +44,10 @@ CreditOutcome WriteCredit::acquire(uint64_t payload_bytes, TimePoint now) {
           ? std::min(age, log_.get_latest_lag()) >= environment_.options.undurable_age_max / 2
           : log_.get_oldest_undurable_time() &&
                 std::max(age, log_.get_latest_lag()) >= kUnqueuedLagMax;
-  if (is_lagging) {
+  // While other volumes of the thread hold credit, that queue may be about to form.
+  const bool may_be_overtaken = !has_credited_backlog && log_.has_entry_in_flight() &&
+                                environment_.disks.get_link_credit().get_used_bytes() > held_bytes_;
+  if (is_lagging || may_be_overtaken) {
     release_unused();
     return CreditOutcome::Pending;
   }
