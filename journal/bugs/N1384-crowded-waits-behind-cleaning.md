@@ -1,6 +1,6 @@
 # N1384: Many small volumes wait longer once their cleaning starts
 
-**Status:** a regression since 0.2.0. Slow writers now [take turns to clean](../small-volume-cleaning.md), which removes the suspected cause. Crowded has not been measured since.
+**Status:** fixed with [N1141](N1141-small-volumes-clean-at-once.md), whose test covers it.
 
 **Found by:** a developer (a model), who timed the cluster Crowded after the [changes to the cleaner](../cleaner-concurrency.md).
 
@@ -20,3 +20,12 @@
 
 **Suspected cause, not traced:** All volumes begin to clean at once (N1141). Each now has eight batches in flight instead of four, and a disk that is short of space gives cleaning a full share, so reads and appends queue behind it.
 The new version also cleaned more within the run, so the two may be in different phases.
+
+**After that fix,** with the same command on a quiet Zen 3, alternating:
+
+| Each run | `b6990dc1` | `e18b84b6` |
+|---|---|---|
+| p99.9 of reads, ms | 569; 799; 94 | 48; 36; 49 |
+| p99.9 of write and flush, ms | 31; 62; 25 | 29; 21; 22 |
+| p99 durability lag, ms | 250; 220; 21 | 21; 22; 21 |
+| Write amplification | 1.36; 1.37; 1.14 | 1.18 in each |

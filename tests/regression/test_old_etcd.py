@@ -267,7 +267,6 @@ def test_restored_snapshot_keeps_the_name_of_an_unreachable_volume(wide_cluster)
     verify_volume(wide_cluster, "db", 1)
 
 
-@mark_known_bug("N1635", is_deterministic=False)
 def test_rename_keeps_the_name_of_a_volume_on_a_running_server(wide_cluster):
     copy_directory = create_unrecorded_volume(wide_cluster, save_undetectable_etcd_copy)
     begin_recovery(wide_cluster, copy_directory, FIRST_SERVERS[:1])

@@ -18,6 +18,8 @@ add_test(NAME simulate_resumed_source COMMAND firn_simulate --seed 308)
 add_test(NAME simulate_idle_slowdown COMMAND firn_simulate --only-slow-disks --seed 990374)
 # A hundred volumes on disks whose latency has just risen (journal/bugs/N701-slow-member-rejoins.md).
 add_test(NAME simulate_risen_latency COMMAND firn_simulate --only-slow-disks --seed 14410092)
+# Credit behind an entry without it (journal/bugs/N1387-credit-behind-an-uncredited-entry.md).
+add_test(NAME simulate_uncredited_predecessor COMMAND firn_simulate --only-slow-disks --seed 4520)
 # Read faults that a disk still reports after its restart.
 add_test(NAME simulate_stored_read_faults COMMAND firn_simulate --seed 424363)
 # An unfinished clone without columns (journal/bugs/N1382-advice-for-an-unfinished-clone.md).
