@@ -91,16 +91,3 @@ During the 2 s of `t2-disk-stall`:
 |---|---|---|---|---|
 | Failover | 5.08, 5.08, 5.08 | 7.68, 7.99, 8.53 | 237, 238, 238 | 374, 370, 371 |
 | Restart | 1.64, 1.65, 1.66 | 4.62, 4.88, 5.44 | 237, 238, 237 | 504, 469, 512 |
-
-## Commit `e18b84b6` against `b6990dc1`
-
-The range has admission by net growth, paced cleaning, sliced trims and the credit on mixed disks. The cluster Full ran on a Zen 3, alternating, without a check of the data. † marks a run with steal.
-
-| Each run | `b6990dc1` | `e18b84b6` |
-|---|---|---|
-| p99.9 at 30,000 writes/s for 15 s, ms | 1.8; 2.4; 0.9 | 4.7; 2.1; 1.2 |
-| Peak for 6 s, writes/s | 41,100†; 39,100; 43,100 | 40,700; 42,500; 42,200 |
-| p99.9 through a server's loss and rebuild for 20 s, ms | 77†; 27; 10 | 28; 55; 58 |
-| End of that rebuild, s | 9.8; 8.0; 10.2 | 10.8; 11.4; 11.3 |
-
-The rebuild's tail, which lies in its first two seconds, and its duration look worse. Three runs do not prove it, and the cause is not traced.

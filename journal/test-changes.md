@@ -940,7 +940,7 @@ It built nothing. A verdict comes from reading unless it names a run. Runs had a
 | `DeferredScrubTest`, `WideningTest` | Stricter: a variant with a restart, and a check of the report |
 | `SimulatedSite`, `sim/network.cc`, `sim/disk.cc`, `etcd_gate.py`, `vhost_user.py`, `run_mirror.py`, `formats/generate.py` | Moved code and new options, with the earlier defaults. The older fixtures are unchanged |
 
-`test_rename_keeps_the_name_of_a_volume_on_a_running_server` is marked as an expected failure of N1635, although that bug is fixed and the test passed in a run. It should be enforced.
+`test_rename_keeps_the_name_of_a_volume_on_a_running_server` was an expected failure of N1635, and is now enforced, as the reviewer asked.
 
 ### New tests that depend on speed
 

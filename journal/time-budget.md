@@ -224,3 +224,16 @@ Commit `0d25320`, one core and four disks per server, no foreground load, one ru
 
 **Why the last were last.** The rack's tail is 1 s, and five of its last six copies went to the machine that was also the slowest with plain TCP, at 40% of the mean.
 The single server mostly waits for the controller: two passes over the volume records take 0.7 s each. During a rack's passes, etcd used over a core and the controller 0.6.
+
+## Commit `e18b84b6` against `b6990dc1`
+
+The range has admission by net growth, paced cleaning, sliced trims and the credit on mixed disks. The cluster Full ran on a Zen 3, alternating, without a check of the data. † marks a run with steal.
+
+| Each run | `b6990dc1` | `e18b84b6` |
+|---|---|---|
+| p99.9 at 30,000 writes/s for 15 s, ms | 1.8; 2.4; 0.9 | 4.7; 2.1; 1.2 |
+| Peak for 6 s, writes/s | 41,100†; 39,100; 43,100 | 40,700; 42,500; 42,200 |
+| p99.9 through a server's loss and rebuild for 20 s, ms | 77†; 27; 10 | 28; 55; 58 |
+| End of that rebuild, s | 9.8; 8.0; 10.2 | 10.8; 11.4; 11.3 |
+
+The rebuild's tail, which lies in its first two seconds, and its duration look worse. Three runs do not prove it, and the cause is not traced.
