@@ -905,7 +905,7 @@ and asked for a fix and a looser enforced bound. The next section judges the res
 
 ## Changes after b6990dc1
 
-The changes from b6990dc1 to cf9c2c45 were reviewed by an independent reviewer (a model), who wrote none of them, so the verdicts are model-labelled.
+The changes from b6990dc1 to 5c48546b were reviewed by an independent reviewer (a model), who wrote none of them, so the verdicts are model-labelled.
 It built nothing. A verdict comes from reading unless it names a run. Runs had a load average of about 90 on 32 cores.
 
 ### Weaker
@@ -928,7 +928,7 @@ It built nothing. A verdict comes from reading unless it names a run. Runs had a
 | `test_creation_waits_only_for_servers_that_the_controller_has_never_seen` | As strict, with four servers instead of six, where the refusal [remains](bugs/K15-creation-takes-a-name.md). `SilentDomainTest` covers seven, and the tests that keep a hidden volume's name are unchanged |
 | `ObsoleteMemberTest.ReplacedWriterIsNotRevivedBy*` | As strict. They declare the members powered off to pass the new [refusal](bugs/N1100-replaced-writer-on-restarted-members.md), which new tests require. The expected failure stays strict |
 | `SourceThatBlocksARepairIsReported` (N334) | Stricter. It finds the source among the problem's disks instead of in its message, and also requires the code, the volume and the end of the problem |
-| `AgeLimitTest`, N1102 | Stricter. The case of 700 ms is enforced unchanged, and a strict expected failure has 2 s. No test covers the latencies between them, where the limit can still be kept |
+| `AgeLimitTest`, N1102 | Stricter. The case of 700 ms is enforced unchanged, and a strict expected failure has 2 s. No test covers the latencies between them, where writes are still lost ([N1650](bugs/N1650-burst-needs-four-operations.md)) |
 | `MixedDiskSpeedTest` | Stricter: enforced, with 1.6 s instead of 2 s, and a second load |
 | `test_mirror_progress.py`, `MirrorProgressTest` | Stricter: the former `test_known_mirrors.py` and `KnownMirrorTest`, enforced. The scenarios gain a seed, a limit of 30 s for the promotion, and a copy after the salvage |
 | `MirrorReportTest::write_volumes` | The original was wrong: with some draws, its guest only trimmed empty blocks. It now writes until the content has changed |
